@@ -63,6 +63,9 @@ Task<Result<std::shared_ptr<File>>> Image::OpenFile(OpenMode mode) {
 
 Task<Status> Image::RemoveFile() {
   context_.files.Erase(id_);
+  for (uint64_t index = 0; index < summary_.mapped_pages.size() * 64; ++index) {
+    if (IsMapped(index)) context_.pages.Erase({id_, index});
+  }
   const Status status = co_await context_.disk.Remove(file_name_);
   co_return status.code() == StatusCode::kNotFound ? Status() : status;
 }

@@ -15,6 +15,8 @@ class LruCache {
  public:
   explicit LruCache(size_t capacity) : capacity_(capacity) {}
 
+  size_t GetEntryCount() const { return entries_.size(); }
+
   // Returns null if there is none.
   std::shared_ptr<Value> Find(const Key& key) {
     const auto found = index_.find(key);

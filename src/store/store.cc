@@ -269,6 +269,7 @@ StoreStats LocalStore::GetStats() const {
           .log_write_latency = log_.GetWriteLatency(),
           .log_bytes_written = log_.GetWrittenBytes(),
           .image_bytes_written = images_.written_bytes,
+          .cached_table_bytes = images_.pages.GetEntryCount() * kBlockBytes,
           .max_payload_bytes = log_.GetLimits().max_payload_bytes};
 }
 

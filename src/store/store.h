@@ -27,6 +27,7 @@ struct StoreStats {
   Duration log_write_latency{};
   uint64_t log_bytes_written = 0;
   uint64_t image_bytes_written = 0;
+  uint64_t cached_table_bytes = 0;
   uint64_t max_payload_bytes = 0;  // Of one record. Constant.
 };
 

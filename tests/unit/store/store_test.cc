@@ -222,6 +222,19 @@ TEST_F(StoreTest, DeleteFreesFullDisk) {
   EXPECT_EQ(store_.GetDrive().GetUsedBytes(), empty_bytes);
 }
 
+TEST_F(StoreTest, DeleteFreesCachedTablePagesAndReplicaObject) {
+  for (const uint64_t offset : {0 * kGiB, kGiB, kChunkBytes - 1}) Write(offset, "x");
+  RunCheckpoint();
+  Write(0, "not checkpointed");
+  EXPECT_EQ(store_->GetStats().cached_table_bytes, 3 * kBlockBytes);
+  const std::weak_ptr<StoredReplica> deleted = std::exchange(replica_, nullptr);
+  EXPECT_OK(Await(store_->DeleteReplica(kChunk)));
+  RunUntilIdle();
+  EXPECT_EQ(store_->GetStats().cached_table_bytes, 0);
+  EXPECT_EQ(store_->GetStats().log_used_bytes, 0);
+  EXPECT_TRUE(deleted.expired());
+}
+
 TEST_F(StoreTest, PartialBlockWritesDoNotLeakSpace) {
   Write(0, MakeBytes(0, 64 * kKiB));
   RunCheckpoint();
