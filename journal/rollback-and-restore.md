@@ -46,7 +46,33 @@ The same records bring back volumes that were created or grown after the backup.
 
 Known gap: the primary waits at most 500 ms for that file and ignores a failure to write it, because a full
 disk must still be able to take part in the moves that free it. The membership is then only in that process's
-memory until the next save, and in the files of the other members, which save within a second.
+memory until the next save, and in the files of the other members, which save as soon as
+they hear of it.
 
 The test `RestoreTest.StaleMembersDoNotServe` replaces two members while each is down, and restores a backup
 that lists them.
+
+## Both at once
+
+A restore discards the boot counts and positions that expose a rollback. The simulator had excluded that
+combination, and a review pointed it out. A fault that aims at it (`roll_back_before_restore`) lost stable or
+acknowledged records in 20 of 222 seeds: the rolled-back member and a lagging one formed the first quorum.
+
+| Option | Verdict |
+| --- | --- |
+| Give every disk a new ID after a restore | No member would be left to copy from |
+| Compare the members' log positions at verification | Positions are per shard, and say nothing across machines |
+| Keep the restore's epoch in each chunk record, and seal all members until one reply has started a later epoch | Needs no second write, but 8 more bytes for ever, and the primary cannot know that a member was declared lost |
+| **A flag in the record, cleared when the chunk serves or a member is known to be lost** | Chosen. One more etcd write for each chunk, only after a restore |
+
+Verification already waits for all three members, so the flag costs availability only if one fails in the
+moment between. With it, 1,600 seeds pass, and the mutation `trust_quorum_after_restore` keeps the fault honest.
+
+The simulator's rule that a replica never goes back on what it reported had to change, since the rolled-back
+replica now keeps its ID. The rule is suspended only for the replicas of that drive, and only at the transaction
+that verifies their chunk.
+
+What remains: the rolled-back disk may be the only one that saved a membership change. That needs the other old
+members to miss the record, and the new member to report last. Closing it would make a promotion wait for a
+second old member, so one ordinary failure at that moment would stop the chunk. The other members now save such
+a record at once, where they had waited a second.

@@ -94,6 +94,5 @@ A separate review of these changes found three that were less strict than what t
 | 4789 | The simulator restarted a node whose store had failed on bit rot during copy-forward, which hid a fault | The store was fixed (b7fa40f), and the restart is removed |
 | 88080 | After one write error, no other machine is damaged or impaired for the rest of the seed | Open: that combination is not simulated |
 
-It also found that seeds with a metadata restore never roll back a drive. The restore discards the
-evidence by which a rollback is detected, so such a replica could vote. That is now a stated
-assumption. Sealing all three members in the first epoch after a restore should close it.
+It also found that seeds with a metadata restore never rolled back a drive, which hid a loss of data
+([rollback-and-restore.md](rollback-and-restore.md#both-at-once)). They now do.

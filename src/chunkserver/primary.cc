@@ -27,7 +27,7 @@ Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
       request_time_(progress_time_ - kIdleDelay),
       sync_(replica, epoch),
       timer_(context_.runtime.clock),
-      recovery_(Recover(grant.members)) {
+      recovery_(Recover(grant)) {
   UpdateGrant(grant);
 }
 
@@ -116,8 +116,8 @@ PrimaryReport Primary::BuildReport() const {
           .request_bytes = request_bytes_};
 }
 
-Task<> Primary::Recover(std::vector<Member> members) {
-  Result<MergedLog> log = co_await RecoverLog(replica_, epoch_, std::move(members), sync_);
+Task<> Primary::Recover(Grant grant) {
+  Result<MergedLog> log = co_await RecoverLog(replica_, epoch_, std::move(grant), sync_);
   sync_.SetSources({});
   if (!log.ok()) {
     recovery_failure_ = log.status();

@@ -41,7 +41,7 @@ class Primary {
     ByteBudget::Reservation reservation;
   };
 
-  Task<> Recover(std::vector<Member> members);
+  Task<> Recover(Grant grant);
   // Moves to the next phase if its condition holds.
   void AdvancePhase();
   void SetPhase(PrimaryPhase phase);

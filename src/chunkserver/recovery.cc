@@ -45,13 +45,12 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Endpoint endpoi
   round.changed.NotifyAll();
 }
 
-Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch,
-                                                const std::vector<Member>& members) {
+Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant) {
   // First, so that this process cannot be the primary of a lower epoch after a restart.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
   SealRound round;
   TaskGroup calls;
-  for (const Member& member : members) {
+  for (const Member& member : grant.members) {
     if (member.replica_id == replica.GetId()) {
       round.replies.push_back({nullptr, member.replica_id, replica.SummarizeLog()});
     } else {
@@ -59,7 +58,7 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch,
                            member.endpoint, round));
     }
   }
-  const size_t quorum_size = CLEAT_MUTATION("one_seal") ? 1 : kQuorumSize;
+  const size_t quorum_size = CLEAT_MUTATION("one_seal") ? 1 : grant.seal_count;
   while (round.replies.size() < quorum_size && round.failure.ok()) co_await round.changed.Wait();
   CLEAT_CO_RETURN_IF_ERROR(round.failure);
   co_return std::move(round.replies);
@@ -81,10 +80,9 @@ std::vector<SyncSource> ListSources(std::vector<SealReply> replies, const Merged
 
 }  // namespace
 
-Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, std::vector<Member> members,
-                                   LogSync& sync) {
+Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync) {
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
-                            co_await SealQuorum(replica, epoch, members));
+                            co_await SealQuorum(replica, epoch, grant));
   std::vector<LogSummary> summaries;
   summaries.reserve(replies.size());
   for (const SealReply& reply : replies) summaries.push_back(reply.log);

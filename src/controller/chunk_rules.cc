@@ -66,6 +66,26 @@ bool IsReplicaInSync(const ChunkState& chunk, uint8_t index) {
          CanCommunicate(*chunk.GetPrimary(), node);
 }
 
+bool IsDeclaredLost(const NodeState& node) {
+  return (node.IsBeingRemoved() || node.IsRemoved()) && !node.HasRunningShards();
+}
+
+bool NeedsAllMembers(const ChunkState& chunk) {
+  return chunk.record.needs_all_members && CountMembers([&](uint8_t index) {
+                                             const NodeState& node = *chunk.nodes[index];
+                                             return !IsReplicaIntact(chunk, index) ||
+                                                    node.HasFailedDisk() || IsDeclaredLost(node);
+                                           }) == 0;
+}
+
+const NodeState* FindAwaitedMember(const ChunkState& chunk) {
+  if (!NeedsAllMembers(chunk)) return nullptr;
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (!IsReplicaOnline(chunk, index)) return chunk.nodes[index];
+  }
+  return nullptr;
+}
+
 bool CanCommunicate(const NodeState& first, const NodeState& second) {
   return !first.HasWithdrawnFrom(second) && !second.HasWithdrawnFrom(first);
 }
@@ -98,6 +118,7 @@ ChunkHealth ComputeHealth(const ChunkState& chunk) {
   if (chunk.record.is_unverified) return ChunkHealth::kUnverified;
   if (!chunk.IsStored()) return ChunkHealth::kUnavailable;
   if (!IsServing(chunk)) {
+    if (NeedsAllMembers(chunk)) return ChunkHealth::kUnverified;
     const size_t intact_count =
         CountMembers([&](uint8_t index) { return IsReplicaIntact(chunk, index); });
     return intact_count < kQuorumSize ? ChunkHealth::kQuorumLost : ChunkHealth::kUnavailable;

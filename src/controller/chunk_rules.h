@@ -28,6 +28,14 @@ bool IsReplicaOnline(const ChunkState& chunk, uint8_t index);
 bool IsReplicaInSync(const ChunkState& chunk, uint8_t index);
 bool CanCommunicate(const NodeState& first, const NodeState& second);
 
+// The administrator has removed the node, and it does not run.
+bool IsDeclaredLost(const NodeState& node);
+// Whether the next recovery must seal all members: the chunk has not served since a restore, and no
+// member is known to be the one copy that may be lost.
+bool NeedsAllMembers(const ChunkState& chunk);
+// Returns an offline member that the next recovery needs, or null.
+const NodeState* FindAwaitedMember(const ChunkState& chunk);
+
 GrantStatus GetGrantStatus(const ChunkState& chunk);
 bool IsServing(const ChunkState& chunk);
 ChunkHealth ComputeHealth(const ChunkState& chunk);

@@ -38,7 +38,9 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
 }
 
 bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
+  if (FindAwaitedMember(chunk) != nullptr) return false;
   ChunkRecord record = chunk.record;
+  record.needs_all_members = NeedsAllMembers(chunk) ? 1 : 0;
   std::optional<uint8_t> index;
   if (record.learner_phase == LearnerPhase::kReady && IsReplicaOnline(chunk, kLearnerIndex)) {
     index = SelectPrimary(chunk, context.Now(), record.replaced_index);
@@ -59,6 +61,12 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
   SetGrant(context, record, *index, *chunk.nodes[*index]);
   context.writer.WriteChunk(chunk, record, deposed);
   return true;
+}
+
+void FinishRestore(LeaderContext& context, ChunkState& chunk) {
+  ChunkRecord record = chunk.record;
+  record.needs_all_members = 0;
+  context.writer.WriteChunk(chunk, record);
 }
 
 void RequestHandover(LeaderContext& context, ChunkState& chunk, uint8_t successor_index) {

@@ -131,6 +131,7 @@ void Reconciler::Review(ChunkState& chunk) {
   } else if (GetGrantStatus(chunk) == GrantStatus::kHeld) {
     AdvanceGrant(chunk);
   } else if (!GrantNextEpoch(context_, chunk)) {
+    if (const NodeState* node = FindAwaitedMember(chunk)) verifier_.SetAwaitedNode(*node);
     Defer(chunk);
   }
 }
@@ -153,7 +154,9 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
     return;
   }
   if (record.successor_index != kNoIndex || !IsServing(chunk)) return;
-  if (const std::optional<uint8_t> successor = SelectEvacuationTarget(chunk)) {
+  if (record.needs_all_members) {
+    FinishRestore(context_, chunk);
+  } else if (const std::optional<uint8_t> successor = SelectEvacuationTarget(chunk)) {
     RequestHandover(context_, chunk, *successor);
   } else if (record.HasLearner()) {
     if (!AdvanceLearner(chunk)) Defer(chunk);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "controller/chunk_rules.h"
 
 namespace cleat {
 namespace {
@@ -61,6 +62,7 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   if (latest != latest_records_.end()) latest_records_.erase(latest);
   record.RemoveLearner();
   record.is_unverified = 0;
+  record.needs_all_members = CLEAT_MUTATION("trust_quorum_after_restore") ? 0 : 1;
   record.primary_index = record.successor_index = kNoIndex;
   record.epoch = context_.state.cluster.record.restore_floor();
   context_.writer.WriteChunk(chunk, record);
@@ -82,10 +84,9 @@ bool RestoreVerifier::AreMembersAccountedFor(const ChunkRecord& record) {
         session.has_complete_report && !session.stats.has_stopped_shards() &&
         session.reported_version >= context_.state.cluster.record.restore_floor() &&
         (is_listed || !session.is_replica_list_truncated);
-    // The administrator has declared the node lost, and no lease of it can remain.
-    const bool is_waived = (node->IsBeingRemoved() || node->IsRemoved()) &&
-                           !node->HasRunningShards() &&
-                           context_.Now() >= context_.inherited_lease_expiry;
+    // No lease of the lost node may remain.
+    const bool is_waived =
+        IsDeclaredLost(*node) && context_.Now() >= context_.inherited_lease_expiry;
     if (!has_reported && !is_waived) {
       awaited_node_ = node;
       return false;

@@ -21,6 +21,7 @@ class RestoreVerifier {
   bool VerifyChunk(ChunkState& chunk);
   // The node that the last waiting chunk needed, for the status report. May be null.
   const NodeState* GetAwaitedNode() const { return awaited_node_; }
+  void SetAwaitedNode(const NodeState& node) { awaited_node_ = &node; }
 
  private:
   bool AreMembersAccountedFor(const ChunkRecord& record);

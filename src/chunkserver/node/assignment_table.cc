@@ -126,7 +126,8 @@ ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const
 }
 
 Grant AssignmentTable::MakeGrant(const ChunkRecord& record) const {
-  Grant grant{.release_requested = record.successor_index != kNoIndex};
+  Grant grant{.seal_count = record.needs_all_members ? kReplicaCount : kQuorumSize,
+              .release_requested = record.successor_index != kNoIndex};
   for (size_t index = 0; index < kReplicaCount; ++index) {
     grant.members.push_back(peers_.MakeMember(record.chunk, record.replicas[index]));
   }

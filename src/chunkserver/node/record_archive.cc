@@ -28,6 +28,7 @@ bool RecordArchive::Update(const ChunkRecord& record) {
   const bool has_changed_members = !entry->second.HasSameMembers(record);
   entry->second = record;
   if (is_new || has_changed_members) ScheduleSave();
+  if (has_changed_members) SkipSaveDelay();
   return has_changed_members;
 }
 
@@ -37,9 +38,14 @@ const ChunkRecord* RecordArchive::Find(ChunkId chunk) const {
 }
 
 Task<> RecordArchive::Flush() {
-  const uint64_t generation = urgent_generation_ = changed_generation_;
-  flush_requested_.NotifyAll();
+  SkipSaveDelay();
+  const uint64_t generation = changed_generation_;
   while (saved_generation_ < generation) co_await saved_.Wait();
+}
+
+void RecordArchive::SkipSaveDelay() {
+  urgent_generation_ = changed_generation_;
+  flush_requested_.NotifyAll();
 }
 
 void RecordArchive::ScheduleSave() {

@@ -30,6 +30,7 @@ class RecordArchive {
 
  private:
   void ScheduleSave();
+  void SkipSaveDelay();
   Task<> Save();
 
   NodeContext& context_;

@@ -55,7 +55,13 @@ void ReplicaMonitor::ObserveStatus(const StatusMessage& status) {
 void ReplicaMonitor::ObserveRecord(const ChunkRecord& record) {
   ChunkHistory& chunk = chunks_[record.chunk];
   const std::optional<ChunkRecord> previous = std::exchange(chunk.record, record);
+  for (const ReplicaRecord& replica : record.replicas) replica_nodes_[replica.id] = replica.node;
   if (record.learner_phase == LearnerPhase::kPromoting) chunk.promotions[record.epoch];
+  if (previous && previous->is_unverified != 0 && record.is_unverified == 0) {
+    for (const ReplicaRecord& member : record.replicas) {
+      if (replicas_[member.id].is_rolled_back) replicas_.erase(member.id);
+    }
+  }
   // A restore replaces the members by those of the backup, and then corrects them.
   if (!previous || previous->is_unverified != 0 || record.is_unverified != 0) return;
   const auto members = std::span(record.replicas).first(kReplicaCount);
@@ -72,6 +78,12 @@ void ReplicaMonitor::ObserveRecord(const ChunkRecord& record) {
     return;
   }
   chunk.replicated_seq = std::max(chunk.replicated_seq, promotion.mapped().replicated_seq);
+}
+
+void ReplicaMonitor::ObserveRollback(NodeId node) {
+  for (const auto& [id, replica_node] : replica_nodes_) {
+    if (replica_node == node) replicas_[id].is_rolled_back = true;
+  }
 }
 
 void ReplicaMonitor::CheckNotSealedLater(const ReplicaAddress& address, std::string_view action) {

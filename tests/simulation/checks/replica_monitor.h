@@ -25,12 +25,16 @@ class ReplicaMonitor {
   void ObserveMessage(const Message& message);
   // `record` has been written to etcd.
   void ObserveRecord(const ChunkRecord& record);
+  // If a restore hides this rollback, the node's replicas keep their IDs. What each has reported so
+  // far then ceases to bind it when its chunk is verified, and not before.
+  void ObserveRollback(NodeId node);
 
  private:
   struct ReplicaHistory {
     Epoch sealed_epoch = 0;
     Epoch started_epoch = 0;
     Seq contiguous_seq = 0;
+    bool is_rolled_back = false;  // Since its last status.
   };
 
   // An epoch that changes the members, until they are stored.
@@ -51,6 +55,7 @@ class ReplicaMonitor {
 
   Verdict& verdict_;
   absl::flat_hash_map<ReplicaId, ReplicaHistory> replicas_;
+  absl::flat_hash_map<ReplicaId, NodeId> replica_nodes_;
   absl::flat_hash_map<uint64_t, ReplicaAddress> seal_calls_;
   std::map<ChunkId, ChunkHistory> chunks_;
 };

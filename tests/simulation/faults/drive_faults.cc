@@ -43,6 +43,28 @@ Task<> ReplaceContents(FaultContext& context, Node& node, DriveSnapshot contents
   co_await ReleaseDamagedNode(context, node, damage_count);
 }
 
+Task<> Reboot(FaultContext& context, Node& node) {
+  KillNode(context, node);
+  context.RestartNode(node);
+  return WaitUntilReady(context, node);
+}
+
+// Returns the contents of the drive in an earlier boot, if the node may be rolled back to them now.
+Task<std::optional<DriveSnapshot>> PrepareRollback(FaultContext& context, Node& node) {
+  // Otherwise its drive already belongs to the boot that registers next.
+  if (!node.is_ready) co_return std::nullopt;
+  DriveSnapshot snapshot = node.machine.GetDrive().TakeSnapshot();
+  const uint64_t damage_count = context.damage_count;
+  spdlog::info("fault: taking a snapshot of the drive of {}", node.GetName());
+  co_await Reboot(context, node);
+  co_await context.simulation.Sleep(context.DrawDuration() / 2);
+  co_await context.WaitForLoad();
+  if (context.damage_count != damage_count || !ClaimDamage(context, node)) co_return std::nullopt;
+  spdlog::info("fault: rolling back the drive of {}", node.GetName());
+  context.cluster.GetReplicaMonitor().ObserveRollback(ComputeNodeId(node.GetName()));
+  co_return snapshot;
+}
+
 // Inverts a bit in a block that is the same as in `earlier`.
 void CorruptOldBlock(FaultContext& context, Node& node, const DriveSnapshot& earlier) {
   SimulatedDrive& drive = node.machine.GetDrive();
@@ -180,18 +202,24 @@ Task<> WipeDrive(FaultContext& context) {
 // The snapshot predates a registration, so the boot counter reveals the rollback (M3).
 Task<> RollBackDrive(FaultContext& context) {
   Node& node = DrawDamageTarget(context);
-  if (!node.is_ready) co_return;  // Its drive already belongs to the boot that registers next.
-  const DriveSnapshot snapshot = node.machine.GetDrive().TakeSnapshot();
-  const uint64_t damage_count = context.damage_count;
-  spdlog::info("fault: taking a snapshot of the drive of {}", node.GetName());
-  KillNode(context, node);
-  context.RestartNode(node);
-  co_await WaitUntilReady(context, node);
-  co_await context.simulation.Sleep(context.DrawDuration() / 2);
-  co_await context.WaitForLoad();
-  if (context.damage_count != damage_count || !ClaimDamage(context, node)) co_return;
-  spdlog::info("fault: rolling back the drive of {}", node.GetName());
-  co_await ReplaceContents(context, node, snapshot);
+  if (const auto snapshot = co_await PrepareRollback(context, node)) {
+    co_await ReplaceContents(context, node, *snapshot);
+  }
+}
+
+Task<> RollBackBeforeRestore(FaultContext& context) {
+  const auto backup = co_await context.cluster.GetAdministrator().Call(kBackUpMetadata, {});
+  Node& node = DrawDamageTarget(context);
+  Node& lagging_node = context.DrawChunkserver();
+  if (!backup.ok() || &node == &lagging_node) co_return;
+  co_await Reboot(context, node);
+  KillNode(context, lagging_node);
+  if (const auto snapshot = co_await PrepareRollback(context, node)) {
+    context.StartFault(ReplaceContents(context, node, *snapshot));
+    StartRestore(context, *backup);
+    co_await context.simulation.Sleep(context.DrawDuration() / 2);
+  }
+  context.RestartNode(lagging_node);
 }
 
 Task<> RollBackWithinBoot(FaultContext& context) {

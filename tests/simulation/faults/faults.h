@@ -64,6 +64,8 @@ Task<> FailDrive(FaultContext& context);
 void ImpairNode(FaultContext& context, Node& node);
 Task<> WipeDrive(FaultContext& context);
 Task<> RollBackDrive(FaultContext& context);
+// While another node lags, rolls a drive back to a boot after a backup, and restores that backup.
+Task<> RollBackBeforeRestore(FaultContext& context);
 Task<> CorruptDrive(FaultContext& context);
 // The rollback stays within one boot, so only the log position reveals it (M3). The other machines
 // must be healthy throughout.
@@ -78,5 +80,7 @@ Task<> RemoveNode(FaultContext& context);
 Task<> AddChunkserver(FaultContext& context);
 Task<> CreateAndDeleteVolume(FaultContext& context);
 Task<> RestoreStaleMetadata(FaultContext& context);
+// Does nothing if the run has had its one restore.
+void StartRestore(FaultContext& context, const proto::BackupPage& backup);
 
 }  // namespace cleat

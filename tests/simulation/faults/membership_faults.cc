@@ -98,13 +98,17 @@ Task<> RestoreStaleMetadata(FaultContext& context) {
   CLEAT_CHECK(!backup->has_next());
   context.StartFault(DrainNode(context));
   co_await context.simulation.Sleep(2 * context.DrawDuration());
-  if (context.restore.IsRunning() || context.restore.IsDone()) co_return;
+  StartRestore(context, *backup);
+}
+
+void StartRestore(FaultContext& context, const proto::BackupPage& backup) {
+  if (context.restore.IsRunning() || context.restore.IsDone()) return;
   proto::RestoreRequest request;
   request.set_request_token(context.random.DrawBits() | 1);
   request.set_is_last_page(true);
   request.set_overwrite(true);
   request.set_unix_time_seconds(kUnixTimeSeconds + context.simulation.GetTime() / 1s);
-  *request.mutable_entries() = backup->entries();
+  *request.mutable_entries() = backup.entries();
   context.restore = RestoreUntilDone(context, std::move(request));
 }
 

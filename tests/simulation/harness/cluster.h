@@ -55,6 +55,7 @@ class Cluster {
   const ClusterOptions& GetOptions() const { return options_; }
   Verdict& GetVerdict() { return verdict_; }
   ProtocolMonitor& GetMonitor() { return monitor_; }
+  ReplicaMonitor& GetReplicaMonitor() { return replica_monitor_; }
   SimulatedEtcd& GetEtcd() { return etcd_; }
   Administrator& GetAdministrator() { return *administrator_; }
   const std::vector<std::string>& GetControllerAddresses() const { return controller_addresses_; }

@@ -106,15 +106,14 @@ SeedPlan DrawSeedPlan(Random& random, const std::vector<std::string>& fault_name
       plan.faults.push_back({&type, type.weight * random.DrawChoice({0.3, 1.0, 3.0})});
     }
   }
-  // A restore also rolls back the boot counts by which a rolled-back drive is recognized, and
-  // brings back the record of a deleted volume, whose chunks then stay unverified.
+  // A restore brings back the record of a deleted volume, whose chunks then stay unverified.
   const auto restores = [](const WeightedFault& fault) {
-    return fault.type->run == RestoreStaleMetadata;
+    return fault.type->run == RestoreStaleMetadata || fault.type->run == RollBackBeforeRestore;
   };
   if (std::ranges::any_of(plan.faults, restores)) {
     plan.initial_chunk_count = plan.chunk_count;
     std::erase_if(plan.faults, [](const WeightedFault& fault) {
-      return fault.type->run == RollBackDrive || fault.type->run == CreateAndDeleteVolume;
+      return fault.type->run == CreateAndDeleteVolume;
     });
   }
   return plan;

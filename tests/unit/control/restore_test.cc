@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/metadata_keys.h"
 #include "rpc/routing_methods.h"
 #include "unit/control/test_cluster.h"
 
@@ -101,6 +102,42 @@ TEST_F(RestoreTest, StaleMembersDoNotServe) {
   for (size_t index = 2; index < nodes_.size(); ++index) StartNode(nodes_[index]);
   ASSERT_TRUE(WaitUntilHealthy());
   EXPECT_THAT(ListReplicaNodes(), testing::ElementsAre("node0-next", "node1-next", "node2"));
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RestoreTest, RolledBackMemberAndLaggingMemberAreNoQuorum) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  // A boot after the backup, so that the restored boot count does not expose the rollback.
+  nodes_[0].machine->LosePower();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(WaitUntilHealthy());
+  const DriveSnapshot snapshot = nodes_[0].machine->GetDrive().TakeSnapshot();
+  nodes_[1].machine->LosePower();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  nodes_[0].machine->GetDrive().RestoreSnapshot(snapshot);
+
+  // Only node2 has "new". It reports its replica, and stops before any recovery can seal it.
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  etcds_.back().SetCommitObserver([this, has_stopped = false](const Transaction& commit) mutable {
+    const bool verifies_chunk = std::ranges::any_of(
+        commit.puts, [](const auto& put) { return put.key.starts_with(kChunkKeyPrefix); });
+    if (!verifies_chunk || std::exchange(has_stopped, true)) return;
+    simulation_.Schedule(0s, [this] { nodes_[2].machine->LosePower(); });
+  });
+  for (TestNode& node : nodes_) StartNode(node);
+  simulation_.RunFor(60s);
+  EXPECT_THAT(GetStatusText(), HasSubstr("start node node2"));
+  StartNode(nodes_[2]);
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_TRUE(EachChunkContains("new"));
+
+  // From now on, two members suffice again.
+  simulation_.RunFor(1s);
+  GetNode(DescribeFirstChunk().primary()).machine->LosePower();
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
