@@ -29,7 +29,7 @@ ChangeNumber JournalWriter::Commit(const Transaction& transaction) {
 }
 
 Task<Status> JournalWriter::WaitUntilDurable(ChangeNumber change) {
-  while (durable_change_ < change && queue_.GetFailure().ok()) co_await progressed_.Wait();
+  while (!IsDurable(change) && queue_.GetFailure().ok()) co_await progressed_.Wait();
   co_return queue_.GetFailure();
 }
 

@@ -18,6 +18,7 @@ class JournalWriter {
   const Metadata& GetMetadata() const { return metadata_; }
   const Superblock& GetSuperblock() const { return position_.superblock; }
   ChangeNumber GetLastChange() const { return last_change_; }
+  bool IsDurable(ChangeNumber change) const { return change <= durable_change_; }
   // Whether the metadata may grow by `record_bytes`.
   bool HasMetadataSpace(uint64_t record_bytes) const;
 

@@ -59,6 +59,11 @@ const Inode& Writer::GetInode(InodeNumber number) const {
   return *inode;
 }
 
+Writer::InodeState Writer::GetInodeState(InodeNumber number) const {
+  const auto state = inode_states_.find(number);
+  return state == inode_states_.end() ? InodeState() : state->second;
+}
+
 Task<Errno> Writer::AdmitChange() {
   co_await journal_.WaitForCapacity();
   co_await queue_.WaitForCapacity();
@@ -105,8 +110,7 @@ Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
 }
 
 Task<Errno> Writer::Sync(InodeNumber number) {
-  const auto state = inode_states_.find(number);
-  const ChangeNumber change = state == inode_states_.end() ? 0 : state->second.last_change;
+  const ChangeNumber change = GetInodeState(number).last_change;
   if (!(co_await queue_.WaitForInode(number)).ok()) co_return EIO;
   co_return (co_await journal_.WaitUntilDurable(change)).ok() ? 0 : EIO;
 }

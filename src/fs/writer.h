@@ -40,8 +40,8 @@ int64_t GetWallTimeNs();
 // The one view that changes a file system. Changes are visible at once and durable after Sync.
 // Metadata changes survive a crash in order: some prefix of them does.
 //
-// The caller checks permissions, and runs at most one data or size change per inode at a time; the
-// kernel does both. After a failed volume write, fencing included, operations fail with EIO.
+// The caller checks permissions. After a failed volume write, fencing included, operations fail
+// with EIO.
 class Writer final : public FileSystem {
  public:
   // `volume` is open for writing.
@@ -79,6 +79,7 @@ class Writer final : public FileSystem {
   struct InodeState {
     uint64_t reference_count = 0;
     ChangeNumber last_change = 0;
+    ChangeNumber last_partial_truncation = 0;  // The last that left truncated bytes mapped.
     bool has_unsaved_times = false;
   };
 
@@ -89,6 +90,7 @@ class Writer final : public FileSystem {
   Task<Status> CheckWriterEpoch();
 
   const Inode& GetInode(InodeNumber number) const;
+  InodeState GetInodeState(InodeNumber number) const;
   // Waits for capacity. Every change starts with this, and then takes effect without suspending.
   Task<Errno> AdmitChange();
   // A Sync of any of `inodes` waits for the transaction.
@@ -105,8 +107,11 @@ class Writer final : public FileSystem {
   void TouchInode(Transaction& transaction, InodeNumber number, bool is_modified) const;
 
   Errno CheckFileRange(InodeNumber number, ByteRange range) const;
+  // As AdmitChange, for a change of contents. That may overwrite truncated bytes in place, so it
+  // also waits until no crash can undo their truncation.
+  Task<Errno> AdmitDataChange(InodeNumber number);
   // Admits `change`. After ENOSPC, looks for more space and runs it once more.
-  Task<Errno> RunAllocatingChange(std::function<Errno()> change);
+  Task<Errno> RunAllocatingChange(InodeNumber number, std::function<Errno()> change);
   Errno StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
   Errno StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
   // Takes free space for the holes of `range`. Returns nothing if there is too little.

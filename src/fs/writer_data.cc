@@ -55,18 +55,28 @@ Errno Writer::CheckFileRange(InodeNumber number, ByteRange range) const {
   return range.FitsWithin(kMaxFileBytes) ? 0 : EFBIG;
 }
 
-Task<Errno> Writer::RunAllocatingChange(std::function<Errno()> change) {
-  if (const Errno error = co_await AdmitChange()) co_return error;
+Task<Errno> Writer::AdmitDataChange(InodeNumber number) {
+  while (true) {
+    if (const Errno error = co_await AdmitChange()) co_return error;
+    const ChangeNumber truncation = GetInodeState(number).last_partial_truncation;
+    if (journal_.IsDurable(truncation)) co_return 0;
+    if (!(co_await journal_.WaitUntilDurable(truncation)).ok()) co_return EIO;
+  }
+}
+
+Task<Errno> Writer::RunAllocatingChange(InodeNumber number, std::function<Errno()> change) {
+  if (const Errno error = co_await AdmitDataChange(number)) co_return error;
   if (const Errno error = change(); error != ENOSPC) co_return error;
   co_await RefreshVolumeSize();
   while (reclamation_count_ > 0) co_await reclaimed_.Wait();
-  if (const Errno error = co_await AdmitChange()) co_return error;
+  if (const Errno error = co_await AdmitDataChange(number)) co_return error;
   co_return change();
 }
 
 Task<Errno> Writer::Write(InodeNumber number, uint64_t offset, Buffer data) {
-  return RunAllocatingChange(
-      [this, number, offset, data = std::move(data)] { return StartWrite(number, offset, data); });
+  return RunAllocatingChange(number, [this, number, offset, data = std::move(data)] {
+    return StartWrite(number, offset, data);
+  });
 }
 
 Errno Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data) {
@@ -103,7 +113,7 @@ Errno Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data
 }
 
 Task<Errno> Writer::Allocate(InodeNumber number, ByteRange range, bool keep_size) {
-  return RunAllocatingChange([=, this] { return StartAllocate(number, range, keep_size); });
+  return RunAllocatingChange(number, [=, this] { return StartAllocate(number, range, keep_size); });
 }
 
 Errno Writer::StartAllocate(InodeNumber number, ByteRange range, bool keep_size) {
@@ -184,7 +194,7 @@ void Writer::SaveTimes(InodeNumber number) {
 }
 
 Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {
-  if (const Errno error = co_await AdmitChange()) co_return error;
+  if (const Errno error = co_await AdmitDataChange(number)) co_return error;
   if (const Errno error = CheckFileRange(number, range)) co_return error;
   for (const Extent& extent : GetInode(number).extents.FindExtents(range)) {
     queue_.StartDiscard(extent.volume_range, {.inode = number});
@@ -194,7 +204,7 @@ Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {
 }
 
 Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges changes) {
-  if (const Errno error = co_await AdmitChange()) co_return error;
+  if (const Errno error = co_await AdmitDataChange(number)) co_return error;
   const Inode* inode = GetMetadata().FindInode(number);
   if (inode == nullptr) co_return ESTALE;
   Attributes attributes = ApplyChanges(inode->attributes, changes);
@@ -213,9 +223,11 @@ Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges change
   if (shrinks) ++attributes.truncation_count;
   transaction.PutInode(number, attributes);
   Commit(transaction, {number});
+  if (shrinks && attributes.size_bytes % kExtentAlignmentBytes != 0) {
+    inode_states_[number].last_partial_truncation = journal_.GetLastChange();
+  }
   reclamations_.Add(ReclaimExtents(std::move(freed)));
-  // The next write may overwrite the truncated bytes in place, so they must be gone for good.
-  co_return shrinks ? co_await Sync(number) : 0;
+  co_return 0;
 }
 
 }  // namespace cleat::cleatfs

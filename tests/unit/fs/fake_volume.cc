@@ -46,8 +46,8 @@ Task<Status> FakeVolume::StartRequest(PendingWrite write) {
 Task<Status> FakeVolume::Retry(RequestId request_id, Duration /*timeout*/) {
   co_await WaitForLatency();
   if (writer_epoch_ != storage_.writer_epoch) co_return Status(StatusCode::kFenced);
-  if (storage_.full_from_offset && pending_writes_.contains(request_id) &&
-      pending_writes_[request_id].range.offset >= *storage_.full_from_offset) {
+  if (pending_writes_.contains(request_id) &&
+      pending_writes_[request_id].range.Overlaps(storage_.full_range)) {
     co_return Status(StatusCode::kNoSpace);
   }
   ApplyRequest(request_id);

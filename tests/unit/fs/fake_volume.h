@@ -14,8 +14,7 @@ struct FakeStorage {
   std::string bytes;
   WriterEpoch writer_epoch = 0;
   uint64_t write_count = 0;  // With discards.
-  // Writes at this offset or later report kNoSpace, and stay incomplete.
-  std::optional<uint64_t> full_from_offset;
+  ByteRange full_range;      // Writes that overlap it report kNoSpace, and stay incomplete.
 };
 
 // Promises no more than Volume does: each request is atomic, and only overlapping writes are

@@ -99,12 +99,12 @@ TEST(FileSystemTest, NextWriterDeletesOrphans) {
 TEST(FileSystemTest, SyncWaitsWhileClusterIsFull) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "old");
-  system.storage.full_from_offset = 0;
+  system.storage.full_range = {0, system.storage.bytes.size()};
   ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom("newer"))), 0);
   Task<Errno> sync = system.writer->Sync(file);
   system.scheduler.RunFor(60s);
   EXPECT_TRUE(sync.IsRunning());
-  system.storage.full_from_offset.reset();
+  system.storage.full_range = {};
   EXPECT_EQ(system.Run(std::move(sync)), 0);
   EXPECT_EQ(system.ReadFile(*system.reader, file), "newer");
 }
@@ -113,22 +113,27 @@ TEST(FileSystemTest, NeitherEntryNorSnapshotPrecedesAppendedData) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "a");
   for (std::string expected = "a"; system.GetSuperblock().generation < 2; expected += 'a') {
-    system.storage.full_from_offset = system.GetSuperblock().GetDataOffset();
+    system.storage.full_range = {system.GetSuperblock().GetDataOffset(), kMiB};
     ASSERT_EQ(system.Run(system.writer->Write(file, expected.size(), Buffer::CopyFrom("a"))), 0);
     system.scheduler.RunFor(1s);
     ASSERT_EQ(system.ReadFile(*system.reader, file), expected);
-    system.storage.full_from_offset.reset();
+    system.storage.full_range = {};
     ASSERT_EQ(system.Run(system.writer->Sync(file)), 0);
   }
 }
 
-TEST(FileSystemTest, ShrinkingIsDurableOnReturn) {
+// The kernel does not order an asynchronous write with a truncation.
+TEST(FileSystemTest, TruncatedBytesAreNotOverwrittenBeforeTruncationIsDurable) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "contents");
-  system.storage.full_from_offset = 0;
+  system.storage.full_range = {0, system.GetSuperblock().GetDataOffset()};
   const Task<Errno> truncation = system.writer->ChangeAttributes(file, {.size_bytes = 1});
+  const Task<Errno> write = system.writer->Write(file, 7, Buffer::CopyFrom("!"));
   system.scheduler.RunFor(1s);
-  EXPECT_TRUE(truncation.IsRunning());
+  EXPECT_EQ(system.ReadFile(*system.reader, file), "contents");
+  system.storage.full_range = {};
+  system.scheduler.RunFor(5s);
+  EXPECT_EQ(system.ReadFile(*system.reader, file), "c" + std::string(6, '\0') + "!");
 }
 
 TEST(FileSystemTest, MountsFailAfterVolumeIsFormattedAgain) {
