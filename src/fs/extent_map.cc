@@ -2,10 +2,16 @@
 
 namespace cleat::cleatfs {
 
+ExtentMap::RangeMap::const_iterator ExtentMap::FindFirstExtent(uint64_t file_offset) const {
+  const auto next = extents_.upper_bound(file_offset);
+  if (next == extents_.begin()) return next;
+  const auto previous = std::prev(next);
+  return previous->first + previous->second.length > file_offset ? previous : next;
+}
+
 std::vector<Extent> ExtentMap::FindExtents(ByteRange file_range) const {
   std::vector<Extent> result;
-  auto iterator = extents_.upper_bound(file_range.offset);
-  if (iterator != extents_.begin()) --iterator;
+  auto iterator = FindFirstExtent(file_range.offset);
   for (; iterator != extents_.end() && iterator->first < file_range.end(); ++iterator) {
     const auto& [file_offset, volume_range] = *iterator;
     const ByteRange part = file_range.Intersect({file_offset, volume_range.length});
@@ -26,6 +32,19 @@ std::vector<ByteRange> ExtentMap::FindHoles(ByteRange file_range) const {
   }
   if (offset < file_range.end()) holes.push_back(ByteRange::FromBounds(offset, file_range.end()));
   return holes;
+}
+
+uint64_t ExtentMap::FindNextMappedOffset(uint64_t file_offset) const {
+  const auto extent = FindFirstExtent(file_offset);
+  return extent == extents_.end() ? kMaxFileBytes : std::max(extent->first, file_offset);
+}
+
+uint64_t ExtentMap::FindNextUnmappedOffset(uint64_t file_offset) const {
+  for (auto extent = FindFirstExtent(file_offset);
+       extent != extents_.end() && extent->first <= file_offset; ++extent) {
+    file_offset = extent->first + extent->second.length;
+  }
+  return file_offset;
 }
 
 void ExtentMap::Map(const Extent& extent) {

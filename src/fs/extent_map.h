@@ -14,6 +14,9 @@ class ExtentMap {
   std::vector<Extent> FindExtents(ByteRange file_range = {0, kMaxFileBytes}) const;
   // Returns the unmapped parts of `file_range`, in order.
   std::vector<ByteRange> FindHoles(ByteRange file_range) const;
+  // Return the first mapped or unmapped offset at or after `file_offset`, or kMaxFileBytes.
+  uint64_t FindNextMappedOffset(uint64_t file_offset) const;
+  uint64_t FindNextUnmappedOffset(uint64_t file_offset) const;
   size_t GetExtentCount() const { return extents_.size(); }
   uint64_t GetMappedBytes() const { return mapped_bytes_; }
 
@@ -22,7 +25,12 @@ class ExtentMap {
   void UnmapTail(uint64_t file_offset);
 
  private:
-  std::map<uint64_t, ByteRange> extents_;  // By file offset.
+  using RangeMap = std::map<uint64_t, ByteRange>;  // By file offset.
+
+  // Returns the first extent that ends after `file_offset`.
+  RangeMap::const_iterator FindFirstExtent(uint64_t file_offset) const;
+
+  RangeMap extents_;
   uint64_t mapped_bytes_ = 0;
 };
 

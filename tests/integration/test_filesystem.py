@@ -24,6 +24,7 @@ pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse
 MIB = 1 << 20
 GIB = 1 << 30
 PAGE_BYTES = 16384
+RUN_AS_NOBODY = ("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups")
 
 
 @pytest.fixture
@@ -111,10 +112,36 @@ def test_owners_and_modes_are_enforced(writer: Mount) -> None:
     path = writer.path / "file"
     path.write_text("contents")
     path.chmod(0o600)
-    command = ("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "cat", path)
+    command = (*RUN_AS_NOBODY, "cat", path)
     assert "Permission denied" in run_program(*command, check=False).stderr
     os.chown(path, 65534, 65534)
     assert run_program(*command).stdout == "contents"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changes the user")
+def test_unprivileged_write_clears_set_id_bits(writer: Mount) -> None:
+    path = writer.path / "file"
+    path.touch()
+    path.chmod(0o6777)
+    run_program(*RUN_AS_NOBODY, "sh", "-c", 'echo text >> "$0"', path)
+    assert run_program("stat", "--format=%a", path).stdout == "777\n"
+
+
+def test_seek_finds_data_and_holes(writer: Mount, reader: Mount) -> None:
+    with open_descriptor(writer.path / "file") as descriptor:
+        os.pwrite(descriptor, b"a", 0)
+        os.pwrite(descriptor, b"b", GIB)
+        os.ftruncate(descriptor, 2 * GIB)
+        os.fsync(descriptor)
+    with open_descriptor(reader.path / "file", os.O_RDONLY) as descriptor:
+        assert os.lseek(descriptor, 5, os.SEEK_DATA) == 5
+        assert os.lseek(descriptor, 5, os.SEEK_HOLE) == 65536
+        assert os.lseek(descriptor, MIB, os.SEEK_HOLE) == MIB
+        assert os.lseek(descriptor, MIB, os.SEEK_DATA) == GIB
+        last_hole = os.lseek(descriptor, GIB, os.SEEK_HOLE)
+        assert GIB < last_hole <= GIB + 16 * MIB
+        assert get_errno(os.lseek, descriptor, last_hole, os.SEEK_DATA) == errno.ENXIO
+        assert get_errno(os.lseek, descriptor, 2 * GIB, os.SEEK_HOLE) == errno.ENXIO
 
 
 def test_locks_exclude_other_processes(writer: Mount) -> None:

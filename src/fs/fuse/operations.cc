@@ -93,6 +93,10 @@ void RequestHandler::AddReadOperations(fuse_lowlevel_ops& operations) {
                        fuse_file_info*) {
     Dispatch<&RequestHandler::Read, kRead>(request, inode, MakeRange(offset, size));
   };
+  operations.lseek = [](fuse_req_t request, fuse_ino_t inode, off_t offset, int whence,
+                        fuse_file_info*) {
+    Dispatch<&RequestHandler::Seek, kRead>(request, inode, offset, whence);
+  };
   operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     Dispatch<&RequestHandler::OpenDirectory, kRead>(request, *file);
   };

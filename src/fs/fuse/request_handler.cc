@@ -38,7 +38,8 @@ struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
 
 }  // namespace
 
-void RequestHandler::Attach(FileSystem& file_system, Writer* writer) {
+void RequestHandler::Attach(fuse_session* session, FileSystem& file_system, Writer* writer) {
+  session_ = session;
   file_system_ = &file_system;
   writer_ = writer;
 }
@@ -133,6 +134,21 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
   co_return kReplied;
 }
 
+Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_t offset,
+                                 int whence) {
+  if (const Errno error = co_await file_system_->Refresh()) co_return error;
+  const Inode* inode = GetMetadata().FindInode(number);
+  if (inode == nullptr) co_return ESTALE;
+  const uint64_t size_bytes = inode->attributes.size_bytes;
+  if (offset >= size_bytes) co_return ENXIO;
+  const uint64_t result = whence == SEEK_DATA
+                              ? inode->extents.FindNextMappedOffset(offset)
+                              : std::min(inode->extents.FindNextUnmappedOffset(offset), size_bytes);
+  if (whence == SEEK_DATA && result >= size_bytes) co_return ENXIO;
+  fuse_reply_lseek(request, static_cast<off_t>(result));
+  co_return kReplied;
+}
+
 Task<Errno> RequestHandler::OpenDirectory(fuse_req_t request, fuse_file_info file) {
   file.fh = next_directory_handle_++;
   fuse_reply_open(request, &file);
@@ -221,9 +237,23 @@ Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber num
   co_return co_await GetAttributes(request, number);
 }
 
+// Without the page cache, the kernel leaves this to the server.
+Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
+  const Inode* inode = GetMetadata().FindInode(number);
+  const uint32_t mode = inode == nullptr ? 0 : inode->attributes.mode;
+  const uint32_t bits = mode & (mode & S_IXGRP ? S_ISUID | S_ISGID : S_ISUID);
+  if (bits == 0) co_return 0;
+  const Errno error = co_await writer_->ChangeAttributes(number, {.permissions = mode & ~bits});
+  fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);  // Only the attributes.
+  co_return error;
+}
+
 Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
                                   Buffer data, int open_flags) {
   const size_t data_bytes = data.size();
+  if (fuse_req_ctx(request)->uid != 0) {
+    if (const Errno error = co_await ClearSetIdBits(number)) co_return error;
+  }
   if (const Errno error = co_await writer_->Write(number, offset, std::move(data))) co_return error;
   // Without the page cache, the kernel sends no fsync for O_DSYNC. O_SYNC includes that bit.
   if (open_flags & O_DSYNC) {

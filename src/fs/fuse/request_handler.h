@@ -17,7 +17,7 @@ class RequestHandler {
   static fuse_lowlevel_ops MakeOperations();
 
   // Precedes the first request. `writer` is `file_system`, or null for a read-only mount.
-  void Attach(FileSystem& file_system, Writer* writer);
+  void Attach(fuse_session* session, FileSystem& file_system, Writer* writer);
   Task<> WaitForActiveCountAtMost(size_t count);
   void CancelRequests() { requests_.CancelAll(); }
 
@@ -50,6 +50,8 @@ class RequestHandler {
   Task<Errno> Open(fuse_req_t request, InodeNumber number, fuse_file_info file);
   Task<Errno> Release(fuse_req_t request, InodeNumber number);
   Task<Errno> Read(fuse_req_t request, InodeNumber number, ByteRange range);
+  // `whence` is SEEK_DATA or SEEK_HOLE; the kernel handles the others.
+  Task<Errno> Seek(fuse_req_t request, InodeNumber number, uint64_t offset, int whence);
   Task<Errno> OpenDirectory(fuse_req_t request, fuse_file_info file);
   Task<Errno> ReadDirectory(fuse_req_t request, InodeNumber number, uint64_t handle,
                             size_t first_index, size_t max_bytes);
@@ -70,10 +72,12 @@ class RequestHandler {
 
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
+  Task<Errno> ClearSetIdBits(InodeNumber number);
   void SetCachePolicy(InodeNumber number, fuse_file_info& file) const;
   double GetCacheTimeoutSeconds() const;
   const Metadata& GetMetadata() const { return file_system_->GetMetadata(); }
 
+  fuse_session* session_ = nullptr;
   FileSystem* file_system_ = nullptr;
   Writer* writer_ = nullptr;
   std::unordered_set<InodeNumber> cached_inodes_;  // Those opened with the kernel's page cache.

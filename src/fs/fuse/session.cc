@@ -76,7 +76,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::Mount(const MountOptions& opti
 }
 
 Task<Status> FuseSession::Serve(IoThread& thread, FileSystem& file_system, Writer* writer) {
-  handler_->Attach(file_system, writer);
+  handler_->Attach(session_, file_system, writer);
   ReceiveBuffer buffer;
   while (true) {
     co_await handler_->WaitForActiveCountAtMost(kMaxActiveRequests - kMaxRequestBatch);
