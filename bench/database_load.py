@@ -1,83 +1,60 @@
 #!/usr/bin/python3
 """Measures PostgreSQL and MariaDB on a Cleat mount, on the local disk and on Ceph RBD.
 
-Ceph needs root, for ext4 on a loop device over rbd-fuse. See docs/filesystem.md.
+Each storage runs alone, on a copy of the same database. Ceph needs root. See docs/filesystem.md.
 """
 
 import argparse
 import os
+import shutil
 import statistics
 import sys
 import tempfile
+import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
-from suite.ceph_cluster import CephCluster
-from suite.cleat_cluster import CleatCluster
 from suite.databases import (TIMEOUT_S, Database, DatabaseSettings, LoadResult, MariaDb, PostgreSql,
                              Workload)
-from suite.model import BenchmarkError, RunSettings
-from suite.processes import Command, install_packages, run_command, start_command, wait_until
+from suite.model import BenchmarkError
+from suite.mounts import mount_ceph, mount_cleat
+from suite.processes import run_command
 
 DATABASES: dict[str, type[Database]] = {"postgresql": PostgreSql, "mariadb": MariaDb}
-CEPH_IMAGE_MIB = 6144
-WARMUP_S = 3
+STORAGES = ("cleat", "local", "ceph")
+WARMUP_S = 1
+# By database name and workload, then by storage.
+Results = dict[tuple[str, Workload], dict[str, list[LoadResult]]]
 
 
 @contextmanager
-def run_fuse_program(command: Command, mount_point: Path) -> Iterator[None]:
-    mount_point.mkdir()
-    with start_command(command) as process:
-        wait_until(lambda: process.poll() is not None or os.path.ismount(mount_point),
-                   f"{mount_point} is mounted")
-        if process.poll() is not None:
-            raise BenchmarkError(f"{command[0]} exited: {process.communicate()[1]}")
-        try:
-            yield
-        finally:
-            run_command("fusermount3", "-uz", mount_point)
-            process.communicate(timeout=TIMEOUT_S)
-
-
-@contextmanager
-def open_cleat(directory: Path, arguments: argparse.Namespace) -> Iterator[Path]:
-    cluster = CleatCluster(arguments.program, directory / "cluster", RunSettings(0, 0, 0))
-    with cluster.start_cluster([]):
-        [name] = cluster.create_volumes(1, 12)
-        run_command(*cluster.client_command, "mkfs", name)
-        path = directory / "mount"
-        with run_fuse_program([*cluster.client_command, "mount", name, path], path):
+def open_storage(storage: str, directory: Path, arguments: argparse.Namespace) -> Iterator[Path]:
+    directory.mkdir()
+    if storage == "cleat":
+        with mount_cleat(arguments.program, directory) as (path, _):
             yield path
-        run_command(*cluster.client_command, "fsck", name)
-
-
-@contextmanager
-def open_local(directory: Path, arguments: argparse.Namespace) -> Iterator[Path]:
-    yield directory
-
-
-@contextmanager
-def open_ceph(directory: Path, arguments: argparse.Namespace) -> Iterator[Path]:
-    install_packages("rbd-fuse", "e2fsprogs")
-    images, path = directory / "images", directory / "mount"
-    cluster = CephCluster(directory / "cluster", RunSettings(0, 0, CEPH_IMAGE_MIB))
-    command: Command = ["rbd-fuse", "-f", "-c", directory / "cluster/ceph.conf", "-p", "rbd",
-                        "-o", "big_writes,direct_io", images]
-    with cluster.start_cluster(), run_fuse_program(command, images):
-        os.listdir(images)  # rbd-fuse finds its images here.
-        run_command("mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0,nodiscard",
-                    images / "bench")
-        path.mkdir()
-        run_command("mount", "-o", "loop,noatime", images / "bench", path)
-        try:
+    elif storage == "ceph":
+        with mount_ceph(directory, 1024 + arguments.cache_mib + 50 * arguments.scale) as path:
             yield path
-        finally:
-            run_command("umount", path)
+    else:
+        yield directory
+    shutil.rmtree(directory)
 
 
-SYSTEMS = {"cleat": open_cleat, "local": open_local, "ceph": open_ceph}
+def create_template(database: Database, directory: Path) -> None:
+    with database.start_server(directory):
+        pass
+
+
+def copy_durably(source: Path, target: Path) -> None:
+    """Writes every byte, so that no commit has to allocate log space, as in steady state."""
+    run_command("cp", "--archive", "--sparse=never", "--reflink=never", source, target,
+                timeout_s=TIMEOUT_S)
+    run_command("sync", "--file-system", target)
+    run_command("sync", *target.rglob("*"))  # syncfs(2) does not reach a FUSE server.
 
 
 def run_load(database: Database, workload: Workload, client_count: int,
@@ -86,32 +63,60 @@ def run_load(database: Database, workload: Workload, client_count: int,
     return database.parse_load_result(run_command(*command, timeout_s=duration_s + TIMEOUT_S))
 
 
+def measure_database(database: Database, data_directory: Path,
+                     arguments: argparse.Namespace) -> Iterator[tuple[Workload, LoadResult]]:
+    with database.start_server(data_directory) as server:
+        database.fill_cache()
+        for workload in Workload:
+            run_load(database, workload, arguments.clients, WARMUP_S)
+            yield workload, run_load(database, workload, arguments.clients, arguments.duration_s)
+            if workload is Workload.OLTP and not database.keeps_oltp_invariant():
+                raise BenchmarkError(f"the tables in {data_directory} are inconsistent")
+        # A clean shutdown would write the whole cache, for a copy that is deleted.
+        server.send_signal(database.abort_signal)
+        server.wait()
+
+
+def measure_storages(directory: Path, arguments: argparse.Namespace) -> Results:
+    databases = [DATABASES[name](directory / f"{name}-run",
+                                 DatabaseSettings(arguments.scale, arguments.cache_mib, True))
+                 for name in arguments.databases]
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda item: create_template(item, directory / item.name), databases))
+    results: Results = defaultdict(lambda: defaultdict(list))
+    for storage in arguments.storages * arguments.repeats:
+        start_time = time.monotonic()
+        has_atomic_pages = storage == "cleat" or not arguments.protect_peer_pages
+        with open_storage(storage, directory / storage, arguments) as root:
+            for database in databases:
+                copy_durably(directory / database.name, root / database.name)
+            for database in databases:
+                database.settings = DatabaseSettings(arguments.scale, arguments.cache_mib,
+                                                     has_atomic_pages)
+                for workload, result in measure_database(database, root / database.name, arguments):
+                    results[database.name, workload][storage].append(result)
+        print(f"Measured {storage} in {time.monotonic() - start_time:.0f} s", file=sys.stderr)
+    return results
+
+
 def format_values(values: list[float], precision: int) -> str:
     median, low, high = (f"{value:,.{precision}f}"
                          for value in (statistics.median(values), min(values), max(values)))
-    return f"{median} ({low} to {high})"
+    return median if len(values) == 1 else f"{median} ({low} to {high})"
 
 
-def measure_database(name: str, roots: dict[str, Path], directory: Path,
-                     arguments: argparse.Namespace) -> None:
-    """Runs the systems alternately, and prints a table row for each workload and system."""
-    results: dict[tuple[str, str], list[LoadResult]] = defaultdict(list)
-    with ExitStack() as servers:
-        databases = {}
-        for system, root in roots.items():
-            settings = DatabaseSettings(arguments.scale, arguments.cache_mib, system == "cleat")
-            databases[system] = DATABASES[name](directory / f"{name}-{system}", settings)
-            servers.enter_context(databases[system].start_server(root / name))
-        for workload in Workload:
-            for system, database in list(databases.items()) * arguments.repeats:
-                run_load(database, workload, arguments.clients, WARMUP_S)
-                results[workload.value, system].append(
-                    run_load(database, workload, arguments.clients, arguments.duration_s))
-    for (workload_name, system), runs in results.items():
-        rates = format_values([run.transactions_per_second for run in runs], 0)
-        latencies = format_values([run.p99_ms for run in runs], 2)
-        print(f"| {DATABASES[name].name} | {workload_name} | {system} | {rates} | {latencies} |",
-              flush=True)
+def print_results(results: Results) -> None:
+    print("| Database | Workload | Storage | Transactions/s | p99, ms | Cleat's rate ÷ this |")
+    print("| --- " * 6 + "|")
+    for (name, workload), runs_by_storage in results.items():
+        rates = {storage: [run.transactions_per_second for run in runs]
+                 for storage, runs in runs_by_storage.items()}
+        for storage, runs in runs_by_storage.items():
+            ratios = [cleat / rate for cleat, rate in zip(rates.get("cleat", []), rates[storage])]
+            cells = [name, workload.value, storage, format_values(rates[storage], 0),
+                     format_values([run.p99_ms for run in runs], 2),
+                     format_values(ratios, 2) if ratios and storage != "cleat" else ""]
+            print(f"| {' | '.join(cells)} |")
 
 
 def main() -> int:
@@ -119,30 +124,26 @@ def main() -> int:
     parser.add_argument("--program", type=Path, default=Path("build/bin/cleat"))
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="on the disk to measure, and reachable by every user")
-    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
+    parser.add_argument("--storages", nargs="+", choices=STORAGES, default=list(STORAGES))
     parser.add_argument("--databases", nargs="+", choices=DATABASES, default=list(DATABASES))
     parser.add_argument("--clients", type=int, default=16)
-    parser.add_argument("--scale", type=int, default=20, help="units of about 20 MB")
-    parser.add_argument("--cache-mib", type=int, default=1024)
-    parser.add_argument("--duration-s", type=int, default=10)
-    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--scale", type=int, default=16, help="units of about 20 MB")
+    parser.add_argument("--cache-mib", type=int, default=768, help="also the size of InnoDB's log")
+    parser.add_argument("--duration-s", type=int, default=6)
+    parser.add_argument("--repeats", type=int, default=1, help="prints the median and the range")
+    parser.add_argument("--protect-peer-pages", action="store_true",
+                        help="full-page writes and the doublewrite buffer, except on Cleat")
     arguments = parser.parse_args()
-    print(f"Load average at the start: {os.getloadavg()[0]:.1f}. Median (range) of the runs.\n")
-    print("| Database | Workload | Storage | Transactions/s | p99, ms |\n" + "| --- " * 5 + "|")
+    load_average = os.getloadavg()[0]
     try:
-        with ExitStack() as stack:
-            directory = Path(stack.enter_context(
-                tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory)))
-            directory.chmod(0o755)
-            roots = {}
-            for system in arguments.systems:
-                (directory / system).mkdir()
-                roots[system] = stack.enter_context(SYSTEMS[system](directory / system, arguments))
-            for name in arguments.databases:
-                measure_database(name, roots, directory, arguments)
+        with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
+            os.chmod(directory, 0o755)
+            results = measure_storages(Path(directory), arguments)
     except BenchmarkError as error:
         print(f"error: {error}", file=sys.stderr)
         return 1
+    print(f"Load average at the start: {load_average:.1f}\n")
+    print_results(results)
     return 0
 
 

@@ -19,6 +19,7 @@ POSTGRESQL_PROGRAMS = Path("/usr/lib/postgresql/15/bin")
 TIMEOUT_S = 1800
 # Neither server runs as root.
 NOBODY_ID = 65534
+SYSBENCH_INDEXES = ("PRIMARY", "k_1")
 
 
 class Workload(Enum):
@@ -118,6 +119,14 @@ class Database(ABC):
     def load_tables(self) -> None: ...
 
     @abstractmethod
+    def fill_cache(self) -> None:
+        """Reads the tables and indexes into the server's cache."""
+
+    @abstractmethod
+    def keeps_oltp_invariant(self) -> bool:
+        """Returns whether the tables are as whole OLTP transactions leave them."""
+
+    @abstractmethod
     def make_load_command(self, workload: Workload, client_count: int,
                           duration_s: int) -> Command: ...
 
@@ -137,6 +146,7 @@ class PostgreSql(Database):
         return [POSTGRESQL_PROGRAMS / "postgres", "-D", data_directory, "-p", 5432,
                 "-k", self.runtime_directory, "--listen_addresses=",
                 f"--shared_buffers={self.settings.cache_mib}MB",
+                f"--min_wal_size={self.settings.cache_mib + 32}MB",
                 f"--full_page_writes={not self.settings.has_atomic_pages}"]
 
     def make_tool_command(self, program: str, *arguments: str | int) -> Command:
@@ -151,6 +161,16 @@ class PostgreSql(Database):
         run_command(*self.make_tool_command("pgbench", "--initialize", "--quiet", "--scale",
                                             self.settings.scale, "postgres"), timeout_s=TIMEOUT_S)
         self.run_query("CREATE TABLE inserts (client int); CHECKPOINT")
+
+    def fill_cache(self) -> None:
+        self.run_query("CREATE EXTENSION IF NOT EXISTS pg_prewarm; SELECT pg_prewarm(oid) "
+                       "FROM pg_class WHERE relname LIKE 'pgbench%'")
+
+    def keeps_oltp_invariant(self) -> bool:
+        columns = {"accounts": "abalance", "tellers": "tbalance", "branches": "bbalance",
+                   "history": "delta"}
+        return len({self.run_query(f"SELECT sum({column}) FROM pgbench_{table}")
+                    for table, column in columns.items()}) == 1
 
     def make_load_command(self, workload: Workload, client_count: int, duration_s: int) -> Command:
         script = self.runtime_directory / "insert.sql"
@@ -202,6 +222,17 @@ class MariaDb(Database):
 
     def load_tables(self) -> None:
         run_command(*self._make_sysbench_command("oltp_write_only", "prepare"), timeout_s=TIMEOUT_S)
+
+    def _count_rows(self, index: str) -> int:
+        return int(self.run_query(f"SELECT count(*) FROM sbtest1 FORCE INDEX ({index})"))
+
+    def fill_cache(self) -> None:
+        for index in SYSBENCH_INDEXES:
+            self._count_rows(index)
+
+    def keeps_oltp_invariant(self) -> bool:
+        # Each transaction deletes a row and inserts it again.
+        return all(self._count_rows(index) == self.get_row_count() for index in SYSBENCH_INDEXES)
 
     def make_load_command(self, workload: Workload, client_count: int, duration_s: int) -> Command:
         return self._make_sysbench_command(

@@ -118,10 +118,7 @@ def test_postgresql_keeps_commits(cluster: Cluster, directory: Path) -> None:
             ledger.check_rows()
             row_count = int(database.run_query("SELECT count(*) FROM pgbench_history"))
             assert 0 < acknowledged_count <= row_count <= acknowledged_count + CLIENT_COUNT
-            sums = {database.run_query(f"SELECT sum({column}) FROM pgbench_{table}")
-                    for table, column in (("accounts", "abalance"), ("tellers", "tbalance"),
-                                          ("branches", "bbalance"), ("history", "delta"))}
-            assert len(sums) == 1
+            assert database.keeps_oltp_invariant()
             run_program(*database.make_tool_command(
                 "pg_amcheck", "--install-missing", "--heapallindexed", "postgres"))
         run_program(POSTGRESQL_PROGRAMS / "pg_checksums", "--check", mount.path / "data")
@@ -135,9 +132,7 @@ def test_mariadb_keeps_commits(cluster: Cluster, directory: Path) -> None:
     with mount_volume(cluster.config, VOLUME) as mount:
         with database.start_server(mount.path / "data"):
             ledger.check_rows()
-            # Each transaction deletes a row and inserts it again.
-            row_count = int(database.run_query("SELECT count(*) FROM sbtest1"))
-            assert row_count == database.get_row_count()
+            assert database.keeps_oltp_invariant()
             # During a purge, the check warns of records that are about to be removed, on any disk.
             database.run_query("SET GLOBAL innodb_max_purge_lag_wait=0")
             assert database.run_query("CHECK TABLE sbtest1, ledger EXTENDED").split() == [
