@@ -16,7 +16,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # A directory may link only to those before it.
-foreach(directory base io rpc replication store chunkserver controller client nbd fs cli)
+foreach(directory base metrics io rpc replication store chunkserver controller client nbd fs cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
     add_subdirectory(src/${directory})
   endif()

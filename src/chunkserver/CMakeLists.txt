@@ -1,1 +1,1 @@
-cleat_add_library(cleat_chunkserver cleat_store cleat_rpc cleat_replication)
+cleat_add_library(cleat_chunkserver cleat_metrics cleat_store cleat_rpc cleat_replication)

@@ -76,6 +76,19 @@ ShardReport ChunkTable::BuildReport() {
   return report;
 }
 
+ShardMetrics ChunkTable::CollectMetrics() const {
+  ShardMetrics metrics{.counters = context_.metrics,
+                       .store = context_.store.GetStats(),
+                       .has_lease = context_.Now() < context_.lease_expiry,
+                       .is_low_on_space = context_.store.IsLowOnSpace(),
+                       .replica_count = active_chunks_.size()};
+  for (const auto& [id, entry] : entries_) {
+    const Primary* primary = entry.chunk ? entry.chunk->GetPrimary() : nullptr;
+    if (primary != nullptr) primary->AddMetrics(metrics);
+  }
+  return metrics;
+}
+
 void ChunkTable::Stop() {
   is_stopped_ = true;
   for (auto& [id, entry] : entries_) {

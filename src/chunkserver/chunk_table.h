@@ -21,6 +21,7 @@ class ChunkTable {
   // See ShardControl.
   Status ApplyAssignment(AssignmentUpdate update);
   ShardReport BuildReport();
+  ShardMetrics CollectMetrics() const;
   // After a disk failure: answers nothing more.
   void Stop();
 

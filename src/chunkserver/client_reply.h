@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/rpc.h"
+#include "chunkserver/shard_context.h"
 
 namespace cleat {
 
@@ -8,23 +8,49 @@ namespace cleat {
 // has stopped, it answers kNotPrimary so that the client need not wait for a timeout.
 class ClientReply {
  public:
-  explicit ClientReply(Responder responder) : responder_(std::move(responder)) {}
-  ClientReply(ClientReply&& other) noexcept : responder_(std::exchange(other.responder_, {})) {}
+  // A successful response is recorded in `latency`, unless that is null.
+  ClientReply(Responder responder, ShardContext& context, BucketCounts* latency)
+      : responder_(std::move(responder)),
+        context_(context),
+        latency_(latency),
+        received_at_(context.Now()) {}
+  ClientReply(ClientReply&& other) noexcept
+      : responder_(std::exchange(other.responder_, {})),
+        context_(other.context_),
+        latency_(other.latency_),
+        received_at_(other.received_at_) {}
   ~ClientReply() {
     if (responder_.GetChannel()) SendStatus(Status(StatusCode::kNotPrimary));
   }
 
   const Channel& GetChannel() const { return *responder_.GetChannel(); }
 
-  void SendStatus(const Status& status) { std::exchange(responder_, {}).SendStatus(status); }
+  Instant GetReceiveTime() const { return received_at_; }
+
+  void SendStatus(const Status& status) {
+    std::exchange(responder_, {}).SendStatus(status);
+    RecordOutcome(status.ok());
+  }
 
   template <typename Body>
   void SendResponse(Packet<Body> packet) {
     std::exchange(responder_, {}).SendResponse(std::move(packet));
+    RecordOutcome(true);
   }
 
  private:
+  void RecordOutcome(bool is_success) {
+    if (!is_success) {
+      ++context_.metrics.failed_request_count;
+    } else if (latency_ != nullptr) {
+      latency_->Record(context_.Now() - received_at_);
+    }
+  }
+
   Responder responder_;
+  ShardContext& context_;
+  BucketCounts* latency_;
+  Instant received_at_;
 };
 
 }  // namespace cleat

@@ -105,10 +105,13 @@ Status Follower::CheckCapacity(const RecordHeader& header) {
 
 Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
   const Seq seq = record.header.seq;
+  ShardContext& context = replica_.GetContext();
+  const Instant started_at = context.Now();
   if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
   const ReplicaState& state = replica_.GetState();
   const bool is_whole = state.contiguous_seq >= state.image_valid_at;  // C4
   SendStatus(*channel, is_whole ? seq : 0);
+  context.metrics.log_latency.Record(context.Now() - started_at);
 }
 
 Task<> Follower::DrainBacklog() {

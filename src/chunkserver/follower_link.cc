@@ -55,6 +55,11 @@ bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
   if (is_in_sync_ && status.boot_count != previous.boot_count) context_.events.on_report_changed();
   if (!IsResponsive(now)) next_probe_time_ = now;
   silent_since_.reset();
+  if (timed_seq_ != 0 &&
+      (status.durable_seq == timed_seq_ || status_.contiguous_seq >= timed_seq_)) {
+    context_.metrics.follower_latency.Record(now - timed_since_);
+    timed_seq_ = 0;
+  }
   RaiseNeededSeq(status_.contiguous_seq);
   UpdateInSync(now);
   return status_.sync_step_count != previous.sync_step_count;
@@ -69,6 +74,7 @@ void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, Ins
   }
   SendNotification(channel, kAppend, {{address_, limits, record.header}, record.payload});
   append_time_ = now;
+  if (timed_seq_ == 0) std::tie(timed_seq_, timed_since_) = std::pair(record.header.seq, now);
   sent_retained_seq_ = limits.retained_seq;
   ExpectAnswer(now);
 }

@@ -69,6 +69,9 @@ class FollowerLink {
   Seq deadline_seq_ = 0;
   Instant deadline_ = Instant::min();
   bool is_in_sync_ = false;
+  // One record at a time is timed, for metrics. Zero if none is.
+  Seq timed_seq_ = 0;
+  Instant timed_since_;
 };
 
 }  // namespace cleat

@@ -233,6 +233,7 @@ Task<Result<ImageBlocks>> LogSync::ReadBlocks(SyncSource source, ReadImageReques
       Packet<ImageHeader> response,
       co_await context.rpc.Call(source.channel, kReadImage, {request}, kTransferTimeout));
   permit.reset();
+  context.metrics.copied_bytes += response.payload.size();
   // Each further round may go twice as fast, so the copy overtakes any write rate.
   const uint64_t charged_bytes = response.payload.size() >> std::min(copy_round_count_, 16U);
   if (!is_urgent_) co_await context.copy_rate.Consume(charged_bytes);

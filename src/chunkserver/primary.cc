@@ -116,6 +116,18 @@ PrimaryReport Primary::BuildReport() const {
           .request_bytes = request_bytes_};
 }
 
+void Primary::AddMetrics(ShardMetrics& metrics) const {
+  if (!serving_) return;
+  ++metrics.serving_primary_count;
+  const Seq last_seq = serving_->GetLastSeq();
+  for (const ReplicaGroup::Link& voter : group_.GetVoters()) {
+    const Seq lag = last_seq - std::min(last_seq, voter->GetNeededSeq());
+    metrics.max_follower_lag = std::max(metrics.max_follower_lag, lag);
+  }
+  if (request_count_ == 0) return;
+  metrics.loads.push_back({replica_.GetChunk(), epoch_, request_count_, request_bytes_});
+}
+
 Task<> Primary::Recover(Grant grant) {
   Result<MergedLog> log = co_await RecoverLog(replica_, epoch_, std::move(grant), sync_);
   sync_.SetSources({});

@@ -34,6 +34,7 @@ class Primary {
   void HandleDamagedImage(uint64_t offset);
 
   PrimaryReport BuildReport() const;
+  void AddMetrics(ShardMetrics& metrics) const;
 
  private:
   struct HeldRequest {

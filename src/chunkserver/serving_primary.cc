@@ -149,7 +149,10 @@ void ServingPrimary::Replicate(const Record& record) {
   const CheckpointLimits limits = UpdateCheckpointLimits();
   const Instant now = context_.Now();
   for (const ReplicaGroup::Link& link : group_.GetLinks()) link->SendAppend(record, limits, now);
-  tasks_.Add(AppendLocally(record));
+  tasks_.Add(AppendLocally(record, now));
+  context_.metrics.admission_latency.Record(now - record.received_at);
+  context_.metrics.window_depth.Record(sequencer_.GetUncommittedCount());
+  context_.metrics.written_bytes += record.payload.size();
 }
 
 void ServingPrimary::Publish(Seq seq) {
@@ -161,13 +164,14 @@ bool ServingPrimary::IsLeaseUsable(Instant now) const {
   return now < context_.lease_expiry && group_.IsSupported(now);
 }
 
-Task<> ServingPrimary::AppendLocally(Record record) {
+Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
   const Seq seq = record.header.seq;
   const Task<Status> append = replica_.GetStored().Append(std::move(record));
   // The sequencer is the caller, and must not be entered again from here.
   if (append.IsDone()) co_await context_.runtime.executor.Yield();
   if ((co_await append).ok()) {
     sequencer_.MarkDurable(kLocalMember, seq, replica_.GetState().contiguous_seq);
+    context_.metrics.log_latency.Record(context_.Now() - admitted_at);
   }
 }
 
@@ -192,6 +196,7 @@ Task<> ServingPrimary::ServeRead(ByteRange range, ClientReply reply,
   }
   const uint32_t crc = ComputeCrc32c(data->view());
   if (needs_confirmation) co_await confirmed;
+  context_.metrics.read_bytes += range.length;
   reply.SendResponse(Packet<ReadResponse>{{crc}, *std::move(data)});
 }
 

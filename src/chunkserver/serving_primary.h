@@ -60,7 +60,7 @@ class ServingPrimary final : private Sequencer::Host {
   Status CheckCapacity(uint64_t payload_bytes) const;
   // Whether the disk may hang although no log write shows it: checkpoints or reads do not finish.
   bool IsDiskSuspect(Instant now);
-  Task<> AppendLocally(Record record);
+  Task<> AppendLocally(Record record, Instant admitted_at);
   Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
   Task<Result<Buffer>> ReadWithRepair(ByteRange range);
   Task<> ServeVerify(uint64_t offset, ClientReply reply);

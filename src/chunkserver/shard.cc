@@ -76,6 +76,7 @@ class Shard final : public ShardControl {
   }
 
   ShardReport BuildReport() override { return chunks_.BuildReport(); }
+  ShardMetrics CollectMetrics() const override { return chunks_.CollectMetrics(); }
 
  private:
   void ServeClients() {
@@ -94,14 +95,16 @@ class Shard final : public ShardControl {
     });
     rpc.Serve(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {
       const ByteRange range = request.body.range;
-      RunOnPrimary(request.body.chunk, CheckReadRange(range), range.length, std::move(responder),
+      RunOnPrimary(request.body.chunk, CheckReadRange(range), range.length,
+                   {std::move(responder), context_, &context_.metrics.read_latency},
                    [range](ServingPrimary& primary, ClientReply reply) {
                      primary.Read(range, std::move(reply));
                    });
     });
     rpc.Serve(kVerify, [this](const Packet<VerifyRequest>& request, Responder responder) {
       const uint64_t offset = AlignDown(request.body.offset, kBlockBytes);
-      RunOnPrimary(request.body.chunk, CheckReadRange({offset, 1}), 0, std::move(responder),
+      RunOnPrimary(request.body.chunk, CheckReadRange({offset, 1}), 0,
+                   {std::move(responder), context_, nullptr},
                    [offset](ServingPrimary& primary, ClientReply reply) {
                      primary.Verify(offset, std::move(reply));
                    });
@@ -114,9 +117,13 @@ class Shard final : public ShardControl {
       return;
     }
     const RecordHeader header = decoded->record.header;
+    BucketCounts& latency = SelectLane(header.GetPayloadBytes()) == Lane::kBulk
+                                ? context_.metrics.bulk_write_latency
+                                : context_.metrics.small_write_latency;
     RunOnPrimary(
-        header.chunk, {}, header.GetPayloadBytes(), std::move(responder),
+        header.chunk, {}, header.GetPayloadBytes(), {std::move(responder), context_, &latency},
         [submission = *std::move(decoded)](ServingPrimary& primary, ClientReply reply) mutable {
+          submission.record.received_at = reply.GetReceiveTime();
           submission.on_done = [reply = std::move(reply)](const Status& status) mutable {
             reply.SendStatus(status);
           };
@@ -126,10 +133,9 @@ class Shard final : public ShardControl {
 
   // Calls `handler(ServingPrimary&, ClientReply)`, now or when recovery has finished.
   template <typename Handler>
-  void RunOnPrimary(ChunkId id, Status validity, uint64_t payload_bytes, Responder responder,
+  void RunOnPrimary(ChunkId id, Status validity, uint64_t payload_bytes, ClientReply reply,
                     Handler handler) {
-    if (validity.ok()) validity = CheckVolumeAccess(responder.GetPeer(), id.volume);
-    ClientReply reply(std::move(responder));
+    if (validity.ok()) validity = CheckVolumeAccess(reply.GetChannel().GetPeer(), id.volume);
     const Chunk* chunk = chunks_.FindChunk(id);
     Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
     if (!validity.ok()) {

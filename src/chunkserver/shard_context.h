@@ -32,6 +32,7 @@ struct ShardContext {
   Rpc rpc;
   LanePool lanes;
   Instant lease_expiry = Instant::min();
+  ShardCounters metrics;
 
   ByteBudget waiting_requests{128 * kMiB};  // Held by a primary, not yet admitted.
   ByteBudget append_backlog{64 * kMiB};     // Received by a follower whose log is full.

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "chunkserver/shard_metrics.h"
 #include "io/network.h"
 #include "store/store.h"
 
@@ -149,6 +150,7 @@ class ShardControl {
   // durable version fails with kConflict and has no effect.
   virtual Status ApplyAssignment(AssignmentUpdate update) = 0;
   virtual ShardReport BuildReport() = 0;
+  virtual ShardMetrics CollectMetrics() const = 0;
 };
 
 }  // namespace cleat

@@ -124,6 +124,7 @@ Task<Status> Verifier::ScrubOnce() {
     has_failed = !step.ok();
   }
   CLEAT_COVER("scrub_finished");
+  ++context.metrics.scrub_count;
   co_return Status();
 }
 
@@ -191,6 +192,7 @@ Task<Status> Verifier::RepairBlocks(size_t target, std::vector<ByteRange> ranges
     }
   }
   CLEAT_COVER("blocks_repaired");
+  ++replica_.GetContext().metrics.repair_count;
   co_return Status();
 }
 

@@ -58,6 +58,7 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
     if (deposed->is_lease_expired) CLEAT_COVER("takeover_after_expiry");
     if (!deposed->is_lease_expired) CLEAT_COVER("takeover_after_withdrawal");
   }
+  ++(record.successor_index == kNoIndex ? context.failover_count : context.handover_count);
   SetGrant(context, record, *index, *chunk.nodes[*index]);
   context.writer.WriteChunk(chunk, record, deposed);
   return true;

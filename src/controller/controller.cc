@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/metadata_keys.h"
+#include "controller/node_service.h"
 #include "controller/request_router.h"
 
 namespace cleat {
@@ -10,6 +11,7 @@ namespace {
 
 // The watch reports a vacancy sooner, unless its etcd member is cut off.
 constexpr Duration kVacancyPollInterval = 1s;
+constexpr Duration kMetadataContactLifetime = 3 * kVacancyPollInterval;
 constexpr Duration kElectionRetryDelay = 200ms;
 // Longer than a session lives, so that another controller gets its turn.
 constexpr Duration kUnfitDelay = 5s;
@@ -41,6 +43,11 @@ class ElectedController final : public Controller {
   }
 
   bool IsLeader() const override { return leader_ && leadership_->IsConfirmed(); }
+
+  ControllerMetrics CollectMetrics() const override {
+    if (!IsLeader()) return {runtime_.clock.Now() < leader_key_read_at_ + kMetadataContactLifetime};
+    return {true, leader_->BuildStatus(), ListNodes(leader_->GetContext().state)};
+  }
 
   Task<> Resign() override {
     runner_ = {};
@@ -82,6 +89,7 @@ class ElectedController final : public Controller {
   Task<Result<bool>> TryToLead() {
     CLEAT_CO_ASSIGN_OR_RETURN(const KeyValue key,
                               co_await ReadKey(store_, std::string(kLeaderKey)));
+    leader_key_read_at_ = runtime_.clock.Now();
     if (!first_seen_revision_) first_seen_revision_ = key.mod_revision;
     // This process, or the one that it replaces, need not wait for its own session to expire.
     proto::LeaderRecord holder;
@@ -122,6 +130,7 @@ class ElectedController final : public Controller {
   const ControllerOptions options_;
   proto::LeaderRecord own_record_;
   std::optional<Revision> first_seen_revision_;
+  Instant leader_key_read_at_ = Instant::min();
   bool has_invalid_metadata_ = false;
   Rpc rpc_;
   std::unique_ptr<Leadership> leadership_;

@@ -1,12 +1,22 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "controller/controller_options.h"
 #include "controller/metadata_store.h"
 #include "io/runtime.h"
+#include "rpc/admin.pb.h"
 
 namespace cleat {
+
+// A snapshot of one controller.
+struct ControllerMetrics {
+  bool can_reach_metadata = false;
+  // Only on the leader.
+  std::optional<proto::ClusterStatus> status;
+  proto::NodeList nodes;
+};
 
 // One controller process: a standby that follows the metadata, or the leader. It serves on
 // `runtime`'s network and retries the metadata store for as long as it exists. Create, call and
@@ -20,6 +30,7 @@ class Controller {
   virtual ~Controller() = default;
 
   virtual bool IsLeader() const = 0;
+  virtual ControllerMetrics CollectMetrics() const = 0;
   // Gives up leadership, so that a standby takes over at once, and never campaigns again.
   // Completes within a few seconds. The Task must not outlive the controller.
   virtual Task<> Resign() = 0;

@@ -75,8 +75,10 @@ Task<> Leader::BeginTerm() {
 Task<Result<proto::ClusterStatus>> Leader::GetClusterStatus() {
   const Task<> reviews = reconciler_->WaitForReviews();
   co_await WaitWithTimeout(context_.runtime.clock, reviews, kStatusReviewTimeout);
-  co_return BuildClusterStatus(context_, verifier_);
+  co_return BuildStatus();
 }
+
+proto::ClusterStatus Leader::BuildStatus() const { return BuildClusterStatus(context_, verifier_); }
 
 void Leader::ServeHeartbeat(proto::HeartbeatRequest request, const Responder& responder) {
   if (request.assignment_version() != 0) {

@@ -21,7 +21,9 @@ class Leader {
 
   LeaderContext& GetContext() { return context_; }
   BackupService& GetBackupService() { return backups_; }
+  // Lets pending reviews of chunks finish first.
   Task<Result<proto::ClusterStatus>> GetClusterStatus();
+  proto::ClusterStatus BuildStatus() const;
   // Responds, unless the heartbeat is a duplicate or is late.
   void ServeHeartbeat(proto::HeartbeatRequest request, const Responder& responder);
   void HandleDisconnect(const Channel& channel) { monitor_->HandleDisconnect(channel); }

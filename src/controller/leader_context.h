@@ -32,6 +32,8 @@ struct LeaderContext {
   uint64_t highest_reported_version = 0;
   uint64_t heartbeat_count = 0;
   uint64_t grant_count = 0;
+  uint64_t failover_count = 0;  // Grants after a primary was lost or gave up.
+  uint64_t handover_count = 0;  // Planned ones.
 
   Instant Now() const { return runtime.clock.Now(); }
   bool CanChangeMetadata() const { return !is_frozen && leadership.IsConfirmed(); }

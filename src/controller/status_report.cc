@@ -170,6 +170,8 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   status.set_heartbeat_count(context.heartbeat_count);
   status.set_transaction_count(context.transactions.GetTransactionCount());
   status.set_grant_count(context.grant_count);
+  status.set_failover_count(context.failover_count);
+  status.set_handover_count(context.handover_count);
   return status;
 }
 

@@ -6,6 +6,7 @@
 #include "base/byte_range.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "base/units.h"
 
 namespace cleat {
 
@@ -31,6 +32,7 @@ struct RecordHeader {
 struct Record {
   RecordHeader header;
   Buffer payload;
+  Instant received_at;  // At the primary, for metrics. Neither stored nor sent.
 };
 
 // Checks the type, the range, and the payload's length and checksum.

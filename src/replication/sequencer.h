@@ -54,6 +54,7 @@ class Sequencer {
   Seq GetStableSeq() const { return commits_.GetStableSeq(); }
   Seq GetLastSeq() const { return commits_.GetLastSeq(); }
   bool HasUncommitted() const { return !uncommitted_.empty(); }
+  size_t GetUncommittedCount() const { return uncommitted_.size(); }
   bool HasWaiting() const { return !waiting_.empty(); }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/node/heartbeat_loop.h"
+#include "chunkserver/node/metrics_service.h"
 #include "chunkserver/node/startup.h"
 #include "rpc/heartbeat_methods.h"
 
@@ -44,6 +45,7 @@ class RunningChunkserver final : public Chunkserver {
   }
 
   Task<> Stop(Duration handover_timeout) override {
+    metrics_.Stop();
     Clock& clock = context_.runtime.clock;
     const bool is_serving = context_.applied_version != 0 && runner_.IsRunning();
     if (is_serving) {
@@ -62,6 +64,8 @@ class RunningChunkserver final : public Chunkserver {
     // Calls take effect in order, so no shard's thread uses its host after this.
     co_await StopShards();
   }
+
+  Task<ChunkserverMetrics> CollectMetrics() override { return metrics_.Collect(); }
 
  private:
   Task<> Run() {
@@ -84,6 +88,7 @@ class RunningChunkserver final : public Chunkserver {
   void HandleDiskFailure(const Status& status) {
     if (context_.is_stopping_shards) return;
     CLEAT_COVER("disk_taken_out_of_service");
+    metrics_.NoteDiskFailure();
     spdlog::error("the disk has failed and is out of service: {}", status);
     failure_handler_ = ReportDiskFailure(status);
   }
@@ -95,6 +100,7 @@ class RunningChunkserver final : public Chunkserver {
 
   ChunkserverEvents events_;
   NodeContext context_;
+  MetricsService metrics_{context_};
   std::optional<HeartbeatLoop> heartbeats_;
   Task<> runner_;
   Task<> failure_handler_;

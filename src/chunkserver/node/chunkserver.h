@@ -39,6 +39,14 @@ struct ChunkserverEvents {
   Callback<void(const Status&)> on_fatal_error;
 };
 
+// A snapshot of one chunkserver.
+struct ChunkserverMetrics {
+  std::vector<ShardMetrics> shards;
+  DiskSpace space;
+  bool has_assignment = false;
+  bool has_failed_disk = false;
+};
+
 // A chunkserver's control thread and its shards. Create, call and destroy it on the control thread.
 //
 // The caller must hold an exclusive lock on the data directory, because a new process releases the
@@ -60,6 +68,9 @@ class Chunkserver {
   // Hands this process's primaries over to other members, for at most `handover_timeout`, and then
   // destroys each shard on its own thread. Call once. The Task must not outlive the chunkserver.
   virtual Task<> Stop(Duration handover_timeout) = 0;
+  // Waits for every shard's thread. Not after Stop has been called, and the Task must not outlive
+  // the chunkserver.
+  virtual Task<ChunkserverMetrics> CollectMetrics() = 0;
 };
 
 }  // namespace cleat

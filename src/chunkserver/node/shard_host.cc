@@ -147,6 +147,12 @@ Task<ShardReport> ShardHost::BuildReport() {
   return Call<ShardReport>([](Remote& remote) { return MakeCompletedTask(remote.BuildReport()); });
 }
 
+Task<ShardMetrics> ShardHost::CollectMetrics() {
+  return Call<ShardMetrics>([](Remote& remote) {
+    return MakeCompletedTask(remote.shard ? remote.shard->CollectMetrics() : ShardMetrics());
+  });
+}
+
 bool ShardHost::HasReportChanged() const { return remote_->has_report_changed; }
 uint64_t ShardHost::GetPosition() const { return remote_->position; }
 uint64_t ShardHost::GetStoredVersion() const { return remote_->stored_version; }

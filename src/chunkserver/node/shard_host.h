@@ -20,6 +20,8 @@ class ShardHost {
   Task<> Stop();
   Task<Status> ApplyAssignment(AssignmentUpdate update);
   Task<ShardReport> BuildReport();
+  // All zero unless the shard is running.
+  Task<ShardMetrics> CollectMetrics();
 
   // Whether the shard has signalled a change, or applied a new version, since the last report.
   bool HasReportChanged() const;

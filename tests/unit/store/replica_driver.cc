@@ -44,14 +44,15 @@ bool ReplicaDriver::CheckStatus(const Status& status) const {
 std::string ReplicaDriver::GetContents(ByteRange range, Seq prefix_seq,
                                        const std::set<Seq>& later_seqs) const {
   std::string contents(range.length, '\0');
-  for (const auto& [header, payload] : log_) {
+  for (const Record& record : log_) {
+    const RecordHeader& header = record.header;
     const ByteRange part = header.range.Intersect(range);
     if (part.empty() || (header.seq > prefix_seq && !later_seqs.contains(header.seq))) continue;
     char* output = contents.data() + (part.offset - range.offset);
     if (header.type == RecordType::kDiscard) {
       std::fill_n(output, part.length, 0);
     } else {
-      std::copy_n(payload.data() + (part.offset - header.range.offset), part.length, output);
+      std::copy_n(record.payload.data() + (part.offset - header.range.offset), part.length, output);
     }
   }
   return contents;

@@ -1,0 +1,69 @@
+#include "chunkserver/node/metrics_service.h"
+
+#include "rpc/load_methods.h"
+
+namespace cleat {
+namespace {
+
+// Requests wait for as long as a shard's thread is stuck.
+constexpr size_t kMaxPendingLoadRequests = 32;
+
+void AddCounts(const BucketCounts& histogram, google::protobuf::RepeatedField<uint64_t>& counts) {
+  counts.Resize(BucketCounts::kBucketCount, 0);
+  for (int index = 0; index < counts.size(); ++index) counts[index] += histogram.counts[index];
+}
+
+void AddShardLoad(const ShardMetrics& shard, proto::NodeLoad& load) {
+  const ShardCounters& counters = shard.counters;
+  AddCounts(counters.small_write_latency, *load.mutable_small_write_latency());
+  AddCounts(counters.bulk_write_latency, *load.mutable_bulk_write_latency());
+  AddCounts(counters.read_latency, *load.mutable_read_latency());
+  AddCounts(counters.log_latency, *load.mutable_log_latency());
+  load.set_written_bytes(load.written_bytes() + counters.written_bytes);
+  load.set_read_bytes(load.read_bytes() + counters.read_bytes);
+  load.set_copied_bytes(load.copied_bytes() + counters.copied_bytes);
+  for (const PrimaryLoad& primary : shard.loads) {
+    proto::PrimaryLoad& entry = *load.add_primaries();
+    entry.set_volume_id(primary.chunk.volume.value);
+    entry.set_chunk_index(primary.chunk.index);
+    entry.set_epoch(primary.epoch);
+    entry.set_request_count(primary.request_count);
+    entry.set_request_bytes(primary.request_bytes);
+  }
+}
+
+}  // namespace
+
+MetricsService::MetricsService(NodeContext& context) : context_(context) {
+  context.rpc.Serve(kGetNodeLoad, [this](const Packet<Empty>&, Responder responder) {
+    if (is_stopped_ || pending_request_count_ >= kMaxPendingLoadRequests) {
+      responder.SendStatus({StatusCode::kUnavailable, "the chunkserver is stopping or is stuck"});
+    } else {
+      requests_.Add(ServeLoad(std::move(responder)));
+    }
+  });
+}
+
+Task<ChunkserverMetrics> MetricsService::Collect() {
+  std::vector<Task<ShardMetrics>> tasks;
+  tasks.reserve(context_.shards.size());
+  for (ShardHost& shard : context_.shards) tasks.push_back(shard.CollectMetrics());
+  ChunkserverMetrics metrics{.has_assignment = context_.applied_version != 0,
+                             .has_failed_disk = has_failed_disk_};
+  for (const Task<ShardMetrics>& task : tasks) metrics.shards.push_back(co_await task);
+  if (const Result<DiskSpace> space = context_.disk.GetSpace(); space.ok()) metrics.space = *space;
+  co_return metrics;
+}
+
+Task<> MetricsService::ServeLoad(Responder responder) {
+  ++pending_request_count_;
+  const ChunkserverMetrics metrics = co_await Collect();
+  --pending_request_count_;
+  Packet<proto::NodeLoad> response;
+  response.body.set_process_token(context_.process_token);
+  response.body.set_clock_ns(context_.Now().time_since_epoch().count());
+  for (const ShardMetrics& shard : metrics.shards) AddShardLoad(shard, response.body);
+  responder.SendResponse(std::move(response));
+}
+
+}  // namespace cleat
