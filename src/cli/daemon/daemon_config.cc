@@ -11,6 +11,9 @@
 namespace cleat {
 namespace {
 
+// Every client and chunkserver of the fleet keeps a connection to the leader.
+constexpr size_t kMaxControllerConnections = 65'536;
+
 Result<ConfigTable> LoadConfigFile(const std::filesystem::path& path) {
   CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path resolved_path, ResolveConfigPath(path));
   return ConfigTable::Load(resolved_path);
@@ -23,9 +26,9 @@ std::string ReadAddress(const ConfigTable& table, std::string_view key) {
   return address;
 }
 
-IoOptions ReadServerOptions(const ConfigTable& file) {
+IoOptions ReadServerOptions(const ConfigTable& file, const TransportLimits& defaults = {}) {
   IoOptions options = ReadNetworkOptions(file);
-  TransportLimits& limits = options.limits;
+  TransportLimits& limits = options.limits = defaults;
   const ConfigTable table = file.GetTable("limits");
   table.Read("max_connections", limits.max_inbound_connections);
   table.Read("handshake_timeout", limits.handshake_timeout);
@@ -78,7 +81,7 @@ Result<ControllerConfig> LoadControllerConfig(const std::filesystem::path& path)
   ControllerConfig config;
   file.ReadRequired("name", config.options.name);
   config.listen_address = ReadAddress(file, "listen");
-  config.io = ReadServerOptions(file);
+  config.io = ReadServerOptions(file, {.max_inbound_connections = kMaxControllerConnections});
   config.io.polling = false;
   config.etcd = ReadEtcdOptions(file.GetTable("etcd"));
   ReadSettings(file, ListSettings(config));
