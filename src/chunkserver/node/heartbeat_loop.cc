@@ -152,6 +152,9 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
     co_return response.is_complete() ? changes.status() : Status();
   }
   if (response.is_lease_renewed() && !clock_rate_.IsRateWrong()) {
+    if (lease_expiry_ != Instant::min() && context_.Now() > lease_expiry_) {
+      spdlog::warn("the lease had expired for {} ms", (context_.Now() - lease_expiry_) / 1ms);
+    }
     lease_expiry_ = std::max(lease_expiry_, ComputeHolderExpiry(sent_at, lease_duration));
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await UpdateShards(*std::move(changes)));
