@@ -272,3 +272,13 @@ def test_drain_is_started_without_waiting_and_cancelled(start_cluster):
     assert "chunkserver-1" not in list_replica_nodes(cluster, "v")
     cluster.run("node", "drain", "chunkserver-1", "--cancel")
     wait_until(lambda: get_state() == "up", "the return to service")
+
+
+def test_idle_chunkserver_exits_when_its_files_are_deleted(cluster):
+    write_pattern(cluster.config, cluster.create_volume("v"))
+    node = cluster.get_node(cluster.get_primary("v"))
+    shutil.rmtree(node.data_directory)
+    wait_until(lambda: not cluster.get_node(node.name).running, "the chunkserver's exit")
+    assert "was deleted from the data directory" in cluster.format_log_tails()
+    cluster.start_node_and_wait_until_healthy(node.name)
+    assert_replicas_have_pattern(cluster, "v")

@@ -155,9 +155,11 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
 
   Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) override {
     using OpenResult = Result<std::shared_ptr<File>>;
+    const DiskOperationType type = mode == OpenMode::kCreate ? DiskOperationType::kDirectory
+                                                             : DiskOperationType::kOpenExisting;
     return drive_.Submit<OpenResult>(
-        loop_, nullptr, {.file_name = name},
-        [&drive = drive_, loop = loop_, name, mode]() -> OpenResult {
+        loop_, nullptr, {type, name}, [&drive = drive_, loop = loop_, name, mode]() -> OpenResult {
+          if (drive.DrawError(drive.options_.open_error_probability)) return MakeIoError("open");
           if (!drive.directory_.contains(name)) {
             if (mode == OpenMode::kExisting) return MakeNotFoundError(name);
             drive.ChangeDirectory({.added_name = name, .file = std::make_shared<FileContents>()});
@@ -240,6 +242,17 @@ void SimulatedDrive::CorruptByte(const std::string& name, uint64_t offset) {
   file->GetBlock(offset / kBlockBytes).CopyTo(bytes.data());
   bytes.data()[offset % kBlockBytes] ^= 0x10;
   file->SetBlock(offset / kBlockBytes, {bytes, true}, /*durable=*/true);
+}
+
+size_t SimulatedDrive::DeleteFiles(std::string_view name_suffix) {
+  size_t file_count = 0;
+  for (const std::string& name : ListFileNames()) {
+    if (!name.ends_with(name_suffix)) continue;
+    ChangeDirectory({.removed_name = name});
+    ++file_count;
+  }
+  SyncDirectoryChanges(directory_changes_.size());
+  return file_count;
 }
 
 DriveSnapshot SimulatedDrive::TakeSnapshot() const {

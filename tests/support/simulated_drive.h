@@ -18,12 +18,21 @@ struct DriveOptions {
   LatencyModel latency = {.usual = {20us, 200us}};
   Duration transfer_time_per_kib = 400ns;
   uint64_t capacity_bytes = 1 * kTiB;  // Beyond it, writes to holes fail with kNoSpace.
+  double open_error_probability = 0;
   double read_error_probability = 0;
   double write_error_probability = 0;  // A failed write is applied in part.
   double sync_error_probability = 0;   // A failed sync tears the file's unsynced changes.
 };
 
-enum class DiskOperationType : uint8_t { kRead, kWrite, kSync, kAllocate, kPunchHole, kDirectory };
+enum class DiskOperationType : uint8_t {
+  kRead,
+  kWrite,
+  kSync,
+  kAllocate,
+  kPunchHole,
+  kDirectory,
+  kOpenExisting,
+};
 
 struct DiskOperation {
   DiskOperationType type = DiskOperationType::kDirectory;
@@ -60,6 +69,9 @@ class SimulatedDrive {
 
   // Inverts one bit of the byte at `offset`, durably.
   void CorruptByte(const std::string& name, uint64_t offset);
+  // Durably unlinks each file whose name ends with `name_suffix`, and returns their number. Open
+  // files stay usable.
+  size_t DeleteFiles(std::string_view name_suffix);
   // All that is readable now.
   DriveSnapshot TakeSnapshot() const;
   // Only what every power loss would keep.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/heartbeat_loop.h"
 #include "chunkserver/node/metrics_service.h"
 #include "chunkserver/node/startup.h"
@@ -31,12 +32,15 @@ class RunningChunkserver final : public Chunkserver {
  public:
   RunningChunkserver(ChunkserverThread control, const std::vector<ChunkserverThread>& shards,
                      ChunkserverOptions options, ChunkserverEvents events)
-      : events_(std::move(events)), context_(control, std::move(options)) {
+      : events_(std::move(events)),
+        disk_monitor_(control.runtime->clock, *control.disk),
+        context_(control, std::move(options)) {
     StoreOptions store_options = context_.options.store;
     for (const ChunkserverThread& thread : shards) {
       store_options.shard_index = context_.shards.size();
       context_.shards.emplace_back(
-          context_.runtime, thread, store_options,
+          context_.runtime,
+          ChunkserverThread{thread.runtime, &disk_monitor_.TrackDisk(*thread.disk)}, store_options,
           ShardEvents{[this] { heartbeats_->RequestHeartbeat(); },
                       [this](const Status& status) { HandleDiskFailure(status); }});
     }
@@ -46,6 +50,7 @@ class RunningChunkserver final : public Chunkserver {
 
   Task<> Stop(Duration handover_timeout) override {
     metrics_.Stop();
+    disk_checks_ = {};
     Clock& clock = context_.runtime.clock;
     const bool is_serving = context_.applied_version != 0 && runner_.IsRunning();
     if (is_serving) {
@@ -70,10 +75,30 @@ class RunningChunkserver final : public Chunkserver {
  private:
   Task<> Run() {
     co_await context_.runtime.executor.Yield();  // Create returns before any event.
-    Status status = co_await StartNode(context_);
-    if (status.ok()) status = co_await heartbeats_->Run(std::move(events_.on_ready));
+    Status status = co_await disk_monitor_.TrackExistingFiles();
+    if (status.ok()) status = co_await StartNode(context_);
+    if (status.ok()) {
+      disk_checks_ = MonitorDisk();
+      status = co_await heartbeats_->Run(std::move(events_.on_ready));
+    }
     co_await StopShards();
-    if (events_.on_fatal_error) events_.on_fatal_error(status);
+    ReportFatalError(status);
+  }
+
+  Task<> MonitorDisk() {
+    const Status status = co_await disk_monitor_.WaitForFailure();
+    HandleDiskFailure(status);
+    if (status.code() != StatusCode::kNotFound) co_return;
+    // The disk itself works. The next process rebuilds what is missing, and keeps the rest.
+    CLEAT_COVER("deleted_file_detected");
+    if (failure_handler_.IsRunning()) {
+      co_await WaitWithTimeout(context_.runtime.clock, failure_handler_, kFinalHeartbeatTimeout);
+    }
+    ReportFatalError(status);
+  }
+
+  void ReportFatalError(const Status& status) {
+    if (events_.on_fatal_error) std::exchange(events_.on_fatal_error, nullptr)(status);
   }
 
   Task<> StopShards() {
@@ -99,11 +124,13 @@ class RunningChunkserver final : public Chunkserver {
   }
 
   ChunkserverEvents events_;
+  DiskMonitor disk_monitor_;
   NodeContext context_;
   MetricsService metrics_{context_};
   std::optional<HeartbeatLoop> heartbeats_;
   Task<> runner_;
   Task<> failure_handler_;
+  Task<> disk_checks_;
 };
 
 }  // namespace

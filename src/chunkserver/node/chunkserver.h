@@ -34,8 +34,8 @@ struct ChunkserverEvents {
   // The chunkserver has registered, and its shards have their first assignment.
   Callback<> on_ready;
   // It cannot run: the directory belongs to another cluster or node, has another shard count or
-  // format version, is a copy of a running one, and so on. The process should stop and exit
-  // non-zero. A disk that fails later is not fatal: the process stays to report it.
+  // format version, is a copy of a running one, has lost a file, and so on. The process should stop
+  // and exit non-zero. A disk that fails later is not fatal: the process stays to report it.
   Callback<void(const Status&)> on_fatal_error;
 };
 

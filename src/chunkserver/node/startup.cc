@@ -4,12 +4,12 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/node/checked_file.h"
+#include "chunkserver/node/disk_monitor.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
 namespace {
 
-constexpr std::string_view kIdentityFileName = "identity";
 constexpr std::string_view kLockFileName = "lock";
 constexpr Duration kRegistrationTimeout = 5s;
 constexpr Duration kAttemptTimeout = 2500ms;

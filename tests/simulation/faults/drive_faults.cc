@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "simulation/faults/faults.h"
@@ -197,6 +198,23 @@ Task<> WipeDrive(FaultContext& context) {
   if (!ClaimDamage(context, node)) co_return;
   spdlog::info("fault: wiping the drive of {}", node.GetName());
   co_await ReplaceContents(context, node, {});
+}
+
+Task<> DeleteFiles(FaultContext& context) {
+  co_await context.WaitForLoad();
+  Node& node = DrawDamageTarget(context);
+  if (!node.IsRunning() || !node.is_ready || !ClaimDamage(context, node)) co_return;
+  const uint64_t damage_count = context.damage_count;
+  const auto suffix = context.random.DrawChoice<std::string_view>({"", "", ".log", ".image"});
+  spdlog::info("fault: deleting the files *{} of {}", suffix, node.GetName());
+  node.machine.GetDrive().DeleteFiles(suffix);
+  {
+    // Also on cancellation: nothing would restart a process that exits later.
+    const absl::Cleanup crash = [process = node.process] { process->Crash(); };
+    co_await context.simulation.Sleep(context.DrawDuration());
+  }
+  context.RestartNode(node);
+  co_await ReleaseDamagedNode(context, node, damage_count);
 }
 
 // The snapshot predates a registration, so the boot counter reveals the rollback (M3).

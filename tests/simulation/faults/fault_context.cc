@@ -121,6 +121,7 @@ void FaultContext::RestartNode(Node& node) {
   if (node.IsRunning()) return;
   const StatusCode code = node.fatal_error.code();
   const bool is_expected = node.fatal_error.ok() ||
+                           (code == StatusCode::kNotFound && &node == damaged_node) ||
                            (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
                            (code == StatusCode::kIoError && !failed_drive_nodes.empty());
   if (!is_expected && &node == damaged_node) {

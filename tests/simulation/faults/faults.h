@@ -63,6 +63,8 @@ Task<> FailDrive(FaultContext& context);
 // or failing.
 void ImpairNode(FaultContext& context, Node& node);
 Task<> WipeDrive(FaultContext& context);
+// Deletes the logs, the images or all files under a running process.
+Task<> DeleteFiles(FaultContext& context);
 Task<> RollBackDrive(FaultContext& context);
 // While another node lags, rolls a drive back to a boot after a backup, and restores that backup.
 Task<> RollBackBeforeRestore(FaultContext& context);

@@ -276,7 +276,8 @@ class SeedRun {
     if (faults_->damage_count == 0) {
       paths.insert(paths.end(), {"replica_lost", "disk_identity_replaced", "blocks_repaired",
                                  "store_dropped_damaged_replica", "store_read_found_corruption",
-                                 "store_found_damaged_table_sector"});
+                                 "store_found_damaged_table_sector", "deleted_file_detected",
+                                 "disk_found_unreadable"});
     }
     if (faults_->damage_count == 0 && faults_->failed_drive_nodes.empty())
       paths.emplace_back("store_failed");
