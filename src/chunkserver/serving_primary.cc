@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kLocalMember = 0;
 constexpr Duration kReadStallPeriod = 2s;
+// Limits the rate of epochs if reads fail on every replica.
+constexpr Duration kMinServingTime = 500ms;
 constexpr Duration kWaitingExpiryInterval = 1s;
 constexpr uint64_t kVerifyStepBytes = 2 * kMiB;
 // A client with this much unread gets no more data until it has read some.
@@ -52,7 +54,12 @@ void ServingPrimary::Read(ByteRange range, ClientReply reply) {
 }
 
 void ServingPrimary::Verify(uint64_t offset, ClientReply reply) {
-  tasks_.Add(ServeVerify(offset, std::move(reply)));
+  auto reservation = context_.verify_requests.TryReserve(0);
+  if (!reservation) {
+    reply.SendStatus(Status(StatusCode::kUnavailable, "too many verifications are in progress"));
+    return;
+  }
+  tasks_.Add(ServeVerify(offset, std::move(reply), std::move(reservation)));
 }
 
 void ServingPrimary::HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq) {
@@ -82,6 +89,10 @@ Status ServingPrimary::Poll(Instant now) {
   if (local_stall_.IsStalled(contiguous_seq < sequencer_.GetStableSeq(), contiguous_seq, now)) {
     return {StatusCode::kUnavailable, "the local disk makes no progress"};
   }
+  if (!read_failure_.ok() && now - start_time_ >= kMinServingTime) {
+    CLEAT_COVER("primary_released_after_failed_read");
+    return {StatusCode::kUnavailable, "a local read failed: {}", read_failure_};
+  }
   if (IsDiskSuspect(now)) return {StatusCode::kUnavailable, "reads or writes make no progress"};
   if (confirm_stall_.IsStalled(confirmer_.HasPending(), confirmer_.GetConfirmedRound(), now)) {
     return {StatusCode::kUnavailable, "no backup confirms reads"};
@@ -94,8 +105,8 @@ Status ServingPrimary::Poll(Instant now) {
 
 bool ServingPrimary::IsBusy() const {
   return HasUncommitted() || sequencer_.HasWaiting() || confirmer_.HasPending() ||
-         lacked_support_ || refused_bytes_ || read_counts_[0] + read_counts_[1] > 0 ||
-         replica_.GetState().contiguous_seq < GetLastSeq();
+         lacked_support_ || refused_bytes_ || !read_failure_.ok() ||
+         read_counts_[0] + read_counts_[1] > 0 || replica_.GetState().contiguous_seq < GetLastSeq();
 }
 
 CheckpointLimits ServingPrimary::UpdateCheckpointLimits() {
@@ -209,18 +220,22 @@ Task<Result<Buffer>> ServingPrimary::ReadWithRepair(ByteRange range) {
     --read_count;
     if (data.ok()) co_return data;
     Status status = data.status();
-    if (status.code() == StatusCode::kCorruptData && !replica_.GetState().is_damaged) {
+    if (status.code() == StatusCode::kCorruptData && !replica_.GetState().is_damaged &&
+        attempts_left > 0) {
       CLEAT_COVER("read_found_damage");
-      status = attempts_left == 0 ? status : co_await verifier_.RepairLocal(range);
+      status = co_await verifier_.RepairLocal(range);
       if (status.ok()) continue;
       if (status.code() == StatusCode::kCorruptData) co_return status;
     }
     // Another replica, or a later attempt, can serve it.
+    if (std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsInSync)) read_failure_ = status;
     co_return Status(StatusCode::kUnavailable, "{}", status);
   }
 }
 
-Task<> ServingPrimary::ServeVerify(uint64_t offset, ClientReply reply) {
+Task<> ServingPrimary::ServeVerify(uint64_t offset, ClientReply reply,
+                                   ByteBudget::Reservation reservation) {
+  const ByteBudget::Reservation held = std::move(reservation);
   const Result<Verifier::Step> step = co_await verifier_.VerifyStep(offset, kVerifyStepBytes);
   if (!step.ok()) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "{}", step.status()));

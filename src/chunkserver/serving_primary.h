@@ -63,7 +63,7 @@ class ServingPrimary final : private Sequencer::Host {
   Task<> AppendLocally(Record record, Instant admitted_at);
   Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
   Task<Result<Buffer>> ReadWithRepair(ByteRange range);
-  Task<> ServeVerify(uint64_t offset, ClientReply reply);
+  Task<> ServeVerify(uint64_t offset, ClientReply reply, ByteBudget::Reservation reservation);
 
   Replica& replica_;
   ShardContext& context_;
@@ -74,6 +74,8 @@ class ServingPrimary final : private Sequencer::Host {
   bool is_admitting_ = true;
   bool lacked_support_ = false;            // A request has been delayed for lack of it.
   std::optional<uint64_t> refused_bytes_;  // Of a request that the log has no room for.
+  Status read_failure_;  // Of a local read that another replica may be able to serve.
+  Instant start_time_ = context_.Now();
   uint64_t commit_count_ = 0;
   // Disk reads in progress, by the parity of the period in which they began.
   std::array<uint32_t, 2> read_counts_{};

@@ -37,6 +37,7 @@ struct ShardContext {
   ByteBudget waiting_requests{128 * kMiB};  // Held by a primary, not yet admitted.
   ByteBudget append_backlog{64 * kMiB};     // Received by a follower whose log is full.
   ByteBudget reads{64 * kMiB};
+  ByteBudget verify_requests{kMiB};
   Semaphore bulk_read_bytes{2 * kMaxRequestBytes};
   Semaphore background_transfers{4};  // Fetches and copy steps, other than urgent ones.
   Semaphore urgent_transfers{32};
