@@ -134,7 +134,7 @@ Task<> Follower::DrainBacklog() {
 Task<> Follower::StartEpoch(MergedLog log) {
   const Status status = co_await sync_.StartEpoch(std::move(log));
   SendStatus(*primary_channel_, 0);
-  if (status.ok()) co_return;
+  if (status.ok()) co_return replica_.ResetSyncTimeouts();
   spdlog::debug("chunk {}: starting epoch {} failed: {}", replica_.GetChunk(), epoch_, status);
   co_await Sleep(replica_.GetContext().runtime.clock, kSyncRetryDelay);
 }
@@ -151,6 +151,7 @@ Task<> Follower::CatchUp() {
       if (!replica_.GetState().copy) co_return;
     }
   }
+  replica_.ResetSyncTimeouts();
 }
 
 void Follower::SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId primary_id,

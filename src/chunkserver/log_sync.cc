@@ -55,6 +55,7 @@ std::vector<Record> MakeNoops(ChunkId chunk, const MergedLog& log, const LogRuns
 
 Task<Status> LogSync::StartEpoch(MergedLog log) {
   StoredReplica& stored = replica_.GetStored();
+  is_starting_ = true;
   // The seal also waits for the appends of any cancelled attempt.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica_.Seal(epoch_));
   CLEAT_CO_RETURN_IF_ERROR(
@@ -128,8 +129,9 @@ Task<Result<std::vector<Record>>> LogSync::FetchRecords(LogRuns runs) {
     const auto response = co_await replica_.GetContext().rpc.Call(
         source.channel, kFetch,
         {.body = GetAddress(source), .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(runs))},
-        kTransferTimeout);
+        replica_.ScaleSyncTimeout(kTransferTimeout));
     if (!response.ok()) {
+      if (response.status().code() == StatusCode::kTimeout) replica_.DoubleSyncTimeouts();
       if (response.status().code() != StatusCode::kNotFound) failure = response.status();
       continue;
     }

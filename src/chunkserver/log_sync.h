@@ -25,6 +25,7 @@ class LogSync {
   // An urgent sync ignores the copy budget, and may use the log's reserved space.
   void SetUrgent(bool is_urgent) { is_urgent_ = is_urgent; }
   uint32_t GetStepCount() const { return step_count_; }
+  bool IsStarting() const { return is_starting_; }
   bool IsCopying() const { return is_copying_; }
 
   // Makes `log` durable and starts its epoch.
@@ -50,6 +51,7 @@ class LogSync {
   Epoch epoch_;
   std::vector<SyncSource> sources_;
   bool is_urgent_ = false;
+  bool is_starting_ = false;  // StartEpoch has been called.
   bool is_copying_ = false;
   uint32_t step_count_ = 0;
   uint32_t copy_round_count_ = 0;  // Since a fetch last obtained all that was missing.

@@ -163,6 +163,7 @@ void Primary::AdvancePhase() {
     return;
   }
   serving_ = std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq);
+  replica_.ResetSyncTimeouts();
   SetPhase(PrimaryPhase::kServing);
   for (HeldRequest& held : std::exchange(held_requests_, {})) {
     held.reservation.reset();
@@ -212,7 +213,10 @@ Status Primary::PollRecovery(Instant now) {
       sync_.IsCopying() || std::ranges::any_of(group_.GetVoters(), [&](const auto& voter) {
         return voter->GetStatus().is_copying != 0 && voter->IsResponsive(now);
       });
-  if (now - progress_time_ < (is_copying ? kCopyStallTimeout : kRecoveryStallTimeout)) return {};
+  const Duration timeout = is_copying ? kCopyStallTimeout : kRecoveryStallTimeout;
+  const bool is_merged = log_ || sync_.IsStarting();
+  if (now - progress_time_ < (is_merged ? replica_.ScaleSyncTimeout(timeout) : timeout)) return {};
+  if (is_merged) replica_.DoubleSyncTimeouts();
   return {StatusCode::kUnavailable, "recovery makes no progress"};
 }
 

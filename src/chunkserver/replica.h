@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "chunkserver/peer_messages.h"
@@ -40,6 +41,12 @@ class Replica {
   void RaiseStableSeq(Seq seq);
   Seq GetStableSeq() const { return stable_seq_; }
 
+  // A step of recovery or catch-up that outlasts its timeout is repeated from its beginning. So the
+  // timeouts double after each such attempt, across epochs, until the replica has caught up.
+  Duration ScaleSyncTimeout(Duration timeout) const { return timeout * sync_timeout_factor_; }
+  void DoubleSyncTimeouts() { sync_timeout_factor_ = std::min(2 * sync_timeout_factor_, 16); }
+  void ResetSyncTimeouts() { sync_timeout_factor_ = 1; }
+
   // Runs one store operation that changes the image or the copy state, after all earlier ones. Once
   // begun, it holds back later ones until it completes, even if its caller is cancelled.
   Task<Status> ChangeImage(Callback<Task<Status>(StoredReplica&)> operation);
@@ -54,6 +61,7 @@ class Replica {
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
   Seq stable_seq_ = 0;
+  int sync_timeout_factor_ = 1;
   Semaphore image_lock_{1};
   Task<> image_change_;
 };
