@@ -6,7 +6,8 @@
 // suspends, or the consumer side of a Promise<T>. It has one waiter at a time. Destroying a Task
 // cancels its coroutine at the current suspension point, with the tasks that the coroutine owns,
 // so an object that owns its tasks (declared last) may be destroyed at any time, except by one of
-// those tasks. An operation behind a Promise continues, and its result is dropped.
+// those tasks. An operation behind a Promise continues, and its result is dropped. A coroutine that
+// finishes destroys its frame and its parameters at once; the Task keeps only the result.
 //
 // Completion never runs the waiter inline: the event loop resumes it through RunReadyTasks.
 // Coroutines take by value whatever they use after suspending, unless the caller owns the Task and
@@ -77,7 +78,7 @@ class [[nodiscard]] Task {
       return Task(this->state, std::coroutine_handle<promise_type>::from_promise(*this));
     }
     std::suspend_never initial_suspend() { return {}; }
-    std::suspend_always final_suspend() noexcept {
+    std::suspend_never final_suspend() noexcept {
       task_internal::Complete(this->state);
       return {};
     }
@@ -117,7 +118,7 @@ class [[nodiscard]] Task {
     return *this;
   }
   ~Task() {
-    if (frame_) frame_.destroy();
+    if (frame_ && !state_->done) frame_.destroy();
     // A result that nothing will take may hold resources of the task's owner.
     if (state_ && !state_->waiter) state_->value.reset();
   }
@@ -144,7 +145,7 @@ class [[nodiscard]] Task {
       : state_(std::move(state)), frame_(frame) {}
 
   std::shared_ptr<State> state_;
-  std::coroutine_handle<> frame_;
+  std::coroutine_handle<> frame_;  // Dangles once the coroutine has finished.
 };
 
 // The producer side of a Task. Copies refer to the same result. If none sets it, the Task never

@@ -12,7 +12,7 @@ class TaskGroup {
  public:
   void Add(Task<> task) {
     if (task.IsDone()) return;
-    // Amortized: a finished coroutine keeps only its frame and its parameters.
+    // Amortized: a finished task holds no resource besides its own state.
     if (tasks_.size() >= collection_threshold_) {
       std::erase_if(tasks_, [](const Task<>& candidate) { return candidate.IsDone(); });
       collection_threshold_ = 2 * tasks_.size() + 1;

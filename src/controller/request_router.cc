@@ -24,11 +24,9 @@ void Respond(const Responder& responder, Result<Response> result) {
 
 // The use count of `slot` is the number of pending requests.
 template <typename Response>
-Task<> RespondLater(Responder responder, Task<Result<Response>> task, std::shared_ptr<int> slot) {
-  // Local variables, so that they are released on completion and not with the frame.
-  const std::shared_ptr<int> held_slot = std::move(slot);
-  const Task<Result<Response>> pending = std::move(task);
-  Respond(responder, co_await pending);
+Task<> RespondLater(Responder responder, Task<Result<Response>> task,
+                    [[maybe_unused]] std::shared_ptr<int> slot) {
+  Respond(responder, co_await task);
 }
 
 class Router {

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/callback.h"
+#include "base/status.h"
 #include "base/task.h"
 #include "base/units.h"
 
@@ -58,6 +59,13 @@ Task<bool> WaitWithTimeout(Clock& clock, const Task<T>& task, Duration timeout) 
   }(task, finished);
   co_await finished.GetTask();
   co_return task.IsDone();
+}
+
+// Returns the result of `task`. Cancels it and fails with kUnavailable after `timeout`.
+template <typename T>
+Task<T> CancelAfterTimeout(Clock& clock, Task<T> task, Duration timeout, const char* operation) {
+  if (co_await WaitWithTimeout(clock, task, timeout)) co_return co_await task;
+  co_return Status(StatusCode::kUnavailable, "{} timed out after {} ms", operation, timeout / 1ms);
 }
 
 }  // namespace cleat

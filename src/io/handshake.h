@@ -46,12 +46,4 @@ Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket,
 // The server's TLS handshake alone, for a protocol that has its own preamble.
 Task<Result<EstablishedSocket>> AcceptTls(AsyncSocket& socket, TlsContext& tls);
 
-// Returns the result of `task`. Cancels it and fails with kUnavailable after `timeout`.
-template <typename T>
-Task<T> CancelAfterTimeout(Clock& clock, Task<T> task, Duration timeout, const char* operation) {
-  const Task<T> pending = std::move(task);  // Destroyed on return, unlike a parameter.
-  if (co_await WaitWithTimeout(clock, pending, timeout)) co_return co_await pending;
-  co_return Status(StatusCode::kUnavailable, "{} timed out after {} ms", operation, timeout / 1ms);
-}
-
 }  // namespace cleat

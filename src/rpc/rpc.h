@@ -146,9 +146,7 @@ class Rpc final : public MessageReceiver {
 // Answers a request with the result of `task`. Add the returned Task to the server's TaskGroup.
 template <typename Body>
 Task<> RespondWhenDone(Responder responder, Task<Result<Packet<Body>>> task) {
-  // A local variable, so that its memory is released on completion and not with the frame.
-  const Task<Result<Packet<Body>>> pending = std::move(task);
-  Result<Packet<Body>> result = co_await pending;
+  Result<Packet<Body>> result = co_await task;
   if (result.ok()) {
     responder.SendResponse(*std::move(result));
   } else {

@@ -85,9 +85,7 @@ namespace {
 
 template <typename T>
 Task<> PostResult(Executor& control, Task<T> task, Promise<T> promise) {
-  // A local variable, so that it is released on completion and not with the frame.
-  const Task<T> pending = std::move(task);
-  control.Post([promise = std::move(promise), result = co_await pending]() mutable {
+  control.Post([promise = std::move(promise), result = co_await task]() mutable {
     promise.Set(std::move(result));
   });
 }

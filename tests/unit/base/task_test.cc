@@ -47,6 +47,19 @@ TEST(TaskTest, CancelledWaiterIsNotResumed) {
   EXPECT_EQ(count, 0);
 }
 
+Task<> HoldUntil(Task<> input, [[maybe_unused]] std::shared_ptr<int> resource) { co_await input; }
+
+TEST(TaskTest, ParametersLiveExactlyUntilTheCoroutineFinishes) {
+  const auto resource = std::make_shared<int>();
+  const Promise<> promise;
+  TaskGroup group;
+  group.Add(HoldUntil(promise.GetTask(), resource));
+  EXPECT_EQ(resource.use_count(), 2);
+  promise.Set();
+  RunReadyTasks();
+  EXPECT_EQ(resource.use_count(), 1);
+}
+
 TEST(SemaphoreTest, CancelledWaiterReturnsItsUnits) {
   Semaphore semaphore(2);
   Semaphore::Permit first = semaphore.Acquire(2).TakeResult();
