@@ -7,6 +7,11 @@
 #include "base/units.h"
 
 namespace cleat {
+namespace {
+
+constexpr size_t kMaxSizeClassBytes = 128 * kKiB;
+
+}  // namespace
 
 static_assert(std::endian::native == std::endian::little, "stored and wire structs are copied raw");
 
@@ -18,6 +23,13 @@ Buffer Buffer::Allocate(size_t size) {
 }
 
 Buffer Buffer::AllocateAligned(size_t size) {
+  // An allocator with size classes, such as mimalloc, aligns whole blocks without any padding.
+  if (size > 0 && size <= kMaxSizeClassBytes && size % kBlockBytes == 0) {
+    auto exact = std::make_unique_for_overwrite<char[]>(size);
+    if (reinterpret_cast<uintptr_t>(exact.get()) % kBlockBytes == 0) {
+      return {std::shared_ptr<char>(exact.release(), std::default_delete<char[]>()), size};
+    }
+  }
   const Buffer memory = Allocate(size + kBlockBytes - 1);
   const auto address = reinterpret_cast<uintptr_t>(memory.data());
   return memory.Slice(AlignUp(address, kBlockBytes) - address, size);

@@ -36,7 +36,11 @@ Status FrameParser::Consume(std::string_view& bytes) {
 
 void FrameParser::AllocateMessage() {
   CLEAT_CHECK(state_ == State::kNeedsAllocation);
-  message_ = {Buffer::Allocate(prefix_.header_bytes), Buffer::Allocate(prefix_.payload_bytes)};
+  const bool is_whole_blocks =
+      prefix_.payload_bytes > 0 && prefix_.payload_bytes % kBlockBytes == 0;
+  message_ = {Buffer::Allocate(prefix_.header_bytes),
+              is_whole_blocks ? Buffer::AllocateAligned(prefix_.payload_bytes)
+                              : Buffer::Allocate(prefix_.payload_bytes)};
   UpdateBodyState();
 }
 

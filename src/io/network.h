@@ -25,7 +25,8 @@ struct Endpoint {
 // A chunkserver's control thread and a controller have index 0. Shards follow.
 constexpr uint32_t GetShardThreadIndex(uint32_t shard_index) { return shard_index + 1; }
 
-// A received payload has memory of its own, so keeping it retains no other message.
+// A received payload has memory of its own, so keeping it retains no other message. The TCP
+// transport aligns it for direct I/O if its size is a multiple of kBlockBytes.
 struct Message {
   Buffer header;
   Buffer payload;
