@@ -15,7 +15,7 @@ bool IsReady(const std::shared_future<T>& future) {
 }  // namespace
 
 Result<std::unique_ptr<Connector>> Connector::Start(TlsContext* tls, Duration handshake_timeout) {
-  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-connect", /*polling=*/false));
+  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-connect", /*poll_time=*/0ns));
   return std::unique_ptr<Connector>(new Connector(std::move(loop), tls, handshake_timeout));
 }
 

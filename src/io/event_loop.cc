@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
@@ -21,6 +22,8 @@ constexpr unsigned kCompletionEntryCount = 2048;  // The kernel buffers any over
 constexpr int kMaxOutputRounds = 4;
 constexpr Duration kMaxSleepTime = 1h;
 constexpr size_t kMaxThreadNameBytes = 15;
+// A sched_yield that returns sooner has not run another thread.
+constexpr Duration kMinContextSwitchTime = 3us;
 
 // Starts a thread that receives no asynchronous signals: those belong to the application.
 std::thread StartThread(Callback<> body) {
@@ -42,8 +45,8 @@ void CheckEnterResult(int result) {
 
 }  // namespace
 
-Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name, bool polling) {
-  std::unique_ptr<EventLoop> loop(new EventLoop(polling));
+Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name, Duration poll_time) {
+  std::unique_ptr<EventLoop> loop(new EventLoop(poll_time));
   std::promise<Status> created;
   std::future<Status> creation = created.get_future();
   loop->thread_ = StartThread([self = loop.get(), name, created = std::move(created)]() mutable {
@@ -232,6 +235,7 @@ void EventLoop::WaitForEvents() {
     return;
   }
   const Instant start = Now();
+  if (std::exchange(has_transferred_data_, false)) polling_policy_.RecordDataTransfer(start);
   if (!polling_ || !SpinForEvents(start)) SleepForEvents();
   polling_policy_.RecordIdleTime(Now() - start);
 }
@@ -243,12 +247,21 @@ bool EventLoop::SpinForEvents(Instant now) {
     if (now >= deadline) return false;
     sched_yield();  // The thread that would produce the event may be waiting for this CPU.
     const Instant previous = std::exchange(now, Now());
-    if (now - previous >= PollingPolicy::kPreemptionThreshold) {
-      polling_policy_.RecordPreemption(now);
+    // Time that the hypervisor or an interrupt took is no reason to sleep.
+    if (now - previous >= kMinContextSwitchTime && DetectContextSwitch() &&
+        now - previous >= PollingPolicy::kPreemptionThreshold) {
+      polling_policy_.RecordPreemption(now, now - previous);
       break;
     }
   }
   return true;
+}
+
+// Returns whether another thread has taken this thread's CPU since the last call.
+bool EventLoop::DetectContextSwitch() {
+  rusage usage = {};
+  getrusage(RUSAGE_THREAD, &usage);
+  return std::exchange(context_switch_count_, usage.ru_nivcsw) != usage.ru_nivcsw;
 }
 
 void EventLoop::SleepForEvents() {

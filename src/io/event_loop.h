@@ -33,7 +33,8 @@ class EventLoop final : public Clock, public Executor {
   // Receives `res` and `flags` of each completion queue entry of one operation.
   using CompletionHandler = Callback<void(int32_t result, uint32_t flags)>;
 
-  static Result<std::unique_ptr<EventLoop>> Start(const std::string& name, bool polling);
+  // The loop spins for `poll_time` after its last data transfer. With zero it never spins.
+  static Result<std::unique_ptr<EventLoop>> Start(const std::string& name, Duration poll_time);
   ~EventLoop() override { Stop(nullptr); }
 
   // Ends the iterations, destroys pending callbacks, runs `cleanup` on the loop's thread, waits for
@@ -47,6 +48,9 @@ class EventLoop final : public Clock, public Executor {
   void Cancel(TimerId id) override { timers_.Remove(id); }
   void Post(Callback<> callback) override;
   Task<> Yield() override;
+
+  // Tells the loop that requests are in progress, so that it polls for the next event.
+  void RecordDataTransfer() { has_transferred_data_ = true; }
 
   void Defer(Stage stage, Callback<> callback) {
     stages_[static_cast<size_t>(stage)].push_back(std::move(callback));
@@ -67,7 +71,7 @@ class EventLoop final : public Clock, public Executor {
   }
 
  private:
-  explicit EventLoop(bool polling) : polling_(polling) {}
+  explicit EventLoop(Duration poll_time) : polling_(poll_time > 0ns), polling_policy_(poll_time) {}
 
   Status CreateRing();
   void Run();
@@ -83,6 +87,7 @@ class EventLoop final : public Clock, public Executor {
   bool HasEvents() const;
   void WaitForEvents();
   bool SpinForEvents(Instant now);
+  bool DetectContextSwitch();
   void SleepForEvents();
   bool DestroyPendingCallbacks();
   void DrainOperations();
@@ -94,6 +99,8 @@ class EventLoop final : public Clock, public Executor {
   Callback<> cleanup_;
   TimerQueue timers_;
   PollingPolicy polling_policy_;
+  bool has_transferred_data_ = false;
+  long context_switch_count_ = 0;
   std::array<std::vector<Callback<>>, 4> stages_;
   std::vector<Callback<>> running_callbacks_;
   std::deque<Callback<>> bulk_slices_;

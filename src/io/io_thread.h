@@ -40,9 +40,11 @@ struct IoOptions {
   Duration network_latency{};
   // Injected on top, for each disk write of 512 KiB or more: to measure head-of-line blocking.
   Duration bulk_write_latency{};
-  // Whether the loop may spin briefly instead of sleeping, which trades CPU for latency. Set it to
-  // false for threads off the data path. An idle loop never spins.
+  // Whether the loop may spin instead of sleeping, which trades CPU for latency. Set it to false
+  // for threads off the data path. An idle loop never spins.
   bool polling = true;
+  // How long it spins after it last sent or received a payload (journal/event-loop-waiting.md).
+  Duration poll_time = 100ms;
   TransportLimits limits;
 };
 

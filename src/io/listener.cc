@@ -143,7 +143,7 @@ Result<std::unique_ptr<Listener>> Listener::Start(const std::string& address,
   CLEAT_CHECK(!threads.empty());
   RaiseFileDescriptorLimit();
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateListeningSocket(address));
-  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-listen", /*polling=*/false));
+  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-listen", /*poll_time=*/0ns));
   return std::make_unique<TcpListener>(std::move(loop), std::move(fd), threads);
 }
 

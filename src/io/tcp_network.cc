@@ -65,6 +65,7 @@ class TcpNetwork::TcpChannel : public Channel,
         GetQueuedBytes() + GetFrameBytes(message) > network_.limits_.max_channel_queue_bytes) {
       return false;
     }
+    if (!message.payload.empty()) GetLoop().RecordDataTransfer();
     const Duration latency = network_.injected_latency_;
     queue_.Push(std::move(message), latency == 0ns ? Instant() : GetLoop().Now() + latency);
     if (connection_) connection_->ScheduleSend();
@@ -79,6 +80,7 @@ class TcpNetwork::TcpChannel : public Channel,
  private:
   void HandleMessage(Message message) final {
     if (network_.receiver_ == nullptr) return;
+    if (!message.payload.empty()) GetLoop().RecordDataTransfer();
     network_.receiver_->HandleMessage(shared_from_this(), std::move(message));
   }
 

@@ -19,7 +19,8 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(const std::string& name,
   if (options.tls) {
     CLEAT_ASSIGN_OR_RETURN(tls, TlsContext::Load(*options.tls));
   }
-  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start(name, options.polling));
+  CLEAT_ASSIGN_OR_RETURN(auto loop,
+                         EventLoop::Start(name, options.polling ? options.poll_time : 0ns));
   return std::make_unique<UringThread>(std::move(loop), std::move(tls), options);
 }
 

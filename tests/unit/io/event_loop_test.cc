@@ -121,25 +121,44 @@ void RecordIdleTimes(PollingPolicy& policy, Duration idle_time) {
   for (int index = 0; index < 200; ++index) policy.RecordIdleTime(idle_time);
 }
 
-TEST(PollingPolicyTest, SpinsOnlyUnderLoadOrForANearTimer) {
-  PollingPolicy policy;
+TEST(PollingPolicyTest, SpinsUnderLoadOrForANearTimer) {
+  PollingPolicy policy(100ms);
   EXPECT_EQ(GetSpinTime(policy), 0ns);
   EXPECT_EQ(policy.GetSpinDeadline(kNow, kNow + 50us), kNow + 50us);
   RecordIdleTimes(policy, 500us);
   EXPECT_GT(GetSpinTime(policy), 500us);
-  RecordIdleTimes(policy, 20ms);
+  RecordIdleTimes(policy, 2ms);
   EXPECT_EQ(GetSpinTime(policy), 0ns);
 }
 
-TEST(PollingPolicyTest, RecurringPreemptionSuspendsPollingForLonger) {
-  PollingPolicy policy;
-  RecordIdleTimes(policy, 10us);
-  policy.RecordPreemption(kNow);
-  EXPECT_EQ(GetSpinTime(policy), 0ns);
-  EXPECT_GT(GetSpinTime(policy, kNow + 100ms), 0ns);
-  for (int index = 0; index < 10; ++index) policy.RecordPreemption(kNow);
-  EXPECT_EQ(GetSpinTime(policy, kNow + 100ms), 0ns);
-  EXPECT_GT(GetSpinTime(policy, kNow + 1min), 0ns);
+TEST(PollingPolicyTest, SpinsForThePollTimeAfterADataTransfer) {
+  PollingPolicy policy(100ms);
+  policy.RecordDataTransfer(kNow);
+  EXPECT_EQ(GetSpinTime(policy, kNow + 30ms), 70ms);
+  EXPECT_EQ(GetSpinTime(policy, kNow + 101ms), 0ns);
+}
+
+TEST(PollingPolicyTest, RarePreemptionDoesNotSuspendPolling) {
+  PollingPolicy policy(1min);
+  policy.RecordDataTransfer(kNow);
+  for (Instant now = kNow; now < kNow + 10s; now += 100ms) {
+    policy.RecordPreemption(now, 4ms);
+    ASSERT_GT(GetSpinTime(policy, now), 0ns);
+  }
+}
+
+TEST(PollingPolicyTest, LoopBesideCpuBoundThreadLosesLittleTimeAndRecovers) {
+  PollingPolicy policy(1h);
+  policy.RecordDataTransfer(kNow);
+  Duration lost_time{};
+  Instant now = kNow;
+  for (; now < kNow + 1min; now += 4ms) {
+    if (GetSpinTime(policy, now) == 0ns) continue;
+    policy.RecordPreemption(now + 4ms, 4ms);
+    lost_time += 4ms;
+  }
+  EXPECT_LT(lost_time, 200ms);
+  EXPECT_GT(GetSpinTime(policy, now + 3s), 0ns);
 }
 
 }  // namespace
