@@ -41,14 +41,15 @@ typedef enum cleat_status {
   CLEAT_FENCED = 6,
   /* The outcome is unknown. The library continues the write; see cleat_retry. */
   CLEAT_TIMEOUT = 7,
-  /* The chunk's servers are full. The library continues a write that it has sent. */
+  /* The chunk's servers are full. The library continues a write that it has sent, unless that
+   * holds up a discard: then cleat_retry returns CLEAT_CANCELLED. */
   CLEAT_NO_SPACE = 8,
   CLEAT_PERMISSION_DENIED = 9,
   CLEAT_CORRUPT_DATA = 10,
   /* Too many requests are outstanding. This one was not sent and never will be. */
   CLEAT_BUSY = 11,
   CLEAT_UNSUPPORTED_VERSION = 12,
-  /* The volume handle was closed first. The outcome of a write is unknown. */
+  /* The volume handle was closed first, or see CLEAT_NO_SPACE. A write's outcome is unknown. */
   CLEAT_CANCELLED = 13,
   /* A local resource failed, such as io_uring or a file. */
   CLEAT_SYSTEM_ERROR = 14

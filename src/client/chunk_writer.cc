@@ -27,6 +27,7 @@ ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   const WriteIndex index = first_index_ + entries_.size();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>());
   entry.write = std::move(write);
+  if (entry.write.payload.empty()) discards_.insert(index);
   entry.dependencies = last_writers_.Assign(entry.write.range, index);
   entry.incomplete_dependency_count = entry.dependencies.size();
   for (const WriteIndex dependency : entry.dependencies) {
@@ -93,9 +94,11 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
     CLEAT_COVER("client_write_found_no_space");
     if (std::exchange(entry.state, State::kNoSpace) == State::kSent) HoldDependents(entry);
     if (no_space_duration >= kNoSpaceTimeout) {
-      listener_.HandleNoSpace(entry.write.request_id, status);
-      for (const WriteIndex dependent : CollectDependents(entry)) {
-        listener_.HandleNoSpace(FindEntry(dependent)->write.request_id, status);
+      const std::optional<WriteIndex> discard_index = FindLastHeldDiscardAfter(index);
+      ReportNoSpace(entry, status, /*includes_discards=*/!discard_index);
+      if (discard_index) {
+        status = CancelDependentWrites(entry, *discard_index);
+        break;
       }
     }
     const Duration delay =
@@ -153,6 +156,42 @@ void ChunkWriter::HoldDependents(const Entry& entry) {
   }
 }
 
+void ChunkWriter::ReportNoSpace(const Entry& entry, const Status& status, bool includes_discards) {
+  listener_.HandleNoSpace(entry.write.request_id, status);
+  for (const WriteIndex index : CollectDependents(entry)) {
+    const ChunkWrite& dependent = FindEntry(index)->write;
+    if (includes_discards || !dependent.payload.empty()) {
+      listener_.HandleNoSpace(dependent.request_id, status);
+    }
+  }
+}
+
+std::optional<ChunkWriter::WriteIndex> ChunkWriter::FindLastHeldDiscardAfter(
+    WriteIndex index) const {
+  if (FindEntry(index)->write.payload.empty() || !listener_.MayCancelWrites()) return std::nullopt;
+  const auto discard = std::ranges::find_if(
+      discards_.rbegin(), discards_.rend(),
+      [this](WriteIndex other) { return FindEntry(other)->state == State::kHeld; });
+  if (discard == discards_.rend() || *discard < index) return std::nullopt;
+  return *discard;
+}
+
+Status ChunkWriter::CancelDependentWrites(const Entry& entry, WriteIndex discard_index) {
+  CLEAT_COVER("client_write_cancelled_for_discard");
+  Status status(StatusCode::kCancelled,
+                "the write lacked space, and was cancelled so that discard {} can free space",
+                FindEntry(discard_index)->write.request_id);
+  for (const WriteIndex index : CollectDependents(entry)) {
+    Entry& dependent = *FindEntry(index);
+    if (index < discard_index && dependent.state == State::kHeld &&
+        !dependent.write.payload.empty()) {
+      dependent.state = State::kRefused;
+      dependent.refusal = status;
+    }
+  }
+  return status;
+}
+
 void ChunkWriter::Finish(WriteIndex index, Status status) {
   absl::InlinedVector<std::pair<RequestId, Status>, 1> results;
   Entry& entry = *FindEntry(index);
@@ -177,6 +216,7 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
 void ChunkWriter::Remove(WriteIndex index) {
   const std::unique_ptr<Entry> entry = std::move(entries_[index - first_index_]);
   last_writers_.Erase(entry->write.range, index);
+  if (entry->write.payload.empty()) discards_.erase(index);
   for (const WriteIndex dependent_index : entry->dependents) {
     if (Entry* dependent = FindEntry(dependent_index)) {
       --dependent->incomplete_dependency_count;

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "client/last_writer_map.h"
 #include "client/router.h"
@@ -30,8 +31,10 @@ class ChunkWriter {
     virtual ~Listener() = default;
     // The write committed, or was refused and can no longer pass a later one. May call Add.
     virtual void HandleWriteFinished(RequestId request_id, const Status& status) = 0;
-    // The write, or one that it depends on, has lacked space for a while. It is still retried.
+    // The write, or one that it depends on, has lacked space for a while. It is still retried,
+    // unless a later discard cannot be sent: then it finishes with kCancelled.
     virtual void HandleNoSpace(RequestId request_id, const Status& status) = 0;
+    virtual bool MayCancelWrites() const = 0;
   };
 
   ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index, WriterEpoch writer_epoch);
@@ -76,6 +79,12 @@ class ChunkWriter {
   // Returns the incomplete writes that depend on `entry`, directly or not.
   absl::btree_set<WriteIndex> CollectDependents(const Entry& entry) const;
   void HoldDependents(const Entry& entry);
+  void ReportNoSpace(const Entry& entry, const Status& status, bool includes_discards);
+  // Returns nothing if that write may not be cancelled. The result need not overlap it: a
+  // cancelled write holds its dependents until every older write is complete.
+  std::optional<WriteIndex> FindLastHeldDiscardAfter(WriteIndex index) const;
+  // Cancels the dependents that precede the discard, and returns the result for `entry`.
+  Status CancelDependentWrites(const Entry& entry, WriteIndex discard_index);
   void Finish(WriteIndex index, Status status);
   void Remove(WriteIndex index);
 
@@ -85,6 +94,7 @@ class ChunkWriter {
   WriterEpoch writer_epoch_;
   LastWriterMap last_writers_;
   absl::btree_set<WriteIndex> candidates_;  // Writes that may have become sendable.
+  absl::btree_set<WriteIndex> discards_;    // The incomplete ones.
   WriteIndex first_index_ = 0;
   // From the oldest incomplete write on. Complete writes are null.
   std::deque<std::unique_ptr<Entry>> entries_;

@@ -95,7 +95,8 @@ void PrimaryCaller::Tick(Instant now) {
   if (!refused_calls_.empty() && now >= next_probe_time_) {
     next_probe_time_ = now + GetRetryDelay(now - *unanswered_since_) +
                        GetTransferAllowance(calls_.at(*refused_calls_.begin())->payload_bytes);
-    ResendRefused(1);
+    ResendRefused(refused_calls_.begin());
+    if (++probe_count_ % 2 == 0) ResendRefusedInRotation();
   }
   ResendUnanswered(now);
 }
@@ -146,15 +147,22 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Status& status) {
   transient_error_ = {};
   unanswered_since_ = calls_.empty() ? std::nullopt : std::optional(clock_.Now());
   if (status.code() == StatusCode::kFenced) listener_.HandleFenced(status);
-  ResendRefused(2);
+  if (!refused_calls_.empty()) ResendRefused(refused_calls_.begin());
+  ResendRefusedInRotation();
 }
 
-void PrimaryCaller::ResendRefused(size_t max_count) {
-  for (size_t count = std::min(max_count, refused_calls_.size()); count > 0; --count) {
-    PendingCall& call = *calls_.at(*refused_calls_.begin());
-    refused_calls_.erase(refused_calls_.begin());
-    Send(call);
-  }
+void PrimaryCaller::ResendRefused(absl::btree_set<uint64_t>::iterator refused) {
+  PendingCall& call = *calls_.at(*refused);
+  refused_calls_.erase(refused);
+  Send(call);
+}
+
+void PrimaryCaller::ResendRefusedInRotation() {
+  if (refused_calls_.empty()) return;
+  auto refused = refused_calls_.upper_bound(rotation_index_);
+  if (refused == refused_calls_.end()) refused = refused_calls_.begin();
+  rotation_index_ = *refused;
+  ResendRefused(refused);
 }
 
 void PrimaryCaller::ResendUnanswered(Instant now) {

@@ -50,7 +50,8 @@ class PrimaryCaller {
   void Send(PendingCall& call);
   Task<> RunAttempt(PendingCall& call);
   void HandleResponse(PendingCall& call, const Status& status);
-  void ResendRefused(size_t max_count);
+  void ResendRefused(absl::btree_set<uint64_t>::iterator refused);
+  void ResendRefusedInRotation();
   void ResendUnanswered(Instant now);
   void Unregister(const PendingCall& call);
 
@@ -60,9 +61,13 @@ class PrimaryCaller {
   std::shared_ptr<ShardConnection> primary_;
   uint64_t next_call_index_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;
-  // Calls whose last response was a transient error. While the primary refuses, one is resent per
-  // retry delay; each definitive answer then releases two, so the rate follows the primary's.
+  // Calls whose last response was a transient error. While the primary refuses, the oldest is
+  // resent once per retry delay; each definitive answer then releases two, so the rate follows the
+  // primary's. The oldest has priority, since later writes may depend on it. The others are resent
+  // in rotation, since the primary may keep refusing only the oldest.
   absl::btree_set<uint64_t> refused_calls_;
+  uint64_t rotation_index_ = 0;  // Of the call that was last resent in rotation.
+  uint64_t probe_count_ = 0;
   Instant next_probe_time_;
   std::optional<Instant> unanswered_since_;
   Status transient_error_;  // Cleared by a definitive answer.

@@ -36,6 +36,7 @@ class RemoteVolume final : public Volume {
   Task<Status> Retry(RequestId request_id, Duration timeout) override {
     return writer_.Retry(request_id, timeout);
   }
+  void DisableWriteCancellation() override { writer_.DisableWriteCancellation(); }
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
 
  private:

@@ -43,7 +43,8 @@ class Volume {
   //
   // Neither kTimeout, kNoSpace nor destroying the Task ends a write that was sent (W6). A write
   // whose timeout elapses while it waits for the limits above fails with kUnavailable, and is
-  // never sent.
+  // never sent. A write that has reported kNoSpace and holds up a discard of its chunk is
+  // cancelled: Retry returns kCancelled, and it is applied before the discard or not at all.
   virtual Task<Status> Write(uint64_t offset, Buffer data,
                              Duration timeout = kDefaultRequestTimeout,
                              std::optional<uint32_t> data_crc = std::nullopt) = 0;
@@ -51,6 +52,8 @@ class Volume {
   // Returns the result of an earlier write or discard, waiting for it again if it is incomplete.
   // The request is applied at most once (W5).
   virtual Task<Status> Retry(RequestId request_id, Duration timeout = kDefaultRequestTimeout) = 0;
+  // For a caller that cannot lose a write. Its discards wait until the earlier writes have space.
+  virtual void DisableWriteCancellation() {}
 
   // Is not ordered with incomplete writes. Destroying the Task cancels the read.
   virtual Task<Result<Buffer>> Read(ByteRange range, Duration timeout = kDefaultRequestTimeout) = 0;

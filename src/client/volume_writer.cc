@@ -112,10 +112,15 @@ void VolumeWriter::NotifyWaiters(Request& request, const Status& status) {
 }
 
 void VolumeWriter::AdmitQueued() {
-  while (!queued_.empty() && admitted_part_count_ < kMaxOutstandingRequests) {
+  while (!queued_.empty()) {
     const RequestId request_id = *queued_.begin();
     Request& request = requests_.at(request_id);
-    if (admitted_bytes_ + request.data.size() > kMaxOutstandingBytes) return;
+    // Writes that lack space must not exclude the discards that free it.
+    const size_t max_part_count = kMaxOutstandingRequests * (request.data.empty() ? 2 : 1);
+    if (admitted_part_count_ >= max_part_count ||
+        admitted_bytes_ + request.data.size() > kMaxOutstandingBytes) {
+      return;
+    }
     queued_.erase(queued_.begin());
     Admit(request_id, request);
   }

@@ -28,6 +28,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   Task<Status> Issue(ByteRange range, Buffer data, std::optional<uint32_t> data_crc,
                      Duration timeout);
   Task<Status> Retry(RequestId request_id, Duration timeout);
+  void DisableWriteCancellation() { may_cancel_writes_ = false; }
 
  private:
   struct Waiter {
@@ -54,6 +55,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
 
   void HandleWriteFinished(RequestId request_id, const Status& status) override;
   void HandleNoSpace(RequestId request_id, const Status& status) override;
+  bool MayCancelWrites() const override { return may_cancel_writes_; }
 
   Status CheckWritable() const;
   Status Validate(ByteRange range, const Buffer& data) const;
@@ -69,6 +71,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
 
   Router& router_;
   WriterEpoch writer_epoch_;
+  bool may_cancel_writes_ = true;
   RequestId next_request_id_ = 1;
   std::map<RequestId, Request> requests_;  // The incomplete ones.
   absl::btree_set<RequestId> queued_;      // Not yet admitted, because of the limits.

@@ -21,7 +21,9 @@ class WriteQueue {
     bool journal = false;   // The next journal entry, which makes the range part of a file.
   };
 
-  WriteQueue(Volume& volume, Clock& clock) : volume_(volume), clock_(clock) {}
+  WriteQueue(Volume& volume, Clock& clock) : volume_(volume), clock_(clock) {
+    volume.DisableWriteCancellation();
+  }
 
   void StartWrite(uint64_t offset, Buffer data, Dependents dependents);
   void StartDiscard(ByteRange range, Dependents dependents);

@@ -75,8 +75,7 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
     status = data.status();
     if (data.ok()) reply_data = *std::move(data);
   } else if (request.type == CommandType::kWrite) {
-    status =
-        co_await volume_.Write(request.range.offset, std::move(payload), kNoTimeout, payload_crc);
+    status = co_await WriteData(request.range.offset, std::move(payload), payload_crc);
   } else if (WritesZeroData(request)) {
     status = co_await WriteZeros(request.range);
   } else if (request.type != CommandType::kFlush) {
@@ -86,6 +85,17 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
   QueueReply(request.cookie, ToErrorCode(status.code()), std::move(reply_data), std::move(permit));
 }
 
+// A chunkserver with a small log accepts less than the advertised maximum. NBD promises neither
+// atomicity nor an order among requests in progress, so such a write is repeated in halves.
+Task<Status> Transmission::WriteData(uint64_t offset, Buffer data, std::optional<uint32_t> crc) {
+  const Status status = co_await volume_.Write(offset, data, kNoTimeout, crc);
+  if (status.code() != StatusCode::kTooLarge || data.size() < 2 * kBlockBytes) co_return status;
+  const uint64_t half_bytes = AlignUp(data.size() / 2, kBlockBytes);
+  CLEAT_CO_RETURN_IF_ERROR(co_await WriteData(offset, data.Slice(0, half_bytes)));
+  co_return co_await WriteData(offset + half_bytes,
+                               data.Slice(half_bytes, data.size() - half_bytes));
+}
+
 // All writes are issued before the first suspension, so no later request comes between them.
 Task<Status> Transmission::WriteZeros(ByteRange range) {
   const Buffer zeros = Buffer::Allocate(std::min(range.length, kMaxRequestBytes));
@@ -93,7 +103,7 @@ Task<Status> Transmission::WriteZeros(ByteRange range) {
   std::vector<Task<Status>> writes;
   for (uint64_t offset = range.offset; offset < range.end(); offset += zeros.size()) {
     const uint64_t length = std::min(zeros.size(), range.end() - offset);
-    writes.push_back(volume_.Write(offset, zeros.Slice(0, length), kNoTimeout));
+    writes.push_back(WriteData(offset, zeros.Slice(0, length)));
   }
   Status first_error;
   for (const Task<Status>& write : writes) {

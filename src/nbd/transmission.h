@@ -38,6 +38,7 @@ class Transmission {
   Task<Status> ReceiveRequests();
   Task<Status> SkipPayload(uint64_t length);
   Task<> Execute(Request request, Buffer payload, uint32_t payload_crc, Semaphore::Permit permit);
+  Task<Status> WriteData(uint64_t offset, Buffer data, std::optional<uint32_t> crc = std::nullopt);
   Task<Status> WriteZeros(ByteRange range);
   void QueueReply(uint64_t cookie, ErrorCode error, Buffer data, Semaphore::Permit permit);
   Task<> SendReplies();

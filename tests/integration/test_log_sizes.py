@@ -1,5 +1,7 @@
 """Chunkservers whose logs have different sizes."""
 
+import ctypes
+import random
 import re
 from typing import Callable
 
@@ -7,6 +9,7 @@ import nbd
 import pytest
 
 from harness.cluster import Cluster, Node
+from harness.command import BUILD_DIRECTORY
 from harness.nbd_server import serve_nbd
 
 CHUNK_BYTES = 10 << 30
@@ -31,14 +34,31 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
 
 def test_write_that_exceeds_the_backups_logs_is_refused(cluster: Cluster) -> None:
     reformat_with_large_logs(cluster, cluster.list_nodes("chunkserver")[:1])
-    with serve_nbd(cluster.config, cluster.create_volume("data", "30GiB")) as server:
+    library = ctypes.CDLL(str(BUILD_DIRECTORY / "lib" / "libcleat.so"))
+    library.cleat_get_error_message.restype = ctypes.c_char_p
+    client, volume, data = ctypes.c_void_p(), ctypes.c_void_p(), ctypes.create_string_buffer(4)
+    assert library.cleat_connect(bytes(cluster.config), ctypes.byref(client)) == 0
+    assert library.cleat_open(client, cluster.create_volume("data", "30GiB").encode(), 1,
+                              ctypes.c_int64(-1), ctypes.byref(volume)) == 0
+    for chunk_index in range(3):  # Each chunk has another primary.
+        offset = ctypes.c_uint64(chunk_index * CHUNK_BYTES)
+        assert library.cleat_write(volume, offset, LARGE_PAYLOAD, len(LARGE_PAYLOAD), None) != 0
+        assert b"exceeds 4194304" in library.cleat_get_error_message()
+        assert library.cleat_write(volume, offset, b"abc", 3, None) == 0
+        assert library.cleat_read(volume, offset, data, 4) == 0
+        assert data.raw == b"abc\0"
+    library.cleat_close(volume)
+    library.cleat_disconnect(client)
+
+
+def test_nbd_accepts_its_advertised_maximum_with_small_logs(cluster: Cluster) -> None:
+    with serve_nbd(cluster.config, cluster.create_volume("data")) as server:
         handle = server.connect()
-        for offset in range(0, 3 * CHUNK_BYTES, CHUNK_BYTES):  # Each chunk has another primary.
-            with pytest.raises(nbd.Error):
-                handle.pwrite(LARGE_PAYLOAD, offset)
-            handle.pwrite(b"abc", offset)
-            assert handle.pread(4, offset) == b"abc\0"
-        assert "exceeds 4194304" in server.log.read_text()
+        payload = random.Random(1).randbytes(handle.get_block_size(nbd.SIZE_MAXIMUM))
+        handle.pwrite(payload, 5)
+        zeroed_bytes = len(LARGE_PAYLOAD) + 1
+        handle.zero(zeroed_bytes, 5, nbd.CMD_FLAG_NO_HOLE)
+        assert handle.pread(len(payload), 5) == bytes(zeroed_bytes) + payload[zeroed_bytes:]
 
 
 def test_replica_catches_up_past_a_record_that_exceeds_its_log(cluster: Cluster) -> None:

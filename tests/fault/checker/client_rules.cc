@@ -53,10 +53,11 @@ class StatusChecker {
 
  private:
   bool IsExpected(cleat_status status, Interval interval) const {
-    if (status == CLEAT_NO_SPACE) {
+    // A write that lacks space is cancelled for a discard, which a later retry reports.
+    if (status == CLEAT_NO_SPACE || status == CLEAT_CANCELLED) {
       return std::ranges::any_of(history_.outages, [&](const NamedInterval& outage) {
         return outage.name == "no_space" && outage.interval.start <= interval.end &&
-               interval.start <= outage.interval.end;
+               (status == CLEAT_CANCELLED || interval.start <= outage.interval.end);
       });
     }
     return status == CLEAT_OK || status == CLEAT_FENCED || status == CLEAT_TIMEOUT ||

@@ -140,6 +140,8 @@ Status RecordedClient::RecordOutcome(RequestId id, Status status) {
              (status.code() == StatusCode::kOutOfRange && writes_beyond_end_.contains(id))) {
     volume_.history.RecordWriteRefused(key);
     unresolved_writes_.erase(id);
+  } else if (status.code() == StatusCode::kCancelled && volume_.may_run_out_of_space) {
+    unresolved_writes_.erase(id);  // It held up a discard. Its outcome stays unknown.
   } else {
     CheckError(status);
   }

@@ -107,6 +107,19 @@ TEST_F(RoutingTest, RefusingPrimaryGetsOneProbeAtATime) {
   EXPECT_LT(MeasureUntilSuccess(std::move(last)), 50ms);
 }
 
+TEST_F(RoutingTest, RequestsThatAreAlwaysRefusedDoNotStarveLaterOnes) {
+  bool accepts_later_writes = false;
+  on_write = [&](const ReceivedWrite& write) {
+    const bool accepts = accepts_later_writes && write.request.request_id > 3;
+    write.responder.SendStatus(accepts ? Status() : Status(StatusCode::kUnavailable));
+  };
+  for (uint64_t offset = 0; offset < 999; ++offset) std::ignore = Write({offset, 1});
+  Task<Status> last = Write({999, 1}, 1s);
+  simulation.RunFor(30ms);
+  accepts_later_writes = true;
+  EXPECT_LT(MeasureUntilSuccess(std::move(last)), 500ms);
+}
+
 TEST_F(RoutingTest, BacksOffInLongOutage) {
   std::ignore = Write({0, 10});
   simulation.RunFor(60s);

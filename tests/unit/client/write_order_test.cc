@@ -116,6 +116,52 @@ TEST_F(WriteOrderTest, NoSpaceIsReportedWhileRetriesContinue) {
   EXPECT_THAT(TakeReceivedIds(), ElementsAre(1, 2));
 }
 
+class FullDiskTest : public WriteOrderTest {
+ protected:
+  FullDiskTest() {
+    on_write = [this](const ReceivedWrite& write) {
+      if (!write.depends_on.empty()) return;  // It would wait at the primary.
+      const bool fits = !is_full || write.payload.empty();
+      write.responder.SendStatus(fits ? Status() : Status(StatusCode::kNoSpace));
+    };
+  }
+
+  bool is_full = true;
+};
+
+TEST_F(FullDiskTest, DiscardCancelsTheWritesThatHoldIt) {
+  std::ignore = Write({1000, 10});
+  for (int count = 0; count < 100; ++count) std::ignore = Write({0, 10});
+  const RequestId discard_id = volume->GetNextRequestId();
+  Task<Status> discard = volume->Discard({5, 100}, 7s);
+  std::ignore = Write({0, 10});
+  std::ignore = Write({kChunkBytes, 10});
+  EXPECT_EQ(WaitForCode(std::move(discard)), StatusCode::kOk);
+  // This excludes delayed copies of the cancelled writes.
+  EXPECT_EQ(GetLatestCopy(discard_id).request.completed_below, discard_id);
+
+  is_full = false;
+  for (RequestId id = 1; id < volume->GetNextRequestId(); ++id) {
+    EXPECT_EQ(WaitForCode(volume->Retry(id)),
+              id < discard_id ? StatusCode::kCancelled : StatusCode::kOk)
+        << id;
+  }
+}
+
+TEST_F(FullDiskTest, DiscardWaitsIfCancellationIsDisabled) {
+  volume->DisableWriteCancellation();
+  std::ignore = Write({0, 10});
+  EXPECT_EQ(WaitForCode(volume->Discard({5, 100})), StatusCode::kNoSpace);
+  is_full = false;
+  EXPECT_EQ(WaitForCode(volume->Retry(2)), StatusCode::kOk);
+  EXPECT_EQ(WaitForCode(volume->Retry(1)), StatusCode::kOk);
+}
+
+TEST_F(FullDiskTest, DiscardPassesTheLimitOnOutstandingWrites) {
+  for (uint64_t index = 0; index < kMaxOutstandingRequests; ++index) std::ignore = Write({0, 1});
+  EXPECT_EQ(WaitForCode(volume->Discard({100, 100}, 7s)), StatusCode::kOk);
+}
+
 TEST_F(WriteOrderTest, SplitsAtChunkBoundary) {
   const Buffer data = Buffer::CopyFrom("abcde");
   Task<Status> write = volume->Write(kChunkBytes - 2, data, kNoTimeout, ComputeCrc32c("abcde"));
