@@ -24,6 +24,7 @@ endforeach()
 
 add_subdirectory(bench/fleet)
 add_subdirectory(bench/floor)
+add_subdirectory(bench/load)
 
 include(cmake/packaging.cmake)
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from suite.cleat_cluster import CleatCluster, wait_for_phase
-from suite.model import BenchmarkError, RunSettings
+from suite.model import BenchmarkError
 from suite.processes import (Command, finish_command, read_disk_usage_mib, run_command,
                              start_command)
 
@@ -106,7 +106,7 @@ def main() -> int:
                "--rack-rebuild-delay", f"{REBUILD_DELAY_S}s",
                "--disk-latency", "50us", "--network-latency", "25us"]
     with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
-        cluster = CleatCluster(arguments.program, Path(directory), RunSettings(0, 0, 0))
+        cluster = CleatCluster(arguments.program, Path(directory))
         with cluster.start_cluster(options):
             measure_rebuild(cluster, arguments)
     return 0

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures Cleat's performance targets beside the hardware floor, Ceph RBD and other peers.
+"""Measures Cleat's performance targets beside its baseline, the hardware floor and peers.
 
 Writes table.md, latency.png, results.json and reports.jsonl. See docs/benchmarking.md.
 """
@@ -9,22 +9,34 @@ import shlex
 import signal
 import sys
 import tempfile
-from collections.abc import Sequence
-from contextlib import ExitStack
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from pathlib import Path
 
+from suite.baseline import build_baseline
 from suite.ceph_cluster import CephCluster
-from suite.cleat_cluster import CleatCluster
-from suite.fio_peer import FioPeer
+from suite.cleat_system import CleatSystem
+from suite.fio_peer import start_scripted_peer
 from suite.floor import HardwareFloor
-from suite.model import DISK, MEMORY, PROFILES, BenchmarkError, Profile, RunSettings, System
-from suite.processes import read_cpu_seconds
+from suite.model import (BASELINE_NAME, CLEAT_NAME, PROFILES, BenchmarkError, Profile, RunSettings,
+                         System)
 from suite.results import Results, format_table, save_plot
+from suite.rows import Row
 from suite.session import Session
-from suite.targets import FLOOR_ID, Metric, Sweep, list_floor_metrics, list_rows
+from suite.targets import FLOOR_ID, list_floor_metrics, list_rows
 
-BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build"
-SYSTEM_NAMES = ("cleat", "floor", "ceph")
+REPOSITORY = Path(__file__).resolve().parent.parent
+BUILD_DIRECTORY = REPOSITORY / "build"
+SYSTEM_NAMES = ("cleat", "baseline", "ceph", "floor")
+
+
+def parse_seconds(text: str) -> float:
+    seconds = float(text)
+    if not 0.1 <= seconds <= 86400:
+        raise argparse.ArgumentTypeError(f"'{text}' is outside the range 0.1 to 86400")
+    return seconds
 
 
 def parse_positive_integer(text: str) -> int:
@@ -43,24 +55,24 @@ def parse_arguments() -> argparse.Namespace:
                         default=("memory", "reference", "disk"), help="default: all")
     parser.add_argument("--systems", nargs="*", choices=SYSTEM_NAMES, default=SYSTEM_NAMES,
                         help="default: all; Ceph's packages are installed if they are missing")
-    parser.add_argument("--peer", nargs=4, action="append", default=[],
-                        metavar=("NAME", "PROFILE", "FIO_ARGUMENTS", "PIDS"),
-                        help="a running system: memory or disk, fio's arguments as one quoted "
-                        "string with a space in it, and its servers' comma-separated process "
-                        "IDs. Its volume is overwritten")
-    for name, default, description in (("--repeats", 3, "runs of each load"),
-                                       ("--duration-s", 10, "measured time of each run"),
-                                       ("--warmup-s", 2, "load before the measured time"),
-                                       ("--working-set-mib", 4096, "prefilled data")):
-        parser.add_argument(name, type=parse_positive_integer, default=default, metavar="N",
+    parser.add_argument("--peer", nargs=2, action="append", default=[], metavar=("NAME", "SCRIPT"),
+                        help="a further system, which the script starts and stops")
+    for name, parse, default, description in (
+            ("--repeats", parse_positive_integer, 3, "runs of each load"),
+            ("--duration-s", parse_seconds, 10, "measured time of a run; less for some loads"),
+            ("--warmup-s", parse_seconds, 2, "load before the measured time"),
+            ("--working-set-mib", parse_positive_integer, 4096, "prefilled data")):
+        parser.add_argument(name, type=parse, default=default, metavar="N",
                             help=f"{description} (default {default})")
     for name, path, description in (
-            ("--bin-directory", BUILD_DIRECTORY / "bin", "holds cleat and cleat-floor"),
+            ("--bin-directory", BUILD_DIRECTORY / "bin", "holds cleat, cleat-load and cleat-floor"),
             ("--memory-directory", Path("/dev/shm"), "a tmpfs with about 80 GiB free"),
             ("--disk-directory", Path("/var/tmp"), "on the disk under test, with 50 GiB free"),
             ("--output-directory", BUILD_DIRECTORY / "benchmark", "receives the results")):
         parser.add_argument(name, type=Path, default=path, metavar="PATH",
                             help=f"{description} (default {path})")
+    parser.add_argument("--baseline-bin-directory", type=Path, metavar="PATH",
+                        help="the same for the baseline (default: build bench/BASELINE from Git)")
     parser.add_argument("--dev-options", type=shlex.split, default=[], metavar="TEXT",
                         help="further options of `cleat dev up`, as in --dev-options='--shards 2'")
     parser.add_argument("--merge", nargs="+", type=Path, metavar="RESULTS_JSON",
@@ -68,57 +80,54 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def create_peers(arguments: argparse.Namespace, settings: RunSettings) -> dict[str, list[System]]:
-    peers: dict[str, list[System]] = {MEMORY.name: [], DISK.name: []}
-    for name, profile_name, fio_arguments, pid_list in arguments.peer:
-        if profile_name not in peers:
-            raise BenchmarkError(f"--peer {name}: profile '{profile_name}' is not memory or disk")
-        try:
-            pids = [int(pid) for pid in pid_list.split(",")]
-            peer = FioPeer(name, shlex.split(fio_arguments), pids.copy, settings)
-        except ValueError as error:
-            raise BenchmarkError(f"--peer {name}: {error}") from error
-        read_cpu_seconds(pids)  # Fails if a process does not exist.
-        peers[profile_name].append(peer)
-    return peers
-
-
-def start_systems(arguments: argparse.Namespace, settings: RunSettings, profile: Profile,
-                  rows: Sequence[Metric | Sweep], stack: ExitStack) -> list[System]:
-    parent = arguments.disk_directory if profile.uses_disk else arguments.memory_directory
-    directory = Path(
-        stack.enter_context(tempfile.TemporaryDirectory(prefix="cleat-bench-", dir=parent)))
-    systems: list[System] = []
-    if "cleat" in arguments.systems:
-        cleat = CleatCluster(arguments.bin_directory / "cleat", directory / "cleat", settings)
-        options = [*profile.injection_options, *arguments.dev_options]
-        systems.append(stack.enter_context(cleat.start_cluster(options)))
+def list_launchers(arguments: argparse.Namespace, profile: Profile, rows: Sequence[Row],
+                   directory: Path) -> Iterator[AbstractContextManager[System]]:
+    """Each context manager starts one system."""
+    settings = RunSettings(arguments.duration_s, arguments.warmup_s, arguments.working_set_mib)
+    for name, bin_directory in ((CLEAT_NAME, arguments.bin_directory),
+                                (BASELINE_NAME, arguments.baseline_bin_directory)):
+        if name.lower() in arguments.systems:
+            cleat = CleatSystem(name, bin_directory, arguments.bin_directory / "cleat-load",
+                                directory / name.lower(), settings)
+            yield cleat.start_cluster([*profile.injection_options, *arguments.dev_options])
+    if any(row.load.runs_on_peers for row in rows):
+        if "ceph" in arguments.systems:
+            yield CephCluster(directory / "ceph", settings).start_cluster()
+        for index, (name, script) in enumerate(arguments.peer):
+            yield start_scripted_peer(name, Path(script).resolve(), directory / f"peer-{index}",
+                                      settings)
     if "floor" in arguments.systems:
-        systems.append(HardwareFloor(arguments.bin_directory / "cleat-floor", directory))
-    if "ceph" in arguments.systems and any(row.load.fio_streams for row in rows):
-        ceph = CephCluster(directory.resolve() / "ceph", settings)
-        systems.append(stack.enter_context(ceph.start_cluster()))
-    return systems
+        yield nullcontext(HardwareFloor(arguments.bin_directory / "cleat-floor", directory))
+
+
+def measure_profile(arguments: argparse.Namespace, profile: Profile, rows: Sequence[Row],
+                    session: Session) -> None:
+    parent = arguments.disk_directory if profile.uses_disk else arguments.memory_directory
+    start_time = time.monotonic()
+    with tempfile.TemporaryDirectory(prefix="cleat-bench-", dir=parent) as directory, \
+            ExitStack() as stack:
+        launchers = list(list_launchers(arguments, profile, rows, Path(directory).resolve()))
+        with ThreadPoolExecutor() as executor:
+            systems: list[System] = list(executor.map(stack.enter_context, launchers))
+        print(f"start {profile.name}: {time.monotonic() - start_time:.1f} s", file=sys.stderr)
+        session.run_rows(rows, systems)
 
 
 def measure_profiles(arguments: argparse.Namespace, results: Results) -> None:
-    settings = RunSettings(arguments.duration_s, arguments.warmup_s, arguments.working_set_mib)
-    peers = create_peers(arguments, settings)
     selected_rows = [row for row in list_rows() if row.target_id in arguments.targets
                      and row.load.profile.name.startswith(tuple(arguments.profiles))]
     if not selected_rows:
         raise BenchmarkError("none of the selected targets runs in a selected profile")
+    if "baseline" in arguments.systems and arguments.baseline_bin_directory is None:
+        arguments.baseline_bin_directory = build_baseline(REPOSITORY, BUILD_DIRECTORY)
     report_log = arguments.output_directory / "reports.jsonl"
     report_log.unlink(missing_ok=True)
-    session = Session(results, report_log)
+    session = Session(results, report_log, arguments.repeats)
     for profile in PROFILES:
         if rows := [row for row in selected_rows if row.load.profile == profile]:
             if FLOOR_ID not in arguments.targets:
                 rows += [row for row in list_floor_metrics() if row.load.profile == profile]
-            with ExitStack() as stack:
-                systems = start_systems(arguments, settings, profile, rows, stack)
-                for _ in range(arguments.repeats):
-                    session.run_repeat(rows, systems + peers.get(profile.name, []))
+            measure_profile(arguments, profile, rows, session)
 
 
 def write_outputs(results: Results, output_directory: Path) -> None:
@@ -145,7 +154,7 @@ def main() -> int:
     except (BenchmarkError, OSError, KeyboardInterrupt) as error:
         results.failures.append(str(error) or "interrupted")
         print(f"run.py: {results.failures[-1]}", file=sys.stderr)
-    if results.values:
+    if results.values or results.curves:
         write_outputs(results, arguments.output_directory)
     return 1 if results.failures else 0
 

@@ -17,7 +17,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from suite.cleat_cluster import CleatCluster, wait_for_phase
-from suite.model import RunSettings
 from suite.processes import (Command, read_disk_usage_mib, read_max_resident_mib, run_command,
                              start_command)
 
@@ -109,7 +108,7 @@ def main() -> int:
 
     samples: Samples = defaultdict(list)
     with tempfile.TemporaryDirectory(prefix="cleat-soak-") as directory:
-        cluster = CleatCluster(arguments.program, Path(directory), RunSettings(0, 0, 0))
+        cluster = CleatCluster(arguments.program, Path(directory))
         with cluster.start_cluster(CLUSTER_OPTIONS), ThreadPoolExecutor() as executor:
             [name] = cluster.create_volumes(1, PERMANENT_CHUNK_COUNT)
             deadline = time.monotonic() + 60 * arguments.minutes

@@ -62,6 +62,10 @@ rbd_cache = false
 [mon]
 mon_data = {directory}/mon
 mon_data_avail_crit = 1
+# This and the manager's periods shorten the start. They are not on the data path.
+paxos_propose_interval = 0.1
+mgr_tick_period = 1
+mgr_stats_period = 1
 
 [mgr]
 mgr_data = {directory}
@@ -107,6 +111,7 @@ class CephCluster:
             with ThreadPoolExecutor() as executor:
                 list(executor.map(self._create_osd, OSD_IDS))
             self._create_image()
+            wait_until(self._is_clean, "Ceph's placement groups are clean")
             yield self
         finally:
             for daemon in self._daemons.values():
@@ -114,10 +119,19 @@ class CephCluster:
                 daemon.wait()
 
     def supports_load(self, load: Load) -> bool:
-        return bool(load.fio_streams)
+        return load.runs_on_peers
+
+    def prepare_volumes(self, load: Load) -> None:
+        self._peer.prepare_volumes(load)
+
+    def release_volumes(self) -> None:
+        """The one image serves every load."""
 
     def run_load(self, load: Load) -> RunResult:
-        wait_until(self._is_clean, "Ceph's placement groups are clean")
+        # Only now, because the last load needs no recovery.
+        if self._daemons[OSD_IDS[0]].poll() is not None:
+            self._start_daemon("osd", OSD_IDS[0])
+            wait_until(self._is_clean, "Ceph has recovered")
         if load.fault is None:
             return self._peer.run_load(load)
         osd = self._daemons[OSD_IDS[0]]
@@ -127,9 +141,6 @@ class CephCluster:
         finally:
             osd.kill()
             osd.wait()
-            self._start_daemon("osd", OSD_IDS[0])
-            # Recovery must not overlap the next system's run.
-            wait_until(self._is_clean, "Ceph has recovered")
 
     def _start_daemon(self, role: str, daemon_id: str, *arguments: str) -> None:
         with open(self._directory / f"{role}.{daemon_id}.log", "ab") as log:

@@ -1,11 +1,14 @@
 """Measures another storage system with fio."""
 
 import json
+import shlex
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
-from .model import BenchmarkError, ClassResult, FioStream, Load, RunResult, RunSettings
+from .model import BenchmarkError, ClassResult, Load, RunResult, RunSettings, Stream
 from .processes import finish_command, measure_cores, run_command, start_command
 
 # A rate-limited fio job waits for its requests before it sleeps, so only independent jobs of
@@ -25,42 +28,52 @@ def convert_job(statistics: dict[str, Any]) -> ClassResult:
                        mib_per_second=statistics["bw_bytes"] / 2**20, worst_volume_p99_ms=p99_ms)
 
 
-def make_job_arguments(load: Load, stream: FioStream) -> list[str]:
+def make_job_arguments(load: Load, stream: Stream, job_count: int) -> list[str]:
     arguments = [f"--name={stream.name}", "--new_group", f"--rw=rand{stream.operation}",
-                 f"--bs={stream.size}", f"--iodepth={stream.depth}"]
+                 f"--bs={stream.size_bytes}", f"--iodepth={stream.depth}"]
     if load.rate is None:
-        return [*arguments, f"--numjobs={load.volume_count}"]
+        return [*arguments, f"--numjobs={job_count}"]
     return [*arguments, f"--numjobs={POISSON_JOB_COUNT}", "--rate_process=poisson",
             f"--rate_iops={load.rate // POISSON_JOB_COUNT}"]
 
 
 class FioPeer:
     """A running system. `target_arguments` select fio's engine and the volume, which is
-    overwritten. `list_server_pids` returns the processes whose CPU time counts."""
+    overwritten. `list_server_pids` returns the processes whose CPU time counts. With several
+    regions, `target_arguments` give each job an offset, and a depth above 1 has a job for each."""
 
     def __init__(self, name: str, target_arguments: Sequence[str],
-                 list_server_pids: Callable[[], Sequence[int]], settings: RunSettings) -> None:
+                 list_server_pids: Callable[[], Sequence[int]], settings: RunSettings,
+                 region_count: int = 1) -> None:
         self.name = name
         self._list_server_pids = list_server_pids
         self._settings = settings
         self._command = ["fio", "--output-format=json", "--thread", "--direct=1",
-                         f"--size={settings.working_set_mib}M", *target_arguments]
+                         f"--size={settings.working_set_mib // region_count}M", *target_arguments]
+        self._region_count = region_count
         self._is_prefilled = False
 
     def supports_load(self, load: Load) -> bool:
-        return bool(load.fio_streams) and load.fault is None
+        return load.runs_on_peers and load.fault is None
 
-    def run_load(self, load: Load, inject_fault: Callable[[], None] | None = None) -> RunResult:
+    def prepare_volumes(self, load: Load) -> None:
         if not self._is_prefilled:
             run_command(*self._command, "--name=prefill", "--rw=write", "--bs=4M", "--iodepth=8",
-                        timeout_s=LOAD_TIMEOUT_S)
+                        f"--numjobs={self._region_count}", timeout_s=LOAD_TIMEOUT_S)
             self._is_prefilled = True
-        settings = self._settings
-        command = [*self._command, "--time_based", f"--runtime={settings.duration_s}",
-                   f"--ramp_time={settings.warmup_s}", "--randrepeat=0", "--norandommap",
-                   "--group_reporting", "--lat_percentiles=1", "--percentile_list=50:99:99.9"]
-        for stream in load.fio_streams:
-            command += make_job_arguments(load, stream)
+
+    def release_volumes(self) -> None:
+        """The one volume serves every load."""
+
+    def run_load(self, load: Load, inject_fault: Callable[[], None] | None = None) -> RunResult:
+        settings = self._settings.scale_to_load(load)
+        command = [*self._command, "--time_based", f"--runtime={1000 * settings.duration_s:.0f}ms",
+                   f"--ramp_time={1000 * settings.warmup_s:.0f}ms", "--randrepeat=0",
+                   "--norandommap", "--group_reporting", "--lat_percentiles=1",
+                   "--percentile_list=50:99:99.9"]
+        for stream in load.streams:
+            job_count = load.volumes.volume_count * (self._region_count if stream.depth > 1 else 1)
+            command += make_job_arguments(load, stream, job_count)
         server_cores = 0.0
         with start_command(command) as process:
             # fio does not announce its start; the margin covers its connection setup.
@@ -74,6 +87,24 @@ class FioPeer:
         report = json.JSONDecoder().raw_decode(output, output.index('{\n  "fio version"'))[0]
         jobs = {job["jobname"]: job for job in report["jobs"]}
         classes = {stream.name: convert_job(jobs[stream.name][stream.operation])
-                   for stream in load.fio_streams}
+                   for stream in load.streams}
         stall_ms = max(job["write"]["lat_ns"]["max"] for job in jobs.values()) / 1e6
         return RunResult(classes, server_cores, longest_write_stall_ms=stall_ms, details=report)
+
+
+@contextmanager
+def start_scripted_peer(name: str, script: Path, directory: Path,
+                        settings: RunSettings) -> Iterator[FioPeer]:
+    """docs/benchmarking.md describes the script's interface."""
+    directory.mkdir()
+    try:
+        output = run_command(script, "start", directory, settings.working_set_mib)
+        try:
+            argument_line, pid_line = output.splitlines()
+            arguments, pids = shlex.split(argument_line), [int(pid) for pid in pid_line.split(",")]
+        except ValueError as error:
+            raise BenchmarkError(f"{script} printed {output!r}; expected a line of fio arguments "
+                                 "and a line of comma-separated process IDs") from error
+        yield FioPeer(name, arguments, pids.copy, settings)
+    finally:
+        run_command(script, "stop", directory)

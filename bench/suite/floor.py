@@ -23,6 +23,12 @@ class HardwareFloor:
     def supports_load(self, load: Load) -> bool:
         return load.preset == FLOOR_PRESET
 
+    def prepare_volumes(self, load: Load) -> None:
+        """`cleat-floor` creates its own file."""
+
+    def release_volumes(self) -> None:
+        """`cleat-floor` removes its own file."""
+
     def run_load(self, load: Load) -> RunResult:
         classes, reports = {}, {}
         for class_name, benchmark, depth in BENCHMARKS:

@@ -1,8 +1,11 @@
 """What the suite runs, and what each system under test returns."""
 
 import enum
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Protocol
+
+CLEAT_NAME = "Cleat"
+BASELINE_NAME = "Baseline"
 
 
 class BenchmarkError(Exception):
@@ -37,25 +40,57 @@ class Fault(enum.Enum):
     FLOOD = enum.auto()
 
 
+class Interface(enum.Enum):
+    C_API = enum.auto()
+    C_API_WITHOUT_POLLING = enum.auto()
+    NBD = enum.auto()
+
+
 @dataclass(frozen=True)
-class FioStream:
-    """The fio equivalent of the preset's stream of the same name."""
+class VolumeSet:
+    """Cleat volumes that consecutive loads share. A peer has one volume for all loads."""
+
+    volume_count: int = 1
+    chunks_per_volume: int = 12
+    layout_preset: str = "t6"  # Its regions and readers are prepared.
+    working_set_fraction: float = 1.0
+    is_prefilled: bool = True
+    interface: Interface = Interface.C_API
+
+
+@dataclass(frozen=True)
+class Stream:
+    """Uniformly random requests, in a closed loop unless the load has a rate."""
 
     name: str
     operation: str  # "read" or "write".
-    size: str
+    size_bytes: int
     depth: int = 1
+    is_aligned: bool = True
 
 
 @dataclass(frozen=True)
 class Load:
     profile: Profile
-    preset: str
-    volume_count: int = 1
-    chunks_per_volume: int = 12
+    preset: str | None  # Without one, Cleat runs `streams` too.
+    volumes: VolumeSet = VolumeSet()
+    streams: tuple[Stream, ...] = ()  # The preset's equivalent, if fio can generate that.
     rate: int | None = None
     fault: Fault | None = None
-    fio_streams: tuple[FioStream, ...] = ()  # Empty if fio cannot generate the load.
+    time_fraction: float = 1.0  # Of the warm-up and the measured time.
+    idle_s: float = 0.0  # The volumes are left idle for this long first, and get no warm-up.
+    runs_on_baseline: bool = True
+
+    @property
+    def runs_on_peers(self) -> bool:
+        return self.preset is not None and bool(self.streams)
+
+    def format_label(self) -> str:
+        streams = [f"{stream.operation} {stream.size_bytes}" for stream in self.streams]
+        return " ".join(str(part) for part in (
+            self.profile.name, self.preset or " ".join(streams),
+            f"{self.volumes.volume_count}x{self.volumes.chunks_per_volume}", self.rate,
+            self.fault and self.fault.name.lower()) if part)
 
 
 @dataclass(frozen=True)
@@ -76,14 +111,21 @@ class RunResult:
     server_resident_mib: float = 0.0
     longest_write_stall_ms: float = 0.0
     lateness_p99_ms: float | None = None
+    rebuild_mib_per_second: float | None = None
     details: object = field(default=None, repr=False)  # The load generator's own report.
 
 
 @dataclass(frozen=True)
 class RunSettings:
-    duration_s: int
-    warmup_s: int
+    duration_s: float
+    warmup_s: float
     working_set_mib: int
+
+    def scale_to_load(self, load: Load) -> "RunSettings":
+        return replace(
+            self, duration_s=self.duration_s * load.time_fraction,
+            warmup_s=0 if load.idle_s else self.warmup_s * load.time_fraction,
+            working_set_mib=int(self.working_set_mib * load.volumes.working_set_fraction))
 
 
 class System(Protocol):
@@ -91,4 +133,10 @@ class System(Protocol):
 
     def supports_load(self, load: Load) -> bool: ...
 
+    def prepare_volumes(self, load: Load) -> None:
+        """Precedes the loads on `load.volumes`. Systems are prepared concurrently."""
+
     def run_load(self, load: Load) -> RunResult: ...
+
+    def release_volumes(self) -> None:
+        """Follows the last of those loads. Fails if the volumes hold wrong data."""

@@ -32,7 +32,7 @@ def run_fuse_program(command: Command, mount_point: Path) -> Iterator[None]:
 @contextmanager
 def mount_cleat(program: Path, directory: Path) -> Iterator[tuple[Path, CleatCluster]]:
     """Starts a cluster with default settings, and mounts a new volume."""
-    cluster = CleatCluster(program, directory / "cluster", RunSettings(0, 0, 0))
+    cluster = CleatCluster(program, directory / "cluster")
     with cluster.start_cluster([]):
         [name] = cluster.create_volumes(1, CHUNK_COUNT)
         run_command(*cluster.client_command, "mkfs", name)

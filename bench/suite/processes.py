@@ -19,10 +19,11 @@ def format_arguments(command: Command) -> list[str]:
 
 
 @contextmanager
-def start_command(command: Command) -> Iterator["subprocess.Popen[str]"]:
+def start_command(command: Command,
+                  stdin: int = subprocess.DEVNULL) -> Iterator["subprocess.Popen[str]"]:
     """Kills the process if it is still running when the context ends."""
     try:
-        process = subprocess.Popen(format_arguments(command), stdin=subprocess.DEVNULL, text=True,
+        process = subprocess.Popen(format_arguments(command), stdin=stdin, text=True,
                                    stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     except OSError as error:
         raise BenchmarkError(f"cannot run {command[0]}: {error.strerror}") from error
@@ -70,7 +71,7 @@ def wait_until(condition: Callable[[], bool], description: str, timeout_s: float
     while not condition():
         if time.monotonic() > deadline:
             raise BenchmarkError(f"timed out after {timeout_s} s waiting until {description}")
-        time.sleep(0.2)
+        time.sleep(0.1)
 
 
 def read_stat_fields(pid: int) -> list[str]:

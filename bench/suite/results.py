@@ -5,18 +5,19 @@ import statistics
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from .model import MEMORY, BenchmarkError
+from .model import BASELINE_NAME, CLEAT_NAME, MEMORY, BenchmarkError
 from .processes import install_packages
-from .targets import LATENCY_LIMIT_MS, list_rows, make_write_floor_metric
+from .rows import LATENCY_LIMIT_MS
+from .targets import list_rows, make_write_floor_metric
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 @dataclass
 class Results:
     # By row key and system: one value per repeat.
     values: dict[str, dict[str, list[float]]] = field(default_factory=dict)
-    # By curve name: (offered writes/s, achieved writes/s, p99 in ms) for each step of each repeat.
+    # By system: (offered writes/s, achieved writes/s, p99 in ms) for each step of each repeat.
     curves: dict[str, list[tuple[int, float, float]]] = field(default_factory=dict)
     failures: list[str] = field(default_factory=list)
 
@@ -53,13 +54,25 @@ def format_cell(values: list[float], higher_is_better: bool) -> str:
     return f"{format_number(statistics.median(values))} ({format_number(worst)})"
 
 
+def format_baseline_ratio(values: dict[str, list[float]]) -> str:
+    if CLEAT_NAME not in values or BASELINE_NAME not in values:
+        return ""
+    current, baseline = (statistics.median(values[name]) for name in (CLEAT_NAME, BASELINE_NAME))
+    return format_number(current / baseline) if baseline else ""
+
+
 def format_table(results: Results) -> str:
     """Returns Markdown. Each cell is the median of the repeats, then the worst in parentheses."""
     names = list(dict.fromkeys(name for systems in results.values.values() for name in systems))
-    lines = [["#", "Profile", "Measure", "Target", *names], ["---"] * (4 + len(names))]
+    header = ["#", "Profile", "Measure", "Target", *names]
+    if BASELINE_NAME in names:
+        header.append(f"{CLEAT_NAME} ÷ {BASELINE_NAME}")
+    lines = [header, ["---"] * len(header)]
     for row in list_rows():
         if values := results.values.get(row.key):
             cells = [format_cell(values.get(name, []), row.higher_is_better) for name in names]
+            if BASELINE_NAME in names:
+                cells.append(format_baseline_ratio(values))
             lines.append(
                 [row.target_id, row.load.profile.name, row.description, row.target, *cells])
     table = "".join(f"| {' | '.join(line)} |\n" for line in lines)

@@ -89,12 +89,15 @@ def test_suite_measures_cleat_and_a_peer(directory: Path) -> None:
         return run_program(REPOSITORY / "bench" / "run.py", "--output-directory",
                            directory / output_name, *arguments).stdout
 
+    script = directory / "peer.sh"
+    script.write_text(f"#!/bin/sh\necho --ioengine=psync --filename=$2/data\necho {os.getpid()}\n")
+    script.chmod(0o755)
     table = run_suite(
         "first", "--targets", "T5", "T12", "--profiles", "memory", "--systems", "cleat",
-        "--repeats", 1, "--duration-s", 2, "--warmup-s", 1, "--working-set-mib", 32,
+        "--repeats", 1, "--duration-s", 2, "--warmup-s", 0.2, "--working-set-mib", 32,
         "--bin-directory", BUILD_DIRECTORY / "bin", "--memory-directory", directory,
         "--dev-options=--shards 1 --log-size 64MiB --polling=false",
-        "--peer", "File", "memory", f"--ioengine=psync --filename={directory}/peer", os.getpid())
+        "--peer", "File", script)
     assert "| Cleat | File |" in table and "primary paused" in table
     results = directory / "first" / "results.json"
     values = json.loads(results.read_text())["values"]
@@ -103,3 +106,13 @@ def test_suite_measures_cleat_and_a_peer(directory: Path) -> None:
     assert all(runs[0] > 0 for systems in values.values() for runs in systems.values())
     assert not list(directory.glob("cleat-bench-*"))
     assert run_suite("merged", "--merge", results, results).count("(") == 4
+
+    table = run_suite(
+        "second", "--targets", "NBD", "--systems", "cleat", "baseline", "--repeats", 1,
+        "--duration-s", 1, "--warmup-s", 0.2, "--working-set-mib", 32,
+        "--bin-directory", BUILD_DIRECTORY / "bin", "--memory-directory", directory,
+        "--baseline-bin-directory", BUILD_DIRECTORY / "bin",
+        "--dev-options=--shards 1 --log-size 64MiB --polling=false")
+    header, _, *rows = table.splitlines()
+    assert header.endswith("| Cleat | Baseline | Cleat ÷ Baseline |") and len(rows) == 6
+    assert all(float(row.split("|")[-2]) > 0 for row in rows)

@@ -5,10 +5,27 @@
 #include <set>
 #include <thread>
 
-#include "cli/bench/child_process.h"
 #include "cli/bench/worker.h"
 
+template <>
+struct nlohmann::adl_serializer<cleat::Duration> {
+  static void to_json(json& count_ns, cleat::Duration duration) { count_ns = duration.count(); }
+  static void from_json(const json& count_ns, cleat::Duration& duration) {
+    duration = cleat::Duration(count_ns.get<int64_t>());
+  }
+};
+
 namespace cleat::bench {
+
+// The fields that a worker needs for a load, once its volumes are prepared.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRange, min_bytes, max_bytes, weight)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stream, name, operation, read_only_handles, pattern, region,
+                                   sizes, alignment_bytes, arrival, share, depth, batch_size,
+                                   burst_factor, burst_duration, group_commit_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, streams, rate, duration, warmup, reader_count,
+                                   volume_skew, chunk_skew, block_skew)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GeneratorOptions, seed, spin_time, backlog_timeout)
+
 namespace {
 
 using Json = nlohmann::json;
@@ -19,18 +36,24 @@ constexpr Duration kStartDelay = 100ms;
 
 // After each phase a worker sends an object, which has the key "error" if the phase failed. The
 // parent starts the next phase once every worker has succeeded.
-Result<Json> AwaitNextPhase(const Channel& channel) {
-  CLEAT_RETURN_IF_ERROR(channel.Send(Json::object()));
+Result<Json> AwaitNextPhase(const Channel& channel, const Json& result) {
+  CLEAT_RETURN_IF_ERROR(channel.Send(result));
   return channel.Receive();
 }
 
-Status RunWorkerPhases(Worker& worker, const Channel& channel) {
+// `options` is the object that `worker` refers to. A null request selects the read-back.
+Status RunWorkerPhases(Worker& worker, BenchmarkOptions& options, const Channel& channel) {
   CLEAT_RETURN_IF_ERROR(worker.InspectVolumes());
-  CLEAT_RETURN_IF_ERROR(AwaitNextPhase(channel));
+  CLEAT_RETURN_IF_ERROR(AwaitNextPhase(channel, Json::object()));
   CLEAT_RETURN_IF_ERROR(worker.PrepareVolumes());
-  CLEAT_ASSIGN_OR_RETURN(const Json start_ns, AwaitNextPhase(channel));
-  worker.RunLoad(TimePoint(Duration(start_ns.get<int64_t>())));
-  CLEAT_RETURN_IF_ERROR(AwaitNextPhase(channel));
+  CLEAT_ASSIGN_OR_RETURN(Json request, AwaitNextPhase(channel, Json::object()));
+  while (!request.is_null()) {
+    request.at("workload").get_to(options.workload);
+    request.at("generator").get_to(options.generator);
+    CLEAT_RETURN_IF_ERROR(worker.CheckWorkloadFits());
+    const Measurement& measurement = worker.RunLoad(TimePoint(request.at("start").get<Duration>()));
+    CLEAT_ASSIGN_OR_RETURN(request, AwaitNextPhase(channel, measurement.ToJson()));
+  }
   return channel.Send(worker.ReadBackVolumes().ToJson());
 }
 
@@ -41,8 +64,9 @@ Result<WorkerProcesses> StartWorkers(const BenchmarkOptions& options,
   for (size_t index = 0; index < count; ++index) {
     const auto run_phases = [&](const Channel& channel) -> Status {
       CLEAT_ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend, create_backend());
-      Worker worker(options, index, count, std::move(backend));
-      return RunWorkerPhases(worker, channel);
+      BenchmarkOptions current_options = options;
+      Worker worker(current_options, index, count, std::move(backend));
+      return RunWorkerPhases(worker, current_options, channel);
     };
     CLEAT_ASSIGN_OR_RETURN(auto worker, ChildProcess::Start([&](const Channel& channel) {
                              const Status status = run_phases(channel);
@@ -69,6 +93,15 @@ Status FinishPhase(const WorkerProcesses& workers) {
   return {};
 }
 
+Result<Measurement> ReceiveMeasurement(const WorkerProcesses& workers) {
+  Measurement measurement;
+  for (const auto& worker : workers) {
+    CLEAT_ASSIGN_OR_RETURN(const Json result, ReceivePhaseResult(*worker));
+    measurement.Merge(Measurement::FromJson(result));
+  }
+  return measurement;
+}
+
 Status StartPhase(const WorkerProcesses& workers, const Json& argument = nullptr) {
   for (const auto& worker : workers) {
     CLEAT_RETURN_IF_ERROR(AddWorkerContext(*worker, worker->channel().Send(argument)));
@@ -93,33 +126,44 @@ size_t GetWorkerCount(const BenchmarkOptions& options) {
   return std::min<size_t>(options.workload.process_count, options.volume_names.size());
 }
 
-Result<Measurement> RunBenchmark(const BenchmarkOptions& options,
-                                 const BackendFactory& create_backend) {
+Result<Benchmark> Benchmark::Prepare(const BenchmarkOptions& options,
+                                     const BackendFactory& create_backend) {
   CLEAT_RETURN_IF_ERROR(ValidateVolumeNames(options.volume_names));
   CLEAT_RETURN_IF_ERROR(ValidateWorkload(options.workload));
   options.report_phase("inspect");
-  CLEAT_ASSIGN_OR_RETURN(const WorkerProcesses workers, StartWorkers(options, create_backend));
+  CLEAT_ASSIGN_OR_RETURN(WorkerProcesses workers, StartWorkers(options, create_backend));
   CLEAT_RETURN_IF_ERROR(FinishPhase(workers));
 
   options.report_phase("prepare");
   CLEAT_RETURN_IF_ERROR(StartPhase(workers));
   CLEAT_RETURN_IF_ERROR(FinishPhase(workers));
+  return Benchmark(std::move(workers), options.report_phase);
+}
 
-  options.report_phase("warm-up");
+Result<Measurement> Benchmark::RunLoad(const Workload& workload,
+                                       const GeneratorOptions& generator) {
+  CLEAT_RETURN_IF_ERROR(ValidateWorkload(workload));
+  report_phase_("warm-up");
   const TimePoint start = BenchClock::now() + kStartDelay;
-  CLEAT_RETURN_IF_ERROR(StartPhase(workers, Duration(start.time_since_epoch()).count()));
-  std::this_thread::sleep_until(start + options.workload.warmup);
-  options.report_phase("measure");
-  CLEAT_RETURN_IF_ERROR(FinishPhase(workers));
+  CLEAT_RETURN_IF_ERROR(StartPhase(workers_, {{"workload", workload},
+                                              {"generator", generator},
+                                              {"start", Duration(start.time_since_epoch())}}));
+  std::this_thread::sleep_until(start + workload.warmup);
+  report_phase_("measure");
+  return ReceiveMeasurement(workers_);
+}
 
-  options.report_phase("read-back");
-  CLEAT_RETURN_IF_ERROR(StartPhase(workers));
-  Measurement measurement;
-  for (const auto& worker : workers) {
-    CLEAT_ASSIGN_OR_RETURN(const Json result, ReceivePhaseResult(*worker));
-    measurement.Merge(Measurement::FromJson(result));
-  }
-  return measurement;
+Result<Measurement> Benchmark::ReadBack() {
+  report_phase_("read-back");
+  CLEAT_RETURN_IF_ERROR(StartPhase(workers_));
+  return ReceiveMeasurement(workers_);
+}
+
+Result<Measurement> RunBenchmark(const BenchmarkOptions& options,
+                                 const BackendFactory& create_backend) {
+  CLEAT_ASSIGN_OR_RETURN(Benchmark benchmark, Benchmark::Prepare(options, create_backend));
+  CLEAT_RETURN_IF_ERROR(benchmark.RunLoad(options.workload, options.generator));
+  return benchmark.ReadBack();
 }
 
 Status GetVerdict(const Measurement& measurement) {

@@ -137,13 +137,34 @@ Status Worker::PrepareVolumes() {
   return GetRequestError(measurement_);
 }
 
-void Worker::RunLoad(TimePoint start) {
+Status Worker::CheckWorkloadFits() const {
+  const Workload& workload = options_->workload;
+  for (const TestedVolume& volume : volumes_) {
+    const Layout& layout = volume.layout;
+    const uint64_t data_bytes = layout.data.empty() ? 0 : layout.data.front().length;
+    if (workload.GetMaxRequestBytes(Region::kData) > data_bytes ||
+        workload.GetMaxRequestBytes(Region::kLog) > layout.log.length ||
+        workload.reader_count > volume.readers.size()) {
+      return Status(StatusCode::kInvalidArgument,
+                    "the workload does not fit volume '{}', which was prepared with {} data bytes "
+                    "per chunk, {} log bytes and {} readers",
+                    volume.name, data_bytes, layout.log.length, volume.readers.size());
+    }
+  }
+  return {};
+}
+
+const Measurement& Worker::RunLoad(TimePoint start) {
+  measurement_.requests.clear();
+  measurement_.generator_lateness = {};
+  measurement_.unsubmitted_count = 0;
   // The default slack of 50 microseconds would delay every timed wait. Only this thread changes.
   prctl(PR_SET_TIMERSLACK, 1UL);
   GeneratorOptions options = options_->generator;
   options.volume_count = options_->volume_names.size();
   options.seed = DeriveKey(options.seed, worker_index_);
   LoadGenerator(options_->workload, options, volumes_, queue_, measurement_).Run(start);
+  return measurement_;
 }
 
 const Measurement& Worker::ReadBackVolumes() {

@@ -9,7 +9,8 @@
 
 namespace cleat::bench {
 
-// The phases of a benchmark for the volumes of one process. Call each once, in this order.
+// The phases of a benchmark for the volumes of one process. Call them in this order.
+// Only RunLoad may be repeated, after a change of the options' workload.
 class Worker {
  public:
   // Takes every `worker_count`th volume from `worker_index` on. `options` must outlive the worker.
@@ -21,7 +22,9 @@ class Worker {
   Status InspectVolumes();
   // Opens the handles, marks the volumes, and prefills or discards the working set.
   Status PrepareVolumes();
-  void RunLoad(TimePoint start);
+  // Fails if the workload needs larger regions or more readers than were prepared.
+  Status CheckWorkloadFits() const;
+  const Measurement& RunLoad(TimePoint start);
   // Verifies the whole working set, unless a request has failed.
   const Measurement& ReadBackVolumes();
 

@@ -67,6 +67,25 @@ TEST_F(BenchmarkTest, EveryPresetPassesOnCorrectStorage) {
   }
 }
 
+TEST_F(BenchmarkTest, LoadsShareThePreparedVolumesAndAreMeasuredSeparately) {
+  SelectPreset("t1");
+  Result<Benchmark> benchmark =
+      Benchmark::Prepare(options, [this]() -> Result<std::unique_ptr<Backend>> {
+        return std::make_unique<FakeBackend>(storage);
+      });
+  ASSERT_TRUE(benchmark.ok());
+  EXPECT_TRUE(GetReport(benchmark->RunLoad(options.workload, {}))["totals"].contains("writes"));
+
+  SelectPreset("t10");
+  const auto report = GetReport(benchmark->RunLoad(options.workload, {}));
+  EXPECT_EQ(report["ok"], true);
+  EXPECT_EQ(report["totals"]["reads"]["count"], report["verified_read_count"]);
+
+  SelectPreset("commit-log");
+  EXPECT_THAT(benchmark->RunLoad(options.workload, {}).status().message(),
+              HasSubstr("does not fit volume 'a'"));
+}
+
 TEST_F(BenchmarkTest, ReadBackDetectsOneLostWrite) {
   SelectPreset("t1");
   options.workload.prefill = false;

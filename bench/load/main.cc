@@ -1,0 +1,97 @@
+// The load generator of bench/run.py: `cleat bench` for several loads on the same volumes, which
+// are prefilled once and read back once.
+//
+// It prints "ready" once the volumes are prepared. Each line of stdin then describes a load, as
+// {"workload": FILE_OR_PRESET, "rate": N, "warmup_s": N, "duration_s": N}, and is answered with one
+// line in the format of `cleat bench --json`. A rate of 0 keeps the workload's.
+
+#include <cleat/cleat.h>
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "cli/bench/benchmark.h"
+#include "cli/bench/report.h"
+
+namespace cleat::bench {
+namespace {
+
+constexpr Duration kRequestTimeout = 60s;
+// Short, because sweeps overload the cluster on purpose.
+constexpr Duration kBacklogTimeout = 500ms;
+
+struct Arguments {
+  std::string config_path;
+  std::vector<std::string> volume_names;
+  std::string workload_name;
+  uint64_t working_set_mib = 0;
+  bool skip_prefill = false;
+  bool disable_polling = false;
+};
+
+Result<Workload> LoadWorkload(const std::string& file_or_preset) {
+  CLEAT_ASSIGN_OR_RETURN(const std::string text, LoadWorkloadText(file_or_preset));
+  return ParseWorkload(text, file_or_preset);
+}
+
+Duration GetSeconds(const nlohmann::json& request, const char* key) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(request.at(key).get<double>()));
+}
+
+Status RunRequestedLoad(Benchmark& benchmark, BenchmarkOptions options,
+                        const nlohmann::json& request) {
+  Workload& workload = options.workload;
+  const uint64_t working_set_bytes = workload.working_set_bytes;
+  CLEAT_ASSIGN_OR_RETURN(workload, LoadWorkload(request.at("workload")));
+  if (request.at("rate") != 0) workload.rate = request.at("rate");
+  workload.working_set_bytes = working_set_bytes;
+  workload.warmup = GetSeconds(request, "warmup_s");
+  workload.duration = GetSeconds(request, "duration_s");
+  options.generator = {.seed = std::random_device()(), .backlog_timeout = kBacklogTimeout};
+  CLEAT_ASSIGN_OR_RETURN(const Measurement measurement,
+                         benchmark.RunLoad(workload, options.generator));
+  CLEAT_RETURN_IF_ERROR(GetVerdict(measurement));
+  std::cout << MakeReport(options, measurement, /*include_histograms=*/false) << '\n' << std::flush;
+  return {};
+}
+
+Status RunLoads(const Arguments& arguments) {
+  if (arguments.disable_polling) cleat_set_spin_limit(0);
+  BenchmarkOptions options{.volume_names = arguments.volume_names, .overwrite = true};
+  CLEAT_ASSIGN_OR_RETURN(options.workload, LoadWorkload(arguments.workload_name));
+  options.workload.working_set_bytes = arguments.working_set_mib * kMiB;
+  options.workload.prefill = !arguments.skip_prefill;
+  options.report_phase = [](std::string_view phase) { fmt::print(stderr, "phase: {}\n", phase); };
+  CLEAT_ASSIGN_OR_RETURN(Benchmark benchmark, Benchmark::Prepare(options, [&] {
+                           return CreateCleatBackend(arguments.config_path, kRequestTimeout);
+                         }));
+  std::cout << "ready\n" << std::flush;
+  for (std::string line; std::getline(std::cin, line);) {
+    CLEAT_RETURN_IF_ERROR(RunRequestedLoad(benchmark, options, nlohmann::json::parse(line)));
+  }
+  CLEAT_ASSIGN_OR_RETURN(const Measurement measurement, benchmark.ReadBack());
+  return GetVerdict(measurement);
+}
+
+}  // namespace
+}  // namespace cleat::bench
+
+int main(int argc, char** argv) try {
+  cleat::bench::Arguments arguments;
+  CLI::App app("Runs the loads that stdin describes. Overwrites the volumes without a check");
+  app.add_option("NAME", arguments.volume_names, "Volumes")->required();
+  app.add_option("--config", arguments.config_path, "Client configuration")->required();
+  app.add_option("--workload", arguments.workload_name, "Decides the layout")->required();
+  app.add_option("--working-set-mib", arguments.working_set_mib, "Of all volumes")->required();
+  app.add_flag("--no-prefill", arguments.skip_prefill, "Discard the working set instead");
+  app.add_flag("--no-polling", arguments.disable_polling, "Sleep while waiting for completions");
+  CLI11_PARSE(app, argc, argv);
+  const cleat::Status status = cleat::bench::RunLoads(arguments);
+  if (!status.ok()) fmt::print(stderr, "cleat-load: {}\n", status);
+  return status.ok() ? 0 : 1;
+} catch (const std::exception& error) {
+  std::cerr << "cleat-load: " << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,80 @@
+"""The faults under which the suite measures Cleat."""
+
+import os
+import re
+import shutil
+import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from .cleat_cluster import CleatCluster, wait_for_phase
+from .model import BenchmarkError
+from .processes import finish_command, start_command
+
+
+@contextmanager
+def pause_node(cluster: CleatCluster, name: str) -> Iterator[None]:
+    pid = cluster.list_chunkservers()[name]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+@contextmanager
+def kill_node(cluster: CleatCluster, name: str) -> Iterator[None]:
+    cluster.stop_node(name, signal.SIGKILL)
+    try:
+        yield
+    finally:
+        cluster.start_node(name)
+
+
+def replace_disk(cluster: CleatCluster, name: str) -> Path:
+    """Restarts the node on an empty data directory, and returns that."""
+    directory = Path(cluster.list_chunkservers()[name]["data_directory"])
+    cluster.stop_node(name, signal.SIGTERM)
+    shutil.rmtree(directory)
+    cluster.start_node(name)
+    return directory
+
+
+def restart_node(cluster: CleatCluster, name: str) -> None:
+    cluster.stop_node(name, signal.SIGTERM)
+    cluster.start_node(name)
+    cluster.wait_until_healthy()
+
+
+@contextmanager
+def slow_down_disk(cluster: CleatCluster, name: str) -> Iterator[None]:
+    nodes = cluster.list_chunkservers()
+    path = Path(nodes.pop(name)["config"])
+    original = path.read_text()
+    slow, count = re.subn(r'\bdisk_latency = ".*"', 'disk_latency = "50ms"', original)
+    if count != 1:
+        raise BenchmarkError(f"{path} has {count} disk_latency keys; expected 1")
+    path.write_text(slow)
+    try:
+        restart_node(cluster, name)
+        # A restart hands a node's primaries over. This one gives the slow node primaries again.
+        restart_node(cluster, min(nodes))
+        yield
+    finally:
+        path.write_text(original)
+        cluster.stop_node(name, signal.SIGKILL)
+        cluster.start_node(name)
+
+
+@contextmanager
+def flood_other_volume(cluster: CleatCluster) -> Iterator[None]:
+    names = cluster.create_volumes(1, 12, prefix="flood")
+    command = [*cluster.client_command, "bench", *names, "--overwrite", "--no-prefill",
+               "--workload", "flood", "--duration", "1d"]
+    with start_command(command) as process:
+        wait_for_phase(process, "measure")
+        yield
+        if process.poll() is not None:
+            finish_command(process, timeout_s=1)
+    cluster.delete_volumes(names)

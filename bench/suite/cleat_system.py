@@ -1,0 +1,121 @@
+"""One build of Cleat as a system under test."""
+
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from . import cleat_faults
+from .cleat_cluster import CHUNK_GIB, CleatCluster
+from .cleat_load import LoadProcess, start_load_process
+from .fio_peer import FioPeer
+from .model import (BASELINE_NAME, FLOOR_PRESET, BenchmarkError, Fault, Interface, Load, RunResult,
+                    RunSettings)
+from .processes import (measure_cores, read_disk_usage_mib, read_max_resident_mib, run_command,
+                        start_command, wait_until)
+
+
+class CleatSystem:
+    """Every build is measured with the same `load_program`, and with its own libcleat."""
+
+    def __init__(self, name: str, bin_directory: Path, load_program: Path, directory: Path,
+                 settings: RunSettings) -> None:
+        self.name = name
+        self._directory = directory
+        self._settings = settings
+        self._cluster = CleatCluster(bin_directory / "cleat", directory / "cluster")
+        library_directory = bin_directory.resolve().parent / "lib"
+        if not (library_directory / "libcleat.so").exists():
+            raise BenchmarkError(f"{library_directory} has no libcleat.so; build cleat_products")
+        self._load_command = ["env", f"LD_LIBRARY_PATH={library_directory}", str(load_program),
+                              "--config", str(self._cluster.config_path)]
+        self._volume_names: list[str] = []
+        self._client_stack = ExitStack()
+        self._client: LoadProcess | FioPeer | None = None
+
+    @contextmanager
+    def start_cluster(self, options: Sequence[str]) -> Iterator["CleatSystem"]:
+        self._directory.mkdir()
+        with self._cluster.start_cluster(options), self._client_stack:
+            yield self
+
+    def supports_load(self, load: Load) -> bool:
+        return load.preset != FLOOR_PRESET and (load.runs_on_baseline or self.name != BASELINE_NAME)
+
+    def prepare_volumes(self, load: Load) -> None:
+        volumes, settings = load.volumes, self._settings.scale_to_load(load)
+        self._volume_names = self._cluster.create_volumes(volumes.volume_count,
+                                                          volumes.chunks_per_volume)
+        self._cluster.wait_until_healthy()
+        if volumes.interface is Interface.NBD:
+            self._client = self._start_nbd_server(load)
+        else:
+            self._client = self._client_stack.enter_context(start_load_process(
+                self._load_command, self._volume_names, volumes, settings.working_set_mib,
+                self._directory / "workload.toml"))
+        self._cluster.wait_until_healthy()
+
+    def release_volumes(self) -> None:
+        client, self._client = self._client, None
+        with self._client_stack:
+            if isinstance(client, LoadProcess):
+                client.read_back()
+        self._cluster.delete_volumes(self._volume_names)
+
+    def run_load(self, load: Load) -> RunResult:
+        assert self._client is not None
+        if isinstance(self._client, FioPeer):
+            return self._client.run_load(load)
+        if load.fault is None:
+            return self._run_without_fault(self._client, load)
+        result = self._run_with_fault(self._client, load)
+        self._cluster.wait_until_healthy()
+        run_command(*self._cluster.client_command, "volume", "verify", self._volume_names[0])
+        return result
+
+    def _run_without_fault(self, client: LoadProcess, load: Load) -> RunResult:
+        settings, pids = self._settings.scale_to_load(load), self._cluster.list_server_pids()
+        client.start_load(load, settings)
+        server_cores = measure_cores(pids, 0.9 * settings.duration_s)
+        result = client.finish_load()
+        result.server_cores, result.server_resident_mib = server_cores, read_max_resident_mib(pids)
+        return result
+
+    def _run_with_fault(self, client: LoadProcess, load: Load) -> RunResult:
+        cluster, settings = self._cluster, self._settings.scale_to_load(load)
+        primary = cluster.find_primary(self._volume_names[0])
+        if load.fault is Fault.REBUILD:
+            directory = cleat_faults.replace_disk(cluster, primary)
+            client.start_load(load, settings)
+            initial_mib = read_disk_usage_mib(directory)
+            result = client.finish_load()
+            copied_mib = read_disk_usage_mib(directory) - initial_mib
+            result.rebuild_mib_per_second = copied_mib / settings.duration_s
+            return result
+        with ExitStack() as faults:
+            if load.fault is Fault.SLOW_DISK:
+                faults.enter_context(cleat_faults.slow_down_disk(cluster, primary))
+            if load.fault is Fault.FLOOD:
+                faults.enter_context(cleat_faults.flood_other_volume(cluster))
+            client.start_load(load, settings)
+            time.sleep(settings.duration_s / 4)
+            if load.fault is Fault.KILL:
+                faults.enter_context(cleat_faults.kill_node(cluster, primary))
+            if load.fault is Fault.PAUSE:
+                faults.enter_context(cleat_faults.pause_node(cluster, primary))
+            result = client.finish_load()
+        return result
+
+    def _start_nbd_server(self, load: Load) -> FioPeer:
+        """Each of fio's jobs gets a connection and a chunk of its own."""
+        path = self._directory / "nbd.sock"
+        path.unlink(missing_ok=True)
+        server = self._client_stack.enter_context(start_command(
+            [*self._cluster.client_command, "nbd", self._volume_names[0], "--socket", path]))
+        wait_until(lambda: path.exists() or server.poll() is not None, "the NBD server listens")
+        arguments = ["--ioengine=nbd", f"--uri=nbd+unix:///?socket={path}",
+                     f"--offset_increment={CHUNK_GIB}g"]
+        peer = FioPeer(self.name, arguments, lambda: [server.pid], self._settings,
+                       region_count=load.volumes.chunks_per_volume)
+        peer.prepare_volumes(load)
+        return peer
