@@ -1,0 +1,83 @@
+#!/usr/bin/python3
+"""Restarts the daemons with SIGTERM, one at a time under load, and reports the longest write stall.
+
+See docs/benchmarking.md.
+"""
+
+import argparse
+import json
+import os
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from suite.cleat_cluster import LOAD_TIMEOUT_S, CleatCluster, wait_for_phase
+from suite.model import BenchmarkError, RunSettings
+from suite.processes import finish_command, run_command, start_command, wait_until
+
+
+def restart_node(cluster: CleatCluster, arguments: argparse.Namespace, name: str) -> None:
+    def get_node() -> dict[str, int]:
+        return next(node for node in cluster.list_nodes() if node["name"] == name)
+
+    os.kill(get_node()["pid"], signal.SIGTERM)
+    wait_until(lambda: not get_node()["running"], f"{name} has exited")
+    time.sleep(arguments.downtime_s)
+    run_command(arguments.program, "dev", "start", "--dir", arguments.cluster_directory, name)
+    cluster.wait_until_healthy()
+
+
+def measure_restart(cluster: CleatCluster, arguments: argparse.Namespace,
+                    name: str | None) -> float:
+    """Returns the longest write latency in ms, from the due time. None restarts no node."""
+    command = [*cluster.client_command, "bench", "load", "--json", "--overwrite", "--no-prefill",
+               "--workload", "t1", "--rate", arguments.rate, "--working-set", "256MiB",
+               "--warmup", "200ms", "--duration", f"{arguments.step_s}s"]
+    with start_command(command) as process:
+        wait_for_phase(process, "measure")
+        start_time = time.monotonic()
+        if name is not None:
+            restart_node(cluster, arguments, name)
+        elapsed_s = time.monotonic() - start_time
+        report = json.loads(finish_command(process, LOAD_TIMEOUT_S))
+    if elapsed_s > arguments.step_s:
+        raise BenchmarkError(f"restarting {name} took {elapsed_s:.1f} s; raise --step-s")
+    latency_us = report["totals"]["writes"]["latency_us"]
+    print(f"{name or 'no restart':14} healthy after {elapsed_s:.1f} s; p99 "
+          f"{latency_us['p99'] / 1000:.2f} ms, max {latency_us['max'] / 1000:.1f} ms", flush=True)
+    return float(latency_us["max"] / 1000)
+
+
+def measure_rolling_restart(cluster: CleatCluster, arguments: argparse.Namespace) -> None:
+    run_command(*cluster.client_command, "volume", "create", "load",
+                "--size", f"{arguments.chunks * 10}GiB")
+    cluster.wait_until_healthy()
+    measure_restart(cluster, arguments, None)
+    names = [cluster.query_json("status")["controller_leader"], *cluster.list_chunkservers()]
+    stalls_ms = [measure_restart(cluster, arguments, name) for name in names * arguments.rounds]
+    run_command(*cluster.client_command, "volume", "verify", "load")
+    print(f"Longest write stall: {max(stalls_ms):.1f} ms")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to `dev up`.")
+    parser.add_argument("--program", type=Path, default=Path("build/bin/cleat"))
+    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
+    parser.add_argument("--rate", type=int, default=6000, help="16 KiB writes/s")
+    parser.add_argument("--chunks", type=int, default=12)
+    parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--downtime-s", type=float, default=0.3)
+    parser.add_argument("--step-s", type=int, default=3, help="load around each restart")
+    arguments, options = parser.parse_known_args()
+    with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
+        arguments.cluster_directory = Path(directory)
+        cluster = CleatCluster(arguments.program, Path(directory), RunSettings(0, 0, 0))
+        with cluster.start_cluster(options):
+            measure_rolling_restart(cluster, arguments)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
