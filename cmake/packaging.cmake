@@ -10,6 +10,7 @@ install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system FILES_MATCHING 
 install(FILES deploy/systemd/cleat.conf DESTINATION lib/sysusers.d)
 install(DIRECTORY docs/ deploy/examples examples DESTINATION share/doc/cleat)
 install(FILES CHANGELOG.md DESTINATION share/doc/cleat)
+install(DIRECTORY deploy/monitoring DESTINATION share/cleat PATTERN *_test.yml EXCLUDE)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Cleat maintainers")

@@ -19,9 +19,13 @@ class AdminSession {
   // State of the I/O thread.
   struct Context {
     Context(Runtime& thread_runtime, std::vector<std::string> addresses)
-        : runtime(thread_runtime), rpc(runtime), controllers(runtime, rpc, std::move(addresses)) {}
+        : runtime(thread_runtime),
+          controller_addresses(std::move(addresses)),
+          rpc(runtime),
+          controllers(runtime, rpc, controller_addresses) {}
 
     Runtime& runtime;
+    const std::vector<std::string> controller_addresses;
     Rpc rpc;
     ControllerClient controllers;
   };

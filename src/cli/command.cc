@@ -164,6 +164,8 @@ CommandRegistration::CommandRegistration(void (*define)(Command)) noexcept {
   GetDefinitions().push_back(define);
 }
 
+std::string_view GetProgramVersion() { return CLEAT_VERSION; }
+
 int RunCommandLine(int argument_count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);
   ConfigureLogging();

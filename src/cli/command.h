@@ -105,6 +105,8 @@ struct CommandRegistration {
   explicit CommandRegistration(void (*define)(Command cleat)) noexcept;
 };
 
+std::string_view GetProgramVersion();
+
 // Parses the arguments, runs the selected action and returns the exit status.
 int RunCommandLine(int argument_count, char** arguments);
 

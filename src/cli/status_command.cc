@@ -6,6 +6,13 @@
 namespace cleat {
 namespace {
 
+constexpr Duration kProbeTimeout = 1s;
+
+struct ControllerProbe {
+  std::string address;
+  Result<Packet<proto::ControllerState>> response;
+};
+
 ReportRows DescribeStatus(const proto::ClusterStatus& status) {
   ReportRows rows = {
       {"Health:", status.healthy() ? "healthy" : "UNHEALTHY"},
@@ -25,17 +32,66 @@ ReportRows DescribeStatus(const proto::ClusterStatus& status) {
   return rows;
 }
 
+Task<std::vector<ControllerProbe>> ProbeControllers(AdminSession::Context& context) {
+  std::vector<Task<Result<Packet<proto::ControllerState>>>> calls;
+  calls.reserve(context.controller_addresses.size());
+  for (const std::string& address : context.controller_addresses) {
+    calls.push_back(context.rpc.Call(context.runtime.network.Connect({address}, Role::kController),
+                                     kGetControllerState, {}, kProbeTimeout));
+  }
+  std::vector<ControllerProbe> probes;
+  probes.reserve(calls.size());
+  for (size_t index = 0; index < calls.size(); ++index) {
+    probes.push_back({context.controller_addresses[index], co_await calls[index]});
+  }
+  co_return probes;
+}
+
+// Returns what is wrong with the controllers and etcd, and what to do.
+std::vector<std::string> DescribeControlPlane(const std::vector<ControllerProbe>& probes) {
+  std::vector<std::string> messages;
+  const proto::ControllerState* witness = nullptr;  // The leader, or else the first that answered.
+  for (const auto& [address, response] : probes) {
+    if (!response.ok()) {
+      std::string_view cause = response.status().message();
+      if (cause.starts_with(address + ": ")) cause.remove_prefix(address.size() + 2);
+      messages.push_back(fmt::format(
+          "controller {} does not answer ({}); start it, or check the network", address, cause));
+      continue;
+    }
+    const proto::ControllerState& state = response->body;
+    if (!state.obstacle().empty()) {
+      messages.push_back(
+          fmt::format("controller {} cannot lead: {}", state.name(), state.obstacle()));
+    }
+    if (witness == nullptr || state.is_leader()) witness = &state;
+  }
+  if (witness == nullptr) return messages;
+  for (const std::string& problem : witness->metadata_problems()) {
+    messages.push_back(problem + "; see `journalctl -u etcd` there");
+  }
+  return messages;
+}
+
+void PrintOutage(const GlobalOptions& global, std::vector<std::string> reasons) {
+  reasons.insert(reasons.begin(),
+                 "no controller leads; reads and writes wait once the leases have expired");
+  ReportRows rows = {{"Health:", "UNHEALTHY"}};
+  for (const std::string& reason : reasons) rows.push_back({"Problem:", reason});
+  PrintReport(global, {{"healthy", false}, {"controller_leader", nullptr}, {"reasons", reasons}},
+              rows);
+}
+
 Status ShowStatus(const GlobalOptions& global, bool check, Duration timeout) {
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
+  // The probes come first, so that the cluster's status is as recent as possible when printed.
+  std::vector<std::string> warnings = DescribeControlPlane(session->Run(ProbeControllers));
   const Result<proto::ClusterStatus> response = session->Call(kGetClusterStatus, {}, timeout);
   if (response.status().code() == StatusCode::kTimeout) {
-    PrintReport(global,
-                {{"healthy", false},
-                 {"controller_leader", nullptr},
-                 {"reasons", ReportJson::array({response.status().message()})}},
-                {{"Health:", "UNHEALTHY"}});
+    PrintOutage(global, DescribeControlPlane(session->Run(ProbeControllers)));
   }
-  CLEAT_ASSIGN_OR_RETURN(const proto::ClusterStatus status, response);
+  CLEAT_ASSIGN_OR_RETURN(proto::ClusterStatus status, response);
+  for (std::string& warning : warnings) status.add_warnings(std::move(warning));
   PrintReport(global, ConvertToJson(status), DescribeStatus(status));
   if (check && !status.healthy()) return {StatusCode::kUnavailable, "the cluster is unhealthy"};
   return {};

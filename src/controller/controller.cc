@@ -5,6 +5,7 @@
 #include "controller/metadata_keys.h"
 #include "controller/node_service.h"
 #include "controller/request_router.h"
+#include "rpc/admin_methods.h"
 
 namespace cleat {
 namespace {
@@ -39,14 +40,17 @@ class ElectedController final : public Controller {
     own_record_.set_name(options_.name);
     own_record_.set_process_token(runtime.random());
     ServeControllerMethods(rpc_, leader_);
+    rpc_.Serve(kGetControllerState, [this](const Packet<Empty>&, const Responder& responder) {
+      responder.SendResponse(Packet<proto::ControllerState>{DescribeState()});
+    });
     runner_ = Run();
   }
 
   bool IsLeader() const override { return leader_ && leadership_->IsConfirmed(); }
 
   ControllerMetrics CollectMetrics() const override {
-    if (!IsLeader()) return {runtime_.clock.Now() < leader_key_read_at_ + kMetadataContactLifetime};
-    return {true, leader_->BuildStatus(), ListNodes(leader_->GetContext().state)};
+    if (!IsLeader()) return {DescribeState()};
+    return {DescribeState(), leader_->BuildStatus(), ListNodes(leader_->GetContext().state)};
   }
 
   Task<> Resign() override {
@@ -56,13 +60,29 @@ class ElectedController final : public Controller {
   }
 
  private:
+  proto::ControllerState DescribeState() const {
+    proto::ControllerState state;
+    state.set_name(options_.name);
+    state.set_is_leader(IsLeader());
+    for (std::string& problem : store_.ListProblems())
+      state.add_metadata_problems(std::move(problem));
+    if (!metadata_error_.ok()) {
+      state.set_obstacle(
+          fmt::format("{}; run the release that wrote the metadata", metadata_error_));
+    } else if (!IsLeader() &&
+               runtime_.clock.Now() >= metadata_contact_at_ + kMetadataContactLifetime) {
+      state.set_obstacle("etcd is unreachable or has no quorum; start a majority of its members");
+    }
+    return state;
+  }
+
   Task<> Run() {
     for (;;) {
       MetadataCache cache(runtime_, store_);
       co_await Campaign(cache);
       const Task<> term = RunTerm(cache);
       co_await leadership_->WaitUntilEnded();
-      const bool is_unfit = !leader_ ? has_invalid_metadata_ : leader_->HasWrongClock();
+      const bool is_unfit = !leader_ ? !metadata_error_.ok() : leader_->HasWrongClock();
       leader_.reset();
       if (is_unfit) {
         co_await EndSession();
@@ -89,7 +109,7 @@ class ElectedController final : public Controller {
   Task<Result<bool>> TryToLead() {
     CLEAT_CO_ASSIGN_OR_RETURN(const KeyValue key,
                               co_await ReadKey(store_, std::string(kLeaderKey)));
-    leader_key_read_at_ = runtime_.clock.Now();
+    metadata_contact_at_ = runtime_.clock.Now();
     if (!first_seen_revision_) first_seen_revision_ = key.mod_revision;
     // This process, or the one that it replaces, need not wait for its own session to expire.
     proto::LeaderRecord holder;
@@ -105,13 +125,13 @@ class ElectedController final : public Controller {
   }
 
   Task<> RunTerm(MetadataCache& cache) {
-    has_invalid_metadata_ = false;
+    metadata_error_ = {};
     MetadataSnapshot snapshot = co_await cache.TakeSnapshot(leadership_->GetRevision());
     auto leader =
         co_await Leader::Start(runtime_, rpc_, store_, options_, *leadership_, std::move(snapshot));
     if (!leader.ok()) {
       spdlog::error("cannot lead: {}", leader.status());
-      has_invalid_metadata_ = true;
+      metadata_error_ = leader.status();
       leadership_->End(leader.status());
     } else if (!leadership_->HasEnded()) {
       leader_ = *std::move(leader);
@@ -130,8 +150,8 @@ class ElectedController final : public Controller {
   const ControllerOptions options_;
   proto::LeaderRecord own_record_;
   std::optional<Revision> first_seen_revision_;
-  Instant leader_key_read_at_ = Instant::min();
-  bool has_invalid_metadata_ = false;
+  Instant metadata_contact_at_ = Instant::min();
+  Status metadata_error_;  // Why the last term could not load the metadata.
   Rpc rpc_;
   std::unique_ptr<Leadership> leadership_;
   std::unique_ptr<Leader> leader_;

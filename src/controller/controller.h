@@ -12,7 +12,7 @@ namespace cleat {
 
 // A snapshot of one controller.
 struct ControllerMetrics {
-  bool can_reach_metadata = false;
+  proto::ControllerState state;
   // Only on the leader.
   std::optional<proto::ClusterStatus> status;
   proto::NodeList nodes;

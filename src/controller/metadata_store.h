@@ -109,6 +109,9 @@ class MetadataStore {
   virtual Task<Status> RenewSession(SessionId session) = 0;
   // Fails with kNotFound if the session has already ended.
   virtual Task<Status> EndSession(SessionId session) = 0;
+
+  // For operators: one message for each server of the store that is unusable.
+  virtual std::vector<std::string> ListProblems() const { return {}; }
 };
 
 }  // namespace cleat

@@ -19,6 +19,8 @@ inline constexpr Method<Empty, proto::VolumeList> kListVolumes{83, kAdministrato
 inline constexpr Method<proto::GetVolumeRequest, proto::VolumeInfo> kGetVolume{84, kReaders};
 
 inline constexpr Method<Empty, proto::ClusterStatus> kGetClusterStatus{90, kAdministrators};
+// Every controller answers this one.
+inline constexpr Method<Empty, proto::ControllerState> kGetControllerState{121, kAdministrators};
 inline constexpr Method<Empty, proto::NodeList> kListNodes{91, kAdministrators};
 // Moves every replica off the node. Fails with kConflict if the other nodes span too few racks.
 inline constexpr Method<proto::DrainNodeRequest, proto::NodeProgress> kDrainNode{92,

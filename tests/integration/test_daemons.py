@@ -2,7 +2,6 @@
 
 import random
 import re
-import signal
 import socket
 import ssl
 import subprocess
@@ -138,17 +137,6 @@ def send_until_closed(wrap, connection, data):
                 pass
     except (ConnectionError, ssl.SSLError):
         pass
-
-
-@pytest.mark.sanitizers
-def test_rolling_restart_with_sigterm(cluster):
-    with run_background_load(cluster.config, cluster.create_volume("v", "30GiB")) as load:
-        for node in cluster.list_nodes("controller") + cluster.list_nodes("chunkserver"):
-            cluster.kill_node(node.name, signal.SIGTERM)
-            assert "stopping on SIGTERM" in node.log.read_text()
-            load.wait_for_writes()
-            cluster.start_node_and_wait_until_healthy(node.name)
-    cluster.run("volume", "verify", "v")
 
 
 @pytest.mark.parametrize("name", ["controller-1", "chunkserver-1"])

@@ -75,7 +75,7 @@ class Deployment:
         machine = self.directory / bundle.replace("/", "-")
         shutil.copytree(self.directory / "pki" / bundle, machine / role)
         text = (self.examples / f"{role}.toml").read_text()
-        text = re.sub(r"^# (\w+ = )", r"\1", text, flags=re.MULTILINE)  # The defaults are valid.
+        text = re.sub(r"^# ([\w.]+ = )", r"\1", text, flags=re.MULTILINE)  # The defaults are valid.
         for old, new in replacements.items():
             text = text.replace(old, new)
         (machine / "config.toml").write_text(self.translate(text))
@@ -89,10 +89,11 @@ class Deployment:
         for index in (1, 2, 3):
             self.start_etcd(index)
             self.start_daemon("controller", f"controller-{index}",
-                              {'"c1"': f'"c{index}"', "0.0.0.0": f"10.0.0.{index}"})
+                              {'"c1"': f'"c{index}"', "0.0.0.0": f"10.0.0.{index}",
+                               "127.0.0.1": f"10.0.0.{index}"})
             self.start_daemon("chunkserver", f"chunkservers/s{index}", {
                 '"s1"': f'"s{index}"', "rack-1": f"rack-{index}", "10.0.1.1": f"10.0.1.{index}",
-                "512MiB": "16MiB"})
+                "127.0.0.1": f"10.0.1.{index}", "512MiB": "16MiB"})
 
 
 def test_installed_cluster_runs_the_examples(prefix, directory, monkeypatch):

@@ -4,6 +4,7 @@
 #include "cli/daemon/daemon_config.h"
 #include "cli/daemon/daemon_process.h"
 #include "cli/file_lock.h"
+#include "cli/monitoring/daemon_metrics.h"
 #include "io/run_task.h"
 
 namespace cleat {
@@ -68,6 +69,10 @@ class ChunkserverThreads {
   std::vector<std::unique_ptr<Disk>> disks_;
 };
 
+Task<ProcessSnapshot> TakeSnapshot(Chunkserver& chunkserver) {
+  co_return DescribeChunkserver(co_await chunkserver.CollectMetrics());
+}
+
 Status RunChunkserver(const GlobalOptions& global) {
   DaemonProcess process;
   CLEAT_ASSIGN_OR_RETURN(const ChunkserverConfig config, LoadChunkserverConfig(global.config));
@@ -91,7 +96,11 @@ Status RunChunkserver(const GlobalOptions& global) {
                                                       process.ReportFatalError(error);
                                                     }});
                          }));
-  Status status = process.WaitForTermination();
+  MetricsEndpoint metrics({"chunkserver", config.options.name, config.io.tls});
+  Status status =
+      metrics.Start(config.metrics, control, [&] { return TakeSnapshot(*chunkserver); });
+  if (status.ok()) status = process.WaitForTermination();
+  metrics.StopCollecting();
   const Duration handover_timeout = status.ok() ? kHandoverTimeout : Duration();
   RunTaskAndWait(control, [&] { return chunkserver->Stop(handover_timeout); });
   control.RunAndWait([&] { chunkserver.reset(); });

@@ -4,6 +4,7 @@
 
 #include "cli/daemon/daemon_config.h"
 #include "cli/daemon/daemon_process.h"
+#include "cli/monitoring/daemon_metrics.h"
 #include "controller/controller.h"
 #include "io/run_task.h"
 
@@ -35,9 +36,16 @@ Status RunController(const GlobalOptions& global) {
     CLEAT_ASSIGN_OR_RETURN(controller, Controller::Create(runtime, *store, config.options));
     return {};
   });
+  MetricsEndpoint metrics({"controller", config.options.name, config.io.tls});
+  if (status.ok()) {
+    status = metrics.Start(config.metrics, *thread, [&] {
+      return MakeCompletedTask(DescribeController(controller->CollectMetrics()));
+    });
+  }
   if (status.ok()) {
     process.ReportReady();
     status = process.WaitForTermination();
+    metrics.StopCollecting();
     RunTaskAndWait(*thread, [&] { return Resign(runtime.clock, *controller); });
   }
   thread->RunAndWait([&] {

@@ -13,6 +13,9 @@ namespace {
 
 // Every client and chunkserver of the fleet keeps a connection to the leader.
 constexpr size_t kMaxControllerConnections = 65'536;
+// The endpoints have no authentication, so other machines reach them only if configured to.
+constexpr std::string_view kDefaultControllerMetricsAddress = "127.0.0.1:7100";
+constexpr std::string_view kDefaultChunkserverMetricsAddress = "127.0.0.1:7101";
 
 Result<ConfigTable> LoadConfigFile(const std::filesystem::path& path) {
   CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path resolved_path, ResolveConfigPath(path));
@@ -34,6 +37,17 @@ IoOptions ReadServerOptions(const ConfigTable& file, const TransportLimits& defa
   table.Read("handshake_timeout", limits.handshake_timeout);
   if (limits.max_inbound_connections == 0) table.Reject("max_connections", "must not be 0");
   if (limits.handshake_timeout == 0s) table.Reject("handshake_timeout", "must not be 0");
+  return options;
+}
+
+MetricsEndpoint::Options ReadMetricsOptions(const ConfigTable& file,
+                                            std::string_view default_address) {
+  const ConfigTable table = file.GetTable("metrics");
+  MetricsEndpoint::Options options{std::string(default_address), table.Contains("listen")};
+  table.Read("listen", options.address);
+  if (options.address != MetricsEndpoint::kOff) {
+    table.RejectIfError("listen", ValidateAddress(options.address));
+  }
   return options;
 }
 
@@ -84,6 +98,7 @@ Result<ControllerConfig> LoadControllerConfig(const std::filesystem::path& path)
   config.listen_address = ReadAddress(file, "listen");
   config.io = ReadServerOptions(file, {.max_inbound_connections = kMaxControllerConnections});
   config.io.polling = false;
+  config.metrics = ReadMetricsOptions(file, kDefaultControllerMetricsAddress);
   config.etcd = ReadEtcdOptions(file.GetTable("etcd"));
   ReadSettings(file, ListSettings(config));
   CLEAT_RETURN_IF_ERROR(file.Finish());
@@ -106,6 +121,7 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   }
   options.controller_addresses = ReadAddresses(file, "controllers");
   config.io = ReadServerOptions(file);
+  config.metrics = ReadMetricsOptions(file, kDefaultChunkserverMetricsAddress);
   // One core is left for the kernel's network and disk work.
   config.shard_count = std::clamp(CountUsableCores() - 1, 1U, kMaxDefaultShardCount);
   ReadSettings(file, ListSettings(config));

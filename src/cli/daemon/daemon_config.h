@@ -8,6 +8,7 @@
 
 #include "chunkserver/node/chunkserver.h"
 #include "cli/daemon/settings.h"
+#include "cli/monitoring/metrics_endpoint.h"
 #include "controller/controller_options.h"
 #include "controller/etcd/etcd_store.h"
 #include "io/io_thread.h"
@@ -20,6 +21,7 @@ struct ControllerConfig {
   std::string listen_address;
   IoOptions io;
   EtcdOptions etcd;
+  MetricsEndpoint::Options metrics;
   ControllerOptions options;
 };
 
@@ -28,6 +30,7 @@ struct ChunkserverConfig {
   std::filesystem::path data_directory;
   uint32_t shard_count = 0;
   IoOptions io;
+  MetricsEndpoint::Options metrics;
   ChunkserverOptions options;
 };
 

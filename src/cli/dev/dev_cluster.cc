@@ -16,6 +16,7 @@ DevNode ReadNode(const ConfigTable& table) {
   table.Read("rack", node.rack);
   table.ReadRequired("port", node.port);
   table.Read("peer_port", node.peer_port);
+  table.Read("metrics_port", node.metrics_port);
   const auto role =
       std::ranges::find(kRoles, node.name.substr(0, node.name.find('-')), GetNodeRoleName);
   if (role == kRoles.end() || node.name.find('/') != std::string::npos) {
@@ -71,7 +72,8 @@ Status DevCluster::Save() const {
   for (const DevNode& node : nodes) {
     text +=
         fmt::format("\n[[nodes]]\nname = {}\nport = {}\n", QuoteTomlString(node.name), node.port);
-    if (node.role == NodeRole::kEtcd) text += fmt::format("peer_port = {}\n", node.peer_port);
+    text += node.role == NodeRole::kEtcd ? fmt::format("peer_port = {}\n", node.peer_port)
+                                         : fmt::format("metrics_port = {}\n", node.metrics_port);
     if (!node.rack.empty()) text += fmt::format("rack = {}\n", QuoteTomlString(node.rack));
   }
   return WriteWholeFile(directory / kStateFileName, text);

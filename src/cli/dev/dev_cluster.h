@@ -21,9 +21,10 @@ std::string_view GetNodeRoleName(NodeRole role);
 struct DevNode {
   std::string name;
   NodeRole role = NodeRole::kChunkserver;
-  std::string rack;        // Chunkservers only.
-  uint32_t port = 0;       // Zero until it is assigned.
-  uint32_t peer_port = 0;  // Etcd only.
+  std::string rack;           // Chunkservers only.
+  uint32_t port = 0;          // Zero until it is assigned.
+  uint32_t peer_port = 0;     // Etcd only.
+  uint32_t metrics_port = 0;  // Except etcd.
 };
 
 // What the flags of `cleat dev up` set.

@@ -51,15 +51,17 @@ Result<LockedCluster> LockCluster(const fs::path& directory) {
 
 ReportJson DescribeNode(const DevCluster& cluster, const DevNode& node) {
   const NodeProcess process = NodeProcess::Find(cluster, node);
-  return {{"name", node.name},
-          {"role", GetNodeRoleName(node.role)},
-          {"pid", process.GetPid() == 0 ? ReportJson() : ReportJson(process.GetPid())},
-          {"rack", node.rack},
-          {"data_directory", cluster.GetDataDirectory(node).string()},
-          {"running", process.IsRunning()},
-          {"address", FormatLoopbackAddress(node.port)},
-          {"config", cluster.GetConfigPath(node).string()},
-          {"log", cluster.GetLogPath(node).string()}};
+  return {
+      {"name", node.name},
+      {"role", GetNodeRoleName(node.role)},
+      {"pid", process.GetPid() == 0 ? ReportJson() : ReportJson(process.GetPid())},
+      {"rack", node.rack},
+      {"data_directory", cluster.GetDataDirectory(node).string()},
+      {"running", process.IsRunning()},
+      {"address", FormatLoopbackAddress(node.port)},
+      {"metrics_address", node.metrics_port == 0 ? "" : FormatLoopbackAddress(node.metrics_port)},
+      {"config", cluster.GetConfigPath(node).string()},
+      {"log", cluster.GetLogPath(node).string()}};
 }
 
 ReportJson DescribeCluster(const DevCluster& cluster) {
@@ -89,9 +91,9 @@ Status RunUp(const GlobalOptions& global, const DevOptions& options) {
 Status RunStatus(const GlobalOptions& global, const DevOptions& options) {
   CLEAT_ASSIGN_OR_RETURN(const DevCluster cluster, DevCluster::Load(options.directory));
   const ReportJson report = DescribeCluster(cluster);
-  ReportRows rows = {{"NAME", "RACK", "ADDRESS", "PID"}};
+  ReportRows rows = {{"NAME", "RACK", "ADDRESS", "METRICS", "PID"}};
   for (const ReportJson& node : report["nodes"]) {
-    rows.push_back({node["name"], node["rack"], node["address"],
+    rows.push_back({node["name"], node["rack"], node["address"], node["metrics_address"],
                     node["running"] ? node["pid"].dump() : "stopped"});
   }
   PrintReport(global, report, rows);

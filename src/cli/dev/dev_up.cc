@@ -109,11 +109,14 @@ Status ApplyFlags(DevCluster& cluster, const std::vector<Setting>& flags, bool i
 
 // An etcd member's peer port cannot change: the other members have stored it.
 void ReleaseOccupiedPorts(DevCluster& cluster) {
-  const auto is_free = [](const DevNode& node) { return IsPortFree(node.port); };
+  const auto is_free = [](const DevNode& node) {
+    return IsPortFree(node.port) && IsPortFree(node.metrics_port);
+  };
   if (std::ranges::all_of(cluster.nodes, is_free)) return;
   std::this_thread::sleep_for(1s);  // The kernel may still be closing a killed node's socket.
   for (DevNode& node : cluster.nodes) {
-    if (!is_free(node)) node.port = 0;
+    if (!IsPortFree(node.port)) node.port = 0;
+    if (!IsPortFree(node.metrics_port)) node.metrics_port = 0;
   }
 }
 

@@ -68,8 +68,9 @@ logger: zap
 std::string FormatDaemonConfig(const DevCluster& cluster, const DevNode& node) {
   DevSettings settings = cluster.settings;
   std::string text =
-      fmt::format("version = 1\nname = {}\nlisten = {}\n", QuoteTomlString(node.name),
-                  QuoteTomlString(FormatLoopbackAddress(node.port)));
+      fmt::format("version = 1\nname = {}\nlisten = {}\nmetrics.listen = {}\n",
+                  QuoteTomlString(node.name), QuoteTomlString(FormatLoopbackAddress(node.port)),
+                  QuoteTomlString(FormatLoopbackAddress(node.metrics_port)));
   if (node.role == NodeRole::kController) {
     text += fmt::format(
         "etcd.addresses = {}\n{}{}", FormatStringArray(cluster.ListAddresses(NodeRole::kEtcd)),

@@ -38,7 +38,8 @@ Result<fs::path> OpenRegistry() {
 }
 
 void CollectPorts(const DevCluster& cluster, std::set<uint32_t>& ports) {
-  for (const DevNode& node : cluster.nodes) ports.insert({node.port, node.peer_port});
+  for (const DevNode& node : cluster.nodes)
+    ports.insert({node.port, node.peer_port, node.metrics_port});
 }
 
 // Also removes the links of deleted clusters.
@@ -97,7 +98,8 @@ Status AssignPortsAndSave(DevCluster& cluster) {
   std::vector<uint32_t> candidates = ListCandidatePorts(reserved);
   for (DevNode& node : cluster.nodes) {
     CLEAT_RETURN_IF_ERROR(AssignPort(candidates, node.port));
-    if (node.role == NodeRole::kEtcd) CLEAT_RETURN_IF_ERROR(AssignPort(candidates, node.peer_port));
+    CLEAT_RETURN_IF_ERROR(
+        AssignPort(candidates, node.role == NodeRole::kEtcd ? node.peer_port : node.metrics_port));
   }
   CLEAT_RETURN_IF_ERROR(cluster.Save());
   const fs::path link = registry / fmt::format("{:016x}", fs::hash_value(cluster.directory));

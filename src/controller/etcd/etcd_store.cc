@@ -81,6 +81,8 @@ class EtcdStore final : public MetadataStore {
         codec_(std::move(options.prefix)),
         router_(runtime, options.addresses, std::move(options.tls)) {}
 
+  std::vector<std::string> ListProblems() const override { return router_.ListProblems(); }
+
   Task<Result<RangePage>> ReadRange(RangeRequest request) override {
     return Call("/v3/kv/range", codec_.EncodeRange(request), Repetition::kAllowed,
                 [this](std::string_view response) { return codec_.DecodeRange(response); });

@@ -41,6 +41,16 @@ Status MemberRouter::DescribeOutage() const {
   return {StatusCode::kUnavailable, "no etcd member is available{}", causes};
 }
 
+std::vector<std::string> MemberRouter::ListProblems() const {
+  std::vector<std::string> problems;
+  for (const Member& member : members_) {
+    if (member.status.ok()) continue;
+    problems.push_back(
+        fmt::format("etcd member {} is unavailable ({})", member.address, member.status.status()));
+  }
+  return problems;
+}
+
 std::unique_ptr<HttpExchange> MemberRouter::Post(const Route& route, std::string_view path,
                                                  std::string body) {
   return http_->Post(members_[route.member_index].address, path, std::move(body));

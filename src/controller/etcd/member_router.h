@@ -32,6 +32,8 @@ class MemberRouter {
   const std::optional<Route>& GetRoute() const { return route_; }
   // Says why there is no route.
   Status DescribeOutage() const;
+  // See MetadataStore.
+  std::vector<std::string> ListProblems() const;
 
   std::unique_ptr<HttpExchange> Post(const Route& route, std::string_view path, std::string body);
   // Excludes the route's member until its next successful probe.

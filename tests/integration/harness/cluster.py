@@ -25,6 +25,7 @@ class Node:
     data_directory: Path
     running: bool
     address: str
+    metrics_address: str
     config: Path
     log: Path
 

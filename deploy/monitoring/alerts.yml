@@ -1,0 +1,105 @@
+# Alert rules for Prometheus. The cluster's metrics come from whichever controller leads, so their
+# rules drop the `instance` label.
+groups:
+  - name: cleat
+    rules:
+      - alert: CleatChunksUnavailable
+        expr: max without (instance) (cleat_cluster_chunks{health="unavailable"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} chunks have no serving primary"
+          action: "Start the chunkservers that `cleat status` names. Do not wipe or remove them."
+      - alert: CleatChunksDamaged
+        expr: max without (instance) (cleat_cluster_chunks{health="damaged"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} chunks have bytes with no good copy"
+          action: "Run `cleat volume verify`, and restore those bytes from the database's backup."
+      - alert: CleatChunksDegraded
+        expr: max without (instance) (cleat_cluster_chunks{health="degraded"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} chunks have fewer than three replicas in sync"
+          action: "Run `cleat status`. Restart no other chunkserver until it is healthy."
+      - alert: CleatNoControllerLeader
+        expr: absent(cleat_controller_leader == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller is the leader, so leases expire and I/O waits"
+          action: "Restore two etcd members and one controller."
+      - alert: CleatProcessUnreachable
+        expr: up{job="cleat"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is stopped, stuck or cut off"
+          action: "Check the daemon with `systemctl status` and `journalctl`."
+      - alert: CleatProcessNotReady
+        expr: cleat_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but cannot serve"
+          action: "Its /readyz endpoint states the cause."
+      - alert: CleatChunkserverDown
+        expr: max without (instance) (cleat_node_down) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Chunkserver {{ $labels.node }} sends no heartbeats"
+          action: "Start it, or run `cleat node remove` if it is lost."
+      - alert: CleatEtcdMemberUnavailable
+        expr: min without (instance) (cleat_etcd_members_unavailable) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} etcd members are unavailable"
+          action: "Start the members that `cleat status` names."
+      - alert: CleatDiskFault
+        expr: max without (instance) (cleat_node_disk_fault) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is in state {{ $labels.fault }}"
+          action: "Run `cleat status`, and see Failures in the runbook."
+      - alert: CleatDiskAlmostFull
+        expr: cleat_disk_available_bytes / cleat_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
+          action: "Add chunkservers to its rack, or delete volumes."
+      - alert: CleatBlocksRepaired
+        expr: increase(cleat_block_repairs_total[1h]) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} repaired damaged blocks of a chunk"
+          action: "Its log names the chunk. Examine the disks of that chunk's replicas."
+      - alert: CleatRepeatedFailovers
+        expr: sum without (instance) (increase(cleat_failovers_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Primaries keep failing over"
+          action: "Look for restarting daemons, packet loss and stalling disks."
+      - alert: CleatWritesSlow
+        expr: >-
+          histogram_quantile(0.99,
+          rate(cleat_request_duration_seconds_bucket{type="small_write"}[2m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of small writes at {{ $labels.instance }} is above 10 ms"
+          action: "Run `cleat top`, and compare the stages of a write on the dashboard."
+      - alert: CleatCredentialExpiring
+        expr: cleat_credential_expiration_timestamp_seconds - time() < 30 * 86400
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The credential of {{ $labels.instance }} expires within 30 days"
+          action: "Renew it with `cleat credentials rotate`."

@@ -1,0 +1,101 @@
+#include "cli/monitoring/daemon_metrics.h"
+
+namespace cleat {
+namespace {
+
+using Shards = std::vector<ShardMetrics>;
+
+// `get` takes a ShardMetrics.
+template <typename Getter>
+auto SumShards(const Shards& shards, Getter get) {
+  std::remove_cvref_t<std::invoke_result_t<Getter, const ShardMetrics&>> sum{};
+  for (const ShardMetrics& shard : shards) sum += std::invoke(get, shard);
+  return sum;
+}
+
+template <typename T>
+T SumCounters(const Shards& shards, T ShardCounters::* member) {
+  return SumShards(shards, [&](const ShardMetrics& shard) { return shard.counters.*member; });
+}
+
+uint64_t SumStores(const Shards& shards, uint64_t StoreStats::* member) {
+  return SumShards(shards, [&](const ShardMetrics& shard) { return shard.store.*member; });
+}
+
+void AddRequestMetrics(const Shards& shards, MetricSet& set) {
+  for (const auto& [type, member] : {std::pair("small_write", &ShardCounters::small_write_latency),
+                                     {"bulk_write", &ShardCounters::bulk_write_latency},
+                                     {"read", &ShardCounters::read_latency}}) {
+    set.AddLatencies("request_duration_seconds",
+                     "From the arrival of a request at the primary to its successful response",
+                     SumCounters(shards, member), {{"type", type}});
+  }
+  for (const auto& [stage, member] : {std::pair("admission", &ShardCounters::admission_latency),
+                                      {"log", &ShardCounters::log_latency},
+                                      {"follower", &ShardCounters::follower_latency}}) {
+    set.AddLatencies("write_stage_duration_seconds", "Time in one stage of a write",
+                     SumCounters(shards, member), {{"stage", stage}});
+  }
+  set.AddDepths("window_depth", "Uncommitted records of the chunk when a record is admitted",
+                SumCounters(shards, &ShardCounters::window_depth));
+  set.AddCounter("request_errors_total", "Error responses, most of which the client retries",
+                 SumCounters(shards, &ShardCounters::failed_request_count));
+  set.AddCounter("written_bytes_total", "Bytes that clients wrote through this primary",
+                 SumCounters(shards, &ShardCounters::written_bytes));
+  set.AddCounter("read_bytes_total", "Bytes that clients read",
+                 SumCounters(shards, &ShardCounters::read_bytes));
+}
+
+void AddReplicationMetrics(const Shards& shards, MetricSet& set) {
+  set.AddGauge("replicas", "Assigned, usable replicas",
+               SumShards(shards, &ShardMetrics::replica_count));
+  set.AddGauge("primaries", "Serving primaries",
+               SumShards(shards, &ShardMetrics::serving_primary_count));
+  set.AddGauge("lease_held", "Whether the controller's lease is unexpired on every shard",
+               std::ranges::all_of(shards, &ShardMetrics::has_lease));
+  set.AddGauge(
+      "replica_lag_records", "Most records that a backup of a local primary lacks",
+      std::ranges::max_element(shards, {}, &ShardMetrics::max_follower_lag)->max_follower_lag);
+  set.AddCounter("copied_bytes_total", "Bytes received for rebuilds, moves and long catch-ups",
+                 SumCounters(shards, &ShardCounters::copied_bytes));
+  set.AddCounter("block_repairs_total", "Repairs of damaged blocks in a local primary's chunk",
+                 SumCounters(shards, &ShardCounters::repair_count));
+  set.AddCounter("scrubs_total", "Completed scrubs of a chunk",
+                 SumCounters(shards, &ShardCounters::scrub_count));
+}
+
+void AddDiskMetrics(const ChunkserverMetrics& metrics, MetricSet& set) {
+  const Shards& shards = metrics.shards;
+  set.AddGauge("disk_size_bytes", "Size of the data file system", metrics.space.total_bytes);
+  set.AddGauge("disk_available_bytes", "Its free space", metrics.space.available_bytes);
+  set.AddGauge("log_used_bytes", "Log space that is not yet reusable",
+               SumStores(shards, &StoreStats::log_used_bytes));
+  for (const auto& [target, member] : {std::pair("log", &StoreStats::log_bytes_written),
+                                       {"image", &StoreStats::image_bytes_written}}) {
+    set.AddCounter("disk_written_bytes_total", "Bytes written to the disk",
+                   SumStores(shards, member), {{"target", target}});
+  }
+}
+
+Status CheckReadiness(const ChunkserverMetrics& metrics) {
+  if (metrics.has_failed_disk) return {StatusCode::kIoError, "the disk has failed"};
+  if (!metrics.has_assignment) {
+    return {StatusCode::kUnavailable, "starting: opening the logs, or waiting for a controller"};
+  }
+  if (!std::ranges::all_of(metrics.shards, &ShardMetrics::has_lease)) {
+    return {StatusCode::kUnavailable, "the lease has expired: no controller leader renews it"};
+  }
+  return {};
+}
+
+}  // namespace
+
+ProcessSnapshot DescribeChunkserver(const ChunkserverMetrics& metrics) {
+  ProcessSnapshot snapshot{.readiness = CheckReadiness(metrics)};
+  AddRequestMetrics(metrics.shards, snapshot.metrics);
+  AddReplicationMetrics(metrics.shards, snapshot.metrics);
+  AddDiskMetrics(metrics, snapshot.metrics);
+  return snapshot;
+}
+
+}  // namespace cleat

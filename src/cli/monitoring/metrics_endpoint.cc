@@ -1,0 +1,61 @@
+#include "cli/monitoring/metrics_endpoint.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/parse.h"
+#include "cli/command.h"
+#include "io/credentials.h"
+#include "io/run_task.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kCollectionTimeout = 2s;
+
+Task<Result<ProcessSnapshot>> WaitForSnapshot(Clock& clock, Task<ProcessSnapshot> task) {
+  if (co_await WaitWithTimeout(clock, task, kCollectionTimeout)) co_return task.TakeResult();
+  co_return Status(StatusCode::kTimeout, "a thread did not answer within {}",
+                   FormatDuration(kCollectionTimeout));
+}
+
+void AddProcessMetrics(const MetricsEndpoint::Identity& identity, MetricSet& set) {
+  set.AddGauge("info", "The identity and the release of this process", 1,
+               {{"role", identity.role},
+                {"name", identity.name},
+                {"version", std::string(GetProgramVersion())}});
+  if (!identity.tls) return;
+  if (const auto certificate = ReadCertificate(identity.tls->certificate); certificate.ok()) {
+    set.AddGauge("credential_expiration_timestamp_seconds", "When the credential file expires",
+                 certificate->expiration_time.time_since_epoch() / 1s);
+  }
+}
+
+}  // namespace
+
+Status MetricsEndpoint::Start(const Options& options, IoThread& thread,
+                              std::function<Task<ProcessSnapshot>()> collect) {
+  if (options.address == kOff) return {};
+  CLEAT_RETURN_IF_ERROR(ValidateAddress(options.address));
+  auto server =
+      MetricsServer::Start(options.address, [this, &thread, collect = std::move(collect)] {
+        Result<ProcessSnapshot> snapshot = RunTaskAndWait(
+            thread, [&] { return WaitForSnapshot(thread.GetRuntime().clock, collect()); });
+        if (snapshot.ok()) AddProcessMetrics(identity_, snapshot->metrics);
+        return snapshot;
+      });
+  if (server.ok()) {
+    server_ = *std::move(server);
+    spdlog::info("serving metrics on {}", options.address);
+  } else if (options.is_required) {
+    return server.status();
+  } else {
+    spdlog::warn("{}; set metrics.listen", server.status());
+  }
+  return {};
+}
+
+void MetricsEndpoint::StopCollecting() {
+  if (server_) server_->StopCollecting();
+}
+
+}  // namespace cleat

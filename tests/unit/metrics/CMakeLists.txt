@@ -1,0 +1,1 @@
+cleat_add_test(metrics_test cleat_cli)
