@@ -13,9 +13,11 @@ import tempfile
 import time
 from pathlib import Path
 
-from suite.cleat_cluster import LOAD_TIMEOUT_S, CleatCluster, wait_for_phase
-from suite.model import BenchmarkError, RunSettings
+from suite.cleat_cluster import CHUNK_GIB, CleatCluster, wait_for_phase
+from suite.model import BenchmarkError
 from suite.processes import finish_command, run_command, start_command, wait_until
+
+LOAD_TIMEOUT_S = 120
 
 
 def restart_node(cluster: CleatCluster, arguments: argparse.Namespace, name: str) -> None:
@@ -25,7 +27,7 @@ def restart_node(cluster: CleatCluster, arguments: argparse.Namespace, name: str
     os.kill(get_node()["pid"], signal.SIGTERM)
     wait_until(lambda: not get_node()["running"], f"{name} has exited")
     time.sleep(arguments.downtime_s)
-    run_command(arguments.program, "dev", "start", "--dir", arguments.cluster_directory, name)
+    cluster.start_node(name)
     cluster.wait_until_healthy()
 
 
@@ -52,7 +54,7 @@ def measure_restart(cluster: CleatCluster, arguments: argparse.Namespace,
 
 def measure_rolling_restart(cluster: CleatCluster, arguments: argparse.Namespace) -> None:
     run_command(*cluster.client_command, "volume", "create", "load",
-                "--size", f"{arguments.chunks * 10}GiB")
+                "--size", f"{arguments.chunks * CHUNK_GIB}GiB")
     cluster.wait_until_healthy()
     measure_restart(cluster, arguments, None)
     names = [cluster.query_json("status")["controller_leader"], *cluster.list_chunkservers()]
@@ -72,8 +74,7 @@ def main() -> int:
     parser.add_argument("--step-s", type=int, default=3, help="load around each restart")
     arguments, options = parser.parse_known_args()
     with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
-        arguments.cluster_directory = Path(directory)
-        cluster = CleatCluster(arguments.program, Path(directory), RunSettings(0, 0, 0))
+        cluster = CleatCluster(arguments.program, Path(directory))
         with cluster.start_cluster(options):
             measure_rolling_restart(cluster, arguments)
     return 0
