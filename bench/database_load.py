@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 from suite.databases import (TIMEOUT_S, Database, DatabaseSettings, LoadResult, MariaDb, PostgreSql,
@@ -26,22 +27,10 @@ from suite.processes import run_command
 DATABASES: dict[str, type[Database]] = {"postgresql": PostgreSql, "mariadb": MariaDb}
 STORAGES = ("cleat", "local", "ceph")
 WARMUP_S = 1
+CEPH_FREE_MIB = 256
+CEPH_GROWTH_MIB_PER_S = 16
 # By database name and workload, then by storage.
 Results = dict[tuple[str, Workload], dict[str, list[LoadResult]]]
-
-
-@contextmanager
-def open_storage(storage: str, directory: Path, arguments: argparse.Namespace) -> Iterator[Path]:
-    directory.mkdir()
-    if storage == "cleat":
-        with mount_cleat(arguments.program, directory) as (path, _):
-            yield path
-    elif storage == "ceph":
-        with mount_ceph(directory, 1024 + arguments.cache_mib + 50 * arguments.scale) as path:
-            yield path
-    else:
-        yield directory
-    shutil.rmtree(directory)
 
 
 def create_template(database: Database, directory: Path) -> None:
@@ -51,10 +40,29 @@ def create_template(database: Database, directory: Path) -> None:
 
 def copy_durably(source: Path, target: Path) -> None:
     """Writes every byte, so that no commit has to allocate log space, as in steady state."""
-    run_command("cp", "--archive", "--sparse=never", "--reflink=never", source, target,
+    run_command("cp", "--archive", "--sparse=never", "--reflink=never", *source.iterdir(), target,
                 timeout_s=TIMEOUT_S)
-    run_command("sync", "--file-system", target)
-    run_command("sync", *target.rglob("*"))  # syncfs(2) does not reach a FUSE server.
+    run_command("sync", *target.rglob("*"), timeout_s=TIMEOUT_S)
+
+
+@contextmanager
+def open_storage(storage: str, directory: Path, templates: Path,
+                 arguments: argparse.Namespace) -> Iterator[Path]:
+    """Yields a directory on `storage` with a copy of the contents of `templates`."""
+    directory.mkdir()
+    if storage == "cleat":
+        with mount_cleat(arguments.program, directory) as (root, _):
+            copy_durably(templates, root)
+            yield root
+    elif storage == "ceph":
+        used_mib = sum(path.stat().st_size for path in templates.rglob("*")) >> 20
+        image_mib = used_mib + CEPH_FREE_MIB + CEPH_GROWTH_MIB_PER_S * arguments.duration_s
+        with mount_ceph(directory, image_mib, lambda root: copy_durably(templates, root)) as root:
+            yield root
+    else:
+        copy_durably(templates, directory)
+        yield directory
+    shutil.rmtree(directory)
 
 
 def run_load(database: Database, workload: Workload, client_count: int,
@@ -78,21 +86,21 @@ def measure_database(database: Database, data_directory: Path,
 
 
 def measure_storages(directory: Path, arguments: argparse.Namespace) -> Results:
-    databases = [DATABASES[name](directory / f"{name}-run",
-                                 DatabaseSettings(arguments.scale, arguments.cache_mib, True))
-                 for name in arguments.databases]
+    databases = []
+    for name in arguments.databases:
+        settings = DatabaseSettings(getattr(arguments, f"{name}_scale"), arguments.cache_mib, True)
+        databases.append(DATABASES[name](directory / f"{name}-run", settings))
+    templates = directory / "templates"
+    templates.mkdir()
     with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda item: create_template(item, directory / item.name), databases))
+        list(executor.map(lambda item: create_template(item, templates / item.name), databases))
     results: Results = defaultdict(lambda: defaultdict(list))
     for storage in arguments.storages * arguments.repeats:
         start_time = time.monotonic()
         has_atomic_pages = storage == "cleat" or not arguments.protect_peer_pages
-        with open_storage(storage, directory / storage, arguments) as root:
+        with open_storage(storage, directory / storage, templates, arguments) as root:
             for database in databases:
-                copy_durably(directory / database.name, root / database.name)
-            for database in databases:
-                database.settings = DatabaseSettings(arguments.scale, arguments.cache_mib,
-                                                     has_atomic_pages)
+                database.settings = replace(database.settings, has_atomic_pages=has_atomic_pages)
                 for workload, result in measure_database(database, root / database.name, arguments):
                     results[database.name, workload][storage].append(result)
         print(f"Measured {storage} in {time.monotonic() - start_time:.0f} s", file=sys.stderr)
@@ -127,8 +135,9 @@ def main() -> int:
     parser.add_argument("--storages", nargs="+", choices=STORAGES, default=list(STORAGES))
     parser.add_argument("--databases", nargs="+", choices=DATABASES, default=list(DATABASES))
     parser.add_argument("--clients", type=int, default=16)
-    parser.add_argument("--scale", type=int, default=16, help="units of about 20 MB")
-    parser.add_argument("--cache-mib", type=int, default=768, help="also the size of InnoDB's log")
+    parser.add_argument("--postgresql-scale", type=int, default=16, help="pgbench's scale factor")
+    parser.add_argument("--mariadb-scale", type=int, default=5, help="units of 100,000 rows")
+    parser.add_argument("--cache-mib", type=int, default=512, help="also the size of InnoDB's log")
     parser.add_argument("--duration-s", type=int, default=6)
     parser.add_argument("--repeats", type=int, default=1, help="prints the median and the range")
     parser.add_argument("--protect-peer-pages", action="store_true",

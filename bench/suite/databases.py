@@ -146,7 +146,7 @@ class PostgreSql(Database):
         return [POSTGRESQL_PROGRAMS / "postgres", "-D", data_directory, "-p", 5432,
                 "-k", self.runtime_directory, "--listen_addresses=",
                 f"--shared_buffers={self.settings.cache_mib}MB",
-                f"--min_wal_size={self.settings.cache_mib + 32}MB",
+                "--min_wal_size=1GB",  # Keeps written segments for reuse, as in steady state.
                 f"--full_page_writes={not self.settings.has_atomic_pages}"]
 
     def make_tool_command(self, program: str, *arguments: str | int) -> Command:

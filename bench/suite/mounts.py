@@ -1,7 +1,7 @@
 """Mounted file systems on Cleat and on Ceph RBD."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -43,20 +43,32 @@ def mount_cleat(program: Path, directory: Path) -> Iterator[tuple[Path, CleatClu
 
 
 @contextmanager
-def mount_ceph(directory: Path, image_mib: int) -> Iterator[Path]:
-    """Starts a cluster, and mounts ext4 on a loop device over rbd-fuse. Needs root."""
+def mount_image(image: Path, mount_point: Path) -> Iterator[Path]:
+    mount_point.mkdir(exist_ok=True)
+    run_command("mount", "-o", "loop,noatime", image, mount_point)
+    try:
+        yield mount_point
+    finally:
+        run_command("umount", mount_point)
+
+
+@contextmanager
+def mount_ceph(directory: Path, image_mib: int, populate: Callable[[Path], None]) -> Iterator[Path]:
+    """Starts a cluster, and mounts ext4 on a loop device over rbd-fuse. Needs root.
+
+    `populate` fills a local image, which is then imported: rbd-fuse writes at only 20 MB/s."""
     install_packages("rbd-fuse", "e2fsprogs")
-    images, path = directory / "images", directory / "mount"
-    cluster = CephCluster(directory / "cluster", RunSettings(0, 0, image_mib))
-    command: Command = ["rbd-fuse", "-f", "-c", directory / "cluster/ceph.conf", "-p", "rbd",
-                        "-o", "big_writes,direct_io", images]
-    with cluster.start_cluster(), run_fuse_program(command, images):
-        os.listdir(images)  # rbd-fuse finds its images here.
-        run_command("mkfs.ext4", "-q", "-N", 4096, "-E",
-                    "lazy_itable_init=0,lazy_journal_init=0,nodiscard", images / "bench")
-        path.mkdir()
-        run_command("mount", "-o", "loop,noatime", images / "bench", path)
-        try:
-            yield path
-        finally:
-            run_command("umount", path)
+    local_image, images, path = directory / "image", directory / "images", directory / "mount"
+    run_command("mkfs.ext4", "-q", "-N", 4096, "-m", 0, "-E",
+                "lazy_itable_init=0,lazy_journal_init=0", local_image, f"{image_mib}M")
+    with mount_image(local_image, path):
+        populate(path)
+    with CephCluster(directory / "cluster", RunSettings(0, 0, image_mib)).start_cluster():
+        run_command("rbd", "import", "--no-progress", "--image-feature=layering", "--sparse-size=0",
+                    "--rbd-concurrent-management-ops=32", local_image, "rbd/files")
+        command: Command = ["rbd-fuse", "-f", "-c", directory / "cluster/ceph.conf", "-p", "rbd",
+                            "-o", "big_writes,direct_io", images]
+        with run_fuse_program(command, images):
+            os.listdir(images)  # rbd-fuse finds its images here.
+            with mount_image(images / "files", path):
+                yield path
