@@ -208,7 +208,8 @@ Task<> ServingPrimary::ServeRead(ByteRange range, ClientReply reply,
   const uint32_t crc = ComputeCrc32c(data->view());
   if (needs_confirmation) co_await confirmed;
   context_.metrics.read_bytes += range.length;
-  reply.SendResponse(Packet<ReadResponse>{{crc}, *std::move(data)});
+  reply.SendResponse(Packet<ReadResponse>{
+      {.payload_crc = crc, .writer_epoch = sequencer_.GetWriterEpoch()}, *std::move(data)});
 }
 
 Task<Result<Buffer>> ServingPrimary::ReadWithRepair(ByteRange range) {

@@ -87,7 +87,9 @@ Task<Status> RemoteVolume::SendRead(const ChunkPart& part, const std::shared_ptr
   const ReadRequest request{{GetId(), part.chunk_index}, part.range};
   CLEAT_CO_ASSIGN_OR_RETURN(response,
                             co_await router_.GetRpc().Call(channel, kRead, {request}, kNoTimeout));
-  co_return Status();
+  if (writer_epoch_ == 0 || response.body.writer_epoch <= writer_epoch_) co_return Status();
+  co_return Status(StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}",
+                   writer_epoch_, response.body.writer_epoch);
 }
 
 }  // namespace cleat

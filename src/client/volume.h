@@ -55,7 +55,8 @@ class Volume {
   // For a caller that cannot lose a write. Its discards wait until the earlier writes have space.
   virtual void DisableWriteCancellation() {}
 
-  // Is not ordered with incomplete writes. Destroying the Task cancels the read.
+  // Is not ordered with incomplete writes. Destroying the Task cancels the read. A writer gets
+  // kFenced, never a later writer's data.
   virtual Task<Result<Buffer>> Read(ByteRange range, Duration timeout = kDefaultRequestTimeout) = 0;
 };
 

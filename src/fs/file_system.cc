@@ -32,7 +32,8 @@ Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
   std::optional<ReadPlan> plan = PlanRead(GetMetadata(), number, range);
   for (bool is_first_attempt = true; plan; is_first_attempt = false) {
     const Result<Buffer> data = co_await ReadExtents(plan->file_range, plan->extents);
-    if (const Errno error = co_await RefreshAfterRead()) co_return {error};
+    // Space is reused only after the entry that frees it is committed, so this detects any reuse.
+    if (const Errno error = co_await Refresh()) co_return {error};
     std::optional<ReadPlan> current = PlanRead(GetMetadata(), number, range);
     // The first plan may be older than this call. A later one is invalid only if space was freed.
     const bool is_valid = is_first_attempt

@@ -48,9 +48,6 @@ class FileSystem {
  private:
   virtual const Superblock& GetSuperblock() const = 0;
   virtual Task<Result<Buffer>> ReadVolume(ByteRange range) = 0;
-  // Makes GetMetadata() reflect every truncation and deletion that could have affected the volume
-  // reads that are complete.
-  virtual Task<Errno> RefreshAfterRead() = 0;
 
   // Returns the bytes of `file_range`, of which `extents` are the mapped parts.
   Task<Result<Buffer>> ReadExtents(ByteRange file_range, const std::vector<Extent>& extents);

@@ -13,7 +13,7 @@
 
 namespace cleat::cleatfs {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 // Extents start and end at multiples of this, in the file and in the volume. So an aligned page
 // of at most this size lies within one extent and one chunk.
 inline constexpr uint64_t kExtentAlignmentBytes = 64 * kKiB;
@@ -28,8 +28,7 @@ struct Superblock {
   uint32_t crc = 0;
   uint64_t file_system_id = 0;  // Random.
   uint64_t region_bytes = kMaxRegionBytes;
-  uint64_t generation = 0;    // Each snapshot starts a generation, in the other region.
-  uint64_t writer_epoch = 0;  // Stored by each writer before its first change.
+  uint64_t generation = 0;  // Each snapshot starts a generation, in the other region.
 
   uint64_t GetRegionOffset() const { return kExtentAlignmentBytes + generation % 2 * region_bytes; }
   uint64_t GetDataOffset() const {

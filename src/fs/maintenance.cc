@@ -8,8 +8,7 @@ namespace cleat::cleatfs {
 
 Task<Status> FormatVolume(Volume& volume, FormatOptions options) {
   const Superblock superblock{.file_system_id = options.file_system_id,
-                              .region_bytes = options.region_bytes,
-                              .writer_epoch = volume.GetWriterEpoch()};
+                              .region_bytes = options.region_bytes};
   // The metadata goes first, so that no mount reads an old file whose data is gone.
   const uint64_t data_offset = superblock.GetDataOffset();
   CLEAT_CO_RETURN_IF_ERROR(co_await volume.Discard({0, data_offset}));

@@ -25,8 +25,6 @@ class Reader final : public FileSystem {
   Task<Result<Buffer>> ReadVolume(ByteRange range) override {
     return GetVolume().Read(range, kNoTimeout);
   }
-  // The writer reuses space only after the entry that frees it is committed.
-  Task<Errno> RefreshAfterRead() override { return Refresh(); }
 
   JournalReader journal_;
   StatusCode last_refresh_code_ = StatusCode::kOk;

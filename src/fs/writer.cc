@@ -12,14 +12,10 @@ Task<Result<std::unique_ptr<Writer>>> Writer::Open(Volume& volume, Clock& clock)
   JournalReader journal(volume);
   CLEAT_CO_RETURN_IF_ERROR(co_await journal.Refresh(kDefaultRequestTimeout));
   JournalState& state = journal.GetState();
-  Superblock& superblock = state.position.superblock;
+  const Superblock& superblock = state.position.superblock;
   CLEAT_CO_ASSIGN_OR_RETURN(
       FreeSpace free_space,
       FreeSpace::Compute(state.metadata, superblock.GetDataOffset(), volume.GetSizeBytes()));
-  superblock.writer_epoch = volume.GetWriterEpoch();
-  CLEAT_CO_RETURN_IF_ERROR(
-      co_await volume.Write(kSuperblockRange.offset, EncodeSuperblock(superblock)));
-
   auto writer = std::make_unique<Writer>(volume, clock, std::move(state), std::move(free_space));
   const auto& inodes = writer->GetMetadata().GetInodes();
   for (auto next = inodes.begin(); next != inodes.end();) writer->DeleteIfUnused(next++->first);
@@ -30,27 +26,15 @@ Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_
     : FileSystem(volume),
       queue_(volume, clock),
       journal_(std::move(state), queue_),
-      free_space_(std::move(free_space)),
-      epoch_check_([this] { return CheckWriterEpoch(); }) {}
+      free_space_(std::move(free_space)) {}
 
 Task<Errno> Writer::Refresh() { co_return queue_.GetFailure().ok() ? 0 : EIO; }
 
 Task<Result<Buffer>> Writer::ReadVolume(ByteRange range) {
   CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WaitForRange(range));
-  co_return co_await GetVolume().Read(range, kNoTimeout);
-}
-
-Task<Errno> Writer::RefreshAfterRead() {
-  queue_.RecordFailure(co_await epoch_check_.Call());
-  co_return co_await Refresh();
-}
-
-Task<Status> Writer::CheckWriterEpoch() {
-  CLEAT_CO_ASSIGN_OR_RETURN(const Superblock stored,
-                            co_await ReadSuperblock(GetVolume(), kNoTimeout));
-  if (stored.writer_epoch == GetVolume().GetWriterEpoch()) co_return Status();
-  co_return Status(StatusCode::kFenced, "writer epoch {} is fenced by writer epoch {}",
-                   GetVolume().GetWriterEpoch(), stored.writer_epoch);
+  Result<Buffer> data = co_await GetVolume().Read(range, kNoTimeout);
+  if (data.status().code() == StatusCode::kFenced) queue_.RecordFailure(data.status());
+  co_return data;
 }
 
 const Inode& Writer::GetInode(InodeNumber number) const {

@@ -6,7 +6,6 @@
 #include <optional>
 #include <unordered_map>
 
-#include "fs/coalesced_call.h"
 #include "fs/file_system.h"
 #include "fs/free_space.h"
 #include "fs/journal_writer.h"
@@ -85,9 +84,6 @@ class Writer final : public FileSystem {
 
   const Superblock& GetSuperblock() const override { return journal_.GetSuperblock(); }
   Task<Result<Buffer>> ReadVolume(ByteRange range) override;
-  // Volume reads are not fenced, and a newer writer may have reused the space.
-  Task<Errno> RefreshAfterRead() override;
-  Task<Status> CheckWriterEpoch();
 
   const Inode& GetInode(InodeNumber number) const;
   InodeState GetInodeState(InodeNumber number) const;
@@ -130,7 +126,6 @@ class Writer final : public FileSystem {
   std::unordered_map<InodeNumber, InodeState> inode_states_;
   uint64_t reclamation_count_ = 0;
   Condition reclaimed_;
-  CoalescedCall epoch_check_;
   TaskGroup reclamations_;
 };
 

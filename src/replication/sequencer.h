@@ -53,6 +53,8 @@ class Sequencer {
 
   Seq GetStableSeq() const { return commits_.GetStableSeq(); }
   Seq GetLastSeq() const { return commits_.GetLastSeq(); }
+  // Of the last committed fence.
+  WriterEpoch GetWriterEpoch() const { return requests_.GetWriterEpoch(); }
   bool HasUncommitted() const { return !uncommitted_.empty(); }
   size_t GetUncommittedCount() const { return uncommitted_.size(); }
   bool HasWaiting() const { return !waiting_.empty(); }

@@ -37,6 +37,8 @@ struct ReadRequest {
 
 struct ReadResponse {
   uint32_t payload_crc = 0;
+  uint32_t reserved = 0;
+  WriterEpoch writer_epoch = 0;  // Of the chunk's last fence; no later writer's data is returned.
 };
 
 struct VerifyRequest {

@@ -188,6 +188,18 @@ TEST_F(RoutingTest, ReadJoinsPartsAndVerifiesChecksums) {
             StatusCode::kCorruptData);
 }
 
+TEST_F(RoutingTest, ReadDetectsLaterWriter) {
+  const WriterEpoch later_epoch = volume->GetWriterEpoch() + 1;
+  on_read = [&](const ReadRequest&, const Responder& responder) {
+    responder.SendResponse(Packet<ReadResponse>{
+        {.payload_crc = ComputeCrc32c("a"), .writer_epoch = later_epoch}, Buffer::CopyFrom("a")});
+  };
+  EXPECT_EQ(simulation.RunUntilDone(volume->Read({0, 1})).status().code(), StatusCode::kFenced);
+  EXPECT_EQ(simulation.RunUntilDone(Write({0, 1})).code(), StatusCode::kFenced);
+  OpenVolume(AccessMode::kReader);
+  EXPECT_EQ(simulation.RunUntilDone(volume->Read({0, 1}))->view(), "a");
+}
+
 TEST_F(RoutingTest, ShortReadTimeoutsStillRefreshTheRoute) {
   ChangePrimary(1);
   for (int count = 0; count < 5; ++count) {

@@ -74,6 +74,10 @@ void FakeVolume::ApplyRequest(RequestId request_id) {
 Task<Result<Buffer>> FakeVolume::Read(ByteRange range, Duration /*timeout*/) {
   co_await WaitForLatency();
   CLEAT_CHECK(range.FitsWithin(storage_.bytes.size()));
+  if (writer_epoch_ != 0 && writer_epoch_ != storage_.writer_epoch) {
+    co_return Status(StatusCode::kFenced);
+  }
+  ++storage_.read_count;
   Buffer data =
       Buffer::CopyFrom(std::string_view(storage_.bytes).substr(range.offset, range.length));
   co_await WaitForLatency();

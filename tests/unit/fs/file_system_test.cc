@@ -36,6 +36,14 @@ TEST(FileSystemTest, OverwriteCostsOneVolumeWrite) {
   EXPECT_EQ(system.storage.write_count - initial_count, kMiB / page.size());
 }
 
+TEST(FileSystemTest, WriterReadCostsOneVolumeRead) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", "contents");
+  const uint64_t initial_count = system.storage.read_count;
+  EXPECT_EQ(system.ReadFile(*system.writer, file), "contents");
+  EXPECT_EQ(system.storage.read_count - initial_count, 1);
+}
+
 TEST(FileSystemTest, ReaderRecoversFromFallingBehindAnyNumberOfSnapshots) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "");
