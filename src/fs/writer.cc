@@ -26,9 +26,18 @@ Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_
     : FileSystem(volume),
       queue_(volume, clock),
       journal_(std::move(state), queue_),
-      free_space_(std::move(free_space)) {}
+      free_space_(std::move(free_space)),
+      read_ahead_(clock, [this](InodeNumber number, ByteRange range) {
+        return FileSystem::Read(number, range);
+      }) {}
 
 Task<Errno> Writer::Refresh() { co_return queue_.GetFailure().ok() ? 0 : EIO; }
+
+Task<ReadResult> Writer::Read(InodeNumber number, ByteRange range) {
+  const Inode* inode = GetMetadata().FindInode(number);
+  if (inode == nullptr || !queue_.GetFailure().ok()) return FileSystem::Read(number, range);
+  return read_ahead_.Read(number, range, inode->attributes.size_bytes);
+}
 
 Task<Result<Buffer>> Writer::ReadVolume(ByteRange range) {
   CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WaitForRange(range));

@@ -9,6 +9,7 @@
 #include "fs/file_system.h"
 #include "fs/free_space.h"
 #include "fs/journal_writer.h"
+#include "fs/read_ahead.h"
 
 namespace cleat::cleatfs {
 
@@ -50,6 +51,7 @@ class Writer final : public FileSystem {
 
   Task<Errno> Refresh() override;
   const Metadata& GetMetadata() const override { return journal_.GetMetadata(); }
+  Task<ReadResult> Read(InodeNumber number, ByteRange range) override;
 
   // Names (writer_names.cc).
   Task<Errno> Create(EntryName entry, NewInode inode);
@@ -126,6 +128,7 @@ class Writer final : public FileSystem {
   std::unordered_map<InodeNumber, InodeState> inode_states_;
   uint64_t reclamation_count_ = 0;
   Condition reclaimed_;
+  ReadAhead read_ahead_;
   TaskGroup reclamations_;
 };
 

@@ -14,7 +14,7 @@ namespace {
 
 constexpr uint64_t kPageBytes = 16 * kKiB;
 constexpr uint64_t kMaxOffset = 640 * kKiB;
-constexpr int kStepCount = 400;
+constexpr int kStepCount = 450;
 
 struct Coverage {
   uint64_t lossy_crash_count = 0;
@@ -56,11 +56,26 @@ class PropertyRun {
     if (choice < 33 || file == 0) return ChangeNames(file);
     if (choice < 39) return Sync(file);
     if (choice < 52) return reads_.push_back(ReadConcurrently(file));
-    if (choice < 56) {
+    if (choice < 64) return ContinueScan(file);
+    if (choice < 66) {
       EXPECT_TRUE(system_.ReadFile(GetWriter(), file) == *history_.back().FindContents(file));
       return;
     }
     ChangeFile(file);
+  }
+
+  // Reads on from where the previous call stopped, so that changes meet the writer's read-ahead.
+  void ContinueScan(InodeNumber file) {
+    const std::string_view contents = *history_.back().FindContents(file);
+    uint64_t& offset = scan_offsets_[file];
+    for (uint64_t count = random_.DrawLogUniform(1, 4); count > 0; --count) {
+      if (offset >= contents.size()) offset = 0;
+      const ByteRange range = {offset, random_.DrawLogUniform(kKiB, 80 * kKiB)};
+      const ReadResult result = system_.Run(GetWriter().Read(file, range));
+      ASSERT_EQ(result.error, 0);
+      ASSERT_TRUE(result.data.view() == contents.substr(offset, range.length)) << offset;
+      offset = range.end();
+    }
   }
 
   // Returns 0 if there is none.
@@ -238,6 +253,7 @@ class PropertyRun {
   size_t durable_version_ = 0;                      // Of the metadata.
   std::map<InodeNumber, size_t> creation_versions_;
   std::map<InodeNumber, size_t> synced_versions_;
+  std::map<InodeNumber, uint64_t> scan_offsets_;
   std::vector<Task<>> reads_;
 };
 
