@@ -93,7 +93,7 @@ Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
   if ((co_await journal_.WaitUntilDurable(journal_.GetLastChange())).ok()) {
     for (const Extent& extent : extents) {
       co_await queue_.WaitForCapacity();
-      // Only to return the space to the cluster: an extent is zeroed again when it is allocated.
+      // Only to return the space to the cluster: its next file does not rely on zeros.
       queue_.StartDiscard(extent.volume_range, {});
       free_space_.Free(extent.volume_range);
     }

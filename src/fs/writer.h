@@ -113,12 +113,11 @@ class Writer final : public FileSystem {
   Errno StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
   Errno StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
   // Takes free space for the holes of `range`. Returns nothing if there is too little.
-  std::optional<std::vector<Extent>> ReserveExtents(InodeNumber number, ByteRange range);
+  std::optional<ExtentMap> ReserveExtents(InodeNumber number, ByteRange range);
   uint64_t ChoosePreferredOffset(InodeNumber number, uint64_t file_offset) const;
-  // Zeroes reserved `extents` and adds the records that map them.
-  void MapExtents(Transaction& transaction, InodeNumber number, const std::vector<Extent>& extents);
-  // Zeroes the mapped bytes from the end of the file to `end`. A crash or a truncation may have
-  // left data there.
+  // Zeroes the bytes of `extents` in `file_range`, before the next journal entry exposes them.
+  void ZeroRange(InodeNumber number, const ExtentMap& extents, ByteRange file_range);
+  // Zeroes the mapped bytes from the end of the file to `end`, whose contents are arbitrary.
   void ZeroPastEnd(InodeNumber number, uint64_t end);
   void MarkModified(InodeNumber number);
 

@@ -46,6 +46,10 @@ Attributes ApplyChanges(Attributes attributes, const AttributeChanges& changes) 
   return attributes;
 }
 
+void AddExtentRecords(Transaction& transaction, InodeNumber number, const ExtentMap& extents) {
+  for (const Extent& extent : extents.FindExtents()) transaction.MapExtent(number, extent);
+}
+
 }  // namespace
 
 Errno Writer::CheckFileRange(InodeNumber number, ByteRange range) const {
@@ -92,10 +96,11 @@ Errno Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data
     auto extents = ReserveExtents(number, AlignOutward(range, ChooseAllocationUnit(offset)));
     if (!extents) extents = ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
     if (!extents) return ENOSPC;
-    MapExtents(transaction, number, *extents);
-    ExtentMap added;
-    for (const Extent& extent : *extents) added.Map(extent);
-    std::ranges::copy(added.FindExtents(range), std::back_inserter(parts));
+    AddExtentRecords(transaction, number, *extents);
+    // These do not overlap the write, so it does not queue behind them.
+    ZeroRange(number, *extents, {0, offset});
+    ZeroRange(number, *extents, ByteRange::FromBounds(range.end(), inode.attributes.size_bytes));
+    std::ranges::copy(extents->FindExtents(range), std::back_inserter(parts));
   }
   ZeroPastEnd(number, offset);
   read_ahead_.Invalidate(number, range);
@@ -121,34 +126,36 @@ Errno Writer::StartAllocate(InodeNumber number, ByteRange range, bool keep_size)
   if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) return error;
   const auto extents = ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
   if (!extents) return ENOSPC;
-  const uint64_t min_size_bytes = keep_size ? 0 : range.end();
   Transaction transaction;
-  MapExtents(transaction, number, *extents);
-  ZeroPastEnd(number, min_size_bytes);
-  transaction.PutInode(number, MakeModifiedAttributes(GetInode(number), min_size_bytes));
+  const Attributes attributes =
+      MakeModifiedAttributes(GetInode(number), keep_size ? 0 : range.end());
+  AddExtentRecords(transaction, number, *extents);
+  ZeroRange(number, *extents, {0, attributes.size_bytes});
+  ZeroPastEnd(number, attributes.size_bytes);
+  transaction.PutInode(number, attributes);
   Commit(transaction, {number});
   return 0;
 }
 
-std::optional<std::vector<Extent>> Writer::ReserveExtents(InodeNumber number, ByteRange range) {
+std::optional<ExtentMap> Writer::ReserveExtents(InodeNumber number, ByteRange range) {
   free_space_.Grow(GetVolume().GetSizeBytes());
   const std::vector<ByteRange> holes = GetInode(number).extents.FindHoles(range);
   uint64_t hole_bytes = 0;
   for (const ByteRange& hole : holes) hole_bytes += hole.length;
   if (hole_bytes > free_space_.GetFreeBytes()) return std::nullopt;
 
-  std::vector<Extent> extents;
+  ExtentMap extents;
   for (const ByteRange& hole : holes) {
     uint64_t preferred_offset = ChoosePreferredOffset(number, hole.offset);
     for (uint64_t offset = hole.offset; offset < hole.end();) {
       const ByteRange volume_range = free_space_.Allocate(preferred_offset, hole.end() - offset);
-      extents.push_back({offset, volume_range});
+      extents.Map({offset, volume_range});
       offset += volume_range.length;
       preferred_offset = volume_range.end();
     }
   }
-  if (journal_.HasMetadataSpace(extents.size() * kExtentRecordBytes)) return extents;
-  for (const Extent& extent : extents) free_space_.Free(extent.volume_range);
+  if (journal_.HasMetadataSpace(extents.GetExtentCount() * kExtentRecordBytes)) return extents;
+  for (const Extent& extent : extents.FindExtents()) free_space_.Free(extent.volume_range);
   return std::nullopt;
 }
 
@@ -162,20 +169,15 @@ uint64_t Writer::ChoosePreferredOffset(InodeNumber number, uint64_t file_offset)
   return number % chunk_count * kChunkBytes;
 }
 
-void Writer::MapExtents(Transaction& transaction, InodeNumber number,
-                        const std::vector<Extent>& extents) {
-  for (const Extent& extent : extents) {
+void Writer::ZeroRange(InodeNumber number, const ExtentMap& extents, ByteRange file_range) {
+  for (const Extent& extent : extents.FindExtents(file_range)) {
     queue_.StartDiscard(extent.volume_range, {.inode = number, .journal = true});
-    transaction.MapExtent(number, extent);
   }
 }
 
 void Writer::ZeroPastEnd(InodeNumber number, uint64_t end) {
   const Inode& inode = GetInode(number);
-  const ByteRange gap = ByteRange::FromBounds(inode.attributes.size_bytes, end);
-  for (const Extent& extent : inode.extents.FindExtents(gap)) {
-    queue_.StartDiscard(extent.volume_range, {.inode = number, .journal = true});
-  }
+  ZeroRange(number, inode.extents, ByteRange::FromBounds(inode.attributes.size_bytes, end));
 }
 
 void Writer::MarkModified(InodeNumber number) {

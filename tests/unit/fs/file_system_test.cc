@@ -36,6 +36,15 @@ TEST(FileSystemTest, OverwriteCostsOneVolumeWrite) {
   EXPECT_EQ(system.storage.write_count - initial_count, kMiB / page.size());
 }
 
+TEST(FileSystemTest, AllocatingAppendCostsOneDataWriteAndOneJournalWrite) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", "");
+  const uint64_t initial_count = system.storage.write_count;
+  ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom("contents"))), 0);
+  ASSERT_EQ(system.Run(system.writer->Sync(file)), 0);
+  EXPECT_EQ(system.storage.write_count - initial_count, 2);
+}
+
 TEST(FileSystemTest, WriterReadCostsOneVolumeRead) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "contents");

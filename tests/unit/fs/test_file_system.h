@@ -17,6 +17,9 @@ struct TestFileSystem {
     spdlog::set_level(spdlog::level::off);
     FakeVolume volume(scheduler, storage, /*is_writer=*/true);
     CLEAT_CHECK(Run(FormatVolume(volume, {seed, 0, 0, region_bytes})).ok());
+    // A crash may leave anything in free space.
+    storage.bytes.resize(GetSuperblock().GetDataOffset());
+    storage.bytes.resize(volume_bytes, 'x');
     RestartWriter();
     reader = *Run(Reader::Open(reader_volume));
   }
