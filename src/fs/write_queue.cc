@@ -9,11 +9,18 @@ namespace {
 constexpr size_t kMaxQueuedRequests = 128;
 constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr Duration kNoSpaceRetryDelay = 1s;
+// PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
+constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
+
+bool IsAllZeros(std::string_view bytes) {
+  return bytes.front() == '\0' && bytes.starts_with(bytes.substr(1));
+}
 
 }  // namespace
 
 void WriteQueue::StartWrite(uint64_t offset, Buffer data, Dependents dependents) {
   const ByteRange range = {offset, data.size()};
+  if (data.size() >= kMinDiscardedWriteBytes && IsAllZeros(data.view())) data = {};
   tasks_.Add(RunRequest(range, std::move(data), dependents));
 }
 

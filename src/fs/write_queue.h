@@ -25,6 +25,7 @@ class WriteQueue {
     volume.DisableWriteCancellation();
   }
 
+  // Sends a large run of zeros as a discard.
   void StartWrite(uint64_t offset, Buffer data, Dependents dependents);
   void StartDiscard(ByteRange range, Dependents dependents);
   Task<Status> WriteAndWait(uint64_t offset, Buffer data);

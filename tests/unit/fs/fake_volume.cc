@@ -69,6 +69,7 @@ void FakeVolume::ApplyRequest(RequestId request_id) {
   std::fill_n(target, write.range.length, '\0');
   std::ranges::copy(write.data.view(), target);
   ++storage_.write_count;
+  storage_.payload_bytes += write.data.size();
 }
 
 Task<Result<Buffer>> FakeVolume::Read(ByteRange range, Duration /*timeout*/) {

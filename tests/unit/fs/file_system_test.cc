@@ -45,6 +45,19 @@ TEST(FileSystemTest, AllocatingAppendCostsOneDataWriteAndOneJournalWrite) {
   EXPECT_EQ(system.storage.write_count - initial_count, 2);
 }
 
+TEST(FileSystemTest, OnlyZerosAreWrittenWithoutPayload) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", std::string(8 * kKiB, 'a'));
+  const auto count_payload_bytes = [&](const std::string& page) {
+    const uint64_t initial_bytes = system.storage.payload_bytes;
+    EXPECT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom(page))), 0);
+    EXPECT_EQ(system.ReadFile(*system.writer, file), page);
+    return system.storage.payload_bytes - initial_bytes;
+  };
+  EXPECT_EQ(count_payload_bytes(std::string(8 * kKiB, '\0')), 0);
+  EXPECT_EQ(count_payload_bytes(std::string(8 * kKiB - 1, '\0') + 'a'), 8 * kKiB);
+}
+
 TEST(FileSystemTest, WriterReadCostsOneVolumeRead) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "contents");

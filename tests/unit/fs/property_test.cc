@@ -135,7 +135,8 @@ class PropertyRun {
     Reference& next = AddVersion();
     Task<Errno> actual;
     if (choice < 12) {
-      std::string data(range.length, static_cast<char>(1 + history_.size() % 255));
+      std::string data(range.length,
+                       static_cast<char>(choice == 0 ? 0 : 1 + history_.size() % 255));
       next.Write(file, range.offset, data);
       actual = GetWriter().Write(file, range.offset, Buffer::CopyFrom(data));
     } else if (choice < 16) {
