@@ -83,6 +83,7 @@ def measure_database(database: Database, data_directory: Path,
         # A clean shutdown would write the whole cache, for a copy that is deleted.
         server.send_signal(database.abort_signal)
         server.wait()
+    shutil.rmtree(data_directory)  # Otherwise the kernel writes its dirty pages in the next run.
 
 
 def measure_storages(directory: Path, arguments: argparse.Namespace) -> Results:
