@@ -28,7 +28,7 @@ struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
   result.st_uid = inode.attributes.uid;
   result.st_gid = inode.attributes.gid;
   result.st_size = static_cast<off_t>(inode.attributes.size_bytes);
-  result.st_blksize = kBlockBytes;
+  result.st_blksize = kExtentAlignmentBytes;  // Libraries size their buffers by it.
   result.st_blocks = static_cast<blkcnt_t>(inode.extents.GetMappedBytes() / S_BLKSIZE);
   result.st_atim = ConvertToTimespec(inode.attributes.access_time_ns);
   result.st_mtim = ConvertToTimespec(inode.attributes.modification_time_ns);
