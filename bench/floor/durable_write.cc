@@ -54,7 +54,9 @@ class LogWriter final : public Workload {
   std::shared_ptr<File> file_;
 };
 
-Status StartWriter(const FloorOptions& options, const std::string& name, WorkloadLoop& loop) {
+}  // namespace
+
+Status StartLogWriter(const FloorOptions& options, const std::string& name, WorkloadLoop& loop) {
   CLEAT_ASSIGN_OR_RETURN(loop.thread, IoThread::Start("floor-writer", options.io));
   return RunTaskAndWait(*loop.thread, [&] {
     auto writer = std::make_unique<LogWriter>(options.payload_bytes);
@@ -64,11 +66,9 @@ Status StartWriter(const FloorOptions& options, const std::string& name, Workloa
   });
 }
 
-}  // namespace
-
 Result<Measurement> MeasureBlockingWrite(const FloorOptions& options) {
   WorkloadLoop prewriter;
-  CLEAT_RETURN_IF_ERROR(StartWriter(options, "log-0", prewriter));
+  CLEAT_RETURN_IF_ERROR(StartLogWriter(options, "log-0", prewriter));
   const std::string path = options.directory / "log-0";
   struct statfs file_system = {};
   const bool is_tmpfs =
@@ -89,7 +89,7 @@ Result<Measurement> MeasureBlockingWrite(const FloorOptions& options) {
 Result<Measurement> MeasureDurableWrite(const FloorOptions& options) {
   std::vector<WorkloadLoop> writers(options.loop_count);
   for (size_t index = 0; index < writers.size(); ++index) {
-    CLEAT_RETURN_IF_ERROR(StartWriter(options, fmt::format("log-{}", index), writers[index]));
+    CLEAT_RETURN_IF_ERROR(StartLogWriter(options, fmt::format("log-{}", index), writers[index]));
   }
   return MeasureLoops(options, writers);
 }

@@ -55,6 +55,8 @@ Result<Measurement> MeasureCalls(const FloorOptions& options,
 // A request with the payload and a 64-byte response, on loopback.
 Result<Measurement> MeasureBlockingRoundTrip(const FloorOptions& options);
 Result<Measurement> MeasureRoundTrip(const FloorOptions& options, bool uses_tls);
+// Starts a loop whose operation is a durable overwrite of the prewritten file `name`.
+Status StartLogWriter(const FloorOptions& options, const std::string& name, WorkloadLoop& loop);
 // A durable overwrite of a prewritten file.
 Result<Measurement> MeasureBlockingWrite(const FloorOptions& options);
 Result<Measurement> MeasureDurableWrite(const FloorOptions& options);

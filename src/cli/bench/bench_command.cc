@@ -84,6 +84,8 @@ void DefineBench(Command cleat) {
                     "Time before a due request in which the generator polls without sleeping");
   command.AddOption("--seed", options.generator.seed,
                     "Seed for due times and offsets (default random)");
+  command.AddOption("--start-time", options.start_unix_seconds,
+                    "Unix time at which the warm-up begins, to align runs on several machines");
   command.AddOption("--histograms", arguments.include_histograms,
                     "Include mergeable histograms in the JSON report");
   command.AddOption("--print-workload", arguments.print_workload,

@@ -137,6 +137,8 @@ Result<Benchmark> Benchmark::Prepare(const BenchmarkOptions& options,
   options.report_phase("prepare");
   CLEAT_RETURN_IF_ERROR(StartPhase(workers));
   CLEAT_RETURN_IF_ERROR(FinishPhase(workers));
+  std::this_thread::sleep_until(
+      std::chrono::system_clock::from_time_t(static_cast<time_t>(options.start_unix_seconds)));
   return Benchmark(std::move(workers), options.report_phase);
 }
 

@@ -17,6 +17,8 @@ class Node:
     host: str
     port: int
     peer_port: int = 0  # Only for etcd.
+    bind_host: str = ""  # Only for etcd, which does not bind to a `host` that is a name.
+    rack: str = ""  # By default, a chunkserver is a rack of its own.
 
     @property
     def role(self) -> str:
@@ -29,7 +31,7 @@ class Node:
 
 @dataclass
 class Deployment:
-    """Every chunkserver is a rack of its own. Settings are TOML lines, by role."""
+    """Settings are TOML lines, by role."""
 
     directory: Path
     data_directory: Path
@@ -82,21 +84,23 @@ class Deployment:
                 "etcd.tls.authority": "etcd-authority.pem",
                 "etcd.tls.certificate": "etcd-credential.pem"}
         return config | {
-            "rack": f"rack-of-{node.name}", "data_directory": str(self.get_data_directory(node)),
+            "rack": node.rack or f"rack-of-{node.name}",
+            "data_directory": str(self.get_data_directory(node)),
             "controllers": [controller.address for controller in self.list_nodes(CONTROLLER)]}
 
     def _build_etcd_config(self, node: Node) -> dict[str, object]:
         def format_peer_url(member: Node) -> str:
             return f"https://{member.host}:{member.peer_port}"
 
+        bind_host = node.bind_host or node.host
         credential = str(self.get_bundle(node) / "etcd-credential.pem")
         security = {"cert-file": credential, "key-file": credential, "client-cert-auth": True,
                     "trusted-ca-file": str(self.get_bundle(node) / "etcd-authority.pem")}
         return {
             "name": node.name, "data-dir": str(self.get_data_directory(node)),
-            "listen-client-urls": f"https://{node.address}",
+            "listen-client-urls": f"https://{bind_host}:{node.port}",
             "advertise-client-urls": f"https://{node.address}",
-            "listen-peer-urls": format_peer_url(node),
+            "listen-peer-urls": f"https://{bind_host}:{node.peer_port}",
             "initial-advertise-peer-urls": format_peer_url(node),
             "initial-cluster": ",".join(
                 f"{member.name}={format_peer_url(member)}" for member in self.list_nodes(ETCD)),

@@ -1,0 +1,1 @@
+"""The fleet benchmark on separate machines. See bench/machines.py."""
