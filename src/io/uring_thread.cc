@@ -1,9 +1,20 @@
 #include "io/uring_thread.h"
 
+#include "base/cores.h"
 #include "io/uring_disk.h"
 
 namespace cleat {
 namespace {
+
+// Spinning consumes a CPU quota even when it yields, and an exhausted quota stops every thread of
+// the control group for the rest of the period.
+constexpr double kMinPollingQuotaCores = 4;
+
+Duration GetPollTime(const IoOptions& options) {
+  if (!options.polling) return {};
+  const std::optional<double> quota = ReadCpuQuota();
+  return quota && *quota < kMinPollingQuotaCores ? 0ns : options.poll_time;
+}
 
 std::mt19937_64 CreateRandomGenerator() {
   std::random_device device;
@@ -19,8 +30,7 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(const std::string& name,
   if (options.tls) {
     CLEAT_ASSIGN_OR_RETURN(tls, TlsContext::Load(*options.tls));
   }
-  CLEAT_ASSIGN_OR_RETURN(auto loop,
-                         EventLoop::Start(name, options.polling ? options.poll_time : 0ns));
+  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start(name, GetPollTime(options)));
   return std::make_unique<UringThread>(std::move(loop), std::move(tls), options);
 }
 

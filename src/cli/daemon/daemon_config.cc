@@ -1,9 +1,8 @@
 #include "cli/daemon/daemon_config.h"
 
-#include <sched.h>
-
 #include <algorithm>
 
+#include "base/cores.h"
 #include "base/parse.h"
 #include "client/client_config.h"
 #include "rpc/heartbeat_methods.h"
@@ -131,12 +130,6 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   }
   CLEAT_RETURN_IF_ERROR(file.Finish());
   return config;
-}
-
-uint32_t CountUsableCores() {
-  cpu_set_t cores;
-  // The call fails only on a machine with more than CPU_SETSIZE cores.
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace cleat

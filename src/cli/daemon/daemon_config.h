@@ -42,7 +42,4 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
 std::vector<Setting> ListSettings(ControllerConfig& config);
 std::vector<Setting> ListSettings(ChunkserverConfig& config);
 
-// Returns the number of cores that this process may run on.
-uint32_t CountUsableCores();
-
 }  // namespace cleat

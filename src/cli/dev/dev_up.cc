@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/cores.h"
 #include "base/files.h"
 #include "base/parse.h"
 #include "cli/admin_session.h"
