@@ -57,6 +57,8 @@ Result<Measurement> MeasureBlockingRoundTrip(const FloorOptions& options);
 Result<Measurement> MeasureRoundTrip(const FloorOptions& options, bool uses_tls);
 // Starts a loop whose operation is a durable overwrite of the prewritten file `name`.
 Status StartLogWriter(const FloorOptions& options, const std::string& name, WorkloadLoop& loop);
+// A new TLS connection and one round trip. All loops connect to one listener.
+Result<Measurement> MeasureHandshake(const FloorOptions& options);
 // A durable overwrite of a prewritten file.
 Result<Measurement> MeasureBlockingWrite(const FloorOptions& options);
 Result<Measurement> MeasureDurableWrite(const FloorOptions& options);

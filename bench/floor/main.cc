@@ -28,6 +28,7 @@ std::vector<Benchmark> ListBenchmarks() {
           {"round_trip_plaintext_polling", true, plaintext},
           {"round_trip_tls_sleeping", false, tls},
           {"round_trip_tls_polling", true, tls},
+          {"handshake", false, MeasureHandshake},
           {"durable_write_blocking", false, MeasureBlockingWrite},
           {"durable_write_sleeping", false, MeasureDurableWrite},
           {"durable_write_polling", true, MeasureDurableWrite}};

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <thread>
 
 #include "floor.h"
@@ -85,6 +86,35 @@ class EchoClient final : public Workload, public MessageReceiver {
   std::array<Lane, 2> lanes_;  // Measured, then bulk.
 };
 
+// Each operation connects, and exchanges one message.
+class ConnectingClient final : public Workload, public MessageReceiver {
+ public:
+  ConnectingClient(Network& network, Endpoint endpoint)
+      : network_(network), endpoint_(std::move(endpoint)) {
+    network_.SetReceiver(this);
+  }
+  ~ConnectingClient() override { network_.SetReceiver(nullptr); }
+
+  Task<Status> StartOperation(bool /*is_bulk*/) override {
+    const std::shared_ptr<Channel> channel = network_.Connect(endpoint_, Role::kChunkserver);
+    channel->Send({.header = MakeFilledBuffer(kHeaderBytes)});
+    co_return co_await responses_[channel.get()].GetTask();
+  }
+
+  void HandleMessage(const std::shared_ptr<Channel>& channel, Message) override {
+    HandleDisconnect(*channel, Status());
+  }
+
+  void HandleDisconnect(Channel& channel, const Status& reason) override {
+    if (const auto response = responses_.extract(&channel)) response.mapped().Set(reason);
+  }
+
+ private:
+  Network& network_;
+  const Endpoint endpoint_;
+  std::map<const Channel*, Promise<Status>> responses_;
+};
+
 Result<TlsFiles> CreateTlsFiles(const std::filesystem::path& directory) {
   const AuthorityFiles authority = {directory / "authority.crt", directory / "authority.key"};
   const std::filesystem::path credential = directory / "node.pem";
@@ -154,6 +184,22 @@ Result<Measurement> MeasureRoundTrip(const FloorOptions& options, bool uses_tls)
     client.thread->RunAndWait([&] {
       client.workload = std::make_unique<EchoClient>(client.thread->GetRuntime().network, endpoint,
                                                      options.payload_bytes);
+    });
+  }
+  return MeasureLoops(options, clients);
+}
+
+Result<Measurement> MeasureHandshake(const FloorOptions& options) {
+  IoOptions io = options.io;
+  CLEAT_ASSIGN_OR_RETURN(io.tls, CreateTlsFiles(options.directory));
+  EchoServer server;
+  CLEAT_ASSIGN_OR_RETURN(const Endpoint endpoint, server.Start(io));
+  std::vector<WorkloadLoop> clients(options.loop_count);
+  for (WorkloadLoop& client : clients) {
+    CLEAT_ASSIGN_OR_RETURN(client.thread, IoThread::Start("floor-client", io));
+    client.thread->RunAndWait([&] {
+      client.workload =
+          std::make_unique<ConnectingClient>(client.thread->GetRuntime().network, endpoint);
     });
   }
   return MeasureLoops(options, clients);

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -5,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/cores.h"
 #include "io/uring_thread.h"
 
 namespace cleat {
@@ -14,6 +16,10 @@ constexpr Duration kAcceptRetryDelay = 10ms;
 // At the handshake limit, one that has taken this long is dropped to admit a new connection.
 constexpr Duration kContendedHandshakeTimeout = 1s;
 constexpr Duration kWarningInterval = 1s;
+// Beyond this, handshakes contend for the locks of OpenSSL 3.0 (journal/tls-cost.md).
+constexpr size_t kMaxAcceptorCount = 4;
+constexpr size_t kCoresPerAcceptor = 2;
+constexpr size_t kMinHandshakesPerAcceptor = 128;
 
 Result<UniqueFd> ListenOnAddress(const SocketAddress& local) {
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateTcpSocket(local));
@@ -53,10 +59,11 @@ void RaiseFileDescriptorLimit() {
 }
 
 // Accepts and authenticates on its own thread, so unauthenticated peers never reach the data path.
-class TcpListener final : public Listener {
+class Acceptor {
  public:
-  TcpListener(std::unique_ptr<EventLoop> loop, UniqueFd fd, std::span<IoThread* const> threads)
-      : loop_(std::move(loop)), port_(GetLocalPort(fd.get())) {
+  Acceptor(std::unique_ptr<EventLoop> loop, UniqueFd fd, std::span<IoThread* const> threads,
+           size_t max_handshake_count)
+      : loop_(std::move(loop)), max_handshake_count_(max_handshake_count) {
     for (IoThread* thread : threads) {
       threads_.push_back(&dynamic_cast<UringThread&>(*thread));
       tls_by_thread_.push_back(threads_.back()->GetTlsContext());
@@ -65,14 +72,13 @@ class TcpListener final : public Listener {
     loop_->RunAndWait([&] { accept_task_ = AcceptConnections(std::move(fd)); });
   }
 
-  ~TcpListener() override {
+  Acceptor(const Acceptor&) = delete;
+  ~Acceptor() {
     loop_->Stop([this] {
       accept_task_ = {};
       handshakes_.clear();
     });
   }
-
-  uint16_t GetPort() const override { return port_; }
 
  private:
   struct Handshake {
@@ -102,7 +108,7 @@ class TcpListener final : public Listener {
 
   bool ReserveHandshakeSlot() {
     std::erase_if(handshakes_, [](const Handshake& handshake) { return handshake.task.IsDone(); });
-    if (handshakes_.size() < GetLimits().max_pending_handshakes) return true;
+    if (handshakes_.size() < max_handshake_count_) return true;
     if (loop_->Now() - handshakes_.front().start_time < kContendedHandshakeTimeout) return false;
     handshakes_.pop_front();
     return true;
@@ -128,12 +134,41 @@ class TcpListener final : public Listener {
   }
 
   const std::unique_ptr<EventLoop> loop_;
-  const uint16_t port_;
+  const size_t max_handshake_count_;
   std::vector<UringThread*> threads_;
   std::vector<TlsContext*> tls_by_thread_;
   Instant next_warning_time_;
   std::deque<Handshake> handshakes_;  // Oldest first.
   Task<> accept_task_;
+};
+
+// Acceptors that share one socket. Each takes a connection in every iteration of its loop, so a
+// busy one takes fewer.
+class TcpListener final : public Listener {
+ public:
+  explicit TcpListener(UniqueFd fd) : fd_(std::move(fd)) {}
+
+  Status StartAcceptors(std::span<IoThread* const> threads) {
+    const size_t handshake_limit =
+        dynamic_cast<UringThread&>(*threads.front()).GetLimits().max_pending_handshakes;
+    const size_t count = std::clamp<size_t>(std::min(CountUsableCores() / kCoresPerAcceptor,
+                                                     handshake_limit / kMinHandshakesPerAcceptor),
+                                            1, kMaxAcceptorCount);
+    while (acceptors_.size() < count) {
+      UniqueFd duplicate(fcntl(fd_.get(), F_DUPFD_CLOEXEC, 0));
+      if (!duplicate) return Status::FromErrno(errno, "duplicate the listening socket");
+      CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-listen", /*poll_time=*/0ns));
+      acceptors_.emplace_back(std::move(loop), std::move(duplicate), threads,
+                              handshake_limit / count);
+    }
+    return {};
+  }
+
+  uint16_t GetPort() const override { return GetLocalPort(fd_.get()); }
+
+ private:
+  const UniqueFd fd_;
+  std::deque<Acceptor> acceptors_;
 };
 
 }  // namespace
@@ -143,8 +178,9 @@ Result<std::unique_ptr<Listener>> Listener::Start(const std::string& address,
   CLEAT_CHECK(!threads.empty());
   RaiseFileDescriptorLimit();
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateListeningSocket(address));
-  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-listen", /*poll_time=*/0ns));
-  return std::make_unique<TcpListener>(std::move(loop), std::move(fd), threads);
+  auto listener = std::make_unique<TcpListener>(std::move(fd));
+  CLEAT_RETURN_IF_ERROR(listener->StartAcceptors(threads));
+  return listener;
 }
 
 }  // namespace cleat
