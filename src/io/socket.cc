@@ -28,6 +28,22 @@ constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {IPPROTO_TCP, TCP_KEEPINTVL, 2},
 });
 
+// BBR paces a burst at the bandwidth that it measured, which on a mostly idle connection is far
+// below the link's, and every 10 s it shrinks the window to four packets. Reno is the only
+// algorithm that every process may select. Any other system default, such as DCTCP, stays.
+Status ReplaceBbr(int fd) {
+  constexpr std::string_view kReplacement = "reno";
+  std::array<char, 16> name = {};
+  socklen_t size = name.size() - 1;
+  if (getsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) == 0 &&
+      (!std::string_view(name.data()).starts_with("bbr") ||
+       setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, kReplacement.data(), kReplacement.size()) ==
+           0)) {
+    return {};
+  }
+  return MakeSocketError(errno, "select the TCP congestion control algorithm");
+}
+
 bool IsPortNumber(std::string_view text) {
   uint16_t port = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
@@ -78,6 +94,7 @@ Result<UniqueFd> CreateTcpSocket(const SocketAddress& address) {
       return MakeSocketError(errno, fmt::format("set socket option {} of level {}", name, level));
     }
   }
+  CLEAT_RETURN_IF_ERROR(ReplaceBbr(fd.get()));
   return fd;
 }
 
