@@ -20,6 +20,9 @@ constexpr unsigned kSubmissionEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 2048;  // The kernel buffers any overflow.
 // One output stage can queue work for an earlier one. A task that always does must not starve I/O.
 constexpr int kMaxOutputRounds = 4;
+// Waiting bulk slices earn half of the time that other work takes. They run ahead of other work
+// only above this credit, so a burst of small requests of twice this length is not delayed at all.
+constexpr Duration kMaxBulkCredit = 500us;
 constexpr Duration kMaxSleepTime = 1h;
 constexpr size_t kMaxThreadNameBytes = 15;
 // A sched_yield that returns sooner has not run another thread.
@@ -188,14 +191,19 @@ void EventLoop::RunOutputStages() {
 
 void EventLoop::RunBulkSlices(Instant iteration_start) {
   if (bulk_slices_.empty()) return;
-  const Instant start = Now();
-  const Instant deadline = start + (start - iteration_start) / 2;
-  do {
+  Instant now = Now();
+  bulk_credit_ += (now - iteration_start) / 2;
+  while (!bulk_slices_.empty()) {
+    const bool has_other_work = HasForegroundWork() || timers_.GetNextDeadline() <= now;
+    if (has_other_work && bulk_credit_ <= kMaxBulkCredit) break;
     Callback<> slice = std::move(bulk_slices_.front());
     bulk_slices_.pop_front();
     std::exchange(slice, nullptr)();
     RunReadyTasks();
-  } while (!bulk_slices_.empty() && Now() < deadline);
+    const Instant previous = std::exchange(now, Now());
+    bulk_credit_ = std::max(bulk_credit_ - (now - previous), 0ns);
+  }
+  bulk_credit_ = std::min(bulk_credit_, kMaxBulkCredit);
 }
 
 void EventLoop::ReapCompletions() {
@@ -229,11 +237,13 @@ bool EventLoop::HasEvents() const {
   return HasKernelWork() || io_uring_cq_ready(&ring_) > 0 || has_posted_callbacks_.load();
 }
 
+bool EventLoop::HasForegroundWork() const {
+  return io_uring_sq_ready(&ring_) > 0 || HasEvents() ||
+         std::ranges::any_of(stages_, [](const auto& stage) { return !stage.empty(); });
+}
+
 void EventLoop::WaitForEvents() {
-  if (!bulk_slices_.empty() || io_uring_sq_ready(&ring_) > 0 || HasEvents() ||
-      std::ranges::any_of(stages_, [](const auto& stage) { return !stage.empty(); })) {
-    return;
-  }
+  if (!bulk_slices_.empty() || HasForegroundWork()) return;
   const Instant start = Now();
   if (std::exchange(has_transferred_data_, false)) polling_policy_.RecordDataTransfer(start);
   if (!polling_ || !SpinForEvents(start)) SleepForEvents();

@@ -24,7 +24,7 @@ namespace cleat {
 //   1. handles completions, posted callbacks, timers and Stage::kNextIteration;
 //   2. runs Stage::kYield, Stage::kSend and Stage::kMemoryIo, in that order;
 //   3. submits to the ring;
-//   4. runs a bounded number of bulk slices;
+//   4. runs bulk slices until other work arrives;
 //   5. waits, if no work is left.
 // Only Post, RunAndWait and Stop may be called from other threads.
 class EventLoop final : public Clock, public Executor {
@@ -55,8 +55,8 @@ class EventLoop final : public Clock, public Executor {
   void Defer(Stage stage, Callback<> callback) {
     stages_[static_cast<size_t>(stage)].push_back(std::move(callback));
   }
-  // Queues tens of microseconds of a large transfer. Slices run in FIFO order and get about a third
-  // of a busy loop's time.
+  // Queues tens of microseconds of a large transfer. Slices run in FIFO order when the loop has no
+  // other work, and get a third of the time of a loop that stays busy.
   void DeferBulkSlice(Callback<> slice) { bulk_slices_.push_back(std::move(slice)); }
 
   // Queues the entry that `prepare(io_uring_sqe*)` fills in. The loop owns `handler` until the
@@ -85,6 +85,7 @@ class EventLoop final : public Clock, public Executor {
   io_uring_sqe* GetSubmissionEntry();
   bool HasKernelWork() const;
   bool HasEvents() const;
+  bool HasForegroundWork() const;
   void WaitForEvents();
   bool SpinForEvents(Instant now);
   bool DetectContextSwitch();
@@ -104,6 +105,7 @@ class EventLoop final : public Clock, public Executor {
   std::array<std::vector<Callback<>>, 4> stages_;
   std::vector<Callback<>> running_callbacks_;
   std::deque<Callback<>> bulk_slices_;
+  Duration bulk_credit_{};
 
   UniqueFd wakeup_event_;
   std::mutex posted_mutex_;

@@ -1,3 +1,5 @@
+#include "io/event_loop.h"
+
 #include <poll.h>
 #include <sys/eventfd.h>
 
@@ -110,6 +112,32 @@ TEST_P(EventLoopTest, IdleLoopStopsSpinning) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Polling, EventLoopTest, testing::Bool());
+
+// Queues itself again until `stopped`.
+void RepeatBulkSlice(EventLoop& loop, int& slice_count, const bool& stopped) {
+  loop.DeferBulkSlice([&] {
+    ++slice_count;
+    if (!stopped) RepeatBulkSlice(loop, slice_count, stopped);
+  });
+}
+
+TEST(BulkSliceTest, SlicesAndOtherWorkDoNotStarveEachOther) {
+  int slice_count = 0;
+  bool stopped = false;
+  Task<> foreground;
+  const auto loop = *EventLoop::Start("test", 0ns);
+  loop->RunAndWait([&] { RepeatBulkSlice(*loop, slice_count, stopped); });
+  // This callback runs although slices are always queued, and then the loop is never idle.
+  loop->RunAndWait([&] {
+    slice_count = 0;
+    foreground = YieldUntil(*loop, stopped);
+  });
+  for (bool done = false; !done;) loop->RunAndWait([&] { done = stopped = slice_count >= 100; });
+  loop->Stop([&] {
+    EXPECT_GE(slice_count, 100);
+    foreground = {};
+  });
+}
 
 constexpr Instant kNow = Instant(1h);
 
