@@ -36,7 +36,7 @@ class FileSystem {
 
   // Returns only bytes that the file has held at those offsets. Fails with ESTALE if the inode has
   // been deleted. Needs no Refresh. `range.length` is at most kMaxRequestBytes.
-  virtual Task<ReadResult> Read(InodeNumber number, ByteRange range);
+  Task<ReadResult> Read(InodeNumber number, ByteRange range);
   // Also detects that the volume has grown.
   Task<Usage> GetUsage();
 

@@ -12,10 +12,11 @@ constexpr uint64_t kSegmentsPerWindow = 8;
 
 }  // namespace
 
-Task<ReadResult> ReadAhead::Read(InodeNumber number, ByteRange range, uint64_t size_bytes) {
+Task<ReadResult> ReadAhead::Read(FileHandle handle, InodeNumber number, ByteRange range,
+                                 uint64_t size_bytes) {
   const ByteRange file_range = range.Intersect({0, size_bytes});
   if (file_range.empty()) return read_(number, range);
-  Stream& stream = SelectStream(number, range.offset);
+  Stream& stream = SelectStream(handle, number, range.offset);
   const uint64_t window_bytes =
       std::min(kWindowGrowthFactor * (range.offset - stream.start_offset), kMaxWindowBytes);
   if (window_bytes > 0) {
@@ -39,6 +40,10 @@ Task<ReadResult> ReadAhead::Read(InodeNumber number, ByteRange range, uint64_t s
   return result;
 }
 
+void ReadAhead::RemoveStream(FileHandle handle) {
+  streams_.remove_if([&](const Stream& stream) { return stream.handle == handle; });
+}
+
 void ReadAhead::Invalidate(InodeNumber number, ByteRange range) {
   streams_.remove_if([&](const Stream& stream) {
     return stream.number == number &&
@@ -46,20 +51,19 @@ void ReadAhead::Invalidate(InodeNumber number, ByteRange range) {
   });
 }
 
-ReadAhead::Stream& ReadAhead::SelectStream(InodeNumber number, uint64_t offset) {
+ReadAhead::Stream& ReadAhead::SelectStream(FileHandle handle, InodeNumber number, uint64_t offset) {
   const Instant expiry_time = clock_.Now() - kMaxAge;
   streams_.remove_if([&](const Stream& stream) {
+    if (stream.handle == handle && stream.next_offset != offset) return true;
     return !stream.segments.empty() && stream.segments.front()->start_time <= expiry_time;
   });
-  const auto found = std::ranges::find_if(streams_, [&](const Stream& stream) {
-    return stream.number == number && stream.next_offset == offset;
-  });
+  const auto found = std::ranges::find(streams_, handle, &Stream::handle);
   if (found != streams_.end()) {
     streams_.splice(streams_.begin(), streams_, found);
     return streams_.front();
   }
   if (streams_.size() == kMaxStreamCount) streams_.pop_back();
-  return streams_.emplace_front(number, offset, offset);
+  return streams_.emplace_front(handle, number, offset, offset);
 }
 
 void ReadAhead::StartSegments(Stream& stream, uint64_t end, uint64_t segment_bytes,

@@ -12,6 +12,9 @@
 
 namespace cleat::cleatfs {
 
+// Identifies one open(2) of a file.
+using FileHandle = uint64_t;
+
 // Detects sequential reads and fetches the bytes that follow them. Only a writer can use it,
 // because it must be told of every change. Not thread-safe.
 class ReadAhead {
@@ -25,7 +28,9 @@ class ReadAhead {
   ReadAhead(const ReadAhead&) = delete;
 
   // As `read`, for a file that has `size_bytes`.
-  Task<ReadResult> Read(InodeNumber number, ByteRange range, uint64_t size_bytes);
+  Task<ReadResult> Read(FileHandle handle, InodeNumber number, ByteRange range,
+                        uint64_t size_bytes);
+  void RemoveStream(FileHandle handle);
   // Call when bytes of a file change or are truncated.
   void Invalidate(InodeNumber number, ByteRange range);
 
@@ -40,8 +45,9 @@ class ReadAhead {
   // Adjacent, in order. A read keeps those that it waits for.
   using Segments = std::deque<std::shared_ptr<Segment>>;
 
-  // Reads of one file, each of which started where the previous one ended.
+  // The latest reads of one handle, each of which started where the previous one ended.
   struct Stream {
+    FileHandle handle = 0;
     InodeNumber number = 0;
     uint64_t start_offset = 0;
     uint64_t next_offset = 0;
@@ -53,7 +59,7 @@ class ReadAhead {
   };
 
   // Returns the stream that a read at `offset` continues, or a new one.
-  Stream& SelectStream(InodeNumber number, uint64_t offset);
+  Stream& SelectStream(FileHandle handle, InodeNumber number, uint64_t offset);
   // Starts segments until they reach `end`, the end of the file or the memory limit.
   void StartSegments(Stream& stream, uint64_t end, uint64_t segment_bytes, uint64_t size_bytes);
   uint64_t CountFetchedBytes() const;

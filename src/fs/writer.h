@@ -51,7 +51,9 @@ class Writer final : public FileSystem {
 
   Task<Errno> Refresh() override;
   const Metadata& GetMetadata() const override { return journal_.GetMetadata(); }
-  Task<ReadResult> Read(InodeNumber number, ByteRange range) override;
+  // As Read, and reads ahead if the reads of `handle` are sequential.
+  Task<ReadResult> ReadOpenFile(FileHandle handle, InodeNumber number, ByteRange range);
+  void CloseFile(FileHandle handle, InodeNumber number);
 
   // Names (writer_names.cc).
   Task<Errno> Create(EntryName entry, NewInode inode);
@@ -69,8 +71,6 @@ class Writer final : public FileSystem {
   // Zeroes the range and returns its space to the cluster. It stays allocated to the file.
   Task<Errno> PunchHole(InodeNumber number, ByteRange range);
   Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes);
-  // Journals the modification time that overwrites have changed in memory only.
-  void SaveTimes(InodeNumber number);
 
   // Waits for the inode's earlier writes, and every metadata change up to its last.
   Task<Errno> Sync(InodeNumber number);
@@ -120,6 +120,8 @@ class Writer final : public FileSystem {
   // Zeroes the mapped bytes from the end of the file to `end`, whose contents are arbitrary.
   void ZeroPastEnd(InodeNumber number, uint64_t end);
   void MarkModified(InodeNumber number);
+  // Journals the modification time that overwrites have changed in memory only.
+  void SaveTimes(InodeNumber number);
 
   WriteQueue queue_;
   JournalWriter journal_;

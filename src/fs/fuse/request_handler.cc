@@ -62,7 +62,8 @@ double RequestHandler::GetCacheTimeoutSeconds() const {
 // Without the page cache, a reader sees no stale data, and a write arrives as one request, which
 // makes a page atomic. But the kernel then refuses shared mappings, which SQLite needs for its
 // "-shm" file. See journal/filesystem-kernel-cache.md.
-void RequestHandler::SetCachePolicy(InodeNumber number, fuse_file_info& file) const {
+void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
+  file.fh = next_handle_++;
   const bool is_cached = cached_inodes_.contains(number);
   file.direct_io = !is_cached;
   file.keep_cache = is_cached;
@@ -80,7 +81,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                                .entry_timeout = GetCacheTimeoutSeconds()};
   if (writer_ != nullptr && entry.name.ends_with(kSharedMemorySuffix))
     cached_inodes_.insert(number);
-  if (file) SetCachePolicy(number, *file);
+  if (file) PrepareOpenFile(number, *file);
   const int result =
       file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
   if (result == 0 && writer_ != nullptr) writer_->AddReference(number);
@@ -117,18 +118,21 @@ Task<Errno> RequestHandler::ReadLink(fuse_req_t request, InodeNumber number) {
 Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
   if (const Errno error = co_await file_system_->Refresh()) co_return error;
   if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
-  SetCachePolicy(number, file);
+  PrepareOpenFile(number, file);
   fuse_reply_open(request, &file);
   co_return kReplied;
 }
 
-Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number) {
-  if (writer_ != nullptr) writer_->SaveTimes(number);
+Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, FileHandle handle) {
+  if (writer_ != nullptr) writer_->CloseFile(handle, number);
   co_return kReplyWithSuccess;
 }
 
-Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRange range) {
-  const ReadResult result = co_await file_system_->Read(number, range);
+Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, FileHandle handle,
+                                 ByteRange range) {
+  const Task<ReadResult> read = writer_ == nullptr ? file_system_->Read(number, range)
+                                                   : writer_->ReadOpenFile(handle, number, range);
+  const ReadResult result = co_await read;
   if (result.error != 0) co_return result.error;
   fuse_reply_buf(request, result.data.data(), result.data.size());
   co_return kReplied;
@@ -150,7 +154,7 @@ Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_
 }
 
 Task<Errno> RequestHandler::OpenDirectory(fuse_req_t request, fuse_file_info file) {
-  file.fh = next_directory_handle_++;
+  file.fh = next_handle_++;
   fuse_reply_open(request, &file);
   co_return kReplied;
 }

@@ -48,8 +48,8 @@ class RequestHandler {
   Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number);
   Task<Errno> ReadLink(fuse_req_t request, InodeNumber number);
   Task<Errno> Open(fuse_req_t request, InodeNumber number, fuse_file_info file);
-  Task<Errno> Release(fuse_req_t request, InodeNumber number);
-  Task<Errno> Read(fuse_req_t request, InodeNumber number, ByteRange range);
+  Task<Errno> Release(fuse_req_t request, InodeNumber number, FileHandle handle);
+  Task<Errno> Read(fuse_req_t request, InodeNumber number, FileHandle handle, ByteRange range);
   // `whence` is SEEK_DATA or SEEK_HOLE; the kernel handles the others.
   Task<Errno> Seek(fuse_req_t request, InodeNumber number, uint64_t offset, int whence);
   Task<Errno> OpenDirectory(fuse_req_t request, fuse_file_info file);
@@ -73,7 +73,7 @@ class RequestHandler {
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
   Task<Errno> ClearSetIdBits(InodeNumber number);
-  void SetCachePolicy(InodeNumber number, fuse_file_info& file) const;
+  void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
   double GetCacheTimeoutSeconds() const;
   const Metadata& GetMetadata() const { return file_system_->GetMetadata(); }
 
@@ -82,7 +82,7 @@ class RequestHandler {
   Writer* writer_ = nullptr;
   std::unordered_set<InodeNumber> cached_inodes_;  // Those opened with the kernel's page cache.
   std::unordered_map<uint64_t, std::vector<ListedEntry>> listings_;  // By directory handle.
-  uint64_t next_directory_handle_ = 1;
+  FileHandle next_handle_ = 1;
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

@@ -71,7 +71,7 @@ class PropertyRun {
     for (uint64_t count = random_.DrawLogUniform(1, 4); count > 0; --count) {
       if (offset >= contents.size()) offset = 0;
       const ByteRange range = {offset, random_.DrawLogUniform(kKiB, 80 * kKiB)};
-      const ReadResult result = system_.Run(GetWriter().Read(file, range));
+      const ReadResult result = system_.Run(GetWriter().ReadOpenFile(/*handle=*/file, file, range));
       ASSERT_EQ(result.error, 0);
       ASSERT_TRUE(result.data.view() == contents.substr(offset, range.length)) << offset;
       offset = range.end();

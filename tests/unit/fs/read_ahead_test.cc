@@ -11,8 +11,8 @@ constexpr uint64_t kFileBytes = kPageCount * kPageBytes;
 
 class ReadAheadTest : public testing::Test {
  protected:
-  ReadResult ReadPage(uint64_t index) {
-    return system.Run(system.writer->Read(file, {index * kPageBytes, kPageBytes}));
+  ReadResult ReadPage(uint64_t index, FileHandle handle = 1) {
+    return system.Run(system.writer->ReadOpenFile(handle, file, {index * kPageBytes, kPageBytes}));
   }
 
   // Afterwards, page 2 has been fetched.
@@ -36,9 +36,17 @@ TEST_F(ReadAheadTest, ScanThatRewritesEachPageNeedsFewVolumeReads) {
 }
 
 TEST_F(ReadAheadTest, RandomReadsFetchNothingElse) {
-  for (uint64_t index = 0; index < kPageCount; index += 2) ASSERT_EQ(ReadPage(index).error, 0);
+  for (const uint64_t index : {0, 20, 1, 21, 2, 22}) ASSERT_EQ(ReadPage(index).error, 0);
   system.scheduler.RunFor(1s);
-  EXPECT_EQ(system.storage.read_count - initial_read_count, kPageCount / 2);
+  EXPECT_EQ(system.storage.read_count - initial_read_count, 6);
+}
+
+TEST_F(ReadAheadTest, HandlesScanIndependently) {
+  for (uint64_t index = 0; index < kPageCount / 2; ++index) {
+    ASSERT_EQ(ReadPage(index, /*handle=*/1).error, 0);
+    ASSERT_EQ(ReadPage(kPageCount / 2 + index, /*handle=*/2).error, 0);
+  }
+  EXPECT_LT(system.storage.read_count - initial_read_count, kPageCount / 5);
 }
 
 TEST_F(ReadAheadTest, WriteReplacesFetchedBytes) {
