@@ -34,6 +34,7 @@ Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
 void Primary::UpdateGrant(const Grant& grant) {
   if (phase_ == PrimaryPhase::kReleased) return;
   group_.Update(grant);
+  replica_.GetVolume().limiter.SetLimits(grant.limits);
   is_membership_stored_ = group_.IsStoredIn(grant);
   if (grant.release_requested && !handover_deadline_) {
     handover_deadline_ = context_.Now() + kHandoverDrainTimeout;

@@ -19,6 +19,7 @@ class Replica {
 
   ShardContext& GetContext() const { return context_; }
   ChunkId GetChunk() const { return chunk_; }
+  ShardVolume& GetVolume() const { return *volume_; }
   ReplicaId GetId() const { return GetState().replica_id; }
   StoredReplica& GetStored() const { return *stored_; }
   const ReplicaState& GetState() const { return stored_->GetState(); }
@@ -57,6 +58,7 @@ class Replica {
 
   ShardContext& context_;
   ChunkId chunk_;
+  std::shared_ptr<ShardVolume> volume_ = context_.volumes.GetVolume(chunk_.volume);
   std::shared_ptr<StoredReplica> stored_;
   Callback<> on_sealed_;
   Epoch sealed_epoch_;

@@ -38,7 +38,18 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
   UpdateCheckpointLimits();
 }
 
+void ServingPrimary::Submit(Submission submission) {
+  const RecordHeader& header = submission.record.header;
+  const Status status =
+      header.type == RecordType::kFence ? Status() : ApplyVolumeLimits(header.GetPayloadBytes());
+  status.ok() ? sequencer_.Submit(std::move(submission)) : submission.on_done(status);
+}
+
 void ServingPrimary::Read(ByteRange range, ClientReply reply) {
+  if (const Status status = ApplyVolumeLimits(range.length); !status.ok()) {
+    reply.SendStatus(status);
+    return;
+  }
   const Instant now = context_.Now();
   if (!IsLeaseUsable(now)) {
     lacked_support_ = true;
@@ -60,6 +71,11 @@ void ServingPrimary::Verify(uint64_t offset, ClientReply reply) {
     return;
   }
   tasks_.Add(ServeVerify(offset, std::move(reply), std::move(reservation)));
+}
+
+void ServingPrimary::Charge(const LimitCost& cost, ClientReply reply) {
+  VolumeLimiter& limiter = replica_.GetVolume().limiter;
+  reply.SendResponse(Packet<ChargeResponse>{limiter.ChargeSharedBuckets(cost, context_.Now())});
 }
 
 void ServingPrimary::HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq) {
@@ -169,6 +185,10 @@ void ServingPrimary::Replicate(const Record& record) {
 void ServingPrimary::Publish(Seq seq) {
   ++commit_count_;
   replica_.GetStored().Publish(seq);
+}
+
+Status ServingPrimary::ApplyVolumeLimits(uint64_t payload_bytes) {
+  return replica_.GetVolume().limiter.AdmitRequest(payload_bytes, context_.runtime.clock);
 }
 
 bool ServingPrimary::IsLeaseUsable(Instant now) const {

@@ -16,9 +16,10 @@ class ServingPrimary final : private Sequencer::Host {
   // The local replica durably holds the whole log, through `last_seq`.
   ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup& group, Seq last_seq);
 
-  void Submit(Submission submission) { sequencer_.Submit(std::move(submission)); }
+  void Submit(Submission submission);
   void Read(ByteRange range, ClientReply reply);
   void Verify(uint64_t offset, ClientReply reply);
+  void Charge(const LimitCost& cost, ClientReply reply);
   // `voter_index` is into ReplicaGroup::GetVoters.
   void HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq);
   void HandleConfirmed(const ConfirmMessage& message) { confirmer_.HandleConfirmed(message); }
@@ -56,6 +57,7 @@ class ServingPrimary final : private Sequencer::Host {
   void Replicate(const Record& record) override;
   void Publish(Seq seq) override;
 
+  Status ApplyVolumeLimits(uint64_t payload_bytes);
   bool IsLeaseUsable(Instant now) const;
   Status CheckCapacity(uint64_t payload_bytes) const;
   // Whether the disk may hang although no log write shows it: checkpoints or reads do not finish.

@@ -109,6 +109,12 @@ class Shard final : public ShardControl {
                      primary.Verify(offset, std::move(reply));
                    });
     });
+    rpc.Serve(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {
+      RunOnPrimary({request.body.volume, 0}, {}, 0, {std::move(responder), context_, nullptr},
+                   [cost = request.body.cost](ServingPrimary& primary, ClientReply reply) {
+                     primary.Charge(cost, std::move(reply));
+                   });
+    });
   }
 
   void Submit(Result<Submission> decoded, Responder responder) {

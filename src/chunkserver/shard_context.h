@@ -4,6 +4,7 @@
 #include "base/synchronization.h"
 #include "chunkserver/rate_limiter.h"
 #include "chunkserver/shard_control.h"
+#include "chunkserver/volume_table.h"
 #include "rpc/lanes.h"
 #include "rpc/rpc.h"
 
@@ -31,6 +32,7 @@ struct ShardContext {
   ShardEvents events;
   Rpc rpc;
   LanePool lanes;
+  VolumeTable volumes;
   Instant lease_expiry = Instant::min();
   ShardCounters metrics;
 

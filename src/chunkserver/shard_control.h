@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "chunkserver/shard_metrics.h"
 #include "io/network.h"
+#include "rpc/volume_limits.h"
 #include "store/store.h"
 
 namespace cleat {
@@ -39,6 +40,7 @@ struct Grant {
   std::vector<Member> next_members;
   size_t seal_count = kQuorumSize;  // How many of `members` recovery must seal (R1).
   bool release_requested = false;   // Planned handover: finish writes in flight, then release.
+  VolumeLimits limits;
 };
 
 struct ChunkAssignment {

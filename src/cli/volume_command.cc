@@ -5,6 +5,7 @@
 #include "cli/report.h"
 #include "cli/volume_verify.h"
 #include "rpc/admin_methods.h"
+#include "rpc/volume_limits.h"
 
 namespace cleat {
 namespace {
@@ -16,6 +17,7 @@ constexpr Duration kChangeAttemptTimeout = 5s;
 struct VolumeOptions {
   std::string name;
   uint64_t size_bytes = 0;
+  VolumeLimits limits;
   VerifyOptions verify;
 };
 
@@ -26,6 +28,19 @@ Result<Response> ChangeVolume(const GlobalOptions& global, Method<Request, Respo
   // Fails sooner than kChangeTimeout if the cluster is down.
   CLEAT_RETURN_IF_ERROR(session->Call(kGetClusterStatus, {}));
   return session->Call(method, request, kChangeTimeout, kChangeAttemptTimeout);
+}
+
+std::string FormatIopsLimit(const proto::VolumeSummary& volume) {
+  return volume.iops_limit() == 0 ? "none" : fmt::to_string(volume.iops_limit());
+}
+
+std::string FormatBandwidthLimit(const proto::VolumeSummary& volume) {
+  return volume.bandwidth_limit() == 0 ? "none" : FormatSize(volume.bandwidth_limit()) + "/s";
+}
+
+std::string DescribeLimits(const proto::VolumeSummary& volume) {
+  return fmt::format("IOPS limit {}, bandwidth limit {}", FormatIopsLimit(volume),
+                     FormatBandwidthLimit(volume));
 }
 
 void PrintSize(const GlobalOptions& global, const proto::VolumeSummary& volume) {
@@ -39,6 +54,7 @@ Status CreateVolume(const GlobalOptions& global, const VolumeOptions& options) {
   request.set_name(options.name);
   request.set_size_bytes(options.size_bytes);
   request.set_request_token(GenerateRequestToken());
+  EncodeLimits(options.limits, request);
   CLEAT_ASSIGN_OR_RETURN(const auto volume, ChangeVolume(global, kCreateVolume, request));
   PrintSize(global, volume);
   return {};
@@ -50,6 +66,16 @@ Status ResizeVolume(const GlobalOptions& global, const VolumeOptions& options) {
   request.set_size_bytes(options.size_bytes);
   CLEAT_ASSIGN_OR_RETURN(const auto volume, ChangeVolume(global, kResizeVolume, request));
   PrintSize(global, volume);
+  return {};
+}
+
+Status LimitVolume(const GlobalOptions& global, const proto::LimitVolumeRequest& request) {
+  if (!request.has_iops_limit() && !request.has_bandwidth_limit()) {
+    return {StatusCode::kInvalidArgument, "pass --iops, --bandwidth or both"};
+  }
+  CLEAT_ASSIGN_OR_RETURN(const auto volume, ChangeVolume(global, kLimitVolume, request));
+  PrintReport(global, ConvertToJson(volume),
+              {{fmt::format("Volume {}: {}", volume.name(), DescribeLimits(volume))}});
   return {};
 }
 
@@ -65,10 +91,11 @@ Status DeleteVolume(const GlobalOptions& global, const VolumeOptions& options) {
 
 Status ListVolumes(const GlobalOptions& global) {
   CLEAT_ASSIGN_OR_RETURN(const proto::VolumeList list, CallController(global, kListVolumes, {}));
-  ReportRows rows = {{"NAME", "SIZE", "CHUNKS", "WRITER EPOCH"}};
+  ReportRows rows = {{"NAME", "SIZE", "CHUNKS", "WRITER EPOCH", "IOPS LIMIT", "BANDWIDTH LIMIT"}};
   for (const proto::VolumeSummary& volume : list.volumes()) {
     rows.push_back({volume.name(), FormatSize(volume.size_bytes()),
-                    fmt::to_string(volume.chunk_count()), fmt::to_string(volume.writer_epoch())});
+                    fmt::to_string(volume.chunk_count()), fmt::to_string(volume.writer_epoch()),
+                    FormatIopsLimit(volume), FormatBandwidthLimit(volume)});
   }
   PrintReport(global, ConvertToJson(list), rows);
   return {};
@@ -81,8 +108,8 @@ Status ShowVolume(const GlobalOptions& global, const VolumeOptions& options) {
   const proto::VolumeSummary& volume = info.volume();
   ReportJson report = ConvertToJson(volume);
   ReportRows rows = {
-      {fmt::format("Volume {} (ID {}): {}, writer epoch {}", volume.name(), volume.volume_id(),
-                   FormatSize(volume.size_bytes()), volume.writer_epoch())},
+      {fmt::format("Volume {} (ID {}): {}, writer epoch {}, {}", volume.name(), volume.volume_id(),
+                   FormatSize(volume.size_bytes()), volume.writer_epoch(), DescribeLimits(volume))},
       {"CHUNK", "EPOCH", "HEALTHY", "ALLOCATED", "PRIMARY", "REPLICAS"}};
   for (const proto::ChunkInfo& chunk : info.chunks()) {
     ReportJson& entry = report["chunks"].emplace_back(ConvertToJson(chunk));
@@ -121,6 +148,28 @@ Status CompareReplicas(const GlobalOptions& global, const VolumeOptions& options
       fmt::format("volume {} failed verification at chunk {}", options.name, index));
 }
 
+// Returns the options --iops and --bandwidth.
+std::pair<Option, Option> AddLimitOptions(const Command& command, VolumeLimits& limits) {
+  return {
+      command.AddOption("--iops", limits.iops, "Most reads and writes per second; 0 is unlimited"),
+      command.AddSizeOption("--bandwidth", limits.bytes_per_second,
+                            "Most bytes read and written per second; 0 is unlimited")};
+}
+
+void DefineLimit(const Command& volume, VolumeOptions& options) {
+  const Command command =
+      volume.AddSubcommand("limit", "Change a volume's IOPS or bandwidth limit");
+  command.AddOption("NAME", options.name, "Volume name").Require();
+  const auto [iops, bandwidth] = AddLimitOptions(command, options.limits);
+  command.SetAction([&options, iops, bandwidth](const GlobalOptions& global) {
+    proto::LimitVolumeRequest request;
+    request.set_name(options.name);
+    if (iops.IsPresent()) request.set_iops_limit(options.limits.iops);
+    if (bandwidth.IsPresent()) request.set_bandwidth_limit(options.limits.bytes_per_second);
+    return LimitVolume(global, request);
+  });
+}
+
 void DefineVolume(Command cleat) {
   const Command volume = cleat.AddSubcommand("volume", "Manage volumes");
   auto& options = volume.MakeOptions<VolumeOptions>();
@@ -129,14 +178,15 @@ void DefineVolume(Command cleat) {
     command.AddOption("NAME", options.name, "Volume name").Require();
     return command;
   };
-  add_command("create", "Create a volume", CreateVolume)
-      .AddSizeOption("--size", options.size_bytes, "From 10GiB to 40TiB")
-      .Require();
+  const Command create = add_command("create", "Create a volume", CreateVolume);
+  create.AddSizeOption("--size", options.size_bytes, "From 10GiB to 40TiB").Require();
+  AddLimitOptions(create, options.limits);
   volume.AddSubcommand("list", "List the volumes").SetAction(ListVolumes);
   add_command("info", "Show a volume and the placement of its chunks", ShowVolume);
   add_command("resize", "Grow a volume", ResizeVolume)
       .AddSizeOption("--size", options.size_bytes, "At least the current size")
       .Require();
+  DefineLimit(volume, options);
   add_command("delete", "Delete a volume and its data", DeleteVolume);
   const Command verify = add_command(
       "verify", "Succeed only if every chunk's three replicas are identical", CompareReplicas);

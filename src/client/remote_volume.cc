@@ -23,7 +23,7 @@ Task<Status> RemoteVolume::FenceEarlierWriters(Duration timeout) {
 Task<Status> RemoteVolume::FenceChunks() {
   std::vector<Task<Status>> fences;
   for (uint64_t index = 0; index * kChunkBytes < GetSizeBytes(); ++index) {
-    fences.push_back(router_.CallPrimary(
+    fences.push_back(router_.CallPrimaryUnthrottled(
         index, 0, [this, index](const auto& channel) { return SendFence(index, channel); }));
   }
   for (const Task<Status>& fence : fences) CLEAT_CO_RETURN_IF_ERROR(co_await fence);

@@ -4,6 +4,7 @@
 
 #include "client/chunk_parts.h"
 #include "client/retry_delay.h"
+#include "client/volume.h"
 
 namespace cleat {
 namespace {
@@ -23,6 +24,16 @@ Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes)
 }
 
 Task<Status> Router::CallPrimary(uint64_t chunk_index, uint64_t payload_bytes, RequestSender send) {
+  if (!failure_.ok() || throttle_.TryAdmit(payload_bytes)) {
+    return CallPrimaryUnthrottled(chunk_index, payload_bytes, std::move(send));
+  }
+  return throttle_.RunWhenAdmitted(payload_bytes, [=, this, send = std::move(send)]() mutable {
+    return CallPrimaryUnthrottled(chunk_index, payload_bytes, std::move(send));
+  });
+}
+
+Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, uint64_t payload_bytes,
+                                            RequestSender send) {
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   CLEAT_CHECK(chunk_index < chunks_.size());
   active_chunks_.insert(chunk_index);
@@ -63,10 +74,27 @@ void Router::HandleStall() {
 
 void Router::HandleFenced(const Status& status) { Fail(status); }
 
+Task<Result<ChargeResponse>> Router::ChargeLimits(LimitCost cost) {
+  ChargeResponse response;
+  CLEAT_CO_RETURN_IF_ERROR(co_await CallPrimaryUnthrottled(
+      0, 0, [&](const auto& channel) { return SendCharge(cost, channel, response); }));
+  co_return response;
+}
+
+Task<Status> Router::SendCharge(LimitCost cost, const std::shared_ptr<Channel>& channel,
+                                ChargeResponse& response) {
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const Packet<ChargeResponse> packet,
+      co_await GetRpc().Call(channel, kCharge, {{volume_id_, cost}}, kNoTimeout));
+  response = packet.body;
+  co_return Status();
+}
+
 void Router::Fail(const Status& status) {
   if (!failure_.ok()) return;
   failure_ = status;
   for (const uint64_t index : active_chunks_) chunks_[index].FailCalls(status);
+  throttle_.SetLimits({});  // The requests that wait for it fail at once.
   failed_.Set();
 }
 
@@ -114,6 +142,7 @@ Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeo
 // too. Only a chunk decides that a writer is fenced.
 void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
   size_bytes_ = std::clamp(routes.size_bytes(), size_bytes_, kMaxVolumeBytes);
+  if (failure_.ok()) throttle_.SetLimits(DecodeLimits(routes));
   PrimaryCaller::Listener& listener = *this;
   while (chunks_.size() * kChunkBytes < size_bytes_) chunks_.emplace_back(GetClock(), listener);
   for (const proto::ChunkRoute& route : routes.chunks()) {

@@ -7,6 +7,7 @@
 
 #include "base/byte_range.h"
 #include "client/primary_caller.h"
+#include "client/volume_throttle.h"
 
 namespace cleat {
 
@@ -25,6 +26,9 @@ class Router final : private PrimaryCaller::Listener {
   // See PrimaryCaller::Call. The chunk lies within GetSizeBytes. Completes inline only with
   // GetFailure.
   Task<Status> CallPrimary(uint64_t chunk_index, uint64_t payload_bytes, RequestSender send);
+  // As CallPrimary, for a request that the volume's limits do not count.
+  Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, uint64_t payload_bytes,
+                                      RequestSender send);
 
   Task<Status> RefreshSize(Duration timeout);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
@@ -41,6 +45,9 @@ class Router final : private PrimaryCaller::Listener {
   void HandleStall() override;
   void HandleFenced(const Status& status) override;
 
+  Task<Result<ChargeResponse>> ChargeLimits(LimitCost cost);
+  Task<Status> SendCharge(LimitCost cost, const std::shared_ptr<Channel>& channel,
+                          ChargeResponse& response);
   void Fail(const Status& status);
   void Tick();
   void PollIfDue();
@@ -58,6 +65,7 @@ class Router final : private PrimaryCaller::Listener {
   std::optional<Instant> last_poll_time_;
   Timer tick_timer_;  // Pending while a chunk is active.
   Timer stall_timer_;
+  VolumeThrottle throttle_{GetClock(), [this](LimitCost cost) { return ChargeLimits(cost); }};
   Task<Status> poll_;
 };
 

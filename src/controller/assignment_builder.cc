@@ -1,6 +1,7 @@
 #include "controller/assignment_builder.h"
 
 #include "controller/chunk_rules.h"
+#include "rpc/volume_limits.h"
 
 namespace cleat {
 namespace {
@@ -13,35 +14,40 @@ void SetName(proto::ReplicaName& name, ChunkId chunk, ReplicaId replica = {}) {
   name.set_replica_id(replica.value);
 }
 
-// Adds the chunk's record, and its other nodes to `peers`.
-void AddChunk(const ChunkState& chunk, proto::HeartbeatResponse& response,
-              absl::btree_set<NodeId>& peers) {
+// Adds the chunk's record and its volume's limits, and its other nodes to `peers`.
+void AddChunk(const VolumeState& volume, const ChunkState& chunk,
+              proto::HeartbeatResponse& response, absl::btree_set<NodeId>& peers) {
+  if (const VolumeLimits limits = DecodeLimits(volume.record); limits != VolumeLimits()) {
+    EncodeLimits(limits, (*response.mutable_volume_limits())[volume.record.volume_id()]);
+  }
   response.mutable_assigned()->append(ViewBytes(chunk.record));
   for (const NodeState* peer : chunk.nodes) {
     if (peer != nullptr) peers.insert(peer->id);
   }
 }
 
-void AddLoggedChunks(const NodeState& node, proto::HeartbeatResponse& response,
+void AddLoggedChunks(ClusterState& state, const NodeState& node, proto::HeartbeatResponse& response,
                      absl::btree_set<NodeId>& peers) {
   for (const auto& [id, version] : node.assignment_log.change_versions) {
     const auto entry = node.chunks.find(id);
     if (entry != node.chunks.end() && entry->second->IsAssignedTo(node)) {
-      AddChunk(*entry->second, response, peers);
+      AddChunk(*state.FindVolume(id.volume), *entry->second, response, peers);
     } else {
       SetName(*response.add_unassigned(), id);
     }
   }
 }
 
-void AddScannedChunks(const NodeState& node, uint64_t applied_version,
+void AddScannedChunks(ClusterState& state, const NodeState& node, uint64_t applied_version,
                       proto::HeartbeatResponse& response, absl::btree_set<NodeId>& peers) {
   response.set_is_complete(applied_version == 0);
   response.set_expected_chunk_count(node.assigned_chunk_count);
   if (applied_version >= node.last_chunk_version) return;  // Usual after a controller failover.
   for (const auto& [id, chunk] : node.chunks) {
-    if (chunk->record.version > applied_version && chunk->IsAssignedTo(node)) {
-      AddChunk(*chunk, response, peers);
+    const VolumeState& volume = *state.FindVolume(id.volume);
+    if (std::max(chunk->record.version, volume.limits_version) > applied_version &&
+        chunk->IsAssignedTo(node)) {
+      AddChunk(volume, *chunk, response, peers);
     }
   }
 }
@@ -50,9 +56,9 @@ void AddChanges(ClusterState& state, const NodeState& node, uint64_t applied_ver
                 proto::HeartbeatResponse& response) {
   absl::btree_set<NodeId> peers;
   if (applied_version >= node.assignment_log.start_version) {
-    AddLoggedChunks(node, response, peers);
+    AddLoggedChunks(state, node, response, peers);
   } else {
-    AddScannedChunks(node, applied_version, response, peers);
+    AddScannedChunks(state, node, applied_version, response, peers);
   }
   for (const auto& [id, chunk_count] : node.shared_chunk_counts) {
     if (state.FindNode(id)->record.version() > applied_version) peers.insert(id);

@@ -57,6 +57,7 @@ struct VolumeState {
   proto::VolumeRecord record;
   Revision revision = 0;
   std::deque<ChunkState> chunks;  // A deque, so that growth moves none.
+  uint64_t limits_version = 0;    // At least that of the last change of its limits.
   uint64_t stored_chunk_count = 0;
   std::array<uint64_t, kChunkHealthCount> health_counts{};
   uint64_t pending_chunk_write_count = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rpc/volume_limits.h"
+
 namespace cleat {
 namespace {
 
@@ -147,6 +149,11 @@ VolumeState& ClusterState::ApplyVolume(proto::VolumeRecord record, Revision revi
     volumes_by_name_[record.name()] = entry.get();
   }
   VolumeState& volume = *entry;
+  if (record.has_changed_limits() &&
+      (volume.revision == 0 || DecodeLimits(record) != DecodeLimits(volume.record))) {
+    volume.limits_version = record.version();
+    for (const ChunkState& chunk : volume.chunks) LogAssignmentChange(chunk, record.version());
+  }
   volume.record = std::move(record);
   volume.revision = revision;
   while (volume.chunks.size() < GetChunkCount(volume.record.size_bytes())) {
@@ -178,7 +185,7 @@ void ClusterState::ApplyChunk(const ChunkRecord& record, Revision revision) {
   chunk.record = record;
   chunk.revision = revision;
   CountAssignments(chunk, 1);
-  LogAssignmentChange(chunk, record.version);
+  LogAssignmentChange(chunk, std::max(record.version, volume.limits_version));
   UpdatePlan(chunk, record);
   QueueForReview(chunk);
 }

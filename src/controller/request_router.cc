@@ -109,6 +109,7 @@ void ServeVolumeMethods(Router& router) {
   router.ServeQuery(kGetRoutes, GetRoutes);
   router.ServeChange(kCreateVolume, CreateVolume);
   router.ServeChange(kResizeVolume, ResizeVolume);
+  router.ServeChange(kLimitVolume, LimitVolume);
   router.ServeChange(kDeleteVolume, DeleteVolume);
   router.ServeQuery(kListVolumes,
                     [](ClusterState& state, Empty, const auto&) { return ListVolumes(state); });

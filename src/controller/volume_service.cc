@@ -7,6 +7,7 @@
 #include "controller/chunk_rules.h"
 #include "controller/placement.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/volume_limits.h"
 
 namespace cleat {
 namespace {
@@ -93,6 +94,7 @@ proto::VolumeSummary Summarize(const VolumeState& volume) {
   summary.set_size_bytes(volume.record.size_bytes());
   summary.set_writer_epoch(volume.record.writer_epoch());
   summary.set_chunk_count(volume.chunks.size());
+  EncodeLimits(DecodeLimits(volume.record), summary);
   return summary;
 }
 
@@ -130,6 +132,7 @@ Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolum
   volume.set_name(request.name());
   volume.set_size_bytes(request.size_bytes());
   volume.set_creation_token(request.request_token());
+  EncodeLimits(DecodeLimits(request), volume);
   co_await context.writer.CreateVolume(std::move(cluster), std::move(volume));
   spdlog::info("created volume {} with ID {}", request.name(), id);
   co_return id;
@@ -166,6 +169,7 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
   routes.set_volume_id(volume.record.volume_id());
   routes.set_size_bytes(volume.record.size_bytes());
   routes.set_writer_epoch(volume.record.writer_epoch());
+  EncodeLimits(DecodeLimits(volume.record), routes);
   absl::flat_hash_map<NodeId, int> server_indexes;
   const auto add_route = [&](const ChunkState& chunk) {
     proto::ChunkRoute& route = *routes.add_chunks();
@@ -193,6 +197,7 @@ Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
                                                 proto::CreateVolumeRequest request) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateName("volume", request.name()));
   CLEAT_CO_RETURN_IF_ERROR(ValidateSize(request.size_bytes()));
+  CLEAT_CO_RETURN_IF_ERROR(DecodeLimits(request).Validate());
   co_await WaitForNodes(context);
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeId id, co_await StoreNewVolume(context, request));
   co_return co_await WaitForChunks(context, id);
@@ -224,6 +229,21 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context,
     co_await context.writer.WriteVolume(std::move(record));
   }
   co_return co_await WaitForChunks(context, id);
+}
+
+Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
+                                               proto::LimitVolumeRequest request) {
+  CLEAT_CO_RETURN_IF_ERROR(DecodeLimits(request).Validate());
+  co_await WaitUntilWritable(context, request.name());
+  CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume, FindWritableVolume(context, request.name()));
+  proto::VolumeRecord record = volume->record;
+  if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
+  if (request.has_bandwidth_limit()) record.set_bandwidth_limit(request.bandwidth_limit());
+  record.set_has_changed_limits(true);
+  proto::VolumeSummary summary = Summarize(*volume);
+  EncodeLimits(DecodeLimits(record), summary);
+  co_await context.writer.WriteVolume(std::move(record));
+  co_return summary;
 }
 
 Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequest request) {

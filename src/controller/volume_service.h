@@ -12,6 +12,8 @@ Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
                                                 proto::CreateVolumeRequest request);
 Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context,
                                                 proto::ResizeVolumeRequest request);
+Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
+                                               proto::LimitVolumeRequest request);
 Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequest request);
 proto::VolumeList ListVolumes(const ClusterState& state);
 Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view name,

@@ -15,6 +15,8 @@ inline constexpr Method<proto::ResizeVolumeRequest, proto::VolumeSummary> kResiz
     81, kAdministrators};
 inline constexpr Method<proto::DeleteVolumeRequest, Empty> kDeleteVolume{82, kAdministrators};
 inline constexpr Method<Empty, proto::VolumeList> kListVolumes{83, kAdministrators};
+inline constexpr Method<proto::LimitVolumeRequest, proto::VolumeSummary> kLimitVolume{
+    85, kAdministrators};
 // A per-volume credential may ask about its own volume.
 inline constexpr Method<proto::GetVolumeRequest, proto::VolumeInfo> kGetVolume{84, kReaders};
 

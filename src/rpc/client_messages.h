@@ -9,6 +9,7 @@
 
 #include "base/byte_range.h"
 #include "base/ids.h"
+#include "rpc/volume_limits.h"
 #include "rpc/wire.h"
 
 namespace cleat {
@@ -50,6 +51,16 @@ struct VerifyResponse {
   uint64_t next_offset = 0;  // kChunkBytes at the end.
 };
 
+struct ChargeRequest {
+  VolumeId volume;
+  LimitCost cost;
+};
+
+struct ChargeResponse {
+  VolumeLimits limits;
+  Duration delay{};  // Until the buckets have paid for the charge.
+};
+
 inline constexpr Method<WriteRequest, Empty> kWrite{1, kWriters};
 // Has no payload. The range then reads as zeros.
 inline constexpr Method<WriteRequest, Empty> kDiscard{2, kWriters};
@@ -59,5 +70,7 @@ inline constexpr Method<ReadRequest, ReadResponse> kRead{4, kReaders};
 // Compares the three replicas from `offset` on, for as far as one step reaches. Fails with
 // kCorruptData if they differ or one is damaged, and kUnavailable if one is absent or behind.
 inline constexpr Method<VerifyRequest, VerifyResponse> kVerify{5, kAdministrators};
+// Charges requests that were already sent to the volume's limits. Goes to the primary of chunk 0.
+inline constexpr Method<ChargeRequest, ChargeResponse> kCharge{6, kReaders};
 
 }  // namespace cleat

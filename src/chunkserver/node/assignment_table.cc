@@ -40,6 +40,7 @@ Result<AssignmentTable::Changes> AssignmentTable::Apply(const proto::HeartbeatRe
   absl::btree_set<ChunkId> changed_chunks;
   for (const ChunkRecord& record : assigned) {
     Assign(record);
+    UpdateLimits(record.chunk, response);
     changes.needs_archive_flush |= archive_.Update(record) && HoldsGrant(record);
     changed_chunks.insert(record.chunk);
   }
@@ -93,7 +94,16 @@ void AssignmentTable::Assign(const ChunkRecord& record) {
   AddReferences(entry, 1);
 }
 
+void AssignmentTable::UpdateLimits(ChunkId chunk, const proto::HeartbeatResponse& response) {
+  if (response.volume_limits().contains(chunk.volume.value)) {
+    limits_[chunk] = DecodeLimits(response.volume_limits().at(chunk.volume.value));
+  } else {
+    limits_.erase(chunk);
+  }
+}
+
 void AssignmentTable::Unassign(ChunkId chunk) {
+  limits_.erase(chunk);
   const auto entry = records_.find(chunk);
   if (entry == records_.end()) return;
   AddReferences(entry->second, -1);
@@ -128,6 +138,7 @@ ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const
 Grant AssignmentTable::MakeGrant(const ChunkRecord& record) const {
   Grant grant{.seal_count = record.needs_all_members ? kReplicaCount : kQuorumSize,
               .release_requested = record.successor_index != kNoIndex};
+  if (limits_.contains(record.chunk)) grant.limits = limits_.at(record.chunk);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     grant.members.push_back(peers_.MakeMember(record.chunk, record.replicas[index]));
   }

@@ -29,6 +29,7 @@ class AssignmentTable {
   Status Validate(const proto::HeartbeatResponse& response,
                   const std::vector<ChunkRecord>& assigned) const;
   void Assign(const ChunkRecord& record);
+  void UpdateLimits(ChunkId chunk, const proto::HeartbeatResponse& response);
   void Unassign(ChunkId chunk);
   void AddReferences(const ChunkRecord& record, int count);
   std::optional<uint8_t> FindOwnIndex(const ChunkRecord& record) const;
@@ -40,6 +41,7 @@ class AssignmentTable {
   PeerTable& peers_;
   RecordArchive& archive_;
   absl::btree_map<ChunkId, ChunkRecord> records_;
+  absl::btree_map<ChunkId, VolumeLimits> limits_;  // Only for chunks of limited volumes.
 };
 
 }  // namespace cleat

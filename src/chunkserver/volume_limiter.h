@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/test_hooks.h"
+#include "io/clock.h"
+#include "rpc/client_messages.h"
+
+namespace cleat {
+
+// A shard's part in one volume's IOPS and bandwidth limits. See client/volume_throttle.h.
+class VolumeLimiter {
+ public:
+  void SetLimits(const VolumeLimits& limits) {
+    if (std::exchange(limits_, limits) == limits) return;
+    shared_buckets_.Refill();
+    shard_buckets_.Refill();
+  }
+
+  // Answers kCharge.
+  ChargeResponse ChargeSharedBuckets(const LimitCost& cost, Instant now) {
+    if (limits_ != VolumeLimits()) shared_buckets_.Charge(cost, now);
+    return {limits_, shared_buckets_.GetDelay(now)};
+  }
+
+  // Accounts for one request. Fails if this shard alone gets more than the whole limits, which
+  // happens only if a client does not know them yet or ignores them.
+  Status AdmitRequest(uint64_t payload_bytes, const Clock& clock) {
+    if (limits_ == VolumeLimits()) return {};
+    const Instant now = clock.Now();
+    if (shard_buckets_.GetDelay(now) > 0ns) {
+      CLEAT_COVER("request_over_volume_limit");
+      return {StatusCode::kUnavailable, "the volume exceeds its IOPS or bandwidth limit"};
+    }
+    shard_buckets_.Charge(limits_.ComputeCost(payload_bytes), now);
+    return {};
+  }
+
+ private:
+  // Covers the shared burst, the credit of each handle, and requests that were delayed together.
+  static constexpr Duration kShardBurstDuration = 1s;
+
+  VolumeLimits limits_;
+  LimitBuckets shared_buckets_{kLimitBurstDuration};
+  LimitBuckets shard_buckets_{kShardBurstDuration};
+};
+
+}  // namespace cleat

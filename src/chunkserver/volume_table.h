@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "chunkserver/volume_limiter.h"
+
+namespace cleat {
+
+// What the replicas of one volume on one shard share.
+struct ShardVolume {
+  VolumeLimiter limiter;
+};
+
+// The volumes that have a replica on a shard. It must outlive them.
+class VolumeTable {
+ public:
+  // The last user removes the volume.
+  std::shared_ptr<ShardVolume> GetVolume(VolumeId id) {
+    std::weak_ptr<ShardVolume>& entry = volumes_[id];
+    std::shared_ptr<ShardVolume> volume = entry.lock();
+    if (!volume) {
+      entry = volume = {new ShardVolume(), [this, id](ShardVolume* unused) {
+                          volumes_.erase(id);
+                          delete unused;
+                        }};
+    }
+    return volume;
+  }
+
+ private:
+  absl::flat_hash_map<VolumeId, std::weak_ptr<ShardVolume>> volumes_;
+};
+
+}  // namespace cleat

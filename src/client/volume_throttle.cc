@@ -1,0 +1,89 @@
+#include "client/volume_throttle.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/test_hooks.h"
+
+namespace cleat {
+namespace {
+
+// Half of it is charged while the other half is used, so it must exceed two round trips.
+constexpr Duration kCredit = 20ms;
+// A handle in use charges at least this often, to learn of new limits.
+constexpr Duration kMaxChargeInterval = 1s;
+constexpr Duration kChargeTimeout = 100ms;
+
+}  // namespace
+
+void VolumeThrottle::SetLimits(const VolumeLimits& limits) {
+  if (std::exchange(limits_, limits) == limits) return;
+  local_buckets_.Refill();
+  credit_returned_.NotifyAll();
+}
+
+bool VolumeThrottle::TryAdmit(uint64_t payload_bytes) {
+  if (waiter_count_ > 0 || !HasCredit()) return false;
+  UseCredit(payload_bytes);
+  return true;
+}
+
+Task<Status> VolumeThrottle::RunWhenAdmitted(uint64_t payload_bytes,
+                                             Callback<Task<Status>()> start) {
+  CLEAT_COVER("client_request_throttled");
+  Task<Status> request;
+  {
+    ++waiter_count_;
+    const absl::Cleanup stop_waiting = [this] { --waiter_count_; };
+    const Semaphore::Permit lock = co_await admission_lock_.Acquire();
+    while (!HasCredit()) co_await credit_returned_.Wait();
+    UseCredit(payload_bytes);
+    request = start();
+  }
+  co_return co_await request;
+}
+
+bool VolumeThrottle::HasCredit() const {
+  return unpaid_cost_.GetMax() < kCredit || limits_ == VolumeLimits();
+}
+
+void VolumeThrottle::UseCredit(uint64_t payload_bytes) {
+  const LimitCost cost = limits_.ComputeCost(payload_bytes);
+  unpaid_cost_ += cost;
+  uncharged_cost_ += cost;
+  const bool is_due = IsChargeDue() || clock_.Now() - charge_time_ >= kMaxChargeInterval;
+  if (is_due && !settlement_.IsRunning()) settlement_ = SettleCharges();
+}
+
+bool VolumeThrottle::IsChargeDue() const { return uncharged_cost_.GetMax() >= kCredit / 2; }
+
+Task<> VolumeThrottle::SettleCharges() {
+  do {
+    charge_time_ = clock_.Now();
+    const LimitCost cost = std::exchange(uncharged_cost_, {});
+    co_await WaitUntilPaid(cost);
+    unpaid_cost_ -= cost;
+    credit_returned_.NotifyAll();
+  } while (IsChargeDue());
+}
+
+Task<> VolumeThrottle::WaitUntilPaid(LimitCost cost) {
+  local_buckets_.Charge(cost, clock_.Now());
+  if (shared_charge_.IsRunning()) {
+    CLEAT_COVER("client_throttled_without_shared_buckets");
+  } else {
+    shared_charge_ = ChargeSharedBuckets(cost);
+    co_await WaitWithTimeout(clock_, shared_charge_, kChargeTimeout);
+  }
+  const Instant now = clock_.Now();
+  const Instant paid_time = std::max(now + local_buckets_.GetDelay(now), shared_paid_time_);
+  if (paid_time > now) co_await Sleep(clock_, paid_time - now);
+}
+
+Task<> VolumeThrottle::ChargeSharedBuckets(LimitCost cost) {
+  const Result<ChargeResponse> response = co_await send_charge_(cost);
+  if (!response.ok()) co_return;
+  SetLimits(response->limits);
+  shared_paid_time_ = clock_.Now() + response->delay;
+}
+
+}  // namespace cleat

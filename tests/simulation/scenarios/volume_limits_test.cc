@@ -1,0 +1,120 @@
+#include "rpc/client_messages.h"
+#include "simulation/harness/message_decoding.h"
+#include "simulation/scenarios/scenario_test.h"
+
+namespace cleat {
+namespace {
+
+constexpr size_t kChunkCount = 6;
+constexpr size_t kDepth = 12;
+
+// A writer and two readers, each of which keeps requests open on every chunk but the first.
+class VolumeLimitsTest : public ScenarioTest {
+ protected:
+  void StartLoad() {
+    for (const AccessMode mode : {AccessMode::kWriter, AccessMode::kReader, AccessMode::kReader}) {
+      Client& client = *clients.emplace_back(
+          std::make_unique<Client>(cluster->AddClientNode().machine.StartProcess().GetRuntime(),
+                                   cluster->GetControllerAddresses()));
+      auto opened = cluster->RunTask(client.OpenVolume("limited", mode));
+      ASSERT_TRUE(IsOk(opened.status()));
+      Volume& handle = *handles.emplace_back(*std::move(opened));
+      for (size_t index = 0; index < kDepth; ++index) {
+        const uint64_t offset = (1 + index % (kChunkCount - 1)) * kChunkBytes + index * kMiB;
+        loops.push_back(RepeatRequest(handle, mode, offset));
+      }
+    }
+  }
+
+  void SetUp() override {
+    StartCluster({.controller_count = 3}, /*cell_count=*/1);
+    ASSERT_TRUE(
+        IsOk(cluster->RunTask(GetAdministrator().CreateVolume("limited", kChunkCount * kChunkBytes))
+                 .status()));
+    SetLimits({.iops = 1000});
+    StartLoad();
+  }
+
+  Task<> RepeatRequest(Volume& handle, AccessMode mode, uint64_t offset) {
+    const Buffer data = Buffer::CopyFrom(std::string(4 * kKiB, 'x'));
+    for (;; ++request_count) {
+      const Status status =
+          mode == AccessMode::kWriter
+              ? co_await handle.Write(offset, data, kNoTimeout)
+              : (co_await handle.Read({offset, data.size()}, kNoTimeout)).status();
+      EXPECT_TRUE(IsOk(status));
+    }
+  }
+
+  void SetLimits(const VolumeLimits& limits) {
+    proto::LimitVolumeRequest request;
+    request.set_name("limited");
+    EncodeLimits(limits, request);
+    ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kLimitVolume, request)).status()));
+  }
+
+  double MeasureRequestsPerSecond() {
+    simulation.RunFor(1500ms);
+    request_count = 0;
+    simulation.RunFor(2s);
+    return request_count / 2;
+  }
+
+  double request_count = 0;
+  std::vector<std::unique_ptr<Client>> clients;
+  std::vector<std::unique_ptr<Volume>> handles;
+  std::vector<Task<>> loops;
+};
+
+TEST_F(VolumeLimitsTest, HandlesShareTheLowerLimit) {
+  EXPECT_NEAR(MeasureRequestsPerSecond(), 1000, 30);
+  SetLimits({.iops = 1000, .bytes_per_second = 2 * kMiB});
+  EXPECT_NEAR(MeasureRequestsPerSecond(), 512, 20);
+  SetLimits({.iops = 2000});
+  EXPECT_NEAR(MeasureRequestsPerSecond(), 2000, 60);
+}
+
+TEST_F(VolumeLimitsTest, NodesThatMissedAChangeLearnItFromTheNextLeader) {
+  const std::vector<Node*> controllers = cluster->ListNodes(NodeKind::kController);
+  cluster->SetMessageFilter([](const NetworkPort& from, const NetworkPort& to, const Message&) {
+    const bool is_assignment =
+        from.identity.role == Role::kController && to.identity.role == Role::kChunkserver;
+    return is_assignment ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  SetLimits({.iops = 300});
+  for (Node* controller : controllers) controller->machine.CrashProcesses();
+  cluster->SetMessageFilter(nullptr);
+  for (Node* controller : controllers) cluster->StartNode(*controller);
+  WaitUntilHealthy();
+  EXPECT_NEAR(MeasureRequestsPerSecond(), 300, 15);
+}
+
+TEST_F(VolumeLimitsTest, EachHandleKeepsTheLimitWhileChargesAreLost) {
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
+    return MatchMessage(message, kCharge) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  const double rate = MeasureRequestsPerSecond();
+  EXPECT_GT(rate, 1000);
+  EXPECT_LT(rate, 3 * 1030);
+  cluster->SetMessageFilter(nullptr);
+  simulation.RunFor(4s);
+  EXPECT_NEAR(MeasureRequestsPerSecond(), 1000, 30);
+}
+
+TEST_F(VolumeLimitsTest, PrimaryRefusesAClientThatIgnoresTheLimit) {
+  loops.clear();
+  SetLimits({.iops = 10});
+  simulation.RunFor(1s);
+  const ChunkId chunk{handles.front()->GetId(), 1};
+  size_t accepted_count = 0;
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    const Status status =
+        cluster->RunTask(GetAdministrator().CallPrimary(chunk, kRead, {{chunk, {0, 1}}})).status();
+    accepted_count += status.ok() ? 1 : 0;
+    EXPECT_TRUE(status.ok() || status.code() == StatusCode::kUnavailable);
+  }
+  EXPECT_NEAR(static_cast<double>(accepted_count), 12, 2);
+}
+
+}  // namespace
+}  // namespace cleat
