@@ -25,6 +25,7 @@ endforeach()
 add_subdirectory(bench/fleet)
 add_subdirectory(bench/floor)
 add_subdirectory(bench/load)
+add_subdirectory(bench/store)
 
 include(cmake/packaging.cmake)
 

@@ -1,0 +1,153 @@
+// Measures one store without replication: write amplification, reads after random overwrites,
+// restart time and space. Every read is verified.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <cstring>
+#include <filesystem>
+#include <random>
+
+#include "base/product_limits.h"
+#include "io/run_task.h"
+#include "store/concurrency.h"
+#include "store/store.h"
+
+namespace cleat {
+namespace {
+
+constexpr ChunkId kChunk{VolumeId{1}, 0};
+constexpr uint64_t kPageBytes = 16 * kKiB;
+constexpr uint64_t kWriteDepth = 64;
+
+class StoreBenchmark {
+ public:
+  StoreBenchmark(Runtime& runtime, Disk& disk, StoreOptions options, uint64_t data_bytes)
+      : runtime_(runtime), disk_(disk), options_(options), page_seqs_(data_bytes / kPageBytes) {}
+
+  Task<Status> Run() {
+    CLEAT_CO_RETURN_IF_ERROR(co_await Store::Format(disk_, options_));
+    CLEAT_CO_ASSIGN_OR_RETURN(store_, co_await Store::Open(runtime_, disk_, options_));
+    CLEAT_CO_RETURN_IF_ERROR(co_await store_->CreateReplica(kChunk, ReplicaId{1}, 1, 1));
+    replica_ = store_->FindReplica(kChunk);
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica_->Start(1, {}, 0));
+    const uint64_t page_count = page_seqs_.size();
+    CLEAT_CO_RETURN_IF_ERROR(co_await WritePages("sequential fill", page_count, false));
+    CLEAT_CO_RETURN_IF_ERROR(co_await ReadAll("read after fill"));
+    CLEAT_CO_RETURN_IF_ERROR(co_await WritePages("random overwrite", 2 * page_count, true));
+    CLEAT_CO_RETURN_IF_ERROR(co_await ReadAll("read after overwrite"));
+    CLEAT_CO_RETURN_IF_ERROR(co_await Reopen());
+    co_return co_await WritePages("first checkpoint", 1, true);
+  }
+
+ private:
+  double GetSecondsSince(Instant start) const {
+    return std::chrono::duration<double>(runtime_.clock.Now() - start).count();
+  }
+
+  uint64_t GetWrittenBytes() const {
+    return store_->GetStats().log_bytes_written + store_->GetStats().image_bytes_written;
+  }
+
+  Task<Status> WritePage(uint64_t page_index) {
+    const Seq seq = page_seqs_[page_index] = ++last_seq_;
+    Record record{{.epoch = 1,
+                   .seq = seq,
+                   .range = {page_index * kPageBytes, kPageBytes},
+                   .type = RecordType::kWrite},
+                  Buffer::AllocateAligned(kPageBytes)};
+    std::memset(record.payload.data(), static_cast<int>(seq), kPageBytes);
+    std::memcpy(record.payload.data(), &seq, sizeof(seq));
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica_->Append(std::move(record)));
+    replica_->SetStableSeq(replica_->GetState().contiguous_seq);
+    co_return Status();
+  }
+
+  Task<Status> WritePages(const char* label, uint64_t write_count, bool is_random) {
+    const Instant start = runtime_.clock.Now();
+    const uint64_t start_bytes = GetWrittenBytes();
+    TaskWindow writes;
+    for (uint64_t index = 0; index < write_count && !writes.HasFailed(); ++index) {
+      writes.Add(WritePage(is_random ? runtime_.random() % page_seqs_.size() : index));
+      co_await writes.WaitUntilBelow(kWriteDepth);
+    }
+    CLEAT_CO_RETURN_IF_ERROR(co_await writes.Drain());
+    while (replica_->GetState().checkpoint_seq < last_seq_) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await replica_->CheckpointNow());
+    }
+    CLEAT_CO_ASSIGN_OR_RETURN(const DiskSpace space, disk_.GetSpace());
+    fmt::print("{}: {:.3f} s, {:.0f} writes/s, write amplification {:.2f}, {} MiB free\n", label,
+               GetSecondsSince(start), static_cast<double>(write_count) / GetSecondsSince(start),
+               static_cast<double>(GetWrittenBytes() - start_bytes) /
+                   static_cast<double>(write_count * kPageBytes),
+               space.available_bytes / kMiB);
+    co_return Status();
+  }
+
+  Task<Status> ReadAll(const char* label) {
+    const Instant start = runtime_.clock.Now();
+    const uint64_t data_bytes = page_seqs_.size() * kPageBytes;
+    for (uint64_t offset = 0; offset < data_bytes; offset += kMiB) {
+      CLEAT_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await replica_->Read({offset, kMiB}));
+      for (uint64_t page_offset = 0; page_offset < kMiB; page_offset += kPageBytes) {
+        const Seq expected_seq = page_seqs_[(offset + page_offset) / kPageBytes];
+        CLEAT_CHECK(bytes.view().substr(page_offset).starts_with(ViewBytes(expected_seq)));
+      }
+    }
+    fmt::print("{}: {:.0f} MiB/s in sequential 1 MiB reads\n", label,
+               static_cast<double>(data_bytes) / kMiB / GetSecondsSince(start));
+    co_return Status();
+  }
+
+  Task<Status> Reopen() {
+    co_await Sleep(runtime_.clock, 200ms);  // No I/O of the old store may be in progress.
+    store_.reset();
+    const Instant start = runtime_.clock.Now();
+    CLEAT_CO_ASSIGN_OR_RETURN(store_, co_await Store::Open(runtime_, disk_, options_));
+    replica_ = store_->FindReplica(kChunk);
+    fmt::print("restart: {:.3f} s\n", GetSecondsSince(start));
+    co_return Status();
+  }
+
+  Runtime& runtime_;
+  Disk& disk_;
+  const StoreOptions options_;
+  std::vector<Seq> page_seqs_;
+  Seq last_seq_ = 0;
+  std::shared_ptr<StoredReplica> replica_;
+  std::unique_ptr<Store> store_;
+};
+
+Task<Status> RunOnThread(IoThread& thread, std::filesystem::path directory, StoreOptions options,
+                         uint64_t data_bytes) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Disk> disk, thread.OpenDisk(directory));
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<std::string> files, co_await disk->ListFiles());
+  if (!files.empty()) {
+    co_return Status(StatusCode::kInvalidArgument, "{} is not empty", directory.string());
+  }
+  StoreBenchmark benchmark(thread.GetRuntime(), *disk, options, data_bytes);
+  co_return co_await benchmark.Run();
+}
+
+}  // namespace
+}  // namespace cleat
+
+int main(int argc, char** argv) {
+  using namespace cleat;
+  CLI::App app("Measure one store without replication");
+  std::filesystem::path directory;
+  uint64_t data_mib = 1024;
+  StoreOptions options{.log_bytes = 256 * kMiB};
+  app.add_option("directory", directory, "An empty directory, which keeps the files")->required();
+  app.add_option("--data-mib", data_mib)->check(CLI::Range(uint64_t{1}, kChunkBytes / kMiB));
+  CLI11_PARSE(app, argc, argv);
+  const auto thread = IoThread::Start("store", {});
+  Status status = thread.status();
+  if (status.ok()) {
+    status = RunTaskAndWait(
+        **thread, [&] { return RunOnThread(**thread, directory, options, data_mib * kMiB); });
+  }
+  if (!status.ok()) fmt::print(stderr, "{}\n", status);
+  return status.ok() ? 0 : 1;
+}
