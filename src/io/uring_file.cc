@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <climits>
 #include <cstring>
@@ -92,6 +93,12 @@ class UringFile final : public File, public std::enable_shared_from_this<UringFi
   }
 
   Task<Status> Sync() override {
+    // tmpfs has nothing to write back, and the ring would wake a worker thread for it.
+    if (settings_.memory_backed) {
+      const Promise<Status> promise;
+      RunAfterDelay(GetInjectedLatency(0), [promise] { promise.Set(); });
+      return promise.GetTask();
+    }
     return StartOperation("sync", [fd = fd_.get()](io_uring_sqe* entry) {
       io_uring_prep_fsync(entry, fd, IORING_FSYNC_DATASYNC);
     });
@@ -178,8 +185,10 @@ class UringFile final : public File, public std::enable_shared_from_this<UringFi
   }
 
   void ContinueTransfer(std::unique_ptr<Transfer> transfer) {
-    if (!CanCopyInline(*transfer)) return SubmitTransfer(std::move(transfer));
-    const bool is_bulk = transfer->remaining.length > kMaxUnslicedBytes;
+    if (!settings_.memory_backed) return SubmitTransfer(std::move(transfer));
+    // An unsynced write is background work.
+    const bool is_bulk = transfer->kind == TransferKind::kUnsyncedWrite ||
+                         transfer->remaining.length > kMaxUnslicedBytes;
     auto copy = [self = shared_from_this(), transfer = std::move(transfer), is_bulk]() mutable {
       self->CopyInline(std::move(transfer), is_bulk ? kMemorySliceBytes : kMaxUnslicedBytes);
     };
@@ -187,12 +196,13 @@ class UringFile final : public File, public std::enable_shared_from_this<UringFi
             : loop_.Defer(EventLoop::Stage::kMemoryIo, std::move(copy));
   }
 
-  // An unsynced write is background work that may allocate pages. A write would also block on the
-  // inode lock while a worker thread holds it.
   bool CanCopyInline(const Transfer& transfer) const {
-    return settings_.memory_backed &&
-           (transfer.kind == TransferKind::kRead ||
-            (transfer.kind == TransferKind::kDurableWrite && ring_operation_count_ == 0));
+    if (transfer.kind == TransferKind::kRead) return true;
+    if (ring_operation_count_ > 0) return false;  // A worker thread may hold the inode lock.
+    if (transfer.kind == TransferKind::kDurableWrite) return true;
+    // A background write to a hole allocates pages, which can take hundreds of microseconds.
+    const auto offset = static_cast<off_t>(transfer.remaining.offset);
+    return lseek(fd_.get(), offset, SEEK_DATA) == offset;
   }
 
   void CopyInline(std::unique_ptr<Transfer> transfer, uint64_t max_bytes) {

@@ -96,8 +96,10 @@ TEST_P(DiskTest, MoreOperationsThanRingEntriesCompleteAfterTheirTasksAreDropped)
       std::ignore = file_->Write(offset, {data.Slice(offset, kBlockBytes)}, Durability::kUnsynced);
     }
   });
-  OpenDisk({});
-  EXPECT_TRUE(Read({0, data.size()}) == data.view());
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  while (Read({0, data.size()}) != data.view()) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  }
 }
 
 TEST_P(DiskTest, AllocateKeepsContentsAndPunchHoleClearsThem) {
