@@ -9,6 +9,7 @@ namespace cleat {
 namespace {
 
 constexpr size_t kTransferQueueDepth = 4;
+constexpr size_t kRunsPerSubmissionLock = 256;
 constexpr uint64_t kChecksumBytesPerSlice = 512 * kKiB;
 constexpr uint32_t kTransferFormatVersion = 1;
 
@@ -100,19 +101,22 @@ Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, IoThrottle
   std::vector<OverlayRun> data_runs;
   size_t run_count = 0;
   for (auto run = view.FindOverlayRun(0); run; run = view.FindOverlayRun(run->range.end())) {
+    if (run_count++ % throttle.GetRecordsPerSlice() == 0) co_await throttle.WaitForSlice();
     if (run->has_data) {
       data_runs.push_back(*run);
     } else {
       CLEAT_CO_RETURN_IF_ERROR(
           co_await update.DiscardBlocks(run->range, run->seq, UpdateMode::kReplayable));
     }
-    if (++run_count % throttle.GetRecordsPerSlice() == 0) co_await EndSlice(view.GetClock());
   }
   TaskWindow writes;
-  for (const OverlayRun& run : data_runs) {
-    Semaphore::Permit permit = co_await throttle.Acquire(run.range.length);
-    if (writes.HasFailed()) break;
-    writes.Add(ApplyDataRun(view, update, run, std::move(permit)));
+  for (size_t index = 0; index < data_runs.size() && !writes.HasFailed();) {
+    const Semaphore::Permit lock = co_await throttle.LockSubmission();
+    const size_t end_index = std::min(data_runs.size(), index + kRunsPerSubmissionLock);
+    for (; index < end_index && !writes.HasFailed(); ++index) {
+      Semaphore::Permit permit = co_await throttle.Acquire(data_runs[index].range.length);
+      writes.Add(ApplyDataRun(view, update, data_runs[index], std::move(permit)));
+    }
   }
   co_return co_await writes.Drain();
 }

@@ -10,7 +10,9 @@ namespace {
 
 using Need = CheckpointSource::Need;
 
-constexpr size_t kMaxConcurrentCheckpoints = 8;
+// A checkpoint is five to eight disk round trips in series, however few records it has. Concurrent
+// ones share the log writes of their snapshots, and the block layer merges their flushes.
+constexpr size_t kMaxConcurrentCheckpoints = 64;
 constexpr uint64_t kMinIntervalBytes = 32 * kKiB;
 constexpr uint64_t kMinDepth = 2;
 constexpr uint64_t kIdleDepth = 8;
@@ -25,6 +27,7 @@ CheckpointScheduler::CheckpointScheduler(Clock& clock, Log& log, uint64_t cache_
       interval_bytes_(std::max(kMinIntervalBytes,
                                std::min(cache_bytes / 2, log.GetLimits().capacity_bytes / 8))),
       idle_appended_bytes_(UINT64_MAX),
+      throttle_(clock),
       timer_(clock) {}
 
 void CheckpointScheduler::Update(const std::shared_ptr<CheckpointSource>& source) {
@@ -95,7 +98,7 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
   const uint64_t start_bytes = log_.GetAppendedBytes();
   const uint64_t max_charge = 2 * interval_bytes_;
   // Keeps the work out of the foreground request that made it due.
-  co_await EndSlice(clock_);
+  co_await throttle_.WaitForSlice();
   Status status = co_await source->RunCheckpoint(max_charge);
   running_.erase(running);
   if (!status.ok()) {

@@ -11,7 +11,7 @@
 namespace cleat {
 namespace {
 
-constexpr size_t kMaxOpenFiles = 128;
+constexpr size_t kMaxOpenFiles = 512;
 constexpr size_t kMinCachedPages = 4;
 
 using ReadTasks = std::vector<Task<Result<VerifiedBytes>>>;

@@ -103,7 +103,7 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
 Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& overlay,
                                               ImageUpdate& update) {
   Checkpoint checkpoint = next_.checkpoint;
-  const IoThrottle& throttle = context_.scheduler.GetThrottle();
+  IoThrottle& throttle = context_.scheduler.GetThrottle();
   const Seq limit_seq = GetCheckpointLimit();
   // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
   for (uint64_t charge = 0; checkpoint.seq < std::min(limit_seq, records_.GetFinalSeq()) &&
@@ -114,7 +114,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
     overlay.Insert({header.range, record});
     if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
     charge += context_.log.GetCharge(*record->entry);
-    if (checkpoint.seq % throttle.GetRecordsPerSlice() == 0) co_await EndSlice(image_.GetClock());
+    if (checkpoint.seq % throttle.GetRecordsPerSlice() == 0) co_await throttle.WaitForSlice();
   }
   co_return checkpoint;
 }
@@ -155,9 +155,10 @@ Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint, bool is_requ
     applying_ = rest->IsEmpty() ? nullptr : std::move(rest);
   }
   co_await reads_.WaitForEarlierOperations();
-  while (records_.DropCheckpointed(seq, context_.scheduler.GetThrottle().GetRecordsPerSlice())) {
-    co_await EndSlice(image_.GetClock());
-  }
+  IoThrottle& throttle = context_.scheduler.GetThrottle();
+  do {
+    co_await throttle.WaitForSlice();
+  } while (records_.DropCheckpointed(seq, throttle.GetRecordsPerSlice()));
   co_return Status();
 }
 

@@ -42,5 +42,37 @@ TEST_F(CostTest, RandomPageWritesOverWholeChunk) {
   EXPECT_LT(image_bytes, kWriteCount * kPageBytes * 3 / 2);
 }
 
+// Each replica has a few records per checkpoint, and its first one creates its image.
+TEST_F(CostTest, CheckpointsOfManyChunksKeepUpOnSlowDisk) {
+  constexpr uint64_t kReplicaCount = 170;
+  constexpr uint64_t kWriteCount = 24000;
+  constexpr uint64_t kPageBytes = 16 * kKiB;
+  std::vector<std::shared_ptr<StoredReplica>> replicas;
+  replicas.reserve(kReplicaCount);
+  for (uint64_t index = 0; index < kReplicaCount; ++index) {
+    replicas.push_back(store_.StartReplica({VolumeId{8}, index}));
+    replicas.back()->SetStableSeq(kWriteCount);
+  }
+  store_.GetDrive().GetOptions().latency = {.usual = {4ms, 16ms}};
+  uint64_t operation_count = 0;
+  store_.GetDrive().SetFilter([&](const DiskOperation&) {
+    ++operation_count;
+    return false;
+  });
+  Record record = MakeWrite(1, 0, std::string(kPageBytes, '\0'));
+  uint64_t max_used_bytes = 0;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    record.header.seq = record.header.request_id = 1 + index / kReplicaCount;
+    record.header.range.offset = simulation_.GetRandom().DrawIndex(1024) * kPageBytes;
+    std::ignore = replicas[index % kReplicaCount]->Append(record);
+    simulation_.RunFor(167us);
+    max_used_bytes = std::max(max_used_bytes, store_->GetStats().log_used_bytes);
+  }
+  RunUntilIdle();
+  fmt::print("at most {} MiB of log in use; {:.2f} operations per write\n", max_used_bytes / kMiB,
+             static_cast<double>(operation_count) / kWriteCount);
+  EXPECT_LT(max_used_bytes, 72 * kMiB);
+}
+
 }  // namespace
 }  // namespace cleat
