@@ -64,8 +64,9 @@ TEST_F(CrashTest, UnsyncedTableIsSyncedBeforeItsOldSlotIsReused) {
   });
   std::vector<DiskOperationType> changes;
   store_.GetDrive().SetFilter([&](const DiskOperation& operation) {
-    if (operation.file_name.ends_with(".image") && operation.type != DiskOperationType::kRead &&
-        operation.type != DiskOperationType::kDirectory) {
+    const bool is_change = operation.type == DiskOperationType::kSync || !operation.range.empty();
+    if (operation.file_name.ends_with(".image") && is_change &&
+        operation.type != DiskOperationType::kRead) {
       changes.push_back(operation.type);
     }
     return false;
