@@ -112,6 +112,13 @@ def measure_data(target: Target, duration_s: float) -> Iterator[tuple[str, float
     page = contents[:8 * KIB]
     yield "Overwrite and sync, 8 KiB", time_operation(
         lambda index: write_durably(index * len(page) % FILE_BYTES, page), duration_s)
+
+    def commit_record(index: int) -> None:
+        """As PostgreSQL does, writes the whole page that holds the end of its log."""
+        page_index, record_offset = divmod(index * KIB % FILE_BYTES, len(page))
+        write_durably(page_index * len(page), page[:record_offset + KIB].ljust(len(page), b"\0"))
+
+    yield "Commit 1 KiB in a page of 8 KiB", time_operation(commit_record, duration_s)
     end_offset = FILE_BYTES
 
     def append_bytes(data: bytes) -> None:

@@ -20,11 +20,19 @@ bool IsAllZeros(std::string_view bytes) {
 
 void WriteQueue::StartWrite(uint64_t offset, Buffer data, Dependents dependents) {
   const ByteRange range = {offset, data.size()};
+  // A crash could keep a shortened write and lose the incomplete one that it relies on.
+  const bool overlaps_request = std::ranges::any_of(
+      requests_, [range](const Request& request) { return request.range.Overlaps(range); });
+  const ByteRange changed =
+      overlaps_request ? range : recent_writes_.FindChangedRange(offset, data);
+  recent_writes_.RecordWrite(range, data);
+  data = data.Slice(changed.offset - offset, changed.length);
   if (data.size() >= kMinDiscardedWriteBytes && IsAllZeros(data.view())) data = {};
-  tasks_.Add(RunRequest(range, std::move(data), dependents));
+  tasks_.Add(RunRequest(changed, std::move(data), dependents));
 }
 
 void WriteQueue::StartDiscard(ByteRange range, Dependents dependents) {
+  recent_writes_.RecordWrite(range, {});
   tasks_.Add(RunRequest(range, {}, dependents));
 }
 

@@ -5,6 +5,7 @@
 #include "base/synchronization.h"
 #include "base/task_group.h"
 #include "client/volume.h"
+#include "fs/recent_writes.h"
 #include "fs/records.h"
 #include "io/clock.h"
 
@@ -25,7 +26,7 @@ class WriteQueue {
     volume.DisableWriteCancellation();
   }
 
-  // Sends a large run of zeros as a discard.
+  // Omits the ends of `data` that the volume is known to hold, and sends zeros as a discard.
   void StartWrite(uint64_t offset, Buffer data, Dependents dependents);
   void StartDiscard(ByteRange range, Dependents dependents);
   Task<Status> WriteAndWait(uint64_t offset, Buffer data);
@@ -56,6 +57,7 @@ class WriteQueue {
   Clock& clock_;
   Status failure_;
   std::list<Request> requests_;
+  RecentWrites recent_writes_;
   uint64_t payload_bytes_ = 0;
   Condition capacity_freed_;
   Instant next_warning_time_;

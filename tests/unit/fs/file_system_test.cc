@@ -22,6 +22,15 @@ void AppendEntry(TestFileSystem& system, const Transaction& transaction) {
   system.storage.bytes.replace(offset, bytes.size(), bytes.view());
 }
 
+// Replaces the contents of `file`, and returns the payload that this sent to the volume.
+uint64_t CountOverwriteBytes(TestFileSystem& system, InodeNumber file,
+                             const std::string& contents) {
+  const uint64_t initial_bytes = system.storage.payload_bytes;
+  EXPECT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom(contents))), 0);
+  EXPECT_EQ(system.ReadFile(*system.writer, file), contents);
+  return system.storage.payload_bytes - initial_bytes;
+}
+
 TEST(FileSystemTest, OverwriteCostsOneVolumeWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "");
@@ -48,14 +57,37 @@ TEST(FileSystemTest, AllocatingAppendCostsOneDataWriteAndOneJournalWrite) {
 TEST(FileSystemTest, OnlyZerosAreWrittenWithoutPayload) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", std::string(8 * kKiB, 'a'));
-  const auto count_payload_bytes = [&](const std::string& page) {
-    const uint64_t initial_bytes = system.storage.payload_bytes;
-    EXPECT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom(page))), 0);
-    EXPECT_EQ(system.ReadFile(*system.writer, file), page);
-    return system.storage.payload_bytes - initial_bytes;
-  };
-  EXPECT_EQ(count_payload_bytes(std::string(8 * kKiB, '\0')), 0);
-  EXPECT_EQ(count_payload_bytes(std::string(8 * kKiB - 1, '\0') + 'a'), 8 * kKiB);
+  EXPECT_EQ(CountOverwriteBytes(system, file, std::string(8 * kKiB - 1, '\0') + 'b'), 8 * kKiB);
+  EXPECT_EQ(CountOverwriteBytes(system, file, std::string(8 * kKiB, 'c')), 8 * kKiB);
+  EXPECT_EQ(CountOverwriteBytes(system, file, std::string(8 * kKiB, '\0')), 0);
+}
+
+TEST(FileSystemTest, RewrittenPageSendsOnlyChangedSectors) {
+  TestFileSystem system;
+  std::string page(8 * kKiB, 'a');
+  const InodeNumber file = system.CreateFile("file", page);
+  page.replace(1000, 100, 100, 'b');
+  EXPECT_EQ(CountOverwriteBytes(system, file, page), 1024);
+  EXPECT_EQ(CountOverwriteBytes(system, file, page), 512);
+  ASSERT_EQ(system.Run(system.writer->PunchHole(file, {0, 1})), 0);
+  ASSERT_EQ(system.Run(system.writer->Sync(file)), 0);
+  EXPECT_EQ(CountOverwriteBytes(system, file, page), page.size());
+}
+
+TEST(FileSystemTest, RewrittenPageIsOneVersionAfterCrash) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    TestFileSystem system(seed, kMiB);
+    std::vector<std::string> versions = {std::string(8 * kKiB, 'a')};
+    const InodeNumber file = system.CreateFile("file", versions.back());
+    for (uint64_t offset = 0; offset < 8 * kKiB; offset += 2 * kKiB) {
+      std::string page = versions.back();
+      page[offset] = 'b';
+      ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom(page))), 0);
+      versions.push_back(page);
+    }
+    system.RestartWriter();
+    ASSERT_EQ(std::ranges::count(versions, system.ReadFile(*system.writer, file)), 1) << seed;
+  }
 }
 
 TEST(FileSystemTest, WriterReadCostsOneVolumeRead) {

@@ -23,6 +23,11 @@ struct Coverage {
   uint64_t stale_read_count = 0;
 };
 
+struct PastWrite {
+  ByteRange range;
+  std::string data;
+};
+
 // These files change only in whole pages, so that each of their pages must be one version's.
 bool IsPaged(InodeNumber number) { return number % 2 == 0; }
 
@@ -129,14 +134,21 @@ class PropertyRun {
   }
 
   void ChangeFile(InodeNumber file) {
-    const ByteRange range = DrawRange(file);
     const uint64_t size = history_.back().FindContents(file)->size();
     const uint64_t choice = random_.DrawIndex(20);
+    const bool rewrites = choice >= 1 && choice < 5 && last_writes_.contains(file);
+    const ByteRange range = rewrites ? last_writes_[file].range : DrawRange(file);
     Reference& next = AddVersion();
     Task<Errno> actual;
     if (choice < 12) {
       std::string data(range.length,
                        static_cast<char>(choice == 0 ? 0 : 1 + history_.size() % 255));
+      if (rewrites) {  // As a commit log does: most bytes stay the same.
+        const char value = data.front();
+        data = last_writes_[file].data;
+        data[random_.DrawIndex(data.size())] = value;
+      }
+      last_writes_[file] = {range, data};
       next.Write(file, range.offset, data);
       actual = GetWriter().Write(file, range.offset, Buffer::CopyFrom(data));
     } else if (choice < 16) {
@@ -254,6 +266,7 @@ class PropertyRun {
   size_t durable_version_ = 0;                      // Of the metadata.
   std::map<InodeNumber, size_t> creation_versions_;
   std::map<InodeNumber, size_t> synced_versions_;
+  std::map<InodeNumber, PastWrite> last_writes_;
   std::map<InodeNumber, uint64_t> scan_offsets_;
   std::vector<Task<>> reads_;
 };
