@@ -46,6 +46,8 @@ Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
 ShardReport ChunkTable::BuildReport() {
   ShardReport report{.store = context_.store.GetStats(),
                      .is_low_on_space = context_.store.IsLowOnSpace()};
+  // The replicas are not lost: they serve again if the disk works after a restart.
+  if (is_stopped_) return report;
   const auto add_replica = [&](ChunkId id, const ReplicaState& state, ReplicaCondition condition) {
     report.replicas.push_back({id, state.replica_id, condition, state.sealed_epoch,
                                state.allocated_bytes,

@@ -74,7 +74,7 @@ bool NeedsAllMembers(const ChunkState& chunk) {
   return chunk.record.needs_all_members && CountMembers([&](uint8_t index) {
                                              const NodeState& node = *chunk.nodes[index];
                                              return !IsReplicaIntact(chunk, index) ||
-                                                    node.HasFailedDisk() || IsDeclaredLost(node);
+                                                    IsDeclaredLost(node);
                                            }) == 0;
 }
 

@@ -15,7 +15,7 @@ Node& DrawDamageTarget(FaultContext& context) {
 
 // Returns whether the caller may damage the node's drive now.
 bool ClaimDamage(FaultContext& context, Node& node) {
-  if (!context.MayDamage(node)) return false;
+  if (context.damaged_node != nullptr && context.damaged_node != &node) return false;
   context.damaged_node = &node;
   ++context.damage_count;
   return true;
@@ -152,10 +152,10 @@ Task<> FillDrive(FaultContext& context) {
 // A failed write or sync loses nothing that was durable, so several drives may have them at once.
 Task<> FailDrive(FaultContext& context) {
   Random& random = context.random;
-  Node& node = DrawDamageTarget(context);
-  const bool fails_reads = random.DrawBool(0.2) && ClaimDamage(context, node);
+  Node& node = context.DrawChunkserver();
+  const bool fails_reads = random.DrawBool(0.3) && ClaimDamage(context, node);
   if (fails_reads) context.damage_is_latent = context.volume.may_have_bit_rot = true;
-  context.failed_drive_nodes.push_back(&node);
+  context.has_failed_drive = true;
   DriveOptions& options = node.machine.GetDrive().GetOptions();
   double& probability = fails_reads         ? options.read_error_probability
                         : random.DrawBool() ? options.write_error_probability
@@ -185,7 +185,7 @@ void ImpairNode(FaultContext& context, Node& node) {
   } else if (choice == 3) {
     drive.SetFilter([](const DiskOperation&) { return true; });
   } else if (choice == 4) {
-    context.failed_drive_nodes.push_back(&node);
+    context.has_failed_drive = true;
     drive.GetOptions().write_error_probability = 1;
   } else {
     KillNode(context, node);

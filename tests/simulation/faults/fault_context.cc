@@ -83,11 +83,6 @@ Task<> FaultContext::ApplyMessageRule(MessageRule rule, Duration duration) {
   if (rule.action != FilterAction::kDrop) simulation.GetNetwork().ReleaseHeldMessages();
 }
 
-bool FaultContext::MayDamage(const Node& node) const {
-  return (damaged_node == nullptr || damaged_node == &node) &&
-         std::ranges::all_of(failed_drive_nodes, [&](const Node* other) { return other == &node; });
-}
-
 void FaultContext::RepairAll() {
   spdlog::info("all faults end");
   faults_.CancelAll();
@@ -123,7 +118,7 @@ void FaultContext::RestartNode(Node& node) {
   const bool is_expected = node.fatal_error.ok() ||
                            (code == StatusCode::kNotFound && &node == damaged_node) ||
                            (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
-                           (code == StatusCode::kIoError && !failed_drive_nodes.empty());
+                           (code == StatusCode::kIoError && has_failed_drive);
   if (!is_expected && &node == damaged_node) {
     spdlog::info("replacing the drive of {}", node.GetName());
     CLEAT_COVER("operator_replaced_drive");

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <list>
-#include <vector>
 
 #include "base/task_group.h"
 #include "simulation/harness/workload.h"
@@ -47,9 +46,6 @@ class FaultContext {
   Task<Ends> WaitForMessage(uint8_t method_id, uint64_t count);
   Task<> ApplyMessageRule(MessageRule rule, Duration duration);
 
-  // Whether no other machine has lost, or is thought to have lost, its replicas.
-  bool MayDamage(const Node& node) const;
-
   void StartFault(Task<> fault) { faults_.Add(std::move(fault)); }
   // Cancels the faults and undoes their effects, other than damage to a drive. Starts no process.
   void RepairAll();
@@ -65,8 +61,7 @@ class FaultContext {
   Node* damaged_node = nullptr;
   bool damage_is_latent = false;  // The system may not have noticed it yet.
   uint64_t damage_count = 0;
-  // Their data is intact, but the controller may have declared their replicas lost.
-  std::vector<const Node*> failed_drive_nodes;
+  bool has_failed_drive = false;
   bool has_removed_node = false;
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.

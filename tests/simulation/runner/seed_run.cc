@@ -47,8 +47,8 @@ class SeedRun {
     workload_->Stop();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
     // A restored chunk waits for all its members.
-    if (faults_->damaged_node == nullptr && faults_->failed_drive_nodes.empty() && !has_restored &&
-        !growth_.IsRunning() && random_.DrawBool()) {
+    if (faults_->damaged_node == nullptr && !has_restored && !growth_.IsRunning() &&
+        random_.DrawBool()) {
       RestartServers();
       ImpairNode(*faults_, faults_->DrawChunkserver());
       CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
@@ -279,7 +279,7 @@ class SeedRun {
                                  "store_found_damaged_table_sector", "deleted_file_detected",
                                  "disk_found_unreadable"});
     }
-    if (faults_->damage_count == 0 && faults_->failed_drive_nodes.empty())
+    if (faults_->damage_count == 0 && !faults_->has_failed_drive)
       paths.emplace_back("store_failed");
     for (const std::string_view path : paths) {
       if (!GetTestHooks().coverage_counts.contains(path)) continue;
