@@ -15,7 +15,6 @@ import time
 from pathlib import Path
 
 from suite.cleat_cluster import CleatCluster, wait_for_phase
-from suite.model import RunSettings
 from suite.processes import finish_command, run_command, start_command, wait_until
 
 WRITES_PER_MIB = 64
@@ -72,7 +71,7 @@ def main() -> int:
     parser.add_argument("--verify", action="store_true", help="compare the replicas afterwards")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
-        cluster = CleatCluster(arguments.program, Path(directory), RunSettings(0, 0, 0))
+        cluster = CleatCluster(arguments.program, Path(directory))
         with cluster.start_cluster(["--shards", "1", "--log-size", f"{arguments.log_mib}MiB"]):
             measure_catch_up(cluster, arguments)
     return 0
