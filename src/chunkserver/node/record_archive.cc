@@ -7,14 +7,13 @@
 namespace cleat {
 namespace {
 
-constexpr std::string_view kFileName = "chunk-records";
 constexpr Duration kSaveDelay = 1s;
 
 }  // namespace
 
 Task<> RecordArchive::Load() {
   const Result<std::string> contents =
-      co_await ReadCheckedFile(context_.disk, std::string(kFileName));
+      co_await ReadCheckedFile(context_.disk, std::string(kRecordArchiveFileName));
   const auto records = contents.ok() ? DecodeChunkRecords(*contents) : contents.status();
   if (records.ok()) {
     for (const ChunkRecord& record : *records) records_[record.chunk] = record;
@@ -63,8 +62,8 @@ Task<> RecordArchive::Save() {
     const uint64_t generation = changed_generation_;
     std::string contents;
     for (const auto& [chunk, record] : records_) contents.append(ViewBytes(record));
-    const Status status =
-        co_await ReplaceCheckedFile(context_.disk, std::string(kFileName), std::move(contents));
+    const Status status = co_await ReplaceCheckedFile(
+        context_.disk, std::string(kRecordArchiveFileName), std::move(contents));
     if (!status.ok()) spdlog::warn("saving the chunk records: {}", status);
     saved_generation_ = generation;
     saved_.NotifyAll();

@@ -7,6 +7,8 @@
 
 namespace cleat {
 
+inline constexpr std::string_view kRecordArchiveFileName = "chunk-records";
+
 // The last record that assigned each replica on this disk, kept in a file. The controller needs
 // them only to correct restored metadata, so a failure to save is not fatal. Not thread-safe.
 class RecordArchive {

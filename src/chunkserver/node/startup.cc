@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "chunkserver/node/checked_file.h"
 #include "chunkserver/node/disk_monitor.h"
+#include "chunkserver/node/record_archive.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -96,6 +97,8 @@ class Startup {
     CLEAT_CO_ASSIGN_OR_RETURN(const auto names, co_await context_.disk.ListFiles());
     for (const std::string& name : names) {
       if (name == kLockFileName || name == kIdentityFileName) continue;
+      // The previous process may have saved it after the directory was wiped.
+      if (name.starts_with(kRecordArchiveFileName)) continue;
       co_return Status(StatusCode::kConflict,
                        "the data directory has no identity file but is not empty (it has \"{}\"); "
                        "empty it to use it as a new disk",

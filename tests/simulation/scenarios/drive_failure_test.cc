@@ -63,6 +63,19 @@ TEST_F(DriveFailureTest, IdleNodeDetectsDeletionOfAllFiles) {
   CheckRebuildAfterDeletion("");
 }
 
+TEST_F(DriveFailureTest, NodeRestartsAfterSavingChunkRecordsInWipedDirectory) {
+  StartWithCheckpointedWrite();
+  Node& node = *FindBackups()[0];
+  node.machine.CrashProcesses();
+  DriveSnapshot contents = node.machine.GetDrive().TakeSnapshot();
+  std::erase_if(contents, [](const auto& file) { return file.first != "chunk-records"; });
+  ASSERT_EQ(contents.size(), 1);
+  node.machine.GetDrive().RestoreSnapshot(contents);
+  cluster->StartNode(node);
+  ASSERT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 60s));
+  CheckContents();
+}
+
 TEST_F(DriveFailureTest, IdleNodeDetectsDeletionOfItsLog) {
   StartWithCheckpointedWrite();
   CheckRebuildAfterDeletion(".log");
