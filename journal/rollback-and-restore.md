@@ -68,6 +68,13 @@ acknowledged records in 20 of 222 seeds: the rolled-back member and a lagging on
 Verification already waits for all three members, so the flag costs availability only if one fails in the
 moment between. With it, 1,600 seeds pass, and the mutation `trust_quorum_after_restore` keeps the fault honest.
 
+**The flag was not enough.** With `remove_node` added to that fault, 7 of 1,500 seeds lost records. In one the
+rolled-back member itself was removed while down, which cleared the flag; it then returned and formed a quorum with
+the lagging member. The flag is now a mask of the members that must be sealed, computed for each grant until the
+chunk serves. In the others an operator removed one member while another was rolled back. That gives up two copies,
+so the simulator now aims both at one machine. A failed disk no longer excuses a member, since its data may be
+intact. One more seed was stuck: `cleat node remove` refused the member that the first recovery waited for.
+
 The simulator's rule that a replica never goes back on what it reported had to change, since the rolled-back
 replica now keeps its ID. The rule is suspended only for the replicas of that drive, and only at the transaction
 that verifies their chunk.

@@ -45,6 +45,14 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Endpoint endpoi
   round.changed.NotifyAll();
 }
 
+bool HasEnoughReplies(const SealRound& round, const Grant& grant) {
+  const size_t quorum_size = CLEAT_MUTATION("one_seal") ? 1 : kQuorumSize;
+  return round.replies.size() >= quorum_size &&
+         std::ranges::all_of(grant.required_seals, [&](ReplicaId id) {
+           return std::ranges::count(round.replies, id, &SealReply::replica_id) > 0;
+         });
+}
+
 Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant) {
   // First, so that this process cannot be the primary of a lower epoch after a restart.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
@@ -58,8 +66,7 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
                            member.endpoint, round));
     }
   }
-  const size_t quorum_size = CLEAT_MUTATION("one_seal") ? 1 : grant.seal_count;
-  while (round.replies.size() < quorum_size && round.failure.ok()) co_await round.changed.Wait();
+  while (!HasEnoughReplies(round, grant) && round.failure.ok()) co_await round.changed.Wait();
   CLEAT_CO_RETURN_IF_ERROR(round.failure);
   co_return std::move(round.replies);
 }

@@ -38,8 +38,8 @@ struct Grant {
   // replica among them. The primary serves once a later assignment has the same epoch, them as
   // `members`, and no `next_members`.
   std::vector<Member> next_members;
-  size_t seal_count = kQuorumSize;  // How many of `members` recovery must seal (R1).
-  bool release_requested = false;   // Planned handover: finish writes in flight, then release.
+  std::vector<ReplicaId> required_seals;  // Members that recovery's quorum must include (R1).
+  bool release_requested = false;  // Planned handover: finish writes in flight, then release.
   VolumeLimits limits;
 };
 

@@ -70,18 +70,19 @@ bool IsDeclaredLost(const NodeState& node) {
   return (node.IsBeingRemoved() || node.IsRemoved()) && !node.HasRunningShards();
 }
 
-bool NeedsAllMembers(const ChunkState& chunk) {
-  return chunk.record.needs_all_members && CountMembers([&](uint8_t index) {
-                                             const NodeState& node = *chunk.nodes[index];
-                                             return !IsReplicaIntact(chunk, index) ||
-                                                    IsDeclaredLost(node);
-                                           }) == 0;
+uint8_t GetRequiredMemberMask(const ChunkState& chunk) {
+  uint8_t mask = 0;
+  for (uint8_t index = 0; chunk.record.required_member_mask != 0 && index < kReplicaCount;
+       ++index) {
+    if (IsReplicaIntact(chunk, index) && !IsDeclaredLost(*chunk.nodes[index])) mask |= 1U << index;
+  }
+  return mask;
 }
 
 const NodeState* FindAwaitedMember(const ChunkState& chunk) {
-  if (!NeedsAllMembers(chunk)) return nullptr;
+  const uint8_t mask = GetRequiredMemberMask(chunk);
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
-    if (!IsReplicaOnline(chunk, index)) return chunk.nodes[index];
+    if ((mask >> index & 1) != 0 && !IsReplicaOnline(chunk, index)) return chunk.nodes[index];
   }
   return nullptr;
 }
@@ -118,10 +119,11 @@ ChunkHealth ComputeHealth(const ChunkState& chunk) {
   if (chunk.record.is_unverified) return ChunkHealth::kUnverified;
   if (!chunk.IsStored()) return ChunkHealth::kUnavailable;
   if (!IsServing(chunk)) {
-    if (NeedsAllMembers(chunk)) return ChunkHealth::kUnverified;
     const size_t intact_count =
         CountMembers([&](uint8_t index) { return IsReplicaIntact(chunk, index); });
-    return intact_count < kQuorumSize ? ChunkHealth::kQuorumLost : ChunkHealth::kUnavailable;
+    if (intact_count < kQuorumSize) return ChunkHealth::kQuorumLost;
+    return chunk.record.required_member_mask != 0 ? ChunkHealth::kUnverified
+                                                  : ChunkHealth::kUnavailable;
   }
   if (chunk.has_unrepairable_data) return ChunkHealth::kDamaged;
   const size_t in_sync_count =

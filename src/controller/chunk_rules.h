@@ -30,9 +30,9 @@ bool CanCommunicate(const NodeState& first, const NodeState& second);
 
 // The administrator has removed the node, and it does not run.
 bool IsDeclaredLost(const NodeState& node);
-// Whether the next recovery must seal all members: the chunk has not served since a restore, and no
-// member is known to be the one copy that may be lost.
-bool NeedsAllMembers(const ChunkState& chunk);
+// Returns the next grant's ChunkRecord::required_member_mask. If the chunk has not served since a
+// restore, it has every member that is not known to be lost.
+uint8_t GetRequiredMemberMask(const ChunkState& chunk);
 // Returns an offline member that the next recovery needs, or null.
 const NodeState* FindAwaitedMember(const ChunkState& chunk);
 

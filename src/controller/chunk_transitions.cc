@@ -40,7 +40,7 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
 bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
   if (FindAwaitedMember(chunk) != nullptr) return false;
   ChunkRecord record = chunk.record;
-  record.needs_all_members = NeedsAllMembers(chunk) ? 1 : 0;
+  record.required_member_mask = GetRequiredMemberMask(chunk);
   std::optional<uint8_t> index;
   if (record.learner_phase == LearnerPhase::kReady && IsReplicaOnline(chunk, kLearnerIndex)) {
     index = SelectPrimary(chunk, context.Now(), record.replaced_index);
@@ -66,7 +66,7 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
 
 void FinishRestore(LeaderContext& context, ChunkState& chunk) {
   ChunkRecord record = chunk.record;
-  record.needs_all_members = 0;
+  record.required_member_mask = 0;
   context.writer.WriteChunk(chunk, record);
 }
 

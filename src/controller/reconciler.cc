@@ -154,7 +154,7 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
     return;
   }
   if (record.successor_index != kNoIndex || !IsServing(chunk)) return;
-  if (record.needs_all_members) {
+  if (record.required_member_mask != 0) {
     FinishRestore(context_, chunk);
   } else if (const std::optional<uint8_t> successor = SelectEvacuationTarget(chunk)) {
     RequestHandover(context_, chunk, *successor);

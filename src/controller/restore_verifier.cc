@@ -62,7 +62,8 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   if (latest != latest_records_.end()) latest_records_.erase(latest);
   record.RemoveLearner();
   record.is_unverified = 0;
-  record.needs_all_members = CLEAT_MUTATION("trust_quorum_after_restore") ? 0 : 1;
+  record.required_member_mask =
+      CLEAT_MUTATION("trust_quorum_after_restore") ? 0 : (1U << kReplicaCount) - 1;
   record.primary_index = record.successor_index = kNoIndex;
   record.epoch = context_.state.cluster.record.restore_floor();
   context_.writer.WriteChunk(chunk, record);

@@ -47,9 +47,9 @@ struct ChunkRecord {
   LearnerPhase learner_phase = LearnerPhase::kNone;
   uint8_t is_balancing = 0;   // The learner replaces a member that has no fault.
   uint8_t is_unverified = 0;  // Restored from a backup, and not yet compared with the replicas.
-  // Recovery must merge the logs of all members, because a restore has discarded the boot counts
-  // and log positions that would show a rolled-back one.
-  uint8_t needs_all_members = 0;
+  // Bit i is set if recovery must merge the log of member i, because a restore has discarded the
+  // boot counts and log positions that would show a rolled-back member.
+  uint8_t required_member_mask = 0;
   ChunkId chunk;
   uint64_t version = 0;  // Of the transaction that wrote the record.
   Epoch epoch = 0;

@@ -136,11 +136,13 @@ ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const
 }
 
 Grant AssignmentTable::MakeGrant(const ChunkRecord& record) const {
-  Grant grant{.seal_count = record.needs_all_members ? kReplicaCount : kQuorumSize,
-              .release_requested = record.successor_index != kNoIndex};
+  Grant grant{.release_requested = record.successor_index != kNoIndex};
   if (limits_.contains(record.chunk)) grant.limits = limits_.at(record.chunk);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     grant.members.push_back(peers_.MakeMember(record.chunk, record.replicas[index]));
+    if ((record.required_member_mask >> index & 1) != 0) {
+      grant.required_seals.push_back(record.replicas[index].id);
+    }
   }
   if (record.HasLearner()) {
     grant.learners.push_back(peers_.MakeMember(record.chunk, record.replicas[kLearnerIndex]));

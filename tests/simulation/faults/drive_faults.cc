@@ -54,6 +54,7 @@ Task<> Reboot(FaultContext& context, Node& node) {
 Task<std::optional<DriveSnapshot>> PrepareRollback(FaultContext& context, Node& node) {
   // Otherwise its drive already belongs to the boot that registers next.
   if (!node.is_ready) co_return std::nullopt;
+  if (!context.ClaimRemovalOrRollback(node)) co_return std::nullopt;
   DriveSnapshot snapshot = node.machine.GetDrive().TakeSnapshot();
   const uint64_t damage_count = context.damage_count;
   spdlog::info("fault: taking a snapshot of the drive of {}", node.GetName());

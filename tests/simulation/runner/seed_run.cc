@@ -79,8 +79,16 @@ class SeedRun {
     if (plan_.initial_chunk_count < plan_.chunk_count) growth_ = GrowVolume();
     workload_.emplace(cluster_, *volume_, plan_.workload);
     faults_.emplace(cluster_, *workload_, *volume_, plan_.max_fault_duration);
+    faults_->combines_removal_rollback_and_restore =
+        HasFault(RemoveNode) && (HasFault(RollBackBeforeRestore) ||
+                                 (HasFault(RollBackDrive) && HasFault(RestoreStaleMetadata)));
     // Some seeds have faults while the first primaries start.
     return random_.DrawBool(0.1) ? Status() : WaitUntilHealthy();
+  }
+
+  bool HasFault(Task<> (*run)(FaultContext&)) const {
+    return std::ranges::any_of(
+        plan_.faults, [run](const WeightedFault& fault) { return fault.type->run == run; });
   }
 
   // A writer that opens meanwhile must fence the new chunks too (W7).
