@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Restarts the daemons with SIGTERM, one at a time under load, and reports the longest write stall.
+"""Measures the longest write stall of a rolling restart under load.
 
-See docs/benchmarking.md.
+The controller leader and then each chunkserver get SIGTERM. See docs/benchmarking.md.
 """
 
 import argparse
@@ -31,23 +31,22 @@ def restart_node(cluster: CleatCluster, arguments: argparse.Namespace, name: str
     cluster.wait_until_healthy()
 
 
-def measure_restart(cluster: CleatCluster, arguments: argparse.Namespace,
-                    name: str | None) -> float:
-    """Returns the longest write latency in ms, from the due time. None restarts no node."""
-    command = [*cluster.client_command, "bench", "load", "--json", "--overwrite", "--no-prefill",
+def measure_stall(cluster: CleatCluster, arguments: argparse.Namespace, names: list[str]) -> float:
+    """Restarts `names` under load. Returns the longest write latency in ms, from the due time."""
+    command = [*cluster.client_command, "bench", "load", "--json", "--overwrite",
                "--workload", "t1", "--rate", arguments.rate, "--working-set", "256MiB",
-               "--warmup", "200ms", "--duration", f"{arguments.step_s}s"]
+               "--warmup", "1s", "--duration", f"{arguments.duration_s}s"]
     with start_command(command) as process:
         wait_for_phase(process, "measure")
         start_time = time.monotonic()
-        if name is not None:
+        for name in names:
             restart_node(cluster, arguments, name)
         elapsed_s = time.monotonic() - start_time
         report = json.loads(finish_command(process, LOAD_TIMEOUT_S))
-    if elapsed_s > arguments.step_s:
-        raise BenchmarkError(f"restarting {name} took {elapsed_s:.1f} s; raise --step-s")
+    if elapsed_s > arguments.duration_s:
+        raise BenchmarkError(f"the restarts took {elapsed_s:.1f} s; raise --duration-s")
     latency_us = report["totals"]["writes"]["latency_us"]
-    print(f"{name or 'no restart':14} healthy after {elapsed_s:.1f} s; p99 "
+    print(f"{len(names)} restarts in {elapsed_s:.1f} s: write p99 "
           f"{latency_us['p99'] / 1000:.2f} ms, max {latency_us['max'] / 1000:.1f} ms", flush=True)
     return float(latency_us["max"] / 1000)
 
@@ -56,11 +55,12 @@ def measure_rolling_restart(cluster: CleatCluster, arguments: argparse.Namespace
     run_command(*cluster.client_command, "volume", "create", "load",
                 "--size", f"{arguments.chunks * CHUNK_GIB}GiB")
     cluster.wait_until_healthy()
-    measure_restart(cluster, arguments, None)
+    if arguments.baseline:
+        measure_stall(cluster, arguments, [])
     names = [cluster.query_json("status")["controller_leader"], *cluster.list_chunkservers()]
-    stalls_ms = [measure_restart(cluster, arguments, name) for name in names * arguments.rounds]
+    stall_ms = measure_stall(cluster, arguments, names)
     run_command(*cluster.client_command, "volume", "verify", "load")
-    print(f"Longest write stall: {max(stalls_ms):.1f} ms")
+    print(f"Longest write stall: {stall_ms:.1f} ms")
 
 
 def main() -> int:
@@ -68,10 +68,10 @@ def main() -> int:
     parser.add_argument("--program", type=Path, default=Path("build/bin/cleat"))
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--rate", type=int, default=6000, help="16 KiB writes/s")
-    parser.add_argument("--chunks", type=int, default=12)
-    parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--chunks", type=int, default=400)
+    parser.add_argument("--baseline", action="store_true", help="first run without restarts")
     parser.add_argument("--downtime-s", type=float, default=0.3)
-    parser.add_argument("--step-s", type=int, default=3, help="load around each restart")
+    parser.add_argument("--duration-s", type=int, default=8, help="of the load")
     arguments, options = parser.parse_known_args()
     with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
         cluster = CleatCluster(arguments.program, Path(directory))
