@@ -15,6 +15,7 @@ constexpr Duration kRecoveryStallTimeout = 1s;
 // One step of a copy can include a whole checkpoint at its source.
 constexpr Duration kCopyStallTimeout = 3s;
 constexpr Duration kHandoverDrainTimeout = 20ms;
+constexpr Duration kMaxHandoverTurn = 250ms;
 
 }  // namespace
 
@@ -36,12 +37,22 @@ void Primary::UpdateGrant(const Grant& grant) {
   group_.Update(grant);
   replica_.GetVolume().limiter.SetLimits(grant.limits);
   is_membership_stored_ = group_.IsStoredIn(grant);
-  if (grant.release_requested && !handover_deadline_) {
-    handover_deadline_ = context_.Now() + kHandoverDrainTimeout;
-    if (serving_) serving_->StopAdmitting();
-  }
+  SchedulePoll(kBusyPollInterval);
+  if (grant.release_requested && !handover_deadline_ && !handover_.IsRunning())
+    handover_ = HandOver();
+  if (phase_ != PrimaryPhase::kReleased) AdvancePhase();
+}
+
+Task<> Primary::HandOver() {
+  Semaphore::Permit turn;
+  if (serving_) turn = co_await context_.handovers.Acquire();
+  if (phase_ == PrimaryPhase::kReleased) co_return;
+  handover_deadline_ = context_.Now() + kHandoverDrainTimeout;
+  if (serving_) serving_->StopAdmitting();
   SchedulePoll(kBusyPollInterval);
   AdvancePhase();
+  // The next epoch's assignment ends the turn sooner, by destroying this object.
+  co_await Sleep(context_.runtime.clock, kMaxHandoverTurn);
 }
 
 void Primary::Release(const Status& reason) {

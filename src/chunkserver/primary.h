@@ -43,6 +43,8 @@ class Primary {
   };
 
   Task<> Recover(Grant grant);
+  // Keeps serving until few enough of the shard's other chunks are being handed over.
+  Task<> HandOver();
   // Moves to the next phase if its condition holds.
   void AdvancePhase();
   void SetPhase(PrimaryPhase phase);
@@ -73,6 +75,7 @@ class Primary {
   Duration poll_interval_{};
   Timer timer_;
   Task<> recovery_;
+  Task<> handover_;
 };
 
 }  // namespace cleat

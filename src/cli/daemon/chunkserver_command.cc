@@ -12,7 +12,7 @@ namespace {
 
 // A predecessor that was just killed holds the lock until its I/O has ended.
 constexpr Duration kLockTimeout = 2s;
-constexpr Duration kHandoverTimeout = 3s;
+constexpr Duration kHandoverTimeout = 8s;
 
 // The control thread, then the shards' threads, each with its handle on the data directory.
 class ChunkserverThreads {
