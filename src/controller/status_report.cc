@@ -62,23 +62,30 @@ void AddChunkHealth(const ClusterState& state, const RestoreVerifier& verifier,
              "keep that disk, and restore the volume from the database's backup");
   unavailable_count += report(ChunkHealth::kUnverified, DescribeVerification(verifier));
   unavailable_count += report(ChunkHealth::kUnavailable,
-                              "have no serving primary; each needs two of its nodes to be up");
+                              "have no serving primary; each needs two of its nodes to be up, so "
+                              "start them with their disks and do not wipe or remove them");
   status.set_unavailable_chunk_count(unavailable_count);
   status.set_damaged_chunk_count(
       report(ChunkHealth::kDamaged,
              "have bytes with no good copy; `cleat volume verify` finds them, and overwriting "
              "them repairs them"));
   status.set_degraded_chunk_count(
-      report(ChunkHealth::kDegraded, "have fewer than three replicas in sync"));
+      report(ChunkHealth::kDegraded,
+             "have fewer than three replicas in sync; they catch up once their nodes are "
+             "reachable, so stop no other node until then"));
 }
 
-std::string DescribeAbsence(const LeaderContext& context, const NodeState& node) {
+std::string DescribeAbsence(const LeaderContext& context, const NodeState& node,
+                            size_t rack_count) {
   if (node.has_damaged_store) {
     return "has a damaged store, which is erased and rebuilt once its chunks have two other copies";
   }
   const std::string text =
       fmt::format("has been down for {}s", (context.Now() - node.liveness_changed_at) / 1s);
   if (node.chunks.empty()) return text + "; start it, or run `cleat node remove`";
+  if (rack_count < kReplicaCount) {
+    return text + "; start it, or add a chunkserver on its rack or a new one for the rebuild";
+  }
   if (node.is_absent || !node.IsActive()) {
     return text + "; its replicas are rebuilt where a node on a third rack has space";
   }
@@ -88,27 +95,31 @@ std::string DescribeAbsence(const LeaderContext& context, const NodeState& node)
       text, context.options.rebuild_delay / 1s, context.options.rack_rebuild_delay / 1s);
 }
 
-// Returns an empty string for a node without a fault.
-std::string DescribeFault(const LeaderContext& context, const NodeState& node) {
+// Returns an empty string for a node without a fault. `rack_count` racks can take replicas.
+std::string DescribeFault(const LeaderContext& context, const NodeState& node, size_t rack_count) {
   const proto::NodeStats& stats = node.session.stats;
-  if (!node.is_up) return DescribeAbsence(context, node);
+  if (!node.is_up) return DescribeAbsence(context, node, rack_count);
   if (node.HasFailedDisk()) {
     return fmt::format("has a failed disk ({}); replace the disk and restart the node",
                        stats.disk_failure());
   }
-  if (stats.is_clock_rate_wrong()) return "gets no lease, as its clock rate is off by over 5%";
+  if (stats.is_clock_rate_wrong())
+    return "gets no lease, as its clock rate is off by over 5%; check its clock source and NTP";
   if (node.IsFull()) {
     return fmt::format("has a full disk ({} MiB available); free space or add nodes",
                        stats.available_bytes() / kMiB);
   }
   if (node.is_slow) {
-    return fmt::format("has a slow disk ({} ms per log write) and gives up its primaries",
-                       stats.log_write_latency_us() / 1000);
+    return fmt::format(
+        "has a slow disk ({} ms per log write) and gives up its primaries; drain it and examine "
+        "the disk",
+        stats.log_write_latency_us() / 1000);
   }
   for (const NodeId id : node.session.withdrawn_from) {
     if (const NodeState& peer = *context.state.FindNode(id);
-        peer.is_up && peer.HasWithdrawnFrom(node)) {
-      return fmt::format("cannot reach node {}; check the network", peer.record.name());
+        peer.is_up && peer.HasWithdrawnFrom(node) && node.id < peer.id) {
+      return fmt::format("and node {} cannot reach each other; check the network",
+                         peer.record.name());
     }
   }
   return {};
@@ -132,7 +143,8 @@ void AddNodes(const LeaderContext& context, proto::ClusterStatus& status) {
       status.set_total_bytes(status.total_bytes() + node->session.stats.total_bytes());
       status.set_available_bytes(status.available_bytes() + node->session.stats.available_bytes());
     }
-    if (const std::string fault = DescribeFault(context, *node); !fault.empty()) {
+    if (const std::string fault = DescribeFault(context, *node, status.live_rack_count());
+        !fault.empty()) {
       const bool is_reason = !status.healthy() && !node->chunks.empty();
       AddMessage(is_reason ? *status.mutable_reasons() : *status.mutable_warnings(),
                  fmt::format("node {} {}", node->record.name(), fault));
@@ -161,11 +173,12 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   if (context.is_frozen) status.add_reasons(std::string(kFrozenMessage));
   AddChunkHealth(state, verifier, status);
   status.set_healthy(status.reasons().empty());
-  AddNodes(context, status);
   status.set_live_rack_count(CountAcceptingRacks(state));
+  AddNodes(context, status);
   if (status.live_rack_count() < kReplicaCount) {
-    status.add_warnings(fmt::format("only {} racks can take replicas, and a new chunk needs {}",
-                                    status.live_rack_count(), kReplicaCount));
+    status.add_warnings(fmt::format(
+        "{} racks can take replicas, but a new chunk needs {}; start or add chunkservers",
+        status.live_rack_count(), kReplicaCount));
   }
   status.set_heartbeat_count(context.heartbeat_count);
   status.set_transaction_count(context.transactions.GetTransactionCount());
