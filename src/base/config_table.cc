@@ -67,7 +67,7 @@ struct ConfigTable::Scope {
     if (node == nullptr) return nullptr;
     document->known_nodes.insert(node);
     if (std::invoke(is_expected, *node)) return node;
-    Reject(key, fmt::format("expected {}", expected));
+    Reject(key, fmt::format("expected {}{}", expected, node->is_string() ? ", not a string" : ""));
     return nullptr;
   }
 

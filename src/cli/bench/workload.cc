@@ -117,6 +117,7 @@ void ReadArrival(const ConfigTable& table, Stream& stream) {
 Stream ReadStream(const ConfigTable& table, const Workload& workload) {
   Stream stream;
   table.ReadRequired("name", stream.name);
+  if (stream.name.empty()) table.Reject("name", "must not be empty");
   if (std::ranges::count(workload.streams, stream.name, &Stream::name) > 0) {
     table.Reject("name", fmt::format("another stream is named '{}'", stream.name));
   }
