@@ -6,6 +6,7 @@
 #include "base/parse.h"
 #include "cli/admin_session.h"
 #include "cli/daemon/daemon_process.h"
+#include "cli/monitoring/volume_monitor.h"
 #include "cli/report.h"
 #include "client/client_thread.h"
 #include "fs/fuse/session.h"
@@ -21,6 +22,7 @@ constexpr Duration kUnmountTimeout = 30s;
 
 struct FileSystemOptions {
   std::string volume_name;
+  std::string metrics_address;
   bool force = false;
   cleatfs::MountOptions mount;
 };
@@ -140,8 +142,11 @@ Task<Status> WakeProcessAfter(DaemonProcess& process, Task<Status> task) {
 
 Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   // Everything that can be checked precedes the open, which fences the present writer.
-  CLEAT_ASSIGN_OR_RETURN(const auto client, StartClient(global));
+  CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
+  CLEAT_ASSIGN_OR_RETURN(const auto client, ClientThread::Start(config));
   CLEAT_RETURN_IF_ERROR(CheckSuperblock(*client, options.volume_name));
+  VolumeMonitor monitor(client->GetIoThread(), {"mount", options.volume_name, config.io.tls});
+  CLEAT_RETURN_IF_ERROR(monitor.Start(options.metrics_address));
   cleatfs::MountOptions mount = options.mount;
   mount.source_name = options.volume_name;
   mount.allow_other |= geteuid() == 0;
@@ -150,6 +155,7 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   const AccessMode mode = mount.read_only ? AccessMode::kReader : AccessMode::kWriter;
   CLEAT_ASSIGN_OR_RETURN(auto volume,
                          client->OpenVolume(options.volume_name, mode, kDefaultRequestTimeout));
+  volume = monitor.Attach(std::move(volume));
   spdlog::info("mounting volume {} on {}", options.volume_name, mount.directory.string());
 
   IoThread& thread = client->GetIoThread();
@@ -180,6 +186,7 @@ void DefineFileSystemCommands(Command cleat) {
   mkfs.AddOption("--force", options.force, "Erase a volume that has been written");
   mount.AddOption("DIRECTORY", options.mount.directory, "An empty directory").Require();
   mount.AddOption("--read-only", options.mount.read_only, "Follow the writer, and do not fence it");
+  VolumeMonitor::AddOption(mount, options.metrics_address);
   mount.AddOption("--allow-other", options.mount.allow_other,
                   "Admit other users, subject to file modes (always on for root)");
 }

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/daemon/daemon_process.h"
+#include "cli/monitoring/volume_monitor.h"
 #include "client/client_thread.h"
 #include "io/run_task.h"
 #include "nbd/listening_socket.h"
@@ -16,6 +17,7 @@ struct NbdOptions {
   std::string volume_name;
   std::filesystem::path socket_path;
   std::string listen_address;
+  std::string metrics_address;
   bool read_only = false;
   // Admits TCP clients without TLS support, and saves one encryption and one decryption of each
   // payload (journal/tls-cost.md). Off, because anyone who reaches the port can then use the
@@ -70,9 +72,12 @@ Status RunNbd(const GlobalOptions& global, NbdOptions options) {
   CLEAT_ASSIGN_OR_RETURN(options.server.tls, LoadTls(options));
   CLEAT_ASSIGN_OR_RETURN(const auto socket, PrepareSocket(options));
   CLEAT_ASSIGN_OR_RETURN(const auto client, ClientThread::Start(config));
+  VolumeMonitor monitor(client->GetIoThread(), {"nbd", options.volume_name, config.io.tls});
+  CLEAT_RETURN_IF_ERROR(monitor.Start(options.metrics_address));
   const AccessMode mode = options.read_only ? AccessMode::kReader : AccessMode::kWriter;
   CLEAT_ASSIGN_OR_RETURN(auto volume,
                          client->OpenVolume(options.volume_name, mode, options.open_timeout));
+  volume = monitor.Attach(std::move(volume));
   options.server.check_credential = [&](uint64_t credential_id, Duration timeout) {
     return client->GetClient().CheckCredential(volume->GetId(), credential_id, timeout);
   };
@@ -110,6 +115,7 @@ void DefineNbd(Command cleat) {
   command.AddOption("--handshake-timeout", options.server.handshake_timeout,
                     "Limit for a client's handshake");
   command.AddOption("--max-connections", options.server.max_connections, "Connection limit");
+  VolumeMonitor::AddOption(command, options.metrics_address);
   command.SetAction([&options](const GlobalOptions& global) { return RunNbd(global, options); });
 }
 

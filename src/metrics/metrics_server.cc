@@ -2,6 +2,7 @@
 
 #include <httplib.h>
 
+#include <csignal>
 #include <mutex>
 #include <semaphore>
 #include <thread>
@@ -64,7 +65,13 @@ class HttpMetricsServer final : public MetricsServer {
     if (!server_.bind_to_port(host, std::stoi(address.substr(colon_index + 1)))) {
       return Status::FromErrno(errno, fmt::format("cannot serve metrics on {}", address));
     }
-    acceptor_ = std::thread([this] { server_.listen_after_bind(); });
+    acceptor_ = std::thread([this] {
+      // Signals are for the main thread. The pool's threads inherit this mask.
+      sigset_t signals;
+      sigfillset(&signals);
+      pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+      server_.listen_after_bind();
+    });
     while (!server_.is_running()) std::this_thread::sleep_for(100us);  // Else `stop` is ignored.
     return {};
   }

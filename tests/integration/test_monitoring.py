@@ -6,12 +6,15 @@ import signal
 import socket
 import subprocess
 
+import nbd
 import pytest
 
 from harness.background_load import run_background_load
 from harness.command import REPOSITORY, get_error, run_program, wait_until
+from harness.mount import CAN_MOUNT, mount_volume
 from harness.nbd_server import serve_nbd
-from harness.prometheus import MONITORING_DIRECTORY, get_page, get_samples, run_prometheus
+from harness.prometheus import (MONITORING_DIRECTORY, find_free_address, get_page, get_samples,
+                                run_prometheus)
 from harness.volume_data import KIB, MIB
 
 
@@ -118,6 +121,39 @@ def test_readiness_follows_etcd_and_the_lease(start_cluster):
     with socket.create_server(("127.0.0.1", int(controller.split(":")[1]))):
         error = get_error("controller", "--config", node.config)
     assert f"cannot serve metrics on {controller}: Address already in use" in error
+
+
+@pytest.mark.sanitizers
+def test_nbd_server_reports_its_requests_and_its_fencing(shared_cluster, volume_name):
+    config, address = shared_cluster.config, find_free_address()
+    shared_cluster.create_volume(volume_name)
+    with serve_nbd(config, volume_name, "--metrics-listen", address) as server:
+        # The refusal precedes the open, which would fence the first server.
+        assert "already in use" in shared_cluster.get_error(
+            "nbd", volume_name, "--socket", f"{server.address}2", "--metrics-listen", address)
+        handle = server.connect()
+        handle.pwrite(b"data", 0)
+        assert handle.pread(4, 0) == handle.pread(4, 0) == b"data"
+        samples = get_samples(address)
+        assert samples['cleat_volume_request_duration_seconds_count{type="write"}'] == 1
+        assert samples['cleat_volume_request_duration_seconds_count{type="read"}'] == 2
+        assert (samples["cleat_ready"], samples["cleat_volume_pending_requests"]) == (1, 0)
+        with serve_nbd(config, volume_name), pytest.raises(nbd.Error):
+            handle.pwrite(b"late", 0)
+        assert get_page(address, "/readyz")[0] == 503
+        assert get_samples(address)["cleat_volume_request_errors_total"] == 1
+
+
+@pytest.mark.skipif(not CAN_MOUNT, reason="needs /dev/fuse")
+def test_mount_reports_its_requests(shared_cluster, volume_name):
+    address = find_free_address()
+    shared_cluster.run("mkfs", shared_cluster.create_volume(volume_name))
+    series = 'cleat_volume_request_duration_seconds_count{type="write"}'
+    with mount_volume(shared_cluster.config, volume_name, "--metrics-listen", address) as mount:
+        earlier_count = get_samples(address)[series]
+        (mount.path / "file").write_text("data")
+        run_program("sync", mount.path / "file")
+        assert get_samples(address)[series] > earlier_count
 
 
 def test_top_names_the_busy_volume_the_slow_disk_and_the_absent_node(cluster):
