@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import random
+import shutil
 import sqlite3
 import stat
 import threading
@@ -198,6 +199,26 @@ def test_reader_sees_synced_changes_at_once(writer: Mount, reader: Mount) -> Non
     sync_path(writer.path)
     assert os.listdir(reader.path) == ["renamed"] and not (reader.path / "file").exists()
     assert get_errno((reader.path / "new").touch) == errno.EROFS
+
+
+def test_reader_maps_contents_as_of_open(writer: Mount, reader: Mount, directory: Path) -> None:
+    """Both calls use the kernel's page cache, which each open must drop."""
+    write_durably(writer.path / "file", b"")
+    with open_descriptor(writer.path / "file", os.O_WRONLY | os.O_DSYNC) as output:
+        for data in (os.urandom(MIB), os.urandom(MIB), os.urandom(2 * MIB)):
+            os.pwrite(output, data, 0)
+            shutil.copyfile(reader.path / "file", directory / "copy")  # Uses sendfile.
+            assert (directory / "copy").read_bytes() == data
+            with open_descriptor(reader.path / "file", os.O_RDONLY) as descriptor, \
+                    mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
+                assert mapping[:] == data
+
+
+def test_program_runs_from_both_mounts(writer: Mount, reader: Mount) -> None:
+    run_program("cp", "--archive", "/bin/echo", writer.path)
+    sync_path(writer.path / "echo")
+    for mount in (writer, reader):
+        assert run_program(mount.path / "echo", "text").stdout == "text\n"
 
 
 def test_reader_does_not_see_reused_space(shared_cluster: Cluster, volume: str, writer: Mount,
