@@ -15,7 +15,7 @@ using Need = CheckpointSource::Need;
 constexpr size_t kMaxConcurrentCheckpoints = 64;
 constexpr uint64_t kMinIntervalBytes = 32 * kKiB;
 constexpr uint64_t kMinDepth = 2;
-constexpr uint64_t kIdleDepth = 8;
+constexpr uint64_t kIdleOrUrgentDepth = 8;
 constexpr Duration kIdlePeriod = 100ms;
 constexpr Duration kRetryDelay = 500ms;
 
@@ -67,17 +67,22 @@ void CheckpointScheduler::Poll() {
   is_polling_ = false;
 }
 
+// Replicas that take turns hold only half of the bytes logged since the oldest began to wait, so
+// each can wait twice as long in the same cache, and needs half as many syncs.
+uint64_t CheckpointScheduler::GetBacklogBytes(uint64_t start_bytes) const {
+  const uint64_t age_bytes = log_.GetAppendedBytes() - start_bytes;
+  return std::clamp(log_.GetLiveBytes(), age_bytes / 2, age_bytes);
+}
+
 bool CheckpointScheduler::StartNext() {
   const uint64_t appended_bytes = log_.GetAppendedBytes();
   Candidate next;
   if (!urgent_.empty()) {
-    // Its caller is waiting, so it runs at the depth of a moderate backlog.
-    next = {std::move(urgent_.front()),
-            appended_bytes - std::min(appended_bytes, interval_bytes_ * 13 / 10)};
+    next = {std::move(urgent_.front()), appended_bytes, /*is_urgent=*/true};
     urgent_.pop_front();
     next.source->is_urgent_ = false;
   } else if (!waiting_.empty() &&
-             (appended_bytes - waiting_.front().appended_bytes >= interval_bytes_ ||
+             (GetBacklogBytes(waiting_.front().appended_bytes) >= interval_bytes_ ||
               appended_bytes == idle_appended_bytes_)) {
     next = std::move(waiting_.front());
     waiting_.pop_front();
@@ -95,11 +100,13 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
   const std::shared_ptr<CheckpointSource> source = std::move(candidate.source);
   source->is_running_ = true;
   const auto running = running_.insert(running_.end(), candidate.appended_bytes);
+  running_urgent_count_ += candidate.is_urgent;
   const uint64_t start_bytes = log_.GetAppendedBytes();
   const uint64_t max_charge = 2 * interval_bytes_;
   // Keeps the work out of the foreground request that made it due.
   co_await throttle_.WaitForSlice();
   Status status = co_await source->RunCheckpoint(max_charge);
+  running_urgent_count_ -= candidate.is_urgent;
   running_.erase(running);
   if (!status.ok()) {
     ++stalled_count_;
@@ -122,9 +129,11 @@ void CheckpointScheduler::AdjustDepth() {
   if (running_.empty()) return;
   const uint64_t appended_bytes = log_.GetAppendedBytes();
   // A checkpoint starts one interval behind, and the cache overflows at two.
-  const uint64_t backlog_bytes = appended_bytes - std::ranges::min(running_);
+  const uint64_t backlog_bytes = GetBacklogBytes(std::ranges::min(running_));
   const uint64_t late_bytes = backlog_bytes - std::min(backlog_bytes, interval_bytes_ * 5 / 4);
-  const uint64_t base_depth = appended_bytes == idle_appended_bytes_ ? kIdleDepth : kMinDepth;
+  const bool is_idle_or_urgent =
+      appended_bytes == idle_appended_bytes_ || running_urgent_count_ > 0;
+  const uint64_t base_depth = is_idle_or_urgent ? kIdleOrUrgentDepth : kMinDepth;
   throttle_.SetDepth(base_depth + IoThrottle::kMaxDepth * late_bytes / interval_bytes_);
 }
 

@@ -40,9 +40,9 @@ class CheckpointSource {
 
 // Decides when each replica of a shard is checkpointed, and how much I/O that may use.
 //
-// A replica is due once `interval_bytes` have been logged since it had work, so that overwrites
-// coalesce and payloads are still cached, or once the log is idle. The queue depth starts low and
-// rises with the backlog. Not thread-safe.
+// A replica is due once one to two `interval_bytes` have been logged since it had work, so that
+// overwrites coalesce and payloads are still cached, or once the log is idle. The queue depth
+// starts low and rises with the backlog. Not thread-safe.
 class CheckpointScheduler {
  public:
   CheckpointScheduler(Clock& clock, Log& log, uint64_t cache_bytes);
@@ -60,9 +60,12 @@ class CheckpointScheduler {
   struct Candidate {
     std::shared_ptr<CheckpointSource> source;
     uint64_t appended_bytes = 0;  // The log's count when the source began to wait.
+    bool is_urgent = false;
   };
 
   void Enqueue(const std::shared_ptr<CheckpointSource>& source, uint64_t appended_bytes);
+  // `start_bytes` is a Candidate::appended_bytes.
+  uint64_t GetBacklogBytes(uint64_t start_bytes) const;
   bool StartNext();
   Task<> Run(Candidate candidate);
   void AdjustDepth();
@@ -76,6 +79,7 @@ class CheckpointScheduler {
   std::deque<std::shared_ptr<CheckpointSource>> urgent_;
   absl::btree_map<uint64_t, std::shared_ptr<CheckpointSource>> retained_;  // By image ID.
   std::list<uint64_t> running_;  // Each one's Candidate::appended_bytes.
+  size_t running_urgent_count_ = 0;
   size_t stalled_count_ = 0;
   uint64_t idle_appended_bytes_ = 0;  // The log is idle while its count is this.
   uint64_t next_retention_check_bytes_ = 0;

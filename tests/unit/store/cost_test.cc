@@ -54,9 +54,9 @@ TEST_F(CostTest, CheckpointsOfManyChunksKeepUpOnSlowDisk) {
     replicas.back()->SetStableSeq(kWriteCount);
   }
   store_.GetDrive().GetOptions().latency = {.usual = {4ms, 16ms}};
-  uint64_t operation_count = 0;
-  store_.GetDrive().SetFilter([&](const DiskOperation&) {
-    ++operation_count;
+  uint64_t sync_count = 0;
+  store_.GetDrive().SetFilter([&](const DiskOperation& operation) {
+    sync_count += operation.type == DiskOperationType::kSync;
     return false;
   });
   Record record = MakeWrite(1, 0, std::string(kPageBytes, '\0'));
@@ -69,9 +69,9 @@ TEST_F(CostTest, CheckpointsOfManyChunksKeepUpOnSlowDisk) {
     max_used_bytes = std::max(max_used_bytes, store_->GetStats().log_used_bytes);
   }
   RunUntilIdle();
-  fmt::print("at most {} MiB of log in use; {:.2f} operations per write\n", max_used_bytes / kMiB,
-             static_cast<double>(operation_count) / kWriteCount);
+  fmt::print("at most {} MiB of log in use; {} syncs\n", max_used_bytes / kMiB, sync_count);
   EXPECT_LT(max_used_bytes, 72 * kMiB);
+  EXPECT_LT(sync_count, kWriteCount / 13);
 }
 
 }  // namespace
