@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxOpenFiles = 512;
 constexpr size_t kMinCachedPages = 4;
+constexpr size_t kMaxPinnedPages = 2 * kTablePageCount;
 
 using ReadTasks = std::vector<Task<Result<VerifiedBytes>>>;
 
@@ -35,7 +36,8 @@ ImageContext::ImageContext(Clock& clock, Disk& disk, uint64_t cache_bytes)
     : clock(clock),
       disk(disk),
       files(kMaxOpenFiles),
-      pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))) {}
+      pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
+      pinned_pages(kMaxPinnedPages) {}
 
 Image::Image(ImageContext& context, uint64_t id, std::string file_name, ImageSummary summary,
              bool was_interrupted)

@@ -50,6 +50,7 @@ struct ImageContext {
   Disk& disk;
   LruCache<uint64_t, File> files;                                  // By image ID.
   LruCache<std::pair<uint64_t, uint64_t>, CachedTablePage> pages;  // By image ID and page index.
+  Semaphore pinned_pages;  // Table pages that updates hold until they commit.
   uint64_t written_bytes = 0;
 };
 

@@ -45,8 +45,17 @@ void ImageUpdate::MarkWritten(ByteRange range) {
   }
 }
 
+void ImageUpdate::MarkDiscarded(ByteRange range) {
+  for (uint64_t index = range.offset / kTablePageSpanBytes;
+       index * kTablePageSpanBytes < range.end(); ++index) {
+    if (image_.IsMapped(index)) discarded_pages_.set(index);
+  }
+}
+
 Task<Status> ImageUpdate::Begin() {
   if (!image_.HasContents() && written_pages_.none()) co_return Status();
+  page_permit_ =
+      co_await image_.context_.pinned_pages.Acquire((written_pages_ | discarded_pages_).count());
   auto file = co_await image_.OpenFile(OpenMode::kCreate);
   if (!file.ok()) {
     const bool is_full = file.status().code() == StatusCode::kNoSpace;

@@ -31,7 +31,10 @@ class ImageUpdate {
   // Declares that `range` has been written, before any change to it. From then on, discards in it
   // are remembered for replicas that still hold what was written.
   void MarkWritten(ByteRange range);
+  // Declares that `range` will be discarded.
+  void MarkDiscarded(ByteRange range);
 
+  // Waits until the table pages of the declared ranges fit the shard's limit of pinned pages.
   Task<Status> Begin();
   // Blocks that overlap `blocks.corrupt_ranges` become damaged.
   Task<Status> WriteBlocks(uint64_t offset, VerifiedBytes blocks, Seq seq, UpdateMode mode);
@@ -66,6 +69,8 @@ class ImageUpdate {
   IoThrottle& throttle_;
   std::shared_ptr<File> file_;
   std::bitset<kTablePageCount> written_pages_;
+  std::bitset<kTablePageCount> discarded_pages_;
+  Semaphore::Permit page_permit_;
   // Holding a page pins it, so that no reader loads it from disk while it is being written.
   absl::btree_map<uint64_t, std::shared_ptr<CachedTablePage>> changed_pages_;
   std::vector<ByteRange> old_primary_slots_;

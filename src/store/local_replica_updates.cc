@@ -113,6 +113,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
     checkpoint.request_table.Apply(header);
     overlay.Insert({header.range, record});
     if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
+    if (header.type == RecordType::kDiscard) update.MarkDiscarded(header.range);
     charge += context_.log.GetCharge(*record->entry);
     if (checkpoint.seq % throttle.GetRecordsPerSlice() == 0) co_await throttle.WaitForSlice();
   }
@@ -199,7 +200,7 @@ Task<Status> LocalReplica::ImportImage(ImageBlocks blocks) {
   if (!runs.empty()) {
     ImageUpdate update(image_, reads_, context_.scheduler.GetThrottle());
     for (const ImportedRun& run : runs) {
-      if (run.has_data || run.seq > 0) update.MarkWritten(run.range);
+      run.has_data || run.seq > 0 ? update.MarkWritten(run.range) : update.MarkDiscarded(run.range);
     }
     Status status = co_await BeginUpdate(update, /*is_requested=*/true);
     if (status.ok()) status = co_await ImportBlocks(runs, update);

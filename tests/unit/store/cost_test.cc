@@ -42,6 +42,38 @@ TEST_F(CostTest, RandomPageWritesOverWholeChunk) {
   EXPECT_LT(image_bytes, kWriteCount * kPageBytes * 3 / 2);
 }
 
+TEST_F(CostTest, DiscardsOfManyChunksPinFewTablePages) {
+  constexpr Seq kWriteCount = kTablePageCount / 2;
+  store_.GetOptions().cache_bytes = 0;
+  Restart();
+  std::vector<std::shared_ptr<StoredReplica>> replicas;
+  for (uint64_t index = 0; index < 6; ++index) {
+    StoredReplica& replica = *replicas.emplace_back(store_.StartReplica({VolumeId{8}, index}));
+    // A write that is discarded at once creates its table pages, and no blocks.
+    for (Seq seq = 1; seq <= kWriteCount; ++seq) {
+      std::ignore = replica.Append(MakeWrite(seq, (2 * seq - 1) * kTablePageSpanBytes - 1, "xx"));
+    }
+    EXPECT_OK(Await(replica.Append(MakeDiscard(kWriteCount + 1, kWholeChunk))));
+    EXPECT_OK(Await(replica.Seal(1)));
+    replica.SetStableSeq(kWriteCount + 2);
+    EXPECT_OK(Await(replica.CheckpointNow()));
+  }
+  Restart();
+  for (uint64_t index = 0; index < replicas.size(); ++index) {
+    replicas[index] = store_->FindReplica({VolumeId{8}, index});
+    replicas[index]->SetStableSeq(kWriteCount + 2);
+    std::ignore = replicas[index]->Append(MakeDiscard(kWriteCount + 2, kWholeChunk));
+  }
+  uint64_t max_table_bytes = 0;
+  while (simulation_.RunNextEvent()) {
+    max_table_bytes = std::max(max_table_bytes, store_->GetStats().cached_table_bytes);
+  }
+  for (const auto& replica : replicas)
+    EXPECT_EQ(replica->GetState().checkpoint_seq, kWriteCount + 2);
+  EXPECT_GE(max_table_bytes, 20 * kMiB);
+  EXPECT_LT(max_table_bytes, 64 * kMiB);
+}
+
 // Each replica has a few records per checkpoint, and its first one creates its image.
 TEST_F(CostTest, CheckpointsOfManyChunksKeepUpOnSlowDisk) {
   constexpr uint64_t kReplicaCount = 170;
