@@ -3,7 +3,6 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <deque>
 
@@ -133,10 +132,6 @@ const std::vector<Completion>& TakeCompletions(cleat_queue& queue, size_t max_co
   std::vector<Completion>& completions = GetThreadState().completions;
   completions.clear();
   queue.shared->Pop(max_count, timeout, completions);
-  for (Completion& completion : completions) {
-    const Buffer data = std::move(completion.read_data);
-    std::ranges::copy(data.view(), static_cast<char*>(completion.read_destination));
-  }
   return completions;
 }
 

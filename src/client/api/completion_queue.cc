@@ -1,9 +1,13 @@
 #include "client/api/completion_queue.h"
 
+#include <absl/container/inlined_vector.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
+
+#include "base/product_limits.h"
+#include "client/api/spin_lock.h"
 
 namespace cleat {
 namespace {
@@ -11,6 +15,7 @@ namespace {
 using std::chrono::steady_clock;
 
 constexpr int kCoresPerSpinningThread = 4;
+constexpr size_t kMaxSpentReadBuffers = 128;
 
 std::atomic<Duration> spin_limit{500us};
 std::atomic<int> spinning_thread_count = 0;
@@ -34,9 +39,14 @@ Status CompletionQueue::Reserve() {
 }
 
 void CompletionQueue::Push(Completion completion) {
+  absl::InlinedVector<Buffer, 2> spent_buffers;  // Freed last, and outside the lock.
   {
-    const std::lock_guard lock(mutex_);
+    const auto lock = LockWithSpinning(mutex_);
     completions_.push_back(std::move(completion));
+    for (; spent_buffers.size() < 2 && !spent_read_buffers_.empty();
+         spent_read_buffers_.pop_back()) {
+      spent_buffers.push_back(std::move(spent_read_buffers_.back()));
+    }
     UpdateDescriptor();
   }
   ++ready_count_;
@@ -52,20 +62,50 @@ void CompletionQueue::Pop(size_t max_count, Duration timeout,
   if (const Duration limit = spin_limit; waits && previous_wait < limit) {
     SpinUntilReady(start_time + std::min(limit, timeout));
   }
-  std::unique_lock lock(mutex_);
-  if (completions_.empty() && steady_clock::now() < start_time + timeout) {
-    not_empty_.wait_until(lock, start_time + timeout, [this] { return !completions_.empty(); });
+  std::unique_lock lock = LockWithSpinning(mutex_);
+  if (IsEmpty() && steady_clock::now() < start_time + timeout) {
+    not_empty_.wait_until(lock, start_time + timeout, [this] { return !IsEmpty(); });
   }
+  const size_t previous_count = completions.size();
+  TakeCompletions(max_count, completions);
+  lock.unlock();
   if (waits && timeout > 0ns) previous_wait = steady_clock::now() - start_time;
+  DeliverData(std::span(completions).subspan(previous_count));
+}
 
-  const size_t count = std::min(max_count, completions_.size());
-  for (size_t index = 0; index < count; ++index) {
-    completions.push_back(std::move(completions_.front()));
-    completions_.pop_front();
+void CompletionQueue::TakeCompletions(size_t max_count, std::vector<Completion>& completions) {
+  const size_t count = std::min(max_count, completions_.size() - head_index_);
+  std::ranges::move(std::span(completions_).subspan(head_index_, count),
+                    std::back_inserter(completions));
+  head_index_ += count;
+  if (2 * head_index_ >= completions_.size()) {
+    completions_.erase(
+        completions_.begin(),
+        completions_.begin() + static_cast<ptrdiff_t>(std::exchange(head_index_, 0)));
   }
   ready_count_ -= static_cast<int64_t>(count);
   reserved_count_ -= count;
   UpdateDescriptor();
+}
+
+void CompletionQueue::DeliverData(std::span<Completion> completions) {
+  bool has_read_buffers = false;
+  for (Completion& completion : completions) {
+    auto* destination = static_cast<char*>(completion.read_destination);
+    if (destination != nullptr) std::ranges::copy(completion.data.view(), destination);
+    if (destination == nullptr || completion.data.size() > kMaxSmallPayloadBytes) {
+      completion.data = {};
+    }
+    has_read_buffers |= !completion.data.empty();
+  }
+  if (!has_read_buffers) return;
+  const auto lock = LockWithSpinning(mutex_);
+  for (Completion& completion : completions) {
+    Buffer data = std::move(completion.data);
+    if (!data.empty() && spent_read_buffers_.size() < kMaxSpentReadBuffers) {
+      spent_read_buffers_.push_back(std::move(data));
+    }
+  }
 }
 
 int CompletionQueue::GetDescriptor() {
@@ -86,8 +126,8 @@ void CompletionQueue::SpinUntilReady(Deadline deadline) const {
 }
 
 void CompletionQueue::UpdateDescriptor() {
-  if (!is_descriptor_used_ || is_descriptor_readable_ == !completions_.empty()) return;
-  is_descriptor_readable_ = !completions_.empty();
+  if (!is_descriptor_used_ || is_descriptor_readable_ == !IsEmpty()) return;
+  is_descriptor_readable_ = !IsEmpty();
   if (is_descriptor_readable_) {
     eventfd_write(event_fd_.get(), 1);
   } else {

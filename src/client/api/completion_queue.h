@@ -2,8 +2,8 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/buffer.h"
@@ -18,12 +18,16 @@ struct Completion {
   void* user_data = nullptr;
   RequestId request_id = 0;
   Status status;
-  Buffer read_data;
+  // Of a read, the result, which Pop copies. A write's is only carried back to be freed.
+  Buffer data;
   void* read_destination = nullptr;
 };
 
 // Passes completions from I/O threads to application threads. Neither side makes a system call
 // while the consumer is polling. Thread-safe.
+//
+// Small buffers return to the side that allocated them. With glibc, freeing another thread's memory
+// takes that thread's allocator lock, on which both then sleep.
 class CompletionQueue {
  public:
   // See cleat_set_spin_limit.
@@ -39,6 +43,7 @@ class CompletionQueue {
   void Push(Completion completion);
 
   // Waits up to `timeout` for a completion, then appends up to `max_count` to `completions`.
+  // Fills their read destinations.
   void Pop(size_t max_count, Duration timeout, std::vector<Completion>& completions);
   // From now on the descriptor is readable exactly while the queue is not empty.
   int GetDescriptor();
@@ -47,6 +52,9 @@ class CompletionQueue {
   using Deadline = std::chrono::steady_clock::time_point;
 
   void SpinUntilReady(Deadline deadline) const;
+  bool IsEmpty() const { return head_index_ == completions_.size(); }
+  void TakeCompletions(size_t max_count, std::vector<Completion>& completions);
+  void DeliverData(std::span<Completion> completions);
   void UpdateDescriptor();
 
   const size_t depth_;
@@ -59,7 +67,10 @@ class CompletionQueue {
 
   std::mutex mutex_;
   std::condition_variable not_empty_;
-  std::deque<Completion> completions_;
+  std::vector<Completion>
+      completions_;  // A deque would allocate on one side, and free on the other.
+  size_t head_index_ = 0;
+  std::vector<Buffer> spent_read_buffers_;  // Push frees them.
   bool is_descriptor_readable_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/crc32c.h"
 #include "client/api/payload_buffer.h"
+#include "client/api/spin_lock.h"
 #include "client/chunk_parts.h"
 #include "io/run_task.h"
 
@@ -68,7 +69,7 @@ Result<Duration> SharedVolume::AcquireCapacity(uint64_t payload_bytes, Duration 
     return outstanding_count_ < kMaxOutstandingRequests &&
            outstanding_bytes_ < kMaxOutstandingBytes;
   };
-  std::unique_lock lock(capacity_mutex_);
+  std::unique_lock lock = LockWithSpinning(capacity_mutex_);
   if (!has_capacity()) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
     if (!capacity_released_.wait_until(lock, deadline, has_capacity)) {
@@ -85,7 +86,7 @@ Result<Duration> SharedVolume::AcquireCapacity(uint64_t payload_bytes, Duration 
 
 void SharedVolume::ReleaseCapacity(uint64_t payload_bytes) {
   {
-    const std::lock_guard lock(capacity_mutex_);
+    const auto lock = LockWithSpinning(capacity_mutex_);
     --outstanding_count_;
     outstanding_bytes_ -= payload_bytes;
   }
@@ -94,7 +95,7 @@ void SharedVolume::ReleaseCapacity(uint64_t payload_bytes) {
 
 RequestId SharedVolume::Enqueue(Submission submission) {
   const Operation::Type type = submission.operation.type;
-  std::unique_lock lock(inbox_mutex_);
+  std::unique_lock lock = LockWithSpinning(inbox_mutex_);
   if (type == Operation::Type::kWrite || type == Operation::Type::kDiscard) {
     submission.request_id = next_request_id_++;
   }
@@ -108,7 +109,7 @@ RequestId SharedVolume::Enqueue(Submission submission) {
 
 void SharedVolume::StartSubmissions() {
   {
-    const std::lock_guard lock(inbox_mutex_);
+    const auto lock = LockWithSpinning(inbox_mutex_);
     batch_.swap(inbox_);
   }
   for (Submission& submission : batch_) tasks_.Add(Execute(std::move(submission)));
@@ -129,8 +130,9 @@ Task<> SharedVolume::Execute(Submission submission) {
   if (operation.type == Operation::Type::kRead) {
     Result<Buffer> data = co_await volume_->Read(operation.range, submission.timeout);
     completion.status = data.status();
-    if (data.ok()) completion.read_data = *std::move(data);
+    if (data.ok()) completion.data = *std::move(data);
   } else {
+    if (submission.data.size() <= kMaxSmallPayloadBytes) completion.data = submission.data;
     completion.status = co_await StartWrite(submission);
   }
 }

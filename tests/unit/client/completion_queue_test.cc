@@ -34,6 +34,22 @@ TEST(CompletionQueueTest, DescriptorIsReadableWhileQueueIsNotEmpty) {
   EXPECT_TRUE(queue.Reserve().ok());
 }
 
+TEST(CompletionQueueTest, ReadBufferIsCopiedByPopAndFreedByTheNextPush) {
+  CompletionQueue queue(1, UniqueFd());
+  auto memory = std::make_shared<char>('x');
+  const std::weak_ptr<char> observer = memory;
+  char destination = 0;
+  std::vector<Completion> completions;
+  ASSERT_TRUE(queue.Reserve().ok());
+  queue.Push({.data = Buffer(std::move(memory), 1), .read_destination = &destination});
+  queue.Pop(1, 0ns, completions);
+  EXPECT_EQ(destination, 'x');
+  EXPECT_FALSE(observer.expired());
+  ASSERT_TRUE(queue.Reserve().ok());
+  queue.Push({});
+  EXPECT_TRUE(observer.expired());
+}
+
 TEST(CompletionQueueTest, WaitingConsumersReceiveEachCompletionOnce) {
   constexpr uint64_t kConsumerCount = 4;
   constexpr uint64_t kTotalCount = 20000;
