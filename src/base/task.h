@@ -21,6 +21,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/free_list.h"
 
 namespace cleat {
 
@@ -45,6 +46,11 @@ struct State : Completion {
   std::optional<std::conditional_t<std::is_void_v<T>, Unit, T>> value;
 };
 
+template <typename T>
+std::shared_ptr<State<T>> MakeState() {
+  return std::allocate_shared<State<T>>(FreeListAllocator<State<T>>());
+}
+
 void EnqueueWaiter(std::shared_ptr<Completion> completion);
 
 template <typename T>
@@ -56,13 +62,13 @@ void Complete(const std::shared_ptr<State<T>>& state) {
 
 template <typename T>
 struct CoroutineResult {
-  std::shared_ptr<State<T>> state = std::make_shared<State<T>>();
+  std::shared_ptr<State<T>> state = MakeState<T>();
   void return_value(T value) { state->value.emplace(std::move(value)); }
 };
 
 template <>
 struct CoroutineResult<void> {
-  std::shared_ptr<State<void>> state = std::make_shared<State<void>>();
+  std::shared_ptr<State<void>> state = MakeState<void>();
   void return_void() {}
 };
 
@@ -74,6 +80,9 @@ class [[nodiscard]] Task {
 
  public:
   struct promise_type : task_internal::CoroutineResult<T> {
+    static void* operator new(size_t size) { return AllocateFromFreeList(size); }
+    static void operator delete(void* frame, size_t size) { ReturnToFreeList(frame, size); }
+
     Task get_return_object() {
       return Task(this->state, std::coroutine_handle<promise_type>::from_promise(*this));
     }
@@ -164,7 +173,7 @@ class Promise {
   }
 
  private:
-  std::shared_ptr<task_internal::State<T>> state_ = std::make_shared<task_internal::State<T>>();
+  std::shared_ptr<task_internal::State<T>> state_ = task_internal::MakeState<T>();
 };
 
 template <typename T>

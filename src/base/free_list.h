@@ -1,0 +1,30 @@
+#pragma once
+
+// Memory for small objects that one thread creates and destroys at a high rate, such as coroutine
+// frames. libcleat runs under the application's allocator, and glibc's caches only seven blocks of
+// a size for each thread. A block may be freed on any thread.
+
+#include <cstddef>
+
+namespace cleat {
+
+void* AllocateFromFreeList(size_t size);
+// `size` is the one passed to AllocateFromFreeList.
+void ReturnToFreeList(void* block, size_t size);
+
+template <typename T>
+struct FreeListAllocator {
+  using value_type = T;
+
+  FreeListAllocator() = default;
+  template <typename Other>
+  explicit FreeListAllocator(const FreeListAllocator<Other>&) {}
+
+  // NOLINTBEGIN(readability-identifier-naming): the standard's allocator requirements.
+  T* allocate(size_t count) { return static_cast<T*>(AllocateFromFreeList(count * sizeof(T))); }
+  void deallocate(T* block, size_t count) { ReturnToFreeList(block, count * sizeof(T)); }
+  // NOLINTEND(readability-identifier-naming)
+  bool operator==(const FreeListAllocator&) const = default;
+};
+
+}  // namespace cleat
