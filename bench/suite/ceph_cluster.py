@@ -112,6 +112,10 @@ class CephCluster:
                 list(executor.map(self._create_osd, OSD_IDS))
             self._create_image()
             wait_until(self._is_clean, "Ceph's placement groups are clean")
+            # The manager loads this module some time after its start.
+            wait_until(lambda: "balancer off" in run_command("ceph", "balancer", "--help"),
+                       "Ceph's balancer has started")
+            run_command("ceph", "balancer", "off")
             yield self
         finally:
             for daemon in self._daemons.values():
@@ -177,7 +181,6 @@ class CephCluster:
 
     def _create_image(self) -> None:
         run_command("ceph", "osd", "pool", "create", "rbd", PLACEMENT_GROUP_COUNT)
-        run_command("ceph", "balancer", "off")
         run_command("rbd", "pool", "init", "rbd")
         # Without the exclusive-lock feature, several fio jobs can write concurrently.
         run_command("rbd", "create", "rbd/bench", "--size", f"{self._image_mib}M",
