@@ -18,6 +18,9 @@ using Instant = std::chrono::time_point<MonotonicEpoch, Duration>;
 
 using namespace std::chrono_literals;
 
+// Ten years, which can be added to any Instant without overflow.
+inline constexpr Duration kNoTimeout = 10 * 365 * 24h;
+
 constexpr uint64_t AlignDown(uint64_t value, uint64_t alignment) {
   return value - value % alignment;
 }

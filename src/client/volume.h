@@ -13,8 +13,6 @@
 namespace cleat {
 
 inline constexpr Duration kDefaultRequestTimeout = 30s;
-// Ten years, which can be added to any Instant without overflow.
-inline constexpr Duration kNoTimeout = 10 * 365 * 24h;
 
 // Limits on the incomplete writes of one volume. Further writes wait, in order.
 inline constexpr uint64_t kMaxOutstandingBytes = 256 * kMiB;

@@ -11,6 +11,7 @@
 #include <ctime>
 #include <future>
 
+#include "base/spin_lock.h"
 #include "io/fd_watcher.h"
 
 namespace cleat {
@@ -112,7 +113,7 @@ Clock::TimerId EventLoop::Schedule(Duration delay, Callback<> callback) {
 
 void EventLoop::Post(Callback<> callback) {
   {
-    const std::lock_guard lock(posted_mutex_);
+    const auto lock = LockWithSpinning(posted_mutex_);
     posted_callbacks_.push_back(std::move(callback));
     if (posted_callbacks_.size() > 1) return;  // The first one has notified the loop.
     has_posted_callbacks_.store(true);
@@ -166,7 +167,7 @@ void EventLoop::RunCallbacks(std::vector<Callback<>>& callbacks) {
 void EventLoop::RunPostedCallbacks() {
   if (!has_posted_callbacks_.load(std::memory_order_relaxed)) return;
   {
-    const std::lock_guard lock(posted_mutex_);
+    const auto lock = LockWithSpinning(posted_mutex_);
     running_callbacks_.swap(posted_callbacks_);
     has_posted_callbacks_.store(false, std::memory_order_relaxed);
   }

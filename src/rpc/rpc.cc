@@ -33,12 +33,12 @@ Envelope Rpc::PendingCall::MakeEnvelope(uint8_t method_id) const {
 }
 
 Task<Result<Message>> Rpc::PendingCall::Start(Message request, Duration timeout) {
-  if (channel_->Send(std::move(request))) {
+  if (!channel_->Send(std::move(request))) {
+    Finish(Status(StatusCode::kUnavailable, "the connection is closed or its send queue is full"));
+  } else if (timeout < kNoTimeout) {
     timer_.Start(timeout, [this, timeout] {
       Finish(Status(StatusCode::kTimeout, "no response within {} ms", timeout / 1ms));
     });
-  } else {
-    Finish(Status(StatusCode::kUnavailable, "the connection is closed or its send queue is full"));
   }
   return result_.GetTask();
 }

@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "base/product_limits.h"
-#include "client/api/spin_lock.h"
+#include "base/spin_lock.h"
 
 namespace cleat {
 namespace {

@@ -3,8 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/crc32c.h"
+#include "base/spin_lock.h"
 #include "client/api/payload_buffer.h"
-#include "client/api/spin_lock.h"
 #include "client/chunk_parts.h"
 #include "io/run_task.h"
 
