@@ -66,7 +66,7 @@ CLEAT_API const char* cleat_get_status_name(cleat_status status);
 /* Describes this thread's most recent failed call. Valid until its next failed call. */
 CLEAT_API const char* cleat_get_error_message(void);
 
-/* A thread that waits for a request polls for up to `limit_us` (default 500) before it sleeps,
+/* A thread that waits for a request polls for up to `limit_us` (default 2,000) before it sleeps,
  * which saves a wake-up. It does so only if its previous wait was shorter than the limit, and at
  * most one thread per four usable cores does. 0 turns polling off. Applies to the whole process. */
 CLEAT_API void cleat_set_spin_limit(uint32_t limit_us);

@@ -10,6 +10,8 @@ Result<ClientConfig> LoadClientConfig(const std::filesystem::path& path) {
   CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path resolved_path, ResolveConfigPath(path));
   CLEAT_ASSIGN_OR_RETURN(const ConfigTable file, ConfigTable::Load(resolved_path));
   ClientConfig config{ReadAddresses(file, "controllers"), ReadNetworkOptions(file)};
+  file.Read("polling", config.io.polling);
+  file.Read("poll_time", config.io.poll_time);
   CLEAT_RETURN_IF_ERROR(file.Finish());
   return config;
 }

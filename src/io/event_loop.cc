@@ -4,7 +4,6 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
@@ -13,6 +12,7 @@
 
 #include "base/spin_lock.h"
 #include "io/fd_watcher.h"
+#include "io/preemption.h"
 
 namespace cleat {
 namespace {
@@ -26,8 +26,6 @@ constexpr int kMaxOutputRounds = 4;
 constexpr Duration kMaxBulkCredit = 500us;
 constexpr Duration kMaxSleepTime = 1h;
 constexpr size_t kMaxThreadNameBytes = 15;
-// A sched_yield that returns sooner has not run another thread.
-constexpr Duration kMinContextSwitchTime = 3us;
 
 // Starts a thread that receives no asynchronous signals: those belong to the application.
 std::thread StartThread(Callback<> body) {
@@ -258,21 +256,12 @@ bool EventLoop::SpinForEvents(Instant now) {
     if (now >= deadline) return false;
     sched_yield();  // The thread that would produce the event may be waiting for this CPU.
     const Instant previous = std::exchange(now, Now());
-    // Time that the hypervisor or an interrupt took is no reason to sleep.
-    if (now - previous >= kMinContextSwitchTime && DetectContextSwitch() &&
-        now - previous >= PollingPolicy::kPreemptionThreshold) {
+    if (DetectPreemption(now - previous)) {
       polling_policy_.RecordPreemption(now, now - previous);
       break;
     }
   }
   return true;
-}
-
-// Returns whether another thread has taken this thread's CPU since the last call.
-bool EventLoop::DetectContextSwitch() {
-  rusage usage = {};
-  getrusage(RUSAGE_THREAD, &usage);
-  return std::exchange(context_switch_count_, usage.ru_nivcsw) != usage.ru_nivcsw;
 }
 
 void EventLoop::SleepForEvents() {

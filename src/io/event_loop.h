@@ -88,7 +88,6 @@ class EventLoop final : public Clock, public Executor {
   bool HasForegroundWork() const;
   void WaitForEvents();
   bool SpinForEvents(Instant now);
-  bool DetectContextSwitch();
   void SleepForEvents();
   bool DestroyPendingCallbacks();
   void DrainOperations();
@@ -101,7 +100,6 @@ class EventLoop final : public Clock, public Executor {
   TimerQueue timers_;
   PollingPolicy polling_policy_;
   bool has_transferred_data_ = false;
-  long context_switch_count_ = 0;
   std::array<std::vector<Callback<>>, 4> stages_;
   std::vector<Callback<>> running_callbacks_;
   std::deque<Callback<>> bulk_slices_;

@@ -22,7 +22,7 @@ constexpr Duration kMaxSuspension = 2s;
 }  // namespace
 
 Instant PollingPolicy::GetSpinDeadline(Instant now, Instant next_timer) const {
-  if (now < suspended_until_) return now;
+  if (IsSuspended(now)) return now;
   Instant deadline = data_deadline_;
   if (next_timer <= now + kNearTimerDelay) deadline = std::max(deadline, next_timer);
   if (mean_idle_time_ <= kLoadedIdleTime) {

@@ -16,6 +16,7 @@ class PollingPolicy {
 
   // Returns when to stop spinning: no later than `now` to sleep at once.
   Instant GetSpinDeadline(Instant now, Instant next_timer) const;
+  bool IsSuspended(Instant now) const { return now < suspended_until_; }
   // Records that the loop sent or received a payload. Heartbeats and pings have none.
   void RecordDataTransfer(Instant now) { data_deadline_ = now + poll_time_; }
   // Records how long the loop waited for an event, spinning or sleeping.

@@ -46,10 +46,12 @@ void LoadGenerator::Run(TimePoint start) {
   while (queue_->outstanding_count() > 0 || (is_submitting && !schedule_.empty())) {
     if (is_submitting) SubmitDueRequests();
     const bool was_full = queue_->IsFull();
-    for (const Request& request : queue_->Poll(is_submitting ? GetPollTimeout() : 1s)) {
-      HandleCompletion(request);
-    }
+    const std::span<const Request> completed = queue_->Poll(is_submitting ? GetPollTimeout() : 1s);
+    for (const Request& request : completed) HandleCompletion(request);
     const TimePoint now = BenchClock::now();
+    if (completed.empty() && !schedule_.empty() && schedule_.top().first > now) {
+      std::this_thread::yield();  // A kernel worker may be waiting for this CPU.
+    }
     if (was_full) queue_available_since_ = now;
     is_submitting = measurement_->error_count == 0 && now < end_ + options_.backlog_timeout;
   }

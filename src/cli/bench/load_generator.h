@@ -4,6 +4,7 @@
 #include <optional>
 #include <queue>
 #include <span>
+#include <thread>
 #include <vector>
 
 #include "cli/bench/sampling.h"
@@ -14,8 +15,9 @@ namespace cleat::bench {
 struct GeneratorOptions {
   size_t volume_count = 1;  // Of all workers.
   uint64_t seed = 0;
-  // Polls without sleeping for this long before a due time, because timers wake a thread late.
-  Duration spin_time = 200us;
+  // Polls without sleeping for this long before a due time, because an idle virtual CPU can take
+  // milliseconds to wake. With few cores, that much polling would delay the servers instead.
+  Duration spin_time = std::thread::hardware_concurrency() >= 8 ? Duration(100ms) : 200us;
   // How long after the end an overloaded run continues to submit requests that were due.
   Duration backlog_timeout = 5s;
 };

@@ -6,8 +6,10 @@
 
 #include <algorithm>
 
+#include "base/cores.h"
 #include "base/product_limits.h"
 #include "base/spin_lock.h"
+#include "io/preemption.h"
 
 namespace cleat {
 namespace {
@@ -17,15 +19,10 @@ using std::chrono::steady_clock;
 constexpr int kCoresPerSpinningThread = 4;
 constexpr size_t kMaxSpentReadBuffers = 128;
 
-std::atomic<Duration> spin_limit{500us};
+std::atomic<Duration> spin_limit{2ms};
 std::atomic<int> spinning_thread_count = 0;
 thread_local Duration previous_wait{};
-
-int GetMaxSpinningThreads() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return 0;
-  return CPU_COUNT(&cores) / kCoresPerSpinningThread;
-}
+thread_local PollingPolicy polling_policy(0ns);  // Only tracks preemptions.
 
 }  // namespace
 
@@ -116,10 +113,18 @@ int CompletionQueue::GetDescriptor() {
 }
 
 void CompletionQueue::SpinUntilReady(Deadline deadline) const {
-  static const int kMaxSpinningThreads = GetMaxSpinningThreads();
+  static const int kMaxSpinningThreads =
+      static_cast<int>(CountUsableCores()) / kCoresPerSpinningThread;
   if (++spinning_thread_count <= kMaxSpinningThreads) {
-    // Reading the clock paces the loop, and makes no system call.
-    while (ready_count_.load(std::memory_order_relaxed) <= 0 && steady_clock::now() < deadline) {
+    auto now = steady_clock::now();
+    const auto to_instant = [](Deadline time) { return Instant(time.time_since_epoch()); };
+    while (ready_count_.load(std::memory_order_relaxed) <= 0 && now < deadline &&
+           !polling_policy.IsSuspended(to_instant(now))) {
+      sched_yield();  // The I/O thread, or a kernel worker, may be waiting for this CPU.
+      const auto previous = std::exchange(now, steady_clock::now());
+      if (DetectPreemption(now - previous)) {
+        polling_policy.RecordPreemption(to_instant(now), now - previous);
+      }
     }
   }
   --spinning_thread_count;
