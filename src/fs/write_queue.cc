@@ -8,6 +8,7 @@ namespace {
 // Small, because a commit's write queues behind these in the connection and in the replicas' logs.
 constexpr size_t kMaxQueuedRequests = 128;
 constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
+constexpr uint64_t kReserveFactor = 2;
 constexpr Duration kNoSpaceRetryDelay = 1s;
 // PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
 constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
@@ -90,10 +91,20 @@ Task<Status> WriteQueue::WaitForJournalDependencies() {
   return WaitForMatching([](const Request& request) { return request.dependents.journal; });
 }
 
-Task<> WriteQueue::WaitForCapacity() {
-  while (requests_.size() >= kMaxQueuedRequests || payload_bytes_ >= kMaxQueuedBytes) {
-    co_await capacity_freed_.Wait();
-  }
+bool WriteQueue::HasCapacity(InodeNumber inode) const {
+  const auto is_below_limits = [this](uint64_t factor) {
+    return requests_.size() < factor * kMaxQueuedRequests &&
+           payload_bytes_ < factor * kMaxQueuedBytes;
+  };
+  if (is_below_limits(1)) return true;
+  return is_below_limits(kReserveFactor) &&
+         std::ranges::none_of(requests_, [inode](const Request& request) {
+           return request.dependents.inode == inode;
+         });
+}
+
+Task<> WriteQueue::WaitForCapacity(InodeNumber inode) {
+  while (!HasCapacity(inode)) co_await capacity_freed_.Wait();
 }
 
 void WriteQueue::RecordFailure(const Status& status) {

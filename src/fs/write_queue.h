@@ -35,8 +35,10 @@ class WriteQueue {
   Task<Status> WaitForRange(ByteRange range);
   Task<Status> WaitForInode(InodeNumber inode);
   Task<Status> WaitForJournalDependencies();
-  // Callers bound the queue by waiting for this before each operation.
-  Task<> WaitForCapacity();
+  // Callers bound the queue by waiting for this before each operation. A file that has no
+  // incomplete request, such as a commit log, has a reserve, so that it does not wait for other
+  // files' bursts.
+  Task<> WaitForCapacity(InodeNumber inode);
 
   const Status& GetFailure() const { return failure_; }
   void RecordFailure(const Status& status);
@@ -48,6 +50,7 @@ class WriteQueue {
     Condition completed;
   };
 
+  bool HasCapacity(InodeNumber inode) const;
   // Discards `range` if `data` is empty.
   Task<> RunRequest(ByteRange range, Buffer data, Dependents dependents);
   template <typename Predicate>

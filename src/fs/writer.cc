@@ -63,7 +63,6 @@ Writer::InodeState Writer::GetInodeState(InodeNumber number) const {
 
 Task<Errno> Writer::AdmitChange() {
   co_await journal_.WaitForCapacity();
-  co_await queue_.WaitForCapacity();
   co_return co_await Refresh();
 }
 
@@ -96,7 +95,7 @@ Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
   ++reclamation_count_;
   if ((co_await journal_.WaitUntilDurable(journal_.GetLastChange())).ok()) {
     for (const Extent& extent : extents) {
-      co_await queue_.WaitForCapacity();
+      co_await queue_.WaitForCapacity(/*inode=*/0);
       // Only to return the space to the cluster: its next file does not rely on zeros.
       queue_.StartDiscard(extent.volume_range, {});
       free_space_.Free(extent.volume_range);

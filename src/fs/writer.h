@@ -89,7 +89,8 @@ class Writer final : public FileSystem {
 
   const Inode& GetInode(InodeNumber number) const;
   InodeState GetInodeState(InodeNumber number) const;
-  // Waits for capacity. Every change starts with this, and then takes effect without suspending.
+  // Waits for capacity in the journal. Every change starts with this, and then takes effect without
+  // suspending.
   Task<Errno> AdmitChange();
   // A Sync of any of `inodes` waits for the transaction.
   void Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes);
@@ -105,8 +106,8 @@ class Writer final : public FileSystem {
   void TouchInode(Transaction& transaction, InodeNumber number, bool is_modified) const;
 
   Errno CheckFileRange(InodeNumber number, ByteRange range) const;
-  // As AdmitChange, for a change of contents. That may overwrite truncated bytes in place, so it
-  // also waits until no crash can undo their truncation.
+  // As AdmitChange, for a change of contents, which also needs capacity in the queue. It may
+  // overwrite truncated bytes in place, so it waits until no crash can undo their truncation.
   Task<Errno> AdmitDataChange(InodeNumber number);
   // Admits `change`. After ENOSPC, looks for more space and runs it once more.
   Task<Errno> RunAllocatingChange(InodeNumber number, std::function<Errno()> change);

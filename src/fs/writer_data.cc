@@ -61,6 +61,7 @@ Errno Writer::CheckFileRange(InodeNumber number, ByteRange range) const {
 
 Task<Errno> Writer::AdmitDataChange(InodeNumber number) {
   while (true) {
+    co_await queue_.WaitForCapacity(number);
     if (const Errno error = co_await AdmitChange()) co_return error;
     const ChangeNumber truncation = GetInodeState(number).last_partial_truncation;
     if (journal_.IsDurable(truncation)) co_return 0;

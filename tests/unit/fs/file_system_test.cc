@@ -171,6 +171,24 @@ TEST(FileSystemTest, SyncWaitsWhileClusterIsFull) {
   EXPECT_EQ(system.ReadFile(*system.reader, file), "newer");
 }
 
+TEST(FileSystemTest, FullQueueDelaysNeitherOtherFileNorNames) {
+  TestFileSystem system;
+  const InodeNumber table = system.CreateFile("table", "old");
+  const InodeNumber log = system.CreateFile("log", "old");
+  system.storage.full_range =
+      system.writer->GetMetadata().FindInode(table)->extents.FindExtents().front().volume_range;
+  Task<Errno> write;
+  for (int count = 0; !write.IsRunning(); ++count) {
+    ASSERT_LT(count, 1000);
+    write = system.writer->Write(table, 0, Buffer::CopyFrom("new"));
+  }
+  const Task<Errno> log_write = system.writer->Write(log, 0, Buffer::CopyFrom("new"));
+  const Task<Errno> creation = system.writer->Create({kRootInode, "name"}, {.mode = S_IFREG});
+  system.scheduler.RunFor(1s);
+  EXPECT_EQ(system.ReadFile(*system.reader, log), "new");
+  EXPECT_NE(system.reader->GetMetadata().FindInode(kRootInode)->FindEntry("name"), 0);
+}
+
 TEST(FileSystemTest, NeitherEntryNorSnapshotPrecedesAppendedData) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "a");
