@@ -33,8 +33,23 @@ and only those. It is a special case for SQLite, to be replaced by the flag abov
 Read-only mounts also give names and attributes a timeout of zero. Invalidating the kernel's caches from
 the journal would be faster, but it lags the writer's `fsync`, and overwrites are not journaled at all.
 
+## What still goes through the cache
+
+The first version of the manual promised readers that *every* system call sees all synced data. Tests on
+Linux 7.3, with a descriptor that stayed open on a read-only mount, showed two exceptions:
+
+- `sendfile` returned overwritten bytes. `splice` reads use the page cache even with `FOPEN_DIRECT_IO`,
+  unless the file has `O_DIRECT`. Each `open` drops the cache, so `cp` is right.
+- An io_uring read of appended bytes returned 0 until an `fstat`: `fuse_direct_IO` compares the offset with
+  the cached size, and sends no request.
+
+The mount never sees these calls, and does not learn of overwrites, so it has nothing to invalidate from.
+Refusing the page cache's reads would make the first an error, but would also break every program and
+private mapping on the mount. The manual now states both exceptions.
+
 ## Cost
 
-There is no read-ahead. One `dd` run each, on tmpfs, at a load average of about 65 on 32 cores, so only the
-ratios mean anything: 8 KiB writes 127 MB/s, 8 KiB reads 20 MB/s, 1 MiB reads 300 MB/s. A PostgreSQL scan
-of a table that is not in `shared_buffers` runs at the second rate. Read-ahead in the mount would help it.
+Every `read` is a request to the mount, about 40 us. The writer reads ahead by itself
+([filesystem-speed.md](filesystem-speed.md)). A write-through cache could keep pages atomic if the mount held
+back a fragment until the rest arrived. It was not built: it depends on where the kernel splits a write,
+and a fenced writer would read stale pages without limit.

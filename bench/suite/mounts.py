@@ -26,6 +26,7 @@ def run_fuse_program(command: Command, mount_point: Path) -> Iterator[None]:
             yield
         finally:
             run_command("fusermount3", "-uz", mount_point)
+            process.terminate()  # Another mount namespace may hold a copy of the mount.
             process.communicate(timeout=UNMOUNT_TIMEOUT_S)
 
 
