@@ -9,6 +9,14 @@
 
 namespace cleat {
 
+size_t CountContiguousBlocks(std::span<const BlockEntry> blocks) {
+  const Slot first = blocks.front().slot;
+  const size_t step = IsDataSlot(first) ? 1 : 0;
+  size_t count = 1;
+  while (count < blocks.size() && blocks[count].slot == first + count * step) ++count;
+  return count;
+}
+
 uint32_t TablePage::ComputeSectorCrc(const Sector& sector) {
   return ComputeCrc32c(ViewBytes(sector).substr(sizeof(sector.crc)));
 }
@@ -25,7 +33,7 @@ void TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t page_
     CLEAT_COVER("store_found_damaged_table_sector");
     had_damaged_sector_ = true;
     sector = {};
-    sector.states.fill(BlockState::kDamaged);
+    sector.blocks.fill({kDamagedSlot});
     sector.seqs.fill(std::numeric_limits<Seq>::max());
   }
 }
@@ -41,11 +49,10 @@ void TablePage::Encode(uint64_t image_id, uint64_t page_index, char* output) con
   }
 }
 
-void TablePage::SetBlock(uint64_t offset, BlockState state, uint32_t crc, Seq seq) {
+void TablePage::SetBlock(uint64_t offset, BlockEntry block, Seq seq) {
   Sector& sector = sectors_[GetSectorIndex(offset)];
   const size_t index = GetIndex(offset);
-  sector.states[index] = state;
-  sector.crcs[index] = crc;
+  sector.blocks[index] = block;
   Seq& last_modified = sector.seqs[index / kBlocksPerSeq];
   last_modified = std::max(last_modified, seq);
 }
@@ -53,7 +60,8 @@ void TablePage::SetBlock(uint64_t offset, BlockState state, uint32_t crc, Seq se
 uint64_t TablePage::CountAllocatedBlocks() const {
   uint64_t block_count = 0;
   for (const Sector& sector : sectors_) {
-    block_count += kBlocksPerTableSector - std::ranges::count(sector.states, BlockState::kHole);
+    block_count +=
+        kBlocksPerTableSector - std::ranges::count(sector.blocks, kHoleSlot, &BlockEntry::slot);
   }
   return block_count;
 }
