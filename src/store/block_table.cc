@@ -9,14 +9,6 @@
 
 namespace cleat {
 
-size_t CountContiguousBlocks(std::span<const BlockEntry> blocks) {
-  const Slot first = blocks.front().slot;
-  const size_t step = IsDataSlot(first) ? 1 : 0;
-  size_t count = 1;
-  while (count < blocks.size() && blocks[count].slot == first + count * step) ++count;
-  return count;
-}
-
 uint32_t TablePage::ComputeSectorCrc(const Sector& sector) {
   return ComputeCrc32c(ViewBytes(sector).substr(sizeof(sector.crc)));
 }
@@ -33,7 +25,7 @@ void TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t page_
     CLEAT_COVER("store_found_damaged_table_sector");
     had_damaged_sector_ = true;
     sector = {};
-    sector.blocks.fill({kDamagedSlot});
+    sector.states.fill(BlockState::kDamaged);
     sector.seqs.fill(std::numeric_limits<Seq>::max());
   }
 }
@@ -49,10 +41,11 @@ void TablePage::Encode(uint64_t image_id, uint64_t page_index, char* output) con
   }
 }
 
-void TablePage::SetBlock(uint64_t offset, BlockEntry block, Seq seq) {
+void TablePage::SetBlock(uint64_t offset, BlockState state, uint32_t crc, Seq seq) {
   Sector& sector = sectors_[GetSectorIndex(offset)];
   const size_t index = GetIndex(offset);
-  sector.blocks[index] = block;
+  sector.states[index] = state;
+  sector.crcs[index] = crc;
   Seq& last_modified = sector.seqs[index / kBlocksPerSeq];
   last_modified = std::max(last_modified, seq);
 }
@@ -60,8 +53,7 @@ void TablePage::SetBlock(uint64_t offset, BlockEntry block, Seq seq) {
 uint64_t TablePage::CountAllocatedBlocks() const {
   uint64_t block_count = 0;
   for (const Sector& sector : sectors_) {
-    block_count +=
-        kBlocksPerTableSector - std::ranges::count(sector.blocks, kHoleSlot, &BlockEntry::slot);
+    block_count += kBlocksPerTableSector - std::ranges::count(sector.states, BlockState::kHole);
   }
   return block_count;
 }

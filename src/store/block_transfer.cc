@@ -42,8 +42,9 @@ uint64_t MixBits(uint64_t value) {
   return value ^ value >> 31;
 }
 
-Task<Status> CopyRun(const ChunkView& view, ImageUpdate& update, OverlayRun run) {
-  if (run.range.empty()) co_return Status();
+Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, OverlayRun run,
+                          Semaphore::Permit permit) {
+  const Semaphore::Permit held_until_completion = std::move(permit);
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, co_await view.Read(run.range));
   const UpdateMode mode = run.is_covered ? UpdateMode::kReplayable : UpdateMode::kAtomic;
   // A block that was discarded piece by piece is freed too.
@@ -51,26 +52,6 @@ Task<Status> CopyRun(const ChunkView& view, ImageUpdate& update, OverlayRun run)
     co_return co_await update.DiscardBlocks(run.range, run.seq, UpdateMode::kAtomic);
   }
   co_return co_await update.WriteBlocks(run.range.offset, std::move(blocks), run.seq, mode);
-}
-
-// Adopts the whole blocks of placed payloads, and copies the rest.
-Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, OverlayRun run,
-                          Semaphore::Permit permit) {
-  const Semaphore::Permit held_until_completion = std::move(permit);
-  const uint64_t end = run.range.end();
-  for (const Extent& extent : view.GetOverlay().FindAll(run.range)) {
-    const ByteRange whole = ByteRange::FromBounds(AlignUp(extent.range.offset, kBlockBytes),
-                                                  AlignDown(extent.range.end(), kBlockBytes));
-    if (!extent.record->placed || whole.empty()) continue;
-    run.range = ByteRange::FromBounds(run.range.offset, whole.offset);
-    CLEAT_CO_RETURN_IF_ERROR(co_await CopyRun(view, update, run));
-    const auto blocks = extent.record->placed->GetBlocks().subspan(
-        (whole.offset - extent.record->header.range.offset) / kBlockBytes,
-        whole.length / kBlockBytes);
-    CLEAT_CO_RETURN_IF_ERROR(co_await update.AdoptBlocks(whole.offset, blocks, run.seq));
-    run.range = ByteRange::FromBounds(whole.end(), end);
-  }
-  co_return co_await CopyRun(view, update, run);
 }
 
 Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& digest) {
@@ -136,7 +117,6 @@ Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, IoThrottle
       Semaphore::Permit permit = co_await throttle.Acquire(data_runs[index].range.length);
       writes.Add(ApplyDataRun(view, update, data_runs[index], std::move(permit)));
     }
-    co_await throttle.WaitForSlice();
   }
   co_return co_await writes.Drain();
 }

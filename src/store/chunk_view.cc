@@ -88,13 +88,6 @@ Task<Result<VerifiedBytes>> ChunkView::ReadImageBytes(ByteRange range) const {
 Task<Result<VerifiedBytes>> ChunkView::ReadExtent(const Extent& extent) const {
   const ByteRange range = extent.range;
   if (extent.IsDiscard()) co_return VerifiedBytes{AllocateZeros(range.length)};
-  if (extent.record->placed) {
-    CLEAT_CO_ASSIGN_OR_RETURN(
-        VerifiedBytes read,
-        co_await image_.ReadPayload(extent.record->placed, extent.record->header.range, range));
-    found_damaged_record_ |= !read.corrupt_ranges.empty();
-    co_return read;
-  }
   const ByteRange payload_range{range.offset - extent.record->header.range.offset, range.length};
   Result<Buffer> payload = co_await log_.ReadPayload(*extent.record->entry, payload_range);
   if (payload.status().code() == StatusCode::kCorruptData) {

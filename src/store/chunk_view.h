@@ -28,7 +28,6 @@ class ChunkView {
       : image_(image), log_(log), overlay_(overlay), found_damaged_record_(found_damaged_record) {}
 
   Clock& GetClock() const { return image_.GetClock(); }
-  const ExtentMap& GetOverlay() const { return overlay_; }
 
   // `range` is not empty and needs no alignment. The image is read only for uncovered bytes.
   Task<Result<VerifiedBytes>> Read(ByteRange range) const;

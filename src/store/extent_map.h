@@ -8,14 +8,12 @@
 
 #include "replication/record.h"
 #include "store/log.h"
-#include "store/slot_allocator.h"
 
 namespace cleat {
 
 struct LoggedRecord {
   RecordHeader header;
   std::shared_ptr<LogEntry> entry;
-  std::shared_ptr<PlacedPayload> placed;  // Null if the payload is in `entry`.
   bool is_durable = false;
   bool is_unstable = false;                         // Counted in RecordIndex's `unstable_bytes`.
   absl::InlinedVector<Promise<Status>, 1> waiters;  // Of Append.

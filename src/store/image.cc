@@ -6,8 +6,6 @@
 #include <cstring>
 
 #include "base/crc32c.h"
-#include "base/test_hooks.h"
-#include "store/concurrency.h"
 #include "store/log_format.h"
 
 namespace cleat {
@@ -15,7 +13,7 @@ namespace {
 
 constexpr size_t kMaxOpenFiles = 512;
 constexpr size_t kMinCachedPages = 4;
-constexpr size_t kMaxPinnedPages = kTablePageCount;
+constexpr size_t kMaxPinnedPages = 2 * kTablePageCount;
 
 using ReadTasks = std::vector<Task<Result<VerifiedBytes>>>;
 
@@ -33,13 +31,6 @@ Task<Result<VerifiedBytes>> Concatenate(ReadTasks reads, uint64_t total_bytes) {
 }
 
 }  // namespace
-
-Buffer AlignBuffer(Buffer bytes) {
-  if (reinterpret_cast<uintptr_t>(bytes.data()) % kBlockBytes == 0) return bytes;
-  Buffer aligned = Buffer::AllocateAligned(bytes.size());
-  std::ranges::copy(bytes.view(), aligned.data());
-  return aligned;
-}
 
 ImageContext::ImageContext(Clock& clock, Disk& disk, uint64_t cache_bytes)
     : clock(clock),
@@ -134,33 +125,28 @@ Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
   const uint64_t page_index = range.offset / kTablePageSpanBytes;
   if (!IsMapped(page_index)) co_return VerifiedBytes{AllocateZeros(range.length)};
   CLEAT_CO_ASSIGN_OR_RETURN(const auto page, co_await LoadPage(page_index));
-  absl::InlinedVector<BlockEntry, 8> blocks;
-  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
-    blocks.push_back(page->table.GetBlock(offset));
-  }
-  co_return co_await ReadBlocks(range.offset, blocks);
-}
-
-Task<Result<VerifiedBytes>> Image::ReadBlocks(uint64_t offset, std::span<const BlockEntry> blocks) {
+  const TablePage& table = page->table;
   ReadTasks reads;
-  for (size_t index = 0; index < blocks.size();) {
-    const size_t count = CountContiguousBlocks(blocks.subspan(index));
-    if (count == blocks.size()) return ReadContiguous(offset, blocks);
-    reads.push_back(ReadContiguous(offset + index * kBlockBytes, blocks.subspan(index, count)));
-    index += count;
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    uint64_t end = offset + kBlockBytes;
+    while (end < range.end() && table.GetState(end) == table.GetState(offset)) end += kBlockBytes;
+    if (end - offset == range.length) co_return co_await ReadSlot(range, table);
+    reads.push_back(ReadSlot(ByteRange::FromBounds(offset, end), table));
+    offset = end;
   }
-  return Concatenate(std::move(reads), blocks.size() * kBlockBytes);
+  co_return co_await Concatenate(std::move(reads), range.length);
 }
 
-Task<Result<VerifiedBytes>> Image::ReadContiguous(uint64_t offset,
-                                                  std::span<const BlockEntry> blocks) {
-  const ByteRange range{offset, blocks.size() * kBlockBytes};
-  const Slot slot = blocks.front().slot;
-  if (slot == kHoleSlot) co_return VerifiedBytes{AllocateZeros(range.length)};
-  if (!IsDataSlot(slot)) co_return VerifiedBytes{AllocateZeros(range.length), {range}};
+// All blocks of `range` have one state. `table` is used only before the first suspension.
+Task<Result<VerifiedBytes>> Image::ReadSlot(ByteRange range, const TablePage& table) {
+  const BlockState state = table.GetState(range.offset);
+  if (state == BlockState::kHole) co_return VerifiedBytes{AllocateZeros(range.length)};
+  if (state == BlockState::kDamaged) co_return VerifiedBytes{AllocateZeros(range.length), {range}};
   absl::InlinedVector<uint32_t, 8> crcs;
-  for (const BlockEntry& block : blocks) crcs.push_back(block.crc);
-  Result<Buffer> bytes = co_await ReadFile({GetFileOffset(slot), range.length});
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
+    crcs.push_back(table.GetCrc(offset));
+  }
+  Result<Buffer> bytes = co_await ReadFile({GetFileOffset(range.offset, state), range.length});
   if (bytes.status().code() == StatusCode::kIoError) {
     co_return VerifiedBytes{AllocateZeros(range.length), {range}};
   }
@@ -174,56 +160,6 @@ Task<Result<VerifiedBytes>> Image::ReadContiguous(uint64_t offset,
   co_return result;
 }
 
-std::shared_ptr<PlacedPayload> Image::PlacePayload(const Buffer& payload) {
-  if (!context_.files.Find(id_)) return nullptr;
-  const std::vector<Slot> slots = slots_->TakeFromPool(payload.size() / kBlockBytes);
-  if (slots.empty()) return nullptr;
-  CLEAT_COVER("store_wrote_payload_once");
-  Buffer bytes = AlignBuffer(payload);
-  std::vector<BlockEntry> blocks;
-  blocks.reserve(slots.size());
-  for (const Slot slot : slots) {
-    const std::string_view block = bytes.view().substr(blocks.size() * kBlockBytes, kBlockBytes);
-    blocks.push_back({slot, ComputeCrc32c(block)});
-  }
-  auto placed = std::make_shared<PlacedPayload>(slots_, std::move(blocks));
-  placed->unwritten_bytes = std::move(bytes);
-  return placed;
-}
-
-Task<Status> Image::WritePayload(std::shared_ptr<PlacedPayload> payload) {
-  const std::shared_ptr<File> file = context_.files.Find(id_);
-  const std::span<const BlockEntry> blocks = payload->GetBlocks();
-  context_.written_bytes += blocks.size() * kBlockBytes;
-  TaskWindow writes;
-  for (size_t index = 0, count = 0; index < blocks.size(); index += count) {
-    count = CountContiguousBlocks(blocks.subspan(index));
-    const Buffer run = payload->unwritten_bytes.Slice(index * kBlockBytes, count * kBlockBytes);
-    writes.Add(file->Write(GetFileOffset(blocks[index].slot), {run}, Durability::kDurable));
-  }
-  CLEAT_CO_RETURN_IF_ERROR(co_await writes.Drain());
-  payload->unwritten_bytes = {};
-  co_return Status();
-}
-
-std::shared_ptr<PlacedPayload> Image::RecoverPayload(std::vector<BlockEntry> blocks) {
-  return blocks.empty() ? nullptr : std::make_shared<PlacedPayload>(slots_, std::move(blocks));
-}
-
-Task<Result<VerifiedBytes>> Image::ReadPayload(std::shared_ptr<const PlacedPayload> payload,
-                                               ByteRange record_range, ByteRange range) {
-  const uint64_t skipped_bytes = range.offset - record_range.offset;
-  if (!payload->unwritten_bytes.empty()) {
-    co_return VerifiedBytes{payload->unwritten_bytes.Slice(skipped_bytes, range.length)};
-  }
-  const uint64_t offset = AlignDown(range.offset, kBlockBytes);
-  const auto blocks = payload->GetBlocks().subspan(
-      skipped_bytes / kBlockBytes, (AlignUp(range.end(), kBlockBytes) - offset) / kBlockBytes);
-  CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await ReadBlocks(offset, blocks));
-  read.bytes = read.bytes.Slice(range.offset - offset, range.length);
-  co_return read;
-}
-
 Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
   uint64_t page_index = range.offset / kTablePageSpanBytes;
   if (!IsMapped(page_index)) {
@@ -234,10 +170,11 @@ Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
   const TablePage& table = page->table;
   const uint64_t end = std::min(range.end(), (page_index + 1) * kTablePageSpanBytes);
   const bool is_changed = table.GetSeq(range.offset) > changed_after;
-  BlockRun run{.range = {range.offset, 0}, .has_data = table.HasData(range.offset)};
+  BlockRun run{.range = {range.offset, 0},
+               .has_data = table.GetState(range.offset) != BlockState::kHole};
   for (uint64_t offset = range.offset; offset < end; offset += kBlockBytes) {
     const Seq seq = table.GetSeq(offset);
-    const bool has_data = table.HasData(offset);
+    const bool has_data = table.GetState(offset) != BlockState::kHole;
     if (has_data != run.has_data || (seq > changed_after) != is_changed) break;
     run.seq = std::max(run.seq, seq);
     run.range.length += kBlockBytes;

@@ -13,7 +13,6 @@
 #include "io/clock.h"
 #include "store/block_table.h"
 #include "store/lru_cache.h"
-#include "store/slot_allocator.h"
 
 namespace cleat {
 
@@ -36,8 +35,6 @@ struct BlockRun {
   Seq seq = 0;  // No record after this seq changed them.
   bool has_data = false;
 };
-
-Buffer AlignBuffer(Buffer bytes);
 
 struct CachedTablePage {
   TablePage table;
@@ -79,15 +76,6 @@ class Image {
   // Returns whether the block at `offset` has a table page, and makes the next access to that page
   // read it from disk.
   bool EvictTablePage(uint64_t offset);
-
-  // Leases pooled slots for the block-aligned `payload`. Returns null if there are too few.
-  std::shared_ptr<PlacedPayload> PlacePayload(const Buffer& payload);
-  // Directly follows PlacePayload. Durable on completion.
-  Task<Status> WritePayload(std::shared_ptr<PlacedPayload> payload);
-  std::shared_ptr<PlacedPayload> RecoverPayload(std::vector<BlockEntry> blocks);
-  // `range` is the part to read of `record_range`, and needs no alignment.
-  Task<Result<VerifiedBytes>> ReadPayload(std::shared_ptr<const PlacedPayload> payload,
-                                          ByteRange record_range, ByteRange range);
   // No read or update is in progress.
   Task<Status> RemoveFile();
 
@@ -101,15 +89,12 @@ class Image {
   // The page is mapped.
   Task<Result<std::shared_ptr<CachedTablePage>>> LoadPage(uint64_t page_index);
   Task<Result<VerifiedBytes>> ReadWithinPage(ByteRange range);
-  // These two use `blocks`, which start at chunk `offset`, only before they first suspend.
-  Task<Result<VerifiedBytes>> ReadBlocks(uint64_t offset, std::span<const BlockEntry> blocks);
-  Task<Result<VerifiedBytes>> ReadContiguous(uint64_t offset, std::span<const BlockEntry> blocks);
+  Task<Result<VerifiedBytes>> ReadSlot(ByteRange range, const TablePage& table);
 
   ImageContext& context_;
   uint64_t id_;
   std::string file_name_;
   ImageSummary summary_;
-  std::shared_ptr<SlotAllocator> slots_ = std::make_shared<SlotAllocator>();
   // The file may hold unsynced changes, which `summary_` does not count.
   bool was_interrupted_;
   bool is_directory_synced_ = true;

@@ -16,10 +16,19 @@ constexpr uint64_t kMaxPagesPerWrite = 32;
 constexpr uint64_t kMaxBridgedPages = 4;
 constexpr uint64_t kPagesPerSlice = 16;
 
-void AddSlot(std::vector<SlotRun>& runs, Slot slot) {
-  if (!IsDataSlot(slot)) return;
-  if (runs.empty() || runs.back().first + runs.back().count != slot) runs.push_back({slot, 0});
-  ++runs.back().count;
+void AddBlock(std::vector<ByteRange>& ranges, uint64_t offset) {
+  if (!ranges.empty() && ranges.back().end() == offset) {
+    ranges.back().length += kBlockBytes;
+  } else {
+    ranges.push_back({offset, kBlockBytes});
+  }
+}
+
+Buffer AlignBuffer(Buffer bytes) {
+  if (reinterpret_cast<uintptr_t>(bytes.data()) % kBlockBytes == 0) return bytes;
+  Buffer aligned = Buffer::AllocateAligned(bytes.size());
+  std::ranges::copy(bytes.view(), aligned.data());
+  return aligned;
 }
 
 // What a failed sync leaves on disk is unknown, whatever its error, so it is never retried.
@@ -55,17 +64,14 @@ Task<Status> ImageUpdate::Begin() {
   file_ = *std::move(file);
   if (!image_.HasContents()) {
     // Gives the file its final size, because ext4 serializes direct writes that extend a file.
-    const uint64_t end_offset = GetFileOffset(2 * kChunkBytes / kBlockBytes);
+    const uint64_t end_offset = GetFileOffset(kChunkBytes, BlockState::kAlternateSlot);
     CLEAT_CO_RETURN_IF_ERROR(co_await file_->Allocate({end_offset, kBlockBytes}));
   }
-  if (image_.was_interrupted_) {
-    // A slot that the table no longer refers to may be overwritten only once that is durable.
-    CLEAT_COVER("store_resumed_interrupted_image_update");
-    CLEAT_CO_RETURN_IF_ERROR(co_await Sync());
-  }
-  if (!image_.slots_->IsLoaded()) CLEAT_CO_RETURN_IF_ERROR(co_await LoadSlots());
-  image_.slots_->UpdatePoolTarget();
-  co_return Status();
+  if (!image_.was_interrupted_) co_return Status();
+  // A slot that the table no longer refers to may be overwritten only once that is durable.
+  CLEAT_COVER("store_resumed_interrupted_image_update");
+  needs_recount_ = true;
+  co_return co_await Sync();
 }
 
 Task<Status> ImageUpdate::Sync() { co_return ClassifySyncResult(co_await file_->Sync()); }
@@ -75,7 +81,7 @@ Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
     std::shared_ptr<CachedTablePage> page;
     if (image_.IsMapped(page_index)) {
       CLEAT_CO_ASSIGN_OR_RETURN(page, co_await image_.LoadPage(page_index));
-      found_damaged_sector_ |= page->table.HadDamagedSector();
+      needs_recount_ |= page->table.HadDamagedSector();
     } else {
       page = std::make_shared<CachedTablePage>();
       page->load_status = Status();
@@ -85,41 +91,17 @@ Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
   co_return &changed_pages_[page_index]->table;
 }
 
-Slot ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockEntry block, Seq seq) {
-  const Slot old_slot = table.GetBlock(offset).slot;
-  table.SetBlock(offset, block, seq);
-  added_block_count_ += (block.slot != kHoleSlot) - (old_slot != kHoleSlot);
-  return old_slot == block.slot ? kHoleSlot : old_slot;
-}
-
-Task<Status> ImageUpdate::AdoptBlocks(uint64_t offset, std::span<const BlockEntry> blocks,
-                                      Seq seq) {
-  TablePage* table = nullptr;
-  for (const BlockEntry& block : blocks) {
-    if (table == nullptr || offset % kTablePageSpanBytes == 0) {
-      CLEAT_CO_ASSIGN_OR_RETURN(table, co_await GetTable(offset / kTablePageSpanBytes));
-    }
-    image_.slots_->AddTableReference(block.slot);
-    AddSlot(overwritten_slots_, SetBlock(*table, offset, block, seq));
-    offset += kBlockBytes;
-  }
-  co_return Status();
-}
-
-SlotRun ImageUpdate::SelectSlots(const TablePage& table, ByteRange range, UpdateMode mode) {
-  SlotAllocator& slots = *image_.slots_;
-  const auto can_overwrite = [&](uint64_t index) {
-    const Slot slot = table.GetBlock(range.offset + index * kBlockBytes).slot;
-    return mode == UpdateMode::kReplayable && IsDataSlot(slot) && !slots.IsLeased(slot);
+void ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockState state, uint32_t crc,
+                           Seq seq, bool is_freed) {
+  const BlockState old_state = table.GetState(offset);
+  table.SetBlock(offset, state, crc, seq);
+  added_block_count_ += (state != BlockState::kHole) - (old_state != BlockState::kHole);
+  if (is_freed || state == BlockState::kDamaged) return;
+  const auto frees_slot = [&](BlockState slot) {
+    return state != slot && (old_state == slot || old_state == BlockState::kDamaged);
   };
-  const bool is_overwrite = can_overwrite(0);
-  SlotRun run{table.GetBlock(range.offset).slot, 1};
-  for (; run.count < range.length / kBlockBytes; ++run.count) {
-    const Slot slot = table.GetBlock(range.offset + run.count * kBlockBytes).slot;
-    if (can_overwrite(run.count) != is_overwrite) break;
-    if (is_overwrite && slot != run.first + run.count) break;
-  }
-  return is_overwrite && !slots.ClaimPoolGrowth(run.count) ? run : slots.Allocate(run.count);
+  if (frees_slot(BlockState::kPrimarySlot)) AddBlock(old_primary_slots_, offset);
+  if (frees_slot(BlockState::kAlternateSlot)) AddBlock(old_alternate_slots_, offset);
 }
 
 Task<Status> ImageUpdate::WriteBlocks(uint64_t offset, VerifiedBytes blocks, Seq seq,
@@ -145,35 +127,35 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
   }
   CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
                             co_await GetTable(range.offset / kTablePageSpanBytes));
-  const auto is_corrupt = [&](uint64_t offset) {
-    const auto overlaps = [&](ByteRange corrupt) {
-      return corrupt.Overlaps({offset, kBlockBytes});
-    };
-    return std::ranges::any_of(blocks.corrupt_ranges, overlaps);
+  const auto select_state = [&](uint64_t offset) {
+    const ByteRange block{offset, kBlockBytes};
+    const auto overlaps_block = [&](ByteRange corrupt) { return corrupt.Overlaps(block); };
+    if (std::ranges::any_of(blocks.corrupt_ranges, overlaps_block)) return BlockState::kDamaged;
+    const bool keeps_primary_slot =
+        mode == UpdateMode::kAtomic && table->GetState(offset) == BlockState::kPrimarySlot;
+    return keeps_primary_slot ? BlockState::kAlternateSlot : BlockState::kPrimarySlot;
   };
   for (uint64_t offset = range.offset; offset < range.end();) {
-    if (is_corrupt(offset)) {
-      CLEAT_COVER("store_kept_block_marked_damaged");
-      AddSlot(discarded_slots_, SetBlock(*table, offset, {kDamagedSlot}, seq));
-      offset += kBlockBytes;
-      continue;
-    }
+    const BlockState state = select_state(offset);
     uint64_t end = offset + kBlockBytes;
-    while (end < range.end() && !is_corrupt(end)) end += kBlockBytes;
-    const SlotRun run = SelectSlots(*table, ByteRange::FromBounds(offset, end), mode);
-    const Buffer bytes = blocks.bytes.Slice(offset - range.offset, run.count * kBlockBytes);
-    CLEAT_CO_RETURN_IF_ERROR(co_await WriteFile(GetFileOffset(run.first), bytes, nullptr));
+    while (end < range.end() && select_state(end) == state) end += kBlockBytes;
+    if (state == BlockState::kDamaged) {
+      CLEAT_COVER("store_kept_block_marked_damaged");
+    } else {
+      const Buffer run = blocks.bytes.Slice(offset - range.offset, end - offset);
+      CLEAT_CO_RETURN_IF_ERROR(co_await WriteFile(GetFileOffset(offset, state), run, nullptr));
+    }
     // Readers follow the cached table, so it changes only after the data is in the file.
-    for (uint32_t index = 0; index < run.count; ++index, offset += kBlockBytes) {
-      const BlockEntry block{run.first + index, crcs[(offset - range.offset) / kBlockBytes]};
-      AddSlot(overwritten_slots_, SetBlock(*table, offset, block, seq));
+    for (; offset < end; offset += kBlockBytes) {
+      const uint32_t crc = crcs[(offset - range.offset) / kBlockBytes];
+      SetBlock(*table, offset, state, crc, seq, /*is_freed=*/false);
     }
   }
   co_return Status();
 }
 
 Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, UpdateMode mode) {
-  std::vector<SlotRun> unleased_slots;
+  const bool frees_now = mode == UpdateMode::kReplayable;
   uint64_t page_count = 0;
   for (uint64_t index = range.offset / kTablePageSpanBytes;
        index * kTablePageSpanBytes < range.end(); ++index) {
@@ -181,22 +163,16 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, UpdateMode mod
     CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table, co_await GetTable(index));
     const ByteRange part = range.Intersect({index * kTablePageSpanBytes, kTablePageSpanBytes});
     for (uint64_t offset = part.offset; offset < part.end(); offset += kBlockBytes) {
-      const Slot slot = SetBlock(*table, offset, {}, seq);
-      AddSlot(discarded_slots_, slot);
-      if (!image_.slots_->IsLeased(slot)) AddSlot(unleased_slots, slot);
+      SetBlock(*table, offset, BlockState::kHole, 0, seq, frees_now);
     }
     if (++page_count % kPagesPerSlice == 0) co_await EndSlice(image_.GetClock());
   }
-  if (mode == UpdateMode::kAtomic) co_return Status();
-  for (const SlotRun run : unleased_slots) CLEAT_CO_RETURN_IF_ERROR(co_await PunchSlots(run));
+  if (!frees_now || page_count == 0) co_return Status();
+  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await file_->PunchHole({GetFileOffset(range.offset, slot), range.length}));
+  }
   co_return Status();
-}
-
-Task<Status> ImageUpdate::PunchSlots(SlotRun run) {
-  const Status status =
-      co_await file_->PunchHole({GetFileOffset(run.first), run.count * kBlockBytes});
-  // Splitting an extent can need space. The slots then keep theirs, which is harmless.
-  co_return status.code() == StatusCode::kNoSpace ? Status() : status;
 }
 
 Task<Status> ImageUpdate::WriteFile(uint64_t file_offset, Buffer bytes, Semaphore::Permit permit) {
@@ -244,7 +220,7 @@ Task<Status> ImageUpdate::WriteTable() {
 }
 
 Task<Status> ImageUpdate::Commit() {
-  if (changed_pages_.empty()) co_return Status();
+  if (changed_pages_.empty() && !needs_recount_) co_return Status();
   if (needs_data_before_table_) CLEAT_CO_RETURN_IF_ERROR(co_await Sync());
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteTable());
   CLEAT_CO_RETURN_IF_ERROR(co_await Sync());
@@ -254,9 +230,9 @@ Task<Status> ImageUpdate::Commit() {
   }
   InstallPages();
   image_.summary_.allocated_bytes += added_block_count_ * kBlockBytes;
+  if (needs_recount_) CLEAT_CO_RETURN_IF_ERROR(co_await RecountBlocks());
   image_.was_interrupted_ = false;
-  CLEAT_CO_RETURN_IF_ERROR(co_await FreeOldSlots());
-  co_return found_damaged_sector_ ? co_await LoadSlots() : Status();
+  co_return co_await FreeOldSlots();
 }
 
 void ImageUpdate::InstallPages() {
@@ -269,43 +245,30 @@ void ImageUpdate::InstallPages() {
   }
 }
 
-Task<Status> ImageUpdate::LoadSlots() {
-  image_.slots_->Reset();
+Task<Status> ImageUpdate::RecountBlocks() {
   uint64_t block_count = 0;
   uint64_t page_count = 0;
   for (uint64_t index = 0; index < kTablePageCount; ++index) {
     if (!image_.IsMapped(index)) continue;
     CLEAT_CO_ASSIGN_OR_RETURN(const auto page, co_await image_.LoadPage(index));
     block_count += page->table.CountAllocatedBlocks();
-    for (uint64_t offset = 0; offset < kTablePageSpanBytes; offset += kBlockBytes) {
-      const Slot slot = page->table.GetBlock(offset).slot;
-      if (IsDataSlot(slot)) image_.slots_->AddTableReference(slot);
-    }
     if (++page_count % kPagesPerSlice == 0) co_await EndSlice(image_.GetClock());
   }
   image_.summary_.allocated_bytes = block_count * kBlockBytes;
-  image_.slots_->FinishLoad();
   co_return Status();
 }
 
 Task<Status> ImageUpdate::FreeOldSlots() {
-  SlotAllocator& slots = *image_.slots_;
+  if (old_primary_slots_.empty() && old_alternate_slots_.empty()) co_return Status();
   co_await readers_.WaitForEarlierOperations();
-  const auto remove_references = [&](const std::vector<SlotRun>& runs) {
-    std::vector<SlotRun> unreferenced;
-    for (const SlotRun run : runs) {
-      for (Slot slot = run.first; slot < run.first + run.count; ++slot) {
-        if (slots.RemoveTableReference(slot)) AddSlot(unreferenced, slot);
-      }
+  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
+    for (const ByteRange range :
+         slot == BlockState::kPrimarySlot ? old_primary_slots_ : old_alternate_slots_) {
+      const Status status =
+          co_await file_->PunchHole({GetFileOffset(range.offset, slot), range.length});
+      // Splitting an extent can need space. The slot then stays allocated, which is harmless.
+      if (!status.ok() && status.code() != StatusCode::kNoSpace) co_return status;
     }
-    return unreferenced;
-  };
-  for (const SlotRun run : remove_references(overwritten_slots_)) slots.AddToPool(run);
-  std::vector<SlotRun> unneeded = remove_references(discarded_slots_);
-  while (const std::optional<SlotRun> run = slots.TakeExcessRun()) unneeded.push_back(*run);
-  for (const SlotRun run : unneeded) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await PunchSlots(run));
-    slots.Free(run);
   }
   co_return Status();
 }
@@ -315,7 +278,6 @@ void ImageUpdate::Abort() {
   for (const auto& [index, page] : std::exchange(changed_pages_, {})) {
     image_.context_.pages.Erase({image_.id_, index});
   }
-  image_.slots_->Reset();
   image_.was_interrupted_ = true;
 }
 

@@ -38,8 +38,6 @@ class ImageUpdate {
   Task<Status> Begin();
   // Blocks that overlap `blocks.corrupt_ranges` become damaged.
   Task<Status> WriteBlocks(uint64_t offset, VerifiedBytes blocks, Seq seq, UpdateMode mode);
-  // Makes the table refer to `blocks` of a PlacedPayload, which start at `offset`.
-  Task<Status> AdoptBlocks(uint64_t offset, std::span<const BlockEntry> blocks, Seq seq);
   // With kReplayable it frees the space at once, and needs none.
   Task<Status> DiscardBlocks(ByteRange range, Seq seq, UpdateMode mode);
   // Makes the changes durable and updates the image's summary.
@@ -55,17 +53,15 @@ class ImageUpdate {
   Task<Status> Sync();
   Task<Result<TablePage*>> GetTable(uint64_t page_index);
   Task<Status> WriteWithinPage(ByteRange range, VerifiedBytes blocks, Seq seq, UpdateMode mode);
-  // Returns the slot that the block left, or kHoleSlot.
-  Slot SetBlock(TablePage& table, uint64_t offset, BlockEntry block, Seq seq);
-  // Returns the slots for one or more blocks from the start of `range`.
-  SlotRun SelectSlots(const TablePage& table, ByteRange range, UpdateMode mode);
-  Task<Status> PunchSlots(SlotRun run);
+  // `is_freed`: the block's slots need no punching.
+  void SetBlock(TablePage& table, uint64_t offset, BlockState state, uint32_t crc, Seq seq,
+                bool is_freed);
   // Returns consecutive pages from a changed one, and pins those among them that are unchanged.
   Pages SelectPagesForWrite(uint64_t first_index);
   Task<Status> WriteTable();
   Task<Status> WriteFile(uint64_t file_offset, Buffer bytes, Semaphore::Permit permit);
   void InstallPages();
-  Task<Status> LoadSlots();
+  Task<Status> RecountBlocks();
   Task<Status> FreeOldSlots();
 
   Image& image_;
@@ -77,12 +73,11 @@ class ImageUpdate {
   Semaphore::Permit page_permit_;
   // Holding a page pins it, so that no reader loads it from disk while it is being written.
   absl::btree_map<uint64_t, std::shared_ptr<CachedTablePage>> changed_pages_;
-  // The slots that blocks left. Readers and the table on disk may still refer to them.
-  std::vector<SlotRun> overwritten_slots_;
-  std::vector<SlotRun> discarded_slots_;
+  std::vector<ByteRange> old_primary_slots_;
+  std::vector<ByteRange> old_alternate_slots_;
   int64_t added_block_count_ = 0;
   bool needs_data_before_table_ = false;
-  bool found_damaged_sector_ = false;
+  bool needs_recount_ = false;
 };
 
 }  // namespace cleat

@@ -6,13 +6,6 @@
 #include "base/test_hooks.h"
 
 namespace cleat {
-namespace {
-
-// A smaller payload would save less than its log entry costs. A larger one has a large descriptor.
-constexpr uint64_t kMinPlacedBytes = 8 * kKiB;
-constexpr uint64_t kMaxPlacedBytes = 2 * kMiB;
-
-}  // namespace
 
 LocalReplica::LocalReplica(ReplicaContext& context, ReplicaSnapshot snapshot,
                            std::shared_ptr<LogEntry> snapshot_entry, std::string file_name)
@@ -25,29 +18,20 @@ LocalReplica::LocalReplica(ReplicaContext& context, ReplicaSnapshot snapshot,
              durable_.is_updating_image),
       is_created_(snapshot_entry_ != nullptr) {}
 
-void LocalReplica::RecoverRecord(RecordDescriptor descriptor, std::shared_ptr<LogEntry> entry) {
-  const RecordHeader& header = descriptor.header;
+void LocalReplica::RecoverRecord(const RecordHeader& header, std::shared_ptr<LogEntry> entry) {
   if (header.seq > durable_.checkpoint.seq && durable_.IsLive(header.epoch, header.seq)) {
-    context_.log.SetPlacedBytes(*entry, descriptor.blocks.size() * kBlockBytes);
     const std::shared_ptr<LoggedRecord> earlier = records_.GetLive(header.seq);
-    // It was copied forward and the tail had not advanced yet, or it was voided and logged again.
-    if (!earlier || ((!recovered_blocks_[header.seq].empty() || !entry->IsDamaged()) &&
-                     earlier->header == header)) {
-      if (earlier) records_.DropRecovered(*earlier);
-      records_.Add(
-          std::make_shared<LoggedRecord>(LoggedRecord{header, std::move(entry), nullptr, true}));
-      recovered_blocks_[header.seq] = std::move(descriptor.blocks);
+    if (!earlier) {
+      records_.Add(std::make_shared<LoggedRecord>(LoggedRecord{header, std::move(entry), true}));
       return;
     }
+    // It was copied forward, and the tail had not advanced yet.
+    if (!entry->IsDamaged() && earlier->header == header) std::swap(earlier->entry, entry);
   }
   context_.log.Release(*entry);
 }
 
 Status LocalReplica::FinishRecovery(bool has_image_file) {
-  // Only now, because a voided copy of a record may name slots that another record has taken since.
-  for (auto& [seq, blocks] : std::exchange(recovered_blocks_, {})) {
-    records_.GetLive(seq)->placed = image_.RecoverPayload(std::move(blocks));
-  }
   records_.AdvancePrefix();
   if (image_.HasContents() && !has_image_file) {
     return {StatusCode::kCorruptData, "its image file {} is missing", image_.GetFileName()};
@@ -164,39 +148,22 @@ Task<Status> LocalReplica::Append(Record record) {
   if (logged && logged->is_durable) return MakeCompletedTask(status);
   if (logged) return logged->waiters.emplace_back().GetTask();
 
-  RecordDescriptor descriptor{GetImageId(), header};
-  const auto placed = ShouldWriteOnce(header) ? image_.PlacePayload(record.payload) : nullptr;
-  if (placed) descriptor.blocks.assign(placed->GetBlocks().begin(), placed->GetBlocks().end());
-  auto entry = std::make_shared<LogEntry>(EncodeDescriptor(descriptor),
-                                          placed ? Buffer() : std::move(record.payload));
-  logged = std::make_shared<LoggedRecord>(LoggedRecord{header, entry, placed});
-  LogAppend append{.entry = std::move(entry),
-                   .on_completion = [self = shared_from_this(), logged,
-                                     token = log_writes_.BeginOperation()](const Status& result) {
-                     logged->is_durable = result.ok();
-                     self->records_.AdvancePrefix();
-                     self->RefreshState();
-                     for (const Promise<Status>& waiter : std::exchange(logged->waiters, {})) {
-                       waiter.Set(self->CheckUsable());
-                     }
-                   }};
-  if (placed) {
-    context_.log.AppendPlacedRecord(std::move(append), header.range.length,
-                                    image_.WritePayload(placed));
-  } else {
-    context_.log.AppendRecord(std::move(append));
-  }
+  auto entry = std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{GetImageId(), header}),
+                                          std::move(record.payload));
+  logged = std::make_shared<LoggedRecord>(LoggedRecord{header, entry});
   records_.Add(logged);
+  context_.log.AppendRecord(
+      {.entry = std::move(entry),
+       .on_completion = [self = shared_from_this(), logged,
+                         token = log_writes_.BeginOperation()](const Status& result) {
+         logged->is_durable = result.ok();
+         self->records_.AdvancePrefix();
+         self->RefreshState();
+         for (const Promise<Status>& waiter : std::exchange(logged->waiters, {})) {
+           waiter.Set(self->CheckUsable());
+         }
+       }});
   return logged->waiters.emplace_back().GetTask();
-}
-
-bool LocalReplica::ShouldWriteOnce(const RecordHeader& header) const {
-  const uint64_t payload_bytes = header.GetPayloadBytes();
-  // Recovery may return a staged record that was dropped, whose slots are reused by then.
-  return payload_bytes >= kMinPlacedBytes && payload_bytes <= kMaxPlacedBytes &&
-         WidenToBlocks(header.range) == header.range &&
-         context_.log.GetQueuedBytes() + payload_bytes > context_.write_once_queue_bytes &&
-         durable_.IsLive(header.epoch, header.seq) && next_.IsLive(header.epoch, header.seq);
 }
 
 Task<Status> LocalReplica::Seal(Epoch epoch) {
@@ -271,15 +238,6 @@ Task<Result<Record>> LocalReplica::ReadRecord(Epoch epoch, Seq seq) {
 }
 
 Task<Result<Record>> LocalReplica::LoadRecord(std::shared_ptr<LoggedRecord> record) {
-  if (record->placed) {
-    const OperationBarrier::Token token = reads_.BeginOperation();
-    ExtentMap overlay;
-    overlay.Insert({record->header.range, record});
-    const ChunkView view = MakeView(overlay);
-    CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await view.Read(record->header.range));
-    if (read.corrupt_ranges.empty()) co_return Record{record->header, std::move(read.bytes)};
-    co_return Status(StatusCode::kCorruptData, "record {} is damaged", record->header.seq);
-  }
   Result<Buffer> payload =
       co_await context_.log.ReadPayload(*record->entry, {0, record->header.GetPayloadBytes()});
   state_.is_damaged |= payload.status().code() == StatusCode::kCorruptData;

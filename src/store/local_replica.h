@@ -18,9 +18,8 @@ struct ReplicaContext {
   Log& log;
   ImageContext& images;
   CheckpointScheduler& scheduler;
-  TaskGroup& tasks;                     // Destroyed before the rest.
-  uint64_t write_once_queue_bytes = 0;  // See StoreOptions.
-  uint64_t unstable_bytes = 0;          // See RecordIndex.
+  TaskGroup& tasks;             // Destroyed before the rest.
+  uint64_t unstable_bytes = 0;  // See RecordIndex.
 };
 
 // StoredReplica on the shard's log and an image. It may outlive its store, but then only GetState
@@ -36,7 +35,7 @@ class LocalReplica final : public StoredReplica,
   // ---- For the store
 
   // Takes a recovered entry, or releases it if it is not needed.
-  void RecoverRecord(RecordDescriptor descriptor, std::shared_ptr<LogEntry> entry);
+  void RecoverRecord(const RecordHeader& header, std::shared_ptr<LogEntry> entry);
   // Call after the last RecoverRecord. Fails if a needed record or file is damaged or missing.
   Status FinishRecovery(bool has_image_file);
   // Whether its creation is durable.
@@ -104,7 +103,6 @@ class LocalReplica final : public StoredReplica,
 
   // In local_replica.cc: the log.
   Status CheckUsable() const;
-  bool ShouldWriteOnce(const RecordHeader& header) const;
   void RefreshState();
   // Logs `next_`, which becomes `durable_` on completion.
   Task<Status> SaveSnapshot(bool is_requested);
@@ -143,7 +141,6 @@ class LocalReplica final : public StoredReplica,
   Image image_;
   // The records above the checkpoint through `next_.applying_seq`. Every read overlays them.
   std::shared_ptr<const ExtentMap> applying_;
-  absl::btree_map<Seq, std::vector<BlockEntry>> recovered_blocks_;  // Until FinishRecovery.
   Seq retained_seq_ = UINT64_MAX;
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
   uint64_t failed_checkpoint_count_ = 0;

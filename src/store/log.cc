@@ -49,7 +49,7 @@ Log::Log(Runtime& runtime, LogFile file, uint64_t cache_bytes, std::vector<Recov
 }
 
 uint64_t Log::GetCharge(const LogEntry& entry) const {
-  return limits_.GetCharge(entry.GetEncodedBytes() + entry.placed_bytes_);
+  return limits_.GetCharge(entry.GetEncodedBytes());
 }
 
 void Log::AppendRecord(LogAppend append) {
@@ -57,31 +57,6 @@ void Log::AppendRecord(LogAppend append) {
   appended_bytes_ += std::max<uint64_t>(GetCharge(*append.entry), kBlockBytes);
   Lane& lane = append.entry->payload_bytes_ > kMaxSmallPayloadBytes ? bulk_lane_ : small_lane_;
   Enqueue(lane, std::move(append));
-}
-
-void Log::AppendPlacedRecord(LogAppend append, uint32_t placed_bytes, Task<Status> placement) {
-  LogEntry& entry = *append.entry;
-  entry.placed_bytes_ = placed_bytes;
-  appended_bytes_ += GetCharge(entry);
-  live_bytes_ += GetCharge(entry);
-  queued_bytes_ += entry.GetEncodedBytes() + placed_bytes;
-  tasks_.Add(EnqueueAfterPlacement(std::move(append), std::move(placement)));
-}
-
-Task<> Log::EnqueueAfterPlacement(LogAppend append, Task<Status> placement) {
-  // Locals, unlike parameters, are destroyed as soon as the coroutine finishes.
-  const Task<Status> owned_placement = std::move(placement);
-  if (const Status status = co_await owned_placement; !status.ok()) Fail(status);
-  queued_bytes_ -= append.entry->placed_bytes_;
-  small_lane_.queue.push_back(std::move(append));
-  ScheduleSubmission();
-}
-
-void Log::SetPlacedBytes(LogEntry& entry, uint32_t placed_bytes) {
-  const uint64_t old_charge = GetCharge(entry);
-  entry.placed_bytes_ = placed_bytes;
-  live_bytes_ += GetCharge(entry) - old_charge;
-  submitted_bytes_ += GetCharge(entry) - old_charge;
 }
 
 void Log::AppendMetadata(LogAppend append) { Enqueue(metadata_lane_, std::move(append)); }

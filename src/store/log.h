@@ -42,7 +42,6 @@ class LogEntry {
   std::string descriptor_;
   Buffer payload_;
   uint32_t payload_bytes_;
-  uint32_t placed_bytes_ = 0;    // Of a payload outside the log. Charged as if it were inside.
   uint32_t payload_offset_ = 0;  // In the data of `batch_`.
   Batch* batch_ = nullptr;       // Set while the entry is durable and not released.
   std::list<LogEntry*>::iterator cache_position_;  // Valid if `batch_` and `payload_` are set.
@@ -83,10 +82,6 @@ class Log {
   // order. Metadata entries become durable, and complete, in the order of the calls.
   void AppendRecord(LogAppend append);
   void AppendMetadata(LogAppend append);
-  // Appends a record once `placement` has made its payload of `placed_bytes` durable elsewhere.
-  void AppendPlacedRecord(LogAppend append, uint32_t placed_bytes, Task<Status> placement);
-  // For a recovered entry.
-  void SetPlacedBytes(LogEntry& entry, uint32_t placed_bytes);
   // Recovery may still return a released entry. Idempotent.
   void Release(LogEntry& entry);
 
@@ -128,7 +123,6 @@ class Log {
   };
 
   void Enqueue(Lane& lane, LogAppend append);
-  Task<> EnqueueAfterPlacement(LogAppend append, Task<Status> placement);
   void ScheduleSubmission();
   Task<> SubmitAfterYield();
   void SubmitLane(Lane& lane);

@@ -15,7 +15,7 @@
 namespace cleat {
 
 // Covers the log, its entries and the images.
-inline constexpr uint32_t kStoreFormatVersion = 2;
+inline constexpr uint32_t kStoreFormatVersion = 1;
 
 // Aligned for direct I/O.
 Buffer AllocateZeros(size_t size);

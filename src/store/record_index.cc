@@ -106,12 +106,6 @@ void RecordIndex::Release(LoggedRecord& record) {
   log_.Release(*record.entry);
 }
 
-void RecordIndex::DropRecovered(LoggedRecord& record) {
-  Release(record);
-  bytes_past_prefix_ -= record.header.GetPayloadBytes();
-  live_.erase(record.header.seq);
-}
-
 void RecordIndex::DropStaged(Predicate should_drop) {
   absl::erase_if(staged_, [&](const auto& staged) {
     if (!should_drop(*staged.second)) return false;

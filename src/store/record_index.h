@@ -46,8 +46,6 @@ class RecordIndex {
   void Reclassify();
   void Publish(const RecordPointer& record);
 
-  // Drops a live record before the first AdvancePrefix.
-  void DropRecovered(LoggedRecord& record);
   void DropStaged(Predicate should_drop);
   // Drops up to `max_count` records at or below `seq`. Returns whether any is left.
   bool DropCheckpointed(Seq seq, size_t max_count);

@@ -28,12 +28,6 @@ struct SnapshotHeader {
   uint32_t request_table_bytes = 0;
 };
 
-// Followed by a BlockEntry for each block of a placed payload.
-struct RecordPrefix {
-  uint64_t image_id = 0;
-  RecordHeader header;
-};
-
 template <FixedLayout T>
 std::string EncodeStruct(DescriptorType type, const T& value) {
   std::string bytes;
@@ -57,21 +51,13 @@ bool ConsumeArray(std::string_view& bytes, size_t count, std::vector<T>& values)
 bool IsValidSeq(Seq seq) { return seq < std::numeric_limits<int64_t>::max(); }
 
 std::optional<Descriptor> DecodeRecord(std::string_view bytes) {
-  const auto record = ConsumeStruct<RecordPrefix>(bytes);
+  const auto record = DecodeStruct<RecordDescriptor>(bytes);
   if (!record) return std::nullopt;
   const RecordHeader& header = record->header;
   const bool has_range = header.type == RecordType::kWrite || header.type == RecordType::kDiscard;
   const bool is_valid = header.range.FitsWithin(kChunkBytes) && IsValidSeq(header.seq) &&
                         has_range != header.range.empty();
-  if (!is_valid) return std::nullopt;
-  RecordDescriptor descriptor{record->image_id, header};
-  if (bytes.empty()) return descriptor;
-  const bool has_valid_blocks =
-      header.type == RecordType::kWrite &&
-      (header.range.offset | header.range.length) % kBlockBytes == 0 &&
-      ConsumeArray(bytes, header.range.length / kBlockBytes, descriptor.blocks) && bytes.empty() &&
-      std::ranges::all_of(descriptor.blocks, IsDataSlot, &BlockEntry::slot);
-  return has_valid_blocks ? std::optional<Descriptor>(std::move(descriptor)) : std::nullopt;
+  return is_valid ? record : std::nullopt;
 }
 
 std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
@@ -112,8 +98,7 @@ bool ReplicaSnapshot::IsLive(Epoch epoch, Seq seq) const {
 }
 
 std::string EncodeDescriptor(const RecordDescriptor& record) {
-  return EncodeStruct(DescriptorType::kRecord, RecordPrefix{record.image_id, record.header})
-      .append(ViewArrayBytes<BlockEntry>(record.blocks));
+  return EncodeStruct(DescriptorType::kRecord, record);
 }
 
 std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {

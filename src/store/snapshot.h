@@ -39,7 +39,6 @@ struct ReplicaSnapshot {
 struct RecordDescriptor {
   uint64_t image_id = 0;
   RecordHeader header;
-  std::vector<BlockEntry> blocks;  // Where the payload is, if it is not in the log.
 };
 
 struct DeletionDescriptor {

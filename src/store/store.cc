@@ -38,7 +38,7 @@ class LocalStore final : public Store {
              [this] { HandleFailure(); }),
         images_(runtime.clock, disk, options.cache_bytes),
         scheduler_(runtime.clock, log_, options.cache_bytes),
-        context_{log_, images_, scheduler_, tasks_, options.write_once_queue_bytes},
+        context_{log_, images_, scheduler_, tasks_},
         last_image_id_(log_.GetGeneration() << 32),
         failure_timer_(runtime.clock) {}
 
@@ -95,8 +95,7 @@ std::shared_ptr<LocalReplica> LocalStore::MakeReplica(ReplicaSnapshot snapshot,
 Status LocalStore::ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state) {
   std::optional<Descriptor> descriptor = DecodeDescriptor(entry->GetDescriptor());
   const auto* record = descriptor ? std::get_if<RecordDescriptor>(&*descriptor) : nullptr;
-  const bool has_payload = record != nullptr && record->blocks.empty();
-  const uint64_t payload_bytes = has_payload ? record->header.GetPayloadBytes() : 0;
+  const uint64_t payload_bytes = record != nullptr ? record->header.GetPayloadBytes() : 0;
   if (!descriptor || payload_bytes != entry->GetPayloadBytes()) {
     return {StatusCode::kCorruptData, "a log entry is malformed"};
   }
@@ -134,7 +133,7 @@ Status LocalStore::RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entrie
   }
   for (auto& [record, entry] : state.records) {
     if (const auto found = by_image_id.find(record.image_id); found != by_image_id.end()) {
-      found->second->RecoverRecord(std::move(record), std::move(entry));
+      found->second->RecoverRecord(record.header, std::move(entry));
     } else {
       log_.Release(*entry);
     }
@@ -225,7 +224,7 @@ Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) co
   const LogLimits& limits = log_.GetLimits();
   CLEAT_RETURN_IF_ERROR(log_.GetFailure());
   CLEAT_RETURN_IF_ERROR(limits.CheckPayloadBytes(payload_bytes));
-  const uint64_t charge = limits.GetCharge(payload_bytes + sizeof(RecordHeader));
+  const uint64_t charge = limits.GetCharge(payload_bytes + sizeof(RecordDescriptor));
   // Records without a payload get further, so that a discard can free a full disk.
   const uint64_t extra_bytes = payload_bytes == 0 ? limits.capacity_bytes / 32 : 0;
   if (log_.GetLiveBytes() + charge > limits.admission_limit_bytes + extra_bytes) {
@@ -248,7 +247,7 @@ Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) co
 
 bool LocalStore::HasReserveFor(uint64_t payload_bytes) const {
   const LogLimits& limits = log_.GetLimits();
-  const uint64_t charge = limits.GetCharge(payload_bytes + sizeof(RecordHeader));
+  const uint64_t charge = limits.GetCharge(payload_bytes + sizeof(RecordDescriptor));
   // Copy-forward leaves up to 1/32 of the log unreclaimed.
   return log_.GetLiveBytes() + charge + limits.capacity_bytes / 32 <= limits.record_limit_bytes;
 }

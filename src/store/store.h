@@ -15,9 +15,6 @@ struct StoreOptions {
   uint32_t shard_index = 0;  // The shards of a chunkserver share one directory.
   uint64_t log_bytes = 512 * kMiB;
   uint64_t cache_bytes = 64 * kMiB;  // Payloads kept in memory until they are checkpointed.
-  // An aligned payload bypasses the log if more than this many bytes, with it, wait for the disk.
-  // That halves the bytes written, and takes two durable writes in series.
-  uint64_t write_once_queue_bytes = 128 * kKiB;
 };
 
 struct StoreStats {

@@ -76,8 +76,6 @@ std::vector<Setting> ListSettings(ChunkserverConfig& config) {
   ShardOptions& shard = config.options.shard;
   return {{"shards", &config.shard_count, "Shards for each chunkserver"},
           {"log_size", &store.log_bytes, "Write-ahead log size for each shard"},
-          {"write_once_queue_size", &store.write_once_queue_bytes,
-           "Queued bytes above which payloads bypass the log"},
           {"cache_size", &store.cache_bytes, "Memory for logged payloads, for each shard"},
           {"copy_rate", &shard.copy_bytes_per_second, "Rebuild bytes per second for each shard"},
           {"scrub_interval", &shard.scrub_interval, "Interval between scrubs of a chunk"},

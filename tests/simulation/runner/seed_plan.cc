@@ -21,7 +21,6 @@ ClusterOptions DrawClusterOptions(Random& random) {
   options.controller.balance_interval = random.DrawChoice<Duration>({1s, 10s});
   options.store.log_bytes = random.DrawChoice({1, 1, 1, 2}) * kMiB;
   options.store.cache_bytes = random.DrawChoice({16 * kKiB, 64 * kKiB, 256 * kKiB, 4 * kMiB});
-  options.store.write_once_queue_bytes = random.DrawChoice({0 * kKiB, 32 * kKiB});
   options.shard.copy_bytes_per_second = random.DrawChoice({1 * kMiB, 8 * kMiB, 128 * kMiB});
   options.shard.scrub_interval = random.DrawChoice<Duration>({4s, 24h, 24h});
   return options;

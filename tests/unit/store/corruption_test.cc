@@ -60,7 +60,7 @@ class CorruptionTest : public StoreFixture {
 
 TEST_F(CorruptionTest, DamagedBlockIsReportedAndOthersAreServed) {
   WriteImageContents();
-  GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(1) + 5000);
+  GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(5000, BlockState::kPrimarySlot));
   EXPECT_EQ(Read({4095, 2}), kCorrupt);
   EXPECT_TRUE(Read({0, 4096}) == contents_.substr(0, 4096));
   EXPECT_EQ(FindCorruptRanges(), (std::vector<ByteRange>{{4096, 4096}}));
@@ -72,7 +72,7 @@ TEST_F(CorruptionTest, DamagedBlockIsReportedAndOthersAreServed) {
 
 TEST_F(CorruptionTest, ReadThatOverlapsDiskFailureReportsTheFailure) {
   WriteImageContents();
-  GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(1));
+  GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(0, BlockState::kPrimarySlot));
   GetDrive().SetFilter(
       [](const DiskOperation& operation) { return operation.type == DiskOperationType::kRead; });
   Task<Result<Buffer>> read = replica_->Read({0, 1});
@@ -84,7 +84,7 @@ TEST_F(CorruptionTest, ReadThatOverlapsDiskFailureReportsTheFailure) {
 
 TEST_F(CorruptionTest, PartialWriteDoesNotLaunderDamage) {
   WriteImageContents();
-  GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(1) + 100);
+  GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(100, BlockState::kPrimarySlot));
   for (int round = 0; round < 2; ++round) {
     Write(2000, "new");
     EXPECT_EQ(Read({2000, 3}), "new");
@@ -127,7 +127,7 @@ TEST_F(CorruptionTest, UnreadableTablePageIsDamageAndCanBeRepaired) {
 
 TEST_F(CorruptionTest, ZeroedBlockIsNotHole) {
   WriteImageContents();
-  const uint64_t index = GetFileOffset(1) / kBlockBytes;
+  const uint64_t index = GetFileOffset(0, BlockState::kPrimarySlot) / kBlockBytes;
   GetDrive().FindFile(store_.GetImageFileName())->SetBlock(index, {}, /*durable=*/true);
   EXPECT_EQ(Read({0, 1}), kCorrupt);
 }
@@ -237,7 +237,7 @@ TEST_F(CorruptionTest, StaleSuperblockFailsRecovery) {
 
 TEST_F(CorruptionTest, UnknownVersionIsRefused) {
   std::string block(GetLog().GetBlock(0).data.view());
-  block[12] = 3;
+  block[12] = 2;
   const uint32_t crc = ComputeCrc32c(std::string_view(block).substr(12, 496));
   std::ranges::copy(ViewBytes(crc), block.begin() + 8);
   GetLog().SetBlock(0, FileBlock::CopyFrom(block.data()), /*durable=*/true);

@@ -38,7 +38,7 @@ TEST_F(CostTest, RandomPageWritesOverWholeChunk) {
              static_cast<double>(log_operation_count) / kWriteCount,
              static_cast<double>(image_operation_count) / kWriteCount, image_bytes / kWriteCount);
   EXPECT_LT(log_operation_count, kWriteCount * 102 / 100);
-  EXPECT_LT(image_operation_count, kWriteCount * 150 / 100);
+  EXPECT_LT(image_operation_count, kWriteCount * 130 / 100);
   EXPECT_LT(image_bytes, kWriteCount * kPageBytes * 3 / 2);
 }
 

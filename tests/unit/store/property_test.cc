@@ -20,10 +20,8 @@ class PropertyRun {
   explicit PropertyRun(uint64_t seed)
       : simulation_(seed),
         random_(simulation_.GetRandom()),
-        store_(simulation_,
-               {.log_bytes = random_.DrawChoice({kMiB, kMiB, 2 * kMiB}),
-                .cache_bytes = random_.DrawChoice({0 * kKiB, 64 * kKiB, 4 * kMiB}),
-                .write_once_queue_bytes = random_.DrawChoice({0 * kKiB, 0 * kKiB, 32 * kKiB})}),
+        store_(simulation_, {.log_bytes = random_.DrawChoice({kMiB, kMiB, 2 * kMiB}),
+                             .cache_bytes = random_.DrawChoice({0 * kKiB, 64 * kKiB, 4 * kMiB})}),
         source_(simulation_, {.log_bytes = 2 * kMiB, .cache_bytes = kMiB}) {
     for (const ChunkId chunk : {kChunk, kOtherChunk}) {
       drivers_.emplace_back(simulation_, store_, source_, chunk);
@@ -144,7 +142,7 @@ TEST(StorePropertyTest, MatchesReferenceModelAcrossCrashes) {
         "store_ignored_block_of_earlier_generation", "store_read_payload_from_log",
         "store_recovered_interrupted_checkpoint", "store_resumed_interrupted_image_update",
         "store_retried_checkpoint", "store_overrode_retention", "store_append_waited_for_log_space",
-        "store_log_full", "store_failed", "store_wrote_payload_once"}) {
+        "store_log_full", "store_failed"}) {
     EXPECT_GT(GetTestHooks().coverage_counts[path], 0) << path << " was not reached";
   }
 #endif

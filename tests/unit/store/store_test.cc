@@ -142,15 +142,6 @@ TEST_F(StoreTest, CheckpointCoalescesRewrittenTail) {
   EXPECT_EQ(operation_count_, 3);  // The whole blocks, the last block, and the table page.
 }
 
-TEST_F(StoreTest, BulkOverwritesAreWrittenOnceAndSurviveRestart) {
-  for (uint64_t index = 0; index < 20; ++index) Write(0, MakeBytes(index, 256 * kKiB));
-  const StoreStats before = store_->GetStats();
-  for (uint64_t index = 20; index < 40; ++index) Write(0, MakeBytes(index, 256 * kKiB));
-  EXPECT_LT(store_->GetStats().log_bytes_written - before.log_bytes_written, 20 * 128 * kKiB);
-  Restart();
-  EXPECT_TRUE(Read({0, 256 * kKiB}) == MakeBytes(39, 256 * kKiB));
-}
-
 TEST_F(StoreTest, ReadTakesOneIo) {
   Write(0, MakeBytes(1, 64 * kKiB));
   RunCheckpoint();
