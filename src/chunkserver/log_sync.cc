@@ -11,7 +11,9 @@ namespace {
 constexpr Duration kTransferTimeout = 2s;
 constexpr size_t kMaxRecordsPerStep = 512;
 constexpr uint32_t kBackgroundCopyStepBytes = 512 * kKiB;
-constexpr uint32_t kUrgentCopyStepBytes = 2 * kMiB;
+constexpr ImagePrefetcher::Limits kUrgentCopyLimits = {.max_read_bytes = 8 * kMiB, .depth = 3};
+// Of ShardContext::urgent_transfers, of which a fetch takes one.
+constexpr uint64_t kUrgentCopyStepUnits = 4;
 
 // Returns the first records of `runs` that are not logged, staged or pending.
 LogRuns ListAbsent(const StoredReplica& stored, const LogRuns& runs) {
@@ -52,6 +54,16 @@ std::vector<Record> MakeNoops(ChunkId chunk, const MergedLog& log, const LogRuns
 }
 
 }  // namespace
+
+template <typename Request, typename Body>
+Task<Result<Packet<Body>>> LogSync::CallSource(const SyncSource& source,
+                                               Method<Request, Body> method,
+                                               std::type_identity_t<Packet<Request>> request) {
+  Result<Packet<Body>> response = co_await replica_.GetContext().rpc.Call(
+      source.channel, method, std::move(request), replica_.ScaleSyncTimeout(kTransferTimeout));
+  if (response.status().code() == StatusCode::kTimeout) replica_.DoubleSyncTimeouts();
+  co_return response;
+}
 
 Task<Status> LogSync::StartEpoch(MergedLog log) {
   StoredReplica& stored = replica_.GetStored();
@@ -104,7 +116,7 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
   }
 
   const Seq last_missing_seq = missing.back().last_seq;
-  Semaphore::Permit permit = co_await AcquireTransfer();
+  Semaphore::Permit permit = co_await AcquireTransfer(/*urgent_units=*/1);
   Result<std::vector<Record>> records = co_await FetchRecords(std::move(missing));
   permit.reset();
   if (records.status().code() == StatusCode::kNotFound) co_return co_await CopyImage();
@@ -126,12 +138,10 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
 Task<Result<std::vector<Record>>> LogSync::FetchRecords(LogRuns runs) {
   Status failure(StatusCode::kNotFound);
   for (const SyncSource& source : std::vector(sources_)) {
-    const auto response = co_await replica_.GetContext().rpc.Call(
-        source.channel, kFetch,
-        {.body = GetAddress(source), .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(runs))},
-        replica_.ScaleSyncTimeout(kTransferTimeout));
+    const auto response = co_await CallSource(
+        source, kFetch,
+        {.body = GetAddress(source), .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(runs))});
     if (!response.ok()) {
-      if (response.status().code() == StatusCode::kTimeout) replica_.DoubleSyncTimeouts();
       if (response.status().code() != StatusCode::kNotFound) failure = response.status();
       continue;
     }
@@ -182,8 +192,7 @@ Task<Status> LogSync::CopyImage() {
 Task<Status> LogSync::BeginCopy(SyncSource source) {
   CLEAT_CO_ASSIGN_OR_RETURN(
       const Packet<BeginCopyResponse> response,
-      co_await replica_.GetContext().rpc.Call(
-          source.channel, kBeginCopy, {{GetAddress(source), replica_.GetId()}}, kTransferTimeout));
+      co_await CallSource(source, kBeginCopy, {{GetAddress(source), replica_.GetId()}}));
   std::optional<RequestTable> requests = RequestTable::Decode(response.payload.view());
   if (!requests) co_return Status(StatusCode::kInvalidArgument, "malformed request table");
   if (CLEAT_MUTATION("copy_without_request_table")) {
@@ -198,48 +207,57 @@ Task<Status> LogSync::BeginCopy(SyncSource source) {
 Task<Status> LogSync::CopyBlocks(SyncSource source) {
   const std::optional<CopyProgress> progress = replica_.GetState().copy;
   if (!progress) co_return Status(StatusCode::kConflict, "the copy has ended");
-  ReadImageRequest request{.address = GetAddress(source),
-                           .range = ByteRange::FromBounds(progress->next_offset, kChunkBytes),
-                           .min_checkpoint_seq = progress->target_seq,
-                           .changed_after = replica_.GetState().checkpoint_seq};
-  // The next read overlaps the present write.
-  Task<Result<ImageBlocks>> read;
-  if (!request.range.empty()) read = ReadBlocks(source, request);
-  while (!request.range.empty()) {
-    CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks, co_await read);
-    if (blocks.range.offset > request.range.offset || blocks.range.end() <= request.range.offset) {
-      co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
-    }
-    request.range = ByteRange::FromBounds(blocks.range.end(), kChunkBytes);
-    if (!request.range.empty()) read = ReadBlocks(source, request);
+  const ReadImageRequest request{.address = GetAddress(source),
+                                 .min_checkpoint_seq = progress->target_seq,
+                                 .changed_after = replica_.GetState().checkpoint_seq};
+  ImagePrefetcher prefetcher(progress->next_offset, [&](ByteRange range, uint32_t max_read_bytes) {
+    ReadImageRequest step_request = request;
+    step_request.range = range;
+    step_request.max_read_bytes = max_read_bytes;
+    return ReadBlocks(source, step_request);
+  });
+  while (!prefetcher.IsFinished()) {
+    CLEAT_CO_ASSIGN_OR_RETURN(ImagePrefetcher::Step step,
+                              co_await prefetcher.ReadNext(GetCopyLimits()));
     CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
-        [&](StoredReplica& stored) { return stored.WriteImage(std::move(blocks)); }));
+        [&](StoredReplica& stored) { return stored.WriteImage(std::move(step.blocks)); }));
     ++step_count_;
   }
   if (CLEAT_MUTATION("copy_takes_final_checkpoint") && (co_await BeginCopy(source)).ok()) {
-    request = {.address = request.address,
-               .range = {0, kChunkBytes},
-               .min_checkpoint_seq = replica_.GetState().copy->target_seq,
-               .changed_after = UINT64_MAX};
-    CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks, co_await ReadBlocks(source, request));
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica_.GetStored().WriteImage(std::move(blocks)));
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        ImagePrefetcher::Step step,
+        co_await ReadBlocks(source, {.address = request.address,
+                                     .range = {0, kChunkBytes},
+                                     .min_checkpoint_seq = replica_.GetState().copy->target_seq,
+                                     .changed_after = UINT64_MAX,
+                                     .max_read_bytes = kBackgroundCopyStepBytes}));
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica_.GetStored().WriteImage(std::move(step.blocks)));
   }
   co_return co_await replica_.ChangeImage(&StoredReplica::FinishCopy);
 }
 
-Task<Result<ImageBlocks>> LogSync::ReadBlocks(SyncSource source, ReadImageRequest request) {
+ImagePrefetcher::Limits LogSync::GetCopyLimits() const {
+  if (is_urgent_) return kUrgentCopyLimits;
+  // Small steps delay foreground writes less, but cannot reach the rates of later rounds.
+  return {.max_read_bytes = kBackgroundCopyStepBytes << std::min(copy_round_count_, 3U)};
+}
+
+Task<Result<ImagePrefetcher::Step>> LogSync::ReadBlocks(SyncSource source,
+                                                        ReadImageRequest request) {
   ShardContext& context = replica_.GetContext();
-  Semaphore::Permit permit = co_await AcquireTransfer();
-  request.max_read_bytes = is_urgent_ ? kUrgentCopyStepBytes : kBackgroundCopyStepBytes;
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      Packet<ImageHeader> response,
-      co_await context.rpc.Call(source.channel, kReadImage, {request}, kTransferTimeout));
-  permit.reset();
-  context.metrics.copied_bytes += response.payload.size();
-  // Each further round may go twice as fast, so the copy overtakes any write rate.
-  const uint64_t charged_bytes = response.payload.size() >> std::min(copy_round_count_, 16U);
-  if (!is_urgent_) co_await context.copy_rate.Consume(charged_bytes);
-  co_return DecodeImage(response.body, std::move(response.payload));
+  Semaphore::Permit permit = co_await AcquireTransfer(kUrgentCopyStepUnits);
+  Result<Packet<ImageHeader>> response = co_await CallSource(source, kReadImage, {request});
+  CLEAT_CO_RETURN_IF_ERROR(response);
+  context.metrics.copied_bytes += response->payload.size();
+  if (!is_urgent_) {
+    permit.reset();
+    // Each further round may go twice as fast, so the copy overtakes any write rate.
+    co_await context.copy_rate.Consume(response->payload.size() >>
+                                       std::min(copy_round_count_, 16U));
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
+                            DecodeImage(response->body, std::move(response->payload)));
+  co_return ImagePrefetcher::Step{std::move(blocks), std::move(permit)};
 }
 
 Task<Status> LogSync::AbortCopy() {
@@ -247,9 +265,10 @@ Task<Status> LogSync::AbortCopy() {
   return replica_.ChangeImage(&StoredReplica::AbortCopy);
 }
 
-Task<Semaphore::Permit> LogSync::AcquireTransfer() {
+Task<Semaphore::Permit> LogSync::AcquireTransfer(uint64_t urgent_units) {
   ShardContext& context = replica_.GetContext();
-  return (is_urgent_ ? context.urgent_transfers : context.background_transfers).Acquire();
+  return is_urgent_ ? context.urgent_transfers.Acquire(urgent_units)
+                    : context.background_transfers.Acquire();
 }
 
 ReplicaAddress LogSync::GetAddress(const SyncSource& source) const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "chunkserver/image_prefetcher.h"
 #include "chunkserver/replica.h"
 
 namespace cleat {
@@ -42,9 +43,13 @@ class LogSync {
   Task<Status> CopyImage();
   Task<Status> BeginCopy(SyncSource source);
   Task<Status> CopyBlocks(SyncSource source);
-  Task<Result<ImageBlocks>> ReadBlocks(SyncSource source, ReadImageRequest request);
+  ImagePrefetcher::Limits GetCopyLimits() const;
+  Task<Result<ImagePrefetcher::Step>> ReadBlocks(SyncSource source, ReadImageRequest request);
   Task<Status> AbortCopy();
-  Task<Semaphore::Permit> AcquireTransfer();
+  Task<Semaphore::Permit> AcquireTransfer(uint64_t urgent_units);
+  template <typename Request, typename Body>
+  Task<Result<Packet<Body>>> CallSource(const SyncSource& source, Method<Request, Body> method,
+                                        std::type_identity_t<Packet<Request>> request);
   ReplicaAddress GetAddress(const SyncSource& source) const;
 
   Replica& replica_;
