@@ -252,8 +252,9 @@ Task<Result<ImagePrefetcher::Step>> LogSync::ReadBlocks(SyncSource source,
   if (!is_urgent_) {
     permit.reset();
     // Each further round may go twice as fast, so the copy overtakes any write rate.
-    co_await context.copy_rate.Consume(response->payload.size() >>
-                                       std::min(copy_round_count_, 16U));
+    const uint64_t charged_bytes = response->payload.size() >> std::min(copy_round_count_, 16U);
+    co_await context.copy_rate.Consume(charged_bytes * 100 /
+                                       (100 + context.extra_copy_rate_percent));
   }
   CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
                             DecodeImage(response->body, std::move(response->payload)));

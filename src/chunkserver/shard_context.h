@@ -34,6 +34,7 @@ struct ShardContext {
   LanePool lanes;
   VolumeTable volumes;
   Instant lease_expiry = Instant::min();
+  uint64_t extra_copy_rate_percent = 0;
   ShardCounters metrics;
 
   ByteBudget waiting_requests{128 * kMiB};  // Held by a primary, not yet admitted.

@@ -232,6 +232,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_metadata_version(context.transactions.GetVersion());
   response.set_clock_ns(context.Now().time_since_epoch().count());
   response.set_lease_duration_ns(context.options.lease_duration.count());
+  response.set_extra_copy_rate_percent(context.extra_copy_rate_percent);
   response.set_is_lease_renewed(RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
   response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));

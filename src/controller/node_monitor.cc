@@ -20,6 +20,15 @@ constexpr uint64_t kSlowLatencyFactor = 8;
 constexpr Duration kSlowOnsetDelay = 2500ms;
 constexpr Duration kSlowRecoveryDelay = 30s;
 
+// A higher rate would cost the receiver's foreground writes too much. Coarse steps limit the number
+// of heartbeats that announce a change.
+constexpr uint32_t kMaxExtraCopyRatePercent = 100;
+constexpr uint32_t kCopyRateStepPercent = 25;
+
+bool IsReceivingBlocks(const NodeState* node) {
+  return node->usage.incoming_copy_cost >= kCopySlotCost;
+}
+
 }  // namespace
 
 NodeMonitor::NodeMonitor(LeaderContext& context) : context_(context), last_tick_at_(context.Now()) {
@@ -39,6 +48,7 @@ void NodeMonitor::Tick() {
   }
   UpdateAbsence(now);
   UpdateSlowness(now);
+  UpdateCopyRate();
 }
 
 void NodeMonitor::HandleDisconnect(const Channel& channel) {
@@ -124,6 +134,21 @@ void NodeMonitor::UpdateSlowness(Instant now) {
       node->is_slow = is_slow;
       context_.state.QueueForReview(*node);
     }
+  }
+}
+
+// A chunk has one receiver, so the last copies of a rebuild leave most receivers idle. The others
+// take over their budget, and the cluster's total stays within its earlier peak.
+void NodeMonitor::UpdateCopyRate() {
+  const std::vector<NodeState*>& nodes = context_.state.GetNodes();
+  const auto count = static_cast<uint32_t>(std::ranges::count_if(nodes, IsReceivingBlocks));
+  peak_receiver_count_ = count == 0 ? 0 : std::max(peak_receiver_count_, count);
+  const uint32_t idle_percent = 100 * (peak_receiver_count_ - count) / std::max(count, 1U);
+  const uint32_t percent =
+      std::min(idle_percent - idle_percent % kCopyRateStepPercent, kMaxExtraCopyRatePercent);
+  if (std::exchange(context_.extra_copy_rate_percent, percent) == percent) return;
+  for (NodeState* node : nodes) {
+    if (IsReceivingBlocks(node)) context_.state.RequestHeartbeat(*node);
   }
 }
 

@@ -21,11 +21,13 @@ class NodeMonitor {
   void MarkDown(NodeState& node);
   void UpdateAbsence(Instant now);
   void UpdateSlowness(Instant now);
+  void UpdateCopyRate();
   void FinishRemoval(NodeState& node);
   Task<> StorePositions(NodeState& node);
 
   LeaderContext& context_;
   Instant last_tick_at_;
+  uint32_t peak_receiver_count_ = 0;  // Since no node last received blocks.
   TaskGroup tasks_;
 };
 

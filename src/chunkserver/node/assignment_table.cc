@@ -18,6 +18,7 @@ Result<AssignmentTable::Changes> AssignmentTable::Apply(const proto::HeartbeatRe
   Changes changes;
   AssignmentUpdate common{.version = response.assignment_version(),
                           .is_complete = response.is_complete()};
+  common.extra_copy_rate_percent = response.extra_copy_rate_percent();
   if (response.has_revoked()) {
     const auto& ids = response.revoked().credential_ids();
     common.revoked_credentials.emplace(ids.begin(), ids.end());
