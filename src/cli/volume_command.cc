@@ -3,6 +3,7 @@
 #include "base/parse.h"
 #include "cli/admin_session.h"
 #include "cli/report.h"
+#include "cli/volume_force_recover.h"
 #include "cli/volume_verify.h"
 #include "rpc/admin_methods.h"
 #include "rpc/volume_limits.h"
@@ -188,6 +189,7 @@ void DefineVolume(Command cleat) {
       .Require();
   DefineLimit(volume, options);
   add_command("delete", "Delete a volume and its data", DeleteVolume);
+  DefineForceRecover(volume);
   const Command verify = add_command(
       "verify", "Succeed only if every chunk's three replicas are identical", CompareReplicas);
   verify.AddOption("--timeout", options.verify.timeout,

@@ -70,11 +70,16 @@ bool IsDeclaredLost(const NodeState& node) {
   return (node.IsBeingRemoved() || node.IsRemoved()) && !node.HasRunningShards();
 }
 
+bool IsMemberLost(const ChunkState& chunk, uint8_t index) {
+  return !IsReplicaIntact(chunk, index) || IsDeclaredLost(*chunk.nodes[index]);
+}
+
 uint8_t GetRequiredMemberMask(const ChunkState& chunk) {
+  if (chunk.record.IsForcedRecovery()) return chunk.record.required_member_mask;
   uint8_t mask = 0;
   for (uint8_t index = 0; chunk.record.required_member_mask != 0 && index < kReplicaCount;
        ++index) {
-    if (IsReplicaIntact(chunk, index) && !IsDeclaredLost(*chunk.nodes[index])) mask |= 1U << index;
+    if (!IsMemberLost(chunk, index)) mask |= 1U << index;
   }
   return mask;
 }

@@ -30,6 +30,8 @@ bool CanCommunicate(const NodeState& first, const NodeState& second);
 
 // The administrator has removed the node, and it does not run.
 bool IsDeclaredLost(const NodeState& node);
+// The member's replica is destroyed, or its node is declared lost.
+bool IsMemberLost(const ChunkState& chunk, uint8_t index);
 // Returns the next grant's ChunkRecord::required_member_mask. If the chunk has not served since a
 // restore, it has every member that is not known to be lost.
 uint8_t GetRequiredMemberMask(const ChunkState& chunk);

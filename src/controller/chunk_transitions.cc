@@ -64,7 +64,21 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
   return true;
 }
 
-void FinishRestore(LeaderContext& context, ChunkState& chunk) {
+void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, uint8_t survivor_index,
+                        const Copyset& copyset) {
+  ChunkRecord record = chunk.record;
+  record.RemoveLearner();
+  for (size_t offset = 1; offset < kReplicaCount; ++offset) {
+    record.replicas[(survivor_index + offset) % kReplicaCount] =
+        MakeReplica(context, *copyset[offset]);
+  }
+  record.required_member_mask = ChunkRecord::kForcedRecoveryBit | 1U << survivor_index;
+  SetGrant(context, record, survivor_index, *copyset[0]);
+  NodeState* deposed = chunk.GetPrimary() == copyset[0] ? nullptr : chunk.GetPrimary();
+  context.writer.WriteChunk(chunk, record, deposed);
+}
+
+void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk) {
   ChunkRecord record = chunk.record;
   record.required_member_mask = 0;
   context.writer.WriteChunk(chunk, record);

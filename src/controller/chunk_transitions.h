@@ -13,9 +13,13 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
 // Grants the next epoch, which changes the membership if the learner is ready (M1). Returns false
 // if no member could serve it.
 bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk);
+// Gives up every member but `survivor_index` for new replicas on the last two nodes of `copyset`.
+// Acknowledged writes that the survivor lacks are lost.
+void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, uint8_t survivor_index,
+                        const Copyset& copyset);
 
-// For a restored chunk that serves: two members have now started from the merge of all three logs.
-void FinishRestore(LeaderContext& context, ChunkState& chunk);
+// For a chunk that serves: two members have now started from a merge of the required logs.
+void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk);
 // Asks the primary to release its grant. `successor_index` may be the primary's own.
 void RequestHandover(LeaderContext& context, ChunkState& chunk, uint8_t successor_index);
 

@@ -62,6 +62,18 @@ std::optional<Copyset> SelectExistingCopyset(const ClusterState& state, NodeStat
   return best;
 }
 
+// The nodes that already form a copyset with `first` and `second`.
+absl::InlinedVector<NodeId, 8> FindThirdNodes(const NodeState& first, const NodeState& second) {
+  absl::InlinedVector<NodeId, 8> nodes;
+  for (const auto& [pair, chunk_count] : first.usage.copysets) {
+    if (pair.first == second.id) nodes.push_back(pair.second);
+    if (pair.second == second.id) nodes.push_back(pair.first);
+  }
+  return nodes;
+}
+
+}  // namespace
+
 std::optional<Copyset> SelectNewCopyset(const ClusterState& state, NodeState& anchor) {
   Copyset copyset{&anchor};
   for (size_t size = 1; size < kReplicaCount; ++size) {
@@ -88,18 +100,6 @@ std::optional<Copyset> SelectNewCopyset(const ClusterState& state, NodeState& an
   }
   return copyset;
 }
-
-// The nodes that already form a copyset with `first` and `second`.
-absl::InlinedVector<NodeId, 8> FindThirdNodes(const NodeState& first, const NodeState& second) {
-  absl::InlinedVector<NodeId, 8> nodes;
-  for (const auto& [pair, chunk_count] : first.usage.copysets) {
-    if (pair.first == second.id) nodes.push_back(pair.second);
-    if (pair.second == second.id) nodes.push_back(pair.first);
-  }
-  return nodes;
-}
-
-}  // namespace
 
 int64_t GetReplicaWeight(const ChunkState& chunk) {
   return kEmptyReplicaWeight + static_cast<int64_t>(chunk.allocated_bytes);

@@ -20,6 +20,8 @@ size_t CountAcceptingRacks(const ClusterState& state);
 
 // Returns three nodes on three racks, or nothing if fewer racks accept replicas.
 std::optional<Copyset> SelectCopyset(const ClusterState& state);
+// The same, with `anchor` as the first node, and without regard to existing copysets.
+std::optional<Copyset> SelectNewCopyset(const ClusterState& state, NodeState& anchor);
 
 struct ReplacementTarget {
   NodeState* node = nullptr;  // Null if no node is eligible.

@@ -155,7 +155,7 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
   }
   if (record.successor_index != kNoIndex || !IsServing(chunk)) return;
   if (record.required_member_mask != 0) {
-    FinishRestore(context_, chunk);
+    ClearRequiredMembers(context_, chunk);
   } else if (const std::optional<uint8_t> successor = SelectEvacuationTarget(chunk)) {
     RequestHandover(context_, chunk, *successor);
   } else if (record.HasLearner()) {

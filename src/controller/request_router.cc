@@ -1,5 +1,6 @@
 #include "controller/request_router.h"
 
+#include "controller/forced_recovery.h"
 #include "controller/node_service.h"
 #include "controller/registration_service.h"
 #include "controller/volume_service.h"
@@ -107,6 +108,7 @@ void ServeNodeMethods(Router& router) {
 void ServeVolumeMethods(Router& router) {
   router.ServeChange(kOpenVolume, OpenVolume);
   router.ServeQuery(kGetRoutes, GetRoutes);
+  router.ServeChange(kForceRecovery, ForceRecovery);
   router.ServeChange(kCreateVolume, CreateVolume);
   router.ServeChange(kResizeVolume, ResizeVolume);
   router.ServeChange(kLimitVolume, LimitVolume);

@@ -59,7 +59,7 @@ void AddChunkHealth(const ClusterState& state, const RestoreVerifier& verifier,
   uint64_t unavailable_count =
       report(ChunkHealth::kQuorumLost,
              "have lost two of their three replicas, and the third may lack acknowledged writes; "
-             "keep that disk, and restore the volume from the database's backup");
+             "restore the volume from the database's backup, or see `cleat volume force-recover`");
   unavailable_count += report(ChunkHealth::kUnverified, DescribeVerification(verifier));
   unavailable_count += report(ChunkHealth::kUnavailable,
                               "have no serving primary; each needs two of its nodes to be up, so "

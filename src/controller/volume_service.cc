@@ -77,16 +77,6 @@ Task<> WaitUntilWritable(LeaderContext& context, std::string name) {
   }
 }
 
-// As FindVolume. Several requests may resume after one commit, so only one of them gets the volume.
-Result<VolumeState*> FindWritableVolume(LeaderContext& context, std::string_view name) {
-  CLEAT_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
-  CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(context.state, name));
-  if (volume->has_pending_write || volume->is_being_deleted) {
-    return Status(StatusCode::kUnavailable, "another request is changing volume {}", name);
-  }
-  return volume;
-}
-
 proto::VolumeSummary Summarize(const VolumeState& volume) {
   proto::VolumeSummary summary;
   summary.set_volume_id(volume.record.volume_id());
@@ -192,6 +182,15 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
 }
 
 }  // namespace
+
+Result<VolumeState*> FindWritableVolume(LeaderContext& context, std::string_view name) {
+  CLEAT_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
+  CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(context.state, name));
+  if (volume->has_pending_write || volume->is_being_deleted) {
+    return Status(StatusCode::kUnavailable, "another request is changing volume {}", name);
+  }
+  return volume;
+}
 
 Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
                                                 proto::CreateVolumeRequest request) {

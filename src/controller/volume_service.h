@@ -8,6 +8,10 @@
 
 namespace cleat {
 
+// Fails with kUnavailable during another change. Several requests may resume after one commit, so
+// only one of them gets the volume.
+Result<VolumeState*> FindWritableVolume(LeaderContext& context, std::string_view name);
+
 Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
                                                 proto::CreateVolumeRequest request);
 Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context,

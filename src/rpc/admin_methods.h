@@ -17,6 +17,8 @@ inline constexpr Method<proto::DeleteVolumeRequest, Empty> kDeleteVolume{82, kAd
 inline constexpr Method<Empty, proto::VolumeList> kListVolumes{83, kAdministrators};
 inline constexpr Method<proto::LimitVolumeRequest, proto::VolumeSummary> kLimitVolume{
     85, kAdministrators};
+inline constexpr Method<proto::ForceRecoveryRequest, proto::ForcedRecoveryPlan> kForceRecovery{
+    86, kAdministrators};
 // A per-volume credential may ask about its own volume.
 inline constexpr Method<proto::GetVolumeRequest, proto::VolumeInfo> kGetVolume{84, kReaders};
 

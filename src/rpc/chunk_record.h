@@ -39,6 +39,8 @@ enum class LearnerPhase : uint8_t {
 
 struct ChunkRecord {
   static constexpr uint8_t kFormatVersion = 1;
+  // In `required_member_mask`: the one required member is the last to have data.
+  static constexpr uint8_t kForcedRecoveryBit = 0x80;
 
   uint8_t format_version = kFormatVersion;
   uint8_t primary_index = kNoIndex;
@@ -58,6 +60,8 @@ struct ChunkRecord {
   std::array<ReplicaRecord, kReplicaSlotCount> replicas;
 
   bool HasLearner() const { return learner_phase != LearnerPhase::kNone; }
+  bool IsRequiredMember(size_t index) const { return (required_member_mask >> index & 1) != 0; }
+  bool IsForcedRecovery() const { return (required_member_mask & kForcedRecoveryBit) != 0; }
   bool HasSameMembers(const ChunkRecord& other) const;
   void RemoveLearner();
   // Returns the index of the replica that is assigned to `disk` of `node`.

@@ -282,3 +282,23 @@ def test_idle_chunkserver_exits_when_its_files_are_deleted(cluster):
     assert "was deleted from the data directory" in cluster.format_log_tails()
     cluster.start_node_and_wait_until_healthy(node.name)
     assert_replicas_have_pattern(cluster, "v")
+
+
+def test_chunk_that_lost_two_replicas_is_recovered_only_by_force(cluster):
+    write_pattern(cluster.config, cluster.create_volume("v"))
+    cluster.run("volume", "verify", "v")
+    assert "no chunk" in cluster.get_error("volume", "force-recover", "v", "--accept-data-loss")
+    survivor, *wiped = cluster.list_nodes("chunkserver")
+    for node in wiped:
+        cluster.kill_node(node.name)
+        shutil.rmtree(node.data_directory)
+    for node in wiped:
+        cluster.start_node(node.name)
+    wait_until(lambda: "force-recover" in cluster.run("status").stdout, "the loss in status")
+
+    preview = cluster.run("volume", "force-recover", "v", check=False)
+    assert preview.returncode != 0 and survivor.name in preview.stdout
+    assert "--accept-data-loss" in preview.stderr
+    assert cluster.get_report("status")["unavailable_chunk_count"] == 1
+    assert cluster.get_report("volume", "force-recover", "v", "--accept-data-loss")["forced"]
+    assert_replicas_have_pattern(cluster, "v")

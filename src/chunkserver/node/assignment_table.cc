@@ -141,7 +141,7 @@ Grant AssignmentTable::MakeGrant(const ChunkRecord& record) const {
   if (limits_.contains(record.chunk)) grant.limits = limits_.at(record.chunk);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     grant.members.push_back(peers_.MakeMember(record.chunk, record.replicas[index]));
-    if ((record.required_member_mask >> index & 1) != 0) {
+    if (record.IsRequiredMember(index)) {
       grant.required_seals.push_back(record.replicas[index].id);
     }
   }

@@ -1,0 +1,66 @@
+#include "cli/volume_force_recover.h"
+
+#include "cli/admin_session.h"
+#include "cli/report.h"
+#include "rpc/admin_methods.h"
+
+namespace cleat {
+namespace {
+
+// Longer than the leases that may have to expire first.
+constexpr Duration kRecoveryTimeout = 60s;
+
+struct ForceRecoverOptions {
+  std::string name;
+  bool accepts_data_loss = false;
+};
+
+void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& plan, bool is_forced) {
+  ReportRows rows = {{"CHUNK", "FIRST BYTE", "LAST REPLICA"}};
+  for (const proto::ForcedRecoveryPlan::Chunk& chunk : plan.chunks()) {
+    rows.push_back({fmt::to_string(chunk.index()), fmt::to_string(chunk.index() * kChunkBytes),
+                    chunk.source()});
+  }
+  if (is_forced) rows.push_back({"These chunks are being rebuilt from their last replicas"});
+  ReportJson report = ConvertToJson(plan);
+  report["forced"] = is_forced;
+  PrintReport(global, report, rows);
+}
+
+Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& options) {
+  CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
+  proto::ForceRecoveryRequest request;
+  request.set_name(options.name);
+  CLEAT_ASSIGN_OR_RETURN(const auto plan, session->Call(kForceRecovery, request, kRecoveryTimeout));
+  if (plan.chunks().empty()) {
+    return {StatusCode::kConflict,
+            "no chunk of volume {} has exactly one replica left; a replica on a stopped node "
+            "counts as lost only after `cleat node remove`",
+            options.name};
+  }
+  if (!options.accepts_data_loss) {
+    PrintPlan(global, plan, /*is_forced=*/false);
+    return {StatusCode::kInvalidArgument,
+            "nothing was changed: the last replicas may lack acknowledged writes, and the recovery "
+            "cannot be undone; pass --accept-data-loss to proceed"};
+  }
+  request.set_volume_id(plan.volume_id());
+  for (const auto& chunk : plan.chunks()) request.add_chunk_indexes(chunk.index());
+  CLEAT_RETURN_IF_ERROR(session->Call(kForceRecovery, request, kRecoveryTimeout));
+  PrintPlan(global, plan, /*is_forced=*/true);
+  return {};
+}
+
+}  // namespace
+
+void DefineForceRecover(const Command& volume) {
+  auto& options = volume.MakeOptions<ForceRecoverOptions>();
+  const Command command = volume.AddSubcommand(
+      "force-recover", "Rebuild the chunks that have lost two replicas, from the third", options,
+      ForceRecover);
+  command.AddOption("NAME", options.name, "Volume name").Require();
+  command.AddOption("--accept-data-loss", options.accepts_data_loss,
+                    "Proceed although acknowledged writes may be lost; otherwise only list");
+}
+
+}  // namespace cleat
