@@ -179,7 +179,7 @@ class Experiment:
         # As after a power loss, the rack's connections are not closed.
         with cluster.pause(rack):
             written_s = measure_seconds(partial(self.command_clients, "write-selected"))
-            wait_until(lambda: cluster.get_status()["unavailable_chunk_count"] == 0,
+            wait_until(lambda: not cluster.get_status()["unavailable_chunk_count"],
                        "every chunk has a primary")
             epoch_count = self.sum_epochs() - before["epoch_sum"]
         print_figures("lose-rack", chunks=before["selected_chunk_count"], all_written_s=written_s,

@@ -84,6 +84,10 @@ class EtcdStore final : public MetadataStore {
   std::vector<std::string> ListProblems() const override { return router_.ListProblems(); }
 
   Task<Result<RangePage>> ReadRange(RangeRequest request) override {
+    if (request.limit > 1) {
+      return Call("/etcdserverpb.KV/Range", codec_.EncodeGrpcRange(request), Repetition::kAllowed,
+                  [this](std::string_view response) { return codec_.DecodeGrpcRange(response); });
+    }
     return Call("/v3/kv/range", codec_.EncodeRange(request), Repetition::kAllowed,
                 [this](std::string_view response) { return codec_.DecodeRange(response); });
   }

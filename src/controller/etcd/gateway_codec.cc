@@ -2,9 +2,13 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <arpa/inet.h>
 
 #include <nlohmann/json.hpp>
 #include <stdexcept>
+
+#include "base/buffer.h"
+#include "rpc/etcd_range.pb.h"
 
 namespace cleat {
 namespace {
@@ -12,6 +16,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr size_t kMaxQuotedBytes = 200;
+// A gRPC message follows this byte and its length, in 32 bits and big-endian.
+constexpr char kGrpcUncompressedFlag = 0;
 
 // The gRPC status codes that etcd's v3rpc/rpctypes/error.go uses for a request that had no effect.
 enum GrpcCode : uint8_t {
@@ -97,6 +103,17 @@ std::string GatewayCodec::EncodeRange(const RangeRequest& request) const {
       .dump();
 }
 
+std::string GatewayCodec::EncodeGrpcRange(const RangeRequest& request) const {
+  proto::EtcdRangeRequest message;
+  message.set_key(prefix_ + request.begin);
+  message.set_range_end(prefix_ + request.end);
+  message.set_limit(static_cast<int64_t>(request.limit));
+  message.set_revision(request.revision);
+  const uint32_t length = htonl(message.ByteSizeLong());
+  return fmt::format("{}{}{}", kGrpcUncompressedFlag, ViewBytes(length),
+                     message.SerializeAsString());
+}
+
 std::string GatewayCodec::EncodeTransaction(const Transaction& transaction) const {
   Json comparisons = Json::array();
   for (const Comparison& comparison : transaction.comparisons) {
@@ -142,6 +159,26 @@ Result<RangePage> GatewayCodec::DecodeRange(std::string_view response) const {
     }
     return page;
   });
+}
+
+Result<RangePage> GatewayCodec::DecodeGrpcRange(std::string_view response) const {
+  if (!response.starts_with(kGrpcUncompressedFlag)) return DecodeRange(response);  // An error.
+  response.remove_prefix(1);
+  const std::optional<uint32_t> length = ConsumeStruct<uint32_t>(response);
+  proto::EtcdRangeResponse message;
+  if (!length || ntohl(*length) != response.size() ||
+      !message.ParseFromArray(response.data(), static_cast<int>(response.size()))) {
+    return Status(StatusCode::kUnavailable, "a gRPC response of {} bytes is malformed",
+                  response.size());
+  }
+  RangePage page{.has_more = message.more(), .revision = message.header().revision()};
+  page.entries.reserve(message.entries_size());
+  for (proto::EtcdRangeResponse::Entry& entry : *message.mutable_entries()) {
+    entry.mutable_key()->erase(0, prefix_.size());
+    page.entries.push_back(
+        {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()});
+  }
+  return page;
 }
 
 Result<Revision> GatewayCodec::DecodeTransaction(std::string_view response) {

@@ -24,12 +24,16 @@ class GatewayCodec {
   explicit GatewayCodec(std::string prefix) : prefix_(std::move(prefix)) {}
 
   std::string EncodeRange(const RangeRequest& request) const;
+  // The same in gRPC's framing, for pages of many keys: through the gateway, etcd spends several
+  // times as long on each key (journal/controller-scale.md).
+  std::string EncodeGrpcRange(const RangeRequest& request) const;
   std::string EncodeTransaction(const Transaction& transaction) const;
   std::string EncodeWatch(Revision after) const;
   // Returns {"`field`": `value`}.
   static std::string EncodeInteger(std::string_view field, int64_t value);
 
   Result<RangePage> DecodeRange(std::string_view response) const;
+  Result<RangePage> DecodeGrpcRange(std::string_view response) const;
   static Result<Revision> DecodeTransaction(std::string_view response);
   // `response` is one line of a watch stream.
   Result<std::vector<KeyChange>> DecodeWatch(std::string_view response) const;

@@ -1,11 +1,14 @@
 #include "controller/etcd/http_client.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <curl/curl.h>
 
 #include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <nlohmann/json.hpp>
 #include <thread>
 #include <vector>
 
@@ -20,11 +23,14 @@ constexpr int kIdlePollTimeoutMs = 60'000;
 struct Transfer {
   std::string url;
   std::string request_body;
+  bool is_grpc = false;
   std::atomic<bool> is_cancelled = false;
 
   // Worker thread only.
   std::array<char, CURL_ERROR_SIZE> error_message{};
   bool has_progress = false;
+  int grpc_code = 0;
+  std::string grpc_message;
 
   std::mutex mutex;
   HttpProgress progress;  // Guarded by `mutex`.
@@ -36,6 +42,18 @@ size_t AppendResponseBytes(char* data, size_t /*item_size*/, size_t size, void* 
   if (transfer.progress.body.size() > kMaxBufferedBytes) return 0;
   transfer.progress.body.append(data, size);
   transfer.has_progress = true;
+  return size;
+}
+
+// libcurl passes trailers to this too.
+size_t ReadGrpcHeader(char* data, size_t /*item_size*/, size_t size, void* context) {
+  auto& transfer = *static_cast<Transfer*>(context);
+  absl::string_view line = absl::StripTrailingAsciiWhitespace({data, size});
+  if (absl::ConsumePrefix(&line, "grpc-message: ")) {
+    transfer.grpc_message = std::string(line);
+  } else if (absl::ConsumePrefix(&line, "grpc-status: ")) {
+    if (!absl::SimpleAtoi(line, &transfer.grpc_code)) return 0;
+  }
   return size;
 }
 
@@ -74,6 +92,16 @@ void ConfigureTls(CURL* handle, const TlsFiles& tls) {
   SetOption(handle, CURLOPT_SSL_SESSIONID_CACHE, 0L);
 }
 
+void ConfigureGrpc(CURL* handle, Transfer& transfer, curl_slist* headers) {
+  SetOption(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_2_PRIOR_KNOWLEDGE));
+  SetOption(handle, CURLOPT_HTTPHEADER, headers);
+  SetOption(handle, CURLOPT_HEADERFUNCTION, ReadGrpcHeader);
+  SetOption(handle, CURLOPT_HEADERDATA, &transfer);
+  // libcurl would otherwise send the call on an idle HTTP/1.1 connection.
+  SetOption(handle, CURLOPT_FRESH_CONNECT, 1L);
+  SetOption(handle, CURLOPT_FORBID_REUSE, 1L);
+}
+
 class CurlExchange final : public HttpExchange {
  public:
   CurlExchange(CURLM* multi, std::shared_ptr<Transfer> transfer)
@@ -110,6 +138,10 @@ class CurlClient final : public HttpClient {
          {"Content-Type: application/json", "Expect:", "Grpc-Metadata-Hasleader: true"}) {
       headers_ = curl_slist_append(headers_, header);
     }
+    for (const char* header :
+         {"Content-Type: application/grpc", "TE: trailers", "Hasleader: true"}) {
+      grpc_headers_ = curl_slist_append(grpc_headers_, header);
+    }
     worker_ = std::thread([this] { RunWorker(); });
   }
 
@@ -120,6 +152,7 @@ class CurlClient final : public HttpClient {
     for (const auto& [handle, transfer] : active_) CloseHandle(handle);
     curl_multi_cleanup(multi_);
     curl_slist_free_all(headers_);
+    curl_slist_free_all(grpc_headers_);
     curl_global_cleanup();
   }
 
@@ -128,6 +161,7 @@ class CurlClient final : public HttpClient {
     auto transfer = std::make_shared<Transfer>();
     transfer->url = fmt::format("{}://{}{}", tls_ ? "https" : "http", address, path);
     transfer->request_body = std::move(body);
+    transfer->is_grpc = path.starts_with(kGrpcPathPrefix);
     {
       const std::lock_guard lock(mutex_);
       submitted_.push_back(transfer);
@@ -177,6 +211,7 @@ class CurlClient final : public HttpClient {
     SetOption(handle, CURLOPT_PREREQFUNCTION, AllowFirstAttemptOnly);
     SetOption(handle, CURLOPT_PREREQDATA, transfer.get());
     if (tls_) ConfigureTls(handle, *tls_);
+    if (transfer->is_grpc) ConfigureGrpc(handle, *transfer, grpc_headers_);
     CLEAT_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK);
     active_[handle] = std::move(transfer);
   }
@@ -192,6 +227,12 @@ class CurlClient final : public HttpClient {
       CloseHandle(entry.key());
       const std::lock_guard lock(transfer.mutex);
       transfer.progress.result = result;
+      if (transfer.grpc_code != 0) {
+        const nlohmann::json error = {{"code", transfer.grpc_code},
+                                      {"error", transfer.grpc_message}};
+        transfer.progress.body =
+            error.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+      }
       has_progress = true;
     }
     for (const auto& [handle, transfer] : active_) {
@@ -211,6 +252,7 @@ class CurlClient final : public HttpClient {
   const std::weak_ptr<Callback<>> weak_on_progress_;
   CURLM* multi_ = nullptr;
   curl_slist* headers_ = nullptr;
+  curl_slist* grpc_headers_ = nullptr;
   std::map<CURL*, std::shared_ptr<Transfer>> active_;  // Worker thread only.
   std::mutex mutex_;
   std::vector<std::shared_ptr<Transfer>> submitted_;  // Guarded by `mutex_`.

@@ -12,6 +12,9 @@
 
 namespace cleat {
 
+// Paths with this prefix are gRPC methods.
+inline constexpr std::string_view kGrpcPathPrefix = "/etcdserverpb.";
+
 struct HttpProgress {
   std::string body;  // The bytes received since the previous HttpProgress.
   // Set once the exchange has ended: success if a whole response arrived, whatever its status code.
@@ -29,6 +32,8 @@ class HttpExchange {
 // HTTP/1.1 POST through libcurl, on a thread of its own. Connections are persistent, and each
 // carries one exchange at a time, so no request waits behind another. A request is sent at most
 // once. Use it from the executor's thread only.
+//
+// A gRPC call uses HTTP/2 on a new connection. If it fails, its body has the gateway's JSON error.
 class HttpClient {
  public:
   // `on_progress` runs on `executor` after any exchange has made progress.

@@ -174,7 +174,11 @@ TEST_F(EtcdStoreTest, WatchDeliversWholeRevisionsUntilCompaction) {
   const Revision third = PutValue("c", "3");
   EXPECT_TRUE(Call(&MetadataStore::Compact, third).ok());
   EXPECT_TRUE(Call(&MetadataStore::Compact, second).ok());
-  EXPECT_EQ(ReadRange({"", "z", 1, second}).status().code(), StatusCode::kOutOfRange);
+  for (const size_t limit : {1, 2}) {  // Through the gateway, and through gRPC.
+    const Status status = ReadRange({"", "z", limit, second}).status();
+    EXPECT_EQ(status.code(), StatusCode::kOutOfRange);
+    EXPECT_THAT(std::string(status.message()), HasSubstr("compacted"));
+  }
   StartWatch(first);
   EXPECT_EQ(ReadChanges().status().code(), StatusCode::kOutOfRange);
 }
