@@ -10,7 +10,7 @@ namespace cleat {
 namespace {
 
 constexpr size_t kLoadPageEntryCount = 5000;
-constexpr size_t kMaxConcurrentReads = 6;
+constexpr size_t kMaxConcurrentReads = 16;
 constexpr Duration kWatchRetryDelay = 250ms;
 constexpr Duration kSilentWatchTimeout = 1s;
 
@@ -88,6 +88,7 @@ Task<Status> MetadataCache::Load() {
     }
   }
   revision_ = revision;
+  spdlog::info("loaded {} metadata keys", entries_.size());
   advanced_.NotifyAll();
   if (!leader_changed_.IsSet()) leader_changed_.Set();
   co_return Status();
@@ -100,8 +101,10 @@ Task<Result<Revision>> MetadataCache::LoadRange(std::string begin, std::string e
     CLEAT_CO_ASSIGN_OR_RETURN(RangePage page, co_await store_.ReadRange(request));
     if (request.revision == 0) request.revision = page.revision;
     if (page.has_more) request.begin = page.entries.back().key + '\0';
+    auto position = entries_.end();
     for (KeyValue& entry : page.entries) {
-      entries_[std::move(entry.key)] = {std::move(entry.value), entry.mod_revision};
+      position = std::next(entries_.insert_or_assign(
+          position, std::move(entry.key), StoredValue{std::move(entry.value), entry.mod_revision}));
     }
     if (!page.has_more) co_return request.revision;
   }

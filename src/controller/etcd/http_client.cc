@@ -18,6 +18,7 @@ namespace {
 // An exchange fails if its consumer falls this far behind.
 constexpr size_t kMaxBufferedBytes = 256 * kMiB;
 constexpr long kMaxIdleConnectionCount = 64;
+constexpr long kGrpcReceiveBufferBytes = 512 * kKiB;
 constexpr int kIdlePollTimeoutMs = 60'000;
 
 struct Transfer {
@@ -97,6 +98,7 @@ void ConfigureGrpc(CURL* handle, Transfer& transfer, curl_slist* headers) {
   SetOption(handle, CURLOPT_HTTPHEADER, headers);
   SetOption(handle, CURLOPT_HEADERFUNCTION, ReadGrpcHeader);
   SetOption(handle, CURLOPT_HEADERDATA, &transfer);
+  SetOption(handle, CURLOPT_BUFFERSIZE, kGrpcReceiveBufferBytes);
   // libcurl would otherwise send the call on an idle HTTP/1.1 connection.
   SetOption(handle, CURLOPT_FRESH_CONNECT, 1L);
   SetOption(handle, CURLOPT_FORBID_REUSE, 1L);
