@@ -10,7 +10,7 @@ namespace cleat {
 namespace {
 
 constexpr size_t kLoadPageEntryCount = 5000;
-constexpr size_t kMaxConcurrentReads = 16;
+constexpr size_t kMaxConcurrentReads = 6;
 constexpr Duration kWatchRetryDelay = 250ms;
 constexpr Duration kSilentWatchTimeout = 1s;
 

@@ -155,7 +155,9 @@ class EtcdStore final : public MetadataStore {
   // Sends `request` once on the current route. The result has the whole body, and `result` set.
   Task<HttpProgress> Exchange(std::string_view path, const std::string& request, Instant deadline,
                               Duration grace_period) {
-    const Route route = *router_.GetRoute();
+    // The pages of a large read go to all members, because each serializes its reads on one lock.
+    const bool is_page = path.starts_with(kGrpcPathPrefix);
+    const Route route = is_page ? router_.SelectReadRoute() : *router_.GetRoute();
     const auto exchange = router_.Post(route, path, request);
     std::string body;
     for (;;) {
@@ -167,7 +169,8 @@ class EtcdStore final : public MetadataStore {
         progress.body = std::move(body);
         co_return progress;
       }
-      if (router_.GetRoute() && router_.GetRoute() != route) {
+      if (router_.GetRoute() &&
+          (is_page ? !router_.IsUsable(route) : router_.GetRoute() != route)) {
         deadline = std::min(deadline, clock_.Now() + grace_period);
       }
       if (clock_.Now() >= deadline) {

@@ -31,6 +31,19 @@ MemberRouter::MemberRouter(Runtime& runtime, const std::vector<std::string>& add
   for (size_t index = 0; index < members_.size(); ++index) tasks_.Add(ProbeMember(index));
 }
 
+MemberRouter::Route MemberRouter::SelectReadRoute() {
+  for (size_t count = 0; count < members_.size(); ++count) {
+    read_member_index_ = (read_member_index_ + 1) % members_.size();
+    if (const Route route{read_member_index_, route_->raft_term}; IsUsable(route)) return route;
+  }
+  return *route_;
+}
+
+bool MemberRouter::IsUsable(const Route& route) const {
+  const Member& member = members_[route.member_index];
+  return IsUsable(member) && member.status->raft_term == route.raft_term;
+}
+
 Status MemberRouter::DescribeOutage() const {
   std::string causes;
   for (const Member& member : members_) {

@@ -30,6 +30,9 @@ class MemberRouter {
 
   // Absent while no member responds and has a leader.
   const std::optional<Route>& GetRoute() const { return route_; }
+  // Returns each usable member in turn, for reads that any member can serve. Requires a route.
+  Route SelectReadRoute();
+  bool IsUsable(const Route& route) const;
   // Says why there is no route.
   Status DescribeOutage() const;
   // See MetadataStore.
@@ -56,6 +59,7 @@ class MemberRouter {
   Clock& clock_;
   std::vector<Member> members_;
   std::optional<Route> route_;
+  size_t read_member_index_ = 0;
   uint64_t failed_term_ = 0;  // The last term whose leader failed a probe or a request.
   Instant leader_failure_time_;
   Condition event_;
