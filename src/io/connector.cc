@@ -14,9 +14,10 @@ bool IsReady(const std::shared_future<T>& future) {
 
 }  // namespace
 
-Result<std::unique_ptr<Connector>> Connector::Start(TlsContext* tls, Duration handshake_timeout) {
+Result<std::unique_ptr<Connector>> Connector::Start(TlsContext* tls,
+                                                    const TransportLimits& limits) {
   CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-connect", /*poll_time=*/0ns));
-  return std::unique_ptr<Connector>(new Connector(std::move(loop), tls, handshake_timeout));
+  return std::unique_ptr<Connector>(new Connector(std::move(loop), tls, limits));
 }
 
 Connector::~Connector() {
@@ -37,7 +38,7 @@ Task<> Connector::RunAttempt(Endpoint endpoint, Role expected_role, ResultHandle
     co_await Sleep(*loop_, 0ns);
   }
   handler(co_await CancelAfterTimeout(*loop_, Establish(endpoint, expected_role),
-                                      handshake_timeout_, "the handshake"));
+                                      limits_.handshake_timeout, "the handshake"));
 }
 
 Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, Role expected_role) {
@@ -52,7 +53,8 @@ Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, R
     status =
         co_await CancelAfterTimeout(*loop_, socket.Connect(address), kConnectTimeout, "connect");
     if (!status.ok()) continue;
-    co_return co_await RunClientHandshake(socket, tls_, endpoint.thread_index, expected_role);
+    co_return co_await RunClientHandshake(socket, tls_, endpoint.thread_index, expected_role,
+                                          limits_.is_server);
   }
   co_return status;
 }

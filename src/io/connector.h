@@ -7,6 +7,7 @@
 
 #include "base/task_group.h"
 #include "io/handshake.h"
+#include "io/io_thread.h"
 
 namespace cleat {
 
@@ -17,7 +18,7 @@ class Connector {
   using ResultHandler = Callback<void(Result<EstablishedSocket>)>;
 
   // `tls` is null in plaintext mode, and otherwise must outlive the connector.
-  static Result<std::unique_ptr<Connector>> Start(TlsContext* tls, Duration handshake_timeout);
+  static Result<std::unique_ptr<Connector>> Start(TlsContext* tls, const TransportLimits& limits);
   // Cancels the attempts in progress without calling their handlers.
   ~Connector();
 
@@ -27,8 +28,8 @@ class Connector {
  private:
   using Addresses = Result<std::vector<SocketAddress>>;
 
-  Connector(std::unique_ptr<EventLoop> loop, TlsContext* tls, Duration handshake_timeout)
-      : loop_(std::move(loop)), tls_(tls), handshake_timeout_(handshake_timeout) {}
+  Connector(std::unique_ptr<EventLoop> loop, TlsContext* tls, const TransportLimits& limits)
+      : loop_(std::move(loop)), tls_(tls), limits_(limits) {}
 
   Task<> RunAttempt(Endpoint endpoint, Role expected_role, ResultHandler handler);
   Task<Result<EstablishedSocket>> Establish(const Endpoint& endpoint, Role expected_role);
@@ -36,7 +37,7 @@ class Connector {
 
   const std::unique_ptr<EventLoop> loop_;
   TlsContext* const tls_;
-  const Duration handshake_timeout_;
+  const TransportLimits limits_;
   // getaddrinfo blocks, so each address with a lookup in progress has a thread.
   std::map<std::string, std::shared_future<Addresses>> lookups_;
   Semaphore start_semaphore_{1};

@@ -9,15 +9,6 @@
 namespace cleat {
 namespace {
 
-Task<Result<Preamble>> ReceivePreamble(AsyncSocket& socket) {
-  CLEAT_CO_ASSIGN_OR_RETURN(const std::string bytes,
-                            co_await socket.ReceiveExactly(sizeof(Preamble)));
-  std::string_view view = bytes;
-  const Preamble preamble = *ConsumeStruct<Preamble>(view);
-  if (preamble.magic == Preamble().magic) co_return preamble;
-  co_return Status(StatusCode::kUnavailable, "the peer does not use the Cleat protocol");
-}
-
 Status CheckPreambles(const Preamble& client, const Preamble& server) {
   if (client.version != server.version) {
     return {StatusCode::kUnsupportedVersion,
@@ -118,9 +109,20 @@ Task<Result<EstablishedSocket>> EstablishSocket(AsyncSocket& socket, TlsContext*
 
 }  // namespace
 
+Task<Result<Preamble>> ReceivePreamble(AsyncSocket& socket) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::string bytes,
+                            co_await socket.ReceiveExactly(sizeof(Preamble)));
+  std::string_view view = bytes;
+  const Preamble preamble = *ConsumeStruct<Preamble>(view);
+  if (preamble.magic == Preamble().magic) co_return preamble;
+  co_return Status(StatusCode::kUnavailable, "the peer does not use the Cleat protocol");
+}
+
 Task<Result<EstablishedSocket>> RunClientHandshake(AsyncSocket& socket, TlsContext* tls,
-                                                   uint32_t thread_index, Role expected_role) {
-  const Preamble client = {.uses_tls = tls != nullptr, .thread_index = thread_index};
+                                                   uint32_t thread_index, Role expected_role,
+                                                   bool is_server) {
+  const Preamble client = {
+      .uses_tls = tls != nullptr, .is_server = is_server, .thread_index = thread_index};
   CLEAT_CO_RETURN_IF_ERROR(co_await socket.SendAll(std::string(ViewBytes(client))));
   CLEAT_CO_ASSIGN_OR_RETURN(const Preamble server, co_await ReceivePreamble(socket));
   CLEAT_CO_RETURN_IF_ERROR(CheckPreambles(client, server));
@@ -138,11 +140,10 @@ Task<Result<EstablishedSocket>> AcceptTls(AsyncSocket& socket, TlsContext& tls) 
   return EstablishSocket(socket, &tls, SSL_set_accept_state, /*thread_index=*/0);
 }
 
-Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket,
+Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble client,
                                                    std::span<TlsContext* const> tls_by_thread) {
   const Preamble server = {.uses_tls = tls_by_thread.front() != nullptr,
                            .thread_index = static_cast<uint32_t>(tls_by_thread.size() - 1)};
-  CLEAT_CO_ASSIGN_OR_RETURN(const Preamble client, co_await ReceivePreamble(socket));
   CLEAT_CO_RETURN_IF_ERROR(co_await socket.SendAll(std::string(ViewBytes(server))));
   CLEAT_CO_RETURN_IF_ERROR(CheckPreambles(client, server));
   co_return co_await EstablishSocket(socket, tls_by_thread[client.thread_index],

@@ -22,7 +22,8 @@ inline constexpr uint16_t kTransportVersion = 1;
 struct Preamble {
   std::array<char, 8> magic = {'C', 'L', 'E', 'A', 'T', 'N', 'E', 'T'};
   uint16_t version = kTransportVersion;
-  uint16_t uses_tls = 0;
+  uint8_t uses_tls = 0;
+  uint8_t is_server = 0;      // Unauthenticated: it only selects a queue of the HandshakeWorker.
   uint32_t thread_index = 0;  // From the client: the one requested. From the server: its highest.
 };
 
@@ -36,11 +37,14 @@ struct EstablishedSocket {
   uint32_t thread_index = 0;
 };
 
+Task<Result<Preamble>> ReceivePreamble(AsyncSocket& socket);
+
 // `tls` is null in plaintext mode, in which `expected_role` is not checked.
 Task<Result<EstablishedSocket>> RunClientHandshake(AsyncSocket& socket, TlsContext* tls,
-                                                   uint32_t thread_index, Role expected_role);
+                                                   uint32_t thread_index, Role expected_role,
+                                                   bool is_server);
 // `tls_by_thread` has one entry for each thread index. Either all are null or none is.
-Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket,
+Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble client,
                                                    std::span<TlsContext* const> tls_by_thread);
 
 // The server's TLS handshake alone, for a protocol that has its own preamble.

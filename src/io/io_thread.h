@@ -29,6 +29,7 @@ struct TransportLimits {
   uint64_t max_receive_bytes = 256 * kMiB;        // All partly received bulk frames.
   // While a bulk frame waits for that memory, each sender must deliver 512 KiB in this interval.
   Duration receive_progress_interval = 500ms;
+  bool is_server = false;  // Its outbound handshakes do not queue behind those of clients.
 };
 
 struct IoOptions {

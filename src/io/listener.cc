@@ -1,25 +1,18 @@
-#include <fcntl.h>
 #include <netinet/in.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <deque>
 
 #include "base/cores.h"
-#include "io/uring_thread.h"
+#include "io/handshake_worker.h"
 
 namespace cleat {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 10ms;
-// At the handshake limit, one that has taken this long is dropped to admit a new connection.
-constexpr Duration kContendedHandshakeTimeout = 1s;
-constexpr Duration kWarningInterval = 1s;
-// Beyond this, handshakes contend for the locks of OpenSSL 3.0 (journal/tls-cost.md).
-constexpr size_t kMaxAcceptorCount = 4;
-constexpr size_t kCoresPerAcceptor = 2;
-constexpr size_t kMinHandshakesPerAcceptor = 128;
+// More than four that authenticate only contend on OpenSSL's locks (journal/tls-cost.md).
+constexpr uint32_t kMaxListenerThreadCount = 5;
+constexpr size_t kAcceptsPerIteration = 32;
 
 Result<UniqueFd> ListenOnAddress(const SocketAddress& local) {
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateTcpSocket(local));
@@ -58,117 +51,97 @@ void RaiseFileDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// Accepts and authenticates on its own thread, so unauthenticated peers never reach the data path.
+// Accepts connections and reads their preambles. Not thread-safe.
 class Acceptor {
  public:
-  Acceptor(std::unique_ptr<EventLoop> loop, UniqueFd fd, std::span<IoThread* const> threads,
-           size_t max_handshake_count)
-      : loop_(std::move(loop)), max_handshake_count_(max_handshake_count) {
-    for (IoThread* thread : threads) {
-      threads_.push_back(&dynamic_cast<UringThread&>(*thread));
-      tls_by_thread_.push_back(threads_.back()->GetTlsContext());
-      CLEAT_CHECK((tls_by_thread_.back() == nullptr) == (tls_by_thread_.front() == nullptr));
-    }
-    loop_->RunAndWait([&] { accept_task_ = AcceptConnections(std::move(fd)); });
-  }
-
-  Acceptor(const Acceptor&) = delete;
-  ~Acceptor() {
-    loop_->Stop([this] {
-      accept_task_ = {};
-      handshakes_.clear();
-    });
-  }
+  Acceptor(EventLoop& loop, UniqueFd fd, const TransportLimits& limits,
+           Callback<void(HandshakeWorker::Request)> on_accepted)
+      : loop_(loop),
+        timeout_(limits.handshake_timeout),
+        on_accepted_(std::move(on_accepted)),
+        warnings_(loop),
+        preambles_(loop, limits.max_pending_handshakes),
+        runner_(AcceptConnections(std::move(fd))) {}
 
  private:
-  struct Handshake {
-    Instant start_time;
-    Task<> task;
-  };
-
-  const TransportLimits& GetLimits() const { return threads_.front()->GetLimits(); }
-
   Task<> AcceptConnections(UniqueFd listening_fd) {
-    AsyncSocket socket(*loop_, std::move(listening_fd));
-    while (true) {
+    AsyncSocket socket(loop_, std::move(listening_fd));
+    for (size_t accepted_count = 0;;) {
       SocketAddress peer;
       UniqueFd fd(accept4(socket.GetFd(), peer.get(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (fd) {
-        while (!ReserveHandshakeSlot()) co_await Sleep(*loop_, kAcceptRetryDelay);
-        handshakes_.push_back({loop_->Now(), AuthenticatePeer(std::move(fd), peer)});
-        co_await Sleep(*loop_, 0ns);  // Lets the handshakes in progress continue.
+        co_await preambles_.WaitForSlot();
+        preambles_.Add(ReadPreamble(std::move(fd), peer));
+        if (++accepted_count % kAcceptsPerIteration == 0) co_await Sleep(loop_, 0ns);
       } else if (errno == EAGAIN) {
         co_await socket.WaitForEvent();
       } else {
-        LogWarning(MakeSocketError(errno, "accept"));
-        co_await Sleep(*loop_, kAcceptRetryDelay);
+        warnings_.LogWarning(MakeSocketError(errno, "accept"));
+        co_await Sleep(loop_, kAcceptRetryDelay);
       }
     }
   }
 
-  bool ReserveHandshakeSlot() {
-    std::erase_if(handshakes_, [](const Handshake& handshake) { return handshake.task.IsDone(); });
-    if (handshakes_.size() < max_handshake_count_) return true;
-    if (loop_->Now() - handshakes_.front().start_time < kContendedHandshakeTimeout) return false;
-    handshakes_.pop_front();
-    return true;
-  }
-
-  Task<> AuthenticatePeer(UniqueFd fd, SocketAddress peer) {
-    AsyncSocket socket(*loop_, std::move(fd));
-    Result<EstablishedSocket> result =
-        co_await CancelAfterTimeout(*loop_, RunServerHandshake(socket, tls_by_thread_),
-                                    GetLimits().handshake_timeout, "the handshake");
-    if (result.ok()) {
-      UringThread& thread = *threads_[result->thread_index];
-      thread.PostSocket(*std::move(result));
-    } else if (result.status().code() != StatusCode::kUnavailable) {
-      LogWarning(result.status().WithContext("refused a connection from " + FormatAddress(peer)));
+  Task<> ReadPreamble(UniqueFd fd, SocketAddress peer) {
+    const Instant accepted_at = loop_.Now();
+    AsyncSocket socket(loop_, std::move(fd));
+    const Result<Preamble> preamble =
+        co_await CancelAfterTimeout(loop_, ReceivePreamble(socket), timeout_, "the handshake");
+    if (preamble.ok()) {
+      on_accepted_({socket.ReleaseFd(), peer, *preamble, accepted_at});
+    } else {
+      warnings_.LogRefusal(peer, preamble.status());
     }
   }
 
-  void LogWarning(const Status& status) {
-    if (loop_->Now() < next_warning_time_) return;
-    next_warning_time_ = loop_->Now() + kWarningInterval;
-    spdlog::warn("{}", status);
-  }
-
-  const std::unique_ptr<EventLoop> loop_;
-  const size_t max_handshake_count_;
-  std::vector<UringThread*> threads_;
-  std::vector<TlsContext*> tls_by_thread_;
-  Instant next_warning_time_;
-  std::deque<Handshake> handshakes_;  // Oldest first.
-  Task<> accept_task_;
+  EventLoop& loop_;
+  const Duration timeout_;
+  Callback<void(HandshakeWorker::Request)> on_accepted_;
+  WarningLimiter warnings_;
+  PendingHandshakes preambles_;
+  Task<> runner_;
 };
 
-// Acceptors that share one socket. Each takes a connection in every iteration of its loop, so a
-// busy one takes fewer.
+// Accepts and authenticates on threads of its own, so unauthenticated peers never reach the data
+// path. The first one accepts. It also authenticates if it is the only one.
 class TcpListener final : public Listener {
  public:
-  explicit TcpListener(UniqueFd fd) : fd_(std::move(fd)) {}
-
-  Status StartAcceptors(std::span<IoThread* const> threads) {
-    const size_t handshake_limit =
-        dynamic_cast<UringThread&>(*threads.front()).GetLimits().max_pending_handshakes;
-    const size_t count = std::clamp<size_t>(std::min(CountUsableCores() / kCoresPerAcceptor,
-                                                     handshake_limit / kMinHandshakesPerAcceptor),
-                                            1, kMaxAcceptorCount);
-    while (acceptors_.size() < count) {
-      UniqueFd duplicate(fcntl(fd_.get(), F_DUPFD_CLOEXEC, 0));
-      if (!duplicate) return Status::FromErrno(errno, "duplicate the listening socket");
-      CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-listen", /*poll_time=*/0ns));
-      acceptors_.emplace_back(std::move(loop), std::move(duplicate), threads,
-                              handshake_limit / count);
+  TcpListener(std::vector<std::unique_ptr<EventLoop>> loops, UniqueFd fd,
+              const std::vector<UringThread*>& threads)
+      : loops_(std::move(loops)), port_(GetLocalPort(fd.get())) {
+    for (const auto& loop : loops_) {
+      workers_.push_back(std::make_unique<HandshakeWorker>(*loop, threads));
     }
-    return {};
+    loops_.front()->RunAndWait([&] {
+      acceptor_.emplace(*loops_.front(), std::move(fd), threads.front()->GetLimits(),
+                        [this](HandshakeWorker::Request request) { Dispatch(std::move(request)); });
+    });
   }
 
-  uint16_t GetPort() const override { return GetLocalPort(fd_.get()); }
+  ~TcpListener() override {
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      loops_[index]->Stop([this, index] {
+        if (index == 0) acceptor_.reset();
+        workers_[index].reset();
+      });
+    }
+  }
+
+  uint16_t GetPort() const override { return port_; }
 
  private:
-  const UniqueFd fd_;
-  std::deque<Acceptor> acceptors_;
+  void Dispatch(HandshakeWorker::Request request) {
+    const size_t index = loops_.size() == 1 ? 0 : 1 + dispatch_count_++ % (loops_.size() - 1);
+    loops_[index]->Post([&worker = *workers_[index], request = std::move(request)]() mutable {
+      worker.Enqueue(std::move(request));
+    });
+  }
+
+  const std::vector<std::unique_ptr<EventLoop>> loops_;
+  const uint16_t port_;
+  std::vector<std::unique_ptr<HandshakeWorker>> workers_;
+  size_t dispatch_count_ = 0;
+  std::optional<Acceptor> acceptor_;
 };
 
 }  // namespace
@@ -178,9 +151,14 @@ Result<std::unique_ptr<Listener>> Listener::Start(const std::string& address,
   CLEAT_CHECK(!threads.empty());
   RaiseFileDescriptorLimit();
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateListeningSocket(address));
-  auto listener = std::make_unique<TcpListener>(std::move(fd));
-  CLEAT_RETURN_IF_ERROR(listener->StartAcceptors(threads));
-  return listener;
+  std::vector<UringThread*> targets;
+  for (IoThread* thread : threads) targets.push_back(&dynamic_cast<UringThread&>(*thread));
+  std::vector<std::unique_ptr<EventLoop>> loops;
+  while (loops.size() < std::clamp(CountUsableCores() / 2, 1U, kMaxListenerThreadCount)) {
+    CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-listen", /*poll_time=*/0ns));
+    loops.push_back(std::move(loop));
+  }
+  return std::make_unique<TcpListener>(std::move(loops), std::move(fd), targets);
 }
 
 }  // namespace cleat

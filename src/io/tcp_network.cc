@@ -222,7 +222,7 @@ void TcpNetwork::AdoptSocket(EstablishedSocket socket) {
 
 Result<Connector*> TcpNetwork::GetConnector() {
   if (!connector_) {
-    CLEAT_ASSIGN_OR_RETURN(connector_, Connector::Start(tls_, limits_.handshake_timeout));
+    CLEAT_ASSIGN_OR_RETURN(connector_, Connector::Start(tls_, limits_));
   }
   return connector_.get();
 }

@@ -31,6 +31,7 @@ std::string ReadAddress(const ConfigTable& table, std::string_view key) {
 IoOptions ReadServerOptions(const ConfigTable& file, const TransportLimits& defaults = {}) {
   IoOptions options = ReadNetworkOptions(file);
   TransportLimits& limits = options.limits = defaults;
+  limits.is_server = true;
   const ConfigTable table = file.GetTable("limits");
   table.Read("max_connections", limits.max_inbound_connections);
   table.Read("handshake_timeout", limits.handshake_timeout);
