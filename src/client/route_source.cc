@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/synchronization.h"
-#include "client/retry_delay.h"
 #include "rpc/controller_client.h"
 #include "rpc/routing_methods.h"
 
@@ -92,7 +91,8 @@ Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index,
       if (response.status().code() == StatusCode::kTimeout) {
         attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
       }
-      co_await Sleep(clock_, GetRetryDelay(clock_.Now() - start_time));
+      // Every stalled client of the fleet is calling the same controllers.
+      co_await Sleep(clock_, std::clamp<Duration>((clock_.Now() - start_time) / 8, 2ms, 1s));
     }
   }
 }
