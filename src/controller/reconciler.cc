@@ -19,6 +19,15 @@ constexpr Duration kDeferralDelay = 500ms;
 constexpr Duration kRepairSchedulingDelay = 2ms;
 constexpr Duration kLearnerTimeout = 30s;
 constexpr int kMaxBusyTargetsPerSource = 4;
+constexpr ptrdiff_t kPrefetchDistance = 8;
+constexpr size_t kCacheLineBytes = 64;
+
+// A node's chunks are scattered over memory, and cache misses were most of the cost of a review.
+void PrefetchChunk(const ChunkState& chunk) {
+  for (size_t offset = 0; offset < sizeof(chunk); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&chunk) + offset);
+  }
+}
 
 bool IsLearnerObsolete(const ChunkState& chunk, Instant now) {
   const NodeState& node = *chunk.nodes[kLearnerIndex];
@@ -102,7 +111,11 @@ void Reconciler::ReviewSlice() {
   while (review_count < kReviewsPerSlice) {
     NodeState* node = state_.PopNodeForReview();
     if (node == nullptr) break;
-    for (const auto& [id, chunk] : node->chunks) Review(*chunk);
+    auto upcoming = std::ranges::next(node->chunks.begin(), kPrefetchDistance, node->chunks.end());
+    for (const auto& [id, chunk] : node->chunks) {
+      if (upcoming != node->chunks.end()) PrefetchChunk(*(upcoming++)->second);
+      Review(*chunk);
+    }
     review_count += node->chunks.size() + 1;
   }
   for (size_t count = 0; count < kReviewsPerSlice; ++count) {
