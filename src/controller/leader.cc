@@ -15,6 +15,9 @@ namespace {
 // History is kept for at least this long, for backups and for standbys that reconnect.
 constexpr Duration kCompactionInterval = 5min;
 constexpr size_t kAssignmentsPerSlice = 16;
+constexpr size_t kMaxWaitingAssignments = 4096;
+constexpr size_t kQueriesPerSlice = 64;
+constexpr size_t kMaxWaitingQueries = 65'536;
 constexpr Duration kStatusReviewTimeout = 500ms;
 
 }  // namespace
@@ -40,7 +43,9 @@ Leader::Leader(Runtime& runtime, Rpc& rpc, MetadataStore& store, const Controlle
       writer_(*state_, transactions_),
       context_{runtime, rpc, store, options, leadership, *state_, transactions_, writer_},
       verifier_(context_),
-      backups_(context_) {}
+      backups_(context_),
+      assignment_answers_(runtime.clock, kAssignmentsPerSlice, kMaxWaitingAssignments),
+      query_answers_(runtime.clock, kQueriesPerSlice, kMaxWaitingQueries) {}
 
 Task<> Leader::BeginTerm() {
   proto::ClusterRecord cluster = state_->cluster.record;
@@ -83,11 +88,10 @@ proto::ClusterStatus Leader::BuildStatus() const { return BuildClusterStatus(con
 void Leader::ServeHeartbeat(proto::HeartbeatRequest request, const Responder& responder) {
   if (request.assignment_version() != 0) {
     AnswerHeartbeat(request, responder);
-  } else if (assignment_requests_.size() > state_->GetNodes().size()) {
+  } else if (!assignment_answers_.Add([this, request = std::move(request), responder] {
+               AnswerHeartbeat(request, responder);
+             })) {
     responder.SendStatus({StatusCode::kUnavailable, "too many assignments are being sent"});
-  } else {
-    assignment_requests_.emplace_back(std::move(request), responder);
-    if (!assignment_sender_.IsRunning()) assignment_sender_ = SendWholeAssignments();
   }
 }
 
@@ -98,16 +102,6 @@ void Leader::AnswerHeartbeat(const proto::HeartbeatRequest& request, const Respo
     responder.SendResponse(Packet<proto::HeartbeatResponse>{*std::move(response)});
   } else if (response.status().code() != StatusCode::kCancelled) {
     responder.SendStatus(response.status());
-  }
-}
-
-Task<> Leader::SendWholeAssignments() {
-  while (!assignment_requests_.empty()) {
-    for (size_t count = 0; count < kAssignmentsPerSlice && !assignment_requests_.empty(); ++count) {
-      AnswerHeartbeat(assignment_requests_.front().first, assignment_requests_.front().second);
-      assignment_requests_.pop_front();
-    }
-    co_await Sleep(context_.runtime.clock, 1us);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "controller/balancer.h"
 #include "controller/node_monitor.h"
 #include "controller/reconciler.h"
+#include "controller/sliced_queue.h"
 
 namespace cleat {
 
@@ -30,6 +31,9 @@ class Leader {
   // Whether the leadership ended because this machine's clock disagrees with the nodes' clocks.
   bool HasWrongClock() const { return has_wrong_clock_; }
 
+  // Runs `answer` later, in a slice. Returns false if too many are waiting. When a rack is lost,
+  // thousands of clients poll for routes, and must not delay the takeovers that they wait for.
+  bool DeferAnswer(Callback<> answer) { return query_answers_.Add(std::move(answer)); }
   // Keeps `task` running until it completes or the leader is destroyed.
   void AddRequest(Task<> task) { requests_.Add(std::move(task)); }
 
@@ -38,7 +42,6 @@ class Leader {
          Leadership& leadership, std::unique_ptr<ClusterState> state, uint64_t last_version);
 
   void AnswerHeartbeat(const proto::HeartbeatRequest& request, const Responder& responder);
-  Task<> SendWholeAssignments();
   Task<> BeginTerm();
   Task<> RunTicks();
   void CheckOwnClock();
@@ -52,13 +55,13 @@ class Leader {
   RestoreVerifier verifier_;
   BackupService backups_;
   bool has_wrong_clock_ = false;
-  // Each costs a scan of the node's chunks, and after a cold start every node asks for one.
-  std::deque<std::pair<proto::HeartbeatRequest, Responder>> assignment_requests_;
   // These start with the term.
   std::optional<NodeMonitor> monitor_;
   std::optional<Reconciler> reconciler_;
   std::optional<Balancer> balancer_;
-  Task<> assignment_sender_;
+  // Each costs a scan of the node's chunks, and after a cold start every node asks for one.
+  SlicedQueue assignment_answers_;
+  SlicedQueue query_answers_;
   TaskGroup background_tasks_;
   TaskGroup requests_;
 };

@@ -50,15 +50,20 @@ class Router {
   // `handler` has the signature Result<Response>(ClusterState&, const Request&, PeerIdentity).
   template <typename Request, typename Response, typename Handler>
   void ServeQuery(Method<Request, Response> method, Handler handler) {
-    ServeOnLeader(
-        method, [handler](Leader& leader, const Request& request, const Responder& responder) {
-          LeaderContext& context = leader.GetContext();
-          if (context.state.cluster.record.is_partly_restored()) {
-            responder.SendStatus(context.CheckCanChangeMetadata());
-          } else {
-            Respond<Response>(responder, handler(context.state, request, responder.GetPeer()));
-          }
-        });
+    ServeOnLeader(method, [handler](Leader& leader, Request&& request, const Responder& responder) {
+      auto answer = [&context = leader.GetContext(), handler, request = std::move(request),
+                     responder] {
+        if (context.state.cluster.record.is_partly_restored() ||
+            !context.leadership.IsConfirmed()) {
+          responder.SendStatus(context.CheckCanChangeMetadata());
+        } else {
+          Respond<Response>(responder, handler(context.state, request, responder.GetPeer()));
+        }
+      };
+      if (!leader.DeferAnswer(std::move(answer))) {
+        responder.SendStatus({StatusCode::kUnavailable, "too many queries are pending"});
+      }
+    });
   }
 
   // `handler` has the signature Task<Result<Response>>(Leader&, Request, PeerIdentity).
