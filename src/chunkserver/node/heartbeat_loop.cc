@@ -132,7 +132,10 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   if (response.needs_complete_report()) RequestHeartbeat();
   peers_.ApplyReleases(response);
 
-  clock_rate_.AddSample({sent_at, context_.Now(), Instant(Duration(response.clock_ns()))});
+  const ClockRateMonitor::Sample sample{sent_at, context_.Now(),
+                                        Instant(Duration(response.clock_ns()))};
+  peers_.AlignPings(sample);
+  clock_rate_.AddSample(sample);
   if (clock_rate_.IsRateWrong() != conditions_.is_clock_rate_wrong()) {
     CLEAT_COVER("clock_rate_verdict_changed");
     spdlog::warn("the clock rate is {} the drift margin",

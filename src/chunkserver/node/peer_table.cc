@@ -13,6 +13,8 @@ namespace {
 // A tick that is later than this shows that the thread did not run.
 constexpr Duration kMaxTickLateness = 50ms;
 constexpr Duration kMinPauseDuration = 150ms;
+// An estimate of the controller's clock ages by this much with each later heartbeat.
+constexpr Duration kUncertaintyPerSample = 200us;
 
 }  // namespace
 
@@ -48,7 +50,7 @@ bool PeerTable::Update(const proto::PeerInfo& info) {
   peer.info = info;
   peer.channel = context_.runtime.network.Connect({info.address()}, Role::kChunkserver);
   if (!timer_.IsPending()) {
-    next_ping_at_ = context_.Now() + kPingInterval;
+    next_ping_at_ = ComputeNextPingTime();
     ScheduleTick();
   }
   return !is_new;
@@ -92,6 +94,20 @@ void PeerTable::AddWithdrawals(proto::HeartbeatRequest& request) {
   }
 }
 
+void PeerTable::AlignPings(const ClockRateMonitor::Sample& sample) {
+  const Duration round_trip = sample.received_at - sample.sent_at;
+  offset_uncertainty_ += kUncertaintyPerSample;
+  if (round_trip > offset_uncertainty_) return;
+  offset_uncertainty_ = round_trip;
+  controller_clock_offset_ = sample.controller_time - (sample.sent_at + round_trip / 2);
+}
+
+Instant PeerTable::ComputeNextPingTime() const {
+  const Instant now = context_.Now();
+  const Duration phase = (now.time_since_epoch() + controller_clock_offset_) % kPingInterval;
+  return now + kPingInterval - (phase + kPingInterval) % kPingInterval;
+}
+
 void PeerTable::ApplyReleases(const proto::HeartbeatResponse& response) {
   for (const proto::WithdrawalRelease& release : response.releases()) {
     const auto entry = peers_.find({release.node_id()});
@@ -127,7 +143,7 @@ void PeerTable::Tick() {
   const Duration lateness = now - tick_due_at_;
   if (lateness > kMinPauseDuration) context_.last_paused_at = now;
   const bool is_ping_due = now >= next_ping_at_;
-  if (is_ping_due) next_ping_at_ = now + kPingInterval;
+  if (is_ping_due) next_ping_at_ = ComputeNextPingTime();
   bool has_withdrawn = false;
   for (auto& [id, peer] : peers_) {
     if (lateness > kMaxTickLateness) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "chunkserver/node/node_context.h"
+#include "replication/lease.h"
 #include "replication/peer_support.h"
 
 namespace cleat {
@@ -23,6 +24,9 @@ class PeerTable {
   Member MakeMember(ChunkId chunk, const ReplicaRecord& replica) const;
 
   void AddWithdrawals(proto::HeartbeatRequest& request);
+  // Takes an estimate of the controller's clock, on which all nodes schedule their pings. Those of
+  // a node's peers then arrive together, and wake it once (journal/fleet-pings.md).
+  void AlignPings(const ClockRateMonitor::Sample& sample);
   void ApplyReleases(const proto::HeartbeatResponse& response);
   // Whether support to or from a peer that is heard waits for the controller's answer.
   bool IsAwaitingRelease() const;
@@ -49,6 +53,7 @@ class PeerTable {
 
   void Tick();
   void ScheduleTick();
+  Instant ComputeNextPingTime() const;
   void SendPing(Peer& peer);
   void HandlePing(const PeerIdentity& sender, const Packet<Ping>& ping);
   proto::PeerPositions GetPositions(const proto::PeerPositionsRequest& request) const;
@@ -57,6 +62,8 @@ class PeerTable {
   Callback<> request_heartbeat_;
   std::map<NodeId, Peer> peers_;
   const std::shared_ptr<const SupportExpiry> no_support_;
+  Duration controller_clock_offset_{};
+  Duration offset_uncertainty_ = 1h;
   Instant next_ping_at_;
   Instant tick_due_at_;
   Timer timer_;
