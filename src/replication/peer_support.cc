@@ -7,8 +7,8 @@
 
 namespace cleat {
 
-PeerSupport::PeerSupport(Instant now, uint64_t own_boot_count)
-    : own_boot_count_(own_boot_count), heard_until_(now + kSupportDuration) {}
+PeerSupport::PeerSupport(Instant now, uint64_t own_boot_count, Duration first_ping_timeout)
+    : own_boot_count_(own_boot_count), heard_until_(now + first_ping_timeout) {}
 
 SupportPing PeerSupport::MakePing(Instant now, uint64_t applied_version) {
   SupportPing ping{
@@ -39,7 +39,7 @@ bool PeerSupport::HandlePing(const SupportPing& ping, Instant now) {
   }
   const bool is_new_process = renewing_ping_ && renewing_ping_->boot_count != ping.boot_count;
   if (ping.hears_receiver == 0) return follows_gap;
-  heard_until_ = std::max(heard_until_, now + kSupportDuration);
+  heard_until_ = now + kSupportDuration;
   is_heard_ = true;
   renewing_ping_ = ping;
   return follows_gap || (IsSupporting() && (!has_sent_support_ || is_new_process));
@@ -54,7 +54,7 @@ bool PeerSupport::DetectExpiry(Instant now) {
 }
 
 void PeerSupport::SkipStall(Duration stall, Instant now) {
-  heard_until_ = std::min(heard_until_ + stall, now + kSupportDuration);
+  heard_until_ = std::max(heard_until_, std::min(heard_until_ + stall, now + kSupportDuration));
   if (last_received_at_) last_received_at_ = std::min(*last_received_at_ + stall, now);
 }
 

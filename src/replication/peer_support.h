@@ -45,7 +45,8 @@ struct SupportPing {
 // process may have given support that has not yet expired.
 class PeerSupport {
  public:
-  PeerSupport(Instant now, uint64_t own_boot_count);
+  // `first_ping_timeout` is at least kSupportDuration.
+  PeerSupport(Instant now, uint64_t own_boot_count, Duration first_ping_timeout = kSupportDuration);
 
   SupportPing MakePing(Instant now, uint64_t applied_version);
   // Returns whether the peer is waiting for a ping, which should then be sent at once.

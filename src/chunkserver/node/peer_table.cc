@@ -13,6 +13,9 @@ namespace {
 // A tick that is later than this shows that the thread did not run.
 constexpr Duration kMaxTickLateness = 50ms;
 constexpr Duration kMinPauseDuration = 150ms;
+// Two nodes that get their first common chunk learn of it at different times, and must then
+// connect.
+constexpr Duration kNewPeerTimeout = 2s;
 // An estimate of the controller's clock ages by this much with each later heartbeat.
 constexpr Duration kUncertaintyPerSample = 200us;
 
@@ -39,9 +42,12 @@ bool PeerTable::Update(const proto::PeerInfo& info) {
   auto entry = peers_.find(id);
   const bool is_new = entry == peers_.end();
   if (is_new) {
+    const Duration first_ping_timeout =
+        context_.applied_version == 0 ? kSupportDuration : kNewPeerTimeout;
     entry =
         peers_
-            .emplace(id, Peer{.support = {context_.Now(), context_.identity.boot_count()},
+            .emplace(id, Peer{.support = {context_.Now(), context_.identity.boot_count(),
+                                          first_ping_timeout},
                               .support_expiry = std::make_shared<SupportExpiry>(Instant::min())})
             .first;
   }
@@ -49,6 +55,7 @@ bool PeerTable::Update(const proto::PeerInfo& info) {
   if (!is_new && peer.info.boot_count() == info.boot_count()) return false;
   peer.info = info;
   peer.channel = context_.runtime.network.Connect({info.address()}, Role::kChunkserver);
+  SendPing(peer);  // So that its handshake precedes those of the shards.
   if (!timer_.IsPending()) {
     next_ping_at_ = ComputeNextPingTime();
     ScheduleTick();

@@ -50,6 +50,15 @@ TEST_F(PeerSupportTest, NewProcessNeitherSupportsNorWithdrawsAtOnce) {
   EXPECT_TRUE(supporter_.DetectExpiry(At(500ms)));
 }
 
+TEST_F(PeerSupportTest, FirstPingTimeoutEndsWithTheFirstPing) {
+  supporter_ = PeerSupport(At(0s), /*own_boot_count=*/1, /*first_ping_timeout=*/2s);
+  supporter_.SkipStall(100ms, At(200ms));
+  EXPECT_FALSE(supporter_.DetectExpiry(At(1s)));
+  ExchangePings(At(1s));
+  EXPECT_FALSE(supporter_.DetectExpiry(At(1499ms)));
+  EXPECT_TRUE(supporter_.DetectExpiry(At(1500ms)));
+}
+
 TEST_F(PeerSupportTest, WithdrawalBindsUntilTheHolderHasTheReleasedVersion) {
   ASSERT_TRUE(supporter_.DetectExpiry(At(1s)));
   ExchangePings(At(2s));
