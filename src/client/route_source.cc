@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/synchronization.h"
+#include "client/retry_delay.h"
 #include "rpc/controller_client.h"
 #include "rpc/routing_methods.h"
 
@@ -91,8 +92,11 @@ Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index,
       if (response.status().code() == StatusCode::kTimeout) {
         attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
       }
-      // Every stalled client of the fleet is calling the same controllers.
-      co_await Sleep(clock_, std::clamp<Duration>((clock_.Now() - start_time) / 8, 2ms, 1s));
+      // A controller that is down cannot lead soon, and every stalled client is connecting to it.
+      const Duration elapsed = clock_.Now() - start_time;
+      co_await Sleep(clock_, response.status().code() == StatusCode::kNotLeader
+                                 ? GetRetryDelay(elapsed)
+                                 : std::clamp<Duration>(elapsed / 8, 2ms, 1s));
     }
   }
 }
