@@ -39,7 +39,7 @@ class ElectedController final : public Controller {
       : runtime_(runtime), store_(store), options_(std::move(options)), rpc_(runtime) {
     own_record_.set_name(options_.name);
     own_record_.set_process_token(runtime.random());
-    ServeControllerMethods(rpc_, leader_);
+    ServeControllerMethods(runtime.clock, rpc_, leader_);
     rpc_.Serve(kGetControllerState, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendResponse(Packet<proto::ControllerState>{DescribeState()});
     });

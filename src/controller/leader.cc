@@ -16,8 +16,6 @@ namespace {
 constexpr Duration kCompactionInterval = 5min;
 constexpr size_t kAssignmentsPerSlice = 16;
 constexpr size_t kMaxWaitingAssignments = 4096;
-constexpr size_t kQueriesPerSlice = 64;
-constexpr size_t kMaxWaitingQueries = 65'536;
 constexpr Duration kStatusReviewTimeout = 500ms;
 
 }  // namespace
@@ -44,8 +42,7 @@ Leader::Leader(Runtime& runtime, Rpc& rpc, MetadataStore& store, const Controlle
       context_{runtime, rpc, store, options, leadership, *state_, transactions_, writer_},
       verifier_(context_),
       backups_(context_),
-      assignment_answers_(runtime.clock, kAssignmentsPerSlice, kMaxWaitingAssignments),
-      query_answers_(runtime.clock, kQueriesPerSlice, kMaxWaitingQueries) {}
+      assignment_answers_(runtime.clock, kAssignmentsPerSlice, kMaxWaitingAssignments) {}
 
 Task<> Leader::BeginTerm() {
   proto::ClusterRecord cluster = state_->cluster.record;

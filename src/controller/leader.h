@@ -31,9 +31,6 @@ class Leader {
   // Whether the leadership ended because this machine's clock disagrees with the nodes' clocks.
   bool HasWrongClock() const { return has_wrong_clock_; }
 
-  // Runs `answer` later, in a slice. Returns false if too many are waiting. When a rack is lost,
-  // thousands of clients poll for routes, and must not delay the takeovers that they wait for.
-  bool DeferAnswer(Callback<> answer) { return query_answers_.Add(std::move(answer)); }
   // Keeps `task` running until it completes or the leader is destroyed.
   void AddRequest(Task<> task) { requests_.Add(std::move(task)); }
 
@@ -61,7 +58,6 @@ class Leader {
   std::optional<Balancer> balancer_;
   // Each costs a scan of the node's chunks, and after a cold start every node asks for one.
   SlicedQueue assignment_answers_;
-  SlicedQueue query_answers_;
   TaskGroup background_tasks_;
   TaskGroup requests_;
 };

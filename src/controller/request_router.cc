@@ -13,6 +13,8 @@ namespace {
 
 // Requests that wait for the metadata store. Every writer of the fleet may open at once.
 constexpr size_t kMaxPendingRequests = 16'384;
+constexpr size_t kQueriesPerSlice = 64;
+constexpr size_t kMaxWaitingQueries = 65'536;
 
 template <typename Response>
 void Respond(const Responder& responder, Result<Response> result) {
@@ -30,40 +32,53 @@ Task<> RespondLater(Responder responder, Task<Result<Response>> task,
   Respond(responder, co_await task);
 }
 
+// Responds with an error if it returns false.
+bool CheckLeadership(Leader* leader, const Responder& responder) {
+  if (leader != nullptr && leader->GetContext().leadership.IsConfirmed()) return true;
+  responder.SendStatus({StatusCode::kNotLeader, "not the leader, or etcd is unreachable"});
+  return false;
+}
+
 class Router {
  public:
-  Router(Rpc& rpc, const std::unique_ptr<Leader>& leader) : rpc_(rpc), leader_(leader) {}
+  Router(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader)
+      : rpc_(rpc),
+        leader_(leader),
+        queries_(std::make_shared<SlicedQueue>(clock, kQueriesPerSlice, kMaxWaitingQueries)) {}
 
   // `handler` has the signature void(Leader&, Request, const Responder&).
   template <typename Request, typename Response, typename Handler>
   void ServeOnLeader(Method<Request, Response> method, const Handler& handler) {
-    rpc_.Serve(method, [&leader = leader_, handler](Packet<Request>&& request,
-                                                    const Responder& responder) {
-      if (leader && leader->GetContext().leadership.IsConfirmed()) {
-        handler(*leader, std::move(request.body), responder);
-      } else {
-        responder.SendStatus({StatusCode::kNotLeader, "not the leader, or etcd is unreachable"});
-      }
-    });
+    rpc_.Serve(method,
+               [&leader = leader_, handler](Packet<Request>&& request, const Responder& responder) {
+                 if (CheckLeadership(leader.get(), responder))
+                   handler(*leader, std::move(request.body), responder);
+               });
   }
 
   // `handler` has the signature Result<Response>(ClusterState&, const Request&, PeerIdentity).
+  // When a rack or the leader is lost, thousands of clients poll for routes. They are answered in
+  // slices, so that they do not delay the takeovers or the election that they wait for.
   template <typename Request, typename Response, typename Handler>
   void ServeQuery(Method<Request, Response> method, Handler handler) {
-    ServeOnLeader(method, [handler](Leader& leader, Request&& request, const Responder& responder) {
-      auto answer = [&context = leader.GetContext(), handler, request = std::move(request),
-                     responder] {
-        if (context.state.cluster.record.is_partly_restored() ||
-            !context.leadership.IsConfirmed()) {
-          responder.SendStatus(context.CheckCanChangeMetadata());
-        } else {
-          Respond<Response>(responder, handler(context.state, request, responder.GetPeer()));
-        }
-      };
-      if (!leader.DeferAnswer(std::move(answer))) {
-        responder.SendStatus({StatusCode::kUnavailable, "too many queries are pending"});
+    const auto answer = [&leader = leader_, handler](const Request& request,
+                                                     const Responder& responder) {
+      if (!CheckLeadership(leader.get(), responder)) return;
+      LeaderContext& context = leader->GetContext();
+      if (context.state.cluster.record.is_partly_restored()) {
+        responder.SendStatus(context.CheckCanChangeMetadata());
+      } else {
+        Respond<Response>(responder, handler(context.state, request, responder.GetPeer()));
       }
-    });
+    };
+    rpc_.Serve(method,
+               [answer, queries = queries_](Packet<Request>&& request, const Responder& responder) {
+                 if (!queries->Add([answer, body = std::move(request.body), responder] {
+                       answer(body, responder);
+                     })) {
+                   responder.SendStatus({StatusCode::kUnavailable, "too many queries are pending"});
+                 }
+               });
   }
 
   // `handler` has the signature Task<Result<Response>>(Leader&, Request, PeerIdentity).
@@ -95,6 +110,7 @@ class Router {
  private:
   Rpc& rpc_;
   const std::unique_ptr<Leader>& leader_;
+  std::shared_ptr<SlicedQueue> queries_;
   std::shared_ptr<int> pending_slot_ = std::make_shared<int>();
 };
 
@@ -147,8 +163,8 @@ void ServeClusterMethods(Router& router) {
 
 }  // namespace
 
-void ServeControllerMethods(Rpc& rpc, const std::unique_ptr<Leader>& leader) {
-  Router router(rpc, leader);
+void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader) {
+  Router router(clock, rpc, leader);
   ServeNodeMethods(router);
   ServeVolumeMethods(router);
   ServeClusterMethods(router);
