@@ -60,7 +60,7 @@ void AddChanges(ClusterState& state, const NodeState& node, uint64_t applied_ver
   } else {
     AddScannedChunks(state, node, applied_version, response, peers);
   }
-  for (const auto& [id, chunk_count] : node.shared_chunk_counts) {
+  for (const auto& [id, set_count] : node.peers) {
     if (state.FindNode(id)->record.version() > applied_version) peers.insert(id);
   }
   for (const NodeId id : peers) {

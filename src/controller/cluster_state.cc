@@ -14,19 +14,11 @@ void AddToCount(Map& counts, const typename Map::key_type& key, int64_t delta) {
   if (entry->second == 0) counts.erase(entry);
 }
 
-// Adds the chunk to the indexes of its nodes if `sign` is 1, and removes it if `sign` is -1.
-void IndexChunk(ChunkState& chunk, int64_t sign) {
-  for (NodeState* node : chunk.nodes) {
-    if (node == nullptr) continue;
-    if (sign > 0) {
-      node->chunks.emplace_hint(node->chunks.end(), chunk.record.chunk, &chunk);
-    } else {
-      node->chunks.erase(chunk.record.chunk);
-    }
-    for (const NodeState* peer : chunk.nodes) {
-      if (peer != nullptr && peer != node) AddToCount(node->shared_chunk_counts, peer->id, sign);
-    }
-  }
+// The same nodes in any order give the same key. The order of the pointers has no other effect.
+template <size_t Size>
+std::array<NodeState*, Size> MakeSetKey(std::array<NodeState*, Size> nodes) {
+  std::ranges::sort(nodes);
+  return nodes;
 }
 
 void CountAssignments(const ChunkState& chunk, int64_t sign) {
@@ -36,20 +28,6 @@ void CountAssignments(const ChunkState& chunk, int64_t sign) {
     if (node != nullptr && chunk.record.replicas[index].disk == node->GetDisk()) {
       node->assigned_chunk_count += sign;
     }
-  }
-}
-
-void AccountMembers(const ChunkState& chunk, int64_t sign) {
-  const auto& members = chunk.plan.members;
-  if (members[0] == nullptr) return;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    PlannedUsage& usage = members[index]->usage;
-    usage.replica_count += sign;
-    usage.allocated_bytes += sign * static_cast<int64_t>(chunk.allocated_bytes);
-    AddToCount(usage.copysets,
-               std::minmax(members[(index + 1) % kReplicaCount]->id,
-                           members[(index + 2) % kReplicaCount]->id),
-               sign);
   }
 }
 
@@ -78,6 +56,47 @@ void MoveInSyncBootCounts(ChunkState& chunk, const ChunkRecord& record) {
 }
 
 }  // namespace
+
+void ClusterState::IndexChunk(ChunkState& chunk, int64_t sign) {
+  if (chunk.nodes == decltype(chunk.nodes){}) return;
+  const auto entry = node_set_chunk_counts_.try_emplace(MakeSetKey(chunk.nodes), 0).first;
+  entry->second += sign;
+  const bool changes_peers = entry->second == (sign > 0 ? 1 : 0);
+  if (entry->second == 0) node_set_chunk_counts_.erase(entry);
+  for (NodeState* node : chunk.nodes) {
+    if (node == nullptr) continue;
+    if (sign > 0) {
+      node->chunks.emplace_hint(node->chunks.end(), chunk.record.chunk, &chunk);
+    } else {
+      node->chunks.erase(chunk.record.chunk);
+    }
+    if (!changes_peers) continue;
+    for (const NodeState* peer : chunk.nodes) {
+      if (peer != nullptr && peer != node) AddToCount(node->peers, peer->id, sign);
+    }
+  }
+}
+
+void ClusterState::AccountMembers(const ChunkState& chunk, int64_t sign) {
+  const auto& members = chunk.plan.members;
+  if (members[0] == nullptr) return;
+  const auto entry = copyset_chunk_counts_.try_emplace(MakeSetKey(members), 0).first;
+  entry->second += sign;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    PlannedUsage& usage = members[index]->usage;
+    usage.replica_count += sign;
+    usage.allocated_bytes += sign * static_cast<int64_t>(chunk.allocated_bytes);
+    if (entry->second != (sign > 0 ? 1 : 0)) continue;
+    const std::pair<NodeId, NodeId> others = std::minmax(members[(index + 1) % kReplicaCount]->id,
+                                                         members[(index + 2) % kReplicaCount]->id);
+    if (sign > 0) {
+      usage.copysets[others] = &entry->second;
+    } else {
+      usage.copysets.erase(others);
+    }
+  }
+  if (entry->second == 0) copyset_chunk_counts_.erase(entry);
+}
 
 NodeState* ClusterState::FindNode(NodeId id) const {
   const auto entry = nodes_.find(id);
@@ -126,7 +145,7 @@ NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) 
     node.session = {};
     node.is_up = false;
     node.assignment_log = {.version = record.version(), .start_version = record.version()};
-    for (const auto& [peer, count] : node.shared_chunk_counts) {
+    for (const auto& [peer, set_count] : node.peers) {
       AdvanceAssignment(*FindNode(peer), record.version());
     }
   }

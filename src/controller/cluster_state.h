@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <map>
@@ -73,6 +74,9 @@ class ClusterState {
 
  private:
   ChunkState* PopChunk(std::deque<ChunkId>& queue);
+  // These add the chunk if `sign` is 1, and remove it if `sign` is -1.
+  void IndexChunk(ChunkState& chunk, int64_t sign);
+  void AccountMembers(const ChunkState& chunk, int64_t sign);
   void SetPlan(ChunkState& chunk, const ChunkPlan& plan);
   void AdvanceAssignment(NodeState& node, uint64_t version);
   void LogAssignmentChange(const ChunkState& chunk, uint64_t version);
@@ -82,6 +86,11 @@ class ClusterState {
   std::map<std::string, uint32_t> rack_indexes_;
   absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeState>> volumes_;  // Never iterated.
   std::map<std::string, VolumeState*, std::less<>> volumes_by_name_;
+
+  // Most chunks are on the same nodes as another, and then change only a count here. Never
+  // iterated.
+  absl::flat_hash_map<std::array<NodeState*, kReplicaSlotCount>, int64_t> node_set_chunk_counts_;
+  absl::node_hash_map<std::array<NodeState*, kReplicaCount>, int64_t> copyset_chunk_counts_;
 
   std::deque<NodeState*> node_reviews_;
   std::deque<ChunkId> chunk_reviews_;

@@ -54,7 +54,7 @@ struct PlannedUsage {
   int64_t incoming_copy_cost = 0;
   int64_t outgoing_copy_cost = 0;
   // The number of chunks shared with each pair of other nodes, lower ID first.
-  absl::btree_map<std::pair<NodeId, NodeId>, int64_t> copysets;
+  absl::btree_map<std::pair<NodeId, NodeId>, const int64_t*> copysets;
 };
 
 // The leader's view of one chunkserver. It exists for as long as the leader does.
@@ -67,9 +67,9 @@ struct NodeState {
 
   // From the stored chunk records, whichever disk they name.
   absl::btree_map<ChunkId, ChunkState*> chunks;
-  absl::btree_map<NodeId, int64_t> shared_chunk_counts;
-  int64_t assigned_chunk_count = 0;  // Those of `chunks` that name its current disk.
-  uint64_t last_chunk_version = 0;   // At least that of each of `chunks`.
+  absl::btree_map<NodeId, int64_t> peers;  // With the number of distinct node sets that have both.
+  int64_t assigned_chunk_count = 0;        // Those of `chunks` that name its current disk.
+  uint64_t last_chunk_version = 0;         // At least that of each of `chunks`.
   AssignmentLog assignment_log;
   PlannedUsage usage;
   // Chunks of this primary that wait for a learner.

@@ -28,7 +28,7 @@ void RaisePositions(NodeState& node, const google::protobuf::RepeatedField<uint6
 Task<> CollectPeerPositions(LeaderContext& context, NodeState& node) {
   const DiskId disk = node.GetDisk();
   std::vector<Task<Result<Packet<proto::PeerPositions>>>> queries;
-  for (const auto& [id, chunk_count] : node.shared_chunk_counts) {
+  for (const auto& [id, set_count] : node.peers) {
     const NodeState& peer = *context.state.FindNode(id);
     if (peer.is_up) queries.push_back(QueryPositions(context, peer, node));
   }

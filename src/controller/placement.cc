@@ -38,7 +38,7 @@ NodeState* SelectNode(const ClusterState& state, Predicate is_eligible, Ranker g
 int64_t CountSharedChunks(const NodeState& first, const NodeState& second) {
   int64_t count = 0;
   for (const auto& [pair, chunk_count] : first.usage.copysets) {
-    if (pair.first == second.id || pair.second == second.id) count += chunk_count;
+    if (pair.first == second.id || pair.second == second.id) count += *chunk_count;
   }
   return count;
 }
@@ -52,8 +52,8 @@ std::optional<Copyset> SelectExistingCopyset(const ClusterState& state, NodeStat
     if (!AcceptsReplicas(second) || !AcceptsReplicas(third) || second.is_slow || third.is_slow) {
       continue;
     }
-    const double fill = GetFillRatio(second, chunk_count * kSharedChunkWeight) +
-                        GetFillRatio(third, chunk_count * kSharedChunkWeight);
+    const double fill = GetFillRatio(second, *chunk_count * kSharedChunkWeight) +
+                        GetFillRatio(third, *chunk_count * kSharedChunkWeight);
     if (!best || fill < best_fill) {
       best = {&anchor, &second, &third};
       best_fill = fill;

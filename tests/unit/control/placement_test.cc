@@ -57,8 +57,8 @@ TEST_F(PlacementTest, ChunksOfANodeAreSpreadOverItsPeers) {
   for (const NodeState* node : state_.GetNodes()) {
     std::map<NodeId, int64_t> shared_counts;
     for (const auto& [pair, count] : node->usage.copysets) {
-      shared_counts[pair.first] += count;
-      shared_counts[pair.second] += count;
+      shared_counts[pair.first] += *count;
+      shared_counts[pair.second] += *count;
     }
     EXPECT_NEAR(node->usage.replica_count, 48, 1);
     EXPECT_EQ(shared_counts.size(), 9);
