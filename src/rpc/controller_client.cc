@@ -15,9 +15,20 @@ bool ControllerClient::IsRetryable(const Status& status) {
          status.code() == StatusCode::kUnavailable;
 }
 
+Status ControllerClient::MakeTimeoutError(Duration timeout, const std::vector<Status>& failures) {
+  std::string causes;
+  for (const Status& failure : failures) {
+    if (!failure.ok()) causes += fmt::format("; {}", failure);
+  }
+  return {StatusCode::kTimeout, "no controller leader accepted the request within {} ms{}",
+          timeout / 1ms, causes};
+}
+
 Status ControllerClient::HandleFailure(size_t index, const Status& status) {
   if (!IsRetryable(status)) return status;
   if (leader_index_ == index) leader_index_ = (index + 1) % channels_.size();
+  if (status.message().starts_with(addresses_[index]))
+    return {status.code(), "controller {}", status};
   return status.WithContext(fmt::format("controller {}", addresses_[index]));
 }
 

@@ -31,16 +31,19 @@ class ControllerClient {
                               std::type_identity_t<Request> request, Duration total_timeout,
                               Duration attempt_timeout = 2s) {
     const Instant deadline = runtime_.clock.Now() + total_timeout;
+    std::vector<Status> failures;  // The latest of each controller.
     for (size_t attempt = 1;; ++attempt) {
+      const size_t index = leader_index_;
       const Duration remaining = deadline - runtime_.clock.Now();
       Result<Response> response =
           co_await CallOnce(method, request, std::min(attempt_timeout, remaining));
       if (!IsRetryable(GetStatus(response))) co_return response;
+      failures.resize(channels_.size());
+      // The deadline cuts the last attempt short, and that timeout explains nothing.
+      if (failures[index].ok() || runtime_.clock.Now() < deadline)
+        failures[index] = response.status();
       if (attempt % channels_.size() == 0) co_await Sleep(runtime_.clock, kRoundDelay);
-      if (runtime_.clock.Now() >= deadline) {
-        co_return Status(StatusCode::kTimeout, "no controller leader answered within {} ms; {}",
-                         total_timeout / 1ms, response.status());
-      }
+      if (runtime_.clock.Now() >= deadline) co_return MakeTimeoutError(total_timeout, failures);
     }
   }
 
@@ -50,6 +53,7 @@ class ControllerClient {
  private:
   static constexpr Duration kRoundDelay = 50ms;
 
+  static Status MakeTimeoutError(Duration timeout, const std::vector<Status>& failures);
   Status HandleFailure(size_t index, const Status& status);
 
   Runtime& runtime_;
