@@ -194,6 +194,7 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
   context.highest_reported_version = std::max(context.highest_reported_version, known_version);
   if (const uint64_t own_id = context.state.cluster.record.cluster_id();
       cluster_id != 0 && cluster_id != own_id) {
+    context.foreign_node_refused_at = context.Now();
     return {StatusCode::kConflict,
             "the data directory belongs to cluster {:016x}, but the controllers serve cluster "
             "{:016x}; if their metadata was lost, run `cleat metadata restore`",

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxNamedVolumes = 5;
 constexpr int kMaxMessageCount = 50;
+constexpr Duration kRefusalReportDuration = 30s;
 
 using Messages = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -125,6 +126,20 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
   return {};
 }
 
+void AddForeignNodes(const LeaderContext& context, proto::ClusterStatus& status) {
+  if (context.Now() >= context.foreign_node_refused_at + kRefusalReportDuration) return;
+  if (context.state.GetNodes().empty()) {
+    status.add_reasons(
+        "etcd has no chunkservers, and those that connect belong to another cluster; if etcd's "
+        "data was lost, keep their disks and run `cleat metadata restore`");
+  } else {
+    status.add_warnings(
+        fmt::format("a chunkserver was refused in the last {}s, as its disk belongs to another "
+                    "cluster; its log says so",
+                    kRefusalReportDuration / 1s));
+  }
+}
+
 void AddOperations(const NodeState& node, proto::ClusterStatus& status) {
   Messages& operations = *status.mutable_operations();
   if (!node.chunks.empty() && (!node.IsActive() || node.is_absent || node.HasFailedDisk())) {
@@ -171,6 +186,7 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
     status.set_chunk_count(status.chunk_count() + volume->chunks.size());
   }
   if (context.is_frozen) status.add_reasons(std::string(kFrozenMessage));
+  AddForeignNodes(context, status);
   AddChunkHealth(state, verifier, status);
   status.set_healthy(status.reasons().empty());
   status.set_live_rack_count(CountAcceptingRacks(state));

@@ -1,6 +1,7 @@
 """`cleat status` names each ordinary failure and its remedy; SIGTERM causes no failure."""
 
 import json
+import shutil
 import signal
 
 import pytest
@@ -42,6 +43,15 @@ def test_status_names_failures_and_remedies(cluster):
     status = wait_for_messages(cluster, "reasons", "no controller leads", "has no quorum",
                                f"etcd member {cluster.get_node('etcd-2').address} is unavailable")
     assert not status["healthy"] and status["controller_leader"] is None
+
+
+def test_status_names_lost_metadata(cluster):
+    for node in cluster.list_nodes("etcd"):
+        cluster.kill_node(node.name)
+        shutil.rmtree(node.data_directory)
+    for node in cluster.list_nodes("etcd"):
+        cluster.start_node(node.name)
+    assert not wait_for_messages(cluster, "reasons", "`cleat metadata restore`")["healthy"]
 
 
 @pytest.mark.sanitizers
