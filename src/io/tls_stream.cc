@@ -42,6 +42,13 @@ std::string_view TlsStream::Encrypt(std::string_view plaintext, std::string& scr
   return {scratch.data(), size};
 }
 
+std::string TlsStream::EncryptCloseNotify() {
+  const std::string alert = {SSL3_AL_WARNING, SSL_AD_CLOSE_NOTIFY};
+  std::string record(alert.size() + RecordCipher::kOverheadBytes, '\0');
+  send_cipher_.SealRecord(SSL3_RT_ALERT, alert, record.data());
+  return record;
+}
+
 Result<std::string_view> TlsStream::Decrypt(std::string_view ciphertext, std::string& scratch) {
   GrowScratch(scratch, partial_record_.size() + ciphertext.size());
   size_t size = 0;

@@ -24,6 +24,8 @@ class TlsStream {
 
   // Returns the records for `plaintext`, as a view of `scratch`, which grows as needed.
   std::string_view Encrypt(std::string_view plaintext, std::string& scratch);
+  // Returns the record that ends this direction of the session.
+  std::string EncryptCloseNotify();
   // Returns the authenticated plaintext of the records that `ciphertext` completes, as a view of
   // `scratch`, and keeps any partial record. After an error the stream must not be used.
   Result<std::string_view> Decrypt(std::string_view ciphertext, std::string& scratch);

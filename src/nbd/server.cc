@@ -77,6 +77,7 @@ Task<> Server::Serve(Session& session) {
         thread_.GetRuntime().executor, *session.stream, volume_, *export_info,
         [this](const Status& failure) { LogWarning(failure.WithContext("a request failed")); });
     status = co_await transmission.Run();
+    if (status.ok()) co_await session.stream->ShutDownTls();
   }
   session.revocation_monitor = {};
   session.stream.reset();

@@ -93,6 +93,13 @@ Task<Result<PeerIdentity>> SocketStream::StartTls(TlsContext& context) {
   co_return std::move(established.peer);
 }
 
+Task<> SocketStream::ShutDownTls() {
+  if (!tls_) co_return;
+  const std::string record = tls_->EncryptCloseNotify();
+  std::string_view part = record;
+  std::ignore = co_await SendUnencrypted({&part, 1});
+}
+
 void SocketStream::StopReceiving() { shutdown(fd_.get(), SHUT_RD); }
 
 void SocketStream::Disconnect() { shutdown(fd_.get(), SHUT_RDWR); }

@@ -27,6 +27,8 @@ class SocketStream {
 
   // Runs the server side of a TLS handshake, and returns what the client proved.
   Task<Result<PeerIdentity>> StartTls(TlsContext& context);
+  // Ends the TLS session, if there is one. The peer may already have left.
+  Task<> ShutDownTls();
   // Receive fails once it has consumed what has already arrived.
   void StopReceiving();
   // Ends both directions, so the peer cannot go on sending.

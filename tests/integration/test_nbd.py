@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import socket
+import ssl
 import stat
 import struct
 from pathlib import Path
@@ -280,6 +281,29 @@ def test_tls_admits_only_credentials_for_the_volume(shared_cluster: Cluster, vol
         get_error_name(lambda: connect(writer))
         wait_until(lambda: is_write_refused(established), "the revoked client is disconnected")
         assert bool(connect(reader).pread(len(data), 1) == data)
+
+
+def test_disconnect_request_shuts_tls_down(shared_cluster: Cluster, volume: str,
+                                           directory: Path) -> None:
+    bundle = directory / "bundle"
+    shared_cluster.run("credentials", "issue", "--output", bundle, "--role", "reader",
+                       "--volume", volume, "--hosts", "127.0.0.1")
+    context = ssl.create_default_context(cafile=bundle / "authority.pem")
+    context.load_cert_chain(bundle / "credential.pem")
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    with serve_nbd(shared_cluster.config, volume, "--listen", "127.0.0.1:0",
+                   "--tls-authority", bundle / "authority.pem",
+                   "--tls-certificate", bundle / "credential.pem") as server:
+        host, port = server.address.split(":")
+        connection = socket.create_connection((host, int(port)))
+        connection.recv(GREETING_BYTES, socket.MSG_WAITALL)
+        connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 5, 0))  # NBD_OPT_STARTTLS
+        connection.recv(20, socket.MSG_WAITALL)
+        with context.wrap_socket(connection, server_hostname=host,
+                                 suppress_ragged_eofs=False) as session:
+            session.sendall(struct.pack(">8sII", b"IHAVEOPT", 1, 0) + encode_request(2, 0, 0))
+            assert len(session.recv(100)) == 10
+            assert session.recv(100) == b""  # Without close_notify, this raises SSLEOFError.
 
 
 def test_requests_are_held_during_failover(cluster: Cluster) -> None:
