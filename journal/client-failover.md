@@ -26,6 +26,11 @@ The controller can name a new primary before that machine knows it. With a backo
 request is resent per interval, and each definitive answer releases two more. In the test, 1,000
 refused writes cause fewer than 100 resends in a second, and all complete within 50 ms of recovery.
 
+At first the oldest refused request was always the one resent. A primary can refuse a single request for a long
+time, as with a read of a damaged block, and that request then starved all the others. Plain rotation is wrong too: a
+later write waits at the primary for the oldest, which rotation would reach again after 20 s. So each answer releases
+the oldest and one in rotation, and every second probe adds one in rotation.
+
 ## A paused controller
 
 Trying the controllers in turn costs one timeout per round while one is paused. A short timeout

@@ -38,6 +38,24 @@ plan, one queue in front of all chunks, would have let one bad offset stop a vol
 controllers were down. A write that finds no space recalls its dependents, because they would
 otherwise fill the connection's window and block the discard that frees the space.
 
+## A discard behind a write that has no space
+
+A write without space is retried forever, and a discard that overlaps it must follow it. So the one
+request that could free space waited for space. Truncating a file that was just being written is enough.
+
+| Option | Result |
+| --- | --- |
+| Admit the write from the server's reserve | A client can repeat that with one-byte discards until the reserve, which discards need, is gone |
+| Send the discard's other bytes first | The discard is no longer atomic, and frees nothing if it covers only the write |
+| Let the discard pass, then write what remains | The remainder is up to two writes, so not atomic, and a delayed copy of the whole write can land on the discard |
+| Cancel the write like a refused one (chosen) | Needs no new message. Only writes that have already reported "no space" are cancelled |
+
+The cost: `completed_below` is one number, so older writes of that chunk that lack space are cancelled too, even if
+they do not overlap the discard. The whole chain of dependents is cancelled at once; one by one, a commit log with
+100 queued rewrites would have taken 500 s. The file system cannot lose a write, so it turns this off and waits for
+an operator as before. The test also showed that 16,384 stuck writes excluded every discard through the limit on
+outstanding requests; discards now have twice that limit.
+
 ## One outcome per request ID
 
 A write that times out before it was sent could be issued again on retry. But it would then take a
