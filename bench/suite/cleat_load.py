@@ -18,6 +18,8 @@ READ_BACK_TIMEOUT_S = 600
 
 def convert_class(summary: dict[str, Any]) -> ClassResult:
     latency_us = summary["latency_us"]
+    if summary["count"] == 0:  # Its requests span the whole measured time.
+        latency_us = summary["service_time_us"]
     return ClassResult(
         p50_ms=latency_us["p50"] / 1000,
         p99_ms=latency_us["p99"] / 1000,

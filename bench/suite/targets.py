@@ -126,7 +126,7 @@ def list_sweeps() -> list[Row]:
 def make_short_load(volumes: VolumeSet, operation: str, size_bytes: int = PAGE_BYTES,
                     depth: int = 1, is_aligned: bool = True) -> Load:
     return Load(MEMORY, None, volumes, (Stream("page", operation, size_bytes, depth, is_aligned),),
-                time_fraction=SHORT_TIME_FRACTION)
+                time_fraction=SHORT_TIME_FRACTION * (3 if size_bytes > 8 * MIB else 1))
 
 
 def list_nbd_metrics() -> list[Metric]:

@@ -1,5 +1,7 @@
 #include "cli/bench/verifying_queue.h"
 
+#include <algorithm>
+
 namespace cleat::bench {
 namespace {
 
@@ -40,8 +42,9 @@ TimePoint VerifyingQueue::Submit(const Request& request) {
     slot.version_or_token = request.volume->model.BeginWrite(range.offset, {data, range.length});
   } else if (request.operation == Operation::kRead) {
     // Zeroed, so that a read that stores nothing cannot pass with an earlier read's data.
-    slot.read_buffer = std::make_unique<char[]>(range.length);
-    data = slot.read_buffer.get();
+    slot.read_buffer = Buffer::Allocate(range.length);
+    data = slot.read_buffer.data();
+    std::fill_n(data, range.length, '\0');
     slot.version_or_token = request.volume->model.BeginRead();
   }
   slot.request.submitted_at = BenchClock::now();
@@ -59,13 +62,13 @@ void VerifyingQueue::FinishRequest(Slot& slot, const Status& status) {
     model.AcknowledgeWrite(slot.version_or_token);
   } else if (request.operation == Operation::kRead) {
     ++measurement_->verified_read_count;
-    const Status verdict = model.FinishRead(slot.version_or_token, request.range.offset,
-                                            {slot.read_buffer.get(), request.range.length});
+    const Status verdict =
+        model.FinishRead(slot.version_or_token, request.range.offset, slot.read_buffer.view());
     if (!verdict.ok()) {
       CountFailure(request, verdict, measurement_->mismatch_count, measurement_->first_mismatch);
     }
   }
-  slot.read_buffer.reset();
+  slot.read_buffer = {};
   outstanding_bytes_ -= request.range.length;
   free_slots_.push_back(&slot);
 }

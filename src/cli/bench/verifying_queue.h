@@ -1,11 +1,11 @@
 #pragma once
 
 #include <chrono>
-#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/buffer.h"
 #include "cli/bench/backend.h"
 #include "cli/bench/layout.h"
 #include "cli/bench/measurement.h"
@@ -60,7 +60,7 @@ class VerifyingQueue {
   struct Slot {
     Request request;
     uint64_t version_or_token = 0;
-    std::unique_ptr<char[]> read_buffer;
+    Buffer read_buffer;
   };
 
   void FinishRequest(Slot& slot, const Status& status);
