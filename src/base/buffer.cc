@@ -1,9 +1,12 @@
 #include "base/buffer.h"
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <bit>
 #include <cstdint>
 
+#include "base/product_limits.h"
 #include "base/units.h"
 
 namespace cleat {
@@ -12,12 +15,35 @@ namespace {
 constexpr size_t kMaxSizeClassBytes = 128 * kKiB;
 constexpr int kMaxAlignmentMisses = 64;
 
+// glibc and mimalloc map a block of about this size anew each time, at a page fault per 4 KiB.
+// journal/client-throughput.md has the measurements.
+constexpr size_t kMinLargeBlockBytes = 16 * kMiB;
+constexpr size_t kLargeBlockBytes = kMaxRequestBytes + 2 * kMiB;
+
+// Shared by all threads. Never freed, so a process keeps at most this many.
+constinit std::array<std::atomic<char*>, 4> spare_large_blocks{};
+
+void ReleaseLargeBlock(char* block) {
+  for (std::atomic<char*>& spare : spare_large_blocks) {
+    if (char* expected = nullptr; spare.compare_exchange_strong(expected, block)) return;
+  }
+  delete[] block;
+}
+
+std::shared_ptr<char> AcquireLargeBlock() {
+  for (std::atomic<char*>& spare : spare_large_blocks) {
+    if (char* block = spare.exchange(nullptr)) return {block, ReleaseLargeBlock};
+  }
+  return {new char[kLargeBlockBytes], ReleaseLargeBlock};
+}
+
 }  // namespace
 
 static_assert(std::endian::native == std::endian::little, "stored and wire structs are copied raw");
 
 Buffer Buffer::Allocate(size_t size) {
   if (size == 0) return {};
+  if (size >= kMinLargeBlockBytes && size <= kLargeBlockBytes) return {AcquireLargeBlock(), size};
   auto memory = std::make_shared_for_overwrite<char[]>(size);
   char* data = memory.get();
   return {std::shared_ptr<char>(std::move(memory), data), size};

@@ -4,7 +4,6 @@
 
 #include "base/crc32c.h"
 #include "base/spin_lock.h"
-#include "client/api/payload_buffer.h"
 #include "client/chunk_parts.h"
 #include "io/run_task.h"
 
@@ -56,7 +55,7 @@ Result<RequestId> SharedVolume::Submit(const Operation& operation,
   }
   Submission submission{operation, *timeout, std::move(queue), operation.retried_id};
   if (operation.type == Operation::Type::kWrite) {
-    submission.data = AllocatePayload(payload_bytes);
+    submission.data = Buffer::Allocate(payload_bytes);
     submission.data_crc = CopyWithCrc(
         {static_cast<const char*>(operation.write_source), payload_bytes}, submission.data.data());
   }

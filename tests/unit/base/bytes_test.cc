@@ -21,6 +21,17 @@ TEST(BufferTest, AlignedAllocationStartsAtBlockBoundary) {
   EXPECT_EQ(reinterpret_cast<uintptr_t>(Buffer::AllocateAligned(10).data()) % kBlockBytes, 0U);
 }
 
+TEST(BufferTest, LargeBlockIsReusedOnlyAfterItsLastSliceIsDestroyed) {
+  constexpr size_t kSize = 32 << 20;
+  Buffer slice = Buffer::Allocate(kSize).Slice(0, 1);
+  slice.data()[0] = 'a';
+  const Buffer other = Buffer::Allocate(kSize);
+  other.data()[0] = 'b';
+  EXPECT_EQ(slice.view(), "a");
+  const char* address = std::exchange(slice, {}).data();
+  EXPECT_EQ(Buffer::Allocate(kSize - 1).data(), address);
+}
+
 TEST(ByteRangeTest, OverflowingRangeDoesNotFit) {
   EXPECT_FALSE((ByteRange{UINT64_MAX, 2}.FitsWithin(100)));
   EXPECT_FALSE((ByteRange{2, UINT64_MAX}.FitsWithin(100)));
