@@ -44,6 +44,7 @@ class ClusterConnections {
       : runtime_(runtime), rpc_(runtime), route_source_(runtime, rpc_, controller_addresses) {}
 
   Clock& GetClock() { return runtime_.clock; }
+  Executor& GetExecutor() { return runtime_.executor; }
   Rpc& GetRpc() { return rpc_; }
   RouteSource& GetRouteSource() { return route_source_; }
 

@@ -10,6 +10,7 @@ namespace {
 
 // A response that fails its checksum may have been damaged after the primary verified it.
 constexpr int kMaxReadAttempts = 3;
+constexpr uint64_t kChecksumSliceBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -72,8 +73,13 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
         part.chunk_index, part.range.length,
         [&](const auto& channel) { return SendRead(part, channel, response); });
     if (!status.ok()) co_return status;
-    if (response.payload.size() == part.range.length &&
-        ComputeCrc32c(response.payload.view()) == response.body.payload_crc) {
+    const std::string_view data = response.payload.view();
+    uint32_t crc = 0;
+    for (size_t offset = 0; offset < data.size(); offset += kChecksumSliceBytes) {
+      if (offset > 0) co_await executor_.Yield();  // 32 MiB would delay small requests by 3 ms.
+      crc = ComputeCrc32c(data.substr(offset, kChecksumSliceBytes), crc);
+    }
+    if (data.size() == part.range.length && crc == response.body.payload_crc) {
       co_return std::move(response.payload);
     }
   }

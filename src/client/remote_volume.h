@@ -14,7 +14,10 @@ class RemoteVolume final : public Volume {
   // `writer_epoch` is zero for a reader.
   RemoteVolume(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
                WriterEpoch writer_epoch)
-      : writer_epoch_(writer_epoch), router_(cluster, routes), writer_(router_, writer_epoch) {}
+      : executor_(cluster.GetExecutor()),
+        writer_epoch_(writer_epoch),
+        router_(cluster, routes),
+        writer_(router_, writer_epoch) {}
 
   // W7. Must succeed before the first write.
   Task<Status> FenceEarlierWriters(Duration timeout);
@@ -47,6 +50,7 @@ class RemoteVolume final : public Volume {
   Task<Status> SendRead(const ChunkPart& part, const std::shared_ptr<Channel>& channel,
                         Packet<ReadResponse>& response);
 
+  Executor& executor_;
   WriterEpoch writer_epoch_;
   Router router_;
   VolumeWriter writer_;
