@@ -80,7 +80,7 @@ Each changed a fault or a check, so each is listed.
 | 910 | Removals left two racks, so a resize was rightly refused | Return nodes to service first |
 | 16924 | The blocks of a table sector with bit rot count as newer than every `seq`, which the audit of `image_valid_at` took for a violation | Skip that audit on the one drive with bit rot |
 | 51065 | An open reported a full disk 0.1 s after space had returned, which is allowed | Repeat it, as for writes |
-| 88080 | The controller had declared the replica of a disk with a write error lost, so killing another member left one | A failed disk counts as the one damaged machine for wipes, rollbacks, bit rot and the impaired node |
+| 100024 | An operator removed one member after a restore while another was rolled back, which gives up two copies | In such seeds both hit one machine |
 | 73 | A backup held a drain that was cancelled later, and a volume that was deleted later | Cancel drains after a restore; no volume deletion in such seeds |
 
 In seed 1342 the system, by design, waits for an operator: after a restore, unverified chunks wait for
@@ -92,7 +92,13 @@ A separate review of these changes found three that were less strict than what t
 | --- | --- | --- |
 | 133, 519 | `kOutOfRange` was accepted at any offset for the rest of the seed | Now only for a request issued beyond the acknowledged size |
 | 4789 | The simulator restarted a node whose store had failed on bit rot during copy-forward, which hid a fault | The store was fixed (b7fa40f), and the restart is removed |
-| 88080 | After one write error, no other machine is damaged or impaired for the rest of the seed | Open: that combination is not simulated |
+| 88080 | After one write error, no other machine is damaged or impaired for the rest of the seed | The failure was the system's, see below. The restriction is removed |
 
-It also found that seeds with a metadata restore never rolled back a drive, which hid a loss of data
+Wrong guess about 88080: that the controller was right to declare the replica of a disk with a write error lost.
+It had been told so. Between the error and the end of the shard, a report listed every replica as lost, and a
+rebuild then discarded the intact copy for good. The window is one thread hand-off, hence 1 seed in 100,000.
+`shard_test.cc` hits it directly. Write and sync errors now occur on any number of machines, together with damage to
+another.
+
+The review also found that seeds with a metadata restore never rolled back a drive, which hid a loss of data
 ([rollback-and-restore.md](rollback-and-restore.md#both-at-once)). They now do.
