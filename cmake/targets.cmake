@@ -6,6 +6,7 @@ function(cleat_group_sources target)
     return()
   endif()
   execute_process(COMMAND /usr/bin/python3 ${PROJECT_SOURCE_DIR}/tools/group_sources.py ${sources}
+                  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
                   OUTPUT_VARIABLE groups COMMAND_ERROR_IS_FATAL ANY)
   foreach(source group IN ZIP_LISTS sources groups)
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
