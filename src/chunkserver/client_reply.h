@@ -18,7 +18,8 @@ class ClientReply {
       : responder_(std::exchange(other.responder_, {})),
         context_(other.context_),
         latency_(other.latency_),
-        received_at_(other.received_at_) {}
+        received_at_(other.received_at_),
+        permit_(std::move(other.permit_)) {}
   ~ClientReply() {
     if (responder_.GetChannel()) SendStatus(Status(StatusCode::kNotPrimary));
   }
@@ -26,6 +27,10 @@ class ClientReply {
   const Channel& GetChannel() const { return *responder_.GetChannel(); }
 
   Instant GetReceiveTime() const { return received_at_; }
+
+  // Keeps `permit` until the answer.
+  void HoldPermit(VolumeWindow::Permit permit) { permit_ = std::move(permit); }
+  void ReleasePermit() { permit_.reset(); }
 
   void SendStatus(const Status& status) {
     std::exchange(responder_, {}).SendStatus(status);
@@ -40,6 +45,7 @@ class ClientReply {
 
  private:
   void RecordOutcome(bool is_success) {
+    ReleasePermit();
     if (!is_success) {
       ++context_.metrics.failed_request_count;
     } else if (latency_ != nullptr) {
@@ -51,6 +57,7 @@ class ClientReply {
   ShardContext& context_;
   BucketCounts* latency_;
   Instant received_at_;
+  VolumeWindow::Permit permit_{nullptr, {}};
 };
 
 }  // namespace cleat

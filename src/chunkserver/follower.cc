@@ -34,6 +34,7 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel,
     return;
   }
   replica_.SetCheckpointLimits(message.body.limits);
+  replica_.RecordRequest(record.payload.size(), message.body.has_backlog != 0);
   if (!IsWithinDistance(record.header) || !ValidateRecord(record).ok()) {
     CLEAT_COVER("append_beyond_distance");
     return;
@@ -105,13 +106,13 @@ Status Follower::CheckCapacity(const RecordHeader& header) {
 
 Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
   const Seq seq = record.header.seq;
-  ShardContext& context = replica_.GetContext();
-  const Instant started_at = context.Now();
+  const uint64_t payload_bytes = record.payload.size();
+  const Instant start_time = replica_.GetContext().Now();
   if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
   const ReplicaState& state = replica_.GetState();
   const bool is_whole = state.contiguous_seq >= state.image_valid_at;  // C4
   SendStatus(*channel, is_whole ? seq : 0);
-  context.metrics.log_latency.Record(context.Now() - started_at);
+  replica_.RecordAppend(payload_bytes, start_time);
 }
 
 Task<> Follower::DrainBacklog() {
@@ -167,6 +168,7 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();
+  status.has_contention = replica_.IsCausingContention();
   SendNotification(channel, kStatus, {status});
 }
 

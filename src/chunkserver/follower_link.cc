@@ -65,14 +65,16 @@ bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
   return status_.sync_step_count != previous.sync_step_count;
 }
 
-void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, Instant now) {
+void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, bool has_backlog,
+                              Instant now) {
   Channel& channel = *GetChannel(SelectLane(record.payload.size()));
   // The status may be somewhat out of date, so the follower has the last word on the distance.
   if (!HasStarted() || !IsResponsive(now) || channel.GetQueuedBytes() > kMaxQueuedBytes ||
       record.header.seq > status_.contiguous_seq + 2 * kMaxRecordsPastPrefix) {
     return;
   }
-  SendNotification(channel, kAppend, {{address_, limits, record.header}, record.payload});
+  SendNotification(channel, kAppend,
+                   {{address_, limits, record.header, has_backlog}, record.payload});
   append_time_ = now;
   if (timed_seq_ == 0) std::tie(timed_seq_, timed_since_) = std::pair(record.header.seq, now);
   sent_retained_seq_ = limits.retained_seq;

@@ -36,7 +36,7 @@ class FollowerLink {
   // that catch-up has made progress.
   bool HandleStatus(const StatusMessage& status, Instant now);
   // Sends nothing to a follower that would drop the record.
-  void SendAppend(const Record& record, CheckpointLimits limits, Instant now);
+  void SendAppend(const Record& record, CheckpointLimits limits, bool has_backlog, Instant now);
 
   // Call periodically with the primary's last seq. Returns whether a message is due: kStart if the
   // follower has not started, otherwise kProbe.

@@ -27,6 +27,7 @@ struct AppendMessage {
   ReplicaAddress address;
   CheckpointLimits limits;
   RecordHeader record;
+  uint64_t has_backlog = 0;  // See VolumeWindow::HasBacklog.
 };
 
 // R3. The trailer is MergedLog::records.
@@ -60,7 +61,8 @@ struct StatusMessage {
   uint64_t max_payload_bytes = 0;  // Of a record in the follower's log.
   uint32_t sync_step_count = 0;    // Changes while catch-up makes progress.
   uint16_t is_copying = 0;
-  uint16_t is_low_on_space = 0;
+  uint8_t is_low_on_space = 0;
+  uint8_t has_contention = 0;  // See Replica::IsCausingContention.
 };
 
 // D2. It is returned unchanged if the recipient has sealed exactly `address.epoch`.

@@ -95,6 +95,10 @@ void Primary::HandleStatus(const StatusMessage& status) {
   const Instant now = context_.Now();
   const bool is_voter = *index < group_.GetVoters().size();
   if (group_.GetLinks()[*index]->HandleStatus(status, now) && is_voter) progress_time_ = now;
+  // A follower that lags far behind slows down nothing: the other two commit.
+  if (status.has_contention != 0 && group_.GetLinks()[*index]->IsInSync()) {
+    replica_.GetVolume().window.ReportContention();
+  }
   if (serving_ && is_voter && status.started_epoch == epoch_) {
     serving_->HandleVoterStatus(*index, status.durable_seq, status.contiguous_seq);
   }

@@ -32,6 +32,24 @@ LogSummary Replica::SummarizeLog() const {
   return {GetState().started_epoch, GetState().checkpoint_seq, stored_->ListRecords()};
 }
 
+void Replica::RecordRequest(uint64_t payload_bytes, bool has_backlog) {
+  context_.contention.RecordRequest(chunk_.volume, payload_bytes, has_backlog, context_.Now());
+}
+
+void Replica::RecordAppend(uint64_t payload_bytes, Instant start_time) {
+  const Instant now = context_.Now();
+  context_.metrics.log_latency.Record(now - start_time);
+  context_.contention.RecordAppend(payload_bytes, now - start_time, now);
+}
+
+bool Replica::IsCausingContention() const {
+  // Reported before the log is full, so that it still has room for the other volumes.
+  const Status capacity =
+      context_.store.CheckCapacity(context_.max_payload_bytes / 2, /*extends_prefix=*/true);
+  return capacity.code() == StatusCode::kUnavailable ||
+         context_.contention.IsDelayingOthers(chunk_.volume);
+}
+
 void Replica::SetCheckpointLimits(CheckpointLimits limits) {
   stored_->SetRetainedSeq(limits.retained_seq);
   RaiseStableSeq(limits.stable_seq);

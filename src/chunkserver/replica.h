@@ -37,6 +37,13 @@ class Replica {
   Task<Status> Seal(Epoch epoch);
   LogSummary SummarizeLog() const;
 
+  // Accounts for a request that this replica is about to work on, as a primary or as a follower.
+  void RecordRequest(uint64_t payload_bytes, bool has_backlog);
+  // Accounts for a record that began to be appended at `start_time`, and is now durable.
+  void RecordAppend(uint64_t payload_bytes, Instant start_time);
+  // Whether the volume's primaries should send less to this shard. See VolumeWindow.
+  bool IsCausingContention() const;
+
   // Only for limits that come from the log which this replica holds (C1).
   void SetCheckpointLimits(CheckpointLimits limits);
   void RaiseStableSeq(Seq seq);

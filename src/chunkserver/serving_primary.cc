@@ -38,18 +38,36 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
   UpdateCheckpointLimits();
 }
 
-void ServingPrimary::Submit(Submission submission) {
-  const RecordHeader& header = submission.record.header;
-  const Status status =
-      header.type == RecordType::kFence ? Status() : ApplyVolumeLimits(header.GetPayloadBytes());
-  status.ok() ? sequencer_.Submit(std::move(submission)) : submission.on_done(status);
+void ServingPrimary::Submit(Submission submission, ClientReply reply) {
+  if (submission.record.header.type == RecordType::kFence) {
+    StartWrite(std::move(submission), std::move(reply));
+    return;
+  }
+  const uint64_t payload_bytes = submission.record.payload.size();
+  gate_.Admit({payload_bytes}, std::move(reply),
+              [this, submission = std::move(submission)](ClientReply admitted) mutable {
+                StartWrite(std::move(submission), std::move(admitted));
+              });
+}
+
+void ServingPrimary::StartWrite(Submission submission, ClientReply reply) {
+  // Its dependency may be waiting for the window.
+  if (sequencer_.HasIncompleteDependency(submission.record.header, submission.depends_on)) {
+    reply.ReleasePermit();
+  }
+  submission.record.received_at = reply.GetReceiveTime();
+  submission.on_done = [reply = std::move(reply)](const Status& status) mutable {
+    reply.SendStatus(status);
+  };
+  sequencer_.Submit(std::move(submission));
 }
 
 void ServingPrimary::Read(ByteRange range, ClientReply reply) {
-  if (const Status status = ApplyVolumeLimits(range.length); !status.ok()) {
-    reply.SendStatus(status);
-    return;
-  }
+  gate_.Admit({range.length, /*is_read=*/true}, std::move(reply),
+              [this, range](ClientReply admitted) { StartRead(range, std::move(admitted)); });
+}
+
+void ServingPrimary::StartRead(ByteRange range, ClientReply reply) {
   const Instant now = context_.Now();
   if (!IsLeaseUsable(now)) {
     lacked_support_ = true;
@@ -121,7 +139,7 @@ Status ServingPrimary::Poll(Instant now) {
 
 bool ServingPrimary::IsBusy() const {
   return HasUncommitted() || sequencer_.HasWaiting() || confirmer_.HasPending() ||
-         lacked_support_ || refused_bytes_ || !read_failure_.ok() ||
+         gate_.HasWaiting() || lacked_support_ || refused_bytes_ || !read_failure_.ok() ||
          read_counts_[0] + read_counts_[1] > 0 || replica_.GetState().contiguous_seq < GetLastSeq();
 }
 
@@ -175,7 +193,10 @@ bool ServingPrimary::IsDiskSuspect(Instant now) {
 void ServingPrimary::Replicate(const Record& record) {
   const CheckpointLimits limits = UpdateCheckpointLimits();
   const Instant now = context_.Now();
-  for (const ReplicaGroup::Link& link : group_.GetLinks()) link->SendAppend(record, limits, now);
+  const bool has_backlog = replica_.GetVolume().window.HasBacklog();
+  for (const ReplicaGroup::Link& link : group_.GetLinks()) {
+    link->SendAppend(record, limits, has_backlog, now);
+  }
   tasks_.Add(AppendLocally(record, now));
   context_.metrics.admission_latency.Record(now - record.received_at);
   context_.metrics.window_depth.Record(sequencer_.GetUncommittedCount());
@@ -187,22 +208,19 @@ void ServingPrimary::Publish(Seq seq) {
   replica_.GetStored().Publish(seq);
 }
 
-Status ServingPrimary::ApplyVolumeLimits(uint64_t payload_bytes) {
-  return replica_.GetVolume().limiter.AdmitRequest(payload_bytes, context_.runtime.clock);
-}
-
 bool ServingPrimary::IsLeaseUsable(Instant now) const {
   return now < context_.lease_expiry && group_.IsSupported(now);
 }
 
 Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
   const Seq seq = record.header.seq;
+  const uint64_t payload_bytes = record.payload.size();
   const Task<Status> append = replica_.GetStored().Append(std::move(record));
   // The sequencer is the caller, and must not be entered again from here.
   if (append.IsDone()) co_await context_.runtime.executor.Yield();
   if ((co_await append).ok()) {
     sequencer_.MarkDurable(kLocalMember, seq, replica_.GetState().contiguous_seq);
-    context_.metrics.log_latency.Record(context_.Now() - admitted_at);
+    replica_.RecordAppend(payload_bytes, admitted_at);
   }
 }
 

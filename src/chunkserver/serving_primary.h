@@ -4,6 +4,7 @@
 
 #include "chunkserver/client_reply.h"
 #include "chunkserver/read_confirmer.h"
+#include "chunkserver/request_gate.h"
 #include "chunkserver/verifier.h"
 #include "rpc/client_messages.h"
 
@@ -16,7 +17,8 @@ class ServingPrimary final : private Sequencer::Host {
   // The local replica durably holds the whole log, through `last_seq`.
   ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup& group, Seq last_seq);
 
-  void Submit(Submission submission);
+  // Replaces `submission.on_done`.
+  void Submit(Submission submission, ClientReply reply);
   void Read(ByteRange range, ClientReply reply);
   void Verify(uint64_t offset, ClientReply reply);
   void Charge(const LimitCost& cost, ClientReply reply);
@@ -57,7 +59,8 @@ class ServingPrimary final : private Sequencer::Host {
   void Replicate(const Record& record) override;
   void Publish(Seq seq) override;
 
-  Status ApplyVolumeLimits(uint64_t payload_bytes);
+  void StartWrite(Submission submission, ClientReply reply);
+  void StartRead(ByteRange range, ClientReply reply);
   bool IsLeaseUsable(Instant now) const;
   Status CheckCapacity(uint64_t payload_bytes) const;
   // Whether the disk may hang although no log write shows it: checkpoints or reads do not finish.
@@ -91,6 +94,7 @@ class ServingPrimary final : private Sequencer::Host {
   StallDetector support_stall_;
   Task<Status> background_repair_;
   Task<> scrubs_;
+  RequestGate gate_{replica_};
   TaskGroup tasks_;
 };
 

@@ -129,11 +129,7 @@ class Shard final : public ShardControl {
     RunOnPrimary(
         header.chunk, {}, header.GetPayloadBytes(), {std::move(responder), context_, &latency},
         [submission = *std::move(decoded)](ServingPrimary& primary, ClientReply reply) mutable {
-          submission.record.received_at = reply.GetReceiveTime();
-          submission.on_done = [reply = std::move(reply)](const Status& status) mutable {
-            reply.SendStatus(status);
-          };
-          primary.Submit(std::move(submission));
+          primary.Submit(std::move(submission), std::move(reply));
         });
   }
 

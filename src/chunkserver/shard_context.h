@@ -5,6 +5,7 @@
 #include "chunkserver/rate_limiter.h"
 #include "chunkserver/shard_control.h"
 #include "chunkserver/volume_table.h"
+#include "replication/contention_monitor.h"
 #include "rpc/lanes.h"
 #include "rpc/rpc.h"
 
@@ -32,12 +33,14 @@ struct ShardContext {
   ShardEvents events;
   Rpc rpc;
   LanePool lanes;
-  VolumeTable volumes;
+  VolumeTable volumes{runtime.clock};
+  ContentionMonitor contention;
   Instant lease_expiry = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
   ShardCounters metrics;
 
   ByteBudget waiting_requests{128 * kMiB};  // Held by a primary, not yet admitted.
+  ByteBudget queued_requests{96 * kMiB};    // Waiting for a VolumeWindow.
   ByteBudget append_backlog{64 * kMiB};     // Received by a follower whose log is full.
   ByteBudget reads{64 * kMiB};
   ByteBudget verify_requests{kMiB};

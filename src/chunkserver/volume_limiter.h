@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/test_hooks.h"
-#include "io/clock.h"
 #include "rpc/client_messages.h"
 
 namespace cleat {
@@ -23,9 +22,8 @@ class VolumeLimiter {
 
   // Accounts for one request. Fails if this shard alone gets more than the whole limits, which
   // happens only if a client does not know them yet or ignores them.
-  Status AdmitRequest(uint64_t payload_bytes, const Clock& clock) {
+  Status AdmitRequest(uint64_t payload_bytes, Instant now) {
     if (limits_ == VolumeLimits()) return {};
-    const Instant now = clock.Now();
     if (shard_buckets_.GetDelay(now) > 0ns) {
       CLEAT_COVER("request_over_volume_limit");
       return {StatusCode::kUnavailable, "the volume exceeds its IOPS or bandwidth limit"};

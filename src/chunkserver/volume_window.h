@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+
+#include "base/byte_budget.h"
+#include "io/clock.h"
+
+namespace cleat {
+
+struct RequestShape {
+  uint64_t payload_bytes = 0;
+  bool is_read = false;
+};
+
+// Bounds the work that one volume's primaries on a shard have in progress. The rest waits here,
+// where it delays no other volume, and not in the event loops, connections and logs of three
+// machines. Small and bulk reads and writes each have a queue and the whole window.
+//
+// The window shrinks only while the volume both keeps a backlog and is reported to cause
+// contention. The measurements behind it are in journal/volume-isolation.md. Not thread-safe.
+class VolumeWindow {
+  struct Queue;
+  struct Releaser {
+    void operator()(VolumeWindow* window) const { window->Release(*this); }
+
+    Queue* queue;
+    uint64_t cost;
+    uint64_t generation;
+    Instant start_time;
+  };
+
+ public:
+  // Destroy it when the request has been answered. Must not outlive the window.
+  using Permit = std::unique_ptr<VolumeWindow, Releaser>;
+
+  explicit VolumeWindow(Clock& clock);
+  VolumeWindow(const VolumeWindow&) = delete;
+
+  // Returns null if the request must wait.
+  Permit TryAcquire(RequestShape request, Instant now);
+  // Waits behind the earlier requests of the same queue.
+  Task<Permit> Acquire(RequestShape request);
+  // For the memory of the requests that wait.
+  ByteBudget& GetQueueBudget() { return queue_budget_; }
+
+  // Whether the volume has recently had many requests outstanding, most of the time.
+  bool HasBacklog() const { return backlog_fraction_ > 0.5; }
+  // Some replica's shard has found that the volume delays others, or is short of log space.
+  void ReportContention() { has_contention_ = true; }
+
+ private:
+  struct Waiter {
+    uint64_t cost;
+    Promise<Permit> promise;
+  };
+
+  struct Queue {
+    explicit Queue(Clock& clock) : timer(clock) {}
+
+    std::deque<Waiter> waiters;
+    uint64_t in_flight_cost = 0;  // Of the permits of `generation`.
+    uint64_t generation = 0;
+    Instant progress_time;
+    Instant resume_time = Instant::min();
+    bool is_granting = false;
+    Timer timer;
+  };
+
+  Queue& SelectQueue(RequestShape request);
+  bool HasRoom(const Queue& queue, uint64_t cost, Instant now) const;
+  Permit MakePermit(Queue& queue, uint64_t cost, Instant now);
+  void GrantPermits(Queue& queue, Instant now);
+  void Release(const Releaser& permit);
+  void AdjustWindow(Instant now);
+
+  Clock& clock_;
+  ByteBudget queue_budget_;
+  uint64_t window_cost_;
+  uint64_t outstanding_cost_ = 0;  // Waiting or in flight.
+  double backlog_fraction_ = 0;    // Of recent adjustments.
+  bool has_contention_ = false;
+  Instant adjustment_time_ = clock_.Now();
+  Instant fast_increase_time_ = Instant::min();
+  std::array<Queue, 4> queues_{Queue(clock_), Queue(clock_), Queue(clock_), Queue(clock_)};
+};
+
+}  // namespace cleat

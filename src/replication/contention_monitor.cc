@@ -1,0 +1,62 @@
+#include "replication/contention_monitor.h"
+
+#include <algorithm>
+
+namespace cleat {
+namespace {
+
+constexpr Duration kCostPeriod = 100ms;
+// Volumes whose costs are within this factor of each other compete as equals.
+constexpr uint64_t kDominanceFactor = 4;
+
+constexpr uint64_t kMaxSampledPayloadBytes = 16 * kKiB;
+constexpr Duration kLatencyPeriod = 10s;
+// An append is delayed if it takes this much more than twice the lowest latency.
+constexpr Duration kDelayTolerance = 50us;
+constexpr double kMaxDelayedFraction = 0.05;
+constexpr double kSampleWeight = 1.0 / 64;
+
+}  // namespace
+
+void ContentionMonitor::RecordRequest(VolumeId volume, uint64_t payload_bytes, bool has_backlog,
+                                      Instant now) {
+  if (now >= cost_period_end_) {
+    cost_period_end_ = now + kCostPeriod;
+    previous_usages_ = std::exchange(usages_, {});
+    FindDominantCost();
+  }
+  Usage& usage = usages_[volume];
+  usage.cost += GetRequestCost(payload_bytes);
+  usage.has_backlog |= has_backlog;
+}
+
+void ContentionMonitor::RecordAppend(uint64_t payload_bytes, Duration latency, Instant now) {
+  if (payload_bytes > kMaxSampledPayloadBytes) return;
+  if (now >= latency_period_end_) {
+    latency_period_end_ = now + kLatencyPeriod;
+    min_latencies_ = {latency, min_latencies_[0]};
+  }
+  min_latencies_[0] = std::min(min_latencies_[0], latency);
+  const bool is_delayed = latency > 2 * std::ranges::min(min_latencies_) + kDelayTolerance;
+  delayed_fraction_ += kSampleWeight * ((is_delayed ? 1 : 0) - delayed_fraction_);
+}
+
+bool ContentionMonitor::IsDelayingOthers(VolumeId volume) const {
+  if (delayed_fraction_ <= kMaxDelayedFraction) return false;
+  const auto entry = previous_usages_.find(volume);
+  return entry != previous_usages_.end() && entry->second.cost >= dominant_cost_;
+}
+
+void ContentionMonitor::FindDominantCost() {
+  if (previous_usages_.empty()) return;
+  uint64_t total_cost = 0;
+  dominant_cost_ = UINT64_MAX;
+  for (const auto& [volume, usage] : previous_usages_) {
+    total_cost += usage.cost;
+    if (!usage.has_backlog)
+      dominant_cost_ = std::min(dominant_cost_, kDominanceFactor * usage.cost);
+  }
+  dominant_cost_ = std::max(dominant_cost_, total_cost / previous_usages_.size());
+}
+
+}  // namespace cleat

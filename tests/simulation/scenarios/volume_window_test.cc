@@ -1,0 +1,86 @@
+#include "chunkserver/volume_window.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulation.h"
+
+namespace cleat {
+namespace {
+
+constexpr uint64_t kPageBytes = 16 * kKiB;
+constexpr Duration kServiceTime = 1ms;
+
+class VolumeWindowTest : public testing::Test {
+ protected:
+  Task<> RepeatWindowRequest(uint64_t payload_bytes) {
+    for (;;) {
+      const VolumeWindow::Permit permit = co_await window.Acquire({payload_bytes});
+      if (is_contended) window.ReportContention();
+      co_await Sleep(clock, kServiceTime);
+      ++completed_count;
+    }
+  }
+
+  void StartLoad(size_t depth, uint64_t payload_bytes) {
+    while (loops.size() < depth) loops.push_back(RepeatWindowRequest(payload_bytes));
+  }
+
+  // Returns the mean number of requests in flight, once the window has had time to adjust.
+  double MeasureConcurrency() {
+    simulation.RunFor(5s);
+    completed_count = 0;
+    simulation.RunFor(200 * kServiceTime);
+    return completed_count / 200;
+  }
+
+  Simulation simulation;
+  Clock& clock = simulation.AddMachine("node").StartProcess().GetRuntime().clock;
+  VolumeWindow window{clock};
+  bool is_contended = false;
+  double completed_count = 0;
+  std::vector<Task<>> loops;
+};
+
+TEST_F(VolumeWindowTest, BacklogShrinksTheWindowOnlyDuringContention) {
+  StartLoad(32, kPageBytes);
+  EXPECT_NEAR(MeasureConcurrency(), 32, 2);
+  is_contended = true;
+  EXPECT_NEAR(MeasureConcurrency(), 1, 0.1);
+  is_contended = false;
+  EXPECT_NEAR(MeasureConcurrency(), 32, 2);
+}
+
+TEST_F(VolumeWindowTest, VolumeWithoutBacklogKeepsItsWindow) {
+  is_contended = true;
+  StartLoad(4, kPageBytes);
+  EXPECT_NEAR(MeasureConcurrency(), 4, 0.3);
+}
+
+TEST_F(VolumeWindowTest, RequestsLargerThanTheWindowArePaced) {
+  is_contended = true;
+  StartLoad(4, 512 * kKiB);
+  EXPECT_NEAR(MeasureConcurrency(), 1.0 / 16, 0.01);
+}
+
+TEST_F(VolumeWindowTest, OtherQueuesPassWaitingBulkWrites) {
+  const VolumeWindow::Permit first = window.TryAcquire({32 * kMiB}, clock.Now());
+  const Task<VolumeWindow::Permit> second = window.Acquire({kMiB});
+  EXPECT_TRUE(first && !second.IsDone());
+  EXPECT_TRUE(window.TryAcquire({kPageBytes}, clock.Now()));
+  EXPECT_TRUE(window.TryAcquire({.payload_bytes = kMiB, .is_read = true}, clock.Now()));
+}
+
+TEST_F(VolumeWindowTest, StalledAndCancelledRequestsBlockNoLaterOne) {
+  VolumeWindow::Permit stalled = window.TryAcquire({32 * kMiB}, clock.Now());
+  std::ignore = window.Acquire({32 * kMiB});
+  const Task<VolumeWindow::Permit> last = window.Acquire({32 * kMiB});
+  simulation.RunFor(90ms);
+  EXPECT_FALSE(last.IsDone());
+  simulation.RunFor(20ms);
+  EXPECT_TRUE(last.IsDone());
+  stalled.reset();
+  EXPECT_FALSE(window.TryAcquire({kMiB}, clock.Now()));
+}
+
+}  // namespace
+}  // namespace cleat
