@@ -6,12 +6,17 @@ namespace cleat {
 
 Task<> ReadConfirmer::Confirm() {
   Task<> confirmed = pending_.emplace_back().GetTask();
+  if (!sender_.IsRunning()) sender_ = SendAfterYield();
+  return confirmed;
+}
+
+Task<> ReadConfirmer::SendAfterYield() {
+  co_await executor_.Yield();
   const auto voters = group_.GetVoters();
   if (!voters[preferred_voter_]->HasStarted()) {
     preferred_voter_ = (preferred_voter_ + 1) % voters.size();
   }
   SendRound(*voters[preferred_voter_]);
-  return confirmed;
 }
 
 void ReadConfirmer::HandleConfirmed(const ConfirmMessage& message) {

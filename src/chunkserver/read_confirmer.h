@@ -10,9 +10,11 @@ namespace cleat {
 // It asks the backup that answered last, and both if that one is slow.
 class ReadConfirmer {
  public:
-  explicit ReadConfirmer(const ReplicaGroup& group) : group_(group) {}
+  ReadConfirmer(Executor& executor, const ReplicaGroup& group)
+      : executor_(executor), group_(group) {}
 
-  // Completes when a backup confirms a round that was sent by this call or after it.
+  // Completes when a backup confirms a round that was sent after this call. The calls of one loop
+  // iteration share a message.
   Task<> Confirm();
   void HandleConfirmed(const ConfirmMessage& message);
   // Call periodically. Asks both backups again if a round has been open since the previous call.
@@ -21,14 +23,17 @@ class ReadConfirmer {
   uint64_t GetConfirmedRound() const { return confirmed_round_; }
 
  private:
+  Task<> SendAfterYield();
   void SendRound(const FollowerLink& voter) const;
   uint64_t GetLastRound() const { return confirmed_round_ + pending_.size(); }
 
+  Executor& executor_;
   const ReplicaGroup& group_;
   size_t preferred_voter_ = 0;
   uint64_t confirmed_round_ = 0;
   uint64_t last_round_at_poll_ = 0;
   std::deque<Promise<>> pending_;
+  Task<> sender_;
 };
 
 }  // namespace cleat

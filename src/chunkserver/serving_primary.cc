@@ -30,7 +30,7 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
       group_(group),
       sequencer_(*this, context_.waiting_requests, epoch, last_seq,
                  replica.GetStored().BuildRequestTable()),
-      confirmer_(group),
+      confirmer_(context_.runtime.executor, group),
       verifier_(replica, epoch, group, sequencer_),
       next_expiry_time_(context_.Now() + kWaitingExpiryInterval),
       scrubs_(verifier_.RunScrubs()) {
