@@ -168,7 +168,7 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();
-  status.has_contention = replica_.IsCausingContention();
+  status.contention = replica_.DetectContention();
   SendNotification(channel, kStatus, {status});
 }
 

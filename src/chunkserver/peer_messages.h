@@ -5,6 +5,7 @@
 // which it received kStart or kProbe, so it needs no list of members.
 
 #include "base/byte_range.h"
+#include "replication/contention_monitor.h"
 #include "replication/record.h"
 #include "rpc/wire.h"
 
@@ -62,7 +63,7 @@ struct StatusMessage {
   uint32_t sync_step_count = 0;    // Changes while catch-up makes progress.
   uint16_t is_copying = 0;
   uint8_t is_low_on_space = 0;
-  uint8_t has_contention = 0;  // See Replica::IsCausingContention.
+  Contention contention = Contention::kNone;
 };
 
 // D2. It is returned unchanged if the recipient has sealed exactly `address.epoch`.

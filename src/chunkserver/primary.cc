@@ -96,8 +96,8 @@ void Primary::HandleStatus(const StatusMessage& status) {
   const bool is_voter = *index < group_.GetVoters().size();
   if (group_.GetLinks()[*index]->HandleStatus(status, now) && is_voter) progress_time_ = now;
   // A follower that lags far behind slows down nothing: the other two commit.
-  if (status.has_contention != 0 && group_.GetLinks()[*index]->IsInSync()) {
-    replica_.GetVolume().window.ReportContention();
+  if (group_.GetLinks()[*index]->IsInSync()) {
+    replica_.GetVolume().window.ReportContention(status.contention, now);
   }
   if (serving_ && is_voter && status.started_epoch == epoch_) {
     serving_->HandleVoterStatus(*index, status.durable_seq, status.contiguous_seq);

@@ -42,12 +42,13 @@ void Replica::RecordAppend(uint64_t payload_bytes, Instant start_time) {
   context_.contention.RecordAppend(payload_bytes, now - start_time, now);
 }
 
-bool Replica::IsCausingContention() const {
+Contention Replica::DetectContention() const {
   // Reported before the log is full, so that it still has room for the other volumes.
   const Status capacity =
       context_.store.CheckCapacity(context_.max_payload_bytes / 2, /*extends_prefix=*/true);
-  return capacity.code() == StatusCode::kUnavailable ||
-         context_.contention.IsDelayingOthers(chunk_.volume);
+  if (capacity.code() == StatusCode::kUnavailable) return Contention::kLogSpace;
+  return context_.contention.IsDelayingOthers(chunk_.volume) ? Contention::kDelay
+                                                             : Contention::kNone;
 }
 
 void Replica::SetCheckpointLimits(CheckpointLimits limits) {

@@ -42,7 +42,7 @@ class Replica {
   // Accounts for a record that began to be appended at `start_time`, and is now durable.
   void RecordAppend(uint64_t payload_bytes, Instant start_time);
   // Whether the volume's primaries should send less to this shard. See VolumeWindow.
-  bool IsCausingContention() const;
+  Contention DetectContention() const;
 
   // Only for limits that come from the log which this replica holds (C1).
   void SetCheckpointLimits(CheckpointLimits limits);

@@ -17,7 +17,7 @@ class RequestGate {
   void Admit(RequestShape request, ClientReply reply, Start start) {
     ShardVolume& volume = replica_.GetVolume();
     const Instant now = replica_.GetContext().Now();
-    if (replica_.IsCausingContention()) volume.window.ReportContention();
+    volume.window.ReportContention(replica_.DetectContention(), now);
     if (const Status status = volume.limiter.AdmitRequest(request.payload_bytes, now);
         !status.ok()) {
       reply.SendStatus(status);

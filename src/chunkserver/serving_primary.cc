@@ -225,8 +225,7 @@ Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
 }
 
 Task<> ServingPrimary::ServeRead(ByteRange range, ClientReply reply,
-                                 ByteBudget::Reservation reservation) {
-  const ByteBudget::Reservation held = std::move(reservation);
+                                 ByteBudget::Reservation /*reservation*/) {
   const bool needs_confirmation =
       !context_.options.read_on_lease_alone && !CLEAT_MUTATION("no_read_confirmation");
   const Task<> confirmed = needs_confirmation ? confirmer_.Confirm() : Task<>();
@@ -273,8 +272,7 @@ Task<Result<Buffer>> ServingPrimary::ReadWithRepair(ByteRange range) {
 }
 
 Task<> ServingPrimary::ServeVerify(uint64_t offset, ClientReply reply,
-                                   ByteBudget::Reservation reservation) {
-  const ByteBudget::Reservation held = std::move(reservation);
+                                   ByteBudget::Reservation /*reservation*/) {
   const Result<Verifier::Step> step = co_await verifier_.VerifyStep(offset, kVerifyStepBytes);
   if (!step.ok()) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "{}", step.status()));

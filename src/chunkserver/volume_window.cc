@@ -4,7 +4,6 @@
 
 #include "base/product_limits.h"
 #include "base/test_hooks.h"
-#include "replication/contention_monitor.h"
 
 namespace cleat {
 namespace {
@@ -24,6 +23,8 @@ constexpr Duration kIdleResetDelay = 1s;
 constexpr uint64_t kBacklogCost = 256 * kKiB;
 constexpr double kBacklogSampleWeight = 1.0 / 8;
 
+// Even the smallest window can fill a log faster than starved checkpoints empty it.
+constexpr Duration kLogSpacePause = 10ms;
 // Below the delay after which a client suspects its route.
 constexpr Duration kMaxPause = 50ms;
 // Then the permits stop counting, so that a chunk without a quorum blocks no other chunk.
@@ -50,6 +51,17 @@ Task<VolumeWindow::Permit> VolumeWindow::Acquire(RequestShape request) {
   Task<Permit> permit = waiter.promise.GetTask();
   GrantPermits(queue, clock_.Now());
   return permit;
+}
+
+void VolumeWindow::ReportContention(Contention contention, Instant now) {
+  has_contention_ |= contention == Contention::kDelay;
+  if (contention != Contention::kLogSpace || !HasBacklog()) return;
+  CLEAT_COVER("volume_paused_for_log_space");
+  has_contention_ = true;
+  for (const uint64_t payload_bytes : {uint64_t{0}, kMaxRequestBytes}) {
+    Queue& writes = SelectQueue({payload_bytes});
+    writes.resume_time = std::max(writes.resume_time, now + kLogSpacePause);
+  }
 }
 
 VolumeWindow::Queue& VolumeWindow::SelectQueue(RequestShape request) {
@@ -101,7 +113,7 @@ void VolumeWindow::Release(const Releaser& permit) {
   if (window_cost_ < kMaxWindowCost && permit.cost > window_cost_ && !queue.is_granting) {
     const double excess = static_cast<double>(permit.cost) / static_cast<double>(window_cost_) - 1;
     const auto pause = std::chrono::round<Duration>((now - permit.start_time) * excess);
-    queue.resume_time = now + std::min(pause, kMaxPause);
+    queue.resume_time = std::max(queue.resume_time, now + std::min(pause, kMaxPause));
   }
   GrantPermits(queue, now);
 }

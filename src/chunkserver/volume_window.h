@@ -6,6 +6,7 @@
 
 #include "base/byte_budget.h"
 #include "io/clock.h"
+#include "replication/contention_monitor.h"
 
 namespace cleat {
 
@@ -47,8 +48,8 @@ class VolumeWindow {
 
   // Whether the volume has recently had many requests outstanding, most of the time.
   bool HasBacklog() const { return backlog_fraction_ > 0.5; }
-  // Some replica's shard has found that the volume delays others, or is short of log space.
-  void ReportContention() { has_contention_ = true; }
+  // Takes the finding of any replica's shard.
+  void ReportContention(Contention contention, Instant now);
 
  private:
   struct Waiter {

@@ -9,6 +9,13 @@
 
 namespace cleat {
 
+// Why a shard asks a volume's primaries to send less.
+enum class Contention : uint8_t {
+  kNone,
+  kDelay,     // The volume delays others.
+  kLogSpace,  // The log is nearly full.
+};
+
 // The work of one request, in bytes of payload that take about as long.
 constexpr uint64_t GetRequestCost(uint64_t payload_bytes) { return payload_bytes + 16 * kKiB; }
 

@@ -15,8 +15,8 @@ class VolumeWindowTest : public testing::Test {
   Task<> RepeatWindowRequest(uint64_t payload_bytes) {
     for (;;) {
       const VolumeWindow::Permit permit = co_await window.Acquire({payload_bytes});
-      if (is_contended) window.ReportContention();
       co_await Sleep(clock, kServiceTime);
+      window.ReportContention(contention, clock.Now());
       ++completed_count;
     }
   }
@@ -36,7 +36,7 @@ class VolumeWindowTest : public testing::Test {
   Simulation simulation;
   Clock& clock = simulation.AddMachine("node").StartProcess().GetRuntime().clock;
   VolumeWindow window{clock};
-  bool is_contended = false;
+  Contention contention = Contention::kNone;
   double completed_count = 0;
   std::vector<Task<>> loops;
 };
@@ -44,20 +44,22 @@ class VolumeWindowTest : public testing::Test {
 TEST_F(VolumeWindowTest, BacklogShrinksTheWindowOnlyDuringContention) {
   StartLoad(32, kPageBytes);
   EXPECT_NEAR(MeasureConcurrency(), 32, 2);
-  is_contended = true;
+  contention = Contention::kDelay;
   EXPECT_NEAR(MeasureConcurrency(), 1, 0.1);
-  is_contended = false;
+  contention = Contention::kLogSpace;
+  EXPECT_NEAR(MeasureConcurrency(), 1.0 / 11, 0.01);
+  contention = Contention::kNone;
   EXPECT_NEAR(MeasureConcurrency(), 32, 2);
 }
 
 TEST_F(VolumeWindowTest, VolumeWithoutBacklogKeepsItsWindow) {
-  is_contended = true;
+  contention = Contention::kLogSpace;
   StartLoad(4, kPageBytes);
   EXPECT_NEAR(MeasureConcurrency(), 4, 0.3);
 }
 
 TEST_F(VolumeWindowTest, RequestsLargerThanTheWindowArePaced) {
-  is_contended = true;
+  contention = Contention::kDelay;
   StartLoad(4, 512 * kKiB);
   EXPECT_NEAR(MeasureConcurrency(), 1.0 / 16, 0.01);
 }
