@@ -15,8 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from fleet.cluster import BINARY_DIRECTORY, CHUNK_GIB, MAX_VOLUME_CHUNKS, FleetCluster
-from suite.processes import (format_arguments, measure_cores, read_cpu_seconds,
-                             read_max_resident_mib, wait_until)
+from suite.processes import format_arguments, read_cpu_seconds, read_max_resident_mib, wait_until
 
 STEADY_STATE_S = 12  # Longer than a lease.
 
@@ -66,16 +65,6 @@ class Experiment:
             leader_mib=round(read_max_resident_mib([leader])),
             standby_mib=round(read_max_resident_mib(set(controllers) - {leader})))
 
-    def compare_renewals(self) -> None:
-        leader = [self._cluster.find_controller_leader().pid]
-        for command in ["renewal-gap"] * 3 + ["renew-chunks-batched", "renew-chunks"] * 3:
-            self.command_fleet(command)
-            time.sleep(1)
-            self.command_fleet("chunk-renewal-count")
-            cores = measure_cores(leader, 3)
-            rate = self.command_fleet("chunk-renewal-count") // 3
-            self.results.setdefault(command, []).append(f"{cores:.1%} for {rate}/s")
-
     def measure_leader_failure(self) -> None:
         self.command_fleet("renewal-gap")
         with self._cluster.kill([self._cluster.find_controller_leader()]):
@@ -113,9 +102,6 @@ class Experiment:
         wait_until(lambda: bool(self._cluster.get_status()["live_node_count"] == options.nodes),
                    "every node is up")
         self.measure_creation(options.volumes, options.chunks)
-        if options.compare_renewals:
-            self.compare_renewals()
-            return
         self.measure_steady_state()
         self.measure_leader_failure()
         self.measure_controller_outage()
@@ -130,7 +116,6 @@ def main() -> None:
     parser.add_argument("--chunks", type=int, default=80_000)
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"),
                         help="the parent of the temporary cluster")
-    parser.add_argument("--compare-renewals", action="store_true")
     options = parser.parse_args()
     if options.volumes < 2 or options.chunks < MAX_VOLUME_CHUNKS + options.volumes:
         parser.error(f"expected at least 2 volumes, and {MAX_VOLUME_CHUNKS} more chunks than that")

@@ -38,15 +38,6 @@ class StubFleet {
     if (command == "expired-count") {
       return std::to_string(std::ranges::count_if(nodes_, &StubNode::IsLeaseExpired));
     }
-    if (command.starts_with("renew-chunks")) {
-      for (StubNode& node : nodes_) node.StartChunkRenewals(command == "renew-chunks-batched");
-      return "0";
-    }
-    if (command == "chunk-renewal-count") {
-      uint64_t count = 0;
-      for (StubNode& node : nodes_) count += node.TakeChunkRenewalCount();
-      return std::to_string(count);
-    }
     if (command != "renewal-gap") return "unknown command";
     Duration longest{};
     for (StubNode& node : nodes_) longest = std::max(longest, node.TakeLongestRenewalGap());

@@ -1,6 +1,5 @@
 #include "stub_node.h"
 
-#include "rpc/chunk_renewal.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -62,27 +61,6 @@ void StubNode::WithdrawFrom(NodeId peer) {
   if (!peers_.contains(peer)) return;
   request_.add_withdrawals()->set_node_id(peer.value);
   RequestHeartbeat();
-}
-
-void StubNode::StartChunkRenewals(bool is_batched) {
-  chunk_renewals_.clear();
-  const auto draw_time = [&] {
-    return runtime_.clock.Now() + Duration(runtime_.random() % kInterval.count());
-  };
-  const Instant batch_time = draw_time();
-  for (const auto& [chunk, report] : primaries_) {
-    chunk_renewals_.push_back(
-        RenewChunk(chunk, report.epoch(), is_batched ? batch_time : draw_time()));
-  }
-}
-
-Task<> StubNode::RenewChunk(ChunkId chunk, Epoch epoch, Instant due_time) {
-  for (;; due_time += kInterval) {
-    co_await Sleep(runtime_.clock, due_time - runtime_.clock.Now());
-    const auto response = co_await rpc_.Call(channels_[leader_index_], kRenewChunk,
-                                             {{chunk, epoch, id_, kBootCount}}, kTimeout);
-    chunk_renewal_count_ += response.ok() ? 1 : 0;
-  }
 }
 
 Task<> StubNode::Run() {

@@ -24,16 +24,12 @@ class StubNode {
   bool IsLeaseExpired() const { return !renewed_at_ || runtime_.clock.Now() > *renewed_at_ + 10s; }
 
   void RequestHeartbeat();
-  // Also renews each grant once a second: all at one instant, or each at its own.
-  void StartChunkRenewals(bool is_batched);
-  uint64_t TakeChunkRenewalCount() { return std::exchange(chunk_renewal_count_, 0); }
   void WithdrawFrom(NodeId peer);
   // Falls silent without closing its connections, as after a power loss.
   void Stop() { runner_ = {}; }
 
  private:
   Task<> Run();
-  Task<> RenewChunk(ChunkId chunk, Epoch epoch, Instant due_time);
   Task<Status> Register();
   Task<Status> SendHeartbeat();
   void ApplyResponse(const proto::HeartbeatResponse& response);
@@ -51,8 +47,6 @@ class StubNode {
   std::optional<Instant> renewed_at_;
   Duration longest_renewal_gap_{};
   Promise<> heartbeat_requested_;
-  uint64_t chunk_renewal_count_ = 0;
-  std::vector<Task<>> chunk_renewals_;
   Task<> runner_;
 };
 

@@ -5,7 +5,6 @@
 #include "controller/registration_service.h"
 #include "controller/volume_service.h"
 #include "rpc/admin_methods.h"
-#include "rpc/chunk_renewal.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/routing_methods.h"
 
@@ -115,26 +114,7 @@ class Router {
   std::shared_ptr<int> pending_slot_ = std::make_shared<int>();
 };
 
-void ServeChunkRenewals(Router& router) {
-  const auto expiries = std::make_shared<absl::flat_hash_map<ChunkId, Instant>>();
-  router.ServeOnLeader(kRenewChunk, [expiries](Leader& leader, ChunkRenewalRequest request,
-                                               const Responder& responder) {
-    LeaderContext& context = leader.GetContext();
-    const ChunkState* chunk = context.state.FindChunk(request.chunk);
-    const NodeState* primary = chunk == nullptr ? nullptr : chunk->GetPrimary();
-    if (primary == nullptr || primary->id != request.node || chunk->has_pending_write ||
-        chunk->record.epoch != request.epoch ||
-        chunk->record.primary_boot_count != request.boot_count) {
-      responder.SendStatus(Status(StatusCode::kStaleEpoch));
-      return;
-    }
-    (*expiries)[request.chunk] = context.Now() + context.options.lease_duration;
-    responder.SendStatus({});
-  });
-}
-
 void ServeNodeMethods(Router& router) {
-  ServeChunkRenewals(router);
   router.ServeChange(kRegister, RegisterNode);
   router.ServeOnLeader(
       kHeartbeat, [](Leader& leader, proto::HeartbeatRequest request, const Responder& responder) {
