@@ -25,8 +25,8 @@ TLS on the shared disk of a busy 32-core machine, in ms:
 | Session renewal | 1.3 | 3.8 |
 | Session renewal beside a loop of the 1.4 MB transactions | 1.4 | 15 |
 
-JSON is encoded and decoded on the controller's event loop. That is the first thing to move if large
-pages delay heartbeats.
+At a million keys it was not fast enough, and pages of keys are now read with the second option, each on a
+connection of its own ([controller-scale.md](controller-scale.md)).
 
 ## Choosing a member
 

@@ -76,9 +76,12 @@ instead of 32.6 s.
 
 Even so, a handshake is ten times the latency of a write, so it never runs on a shard. The listener's
 thread does the server side, a connector thread does the client side, and the shard receives an
-authenticated socket. One listener completes about 600 handshakes a second (busy machine), so a
-restarted server needs about 8 s for 4,800 connections. Session resumption or more handshake threads
-would shorten that; neither is built.
+authenticated socket. One thread completes 600 to 750 handshakes a second (busy machine). Four complete
+1,600, with the clients in the same process (ddd681d; `cleat-floor --filter handshake --loops 7 --depth 8`).
+Beyond about 3,200 handshake sides a second, a process contends on OpenSSL 3.0's global locks, so more
+threads only burn CPU. That version shared the listening socket among its threads. It was replaced by one
+acceptor that queues daemons apart from clients ([client-storms.md](client-storms.md)). Session resumption
+is not built.
 
 A burst of 4,000 attempts at first shared the connector's CPU until most of them timed out (897
 connected). The connector now starts one attempt in each iteration (1,377 connected, which was the
