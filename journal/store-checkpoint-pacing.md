@@ -36,6 +36,39 @@ At 5,000 records/s the loop's iterations took 43 to 68 µs of CPU at p99.9, and 
 p99.99. The longest was 0.5 ms. Before a checkpoint dropped its extent map ahead of its records, so
 that the map freed them all in one slice, it was 0.9 to 1.6 ms.
 
+## Many chunks on a slow disk
+
+On separate machines, with about 170 active replicas in one shard and a disk that takes 1 ms for a
+write or a flush, first writes to new space stalled for up to 17 s: the log was full. All tuning so
+far had used a few chunks. A checkpoint is five to eight disk round trips in series (two snapshots,
+creating the file, blocks, table, sync) even for a dozen records, and only 8 ran at once.
+
+`CostTest.CheckpointsOfManyChunksKeepUpOnSlowDisk` reproduces it on the simulated disk: 170 chunks, new
+space, 6,000 writes/s for 4 s, 4 to 16 ms for each I/O. Peak log use in MiB, and disk operations for
+each write:
+
+| Concurrent checkpoints | 8 | 32 | 64 | 128 |
+| --- | --- | --- | --- | --- |
+| Sharing the queue depth equally | 172; 1.57 | 76; 1.29 | 95; 1.33 | 178; 1.65 |
+| Writing their blocks in order of arrival | 174; 1.58 | 61; 1.31 | **59; 1.34** | 58; 1.39 |
+
+I expected more concurrency to help monotonically. With equal shares every checkpoint finishes late,
+the payloads leave the cache, and each must be read back from the log. In order of arrival the oldest
+finishes first, and only the fixed round trips overlap. Commit 1320ac4 has both changes. On the
+machines, the p99 of first writes fell from 17 s to 163 ms. The p50 stayed at 28 ms, against 10 ms for
+a relay that writes only a log. That disk is probably saturated; this was not confirmed.
+
+Two follow-ups:
+
+- Replicas that take turns hold only half of the bytes that were logged since the oldest began to
+  wait, so each may wait twice as long in the same cache (68d7114). Syncs in the test fell from 2,194
+  to 1,587. Three times as long gained nothing more (1,586). One chunk's costs are unchanged.
+- The higher concurrency had a cost that I first missed: a whole-chunk discard holds 20 MiB of table
+  until it commits, so a shard could hold 1.3 GiB. Updates now reserve their pages (2c2ea50).
+
+One sync for a whole round would need `syncfs`, which io_uring lacks, and which would flush other
+programs' files too. The block layer already merges concurrent flushes.
+
 ## Left on the table
 
 From `perf` on a chunkserver at peak load: copying a cold payload into aligned memory is 4.7% of the
