@@ -62,13 +62,12 @@ void ServingPrimary::StartWrite(Submission submission, ClientReply reply) {
   sequencer_.Submit(std::move(submission));
 }
 
-void ServingPrimary::Read(ReadRequest request, ClientReply reply) {
-  gate_.Admit({request.range.length, /*is_read=*/true}, std::move(reply),
-              [this, request](ClientReply admitted) { StartRead(request, std::move(admitted)); });
+void ServingPrimary::Read(ByteRange range, ClientReply reply) {
+  gate_.Admit({range.length, /*is_read=*/true}, std::move(reply),
+              [this, range](ClientReply admitted) { StartRead(range, std::move(admitted)); });
 }
 
-void ServingPrimary::StartRead(ReadRequest request, ClientReply reply) {
-  const ByteRange range = request.range;
+void ServingPrimary::StartRead(ByteRange range, ClientReply reply) {
   const Instant now = context_.Now();
   if (!IsLeaseUsable(now)) {
     lacked_support_ = true;
@@ -80,7 +79,7 @@ void ServingPrimary::StartRead(ReadRequest request, ClientReply reply) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "too many reads are in progress"));
     return;
   }
-  tasks_.Add(ServeRead(request, std::move(reply), std::move(reservation)));
+  tasks_.Add(ServeRead(range, std::move(reply), std::move(reservation)));
 }
 
 void ServingPrimary::Verify(uint64_t offset, ClientReply reply) {
@@ -225,12 +224,10 @@ Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
   }
 }
 
-Task<> ServingPrimary::ServeRead(ReadRequest request, ClientReply reply,
+Task<> ServingPrimary::ServeRead(ByteRange range, ClientReply reply,
                                  ByteBudget::Reservation /*reservation*/) {
-  const ByteRange range = request.range;
-  const bool needs_confirmation = request.is_confirmed_by_client == 0 &&
-                                  !context_.options.read_on_lease_alone &&
-                                  !CLEAT_MUTATION("no_read_confirmation");
+  const bool needs_confirmation =
+      !context_.options.read_on_lease_alone && !CLEAT_MUTATION("no_read_confirmation");
   const Task<> confirmed = needs_confirmation ? confirmer_.Confirm() : Task<>();
   Semaphore::Permit permit;
   if (SelectLane(range.length) == Lane::kBulk) {
@@ -248,13 +245,8 @@ Task<> ServingPrimary::ServeRead(ReadRequest request, ClientReply reply,
   const uint32_t crc = ComputeCrc32c(data->view());
   if (needs_confirmation) co_await confirmed;
   context_.metrics.read_bytes += range.length;
-  reply.SendResponse(
-      Packet<ReadResponse>{{.payload_crc = crc,
-                            .writer_epoch = sequencer_.GetWriterEpoch(),
-                            .epoch = group_.GetVoters()[0]->GetAddress().epoch,
-                            .voters = {group_.GetVoters()[0]->GetMember().replica_id,
-                                       group_.GetVoters()[1]->GetMember().replica_id}},
-                           *std::move(data)});
+  reply.SendResponse(Packet<ReadResponse>{
+      {.payload_crc = crc, .writer_epoch = sequencer_.GetWriterEpoch()}, *std::move(data)});
 }
 
 Task<Result<Buffer>> ServingPrimary::ReadWithRepair(ByteRange range) {

@@ -97,20 +97,9 @@ class Shard final : public ShardControl {
       const ByteRange range = request.body.range;
       RunOnPrimary(request.body.chunk, CheckReadRange(range), range.length,
                    {std::move(responder), context_, &context_.metrics.read_latency},
-                   [body = request.body](ServingPrimary& primary, ClientReply reply) {
-                     primary.Read(body, std::move(reply));
+                   [range](ServingPrimary& primary, ClientReply reply) {
+                     primary.Read(range, std::move(reply));
                    });
-    });
-    rpc.Serve(kGetSealedEpoch, [this](const Packet<ChunkId>& request, const Responder& responder) {
-      const Status access = CheckVolumeAccess(responder.GetPeer(), request.body.volume);
-      Chunk* chunk = chunks_.FindChunk(request.body);
-      if (!access.ok() || chunk == nullptr) {
-        responder.SendStatus(access.ok() ? Status(StatusCode::kUnavailable) : access);
-        return;
-      }
-      const Replica& replica = chunk->GetReplica();
-      responder.SendResponse(
-          Packet<SealedEpochResponse>{{replica.GetId(), replica.GetSealedEpoch()}});
     });
     rpc.Serve(kVerify, [this](const Packet<VerifyRequest>& request, Responder responder) {
       const uint64_t offset = AlignDown(request.body.offset, kBlockBytes);

@@ -11,8 +11,6 @@ namespace {
 // A response that fails its checksum may have been damaged after the primary verified it.
 constexpr int kMaxReadAttempts = 3;
 constexpr uint64_t kChecksumSliceBytes = 128 * kKiB;
-// After it, the read is repeated with the primary's confirmation.
-constexpr Duration kConfirmationTimeout = 20ms;
 
 }  // namespace
 
@@ -92,23 +90,9 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
 
 Task<Status> RemoteVolume::SendRead(const ChunkPart& part, const std::shared_ptr<Channel>& channel,
                                     Packet<ReadResponse>& response) {
-  Rpc& rpc = router_.GetRpc();
-  ReadRequest request{{GetId(), part.chunk_index}, part.range};
-  const ShardConnection* backup = router_.FindBackup(part.chunk_index);
-  bool is_confirmed = false;
-  if (backup != nullptr) {
-    request.is_confirmed_by_client = 1;
-    const auto read = rpc.Call(channel, kRead, {request}, kNoTimeout);
-    const auto seal = co_await rpc.Call(backup->GetChannel(0), kGetSealedEpoch, {request.chunk},
-                                        kConfirmationTimeout);
-    CLEAT_CO_ASSIGN_OR_RETURN(response, co_await read);
-    is_confirmed = seal.ok() && seal->body.sealed_epoch == response.body.epoch &&
-                   std::ranges::count(response.body.voters, seal->body.replica_id) > 0;
-  }
-  if (!is_confirmed) {
-    request.is_confirmed_by_client = 0;
-    CLEAT_CO_ASSIGN_OR_RETURN(response, co_await rpc.Call(channel, kRead, {request}, kNoTimeout));
-  }
+  const ReadRequest request{{GetId(), part.chunk_index}, part.range};
+  CLEAT_CO_ASSIGN_OR_RETURN(response,
+                            co_await router_.GetRpc().Call(channel, kRead, {request}, kNoTimeout));
   if (writer_epoch_ == 0 || response.body.writer_epoch <= writer_epoch_) co_return Status();
   co_return Status(StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}",
                    writer_epoch_, response.body.writer_epoch);

@@ -147,19 +147,13 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
   while (chunks_.size() * kChunkBytes < size_bytes_) chunks_.emplace_back(GetClock(), listener);
   for (const proto::ChunkRoute& route : routes.chunks()) {
     if (route.index() >= chunks_.size()) continue;
-    const auto get_shard = [&](bool is_present,
-                               uint32_t index) -> std::shared_ptr<ShardConnection> {
-      if (!is_present || !std::cmp_less(index, routes.servers_size())) return nullptr;
-      const proto::ServerRoute& server = routes.servers(static_cast<int>(index));
+    std::shared_ptr<ShardConnection> primary;
+    if (route.has_server_index() && std::cmp_less(route.server_index(), routes.servers_size())) {
+      const proto::ServerRoute& server = routes.servers(static_cast<int>(route.server_index()));
       const uint32_t shard_index =
           GetShardIndex({volume_id_, route.index()}, std::max(server.shard_count(), 1U));
-      return cluster_.GetShard({server.address(), GetShardThreadIndex(shard_index)});
-    };
-    std::shared_ptr<ShardConnection> primary =
-        get_shard(route.has_server_index(), route.server_index());
-    backups_.resize(chunks_.size());
-    backups_[route.index()] =
-        get_shard(route.has_backup_server_index(), route.backup_server_index());
+      primary = cluster_.GetShard({server.address(), GetShardThreadIndex(shard_index)});
+    }
     chunks_[route.index()].UpdateRoute(route.epoch(), std::move(primary));
   }
 }

@@ -30,11 +30,6 @@ class Router final : private PrimaryCaller::Listener {
   Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, uint64_t payload_bytes,
                                       RequestSender send);
 
-  // Null if none is known.
-  const ShardConnection* FindBackup(uint64_t chunk_index) const {
-    return chunk_index < backups_.size() ? backups_[chunk_index].get() : nullptr;
-  }
-
   Task<Status> RefreshSize(Duration timeout);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
   Task<Status> RefreshSizeAndCheck(ByteRange range, Duration timeout);
@@ -66,7 +61,6 @@ class Router final : private PrimaryCaller::Listener {
   Promise<> failed_;
   Status controller_error_;  // Of the last call.
   std::deque<PrimaryCaller> chunks_;
-  std::vector<std::shared_ptr<ShardConnection>> backups_;
   absl::btree_set<uint64_t> active_chunks_;  // Includes every chunk that has calls.
   std::optional<Instant> last_poll_time_;
   Timer tick_timer_;  // Pending while a chunk is active.

@@ -161,24 +161,18 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
   routes.set_writer_epoch(volume.record.writer_epoch());
   EncodeLimits(DecodeLimits(volume.record), routes);
   absl::flat_hash_map<NodeId, int> server_indexes;
-  const auto add_server = [&](const NodeState& node) {
-    const auto [entry, is_new] = server_indexes.try_emplace(node.id, routes.servers_size());
-    if (is_new) {
-      proto::ServerRoute& server = *routes.add_servers();
-      server.set_address(node.record.address());
-      server.set_shard_count(node.record.shard_count());
-    }
-    return entry->second;
-  };
   const auto add_route = [&](const ChunkState& chunk) {
     proto::ChunkRoute& route = *routes.add_chunks();
     route.set_index(chunk.record.chunk.index);
     route.set_epoch(chunk.record.epoch);
     const NodeState* primary = GetRoutablePrimary(chunk);
     if (primary == nullptr) return;
-    route.set_server_index(add_server(*primary));
-    route.set_backup_server_index(
-        add_server(*chunk.nodes[(chunk.record.primary_index + 1) % kReplicaCount]));
+    const auto [entry, is_new] = server_indexes.try_emplace(primary->id, routes.servers_size());
+    route.set_server_index(entry->second);
+    if (!is_new) return;
+    proto::ServerRoute& server = *routes.add_servers();
+    server.set_address(primary->record.address());
+    server.set_shard_count(primary->record.shard_count());
   };
   if (indexes.empty()) std::ranges::for_each(volume.chunks, add_route);
   for (const uint64_t index : indexes) {

@@ -7,8 +7,6 @@
 // kInvalidArgument; kCorruptData (a read with no good copy, or a payload that fails its checksum).
 // A primary may hold a request without answering, for example while it recovers.
 
-#include <array>
-
 #include "base/byte_range.h"
 #include "base/ids.h"
 #include "rpc/volume_limits.h"
@@ -35,21 +33,13 @@ struct FenceRequest {
 
 struct ReadRequest {
   ChunkId chunk;
-  ByteRange range;                      // Not empty.
-  uint64_t is_confirmed_by_client = 0;  // The client calls kGetSealedEpoch on a backup (D2).
-};
-
-struct SealedEpochResponse {
-  ReplicaId replica_id;
-  Epoch sealed_epoch = 0;
+  ByteRange range;  // Not empty.
 };
 
 struct ReadResponse {
   uint32_t payload_crc = 0;
   uint32_t reserved = 0;
   WriterEpoch writer_epoch = 0;  // Of the chunk's last fence; no later writer's data is returned.
-  Epoch epoch = 0;
-  std::array<ReplicaId, kReplicaCount - 1> voters;
 };
 
 struct VerifyRequest {
@@ -82,7 +72,5 @@ inline constexpr Method<ReadRequest, ReadResponse> kRead{4, kReaders};
 inline constexpr Method<VerifyRequest, VerifyResponse> kVerify{5, kAdministrators};
 // Charges requests that were already sent to the volume's limits. Goes to the primary of chunk 0.
 inline constexpr Method<ChargeRequest, ChargeResponse> kCharge{6, kReaders};
-// Goes to any replica of the chunk.
-inline constexpr Method<ChunkId, SealedEpochResponse> kGetSealedEpoch{7, kReaders};
 
 }  // namespace cleat
