@@ -19,7 +19,6 @@ Seq CommitTracker::AddRecord(uint64_t payload_bytes) {
 
 CommitTracker::SeqList CommitTracker::MarkDurable(size_t member, Seq durable_seq,
                                                   Seq contiguous_seq) {
-  durable_seq = 0;  // Only gap-free prefixes count, so records commit in order of seq.
   SeqList committed;
   contiguous_seq = std::min(contiguous_seq, GetLastSeq());
   if (contiguous_seq > contiguous_seqs_[member]) {
