@@ -35,7 +35,7 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel,
   }
   replica_.SetCheckpointLimits(message.body.limits);
   replica_.RecordRequest(record.payload.size(), message.body.has_backlog != 0);
-  if (!IsWithinDistance(record.header) || !ValidateRecord(record).ok()) {
+  if (!IsWithinDistance(record.header) || !ValidateRecordFormat(record).ok()) {
     CLEAT_COVER("append_beyond_distance");
     return;
   }

@@ -152,7 +152,9 @@ Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response) {
   while (const std::optional<RecordHeader> header = ConsumeStruct<RecordHeader>(headers)) {
     const size_t size = std::min(header->GetPayloadBytes(), response.payload.size() - offset);
     records.push_back({*header, response.payload.Slice(offset, size)});
-    CLEAT_RETURN_IF_ERROR(ValidateRecord(records.back()));
+    CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(records.back()));
+    CLEAT_RETURN_IF_ERROR(
+        CheckPayloadCrc(ComputeCrc32c(records.back().payload.view()), header->payload_crc));
     offset += size;
   }
   if (records.empty()) return Status(StatusCode::kInvalidArgument, "the response has no record");

@@ -1,7 +1,7 @@
 #include "chunkserver/serving_primary.h"
 
-#include "base/crc32c.h"
 #include "base/test_hooks.h"
+#include "chunkserver/payload_verifier.h"
 
 namespace cleat {
 namespace {
@@ -242,7 +242,7 @@ Task<> ServingPrimary::ServeRead(ByteRange range, ClientReply reply,
     reply.SendStatus(data.status());
     co_return;
   }
-  const uint32_t crc = ComputeCrc32c(data->view());
+  const uint32_t crc = co_await ComputeCrc32cInSlices(context_.runtime.clock, *data);
   if (needs_confirmation) co_await confirmed;
   context_.metrics.read_bytes += range.length;
   reply.SendResponse(Packet<ReadResponse>{

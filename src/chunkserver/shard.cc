@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/chunk_table.h"
+#include "chunkserver/payload_verifier.h"
 
 namespace cleat {
 namespace {
@@ -22,7 +23,7 @@ Result<Submission> DecodeWrite(RecordType type, Packet<WriteRequest> packet) {
                                     .payload_crc = request.payload_crc,
                                     .type = type},
                                    std::move(packet.payload)}};
-  CLEAT_RETURN_IF_ERROR(ValidateRecord(submission.record));
+  CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(submission.record));
   std::string_view trailer = packet.trailer.view();
   while (submission.depends_on.size() < kMaxDependencies) {
     const std::optional<RequestId> id = ConsumeStruct<RequestId>(trailer);
@@ -84,7 +85,14 @@ class Shard final : public ShardControl {
     for (const auto& [method, type] :
          {std::pair(kWrite, RecordType::kWrite), std::pair(kDiscard, RecordType::kDiscard)}) {
       rpc.Serve(method, [this, type](Packet<WriteRequest> request, Responder responder) {
-        Submit(DecodeWrite(type, std::move(request)), std::move(responder));
+        const Buffer payload = request.payload;
+        const uint32_t crc = request.body.payload_crc;
+        payloads_.Verify(payload, crc,
+                         [this, decoded = DecodeWrite(type, std::move(request)),
+                          responder = std::move(responder)](const Status& status) mutable {
+                           if (decoded.ok() && !status.ok()) decoded = status;
+                           Submit(std::move(decoded), std::move(responder));
+                         });
       });
     }
     rpc.Serve(kFence, [this](const Packet<FenceRequest>& request, Responder responder) {
@@ -155,7 +163,9 @@ class Shard final : public ShardControl {
   }
 
   void ServePeers() {
-    RouteToReplica(kAppend, &Chunk::HandleAppend);
+    context_.rpc.Listen(kAppend, [this](const auto& channel, Packet<AppendMessage> message) {
+      RouteAppend(channel, std::move(message));
+    });
     RouteToReplica(kStart, &Chunk::HandleStart);
     RouteToReplica(kProbe, &Chunk::HandleProbe);
     RouteToReplica(kConfirm, &Chunk::HandleConfirm);
@@ -167,6 +177,17 @@ class Shard final : public ShardControl {
     RouteToReplica(kReadImage, &Chunk::HandleReadImage);
     RouteToReplica(kRepair, &Chunk::HandleRepair);
     RouteToReplica(kDigest, &Chunk::HandleDigest);
+  }
+
+  void RouteAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message) {
+    const Buffer payload = message.payload;
+    const uint32_t crc = message.body.record.payload_crc;
+    payloads_.Verify(payload, crc,
+                     [this, channel, message = std::move(message)](const Status& status) mutable {
+                       Chunk* chunk = FindReplica(message.body.address);
+                       if (status.ok() && chunk != nullptr)
+                         chunk->HandleAppend(channel, std::move(message));
+                     });
   }
 
   // The absence of a replica never means an empty one (M2).
@@ -218,6 +239,7 @@ class Shard final : public ShardControl {
 
   ShardContext context_;
   ChunkTable chunks_;
+  PayloadVerifier payloads_{context_.runtime.clock};
   Timer failure_timer_{context_.runtime.clock};
 };
 

@@ -1,11 +1,10 @@
 #include "replication/record.h"
 
-#include "base/crc32c.h"
 #include "base/product_limits.h"
 
 namespace cleat {
 
-Status ValidateRecord(const Record& record) {
+Status ValidateRecordFormat(const Record& record) {
   const RecordHeader& header = record.header;
   const ByteRange range = header.range;
   if (header.type < RecordType::kWrite || header.type > RecordType::kNoop) {
@@ -25,10 +24,12 @@ Status ValidateRecord(const Record& record) {
     return {StatusCode::kTooLarge, "length {} exceeds the request limit {}", range.length,
             kMaxRequestBytes};
   }
-  if (ComputeCrc32c(record.payload.view()) != header.payload_crc) {
-    return {StatusCode::kCorruptData, "the payload does not match its checksum"};
-  }
   return {};
+}
+
+Status CheckPayloadCrc(uint32_t actual_crc, uint32_t expected_crc) {
+  if (actual_crc == expected_crc) return {};
+  return {StatusCode::kCorruptData, "the payload does not match its checksum"};
 }
 
 }  // namespace cleat

@@ -35,7 +35,8 @@ struct Record {
   Instant received_at;  // At the primary, for metrics. Neither stored nor sent.
 };
 
-// Checks the type, the range, and the payload's length and checksum.
-Status ValidateRecord(const Record& record);
+// Checks the type, the range and the payload's length.
+Status ValidateRecordFormat(const Record& record);
+Status CheckPayloadCrc(uint32_t actual_crc, uint32_t expected_crc);
 
 }  // namespace cleat

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/byte_budget.h"
+#include "base/crc32c.h"
+#include "base/product_limits.h"
+#include "base/synchronization.h"
+#include "base/task_group.h"
+#include "io/clock.h"
+#include "replication/record.h"
+
+namespace cleat {
+
+inline constexpr uint64_t kChecksumSliceBytes = 128 * kKiB;
+
+// As ComputeCrc32c. The event loop handles other requests between the slices.
+inline Task<uint32_t> ComputeCrc32cInSlices(Clock& clock, Buffer bytes) {
+  uint32_t crc = 0;
+  for (size_t offset = 0; offset < bytes.size(); offset += kChecksumSliceBytes) {
+    if (offset > 0) co_await Sleep(clock, 1ns);
+    crc = ComputeCrc32c(bytes.view().substr(offset, kChecksumSliceBytes), crc);
+  }
+  co_return crc;
+}
+
+// Verifies the checksums of received payloads, so that a large one delays no small request.
+class PayloadVerifier {
+ public:
+  explicit PayloadVerifier(Clock& clock) : clock_(clock) {}
+
+  // Calls `handler(const Status&)`: inline for a small payload, and in order for large ones. When
+  // too many wait, it verifies a large one inline too, which slows down the senders.
+  template <typename Handler>
+  void Verify(const Buffer& payload, uint32_t expected_crc, Handler handler) {
+    auto memory =
+        payload.size() > kChecksumSliceBytes ? budget_.TryReserve(payload.size()) : nullptr;
+    if (memory) {
+      tasks_.Add(VerifyInSlices(payload, expected_crc, std::move(handler), std::move(memory)));
+    } else {
+      handler(CheckPayloadCrc(ComputeCrc32c(payload.view()), expected_crc));
+    }
+  }
+
+ private:
+  template <typename Handler>
+  Task<> VerifyInSlices(Buffer payload, uint32_t expected_crc, Handler handler,
+                        ByteBudget::Reservation /*memory*/) {
+    const Semaphore::Permit lock = co_await lock_.Acquire();
+    handler(
+        CheckPayloadCrc(co_await ComputeCrc32cInSlices(clock_, std::move(payload)), expected_crc));
+  }
+
+  Clock& clock_;
+  ByteBudget budget_{kMaxRequestBytes + 8 * kMiB};
+  Semaphore lock_{1};
+  TaskGroup tasks_;
+};
+
+}  // namespace cleat
