@@ -111,7 +111,11 @@ Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
   if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
   const ReplicaState& state = replica_.GetState();
   const bool is_whole = state.contiguous_seq >= state.image_valid_at;  // C4
-  SendStatus(*channel, is_whole ? seq : 0);
+  // The first record of a log batch usually acknowledges the others too, through the prefix.
+  if (seq > acknowledged_prefix_ || state.contiguous_seq > acknowledged_prefix_) {
+    acknowledged_prefix_ = state.contiguous_seq;
+    SendStatus(*channel, is_whole ? seq : 0);
+  }
   replica_.RecordAppend(payload_bytes, start_time);
 }
 

@@ -44,6 +44,7 @@ class Follower {
   Seq received_seq_ = 0;
   Seq received_seq_at_probe_ = UINT64_MAX;
   Seq expected_seq_ = 0;
+  Seq acknowledged_prefix_ = 0;  // The last `contiguous_seq` that an append reported.
   std::deque<BacklogEntry> backlog_;
   LogSync sync_;
   Task<> sync_task_;
