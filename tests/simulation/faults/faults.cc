@@ -36,6 +36,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"remove_node", RemoveNode, 0.1, 1},
       {"add_chunkserver", AddChunkserver, 0.15, 0.7},
       {"create_and_delete_volume", CreateAndDeleteVolume, 0.15, 1},
+      {"change_volume_limits", ChangeVolumeLimits, 0.1, 1},
       {"restore_stale_metadata", RestoreStaleMetadata, 0.1, 1.5},
       {"roll_back_before_restore", RollBackBeforeRestore, 0.05, 1.5},
   });

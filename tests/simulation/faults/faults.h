@@ -81,6 +81,7 @@ Task<> InterruptPromotion(FaultContext& context);
 Task<> RemoveNode(FaultContext& context);
 Task<> AddChunkserver(FaultContext& context);
 Task<> CreateAndDeleteVolume(FaultContext& context);
+Task<> ChangeVolumeLimits(FaultContext& context);
 Task<> RestoreStaleMetadata(FaultContext& context);
 // Does nothing if the run has had its one restore.
 void StartRestore(FaultContext& context, const proto::BackupPage& backup);

@@ -93,6 +93,18 @@ Task<> CreateAndDeleteVolume(FaultContext& context) {
   std::ignore = co_await administrator.Call(kDeleteVolume, request);
 }
 
+// The last limits stay in force after the faults have ended.
+Task<> ChangeVolumeLimits(FaultContext& context) {
+  proto::LimitVolumeRequest request;
+  request.set_name(context.volume.name);
+  request.set_iops_limit(context.random.DrawChoice<uint64_t>({0, 300, 3000}));
+  request.set_bandwidth_limit(context.random.DrawChoice<uint64_t>({0, 4 * kMiB}));
+  spdlog::info("fault: limiting the volume to {} IOPS and {} bytes/s", request.iops_limit(),
+               request.bandwidth_limit());
+  std::ignore = co_await context.cluster.GetAdministrator().Call(kLimitVolume, request);
+  context.workload.StartBurst();
+}
+
 Task<> RestoreStaleMetadata(FaultContext& context) {
   auto backup = co_await context.cluster.GetAdministrator().Call(kBackUpMetadata, {});
   if (!backup.ok()) co_return;
