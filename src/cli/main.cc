@@ -10,6 +10,7 @@ int main(int argument_count, char** arguments) {
   mi_option_set_default(mi_option_decommit_delay, kDecommitDelayMs);
   mi_option_set_default(mi_option_segment_decommit_delay, kDecommitDelayMs);
   mi_option_set_enabled_default(mi_option_large_os_pages, true);
+  mi_option_set_default(mi_option_eager_commit_delay, 0);  // Also for a thread's first 32 MiB.
 #endif
   return cleat::RunCommandLine(argument_count, arguments);
 }
