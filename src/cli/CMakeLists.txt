@@ -12,7 +12,6 @@ target_link_libraries(cleat_program PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,cleat_c
 # its own allocator, and libcleat leaves the choice to the application.
 if(NOT CLEAT_SANITIZERS)
   target_link_libraries(cleat_program PRIVATE ${mimalloc_library})
-  target_compile_definitions(cleat_program PRIVATE CLEAT_USES_MIMALLOC)
 endif()
 set_target_properties(cleat_program PROPERTIES OUTPUT_NAME cleat)
 install(TARGETS cleat_program)

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "cli/allocator.h"
 #include "cli/daemon/daemon_config.h"
 #include "cli/daemon/daemon_process.h"
 #include "cli/file_lock.h"
@@ -74,6 +75,7 @@ Task<ProcessSnapshot> TakeSnapshot(Chunkserver& chunkserver) {
 }
 
 Status RunChunkserver(const GlobalOptions& global) {
+  UseHugePagesForHeap();
   DaemonProcess process;
   CLEAT_ASSIGN_OR_RETURN(const ChunkserverConfig config, LoadChunkserverConfig(global.config));
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kChunkserver, config.options.name));
