@@ -39,6 +39,43 @@ TEST_F(LeaseTest, RenewalWritesNothingAndSendsOneHeartbeatPerNodeAndSecond) {
   etcds_.back().SetCommitObserver([](const Transaction&) {});
 }
 
+TEST_F(LeaseTest, NodesThatStartedAtDifferentTimesPingTogether) {
+  StartWithVolume(3, 3, 3);
+  for (TestNode& node : nodes_) {
+    node.machine->CrashProcesses();
+    simulation_.RunFor(1033ms);
+    StartNode(node);
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+  simulation_.RunFor(5s);
+  std::vector<Duration> ping_times;
+  simulation_.GetNetwork().SetFilter(
+      [&](const NetworkPort& from, const NetworkPort& to, const Message&) {
+        if (from.identity.role == Role::kChunkserver && to.identity.role == Role::kChunkserver &&
+            to.endpoint.thread_index == 0 && from.endpoint.thread_index == 0) {
+          ping_times.push_back(simulation_.GetTime());
+        }
+        return FilterAction::kDeliver;
+      });
+  simulation_.RunFor(1s);
+  simulation_.GetNetwork().SetFilter(nullptr);
+  EXPECT_NEAR(ping_times.size(), 60, 6);
+  const auto duplicates = std::ranges::unique(
+      ping_times, [](Duration first, Duration second) { return second - first < 10ms; });
+  EXPECT_LE(ping_times.size() - duplicates.size(), 11);
+}
+
+TEST_F(LeaseTest, SlowFirstConnectionsDeposeNoNewPrimary) {
+  StartCluster(3, 3);
+  simulation_.RunFor(2s);
+  Isolate("node0", /*from_controllers=*/false, /*from_nodes=*/true);
+  ASSERT_TRUE(CreateVolume("v", 3).ok());
+  simulation_.RunFor(700ms);
+  simulation_.GetNetwork().HealAllPartitions();
+  EXPECT_TRUE(WaitUntilHealthy());
+  EXPECT_THAT(ListEpochs(), testing::ElementsAre(1, 1, 1));
+}
+
 TEST_F(LeaseTest, KilledPrimaryIsReplacedBeforeItsLeaseExpires) {
   StartWithVolume(3, 3);
   GetPrimary().machine->LosePower();
