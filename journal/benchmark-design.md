@@ -71,6 +71,24 @@ The first version measured peak throughput only with four clients at depth 64. I
 wrote 15,300/s, half of its earlier figure with one client, but read 163,000/s, four times as much. One shape
 would have flattered Cleat in one row or the other, so the table has both.
 
+The generator now spins from 100 ms before a due time on a machine with 8 cores or more, and yields while it does.
+With 200 µs, its own wake-ups put a tail into the samples at light load ([light-load-latency.md](light-load-latency.md)).
+
+## A suite that fits in minutes
+
+Every load used to prefill its working set and read it back, so a 3 s load took about 8 s, and the T4 sweeps alone had
+up to 27 loads. Skipping the prefill would have left reads unverified. Instead `cleat-load` keeps the volumes' model
+between loads: a 3.5 s load now takes 3.7 s. T4 bisects in 4 steps. That assumes that the p99 rises with the rate, and
+one noisy step lowers the result, so the table shows the worst repeat too. Systems start and are prefilled concurrently.
+
+The baseline is one more system in the same run. Its own `cleat bench` would have made the generator's changes look
+like the product's, and stored figures would have come from another day's machine. Loading the old library into `cleat`
+with `dlopen` was dropped untried, because both register the same Protocol Buffers schemas. So `cleat-load` is a separate
+program that links only to `libcleat.so`.
+
+A trap in T11: the slow disk is injected by restarting a chunkserver, which hands over all of its primaries. The
+slow node would then have been only a backup, the easy case. Restarting a second node gives it primaries again.
+
 ## What the first runs taught
 
 - On a machine with a load average of 145, T2's p99 was 1,359 ms; on an idle one, 0.88 ms. The generator's

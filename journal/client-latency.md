@@ -48,6 +48,9 @@ The median improves and the slowest sample is worse. That is acceptable on the c
 NBD gained too (p50 109, 112, 115 to 83, 70, 90), but there a slow fault would stall every
 connection's small writes, so it does not use huge pages. At 8 MiB there was no gain.
 
+Huge pages were later replaced by spare blocks, and the polling limit was raised to 2 ms:
+[client-throughput.md](client-throughput.md).
+
 ## Throughput
 
 One I/O thread reached 54,000 to 76,000 writes/s of 16 KiB at load average 15, and 30,000 to 44,000

@@ -136,8 +136,10 @@ def list_nbd_metrics() -> list[Metric]:
     metrics = []
     for operation in ("write", "read"):
         metrics += [
-            Metric("NBD", f"16 KiB {operation} at depth 1, {label}, p50, ms",
-                   make_short_load(volumes, operation), get_p50, target=target)
+            Metric("NBD", f"{size} {operation} at depth 1, {label}, p50, ms",
+                   make_short_load(volumes, operation, size_bytes), get_p50,
+                   target=target if size_bytes == PAGE_BYTES else "")
+            for size, size_bytes in (("16 KiB", PAGE_BYTES), ("1 MiB", MIB))
             for label, volumes, target in (("C API without polling", library, ""),
                                            ("fio over NBD", nbd, "C API + 0.05"))]
         metrics.append(Metric("NBD", f"16 KiB {operation}s/s, fio over NBD, depth 8 × 8",

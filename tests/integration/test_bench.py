@@ -109,10 +109,10 @@ def test_suite_measures_cleat_and_a_peer(directory: Path) -> None:
 
     table = run_suite(
         "second", "--targets", "NBD", "--systems", "cleat", "baseline", "--repeats", 1,
-        "--duration-s", 1, "--warmup-s", 0.2, "--working-set-mib", 32,
+        "--duration-s", 0.8, "--warmup-s", 0.1, "--working-set-mib", 32,
         "--bin-directory", BUILD_DIRECTORY / "bin", "--memory-directory", directory,
         "--baseline-bin-directory", BUILD_DIRECTORY / "bin",
         "--dev-options=--shards 1 --log-size 64MiB --polling=false")
     header, _, *rows = table.splitlines()
-    assert header.endswith("| Cleat | Baseline | Cleat ÷ Baseline |") and len(rows) == 6
+    assert header.endswith("| Cleat | Baseline | Cleat ÷ Baseline |") and len(rows) == 10
     assert all(float(row.split("|")[-2]) > 0 for row in rows)
