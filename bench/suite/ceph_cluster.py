@@ -62,8 +62,7 @@ rbd_cache = false
 [mon]
 mon_data = {directory}/mon
 mon_data_avail_crit = 1
-# This and the manager's periods shorten the start. They are not on the data path.
-paxos_propose_interval = 0.1
+# These only shorten the start.
 mgr_tick_period = 1
 mgr_stats_period = 1
 

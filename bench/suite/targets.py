@@ -112,10 +112,11 @@ def list_sweeps() -> list[Row]:
     rates = tuple(1000 * rate for rate in (3, 6, 10, 15, 20, 25, 30, 40, 50, 60, 70, 80, 90, 105,
                                            120))
     plotted = replace(make_page_load(MEMORY, "t1", volume_count=PEAK_CLIENT_COUNT),
-                      time_fraction=2 / 3, runs_on_baseline=False)
+                      time_fraction=0.5, runs_on_baseline=False)
     return [
         *(RateSearch("T4", f"highest 16 KiB writes/s with p99 under 1 ms, {label}",
-                     Load(REFERENCE, "t4", volumes), rates, target=target, higher_is_better=True)
+                     Load(REFERENCE, "t4", volumes, time_fraction=2 / 3), rates, target=target,
+                     higher_is_better=True)
           for label, volumes, target in (("8 volumes", VolumeSet(8), "60,000"),
                                          ("one volume", VolumeSet(), "20,000"),
                                          ("one chunk", VolumeSet(1, 1), "10,000"))),
