@@ -33,8 +33,10 @@ def measure_catch_up(cluster: CleatCluster, arguments: argparse.Namespace) -> No
     duration_s = TIMEOUT_S if arguments.keep_primary else arguments.absence_s + 1
     with start_command([*cluster.client_command, "bench", name, "--workload", "t1", "--json",
                         "--rate", arguments.rate, "--working-set", f"{arguments.data_mib}MiB",
-                        "--warmup", "0s", "--duration", f"{duration_s}s"]) as process:
+                        "--warmup", "2s", "--duration", f"{duration_s}s"]) as process:
         wait_for_phase(process, "measure")
+        if not cluster.query_json("status")["healthy"]:
+            print("A replica still lags after the prefill, so it lacks more than is estimated")
         chunk = cluster.query_json("volume", "info", name)["chunks"][0]
         backup = min(set(chunk["replicas"]) - {chunk["primary"]})
         cluster.stop_node(backup, signal.SIGKILL)
@@ -63,16 +65,21 @@ def main() -> int:
     parser.add_argument("--program", type=Path, default=Path("build/bin/cleat"))
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--data-mib", type=int, default=2048, help="takes three times this space")
-    parser.add_argument("--log-mib", type=int, default=128)
+    parser.add_argument("--log-mib", type=int, default=256)
     parser.add_argument("--rate", type=int, default=12000, help="16 KiB writes/s")
     parser.add_argument("--absence-s", type=int, default=7)
     parser.add_argument("--keep-primary", action="store_true",
                         help="measure the time to catch up while the writes continue")
     parser.add_argument("--verify", action="store_true", help="compare the replicas afterwards")
+    parser.add_argument("--network-latency", default="0us", help="added to each message")
+    parser.add_argument("--disk-latency", default="0us", help="added to each disk operation")
     arguments = parser.parse_args()
+    options = ["--shards", "1", "--log-size", f"{arguments.log_mib}MiB",
+               "--network-latency", arguments.network_latency,
+               "--disk-latency", arguments.disk_latency]
     with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
         cluster = CleatCluster(arguments.program, Path(directory))
-        with cluster.start_cluster(["--shards", "1", "--log-size", f"{arguments.log_mib}MiB"]):
+        with cluster.start_cluster(options):
             measure_catch_up(cluster, arguments)
     return 0
 
