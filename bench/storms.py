@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs a whole fleet of real processes on one machine, measures it, and then injects faults under
 verified load. Prints one line of figures for each stage. Exits with status 1 if a request fails or
-returns wrong data, or if the loss of a leader costs a lease or an epoch.
+returns wrong data, or if the loss of a leader costs a lease or an epoch, or stalls a request.
 
 Needs root, and the build target cleat_fleet. See docs/scale.md.
 """
@@ -26,6 +26,7 @@ from suite.processes import read_cpu_seconds, read_max_resident_mib, run_command
 # The namespaces confine the packet filters, and end every process together with this one.
 UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 LEASE_S = 10
+MAX_STALL_S = 0.5
 LEASE_LOSS_MESSAGE = "the lease had expired"
 LEADER_STORMS = [f"{fault}-{role}" for role in ("controller", "etcd")
                  for fault in ("kill", "pause", "partition")]
@@ -156,7 +157,7 @@ class Experiment:
         epoch_count = self.sum_epochs() - epoch_sum
         loss_count = cluster.count_log_lines(LEASE_LOSS_MESSAGE) - loss_count
         print_figures(storm, stall_s=stall_s, epochs=epoch_count, lost_leases=loss_count)
-        if epoch_count > 0 or loss_count > 0:
+        if epoch_count > 0 or loss_count > 0 or stall_s > MAX_STALL_S:
             self.failed_storms.append(storm)
 
     def run_outage(self) -> None:
@@ -168,8 +169,9 @@ class Experiment:
         cluster.wait_until_healthy()
         healthy_s = get_time_s() - end_s
         load = self.command_clients("report")
-        print_figures("outage", requests_resumed_s=load["last_stall_end_s"] - end_s,
-                      healthy_s=healthy_s, epochs=self.sum_epochs() - epoch_sum)
+        print_figures("outage", writes_resumed_s=load["last_write_stall_end_s"] - end_s,
+                      all_resumed_s=load["last_stall_end_s"] - end_s, healthy_s=healthy_s,
+                      epochs=self.sum_epochs() - epoch_sum)
 
     def run_rack_loss(self) -> None:
         cluster = self._cluster
@@ -210,7 +212,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--handles-per-volume", type=int, default=6)
     parser.add_argument("--handles-per-client", type=int, default=2,
                         help="the controller needs one file descriptor for each client")
-    parser.add_argument("--client-processes", type=int, default=16)
+    parser.add_argument("--client-processes", type=int, default=32)
     parser.add_argument("--write-rate", type=float, help="default: 1 a second for each volume")
     parser.add_argument("--steady-seconds", type=float, default=5)
     parser.add_argument("--storms", nargs="*", choices=STORMS, default=STORMS)
@@ -246,7 +248,8 @@ def main() -> int:
         finally:
             cluster.run_dev_command("down")
     if experiment.failed_storms:
-        print("error: leases or epochs were lost in", *experiment.failed_storms, file=sys.stderr)
+        print("error: a lost lease, a new epoch or a stall in", *experiment.failed_storms,
+              file=sys.stderr)
     return 1 if experiment.failed_storms else 0
 
 

@@ -58,6 +58,8 @@ class ClientFleet {
          {"error_count", statistics.error_count},
          {"first_error", statistics.first_error},
          {"longest_latency_s", ConvertToSeconds(statistics.longest_latency)},
+         {"last_write_stall_end_s",
+          ConvertToSeconds(statistics.last_write_stall_end.time_since_epoch())},
          {"last_stall_end_s", ConvertToSeconds(statistics.last_stall_end.time_since_epoch())}});
     co_return response;
   }

@@ -89,6 +89,9 @@ Task<> VolumeLoad::WriteChunk(uint64_t chunk_index) {
   const Status status = co_await handles_.front()->Write(chunk_index * kChunkBytes, data);
   if (status.ok()) state.min_version = std::max(state.min_version, version);
   ++statistics_.write_count;
+  if (const Instant now = runtime_.clock.Now(); now - start_time > kStallThreshold) {
+    statistics_.last_write_stall_end = now;
+  }
   RecordCompletion(start_time, status);
 }
 

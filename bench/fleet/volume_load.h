@@ -14,7 +14,9 @@ struct LoadStatistics {
   uint64_t error_count = 0;  // Failed requests and wrong answers.
   std::string first_error;
   Duration longest_latency{};
-  Instant last_stall_end;  // When the last request that took over a second completed.
+  // When the last request, and the last write, that took over a second completed.
+  Instant last_stall_end;
+  Instant last_write_stall_end;
 };
 
 // Verified load on one volume, from one writer and any number of readers. It uses the first block
