@@ -19,7 +19,9 @@ Task<ReadResult> ReadAhead::Read(FileHandle handle, InodeNumber number, ByteRang
   Stream& stream = SelectStream(handle, number, range.offset);
   const uint64_t window_bytes =
       std::min(kWindowGrowthFactor * (range.offset - stream.start_offset), kMaxWindowBytes);
-  if (window_bytes > 0) {
+  // The kernel splits a large read, and the shorter rest of one is no sign of a scan.
+  const bool is_shorter = range.length < std::exchange(stream.last_read_bytes, range.length);
+  if (window_bytes > 0 && !(is_shorter && stream.segments.empty())) {
     StartSegments(stream, file_range.end() + window_bytes, window_bytes / kSegmentsPerWindow,
                   size_bytes);
   }

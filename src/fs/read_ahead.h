@@ -51,6 +51,7 @@ class ReadAhead {
     InodeNumber number = 0;
     uint64_t start_offset = 0;
     uint64_t next_offset = 0;
+    uint64_t last_read_bytes = 0;
     Segments segments;  // If any, the first contains `next_offset`.
 
     uint64_t GetFetchedEnd() const {

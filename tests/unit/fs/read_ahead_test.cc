@@ -41,6 +41,14 @@ TEST_F(ReadAheadTest, RandomReadsFetchNothingElse) {
   EXPECT_EQ(system.storage.read_count - initial_read_count, 6);
 }
 
+TEST_F(ReadAheadTest, ReadThatKernelSplitFetchesNothingElse) {
+  for (const ByteRange part : {ByteRange{0, kMiB - 100}, ByteRange{kMiB - 100, 100}}) {
+    ASSERT_EQ(system.Run(system.writer->ReadOpenFile(/*handle=*/1, file, part)).error, 0);
+  }
+  system.scheduler.RunFor(1s);
+  EXPECT_EQ(system.storage.read_count - initial_read_count, 2);
+}
+
 TEST_F(ReadAheadTest, HandlesScanIndependently) {
   for (uint64_t index = 0; index < kPageCount / 2; ++index) {
     ASSERT_EQ(ReadPage(index, /*handle=*/1).error, 0);
