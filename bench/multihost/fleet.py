@@ -6,6 +6,7 @@ import signal
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from harness.command import CLEAT
 from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD, Deployment, Node
@@ -88,10 +89,14 @@ class Machine:
             os.kill(pid, signal.SIGKILL)
             print(f"killed {node.name}")
 
-    def run_client(self, *arguments: str) -> dict[str, object]:
-        report: dict[str, object] = json.loads(
+    def run_client(self, *arguments: str) -> dict[str, Any]:
+        report: dict[str, Any] = json.loads(
             run_command(*self.client_command, "--json", *arguments))
         return report
+
+    def list_epochs(self) -> list[int]:
+        return [chunk["epoch"] for name in self.load_volume_names
+                for chunk in self.run_client("volume", "info", name)["chunks"]]
 
     def create_volumes(self) -> None:
         sizes = zip([*self.load_volume_names, self.history_volume_name],
@@ -105,7 +110,6 @@ class Machine:
                 nodes = self.run_client("node", "list")["nodes"]
             except BenchmarkError:
                 return False
-            assert isinstance(nodes, list)
             return len(nodes) == len(self.deployment.list_nodes(CHUNKSERVER))
 
         wait_until(have_all_joined, "every chunkserver has joined")

@@ -127,6 +127,7 @@ def measure_load(machine: Machine, schedule: Schedule) -> Result:
     node = machine.find_node(CHUNKSERVER)
     assert node is not None
     result: Result = {}
+    epochs = machine.list_epochs()
     with record_history(machine, result), start_command([
             *machine.client_command, "--json", "bench", *machine.load_volume_names,
             "--workload", workload, "--overwrite", "--histograms", "--spin", 0,
@@ -142,6 +143,7 @@ def measure_load(machine: Machine, schedule: Schedule) -> Result:
     writes = report["totals"]["writes"]
     return result | {
         "histogram_ns": writes["latency_histogram_ns"],
+        "changed_epoch_count": sum(old != new for old, new in zip(epochs, machine.list_epochs())),
         "writes_per_second": writes["requests_per_second"],
         **{key: report[key] for key in ("longest_write_stall_ms", "unsubmitted_count",
                                         "verified_read_count", "mismatch_count")}}

@@ -7,7 +7,8 @@ from itertools import accumulate
 from .measurement import Result
 
 PERCENTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999}
-SUMMED_KEYS = ("writes_per_second", "unsubmitted_count", "verified_read_count", "mismatch_count")
+SUMMED_KEYS = ("writes_per_second", "unsubmitted_count", "verified_read_count", "mismatch_count",
+               "changed_epoch_count")
 RANGED_KEYS = ("machine_cores", "server_cores", "server_mib", "server_descriptors",
                "longest_write_stall_ms", "start_delay_s")
 
