@@ -49,7 +49,7 @@ struct ShardContext {
   Semaphore urgent_transfers{32};
   Semaphore verify_steps{4};
   Semaphore scrubs{1};
-  Semaphore handovers{4};  // More at once would stall each for longer (journal/rolling-restart.md).
+  Semaphore handovers{8};  // More at once would stall each for longer (journal/rolling-restart.md).
   RateLimiter copy_rate;
   RateLimiter scrub_rate;
 };

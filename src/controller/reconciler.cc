@@ -15,6 +15,9 @@ constexpr size_t kResumptionsPerCall = 2000;
 
 // Creations leave the transaction queue short, so that a takeover never waits long behind them.
 constexpr size_t kMaxWaitingCreations = 1024;
+// A primary stops serving once its request is stored, and its successor's grant then queues behind
+// the other requests.
+constexpr size_t kMaxEvacuationsPerCommit = 32;
 constexpr Duration kDeferralDelay = 500ms;
 constexpr Duration kRepairSchedulingDelay = 2ms;
 constexpr Duration kLearnerTimeout = 30s;
@@ -170,12 +173,36 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
   if (record.required_member_mask != 0) {
     ClearRequiredMembers(context_, chunk);
   } else if (const std::optional<uint8_t> successor = SelectEvacuationTarget(chunk)) {
-    RequestHandover(context_, chunk, *successor);
+    EvacuatePrimary(chunk, *successor);
   } else if (record.HasLearner()) {
     if (!AdvanceLearner(chunk)) Defer(chunk);
   } else if (const std::optional<RepairNeed> need = FindRepairNeed(chunk); need) {
     chunk.GetPrimary()->repair_queues[static_cast<size_t>(need->urgency)].insert(record.chunk);
     has_queued_repairs_ = true;
+  }
+}
+
+void Reconciler::EvacuatePrimary(ChunkState& chunk, uint8_t successor_index) {
+  if (evacuation_count_ < kMaxEvacuationsPerCommit) {
+    ++evacuation_count_;
+    RequestHandover(context_, chunk, successor_index);
+    return;
+  }
+  waiting_evacuations_.insert(chunk.record.chunk);
+  if (!evacuation_resumer_.IsRunning()) evacuation_resumer_ = ResumeEvacuations();
+}
+
+Task<> Reconciler::ResumeEvacuations() {
+  TransactionQueue& transactions = context_.transactions;
+  while (!waiting_evacuations_.empty()) {
+    co_await (transactions.IsIdle() ? Sleep(context_.runtime.clock, 1ms)
+                                    : transactions.WaitForCommit());
+    evacuation_count_ = 0;
+    for (size_t count = 0; count < kMaxEvacuationsPerCommit && !waiting_evacuations_.empty();
+         ++count) {
+      const ChunkId id = waiting_evacuations_.extract(waiting_evacuations_.begin()).value();
+      if (ChunkState* chunk = state_.FindChunk(id)) state_.QueueForReview(*chunk);
+    }
   }
 }
 

@@ -25,6 +25,8 @@ class Reconciler {
   void Review(ChunkState& chunk);
   void PlaceChunk(ChunkState& chunk);
   void AdvanceGrant(ChunkState& chunk);
+  void EvacuatePrimary(ChunkState& chunk, uint8_t successor_index);
+  Task<> ResumeEvacuations();
   // Returns whether it changed the chunk.
   bool AdvanceLearner(ChunkState& chunk);
   void ScheduleRepairs();
@@ -40,6 +42,9 @@ class Reconciler {
   bool has_queued_repairs_ = false;
   Timer repair_timer_;
   Condition reviews_done_;
+  size_t evacuation_count_ = 0;  // Since ResumeEvacuations last saw a commit.
+  absl::btree_set<ChunkId> waiting_evacuations_;
+  Task<> evacuation_resumer_;
   Task<> runner_;
 };
 

@@ -214,6 +214,23 @@ TEST_F(LeaseTest, GracefulStopHandsPrimariesOver) {
   EXPECT_EQ(DescribeNode("node0").primary_count(), 0);
 }
 
+TEST_F(LeaseTest, GracefulStopKeepsMostPrimariesServingAtEachMoment) {
+  StartWithVolume(3, 3, 600);
+  const uint64_t primary_count = DescribeNode("node0").primary_count();
+  const proto::ClusterStatus before = GetClusterStatus();
+  const Task<> stop = nodes_[0].server->Stop(8s);
+  uint64_t max_unavailable_count = 0;
+  while (!stop.IsDone()) {
+    max_unavailable_count =
+        std::max(max_unavailable_count, GetClusterStatus().unavailable_chunk_count());
+  }
+  const proto::ClusterStatus after = GetClusterStatus();
+  EXPECT_EQ(after.handover_count() - before.handover_count(), primary_count);
+  EXPECT_EQ(after.failover_count(), before.failover_count());
+  EXPECT_GT(max_unavailable_count, 0);
+  EXPECT_LT(max_unavailable_count, primary_count / 3);
+}
+
 TEST_F(LeaseTest, NodeWithAWrongClockRateLosesItsPrimaries) {
   StartWithVolume(3, 3);
   TestNode& primary = GetPrimary();
