@@ -8,7 +8,10 @@
 namespace cleat {
 namespace {
 
-constexpr size_t kTransferQueueDepth = 4;
+// A step of scattered blocks has hundreds of runs. With a short queue, each wakes a worker thread.
+constexpr size_t kTransferQueueDepth = 64;
+// Long runs get a shorter queue, because each is checksummed on the event loop when it starts.
+constexpr uint64_t kTransferQueueBytes = kMiB;
 constexpr size_t kRunsPerSubmissionLock = 256;
 constexpr uint64_t kChecksumBytesPerSlice = 512 * kKiB;
 constexpr uint32_t kTransferFormatVersion = 1;
@@ -200,13 +203,15 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(Clock& clock, const ImageBlo
 }
 
 Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update) {
+  update.SetPunchQueueDepth(kTransferQueueDepth);
   TaskWindow writes;
   for (const ImportedRun& run : runs) {
     if (writes.HasFailed()) break;
     writes.Add(run.has_data
                    ? update.WriteBlocks(run.range.offset, {run.data}, run.seq, UpdateMode::kAtomic)
                    : update.DiscardBlocks(run.range, run.seq, UpdateMode::kAtomic));
-    co_await writes.WaitUntilBelow(kTransferQueueDepth);
+    const uint64_t run_bytes = std::max(run.data.size(), kBlockBytes);
+    co_await writes.WaitUntilBelow(std::min(kTransferQueueDepth, kTransferQueueBytes / run_bytes));
   }
   co_return co_await writes.Drain();
 }

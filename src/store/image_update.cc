@@ -36,6 +36,12 @@ Status ClassifySyncResult(const Status& status) {
   return status.ok() ? status : Status(StatusCode::kIoError, "sync failed: {}", status);
 }
 
+Task<Status> FreeSlot(File& file, ByteRange range) {
+  const Status status = co_await file.PunchHole(range);
+  // Splitting an extent can need space. The slot then stays allocated, which is harmless.
+  co_return status.code() == StatusCode::kNoSpace ? Status() : status;
+}
+
 }  // namespace
 
 void ImageUpdate::MarkWritten(ByteRange range) {
@@ -261,16 +267,15 @@ Task<Status> ImageUpdate::RecountBlocks() {
 Task<Status> ImageUpdate::FreeOldSlots() {
   if (old_primary_slots_.empty() && old_alternate_slots_.empty()) co_return Status();
   co_await readers_.WaitForEarlierOperations();
+  TaskWindow punches;
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
     for (const ByteRange range :
          slot == BlockState::kPrimarySlot ? old_primary_slots_ : old_alternate_slots_) {
-      const Status status =
-          co_await file_->PunchHole({GetFileOffset(range.offset, slot), range.length});
-      // Splitting an extent can need space. The slot then stays allocated, which is harmless.
-      if (!status.ok() && status.code() != StatusCode::kNoSpace) co_return status;
+      punches.Add(FreeSlot(*file_, {GetFileOffset(range.offset, slot), range.length}));
+      co_await punches.WaitUntilBelow(punch_queue_depth_);
     }
   }
-  co_return Status();
+  co_return co_await punches.Drain();
 }
 
 void ImageUpdate::Abort() {

@@ -43,6 +43,8 @@ class ImageUpdate {
   // Makes the changes durable and updates the image's summary.
   Task<Status> Commit();
   void Abort();
+  // How many replaced slots Commit frees at a time.
+  void SetPunchQueueDepth(size_t depth) { punch_queue_depth_ = depth; }
 
  private:
   using Pages = std::vector<std::shared_ptr<CachedTablePage>>;
@@ -77,6 +79,7 @@ class ImageUpdate {
   std::vector<ByteRange> old_alternate_slots_;
   int64_t added_block_count_ = 0;
   bool needs_data_before_table_ = false;
+  size_t punch_queue_depth_ = 1;
   bool needs_recount_ = false;
 };
 
