@@ -130,11 +130,7 @@ Task<Status> RunOnThread(IoThread& thread, std::filesystem::path directory, Stor
   co_return co_await benchmark.Run();
 }
 
-}  // namespace
-}  // namespace cleat
-
-int main(int argc, char** argv) {
-  using namespace cleat;
+int RunProgram(int argc, char** argv) {
   CLI::App app("Measure one store without replication");
   std::filesystem::path directory;
   uint64_t data_mib = 1024;
@@ -150,4 +146,16 @@ int main(int argc, char** argv) {
   }
   if (!status.ok()) fmt::print(stderr, "{}\n", status);
   return status.ok() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace cleat
+
+int main(int argc, char** argv) {
+  try {
+    return cleat::RunProgram(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "cleat-store-bench: %s\n", error.what());
+    return EXIT_FAILURE;
+  }
 }
