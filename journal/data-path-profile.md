@@ -43,6 +43,7 @@ The first series ran at `nice -15`. The loop saves about a fifth of the CPU at p
 worse in four of six pairs, including the three with the lowest p99, and the p99 is the number that
 matters most, so the workers stay. The evidence is weak, because other work dominated the tail: this
 deserves a second measurement on an idle machine. It does not affect real disks.
+The second measurement reversed the choice: see `disk-submission.md`.
 
 ## Congestion control
 

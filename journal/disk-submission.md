@@ -19,7 +19,8 @@ On tmpfs a write is a memory copy, so the loop does reads and durable writes its
 sent the iteration's messages. Three limits keep that from blocking it:
 
 - A transfer of more than 192 KiB runs in 128 KiB slices between other work.
-- Unsynced writes, `fallocate` and hole punching, which allocate or free pages, go to the ring.
+- Unsynced writes to holes, `fallocate` and hole punching, which allocate or free pages, go to the
+  ring. Unsynced overwrites run as bulk slices (see the end).
 - While one of those is in progress on a file, its durable writes go to the ring too: a worker
   thread holds the inode lock.
 
@@ -37,3 +38,56 @@ adds a wake-up to each write: 223 us against 145 us polling, in one run.
 
 A real disk always uses the ring. So does every `close`, because the last close of a removed file
 frees its blocks.
+
+## Why a commit on this disk took three times its floor
+
+The figures from here on come from 14 reserved cores of a machine that was otherwise busy.
+
+The suspects were unwritten extents, io-wq hand-offs, a batching delay and the checkpoint. The log is
+prewritten, a batch is submitted in the iteration that receives its record, and removing the checkpoint's
+writes altogether gained 6% (`store-design.md`). At depth 1, one replica's 16 KiB write is 20 KiB of log
+and a flush, and later about 19 KiB of image. What remained:
+
+1. **The floor was understated.** The disk has a volatile cache and no FUA, so `RWF_DSYNC` is a write and
+   then a flush, and the block layer runs one flush at a time. Three replicas share it. Their median
+   durable write takes 240 us, not the 140 of one writer, so the floor of a commit is 0.30 ms, not 0.22.
+2. **A kernel worker issues the flush**, and it is bound to one CPU. Behind a thread that spins there
+   without yielding it waits for the next tick: the first version of the test below had a p50 of 3.9 ms.
+3. **Loops slept between writes.** See `event-loop-waiting.md`.
+4. This ext4 has no journal, so `fdatasync` also writes the inode when its modification time has changed,
+   which happens once a tick (4 ms). With 2 ms between writes the test made 0.7 extra writes for each,
+   against 0.1 at 0.1 ms. This is inferred from the counts. No open flag turns the update off.
+
+With two shards a server, Cleat's p50 at depth 1 was 0.37 ms in one run: 1.2 times the corrected floor.
+
+A test without Cleat's code: three threads write 20 KiB to their own prewritten files at the same instant,
+and the second completion counts. The methods alternate every 50 writes. p50 / p99 in us:
+
+| | One writer | Three, first run | Three, second run |
+| --- | --- | --- | --- |
+| **Ring, `RWF_DSYNC`** | 137 / 340 | 246 / 550 | 233 / 413 |
+| Ring write, then `IOCB_CMD_FDSYNC` | 142 / 328 | 259 / 537 | 245 / 459 |
+| Ring write, then a blocking `fdatasync` | 157 / 373 | 284 / 613 | 273 / 516 |
+| Ring, `RWF_DSYNC`, `IOSQE_ASYNC` | 187 / 421 | 300 / 569 | 297 / 517 |
+| Blocking `pwritev2`, `RWF_DSYNC` | 194 / 432 | 323 / 605 | 309 / 570 |
+| Ring write with a linked fsync | 219 / 552 | 341 / 659 | 334 / 607 |
+| Not durable: the write alone | 75 / 163 | 109 / 228 | 104 / 185 |
+
+The present method is the fastest, so nothing changed. An earlier run, which did not interleave the
+methods, had shown the blocking write 100 us ahead.
+
+## Checkpoint overwrites on tmpfs, measured again
+
+`data-path-profile.md` left this open. Commit b4f14ba copies them on the loop again, and answers a sync on
+tmpfs without a worker. Three shards a server, alternating runs of 1.5 s:
+
+| | Workers | On the loop |
+| --- | --- | --- |
+| t6, server CPU for each write, us; two series | 165, 224, 219; 138, 148, 150 | 184, 154, 175; 127, 112, 128 |
+| t6, thousands of writes/s | 55, 40, 41; 69, 63, 63 | 48, 58, 51; 71, 80, 71 |
+| t1, p99, ms | 1.5, 1.5, 5.4 | 0.53, 0.52, 2.5 |
+| t8, small-write p99, ms | 0.41, 0.66, 0.60 | 0.27, 0.32, 0.39 |
+| t8, both streams, MiB/s | 1,105, 1,030, 1,092 | 1,075, 950, 875 |
+
+It saves about 16% of the CPU, and this time the p99 is better in every pair. It costs a bulk writer about
+10% of its bandwidth, because the second copy no longer runs on another core. Real disks are not affected.

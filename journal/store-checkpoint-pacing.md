@@ -71,5 +71,8 @@ programs' files too. The block layer already merges concurrent flushes.
 
 ## Left on the table
 
-From `perf` on a chunkserver at peak load: copying a cold payload into aligned memory is 4.7% of the
-samples, and would go if payloads were received aligned. The allocator is about 10%.
+The store is about 35% of a chunkserver's samples at peak on tmpfs: `pwritev` 15%, planning and
+checksumming checkpoints 8%, encoding the log 4%, `lseek` 2%, releasing records 2%. No single item is large.
+
+With a 128 MiB log, whose admission limit is 64 MiB, up to 54 MiB were in use at peak load, and the p99.9
+was about 100 ms in five of six runs. Refused writes are the suspected cause; it was not confirmed.
