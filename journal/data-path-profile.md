@@ -3,7 +3,7 @@
 ## Problem
 
 A write may use 75 us of server CPU over its three replicas. This entry profiles the parts that
-belong to `src/io`.
+belong to `src/io`. [roofline.md](roofline.md) has the later profile and changes.
 
 Set-up: `cleat dev up --shards 1` on tmpfs, `cleat bench --workload t6 --working-set 512MiB`, and
 `perf record -g` on the three chunkservers. The 32-core VM had a load average of 50 to 80 from other
@@ -49,4 +49,4 @@ The second measurement reversed the choice: see `disk-submission.md`.
 
 The VM's default is BBR, which paces with timers, so I expected Reno to be faster on loopback. In
 three alternating runs each, of `cleat-floor` and of the cluster, there was no difference beyond the
-noise. Cleat keeps the system's setting.
+noise. Cleat kept the system's setting until a later comparison ([roofline.md](roofline.md)).

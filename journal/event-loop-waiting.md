@@ -52,22 +52,73 @@ Option 1 is `IoOptions::polling = false`, which threads off the data path use.
 
 ## How long to spin
 
-The loop keeps a moving average of its idle periods (`PollingPolicy`):
+The first policy used only a moving average of the loop's idle periods: it spun for 3 ms if that was under
+1 ms, for 150 us if under 5 ms, and otherwise not at all. That left a tail of milliseconds at light load
+([light-load-latency.md](light-load-latency.md)), and longer limits would have let heartbeats keep an idle
+server spinning. Since 607c8ec the loop spins for `poll_time` after a message with a payload, which
+heartbeats and pings lack. The 1 ms rule remains, for a backup that only confirms reads.
 
-| Mean idle period | Spins for | Purpose |
-| --- | --- | --- |
-| Up to 1 ms | 3 ms | The gaps between requests |
-| Up to 5 ms | 150 us | The gaps within one request |
-| Longer | Not at all | Heartbeats and other periodic work cost no spinning |
+The same commit changed option 4's suspension. A long yield counts only if the thread's context-switch count
+changed, so time that the hypervisor takes does not. One preemption no longer suspends polling: the lost time
+fills a bucket of 6 ms that drains at a sixteenth of real time.
 
-It also spins to a timer that is less than 150 us away. That makes injected latency accurate: with
+The database mix (`t2`) on the reference profile, with 8 volumes and one client process that always polls.
+Three alternating 1.5 s runs on 14 reserved cores of a busy machine. Small writes, in us:
+
+| Servers | 6,000/s: p50 | p99 | Cores | 200/s: p50 | p99 (300 samples) | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 shards, sleep | 561, 475, 586 | 3,129, 1,507, 11,010 | 3.7 | 705, 610, 864 | 1,081, 938, 2,687 | 0.4 |
+| 3 shards, poll 3 ms | 255, 245, 238 | 651, 668, 520 | 9.0 | 426, 369, 403 | 770, 631, 725 | 3.1 |
+| **3 shards, poll 100 ms** | 254, 257, 256 | 578, 655, 991 | 9.0 | 344, 332, 319 | 528, 561, 477 | 9.0 |
+| 1 shard, poll 100 ms | 293, 266, 338 | 762, 926, 1,114 | 3.0 | 293, 253, 410 | 457, 373, 836 | 3.0 |
+
+Polling halves the p50 and cuts the p99 by more, at any load. The default is 100 ms, because the p99 is the
+number that matters most and a chunkserver has its cores to itself. The price is plain: at 200 writes/s the
+servers occupy nine cores to do the work of 0.4. `poll_time = "3ms"` gives two thirds of that back for 70 us
+at the p50, and for the risk of the 2.7 ms wake-up when the host is busy. Eight seconds after a load, three
+servers of four shards made no `sched_yield` call and used 0.7% of a core each.
+
+The default stays at up to four shards. One shard has the lowest latency at light load, probably because its
+caches stay warm, but a higher p99 at the fleet's rate and a fraction of the peak.
+
+### Few cores
+
+The whole cluster and the load generator on the same cores, one shard a server. p50 / p99 in us of two single
+runs. Differences under a factor of two are noise:
+
+| Cores | Load | Sleep | Poll |
+| --- | --- | --- | --- |
+| 1 | Depth 1 | 172 / 1,065; 342 / 2,195 | 319 / 2,769; 330 / 2,671 |
+| 1 | 1,000/s | 1,458 / 9,568; 979 / 7,406 | 958 / 7,602; 1,597 / 13,107 |
+| 2 | Depth 1 | 395 / 1,933; 410 / 1,483 | 365 / 2,376; 227 / 1,368 |
+| 2 | 1,000/s | 606 / 2,736; 909 / 4,047 | 528 / 2,736; 610 / 3,146 |
+
+Polling neither helps nor harms much there. `cleat dev` turns it off when shards outnumber cores. Beside a
+CPU-bound process on each of two cores, a polling round trip had a p99 of 62 us in one run and of 3.9 and
+4.9 ms in two others, against 62 to 100 us sleeping. I suspect that the two loops then sit on different
+cores, where each must preempt that process.
+
+### Failed attempts to spin less
+
+- **All shards of a server on one core at light load**, so that one core spins and not four. Emulated by
+  pinning: 2.7 cores instead of 9.1, but at 6,000/s a p50 / p99 of 256 / 2,638 us against 102 / 270, and twice
+  the p50 at depth 1. Each event waits for a round of yields, and for the other shards' work.
+- **One spinning thread for each CPU**: sleep when three of the last eight yields ran another thread. Depth 1
+  gave 253 us against 330 on one core, and 287 against 227 on two. With 21 threads on 14 cores, T2's p99 was
+  22 and 15 ms against 97 and 9. No gain could be shown, so it was not committed.
+- **64 `pause` instructions between yields**, to leave more of the core to a sibling hyperthread: a depth-1 p50
+  of 103 and 137 us against 87 and 126.
+
+### Timers and cost
+
+The loop also spins to a timer that is less than 150 us away. That makes injected latency accurate: with
 `--disk-latency 50us`, a 16 KiB write (58 us injected, 4 us real) takes 63 us polling and 113 us
 sleeping.
 
-The cost is CPU: a loop with about 1,000 events a second occupies its core (990 us of CPU for each
+The cost is CPU: a loop with traffic occupies its core (990 us of CPU for each
 round trip at 2,000/s, against 157 us sleeping). At peak load the loop is never idle, so CPU for
 each request is the same. `sched_yield` does not help under a cgroup CPU quota, which spinning
-consumes.
+consumes, so nothing spins under a quota of less than four cores (4cafb53).
 
 ## Readiness instead of `IORING_OP_RECV`
 

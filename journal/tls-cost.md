@@ -78,8 +78,8 @@ Even so, a handshake is ten times the latency of a write, so it never runs on a 
 thread does the server side, a connector thread does the client side, and the shard receives an
 authenticated socket. One thread completes 600 to 750 handshakes a second (busy machine). Four complete
 1,600, with the clients in the same process (ddd681d; `cleat-floor --filter handshake --loops 7 --depth 8`).
-Beyond about 3,200 handshake sides a second, a process contends on OpenSSL 3.0's global locks, so more
-threads only burn CPU. That version shared the listening socket among its threads. It was replaced by one
+Beyond about 3,200 handshake sides a second, more threads only double the CPU for each handshake, probably
+in OpenSSL 3.0's global locks. That version shared the listening socket among its threads. It was replaced by one
 acceptor that queues daemons apart from clients ([client-storms.md](client-storms.md)). Session resumption
 is not built.
 
