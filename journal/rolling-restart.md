@@ -8,6 +8,7 @@ then each of three chunkservers under open-loop writes of 16 KiB, and prints the
 
 The figures come from 14 reserved cores of a machine that was otherwise busy, with data on tmpfs and 6,000 writes/s
 unless stated. Each is one run. The first two designs alternated in one binary; the last was measured after them.
+The 72, 79 and 34 come from the first version of the tool, described below.
 
 | Design | 400 chunks, ms | 3,000 chunks, ms | Four restarts with 3,000 chunks |
 | --- | --- | --- | --- |
