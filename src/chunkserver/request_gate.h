@@ -34,7 +34,8 @@ class RequestGate {
  private:
   void HoldPermit(ClientReply& reply, VolumeWindow::Permit permit, uint64_t payload_bytes) {
     reply.HoldPermit(std::move(permit));
-    replica_.RecordRequest(payload_bytes, replica_.GetVolume().window.HasBacklog());
+    const Instant now = replica_.GetContext().Now();
+    replica_.RecordRequest(payload_bytes, replica_.GetVolume().window.HasBacklog(now));
   }
 
   template <typename Start>

@@ -193,7 +193,7 @@ bool ServingPrimary::IsDiskSuspect(Instant now) {
 void ServingPrimary::Replicate(const Record& record) {
   const CheckpointLimits limits = UpdateCheckpointLimits();
   const Instant now = context_.Now();
-  const bool has_backlog = replica_.GetVolume().window.HasBacklog();
+  const bool has_backlog = replica_.GetVolume().window.HasBacklog(now);
   for (const ReplicaGroup::Link& link : group_.GetLinks()) {
     link->SendAppend(record, limits, has_backlog, now);
   }

@@ -8,20 +8,8 @@
 namespace cleat {
 namespace {
 
-constexpr uint64_t kMinWindowCost = 32 * kKiB;
-constexpr uint64_t kMaxWindowCost = 4 * kMiB;
 // Holds one request of the largest size, and all the small ones that a client sends to one shard.
 constexpr uint64_t kQueueCapacityBytes = kMaxRequestBytes + 16 * kMiB;
-
-constexpr Duration kAdjustmentInterval = 10ms;
-constexpr uint64_t kIncreaseDivisor = 32;
-// After this long without a reduction, the window grows faster: the neighbor may have gone.
-constexpr Duration kFastIncreaseDelay = 200ms;
-constexpr uint64_t kFastIncreaseDivisor = 4;
-constexpr Duration kIdleResetDelay = 1s;
-// A volume keeps a backlog if this much is outstanding at most adjustments.
-constexpr uint64_t kBacklogCost = 256 * kKiB;
-constexpr double kBacklogSampleWeight = 1.0 / 8;
 
 // Even the smallest window can fill a log faster than starved checkpoints empty it.
 constexpr Duration kLogSpacePause = 10ms;
@@ -32,14 +20,13 @@ constexpr Duration kPermitStallTimeout = 100ms;
 
 }  // namespace
 
-VolumeWindow::VolumeWindow(Clock& clock)
-    : clock_(clock), queue_budget_(kQueueCapacityBytes), window_cost_(kMaxWindowCost) {}
+VolumeWindow::VolumeWindow(Clock& clock) : clock_(clock), queue_budget_(kQueueCapacityBytes) {}
 
 VolumeWindow::Permit VolumeWindow::TryAcquire(RequestShape request, Instant now) {
   Queue& queue = SelectQueue(request);
   const uint64_t cost = GetRequestCost(request.payload_bytes);
   if (!queue.waiters.empty() || !HasRoom(queue, cost, now)) return {nullptr, {}};
-  outstanding_cost_ += cost;
+  queue.window.AddRequest(cost, now);
   return MakePermit(queue, cost, now);
 }
 
@@ -47,19 +34,28 @@ Task<VolumeWindow::Permit> VolumeWindow::Acquire(RequestShape request) {
   CLEAT_COVER("request_waited_for_volume_window");
   Queue& queue = SelectQueue(request);
   const Waiter& waiter = queue.waiters.emplace_back(Waiter{GetRequestCost(request.payload_bytes)});
-  outstanding_cost_ += waiter.cost;
+  const Instant now = clock_.Now();
+  queue.window.AddRequest(waiter.cost, now);
   Task<Permit> permit = waiter.promise.GetTask();
-  GrantPermits(queue, clock_.Now());
+  GrantPermits(queue, now);
   return permit;
 }
 
+bool VolumeWindow::HasBacklog(Instant now) const {
+  return std::ranges::any_of(queues_,
+                             [&](const Queue& queue) { return queue.window.HasBacklog(now); });
+}
+
 void VolumeWindow::ReportContention(Contention contention, Instant now) {
-  has_contention_ |= contention == Contention::kDelay;
-  if (contention != Contention::kLogSpace || !HasBacklog()) return;
-  CLEAT_COVER("volume_paused_for_log_space");
-  has_contention_ = true;
+  if (contention == Contention::kDelay) {
+    for (Queue& queue : queues_) queue.window.ReportContention();
+  }
+  if (contention != Contention::kLogSpace) return;
   for (const uint64_t payload_bytes : {uint64_t{0}, kMaxRequestBytes}) {
     Queue& writes = SelectQueue({payload_bytes});
+    if (!writes.window.HasBacklog(now)) continue;
+    CLEAT_COVER("volume_paused_for_log_space");
+    writes.window.ReportContention();
     writes.resume_time = std::max(writes.resume_time, now + kLogSpacePause);
   }
 }
@@ -69,9 +65,9 @@ VolumeWindow::Queue& VolumeWindow::SelectQueue(RequestShape request) {
                  (request.payload_bytes > kMaxSmallPayloadBytes ? 1 : 0)];
 }
 
-bool VolumeWindow::HasRoom(const Queue& queue, uint64_t cost, Instant now) const {
+bool VolumeWindow::HasRoom(const Queue& queue, uint64_t cost, Instant now) {
   return now >= queue.resume_time &&
-         (queue.in_flight_cost == 0 || queue.in_flight_cost + cost <= window_cost_);
+         (queue.in_flight_cost == 0 || queue.in_flight_cost + cost <= queue.window.GetWindowCost());
 }
 
 VolumeWindow::Permit VolumeWindow::MakePermit(Queue& queue, uint64_t cost, Instant now) {
@@ -103,36 +99,14 @@ void VolumeWindow::GrantPermits(Queue& queue, Instant now) {
 
 void VolumeWindow::Release(const Releaser& permit) {
   const Instant now = clock_.Now();
-  if (now - adjustment_time_ >= kAdjustmentInterval) AdjustWindow(now);
-  outstanding_cost_ -= permit.cost;
   Queue& queue = *permit.queue;
+  queue.window.RemoveRequest(permit.cost, now);
   if (permit.generation != queue.generation) return;
   queue.in_flight_cost -= permit.cost;
   queue.progress_time = now;
-  // A request of N windows is followed by a pause, so that it is in flight for 1/N of the time.
-  if (window_cost_ < kMaxWindowCost && permit.cost > window_cost_ && !queue.is_granting) {
-    const double excess = static_cast<double>(permit.cost) / static_cast<double>(window_cost_) - 1;
-    const auto pause = std::chrono::round<Duration>((now - permit.start_time) * excess);
-    queue.resume_time = std::max(queue.resume_time, now + std::min(pause, kMaxPause));
-  }
+  const Duration pause = queue.window.ComputePause(permit.cost, now - permit.start_time);
+  queue.resume_time = std::max(queue.resume_time, now + std::min(pause, kMaxPause));
   GrantPermits(queue, now);
-}
-
-void VolumeWindow::AdjustWindow(Instant now) {
-  if (now - std::exchange(adjustment_time_, now) >= kIdleResetDelay) {
-    window_cost_ = kMaxWindowCost;
-    backlog_fraction_ = 0;
-  }
-  const double backlog_sample = outstanding_cost_ >= kBacklogCost ? 1 : 0;
-  backlog_fraction_ += kBacklogSampleWeight * (backlog_sample - backlog_fraction_);
-  if (std::exchange(has_contention_, false) && HasBacklog()) {
-    CLEAT_COVER("volume_window_reduced");
-    window_cost_ = std::max(window_cost_ / 2, kMinWindowCost);
-    fast_increase_time_ = now + kFastIncreaseDelay;
-  } else {
-    const uint64_t divisor = now < fast_increase_time_ ? kIncreaseDivisor : kFastIncreaseDivisor;
-    window_cost_ = std::min(window_cost_ + window_cost_ / divisor, kMaxWindowCost);
-  }
 }
 
 }  // namespace cleat

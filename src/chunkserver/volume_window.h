@@ -7,6 +7,7 @@
 #include "base/byte_budget.h"
 #include "io/clock.h"
 #include "replication/contention_monitor.h"
+#include "replication/window_controller.h"
 
 namespace cleat {
 
@@ -17,10 +18,7 @@ struct RequestShape {
 
 // Bounds the work that one volume's primaries on a shard have in progress. The rest waits here,
 // where it delays no other volume, and not in the event loops, connections and logs of three
-// machines. Small and bulk reads and writes each have a queue and the whole window.
-//
-// The window shrinks only while the volume both keeps a backlog and is reported to cause
-// contention. The measurements behind it are in journal/volume-isolation.md. Not thread-safe.
+// machines. Small and bulk reads and writes each have their own queue and window. Not thread-safe.
 class VolumeWindow {
   struct Queue;
   struct Releaser {
@@ -46,8 +44,8 @@ class VolumeWindow {
   // For the memory of the requests that wait.
   ByteBudget& GetQueueBudget() { return queue_budget_; }
 
-  // Whether the volume has recently had many requests outstanding, most of the time.
-  bool HasBacklog() const { return backlog_fraction_ > 0.5; }
+  // Whether a queue has had many requests outstanding for most of the last half second.
+  bool HasBacklog(Instant now) const;
   // Takes the finding of any replica's shard.
   void ReportContention(Contention contention, Instant now);
 
@@ -60,6 +58,7 @@ class VolumeWindow {
   struct Queue {
     explicit Queue(Clock& clock) : timer(clock) {}
 
+    WindowController window;
     std::deque<Waiter> waiters;
     uint64_t in_flight_cost = 0;  // Of the permits of `generation`.
     uint64_t generation = 0;
@@ -70,20 +69,13 @@ class VolumeWindow {
   };
 
   Queue& SelectQueue(RequestShape request);
-  bool HasRoom(const Queue& queue, uint64_t cost, Instant now) const;
+  static bool HasRoom(const Queue& queue, uint64_t cost, Instant now);
   Permit MakePermit(Queue& queue, uint64_t cost, Instant now);
   void GrantPermits(Queue& queue, Instant now);
   void Release(const Releaser& permit);
-  void AdjustWindow(Instant now);
 
   Clock& clock_;
   ByteBudget queue_budget_;
-  uint64_t window_cost_;
-  uint64_t outstanding_cost_ = 0;  // Waiting or in flight.
-  double backlog_fraction_ = 0;    // Of recent adjustments.
-  bool has_contention_ = false;
-  Instant adjustment_time_ = clock_.Now();
-  Instant fast_increase_time_ = Instant::min();
   std::array<Queue, 4> queues_{Queue(clock_), Queue(clock_), Queue(clock_), Queue(clock_)};
 };
 

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kCostPeriod = 100ms;
 // Volumes whose costs are within this factor of each other compete as equals.
 constexpr uint64_t kDominanceFactor = 4;
+// Less than 4,000 pages a second is ordinary load, however much a disk's latency varies.
+constexpr uint64_t kMinDominantCost = 400 * GetRequestCost(16 * kKiB);
 
 constexpr uint64_t kMaxSampledPayloadBytes = 16 * kKiB;
 constexpr Duration kLatencyPeriod = 10s;
@@ -48,15 +50,13 @@ bool ContentionMonitor::IsDelayingOthers(VolumeId volume) const {
 }
 
 void ContentionMonitor::FindDominantCost() {
-  if (previous_usages_.empty()) return;
-  uint64_t total_cost = 0;
-  dominant_cost_ = UINT64_MAX;
+  uint64_t max_cost = 0;
+  uint64_t neighbor_cost = UINT64_MAX / kDominanceFactor;
   for (const auto& [volume, usage] : previous_usages_) {
-    total_cost += usage.cost;
-    if (!usage.has_backlog)
-      dominant_cost_ = std::min(dominant_cost_, kDominanceFactor * usage.cost);
+    max_cost = std::max(max_cost, usage.cost);
+    if (!usage.has_backlog) neighbor_cost = std::min(neighbor_cost, usage.cost);
   }
-  dominant_cost_ = std::max(dominant_cost_, total_cost / previous_usages_.size());
+  dominant_cost_ = std::max({kDominanceFactor * neighbor_cost, max_cost / 2, kMinDominantCost});
 }
 
 }  // namespace cleat

@@ -27,8 +27,8 @@ class ContentionMonitor {
   void RecordRequest(VolumeId volume, uint64_t payload_bytes, bool has_backlog, Instant now);
   // `latency` is the time until a record was durable in the local log.
   void RecordAppend(uint64_t payload_bytes, Duration latency, Instant now);
-  // Whether small appends are being delayed, and `volume` causes more than the mean of the work,
-  // and much more than some volume without a backlog.
+  // Whether small appends are being delayed, and `volume` is among the busiest, and much busier
+  // than some volume without a backlog.
   bool IsDelayingOthers(VolumeId volume) const;
 
  private:

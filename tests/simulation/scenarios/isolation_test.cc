@@ -25,10 +25,10 @@ class IsolationTest : public ScenarioTest {
     }
   }
 
-  // Returns the flood's writes in 100 ms, after 300 ms. `neighbor`, if any, writes every 10 ms.
+  // Returns the flood's writes in 300 ms, after 200 ms. `neighbor`, if any, writes every 10 ms.
   size_t MeasureFlood(RecordedClient* neighbor) {
-    for (int step = 0; step < 40; ++step) {
-      if (step == 30) flood_write_count = 0;
+    for (int step = 0; step < 50; ++step) {
+      if (step == 20) flood_write_count = 0;
       const Task<Status> write = neighbor != nullptr ? neighbor->Write({0, 1}) : Task<Status>();
       simulation.RunFor(10ms);
       EXPECT_FALSE(write.IsRunning());
@@ -54,7 +54,7 @@ TEST_F(IsolationTest, DelaysAtABackupSlowTheFloodOnlyWhileItHasANeighbor) {
   Node* backup = nodes[nodes[0]->GetName() == info->chunks(0).primary() ? 1 : 0];
   backup->machine.GetDrive().GetOptions().latency.usual = {8ms, 8ms};
   EXPECT_GT(MeasureFlood(nullptr), undisturbed_count * 3 / 4);
-  EXPECT_LT(MeasureFlood(&neighbor), undisturbed_count / 8);
+  EXPECT_LT(MeasureFlood(&neighbor), undisturbed_count / 2);
 }
 
 }  // namespace

@@ -58,6 +58,13 @@ TEST_F(VolumeWindowTest, VolumeWithoutBacklogKeepsItsWindow) {
   EXPECT_NEAR(MeasureConcurrency(), 4, 0.3);
 }
 
+TEST_F(VolumeWindowTest, BriefBacklogKeepsItsWindow) {
+  contention = Contention::kDelay;
+  StartLoad(32, kPageBytes);
+  simulation.RunFor(400 * kServiceTime);
+  EXPECT_NEAR(completed_count / 400, 32, 2);
+}
+
 TEST_F(VolumeWindowTest, RequestsLargerThanTheWindowArePaced) {
   contention = Contention::kDelay;
   StartLoad(4, 512 * kKiB);

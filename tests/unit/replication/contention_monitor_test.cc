@@ -48,6 +48,15 @@ TEST_F(ContentionMonitorTest, BlamesNoVolumeThatIsAloneOrAmongEquals) {
   EXPECT_FALSE(monitor.IsDelayingOthers({1}));
 }
 
+TEST_F(ContentionMonitorTest, BlamesNoOrdinaryLoadAndNoLesserVolume) {
+  RunAppends({5, 1}, 60us);
+  RunAppends({5, 1}, 500us);
+  EXPECT_FALSE(monitor.IsDelayingOthers({1}));
+  RunAppends({50, 20, 1, 1, 1, 1}, 500us);
+  EXPECT_TRUE(monitor.IsDelayingOthers({1}));
+  EXPECT_FALSE(monitor.IsDelayingOthers({2}));
+}
+
 TEST_F(ContentionMonitorTest, ConstantlySlowDiskIsNoDelay) {
   RunAppends({20, 1}, 60us);
   RunAppends({20, 1}, 5ms, 21s);
