@@ -53,9 +53,8 @@ void VolumeWindow::ReportContention(Contention contention, Instant now) {
   if (contention != Contention::kLogSpace) return;
   for (const uint64_t payload_bytes : {uint64_t{0}, kMaxRequestBytes}) {
     Queue& writes = SelectQueue({payload_bytes});
-    if (!writes.window.HasBacklog(now)) continue;
+    if (!writes.window.HandleLogShortage(now)) continue;
     CLEAT_COVER("volume_paused_for_log_space");
-    writes.window.ReportContention();
     writes.resume_time = std::max(writes.resume_time, now + kLogSpacePause);
   }
 }

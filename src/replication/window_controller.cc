@@ -34,6 +34,13 @@ void WindowController::RemoveRequest(uint64_t cost, Instant now) {
   outstanding_cost_ -= cost;
 }
 
+bool WindowController::HandleLogShortage(Instant now) {
+  if (outstanding_cost_ < kBacklogCost) return false;
+  AdvanceTime(now);
+  window_cost_ = kMinWindowCost;
+  return true;
+}
+
 bool WindowController::HasBacklog(Instant now) const {
   // `backlog_time_` does not fall while the queue is idle.
   return backlog_time_ >= kMinBacklogTime &&

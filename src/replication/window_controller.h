@@ -15,6 +15,8 @@ class WindowController {
   void AddRequest(uint64_t cost, Instant now);
   void RemoveRequest(uint64_t cost, Instant now);
   void ReportContention() { has_contention_ = true; }
+  // Takes the smallest window at once, if many requests are outstanding. Returns whether they are.
+  bool HandleLogShortage(Instant now);
 
   uint64_t GetWindowCost() const { return window_cost_; }
   bool HasBacklog(Instant now) const;
