@@ -63,6 +63,7 @@ copy. Each but the last has a scenario in `regression_test.cc` that was seen to 
 | 4683 | 1 in 5,000 | Concurrent drains each counted the other's rack, and left two | Serialize changes of node state |
 | 6046 | 1 in 20,000 | A follower's copy timed out after late appends had closed its gap. It looked in sync, so no probe made it end the copy: checkpoints stayed suspended and verification failed | Retry catch-up while a copy is open |
 | 41794 | 1 in 100,000 | A replica that was starting an epoch fetched a batch of records that overfilled its log. None could be checkpointed before the start, so the last append waited for good, with every later seal and the shard's other bulk records behind it | Append fetched records only while the log's reserve has room |
+| 275 | Seen once | A replica started an epoch alone, and then had bit rot. Every merge that included it made the other two copy its image, although they had every byte, and only a serving primary repairs. The doubled timeouts of a slow recovery made each attempt last up to 48 s | End the epoch at once, and leave a replica with known damage out of the next merge |
 
 The hung drive appeared only once the progress check left one node impaired, instead of repairing
 everything first. 12,000 seeds had passed just before.

@@ -109,7 +109,9 @@ void Chunk::ServeInEpoch(Epoch epoch, Packet<Request> request, Responder respond
 Response<ImageHeader> Chunk::ReadImage(Packet<ReadImageRequest> request) {
   const uint64_t offset = request.body.range.offset;
   Result<Packet<ImageHeader>> response = co_await ServeReadImage(replica_, std::move(request));
-  if (response.status().code() == StatusCode::kCorruptData && primary_) {
+  if (response.status().code() != StatusCode::kCorruptData) co_return response;
+  replica_.SetDamagedImage(true);
+  if (primary_) {
     primary_->HandleDamagedImage(offset);
     // The repair does not see a damaged block that a retained record replaces.
     std::ignore = replica_.GetStored().CheckpointNow();

@@ -76,6 +76,7 @@ struct ConfirmMessage {
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;
+  uint64_t has_damaged_image = 0;  // See Replica::HasDamagedImage.
 };
 
 struct BeginCopyRequest {

@@ -60,8 +60,9 @@ Packet<Empty> EncodeRecords(const std::vector<Record>& records) {
 Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> request) {
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(request.body.epoch));
   const LogSummary log = replica.SummarizeLog();
-  co_return Packet<SealResponse>{.body = {log.started_epoch, log.checkpoint_seq},
-                                 .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log.records))};
+  co_return Packet<SealResponse>{
+      .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage()},
+      .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log.records))};
 }
 
 Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
@@ -121,6 +122,7 @@ Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {
     }
     return stored.WriteImage(std::move(blocks));
   }));
+  replica.SetDamagedImage(false);
   co_return Packet<Empty>{};
 }
 

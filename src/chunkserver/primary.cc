@@ -119,7 +119,12 @@ void Primary::HandleBeginCopy(ReplicaId follower) {
 }
 
 void Primary::HandleDamagedImage(uint64_t offset) {
-  if (serving_) serving_->RepairInBackground(offset);
+  if (serving_) {
+    serving_->RepairInBackground(offset);
+  } else if (phase_ == PrimaryPhase::kRecovering) {
+    // Only a serving primary repairs, and the followers have no other source.
+    recovery_failure_ = {StatusCode::kUnavailable, "the image is damaged after offset {}", offset};
+  }
 }
 
 PrimaryReport Primary::BuildReport() const {

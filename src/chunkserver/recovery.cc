@@ -9,11 +9,14 @@ namespace {
 
 constexpr Duration kFirstSealTimeout = 50ms;
 constexpr Duration kRetryDelay = 10ms;
+// How long a quorum that has a damaged image waits for the third reply.
+constexpr Duration kThirdReplyTimeout = 300ms;
 
 struct SealReply {
   std::shared_ptr<Lanes> lanes;  // Null for the local replica.
   ReplicaId replica_id;
   LogSummary log;
+  bool has_damaged_image = false;
 };
 
 struct SealRound {
@@ -32,7 +35,8 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Endpoint endpoi
       round.replies.push_back(
           {lanes,
            address.replica_id,
-           {response->body.started_epoch, response->body.checkpoint_seq, *std::move(runs)}});
+           {response->body.started_epoch, response->body.checkpoint_seq, *std::move(runs)},
+           response->body.has_damaged_image != 0});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -53,6 +57,19 @@ bool HasEnoughReplies(const SealRound& round, const Grant& grant) {
          });
 }
 
+// Any two replies are a quorum. If a replica with a damaged image has alone started the highest
+// epoch, a merge that includes it makes the others copy that image, which can never succeed.
+Task<> ExcludeDamagedReplica(Clock& clock, SealRound& round) {
+  if (std::ranges::count(round.replies, true, &SealReply::has_damaged_image) != 1) co_return;
+  if (round.replies.size() < kReplicaCount) {
+    const Task<> change = round.changed.Wait();
+    co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
+  }
+  if (round.replies.size() < kReplicaCount) co_return;
+  CLEAT_COVER("merge_excluded_damaged_replica");
+  round.replies.erase(std::ranges::find(round.replies, true, &SealReply::has_damaged_image));
+}
+
 Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant) {
   // First, so that this process cannot be the primary of a lower epoch after a restart.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
@@ -60,13 +77,17 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   TaskGroup calls;
   for (const Member& member : grant.members) {
     if (member.replica_id == replica.GetId()) {
-      round.replies.push_back({nullptr, member.replica_id, replica.SummarizeLog()});
+      round.replies.push_back(
+          {nullptr, member.replica_id, replica.SummarizeLog(), replica.HasDamagedImage()});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
                            member.endpoint, round));
     }
   }
   while (!HasEnoughReplies(round, grant) && round.failure.ok()) co_await round.changed.Wait();
+  if (round.failure.ok() && grant.required_seals.empty()) {
+    co_await ExcludeDamagedReplica(replica.GetContext().runtime.clock, round);
+  }
   CLEAT_CO_RETURN_IF_ERROR(round.failure);
   co_return std::move(round.replies);
 }
@@ -103,7 +124,8 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   while (true) {
     const Status status = co_await sync.StartEpoch(log);
     if (status.ok()) co_return log;
-    if (status.code() == StatusCode::kStaleEpoch || status.code() == StatusCode::kIoError) {
+    if (status.code() == StatusCode::kStaleEpoch || status.code() == StatusCode::kIoError ||
+        status.code() == StatusCode::kCorruptData) {
       co_return status;
     }
     CLEAT_COVER("recovery_retried_sync");

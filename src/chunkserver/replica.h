@@ -49,6 +49,10 @@ class Replica {
   void RaiseStableSeq(Seq seq);
   Seq GetStableSeq() const { return stable_seq_; }
 
+  // Whether a copy from this replica has met a damaged block, and no repair has followed.
+  bool HasDamagedImage() const { return has_damaged_image_; }
+  void SetDamagedImage(bool is_damaged) { has_damaged_image_ = is_damaged; }
+
   // A step of recovery or catch-up that outlasts its timeout is repeated from its beginning. So the
   // timeouts double after each such attempt, across epochs, until the replica has caught up.
   Duration ScaleSyncTimeout(Duration timeout) const { return timeout * sync_timeout_factor_; }
@@ -70,6 +74,7 @@ class Replica {
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
   Seq stable_seq_ = 0;
+  bool has_damaged_image_ = false;
   int sync_timeout_factor_ = 1;
   Semaphore image_lock_{1};
   Task<> image_change_;

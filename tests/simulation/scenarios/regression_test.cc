@@ -117,6 +117,50 @@ TEST_F(RegressionTest, CopyPassesDamagedBlockThatARetainedRecordReplaces) {
   CheckContents();
 }
 
+TEST_F(RegressionTest, RecoveryAvoidsDamagedReplicaThatStartedAnEpochAlone) {
+  StartCluster({}, 1);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  Node& damaged = FindPrimary();
+  const std::vector<Node*> backups = FindBackups();
+  for (Node* backup : backups) {
+    backup->machine.GetDrive().SetFilter(
+        [](const DiskOperation& operation) { return operation.file_name.ends_with(".image"); });
+  }
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  const std::string cell = cluster->RunTask(writer.ReadAll())->front();
+  simulation.RunFor(3s);  // Only the primary checkpoints the write.
+
+  cluster->SetMessageFilter(
+      [&](const NetworkPort& from, const NetworkPort&, const Message& message) {
+        const bool is_dropped = MatchMessage(message, kStart) ||
+                                (MatchMessage(message, kSeal) && from.machine != damaged.GetName());
+        return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+      });
+  for (Node* node : FindMembers()) {
+    node->machine.CrashProcesses();
+    if (node == &damaged) cluster->StartNode(damaged);
+  }
+  cluster->StartNode(*backups[0]);
+  simulation.RunFor(4s);
+  ASSERT_EQ(CorruptImageBlocks(damaged.machine.GetDrive(), cell), 1);
+
+  // The damaged replica is the first to answer each seal.
+  cluster->SetMessageFilter(
+      [&](const NetworkPort& from, const NetworkPort&, const Message& message) {
+        const bool is_delayed = MatchResponse(message, kSeal) && from.machine != damaged.GetName();
+        if (!is_delayed) return FilterAction::kDeliver;
+        simulation.Schedule(20ms, [this] { simulation.GetNetwork().ReleaseHeldMessages(); });
+        return FilterAction::kHold;
+      });
+  for (Node* backup : backups) {
+    backup->machine.CrashProcesses();
+    backup->machine.GetDrive().SetFilter(nullptr);
+    cluster->StartNode(*backup);
+  }
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Read({0, 1}, 15s))));
+  cluster->SetMessageFilter(nullptr);
+}
+
 TEST_F(RegressionTest, InterruptedCopyEndsAfterLateAppendsCloseTheGap) {
   constexpr size_t kCellCount = 256;
   StartCluster({}, kCellCount);
