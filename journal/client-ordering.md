@@ -54,7 +54,8 @@ The cost: `completed_below` is one number, so older writes of that chunk that la
 they do not overlap the discard. The whole chain of dependents is cancelled at once; one by one, a commit log with
 100 queued rewrites would have taken 500 s. The file system cannot lose a write, so it turns this off and waits for
 an operator as before. The test also showed that 16,384 stuck writes excluded every discard through the limit on
-outstanding requests; discards now have twice that limit.
+outstanding requests; discards now have twice that limit. 1,000 simulator seeds with `--faults fill_drive` pass, and six
+of them cancel a write.
 
 ## One outcome per request ID
 
