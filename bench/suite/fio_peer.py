@@ -78,10 +78,10 @@ class FioPeer:
         with start_command(command) as process:
             # fio does not announce its start; the margin covers its connection setup.
             time.sleep(settings.warmup_s + 0.25 * settings.duration_s)
-            if inject_fault is None:
-                server_cores = measure_cores(self._list_server_pids(), 0.7 * settings.duration_s)
-            else:
+            if inject_fault is not None:
                 inject_fault()
+            elif load.rate is None:  # The jobs of a Poisson load take longer than that to connect.
+                server_cores = measure_cores(self._list_server_pids(), 0.7 * settings.duration_s)
             output = finish_command(process, settings.duration_s + LOAD_TIMEOUT_S)
         # Some engines print messages before the report.
         report = json.JSONDecoder().raw_decode(output, output.index('{\n  "fio version"'))[0]

@@ -41,7 +41,7 @@ def list_fleet_rate_metrics(target_id: str, profile: Profile, p99_target: str) -
     return [
         *list_open_loop_metrics(target_id, load, "page", "16 KiB at 6,000/s,", p99_target),
         Metric(target_id, "achieved writes/s", load, get_rate, higher_is_better=True),
-        Metric(target_id, "server cores in use", load, lambda run: run.server_cores),
+        Metric(target_id, "server cores in use", load, lambda run: run.server_cores or None),
         Metric(target_id, "generator lateness p99, ms", load, lambda run: run.lateness_p99_ms)]
 
 
