@@ -72,6 +72,11 @@ class Cluster:
             del self._processes[name]
             assert status in (0, -signal_number), f"{name} exited with status {status}"
 
+    def wait_for_error_exit(self, name: str) -> None:
+        status = self._processes[name].wait(EXIT_TIMEOUT_S)
+        del self._processes[name]
+        assert status > 0, f"{name} exited with status {status}; expected an error"
+
     def check_processes(self) -> None:
         for name, process in self._processes.items():
             assert process.poll() is None, f"{name} exited by itself with status {process.poll()}"

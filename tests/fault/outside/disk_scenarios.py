@@ -50,6 +50,17 @@ def wipe_or_roll_back_disk(nemesis: Nemesis) -> None:
     crash_during_repair(nemesis, name)
 
 
+@register_scenario()
+def wipe_running_disk(nemesis: Nemesis) -> None:
+    """The chunkserver must exit by itself, although its open files still accept writes."""
+    name = nemesis.random.choice(nemesis.pick_chunk().replicas)
+    with nemesis.pause_nodes(name):  # So that the deletion is atomic for the chunkserver.
+        reset_disk(nemesis, name, snapshot=None)
+    nemesis.cluster.wait_for_error_exit(name)
+    nemesis.cluster.start_node(name)
+    crash_during_repair(nemesis, name)
+
+
 @register_scenario(weight=2)
 def lose_one_of_two_copies(nemesis: Nemesis) -> None:
     """Recent writes are on two replicas. One forgets them while the other is down, so the forgetful
