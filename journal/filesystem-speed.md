@@ -44,7 +44,8 @@ Each row compares a commit with the one before. Times are in us.
 - **Read-ahead** slowed random 1 MiB reads. I blamed chance matches among the 64 sequences that it kept for
   a file, and kept one for each open file instead (b181681). That gave only 3,519, 5,802 and 5,048. The main
   cause was that the kernel splits such a read in two, and the second part is sequential. A read that is
-  shorter than the one before no longer starts read-ahead. The remaining cost is that a fenced writer can return bytes that it fetched up to 1 s earlier.
+  shorter than the one before no longer starts read-ahead (62f0f5f): from 4,041, 6,562 and 7,232 to
+  2,799, 3,155 and 3,438. The remaining cost is that a fenced writer can return bytes that it fetched up to 1 s earlier.
   Readers cannot have it: they do not learn of overwrites.
 - **Only changed sectors** came from a measurement: a volume write on the disk took 436, 489 and 555 us for 1,
   8 and 16 KiB. It applies only if no overlapping write is incomplete, or a crash could keep the second of two
@@ -61,7 +62,7 @@ disk; p50 / p99 of a commit in ms, then the other writer's MiB/s:
 | Queue | Beside 8 KiB writes | Beside 1 MiB writes |
 | --- | --- | --- |
 | 128 writes or 16 MiB | 1.5/13, 1.3/9, 0.8/5; 112, 118, 110 | 24/46, 16/65, 19/107; 198, 232, 237 |
-| With a reserve for files with no write in flight (chosen) | 1.3/10, 1.2/5, 0.9/5; 121, 97, 113 | 0.8/25, 1.1/33, 14/49; 201, 245, 264 |
+| With a reserve for files with no write in flight (e211f79, chosen) | 1.3/10, 1.2/5, 0.9/5; 121, 97, 113 | 0.8/25, 1.1/33, 14/49; 201, 245, 264 |
 | The same, with 32 writes or 4 MiB | 1.0/6, 1.1/4, 0.9/4; 90, 99, 109 | 1.4/19, 1.4/22, 4.1/29; 172, 253, 255 |
 
 The smaller queue has the better tail here. It was not chosen, because where a write takes 8 ms it would
