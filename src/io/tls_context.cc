@@ -1,5 +1,6 @@
 #include "io/tls_context.h"
 
+#include <openssl/x509v3.h>
 #include <sys/stat.h>
 
 namespace cleat {
@@ -62,6 +63,9 @@ Result<OpenSslPtr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   SSL_CTX_set_keylog_callback(context.get(), CaptureSecret);
   CLEAT_ASSIGN_OR_RETURN(const auto authorities, LoadCertificates(files.authority));
   for (const OpenSslPtr<X509>& authority : authorities) {
+    // Fills the certificate's extension cache now. Otherwise a handshake thread does, and publishes
+    // it to the others through an atomic flag that ThreadSanitizer cannot see.
+    X509_check_purpose(authority.get(), -1, 0);
     CLEAT_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1);
   }
   CLEAT_RETURN_IF_ERROR(UseCredential(context.get(), files));
