@@ -55,14 +55,16 @@ at receipt.
 
 ## Distance from the limits
 
+T6, T7 and T9 are from d0e4140. The other ranges span the runs since 607c8ec that had no page faults.
+
 | Target | Goal | Here | Limit | What lies between |
 | --- | --- | --- | --- | --- |
-| T5, memory, p50 | 185 µs | 76 to 146 | 64: two round trips and a write | Bookkeeping, and the second backup's `send` |
-| T1, p99 | 350 µs | 270 to 610 | About 130: twice a round trip's p99, and a write | Queueing behind other writes and checkpoints; the busy host |
+| T5, memory, p50 | 185 µs | 87 to 147 | 64: two round trips and a write | Bookkeeping, and the second backup's `send` |
+| T1, p99 | 350 µs | 270 to 690 | About 130: twice a round trip's p99, and a write | Queueing behind other writes and checkpoints; the busy host |
 | T2, p50; p99 | p99 500 µs | 256; 580 to 1,070 (8 volumes, one client) | 226 (p50) | A commit waits for its volume's previous one, of up to 128 KiB |
-| T7 | 75 µs | 157, of which 116 busy | 53 | The table above. Spinning counts too, unless every shard is saturated |
-| T6, memory | 100,000/s | 39,000 on 6 shards | 103,000 on 12 shards at 116 µs | Uneven load: shards spin for 15 to 26% of the time at peak |
-| T9, slowest write | 1 ms | 2.1 to 2.4 | | See below |
+| T7 | 75 µs | 137 to 170, of which about 120 to 150 busy | 53 | The table above. Spinning counts too, unless every shard is saturated |
+| T6, memory | 100,000/s | 36,000 to 44,000 on 6 shards | 103,000 on 12 shards at 116 µs | Uneven load: shards spin for 13 to 26% of the time at peak |
+| T9, slowest write | 1 ms | 1.7 to 2.2 | | See below |
 
 ## The slowest 1%
 
@@ -75,8 +77,9 @@ In the order in which they were found:
    iterations of over 100 µs. On tmpfs, checkpoint overwrites now run on the loop (b4f14ba).
 4. **Bulk slices ahead of small messages.** Fixed below.
 5. **More spinning threads than cores.** With four client processes, 17 to 21 threads on 14 cores, T2's p99
-   was 9 to 97 ms, against 1.2 ms with one client process. Not explained: a scheduler trace showed no wait of
-   over 3.3 ms for a CPU, and `sched_yield` hands the CPU to another process in 2 µs.
+   was 9 to 97 ms, against 1.2 ms with one client process. A scheduler trace showed waits for a CPU of up to
+   3.3 ms, and at d0e4140 that is about what remains: a p99 of 2.9 and 4.3 ms. Which change removed the rest is
+   not known. I suspected that `sched_yield` does not cross processes, but it does so in 2 µs on this kernel.
 
 ### T9, traced
 
