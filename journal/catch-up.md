@@ -59,13 +59,60 @@ copies only what changed.
 The doubled rate was at first reset by any successful fetch. With a 128 MiB log and 96 MB/s on one
 chunk, on an overloaded machine, a follower had not caught up after 120 s. The suspected cause: it
 fetched one batch after each round, lost the source's log again, and began the next round at the base
-rate. The rate is now reset only when a fetch obtains all that was missing. That case was not run
-again.
+rate. The rate is now reset only when a fetch obtains all that was missing. Run again with a 128 MiB log,
+6,000 writes/s and 5 s of absence (`bench/catch_up.py --keep-primary`), the follower was in sync after
+6.9 s (one run). By then each later round also doubled its step, from 512 KiB up to 4 MiB.
 
 ## What limits a failover to a stale survivor
 
 A chunk has one copy stream, which moved about 250 MB/s of scattered 16 KiB blocks. After 60 s of
 absence at 6,000 writes/s, the stall was at most 10.2 s with the writes over six chunks, 12.0 s over
-three, and at least 17.6 s with all of them on one. Not tried: several steps in flight for one chunk,
-steps above 2 MiB, and letting the stale replica vote with its log before its image is whole. The last
-would remove the stall altogether, at the price of serving with one complete image.
+three, and at least 17.6 s with all of them on one.
+
+`bench/catch_up.py` reproduces that in 17 s. The figures below come from 14 reserved cores of a machine
+that was otherwise busy, on tmpfs. Each stall includes about 0.95 s of restart and failover.
+
+**Wrong guess: that the single stream was the limit.** Three steps of about 4 MiB in flight (9ac409e)
+changed the stall from 3.57 to 3.39 s, which is noise. Timers showed why. Copying 520 MiB of scattered
+blocks, the receiver waited 17 ms for the source and 1,397 ms for its own store:
+
+| Receiver's queue depth: writes, hole punches | Writes | Punches of the replaced slots |
+| --- | --- | --- |
+| 4, 1 | 596 ms | 731 ms |
+| 64, 1 | 516 ms | 624 ms |
+| 64, 64 (591 MiB) | 686 ms | 227 ms |
+
+Each punch was a round trip to an io_uring worker thread. With both queues deep (c2d34a5), what remains
+is about 1 ms for each MiB, in one worker that allocates tmpfs pages. Several sources would not help.
+
+| Stall | Before | 9ac409e alone | Both |
+| --- | --- | --- | --- |
+| 820 MiB lacking, three alternating runs | 2.53, 2.98, 2.51 s | | 1.90, 2.07, 1.91 s |
+| 468 MiB, 3 ms round trip and 50 us disk latency, one run | 4.79 s, but the replica lacked more | 3.51 s | 1.58 s |
+
+Without the fixed part that is about 520 and 860 MiB/s. The middle column's own gain is thus not
+established. It stays because of arithmetic: one 2 MiB step in each 3 ms round trip is at most 670 MiB/s,
+before the source's disk and the transfer. It costs at most two discarded steps where a sparse range
+turns dense. The landed write queue is limited to 1 MiB, which these runs did not have.
+
+Two runs failed as measurements. With a 64 MiB log, a replica was still catching up on the prefill when
+the fault came, so the benchmark now says so. A run with 8 punches at a time took 5.1 s, probably for
+the same reason.
+
+Rejected:
+
+- Copying every block once many have changed, for longer runs and few punches. The whole 1,024 MiB took
+  1,562 ms, against 1,414 ms for the 520 MiB that had changed, before c2d34a5.
+- Overwriting in place, which needs no punch and no new page. Not built: a crash would tear blocks that an
+  aborted copy never rewrites.
+- Letting the stale replica vote with its log before its image is whole. Not built: it would remove the
+  stall, but serve with one complete image, and the log, which cannot be checkpointed during a copy,
+  would fill in 5 s at this write rate.
+
+## A transfer that outlasts its timeout
+
+A record can have 32 MiB and is fetched in one message. If that took over 1 s, the primary gave up its
+epoch, and the next one began the same fetch again, for good (`overload_test.cc`). Fetching in pieces would
+count each piece as progress, but does not help when the source's read or the local write is the slow
+part. So the timeouts double after each stalled attempt instead. The cost: after several such attempts, a
+recovery whose source has died holds its epoch for up to 16 s, or 48 s during a copy.

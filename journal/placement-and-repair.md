@@ -32,6 +32,30 @@ the busy machine. It is now 64 per slot, which was not measured again.
 A rack that returns does so one machine at a time. If the delay for a single absent node had already passed,
 the first machine back would start a rebuild of all the others, so that delay restarts when the rack returns.
 
+## The end of a rebuild
+
+A rebuild used only 20 to 55% of its budget in its last fifth. The scheduler was not at fault. The lost node had
+48 chunks, and 11 receivers each took 2.75 s for one. Four receivers must take a fifth chunk, so no order ends
+before 13.75 s, and the measured time was 14.5 s.
+
+| Option | Verdict |
+| --- | --- |
+| Largest chunks first, or a better choice of targets | Cannot beat that bound |
+| Slow down the receivers that have fewer chunks | Evens out the figure, and finishes no sooner |
+| Several sources for one chunk | The budget is the receiver's |
+| **The controller lends the budget of finished receivers to the others, up to twice their own** (36aaae4) | Chosen |
+
+Three alternating runs, scaled down to 2 GiB of data, 4 MiB/s and 100 foreground writes/s, on a busy machine:
+
+| | Time | Budget in use | In the last fifth |
+| --- | --- | --- | --- |
+| Before | 14.3, 14.0, 13.7 s | 84%, 87%, 90% | 48%, 50%, 57% |
+| After | 12.9, 13.1, 13.8 s | 94%, 93%, 87% | 80%, 74%, 68% |
+
+The cost is that a receiver's foreground writes meet twice the copy traffic at the end; these runs did not measure it.
+The share is relative to the most receivers seen in this rebuild, not to the size of the cluster, or a single copy
+would always run at twice the configured rate. If only one receiver is left for long, the share still falls below half.
+
 ## Balancing
 
 One cost function for primaries (count plus load) was rejected: a single busy chunk would push all the idle
