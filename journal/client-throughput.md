@@ -85,6 +85,10 @@ NBD needed no change. With a caller that sleeps on both sides, one run gave 151 
 interface, and 99 µs for a read against the C API's 106. The NBD server saves the hand-off to an I/O thread, which pays
 for its socket. Eight connections at depth 8 wrote 39,000 and read 64,000 blocks/s.
 
+Failed: a 1 MiB send buffer for the Unix socket, so that a large reply waits for its reader less often. 1 MiB reads at
+depth 1 went from 1.04, 1.17 and 1.14 ms to 1.19, 1.53 and 1.24, and at depth 8 from 1,100 to 1,510 MiB/s down to 940 to
+1,210. It was not committed.
+
 Inputs that nobody had tuned to, one run each:
 
 | Input | Time |
