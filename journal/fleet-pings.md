@@ -46,3 +46,8 @@ the controller deposed a healthy primary.
 The first ping is now sent at once, and a peer that a running process gains has 2 s to answer. A later withdrawal
 is always safe. The cost is that a chunk whose primary dies before it ever reached a new peer stalls for 2 s.
 A process that has just started keeps 500 ms, since its chunks have data and writers.
+
+On 14 reserved cores, 1 of 20,000 and 29 of 12,000 new chunks still needed a second epoch. The 29 had another cause,
+within one second of the first volumes: "recovery makes no progress". All 90 chunkservers were making their first
+connections at once, by estimate 20 s of handshake CPU, and a recovery gives up after 1 s. That was left: on separate
+machines each has cores of its own, and the cost is one more epoch for a chunk that has no data.
