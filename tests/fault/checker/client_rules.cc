@@ -34,7 +34,9 @@ class StatusChecker {
     }
   }
 
-  void CheckStatus(std::string_view operation, Interval interval, cleat_status status) {
+  // `write` is the request of which this is a result, or null for an open or a read.
+  void CheckStatus(std::string_view operation, Interval interval, cleat_status status,
+                   const WriteRequest* write = nullptr) {
     if (status != CLEAT_OK)
       ++report_.counts[fmt::format("status: {}", cleat_get_status_name(status))];
     const auto reject = [&](ViolationKind kind, std::string_view problem) {
@@ -46,19 +48,25 @@ class StatusChecker {
       reject(ViolationKind::kFencing, "although there was no newer writer");
     } else if (status == CLEAT_OK && interval.start > fenced_time_) {
       reject(ViolationKind::kFencing, "after the handle had reported that it is fenced");
-    } else if (!IsExpected(status, interval)) {
+    } else if (!IsExpected(status, interval, write)) {
       reject(ViolationKind::kInvalidResult, "although no fault explains that");
     }
   }
 
  private:
-  bool IsExpected(cleat_status status, Interval interval) const {
-    // A write that lacks space is cancelled for a discard, which a later retry reports.
-    if (status == CLEAT_NO_SPACE || status == CLEAT_CANCELLED) {
-      return std::ranges::any_of(history_.outages, [&](const NamedInterval& outage) {
-        return outage.name == "no_space" && outage.interval.start <= interval.end &&
-               (status == CLEAT_CANCELLED || interval.start <= outage.interval.end);
-      });
+  bool OverlapsNoSpaceOutage(Interval interval) const {
+    return std::ranges::any_of(history_.outages, [&](const NamedInterval& outage) {
+      return outage.name == "no_space" && outage.interval.start <= interval.end &&
+             interval.start <= outage.interval.end;
+    });
+  }
+
+  bool IsExpected(cleat_status status, Interval interval, const WriteRequest* write) const {
+    if (status == CLEAT_NO_SPACE) return OverlapsNoSpaceOutage(interval);
+    // A write that lacks space is cancelled for a discard. A retry after the outage may report it.
+    if (status == CLEAT_CANCELLED) {
+      return write != nullptr && !write->is_discard &&
+             OverlapsNoSpaceOutage({write->call_time, interval.end});
     }
     return status == CLEAT_OK || status == CLEAT_FENCED || status == CLEAT_TIMEOUT ||
            status == CLEAT_BUSY;
@@ -75,7 +83,8 @@ void CheckStatuses(const History& history, const ClientHistory& client, Report& 
   StatusChecker checker(history, client, report);
   if (client.open.end != kNever) checker.CheckStatus("an open", client.open, client.open_status);
   for (const WriteResult& result : client.results) {
-    checker.CheckStatus("a write", result.interval, result.status);
+    checker.CheckStatus("a write", result.interval, result.status,
+                        &client.writes[result.write_index]);
   }
   for (const ReadRequest& read : client.reads) {
     checker.CheckStatus("a read", read.interval, read.status);

@@ -1,10 +1,12 @@
 """Bad disks and membership changes, with crashes during the repair.
 
-Data is destroyed on only one chunkserver at a time, and is repaired before the scenario ends."""
+Except in force_recovery, data is destroyed on only one chunkserver at a time. It is repaired before
+the scenario ends."""
 
 import contextlib
 import resource
 import shutil
+import time
 from pathlib import Path
 from typing import Iterator
 
@@ -207,6 +209,13 @@ def restore_stale_metadata(nemesis: Nemesis) -> None:
         load.wait_for_open_writer()
 
 
+def wipe_removed_node(nemesis: Nemesis, name: str) -> None:
+    wait_until_empty(nemesis, name)
+    wait_until(lambda: name not in [node["name"] for node in nemesis.cluster.query(
+        "node", "list").get("nodes", [{"name": name}])], f"{name} to be removed")
+    reset_disk(nemesis, name, None)
+
+
 @register_scenario(min_chunkserver_count=4)
 def rebuild_dead_chunkserver(nemesis: Nemesis) -> None:
     """It later joins again, with an empty disk."""
@@ -216,7 +225,30 @@ def rebuild_dead_chunkserver(nemesis: Nemesis) -> None:
         nemesis.cluster.run_command("node", "remove", name, "--no-wait")
         nemesis.sleep_between(0, 1.5)
         nemesis.restart_node(nemesis.pick_node(CHUNKSERVER, [name]))
-        wait_until_empty(nemesis, name)
-        wait_until(lambda: name not in [node["name"] for node in nemesis.cluster.query(
-            "node", "list").get("nodes", [{"name": name}])], f"{name} to be removed")
-        reset_disk(nemesis, name, None)
+        wipe_removed_node(nemesis, name)
+
+
+@register_scenario(min_chunkserver_count=5)
+def force_recovery(nemesis: Nemesis) -> None:
+    """Two replicas are destroyed. The third is in sync, so no acknowledged write may be lost."""
+    first, second = nemesis.random.sample(nemesis.pick_chunk().replicas, 2)
+    with nemesis.stop_nodes(first):
+        nemesis.hold_fault()
+        time.sleep(2)  # Then every write has both other replicas, not only the recent ones.
+        with nemesis.excuse_stalls("two_replicas_lost"), nemesis.stop_nodes(second):
+            nemesis.count_fault("force_recovery", (first, second))
+            for name in (first, second):
+                nemesis.cluster.run_command("node", "remove", name, "--no-wait")
+
+            def force_volumes() -> bool:
+                for load in nemesis.loads:
+                    nemesis.cluster.query("volume", "force-recover", load.volume,
+                                          "--accept-data-loss")
+                chunks = nemesis.cluster.list_chunks(*(load.volume for load in nemesis.loads))
+                return bool(chunks) and not any({first, second} <= set(chunk.replicas)
+                                                for chunk in chunks)
+
+            wait_until(force_volumes, "the forced recovery to be accepted")
+            nemesis.restart_node(nemesis.pick_node(CHUNKSERVER, [first, second]))
+            for name in (first, second):
+                wipe_removed_node(nemesis, name)

@@ -15,6 +15,7 @@ CLEAT_HISTORY = BUILD_DIRECTORY / "bin" / "cleat_history"
 SITES = ["site-1", "site-2"]
 READER_COUNT = 5
 EXIT_TIMEOUT_S = 120
+FLOOD_FLAGS = ["--rate=1000000", "--depth=1024"]
 
 
 def get_time_us() -> int:
@@ -44,13 +45,26 @@ class Client:
 
     def get_progress_time_us(self) -> int:
         """Every request issued before this time has finished. 0 until the volume is open."""
-        if not self.history.exists():
-            return 0
-        with self.history.open("rb") as file:
-            file.seek(max(0, self.history.stat().st_size - 1_000_000))
-            tail = file.read()
+        tail = self._read_tail(1_000_000)
         match = re.match(rb"progress \d+ (\d+)\n", tail[max(0, tail.rfind(b"progress ")):])
         return int(match[1]) if match else 0
+
+    def count_requests(self, start_us: int, end_us: int) -> int:
+        """Count the requests that were issued and succeeded within this recent interval."""
+        tail = self._read_tail(16_000_000)
+        issue_times = dict(re.findall(rb"\n(?:write|discard) (\d+) (\d+) ", tail))
+        writes = {index for index, end in re.findall(rb"\nresult (\d+) \d+ (\d+) \d+ 0(?=\n)", tail)
+                  if int(issue_times.get(index, 0)) >= start_us and int(end) <= end_us}
+        reads = re.findall(rb"\nread (\d+) (\d+) \d+ \d+ 0 ", tail)
+        return len(writes) + sum(start_us <= int(start) <= int(end) <= end_us
+                                 for start, end in reads)
+
+    def _read_tail(self, max_bytes: int) -> bytes:
+        if not self.history.exists():
+            return b""
+        with self.history.open("rb") as file:
+            file.seek(max(0, self.history.stat().st_size - max_bytes))
+            return file.read()
 
 
 class VolumeLoad:
@@ -70,10 +84,10 @@ class VolumeLoad:
             for index in range(READER_COUNT)]
         self.start_writer(SITES[0])
 
-    def start_writer(self, site: str) -> None:
+    def start_writer(self, site: str, floods: bool = False) -> None:
         """The previous writer must be open or dead. It keeps going until it finds itself fenced."""
-        self.writer = self._start_client(site, "--writer", f"--rate={self.options.write_rate}",
-                                         f"--depth={self.options.depth}")
+        flags = [f"--rate={self.options.write_rate}", f"--depth={self.options.depth}"]
+        self.writer = self._start_client(site, "--writer", *(FLOOD_FLAGS if floods else flags))
 
     def record_outside_fence(self) -> None:
         """Tell the checker that something other than a client may fence the writer from now on."""
@@ -93,6 +107,11 @@ class VolumeLoad:
     def get_progress_time_us(self) -> int:
         self.check_processes()
         return self.writer.get_progress_time_us()
+
+    def count_requests(self, start_us: int, end_us: int) -> int:
+        """Of the writer and all readers. See Client.count_requests."""
+        return sum(client.count_requests(start_us, end_us)
+                   for client in (self.writer, *self._readers))
 
     def check_processes(self) -> None:
         for client in self._clients:

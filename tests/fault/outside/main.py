@@ -23,7 +23,7 @@ from outside.nemesis import Nemesis
 from outside.network import LoopbackNetwork, NamespaceNetwork, Network
 from outside.scenario import SCENARIOS
 
-for module_name in ("process_scenarios", "network_scenarios", "disk_scenarios"):
+for module_name in ("process_scenarios", "network_scenarios", "disk_scenarios", "load_scenarios"):
     importlib.import_module(f"outside.{module_name}")
 
 # A scrub or a verification repairs such replicas, after which no other check would notice.

@@ -144,9 +144,10 @@ class Nemesis:
         yield
         clock.change()
 
-    def replace_writer(self, load: VolumeLoad, site: str | None = None) -> None:
+    def replace_writer(self, load: VolumeLoad, site: str | None = None,
+                       floods: bool = False) -> None:
         self.count_fault("new_writer", load.volume)
-        load.start_writer(site or self.random.choice(SITES))
+        load.start_writer(site or self.random.choice(SITES), floods)
         load.wait_for_open_writer()
 
     def record_copies(self) -> dict[tuple[str, int], dict[str, Path]]:

@@ -254,6 +254,20 @@ TEST(CheckerTest, RejectsUnexplainedError) {
   EXPECT_THAT(history.AddLine("outage 15 30 no_space").Check(), IsEmpty());
 }
 
+TEST(CheckerTest, AcceptsCancellationOnlyOfWriteThatLackedSpace) {
+  const auto check = [](Time call_time, std::string_view type) {
+    return TextHistory()
+        .Write({0, 10}, {call_time, 50}, CLEAT_TIMEOUT, type)
+        .AddLine("retry 1 60")
+        .AddResult(1, {60, 70}, CLEAT_CANCELLED)
+        .AddLine("outage 15 30 no_space")
+        .Check();
+  };
+  EXPECT_THAT(check(20, "write"), IsEmpty());
+  EXPECT_THAT(check(40, "write"), ElementsAre(kInvalidResult));
+  EXPECT_THAT(check(20, "discard"), ElementsAre(kInvalidResult));
+}
+
 TEST(CheckerTest, RejectsAcknowledgedWriteOnOneCopy) {
   const auto check = [](std::string_view second_copy) {
     return TextHistory()

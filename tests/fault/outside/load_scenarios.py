@@ -1,0 +1,59 @@
+"""Failovers while requests wait for a volume's limits or for its window."""
+
+import time
+
+from outside.load import READER_COUNT, VolumeLoad, get_time_us
+from outside.nemesis import Nemesis
+from outside.scenario import register_scenario
+
+# From docs/isolation.md.
+LIMIT_PROPAGATION_S = 2  # Twice the documented time.
+BURST_S = 0.1 + 0.02 * (1 + READER_COUNT)
+
+
+def set_limits(nemesis: Nemesis, load: VolumeLoad, iops: int, bandwidth_mib: int) -> None:
+    nemesis.count_fault("volume_limit", f"{load.volume} {iops=} {bandwidth_mib=}")
+    nemesis.cluster.run_command("volume", "limit", load.volume, "--iops", str(iops),
+                                "--bandwidth", f"{bandwidth_mib}MiB")
+
+
+def check_request_rate(nemesis: Nemesis, load: VolumeLoad, iops: int) -> None:
+    time.sleep(LIMIT_PROPAGATION_S)
+    start_us = get_time_us()
+    time.sleep(2)
+    end_us = get_time_us()
+    request_count = load.count_requests(start_us, end_us)
+    max_count = iops * ((end_us - start_us) / 1e6 + BURST_S) + 1 + READER_COUNT
+    nemesis.log(f"  {request_count=} {max_count=:.0f}")
+    assert request_count <= max_count, (
+        f"{load.volume} completed {request_count} requests in [{start_us}, {end_us}] with {iops=}")
+
+
+@register_scenario()
+def change_limits_during_failover(nemesis: Nemesis) -> None:
+    """The primary of chunk 0 fails, and with it the token buckets that the handles share."""
+    load = nemesis.random.choice(nemesis.loads)
+    set_limits(nemesis, load, nemesis.random.choice([0, 1000]), 16)
+    nemesis.hold_fault()
+    primary = next(chunk.primary for chunk in nemesis.list_chunks()
+                   if (chunk.volume, chunk.index) == (load.volume, 0))
+    iops = nemesis.random.choice([500, 1500])
+    with nemesis.stop_or_pause_nodes(primary):
+        set_limits(nemesis, load, iops, nemesis.random.choice([0, 64]))
+        if nemesis.random.random() < 0.5:
+            nemesis.replace_writer(load)
+        nemesis.hold_fault()
+        check_request_rate(nemesis, load, iops)
+    set_limits(nemesis, load, 0, 0)
+
+
+@register_scenario()
+def fail_primary_during_flood(nemesis: Nemesis) -> None:
+    """One writer saturates the cluster, and is fenced while it still has a backlog."""
+    load = nemesis.random.choice(nemesis.loads)
+    nemesis.count_fault("flood", load.volume)
+    nemesis.replace_writer(load, floods=True)
+    nemesis.sleep_between(1, 2)
+    with nemesis.stop_or_pause_nodes(nemesis.pick_chunk().primary):
+        nemesis.hold_fault(1)
+    nemesis.replace_writer(load)
