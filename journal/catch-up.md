@@ -93,7 +93,8 @@ is about 1 ms for each MiB, in one worker that allocates tmpfs pages. Several so
 Without the fixed part that is about 520 and 860 MiB/s. The middle column's own gain is thus not
 established. It stays because of arithmetic: one 2 MiB step in each 3 ms round trip is at most 670 MiB/s,
 before the source's disk and the transfer. It costs at most two discarded steps where a sparse range
-turns dense. The landed write queue is limited to 1 MiB, which these runs did not have.
+turns dense. The landed write queue is limited to 1 MiB, which these runs did not have. On the landed code, the
+outside check's 60 s absence with a 6 GiB working set in one chunk, about 3.9 GB changed, stalled for 6.2 s.
 
 Two runs failed as measurements. With a 64 MiB log, a replica was still catching up on the prefill when
 the fault came, so the benchmark now says so. A run with 8 punches at a time took 5.1 s, probably for
