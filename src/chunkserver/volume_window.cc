@@ -54,6 +54,8 @@ void VolumeWindow::ReportContention(Contention contention, Instant now) {
   for (const uint64_t payload_bytes : {uint64_t{0}, kMaxRequestBytes}) {
     Queue& writes = SelectQueue({payload_bytes});
     if (!writes.window.HandleLogShortage(now)) continue;
+    // Reads report too. If each renewed the pause, no write would find that the log is stuck.
+    if (!std::exchange(writes.has_granted_since_pause, false)) continue;
     CLEAT_COVER("volume_paused_for_log_space");
     writes.resume_time = std::max(writes.resume_time, now + kLogSpacePause);
   }
@@ -72,6 +74,7 @@ bool VolumeWindow::HasRoom(const Queue& queue, uint64_t cost, Instant now) {
 VolumeWindow::Permit VolumeWindow::MakePermit(Queue& queue, uint64_t cost, Instant now) {
   queue.in_flight_cost += cost;
   queue.progress_time = now;
+  queue.has_granted_since_pause = true;
   return {this, {&queue, cost, queue.generation, now}};
 }
 

@@ -65,6 +65,7 @@ class VolumeWindow {
     Instant progress_time;
     Instant resume_time = Instant::min();
     bool is_granting = false;
+    bool has_granted_since_pause = false;  // The last one for log space.
     Timer timer;
   };
 

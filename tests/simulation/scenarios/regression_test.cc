@@ -82,6 +82,29 @@ TEST_F(RegressionTest, WritesSurvivePrimaryWhoseCheckpointsHang) {
   }
 }
 
+TEST_F(RegressionTest, ReadsDoNotProlongTheWritePauseOfPrimaryWhoseCheckpointsHang) {
+  constexpr size_t kWriteCount = 64;
+  constexpr size_t kCellCount = kWriteCount + 1;
+  StartCluster({}, kCellCount, 16 * kKiB);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  RecordedClient& reader = OpenClient(AccessMode::kReader);
+  FindPrimary().machine.GetDrive().SetFilter(
+      [](const DiskOperation& operation) { return operation.file_name.ends_with(".image"); });
+  std::vector<Task<Status>> reads;
+  for (int round = 0; round < 12; ++round) {  // More than the log holds.
+    std::vector<Task<Status>> writes;
+    writes.reserve(kWriteCount);
+    for (size_t cell = 0; cell < kWriteCount; ++cell) {
+      writes.push_back(writer.Write({cell, cell + 1}, 15s));
+    }
+    while (CountDone(writes) < kWriteCount) {
+      reads.push_back(reader.Read({kWriteCount, kCellCount}));  // Needs no image block.
+      simulation.RunFor(4ms);
+    }
+    for (Task<Status>& write : writes) ASSERT_TRUE(IsOk(write.TakeResult()));
+  }
+}
+
 TEST_F(RegressionTest, ConcurrentDrainsLeaveThreeRacks) {
   StartCluster({.chunkserver_count = 4, .rack_count = 4}, 1);
   const std::vector<Node*> members = FindMembers();
