@@ -172,7 +172,10 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();
-  status.contention = replica_.DetectContention();
+  // A slow follower must not hold back an ordinary load, which the other two replicas can commit.
+  if (replica_.GetContext().contention.IsHeavy(replica_.GetChunk().volume)) {
+    status.contention = replica_.DetectContention();
+  }
   SendNotification(channel, kStatus, {status});
 }
 

@@ -43,10 +43,17 @@ void ContentionMonitor::RecordAppend(uint64_t payload_bytes, Duration latency, I
   delayed_fraction_ += kSampleWeight * ((is_delayed ? 1 : 0) - delayed_fraction_);
 }
 
+bool ContentionMonitor::IsHeavy(VolumeId volume) const {
+  return GetPreviousCost(volume) >= kMinDominantCost;
+}
+
 bool ContentionMonitor::IsDelayingOthers(VolumeId volume) const {
-  if (delayed_fraction_ <= kMaxDelayedFraction) return false;
+  return delayed_fraction_ > kMaxDelayedFraction && GetPreviousCost(volume) >= dominant_cost_;
+}
+
+uint64_t ContentionMonitor::GetPreviousCost(VolumeId volume) const {
   const auto entry = previous_usages_.find(volume);
-  return entry != previous_usages_.end() && entry->second.cost >= dominant_cost_;
+  return entry == previous_usages_.end() ? 0 : entry->second.cost;
 }
 
 void ContentionMonitor::FindDominantCost() {

@@ -27,6 +27,8 @@ class ContentionMonitor {
   void RecordRequest(VolumeId volume, uint64_t payload_bytes, bool has_backlog, Instant now);
   // `latency` is the time until a record was durable in the local log.
   void RecordAppend(uint64_t payload_bytes, Duration latency, Instant now);
+  // Whether `volume` recently caused more than an ordinary load.
+  bool IsHeavy(VolumeId volume) const;
   // Whether small appends are being delayed, and `volume` is among the busiest, and much busier
   // than some volume without a backlog.
   bool IsDelayingOthers(VolumeId volume) const;
@@ -37,6 +39,7 @@ class ContentionMonitor {
     bool has_backlog = false;
   };
 
+  uint64_t GetPreviousCost(VolumeId volume) const;
   void FindDominantCost();
 
   // Of the current period and of the previous one. Their order affects nothing.

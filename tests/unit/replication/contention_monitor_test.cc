@@ -52,7 +52,9 @@ TEST_F(ContentionMonitorTest, BlamesNoOrdinaryLoadAndNoLesserVolume) {
   RunAppends({5, 1}, 60us);
   RunAppends({5, 1}, 500us);
   EXPECT_FALSE(monitor.IsDelayingOthers({1}));
+  EXPECT_FALSE(monitor.IsHeavy({1}));
   RunAppends({50, 20, 1, 1, 1, 1}, 500us);
+  EXPECT_TRUE(monitor.IsHeavy({2}));
   EXPECT_TRUE(monitor.IsDelayingOthers({1}));
   EXPECT_FALSE(monitor.IsDelayingOthers({2}));
 }
