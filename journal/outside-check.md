@@ -86,3 +86,10 @@ once with a lagging replica and once just after a restart), three partitions, an
 by +1 hour and -2 minutes. After three of the total losses, `cleat inspect` found every acknowledged
 byte on two disks. This is weaker than it sounds: that power loss drops unsynced page cache and file
 system metadata, but keeps completed direct writes and tears no block. Only the simulator drops those.
+
+## A restart that found its port in use
+
+One short check failed because a chunkserver, started 4 ms after its predecessor was killed and reaped, exited with
+"Address already in use" while another node was down. The likely cause is that the kernel destroys a dead process's
+io_uring in the background, and a pending poll holds the listening socket until then. It was seen once and not
+reproduced. A daemon now retries `bind` for one second.

@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/cores.h"
 #include "io/handshake_worker.h"
@@ -10,15 +11,27 @@ namespace cleat {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 10ms;
+constexpr Duration kBindRetryDelay = 10ms;
+constexpr int kMaxBindAttempts = 100;
 // More than four that authenticate only contend on OpenSSL's locks (journal/tls-cost.md).
 constexpr uint32_t kMaxListenerThreadCount = 5;
 constexpr size_t kAcceptsPerIteration = 32;
+
+// The kernel destroys a killed process's io_uring in the background, and its pending poll keeps the
+// listening socket open until then. Returns false, with errno set, on failure.
+bool BindWithRetries(int fd, const SocketAddress& local) {
+  for (int attempt_count = 1; bind(fd, local.get(), local.length) != 0; ++attempt_count) {
+    if (errno != EADDRINUSE || attempt_count == kMaxBindAttempts) return false;
+    std::this_thread::sleep_for(kBindRetryDelay);
+  }
+  return true;
+}
 
 Result<UniqueFd> ListenOnAddress(const SocketAddress& local) {
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateTcpSocket(local));
   const int enabled = 1;
   if (setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
-      bind(fd.get(), local.get(), local.length) != 0 || listen(fd.get(), SOMAXCONN) != 0) {
+      !BindWithRetries(fd.get(), local) || listen(fd.get(), SOMAXCONN) != 0) {
     return Status::FromErrno(errno, "listen on " + FormatAddress(local));
   }
   return fd;

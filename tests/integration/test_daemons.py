@@ -5,6 +5,7 @@ import re
 import socket
 import ssl
 import subprocess
+import time
 
 import pytest
 
@@ -46,6 +47,20 @@ def test_invalid_chunkserver_config(directory, occupied_port, old, new, cause):
     config = directory / "config.toml"
     config.write_text(CHUNKSERVER_CONFIG.format(port=occupied_port).replace(old, new))
     assert cause in get_error("chunkserver", "--config", config)
+
+
+def test_chunkserver_waits_for_the_port_of_its_killed_predecessor(directory):
+    config, log = directory / "config.toml", directory / "log"
+    with socket.create_server(("127.0.0.1", 0)) as server, log.open("w") as output:
+        config.write_text(CHUNKSERVER_CONFIG.format(port=server.getsockname()[1]))
+        process = subprocess.Popen([CLEAT, "chunkserver", "--config", config], stderr=output)
+        time.sleep(0.5)
+    try:
+        wait_until(lambda: "listen" in log.read_text(), "the result of bind")
+        assert "is listening on" in log.read_text()
+    finally:
+        process.kill()
+        process.wait()
 
 
 @pytest.mark.parametrize("command", ["controller", "chunkserver", "status"])
