@@ -182,6 +182,12 @@ bool ServingPrimary::IsDiskSuspect(Instant now) {
   if (refused_bytes_ && CheckCapacity(*refused_bytes_).code() != StatusCode::kUnavailable) {
     refused_bytes_.reset();
   }
+  // Paused writes fill the rest of the log too slowly for a refusal to show this in time.
+  const bool awaits_checkpoint =
+      gate_.HasWaiting() && replica_.DetectContention() == Contention::kLogSpace;
+  const uint64_t image_bytes =
+      awaits_checkpoint ? context_.store.GetStats().image_bytes_written : 0;
+  if (checkpoint_stall_.IsStalled(awaits_checkpoint, image_bytes, now)) return true;
   // A backup that catches up from this disk shows that it works (C5).
   uint64_t progress = commit_count_;
   for (const ReplicaGroup::Link& voter : group_.GetVoters()) {

@@ -90,6 +90,7 @@ class ServingPrimary final : private Sequencer::Host {
   StallDetector commit_stall_;
   StallDetector local_stall_;
   StallDetector write_stall_{3s};
+  StallDetector checkpoint_stall_{3s};
   StallDetector confirm_stall_;
   StallDetector support_stall_;
   Task<Status> background_repair_;

@@ -82,24 +82,26 @@ TEST_F(RegressionTest, WritesSurvivePrimaryWhoseCheckpointsHang) {
   }
 }
 
-TEST_F(RegressionTest, ReadsDoNotProlongTheWritePauseOfPrimaryWhoseCheckpointsHang) {
-  constexpr size_t kWriteCount = 64;
-  constexpr size_t kCellCount = kWriteCount + 1;
-  StartCluster({}, kCellCount, 16 * kKiB);
+// Reads report the nearly full log, which pauses the writes. At one write per pause, this backlog
+// would take 13 s to fill the log and be refused. The primary must release its epoch after 3 s.
+TEST_F(RegressionTest, PausedWritesSurvivePrimaryWhoseCheckpointsHang) {
+  constexpr size_t kWriteCount = 2000;
+  StartCluster({.store = {.log_bytes = 128 * kMiB}}, kWriteCount + 1);
   RecordedClient& writer = OpenClient(AccessMode::kWriter);
   RecordedClient& reader = OpenClient(AccessMode::kReader);
-  FindPrimary().machine.GetDrive().SetFilter(
+  Node& primary = FindPrimary();
+  primary.machine.GetDrive().SetFilter(
       [](const DiskOperation& operation) { return operation.file_name.ends_with(".image"); });
   std::vector<Task<Status>> reads;
-  for (int round = 0; round < 12; ++round) {  // More than the log holds.
+  while (&FindPrimary() == &primary) {
     std::vector<Task<Status>> writes;
     writes.reserve(kWriteCount);
     for (size_t cell = 0; cell < kWriteCount; ++cell) {
-      writes.push_back(writer.Write({cell, cell + 1}, 15s));
+      writes.push_back(writer.Write({cell, cell + 1}, 6s));
     }
     while (CountDone(writes) < kWriteCount) {
-      reads.push_back(reader.Read({kWriteCount, kCellCount}));  // Needs no image block.
-      simulation.RunFor(4ms);
+      reads.push_back(reader.Read({kWriteCount, kWriteCount + 1}));  // Needs no image block.
+      simulation.RunFor(500us);
     }
     for (Task<Status>& write : writes) ASSERT_TRUE(IsOk(write.TakeResult()));
   }
