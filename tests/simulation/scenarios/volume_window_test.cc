@@ -52,6 +52,17 @@ TEST_F(VolumeWindowTest, BacklogShrinksTheWindowOnlyDuringContention) {
   EXPECT_NEAR(MeasureConcurrency(), 32, 2);
 }
 
+TEST_F(VolumeWindowTest, RepeatedReportsDoNotProlongAPause) {
+  StartLoad(32, kPageBytes);
+  for (int report = 0; report < 1000; ++report) {
+    if (report == 500) completed_count = 0;
+    window.ReportContention(Contention::kLogSpace, clock.Now());
+    simulation.RunFor(1ms);
+  }
+  EXPECT_GE(completed_count, 40);
+  EXPECT_LE(completed_count, 100);
+}
+
 TEST_F(VolumeWindowTest, VolumeWithoutBacklogKeepsItsWindow) {
   contention = Contention::kLogSpace;
   StartLoad(4, kPageBytes);
