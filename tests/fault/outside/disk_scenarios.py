@@ -122,16 +122,27 @@ def fill_one_disk(nemesis: Nemesis) -> None:
         nemesis.hold_fault()
 
 
-@register_scenario(needs_namespaces=True)
-def fill_all_disks(nemesis: Nemesis) -> None:
+def run_without_space(nemesis: Nemesis, extra_duration_s: float) -> None:
     with nemesis.excuse_stalls("no_space"):
         with contextlib.ExitStack() as stack:
             for name in nemesis.cluster.list_names(CHUNKSERVER):
                 stack.enter_context(fill_disk(nemesis, name))
+            time.sleep(extra_duration_s)
             nemesis.sleep_between(2, 6)
             nemesis.restart_node(nemesis.pick_node(CHUNKSERVER))
             nemesis.sleep_between(1, 2)
         nemesis.sleep_between(1, 1)  # For refusals that are on their way.
+
+
+@register_scenario(needs_namespaces=True)
+def fill_all_disks(nemesis: Nemesis) -> None:
+    run_without_space(nemesis, extra_duration_s=0)
+
+
+@register_scenario(needs_namespaces=True)
+def fill_all_disks_until_writes_fail(nemesis: Nemesis) -> None:
+    """After 5 s a write reports the lack of space, and is cancelled if it holds up a discard."""
+    run_without_space(nemesis, extra_duration_s=8)
 
 
 @register_scenario()

@@ -184,7 +184,8 @@ class Workload {
       session_.history.RecordResult(
           {*request.write_index, interval, completion.request_id, completion.status});
       // The caller gives up on some writes, and goes on to overwrite their ranges.
-      if (completion.status == CLEAT_TIMEOUT && !DrawEvent(0.2)) {
+      if ((completion.status == CLEAT_TIMEOUT && !DrawEvent(0.2)) ||
+          (completion.status == CLEAT_NO_SPACE && DrawEvent(0.5))) {
         return Retry(request, completion.request_id);
       }
       if (completion.status == CLEAT_OK) {
