@@ -37,3 +37,11 @@ The first version sliced only the leader's answers. A controller that is loading
 its refusals are sliced too.
 
 These changes were made together, and the machine was too busy to time them apart.
+
+## At full size
+
+600 chunkservers and 12,000 clients on an idle 32-core machine, one run: after an outage the last stalled write
+completed in 3.5 s, but the last read in 8.0 s, and `cleat status` showed health after 7.5 s. Writers already have their
+connections, while a reader may need a new one and `cleat status` always does. So the suspected cause is the clients'
+36,000 handshakes with the controllers; that was not confirmed. A restart of all clients took 33 s. Session resumption,
+and not calling the standbys when the leader is only busy, are the next things to try.

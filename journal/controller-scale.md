@@ -70,7 +70,8 @@ below show only large effects.
 | Chunks counted once for each set of nodes (4ac920e) | 1.9, 2.6 s | 4.3, 5.4 s | 15 s |
 
 Alternating the first build and the last, which also has the huge pages: 10.1, 10.5 and 10.4 s against 5.7, 6.5 and
-4.3 s. The keys were loaded after 2.0 to 2.3 s each time; the spread is all in building the state.
+4.3 s. The keys were loaded after 2.0 to 2.3 s each time; the spread is all in building the state. On an idle
+32-core machine, one run of `bench/control_plane.py` took 2.9 s, and 5.0 s until the status was healthy.
 
 - **The gateway** cost etcd 30 µs for each key, and parsing its JSON cost the controller 4 µs. Only pages use gRPC,
   framed by hand over libcurl. Each takes a new connection, so it delays no session renewal.

@@ -50,4 +50,5 @@ A process that has just started keeps 500 ms, since its chunks have data and wri
 On 14 reserved cores, 1 of 20,000 and 29 of 12,000 new chunks still needed a second epoch. The 29 had another cause,
 within one second of the first volumes: "recovery makes no progress". All 90 chunkservers were making their first
 connections at once, by estimate 20 s of handshake CPU, and a recovery gives up after 1 s. That was left: on separate
-machines each has cores of its own, and the cost is one more epoch for a chunk that has no data.
+machines each has cores of its own, and the cost is one more epoch for a chunk that has no data. With 600 on
+one idle machine it was 1,286 of 80,000, whose logs were not examined.
