@@ -16,24 +16,26 @@ CHUNKSERVERS = {"chunkserver"}
 METHODS = {
     "shard": {
         **dict.fromkeys([1, 2, 3], WRITERS),  # Write, discard, fence.
-        4: READERS,  # Read.
+        **dict.fromkeys([4, 6], READERS),  # Read, charge.
         5: ADMINISTRATORS,  # Verify.
         **dict.fromkeys([*range(20, 26), *range(30, 36)], CHUNKSERVERS),  # Replication.
     },
     "control_thread": {
         **dict.fromkeys([52, 53], {"controller"}),  # Request a heartbeat, peer positions.
         54: CHUNKSERVERS,  # Lease support.
+        120: ADMINISTRATORS,  # Node load.
     },
     "controller": {
         **dict.fromkeys([50, 51], CHUNKSERVERS),  # Register, heartbeat.
         **dict.fromkeys([70, 71, 84], READERS),  # Open, routes, volume info.
-        **dict.fromkeys([80, 81, 82, 83, 90, 91, 92, 93, 100, 101, 110, 111], ADMINISTRATORS),
+        **dict.fromkeys([80, 81, 82, 83, 85, 86], ADMINISTRATORS),  # Other volume commands.
+        **dict.fromkeys([90, 91, 92, 93, 100, 101, 110, 111, 121], ADMINISTRATORS),
     },
 }
 
 # Well-formed requests for one volume.
 VOLUME_OPERATIONS = {
-    **dict.fromkeys(["info", "get_routes", "open_as_reader", "read"], READERS),
+    **dict.fromkeys(["info", "get_routes", "open_as_reader", "read", "charge"], READERS),
     **dict.fromkeys(["open_as_writer", "fence", "discard", "write"], WRITERS),
     "verify": ADMINISTRATORS,
 }
