@@ -76,10 +76,15 @@ TEST_F(BenchmarkTest, LoadsShareThePreparedVolumesAndAreMeasuredSeparately) {
   ASSERT_TRUE(benchmark.ok());
   EXPECT_TRUE(GetReport(benchmark->RunLoad(options.workload, {}))["totals"].contains("writes"));
 
-  SelectPreset("t10");
-  const auto report = GetReport(benchmark->RunLoad(options.workload, {}));
+  // Periodic, because a closed loop may submit its last read after the measured interval.
+  SelectWorkload(
+      "rate = 1000\n[[stream]]\nname='r'\noperation='read'\nsize='16KiB'\narrival='periodic'");
+  options.workload.duration = 200500us;
+  const auto report = GetReport(benchmark->RunLoad(options.workload, options.generator));
   EXPECT_EQ(report["ok"], true);
-  EXPECT_EQ(report["totals"]["reads"]["count"], report["verified_read_count"]);
+  EXPECT_FALSE(report["totals"].contains("writes"));
+  EXPECT_EQ(report["totals"]["reads"]["count"], 200);
+  EXPECT_EQ(report["verified_read_count"], 200);
 
   SelectPreset("commit-log");
   EXPECT_THAT(benchmark->RunLoad(options.workload, {}).status().message(),
