@@ -44,8 +44,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--duration-s", type=int, default=20)
         command.add_argument("--rate", type=int, default=2000, help="writes/s of each machine")
         command.add_argument("--output", type=Path, required=True)
-    commands.add_parser("kill", help="kill the chunkserver, or the controller if it leads") \
-        .add_argument("role", choices=(CHUNKSERVER, CONTROLLER))
+    kill = commands.add_parser("kill", help="kill the chunkserver, or the controller if it leads")
+    kill.add_argument("role", choices=(CHUNKSERVER, CONTROLLER))
+    kill.add_argument("--time", type=int, required=True, help="Unix time, some seconds ahead")
     commands.add_parser("summarize", help="combine the machines' outputs").add_argument(
         "files", nargs="+", type=Path)
     return parser.parse_args()
@@ -63,7 +64,7 @@ def run_machine_command(arguments: argparse.Namespace) -> None:
     if arguments.command == "start":
         machine.start_daemons()
     elif arguments.command == "kill":
-        machine.kill_daemon(arguments.role)
+        machine.kill_daemon(arguments.role, arguments.time)
     elif machine.find_node(CHUNKSERVER) is None:
         if arguments.command == "wait":
             machine.wait_for_chunkservers()

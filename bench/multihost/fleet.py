@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -79,13 +80,15 @@ class Machine:
                                            stdin=subprocess.DEVNULL, stderr=log)
             (self.run_directory / f"{node.name}.pid").write_text(str(process.pid))
 
-    def kill_daemon(self, role: str) -> None:
-        """Kills a controller only if it is the leader."""
+    def kill_daemon(self, role: str, unix_time: int) -> None:
+        """Kills a controller only if it leads now. Leave time for every machine to find that out,
+        or one that asks late would kill the successor."""
         node = self.find_node(role)
         pid = None if node is None else self.find_pid(node)
         if node is None or pid is None:
             return
         if role != CONTROLLER or self.run_client("status")["controller_leader"] == node.name:
+            time.sleep(max(0, unix_time - time.time()))
             os.kill(pid, signal.SIGKILL)
             print(f"killed {node.name}")
 
