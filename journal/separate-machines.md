@@ -1,0 +1,50 @@
+# The fleet on separate machines
+
+The results are in [docs/scale.md](../docs/scale.md#separate-machines). This is what the machines found that one
+machine had not. Every figure is from one run, with three cores a machine unless stated.
+
+## A floor that can be compared
+
+"Two round trips and a durable write" gives no p99, because percentiles do not add. A light probe beside Cleat would
+share its CPU shortage and flatter it; an idle probe would ignore that the tunnel slows under load. So `cleat-relay`
+carries the same bytes to three logs. Its p50 was 5.8 ms at 200 writes/s a machine and 10.5 at 2,000.
+
+## Bottlenecks, in the order found
+
+| Symptom, on six machines at 2,000 writes/s | Cause | Change | After |
+| --- | --- | --- | --- |
+| First writes stalled for 10 to 26 s, and the `log` stage averaged 2 s | With 170 active replicas, each checkpoint is small and waits for several syncs. Eight at a time could not empty the log | 64 at a time ([pacing](store-checkpoint-pacing.md)) | p99 163 ms, from 17 s |
+| The `admission` stage averaged up to 2 s; p99 9.8 s even with 8 cores | The first flood isolation took jitter for contention, and a busy volume on a 10 ms path for a flood. Injected latency has no jitter, so it did not reproduce this | Blame needs a high rate ([isolation](volume-isolation.md)) | p99 32 ms with 8 cores, 91 with 3 |
+| p50 28 ms against the floor's 10 | CPU | None | 8 to 10 ms with 8 cores |
+
+Wrong guesses for the last row:
+
+| Guess | Test | p50, ms (28 before) |
+| --- | --- | --- |
+| Polling starves the tunnel | `polling = false` | 32 |
+| BBR paces many slow connections | Cubic | 30 |
+| The loop device's flushes | The disk beneath it | 24 |
+| Probes double the packets | Counted 7,400 to 10,000 a second, against the floor's 8,400 to 11,700 | |
+
+What pointed to CPU: the `follower` stage took 16 ms where the `log` stage took 4, the p50 fell to 6.8 ms at half the
+rate, and the machines never showed more than 2.3 busy cores of 3, whatever was offered.
+
+## What is not fixed
+
+**Overload causes failovers.** One saturated machine delays its pings by over 500 ms, or its log by seconds. Its peers
+then withdraw support, and the recoveries time out behind the same queues. In the first 150 log lines of each of about 630
+chunkservers there were 11,000 withdrawals and 9,700 recoveries without progress. Throughput falls as well: six machines
+completed 2,000 writes/s each when offered that, and 1,650 when offered 3,000. A timeout that follows the measured ping
+delay is the obvious next step, and would cost T12 only on loaded machines. It was not tried.
+
+**A single machine decides the tail.** With 120 machines at 1,000 to 1,400 writes/s, the `log` stage averaged 2 to 7 ms on most, and
+60 to 150 ms on seven. Three of those had ordinary steal time and disk latency, so their cause is unknown. Each run begins
+by discarding its working set, which is a suspect.
+
+## Mistakes in the run of 600
+
+- Creating the volumes and starting the command took longer than the schedule allowed. The floor runs and the first two
+  loads began up to a minute apart, so the floor is unusable, and the leader was killed under a quarter of the load.
+- Each controller asked who led, and then killed itself if it did. One that asked late was the successor, so two were killed,
+  and all three in a fleet of 30 beside it. The choice is now made seconds before the kill.
+- The run could be afforded only once.
