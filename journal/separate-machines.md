@@ -27,7 +27,7 @@ Wrong guesses for the last row:
 | Probes double the packets | Counted 7,400 to 10,000 a second, against the floor's 8,400 to 11,700 | |
 
 What pointed to CPU: the `follower` stage took 16 ms where the `log` stage took 4, the p50 fell to 6.8 ms at half the
-rate, and the machines never showed more than 2.3 busy cores of 3, whatever was offered.
+rate, and the median machine never showed more than 2.3 busy cores of 3, whatever was offered.
 
 ## What is not fixed
 
@@ -37,7 +37,7 @@ chunkservers there were 11,000 withdrawals and 9,700 recoveries without progress
 completed 2,000 writes/s each when offered that, and 1,650 when offered 3,000. A timeout that follows the measured ping
 delay is the obvious next step, and would cost T12 only on loaded machines. It was not tried.
 
-**A single machine decides the tail.** With 120 machines at 1,000 to 1,400 writes/s, the `log` stage averaged 2 to 7 ms on most, and
+**A single machine decides the tail.** Among 156 machines at 1,000 to 1,400 writes/s, the `log` stage averaged 2 to 7 ms on most, and
 60 to 150 ms on seven. Three of those had ordinary steal time and disk latency, so their cause is unknown. Each run begins
 by discarding its working set, which is a suspect.
 
