@@ -76,6 +76,7 @@ Each changed a fault or a check, so each is listed.
 | --- | --- | --- |
 | 9780 | A late health answer released the claim on a damaged machine, so two drives were wiped | Count damage at injection |
 | 3896 | A snapshot taken between a start and its registration belongs to the boot that registers next, so this was a rollback within one boot with no witness left: the window that cannot be detected | Snapshot only registered nodes. Rollback within a boot runs with healthy witnesses |
+| 25706 | A rollback within one boot removed only a record of 128 ms before the crash, which is inside that window | The 300 ms to 1 s before the crash begin at the node's first append after the snapshot |
 | 180 | The controller answered a duplicate registration with a reset that no process obeyed | Count resets at the node |
 | 133, 519 | A resize is refused with two racks up, and a write beyond the end is refused | Repeat the resize; treat the write as refused |
 | 910 | Removals left two racks, so a resize was rightly refused | Return nodes to service first |

@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "chunkserver/peer_messages.h"
 #include "simulation/faults/faults.h"
 
 namespace cleat {
@@ -245,6 +246,11 @@ Task<> RollBackWithinBoot(FaultContext& context) {
   Node& node = context.DrawPrimary();
   const DriveSnapshot snapshot = node.machine.GetDrive().TakeSnapshot();
   context.workload.StartBurst();
+  // The first lost record must be older than the 200 ms in which a rollback cannot be detected.
+  FaultContext::Ends ends;
+  while (ends.sender != &node && ends.receiver != &node) {
+    ends = co_await context.WaitForMessage(kAppend.id, 1);
+  }
   co_await context.simulation.Sleep(context.random.DrawDuration({300ms, 1s}));
   if (!ClaimDamage(context, node)) co_return;
   spdlog::info("fault: rolling back the drive of {} within one boot", node.GetName());
