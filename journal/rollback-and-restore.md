@@ -79,7 +79,15 @@ The simulator's rule that a replica never goes back on what it reported had to c
 replica now keeps its ID. The rule is suspended only for the replicas of that drive, and only at the transaction
 that verifies their chunk.
 
-What remains: the rolled-back disk may be the only one that saved a membership change. That needs the other old
-members to miss the record, and the new member to report last. Closing it would make a promotion wait for a
-second old member, so one ordinary failure at that moment would stop the chunk. The other members now save such
-a record at once, where they had waited a second.
+**The rolled-back disk may be the only old member that saved a membership change.** This was first accepted as too
+unlikely, and then seed 33640 lost acknowledged writes that way: one old member was paused during the promotion, the
+replaced one never receives the new record, and the new member reported 0.2 ms after the other three.
+
+| Option | Verdict |
+| --- | --- |
+| A promotion waits until a second old member has saved the record | One ordinary failure at that moment would stop the chunk |
+| Verification waits for every node | One dead node would stop every chunk after a restore |
+| **Members save a record at once when its learner changes, and verification also waits for that learner** | Chosen. One more save of `chunk-records` for each move, which nothing waits for |
+
+What remains: no step waits for these saves. A loss still needs a rollback and a stale restore, and now also that
+the new member or both other old members fail to save the record, by crashing during the save or by an I/O error.

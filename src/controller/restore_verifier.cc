@@ -59,7 +59,15 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     return false;
   }
   if (!AreMembersAccountedFor(record)) return false;
-  if (latest != latest_records_.end()) latest_records_.erase(latest);
+  if (latest != latest_records_.end()) {
+    // If a member was rolled back, only the learner may have the record of its promotion.
+    const ReplicaRecord& learner = latest->second.replicas[kLearnerIndex];
+    if (latest->second.HasLearner() &&
+        CheckReport(record.chunk, learner) == ReplicaReport::kAwaited) {
+      return false;
+    }
+    latest_records_.erase(latest);
+  }
   record.RemoveLearner();
   record.is_unverified = 0;
   record.required_member_mask =
@@ -73,28 +81,35 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
 bool RestoreVerifier::AreMembersAccountedFor(const ChunkRecord& record) {
   size_t holder_count = 0;
   for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
-    const NodeState* node = context_.state.FindNode(member.node);
-    if (node == nullptr) {
-      AddPlaceholderNode(member.node);
-      return false;
-    }
-    const NodeSession& session = node->session;
-    const auto replica = session.unassigned_replicas.find(record.chunk);
-    const bool is_listed = replica != session.unassigned_replicas.end();
-    const bool has_reported =
-        session.has_complete_report && !session.stats.has_stopped_shards() &&
-        session.reported_version >= context_.state.cluster.record.restore_floor() &&
-        (is_listed || !session.is_replica_list_truncated);
-    // No lease of the lost node may remain.
-    const bool is_waived =
-        IsDeclaredLost(*node) && context_.Now() >= context_.inherited_lease_expiry;
-    if (!has_reported && !is_waived) {
-      awaited_node_ = node;
-      return false;
-    }
-    holder_count += has_reported && is_listed && replica->second == member.id ? 1 : 0;
+    const ReplicaReport report = CheckReport(record.chunk, member);
+    if (report == ReplicaReport::kAwaited) return false;
+    holder_count += report == ReplicaReport::kHeld ? 1 : 0;
   }
   return holder_count >= kQuorumSize;
+}
+
+RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
+                                                            const ReplicaRecord& replica) {
+  const NodeState* node = context_.state.FindNode(replica.node);
+  if (node == nullptr) {
+    AddPlaceholderNode(replica.node);
+    return ReplicaReport::kAwaited;
+  }
+  const NodeSession& session = node->session;
+  const auto listed = session.unassigned_replicas.find(chunk);
+  const bool is_listed = listed != session.unassigned_replicas.end();
+  const bool has_reported =
+      session.has_complete_report && !session.stats.has_stopped_shards() &&
+      session.reported_version >= context_.state.cluster.record.restore_floor() &&
+      (is_listed || !session.is_replica_list_truncated);
+  // No lease of the lost node may remain.
+  const bool is_waived = IsDeclaredLost(*node) && context_.Now() >= context_.inherited_lease_expiry;
+  if (!has_reported && !is_waived) {
+    awaited_node_ = node;
+    return ReplicaReport::kAwaited;
+  }
+  return has_reported && is_listed && listed->second == replica.id ? ReplicaReport::kHeld
+                                                                   : ReplicaReport::kAbsent;
 }
 
 // Gives a node that joined after the backup a name by which it can be listed and removed.

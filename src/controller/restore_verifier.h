@@ -10,7 +10,8 @@ namespace cleat {
 //
 // A restored chunk is assigned to no node, so each node reports its replica as unassigned, with the
 // last record that it had. A membership serves only after one of the previous members has stored
-// it, so the latest record is final once all three of its members have reported. Not thread-safe.
+// it, so the latest record is final once all three of its members, and its learner, have reported.
+// Not thread-safe.
 class RestoreVerifier {
  public:
   explicit RestoreVerifier(LeaderContext& context) : context_(context) {}
@@ -24,7 +25,11 @@ class RestoreVerifier {
   void SetAwaitedNode(const NodeState& node) { awaited_node_ = &node; }
 
  private:
+  enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kHeld };
+
   bool AreMembersAccountedFor(const ChunkRecord& record);
+  // A replica on a node that is declared lost is kAbsent.
+  ReplicaReport CheckReport(ChunkId chunk, const ReplicaRecord& replica);
   void AddPlaceholderNode(NodeId id);
   // Adds the volumes and chunks that were created after the backup.
   Task<> RecoverVolumes();

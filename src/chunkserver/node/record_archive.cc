@@ -25,9 +25,12 @@ Task<> RecordArchive::Load() {
 bool RecordArchive::Update(const ChunkRecord& record) {
   const auto [entry, is_new] = records_.try_emplace(record.chunk, record);
   const bool has_changed_members = !entry->second.HasSameMembers(record);
+  const bool has_changed_replicas =
+      has_changed_members ||
+      entry->second.replicas[kLearnerIndex].id != record.replicas[kLearnerIndex].id;
   entry->second = record;
-  if (is_new || has_changed_members) ScheduleSave();
-  if (has_changed_members) SkipSaveDelay();
+  if (is_new || has_changed_replicas) ScheduleSave();
+  if (has_changed_replicas) SkipSaveDelay();
   return has_changed_members;
 }
 

@@ -16,6 +16,7 @@ class RecordArchive {
   explicit RecordArchive(NodeContext& context) : context_(context) {}
 
   Task<> Load();
+  // A change of the members or of the learner is saved at once.
   // Returns whether the record changes the members of a chunk that the archive already has.
   bool Update(const ChunkRecord& record);
   // Returns null if there is none.

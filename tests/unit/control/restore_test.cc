@@ -105,6 +105,53 @@ TEST_F(RestoreTest, StaleMembersDoNotServe) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
+TEST_F(RestoreTest, VerificationWaitsForALearnerWhosePromotionNoOldMemberReports) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  // A boot after the backup, so that the restored boot count does not expose the rollback.
+  for (TestNode& node : nodes_) {
+    node.machine->LosePower();
+    StartNode(node);
+  }
+  simulation_.RunFor(15s);
+  ASSERT_TRUE(WaitUntilHealthy());
+  std::map<const TestNode*, DriveSnapshot> snapshots;
+  for (TestNode& node : nodes_) snapshots[&node] = node.machine->GetDrive().TakeSnapshot();
+  // The backup that stays a member stops before it can receive the promoted membership.
+  TestNode* primary = nullptr;
+  etcds_.back().SetCommitObserver([&](const Transaction& commit) {
+    for (const auto& put : commit.puts) {
+      if (primary != nullptr || !put.key.starts_with(kChunkKeyPrefix)) continue;
+      const ChunkRecord record = DecodeChunkRecords(put.value)->front();
+      if (record.learner_phase != LearnerPhase::kPromoting) continue;
+      const size_t index =
+          record.replicas[record.primary_index].node == ComputeNodeId("node0") ? 0 : 2;
+      primary = &nodes_[index];
+      simulation_.Schedule(0s, [this, index] { nodes_[2 - index].machine->LosePower(); });
+    }
+  });
+  StartNode(AddNode("node1-next", nodes_[1].rack));
+  simulation_.RunFor(1s);
+  proto::DrainNodeRequest drain;
+  drain.set_name("node1");
+  ASSERT_TRUE(Call(kDrainNode, drain).ok());
+  simulation_.RunFor(10s);
+  ASSERT_THAT(ListReplicaNodes(), testing::ElementsAre("node0", "node1-next", "node2"));
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  primary->machine->GetDrive().RestoreSnapshot(snapshots[primary]);
+
+  // Only node1-next has "new", and the record of its own promotion.
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  for (size_t index = 0; index < 3; ++index) StartNode(nodes_[index]);
+  simulation_.RunFor(30s);
+  EXPECT_EQ(DescribeFirstChunk().primary(), "");
+  StartNode(GetNode("node1-next"));
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
 class RollbackRestoreTest : public RestoreTest {
  protected:
   // Leaves all nodes stopped: node0 rolled back, and node1 lagging.
