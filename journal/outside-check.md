@@ -76,6 +76,8 @@ No wrong data. Of availability:
 | 20 minutes, 3 chunkservers, 144 MiB logs, scrub every 20 s | 243 | 619 | 1.6 million | 2.0 million | 4.1 s |
 | The same with 6 chunkservers, and rebuild and balance after 1 s | 228 | 630 | 1.7 million | 2.1 million | 9.3 s |
 | 30 minutes, 5 chunkservers with 2 shards, commit 96c5d36, seed 7, all scenarios, on a busy machine | 330 | 910 | 3.6 million | 4.4 million | 11.0 s |
+| 11 minutes, 5 chunkservers with 2 shards, commit 1b57dae with three new scenarios, seed 42, on a busy machine | 99 | 283 | 1.3 million | 1.6 million | 10.6 s |
+| 30 minutes, the same cluster, commit ff7dda9, seed 1301, all 41 scenarios, on 8 cores of a busy machine | 340 | 993 | 3.7 million | 4.5 million | 10.5 s |
 | 7 minutes on separate machines | | 13 | 0.3 million | 0.3 million | 7.6 s |
 
 All passed. The first 30-minute run preceded the scenarios for stale primaries, failing writes and restores.
@@ -86,6 +88,37 @@ once with a lagging replica and once just after a restart), three partitions, an
 by +1 hour and -2 minutes. After three of the total losses, `cleat inspect` found every acknowledged
 byte on two disks. This is weaker than it sounds: that power loss drops unsynced page cache and file
 system metadata, but keeps completed direct writes and tears no block. Only the simulator drops those.
+
+The run on ff7dda9 was the first attempt with its seed. It also had 116 writers, 609,000 writes issued after a
+fence (none took effect), 115,000 retries, 2,025 requests from isolated sites, 546,000 ranges found on two disks,
+6,336 `CLEAT_NO_SPACE` and 596 `CLEAT_CANCELLED` results, and 1,516 epochs with one primary each.
+
+Earlier stalls, at 6,000 pages/s on three chunkservers and an idle machine: a killed primary 0.50 s in the median
+and 0.55 s at most (20 faults), a paused one 0.51 and 0.58 s, `SIGTERM` 0.04 and 0.06 s. Neither 31 pauses of up to
+0.3 s nor 10 minutes saturated at 29,000 writes/s caused a new epoch. These were not repeated on ff7dda9.
+Losing the controller leader together with a primary took up to 4.2 s in earlier runs.
+
+## Review of 098f752 to ff7dda9
+
+An independent reading of the changes found no lost write, wrong byte or use of freed memory, and 400 new
+simulator seeds passed under AddressSanitizer. It found these:
+
+1. **Reads could block writes indefinitely** (fixed in 8cc2063 and 9495889). At a nearly full log, every request
+   of a volume, reads included, renewed its 10 ms write pause. Under steady reads no write started, so none was
+   refused, and a primary whose checkpoints hung never released its epoch. The existing test had no reader.
+   Starting one write between two pauses was only half of the fix: the log then filled so slowly that a backlog
+   of 6,000 writes waited 13.1 s in the simulator. With a release after 3 s without an image write, it waits 3.0 s.
+   The outside check has no fault that hangs checkpoints, and could not have found this.
+2. **The checker had become less strict** (fixed). It accepted `CLEAT_CANCELLED` for any request after the first
+   full disk. It now does so only for a write that was incomplete during that outage.
+3. **A full cluster was hardly checked** (fixed). In the 11-minute run no write reported `CLEAT_NO_SPACE`, because the
+   disks were not full for long enough. A longer scenario, and retries after that status, now reach cancellation.
+4. **Removing a limit does not end a wait in progress** (open, documented). After 20 MiB at 1 MiB/s, the next write
+   waited 18 s although the limit was gone. `VolumeThrottle::WaitUntilPaid` would have to poll while it sleeps.
+
+Volume limits, floods and forced recovery got scenarios. With limits of 500 and 1,500 IOPS, the six handles
+completed 77% and 91% of the limit; a request that crosses chunks counts twice, and only requests within the
+2 s interval are counted. The bandwidth limit is set during faults, but its rate is not checked.
 
 ## A restart that found its port in use
 
