@@ -22,7 +22,15 @@ adds the short-lived writers, whose small entries displace large ones; the two w
 
 ## Chunkserver memory did not level off
 
-It grew by about 2 MiB a minute, so the run fails. The suspected cause, from reading and not yet
-confirmed: `Image::RemoveFile` leaves a deleted image's table pages in the shard's page cache. That cache
-is bounded, at 64 MiB for each shard, but would take over an hour to fill here. 330 volumes of about 32
-written chunks and 4 pages each, half of them on each chunkserver, come to about 80 MiB of the 112.
+It grew by about 2 MiB a minute, so that run failed. `Image::RemoveFile` left a deleted image's table pages in
+the shard's page cache. That cache is bounded, at 64 MiB for each shard, but would take over an hour to fill here.
+330 volumes of about 32 written chunks and 4 pages each, half of them on each chunkserver, come to about 80 MiB
+of the 112. A unit test confirmed it, and 93f6119 evicts them.
+
+| Chunkserver memory, MiB, on tmpfs | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| With that fix (b21dbb6) | 130 | 131 | 158 | 130 | 138 | 134 |
+| After the allocator began to keep its pages, in huge pages (a47f227) | 292 | 292 | 292 | 292 | 292 | 292 |
+
+Both runs pass. The second is the weaker evidence: resident memory now stays at its peak, so a slow leak could
+hide in the pages that the allocator keeps.
