@@ -93,6 +93,12 @@ The run on ff7dda9 was the first attempt with its seed. It also had 116 writers,
 fence (none took effect), 115,000 retries, 2,025 requests from isolated sites, 546,000 ranges found on two disks,
 6,336 `CLEAT_NO_SPACE` and 596 `CLEAT_CANCELLED` results, and 1,516 epochs with one primary each.
 
+That run precedes 176d6bd, which fixes a loss of writes that the simulator found in the verification of restored
+metadata. On 176d6bd only the six scenarios for restores, moves and lost disks ran, with seed 1335. The first attempt
+failed in the harness: `force_recovery` ended before its two wiped nodes had joined again, so the next scenario's
+drain was rightly refused for lack of racks. The scenario now waits for them. The same seed then passed: 150 s,
+16 scenarios, 89 faults, 0.27 million writes, and a longest stall of 1.2 s.
+
 Earlier stalls, at 6,000 pages/s on three chunkservers and an idle machine: a killed primary 0.50 s in the median
 and 0.55 s at most (20 faults), a paused one 0.51 and 0.58 s, `SIGTERM` 0.04 and 0.06 s. Neither 31 pauses of up to
 0.3 s nor 10 minutes saturated at 29,000 writes/s caused a new epoch. These were not repeated on ff7dda9.

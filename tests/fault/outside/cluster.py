@@ -89,6 +89,9 @@ class Cluster:
     def start(self) -> None:
         for name in self.nodes:
             self.start_node(name)
+        self.wait_for_all_chunkservers()
+
+    def wait_for_all_chunkservers(self) -> None:
         chunkserver_count = len(self.list_names(CHUNKSERVER))
         wait_until(lambda: int(self.get_status().get("live_node_count", 0)) == chunkserver_count,
                    "the chunkservers to register")

@@ -263,3 +263,4 @@ def force_recovery(nemesis: Nemesis) -> None:
             nemesis.restart_node(nemesis.pick_node(CHUNKSERVER, [first, second]))
             for name in (first, second):
                 wipe_removed_node(nemesis, name)
+    nemesis.cluster.wait_for_all_chunkservers()  # The cluster is healthy before both have joined.
