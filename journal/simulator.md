@@ -104,3 +104,13 @@ another.
 
 The review also found that seeds with a metadata restore never rolled back a drive, which hid a loss of data
 ([rollback-and-restore.md](rollback-and-restore.md#both-at-once)). They now do.
+
+## Open failures
+
+These two seeds fail on 176d6bd. Each is a chunk that stays unavailable for the 60 s of the progress check; no check
+found a wrong answer. They are not fixed, and so not yet in `failed_seeds.txt`.
+
+| Seed | Observed |
+| --- | --- |
+| 61525 | One member's drive hangs. The other two hold two chunks in one 1 MiB log each. Each lacks records of one chunk, and cannot fetch them because its log's reserve is full, so neither chunk starts an epoch. Whether a log of the default 512 MiB can reach this state was not tested |
+| 63023 | After a metadata restore and bit rot on one member, every recovery makes the other two copy that member's damaged image, and fails. It resembles seed 275. The chunk takes a new epoch every 15 ms |
