@@ -107,7 +107,7 @@ The review also found that seeds with a metadata restore never rolled back a dri
 
 ## Open failures
 
-These two seeds fail on 176d6bd. Each is a chunk that stays unavailable for the 60 s of the progress check; no check
+Of seeds 1 to 100,000, these two fail on 176d6bd. Each is a chunk that stays unavailable for the 60 s of the progress check; no check
 found a wrong answer. They are not fixed, and so not yet in `failed_seeds.txt`.
 
 | Seed | Observed |
