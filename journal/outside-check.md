@@ -78,6 +78,7 @@ No wrong data. Of availability:
 | 30 minutes, 5 chunkservers with 2 shards, commit 96c5d36, seed 7, all scenarios, on a busy machine | 330 | 910 | 3.6 million | 4.4 million | 11.0 s |
 | 11 minutes, 5 chunkservers with 2 shards, commit 1b57dae with three new scenarios, seed 42, on a busy machine | 99 | 283 | 1.3 million | 1.6 million | 10.6 s |
 | 30 minutes, the same cluster, commit ff7dda9, seed 1301, all 41 scenarios, on 8 cores of a busy machine | 340 | 993 | 3.7 million | 4.5 million | 10.5 s |
+| 8 minutes, the same cluster, the code of commit 176d6bd, seed 1342 | 83 | 253 | 1.0 million | 1.2 million | 10.1 s |
 | 7 minutes on separate machines | | 13 | 0.3 million | 0.3 million | 7.6 s |
 
 All passed. The first 30-minute run preceded the scenarios for stale primaries, failing writes and restores.
