@@ -44,10 +44,8 @@ other node has to be waited for.
 
 The same records bring back volumes that were created or grown after the backup.
 
-Known gap: the primary waits at most 500 ms for that file and ignores a failure to write it, because a full
-disk must still be able to take part in the moves that free it. The membership is then only in that process's
-memory until the next save, and in the files of the other members, which save as soon as
-they hear of it.
+That wait was limited to 500 ms and ignored a failed write, because a full disk must still take part in the moves
+that free it. [The last section](#waiting-for-the-saves) replaces it.
 
 The test `RestoreTest.StaleMembersDoNotServe` replaces two members while each is down, and restores a backup
 that lists them.
@@ -89,5 +87,35 @@ replaced one never receives the new record, and the new member reported 0.2 ms a
 | Verification waits for every node | One dead node would stop every chunk after a restore |
 | **Members save a record at once when its learner changes, and verification also waits for that learner** | Chosen. One more save of `chunk-records` for each move, which nothing waits for |
 
-What remains: no step waits for these saves. A loss still needs a rollback and a stale restore, and now also that
-the new member or both other old members fail to save the record, by crashing during the save or by an I/O error.
+## Waiting for the saves
+
+No step waited for those saves, so a rollback and a stale restore still lost writes if the new member, or both other old
+members, failed to save. Having been wrong once about "too unlikely", we looked for an argument instead of odds. With
+members A, B, C and a learner L that replaces C, a stale membership is harmless as long as every committed write is on
+both A and B, since the first recovery seals all three. Only L's vote can break that.
+
+| Option | Verdict |
+| --- | --- |
+| The primary's save must succeed | It is the disk that may be rolled back |
+| The controller withholds the new members from the primary until L has saved them | If L dies then, the promotion must be undone, and a saved record that never took effect misleads in the other direction |
+| After a restore, merge four logs when the record has a learner | A second recovery protocol, for the rarest path |
+| Every member saves before it votes | Correct, but each promotion stalls for two file syncs |
+| **L's acknowledgments count only once L has saved its promotion, and the promotion starts only once A, B and L have saved L's name** | Chosen. The primary no longer waits for a save. Until L has saved, a write needs both A and B |
+
+If L has voted, it has the new record, and one of A and B still names L, so verification asks it.
+
+**Saves now have to succeed on a full disk.** The file was replaced through a temporary one, which needs free space. It is
+now two files, overwritten in turn, and a change of members does not change their size.
+
+**Writing the argument down found another loss**, which needs no failed save. C is replaced while it is down, then B
+is replaced and deletes its replica and its record, and A is rolled back. A and C agree on the old membership, and
+B's "I have no such replica" counted as an answer. A missing replica now means that a later record may exist anywhere,
+so verification waits for every node. That is rare enough that one dead node does not stop all chunks, which was the
+objection to waiting for every node always. Keeping deleted replicas' records would avoid the wait, but they would never
+be freed, and a wiped B has none.
+
+What no design can cover: if A is rolled back and both other current members are stopped and unknown to the backup, nothing
+that runs knows of them. The manual therefore says to start the chunkservers first.
+
+`PromotionRestoreTest` has one test for each rule. The test for the full disk also found that a full member with no
+possible replacement blocked the drain of another member.

@@ -183,6 +183,7 @@ void ChunkTable::Deactivate(Entry& entry) {
 void ChunkTable::ApplyGrant(Entry& entry) {
   const ChunkAssignment& assignment = entry.assignment;
   Chunk& chunk = *entry.chunk;
+  chunk.GetReplica().SetCanVote(assignment.can_vote);
   if (assignment.grant && chunk.GetPrimary() != nullptr &&
       chunk.GetPrimary()->GetEpoch() == assignment.epoch) {
     chunk.GetPrimary()->UpdateGrant(*assignment.grant);

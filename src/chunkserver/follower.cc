@@ -22,6 +22,7 @@ StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
           .stable_seq = replica.GetStableSeq(),
           .boot_count = context.options.boot_count,
           .max_payload_bytes = context.max_payload_bytes,
+          .can_vote = replica.CanVote(),
           .is_low_on_space = context.store.IsLowOnSpace()};
 }
 

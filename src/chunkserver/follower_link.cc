@@ -19,9 +19,10 @@ constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
 }  // namespace
 
 FollowerLink::FollowerLink(ShardContext& context, ChunkId chunk, Epoch epoch, Member member,
-                           Seq checkpoint_seq)
+                           bool is_voter, Seq checkpoint_seq)
     : context_(context),
       member_(std::move(member)),
+      is_voter_(is_voter),
       address_{chunk, member_.replica_id, epoch},
       lanes_(context.lanes.GetLanes(member_.endpoint)),
       needed_seq_(checkpoint_seq),
@@ -45,6 +46,7 @@ bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
   if (status.boot_count == previous.boot_count) {
     // Messages of one process may be reordered.
     status_.started_epoch = std::max(status.started_epoch, previous.started_epoch);
+    status_.can_vote = std::max(status.can_vote, previous.can_vote);
     status_.stable_seq = std::max(status.stable_seq, previous.stable_seq);
     status_.contiguous_seq =
         std::max(status.started_epoch == address_.epoch ? status.contiguous_seq : 0,

@@ -11,8 +11,8 @@ namespace cleat {
 // A primary's view of one follower in one epoch, and its connections to it.
 class FollowerLink {
  public:
-  // The primary has the records after `checkpoint_seq`.
-  FollowerLink(ShardContext& context, ChunkId chunk, Epoch epoch, Member member,
+  // The primary has the records after `checkpoint_seq`. A voter is in sync only if it can vote.
+  FollowerLink(ShardContext& context, ChunkId chunk, Epoch epoch, Member member, bool is_voter,
                Seq checkpoint_seq);
 
   // Takes a new address or boot count of the same replica.
@@ -24,6 +24,8 @@ class FollowerLink {
   // The latest status, or zeros.
   const StatusMessage& GetStatus() const { return status_; }
   bool HasStarted() const { return status_.started_epoch == address_.epoch; }
+  // Whether its acknowledgments count towards a quorum, if it is a voter.
+  bool CanVote() const { return HasStarted() && status_.can_vote != 0; }
   // Whether it has answered recently, or has been asked nothing.
   bool IsResponsive(Instant now) const;
   // Whether its current process has started the epoch, and is at most briefly behind.
@@ -46,7 +48,9 @@ class FollowerLink {
   bool IsSettled(Seq last_seq, CheckpointLimits limits) const;
 
  private:
-  bool IsConfirmed() const { return HasStarted() && status_.boot_count >= member_.boot_count; }
+  bool IsConfirmed() const {
+    return (is_voter_ ? CanVote() : HasStarted()) && status_.boot_count >= member_.boot_count;
+  }
   bool KnowsLimits(CheckpointLimits limits) const;
   void AdvanceExpectedSeq(Seq last_seq, Instant now);
   void UpdateInSync(Instant now);
@@ -54,6 +58,7 @@ class FollowerLink {
 
   ShardContext& context_;
   Member member_;
+  bool is_voter_;
   ReplicaAddress address_;
   std::shared_ptr<Lanes> lanes_;
   StatusMessage status_;

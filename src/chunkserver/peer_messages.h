@@ -61,7 +61,8 @@ struct StatusMessage {
   uint64_t boot_count = 0;
   uint64_t max_payload_bytes = 0;  // Of a record in the follower's log.
   uint32_t sync_step_count = 0;    // Changes while catch-up makes progress.
-  uint16_t is_copying = 0;
+  uint8_t is_copying = 0;
+  uint8_t can_vote = 0;  // See ChunkAssignment::can_vote.
   uint8_t is_low_on_space = 0;
   Contention contention = Contention::kNone;
 };

@@ -36,6 +36,9 @@ void Primary::UpdateGrant(const Grant& grant) {
   if (phase_ == PrimaryPhase::kReleased) return;
   group_.Update(grant);
   replica_.GetVolume().limiter.SetLimits(grant.limits);
+  if (phase_ == PrimaryPhase::kAwaitingMembers && !is_membership_stored_) {
+    progress_time_ = context_.Now();
+  }
   is_membership_stored_ = group_.IsStoredIn(grant);
   SchedulePoll(kBusyPollInterval);
   if (grant.release_requested && !handover_deadline_ && !handover_.IsRunning())
@@ -99,7 +102,7 @@ void Primary::HandleStatus(const StatusMessage& status) {
   if (group_.GetLinks()[*index]->IsInSync()) {
     replica_.GetVolume().window.ReportContention(status.contention, now);
   }
-  if (serving_ && is_voter && status.started_epoch == epoch_) {
+  if (serving_ && is_voter && status.started_epoch == epoch_ && status.can_vote != 0) {
     serving_->HandleVoterStatus(*index, status.durable_seq, status.contiguous_seq);
   }
   AdvancePhase();
@@ -183,6 +186,11 @@ void Primary::AdvancePhase() {
     SetPhase(PrimaryPhase::kAwaitingMembers);
     return;
   }
+  if ((!replica_.CanVote() || std::ranges::none_of(group_.GetVoters(), &FollowerLink::CanVote)) &&
+      !CLEAT_MUTATION("serve_after_one_start")) {
+    CLEAT_COVER("serving_awaited_saved_membership");
+    return;
+  }
   serving_ = std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq);
   replica_.ResetSyncTimeouts();
   SetPhase(PrimaryPhase::kServing);
@@ -229,7 +237,7 @@ Status Primary::PollRecovery(Instant now) {
     progress_time_ = now;
   }
   // The wait is the controller's, and a new epoch would only add to its work.
-  if (phase_ == PrimaryPhase::kAwaitingMembers) return {};
+  if (phase_ == PrimaryPhase::kAwaitingMembers && !is_membership_stored_) return {};
   const bool is_copying =
       sync_.IsCopying() || std::ranges::any_of(group_.GetVoters(), [&](const auto& voter) {
         return voter->GetStatus().is_copying != 0 && voter->IsResponsive(now);

@@ -49,6 +49,10 @@ class Replica {
   void RaiseStableSeq(Seq seq);
   Seq GetStableSeq() const { return stable_seq_; }
 
+  // See ChunkAssignment::can_vote.
+  bool CanVote() const { return can_vote_; }
+  void SetCanVote(bool can_vote) { can_vote_ = can_vote; }
+
   // Whether a copy from this replica has met a damaged block, and no repair has followed.
   bool HasDamagedImage() const { return has_damaged_image_; }
   void SetDamagedImage(bool is_damaged) { has_damaged_image_ = is_damaged; }
@@ -74,6 +78,7 @@ class Replica {
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
   Seq stable_seq_ = 0;
+  bool can_vote_ = false;
   bool has_damaged_image_ = false;
   int sync_timeout_factor_ = 1;
   Semaphore image_lock_{1};

@@ -121,8 +121,9 @@ std::vector<InSyncReplica> ReplicaGroup::ListInSync() const {
 
 void ReplicaGroup::AddLink(const Member& member) {
   if (member.replica_id == replica_.GetId() || FindLink(member.replica_id)) return;
+  const bool is_voter = links_.size() < kReplicaCount - 1;
   links_.push_back(std::make_shared<FollowerLink>(replica_.GetContext(), replica_.GetChunk(),
-                                                  epoch_, member,
+                                                  epoch_, member, is_voter,
                                                   replica_.GetState().checkpoint_seq));
 }
 

@@ -51,6 +51,9 @@ struct ChunkAssignment {
   uint64_t added_version = 0;
   WriterEpoch initial_writer_epoch = 0;  // The volume's when the chunk was created.
   Epoch epoch = 0;
+  // False for a learner, and for a promoted one until its node has saved the new membership. So a
+  // write never depends on a member whose promotion a metadata restore could miss.
+  bool can_vote = true;
   std::optional<Grant> grant;
 };
 

@@ -35,7 +35,8 @@ Result<NodeState*> FindSender(ClusterState& state, const proto::HeartbeatRequest
 
 auto GetConditions(const proto::NodeStats& stats) {
   return std::tuple(stats.is_low_on_space(), stats.disk_failure().empty(), stats.is_stopping(),
-                    stats.is_clock_rate_wrong(), stats.has_stopped_shards());
+                    stats.is_clock_rate_wrong(), stats.has_stopped_shards(),
+                    stats.saved_records_version());
 }
 
 void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats) {

@@ -47,10 +47,16 @@ bool IsLearnerObsolete(const ChunkState& chunk, Instant now) {
   return !chunk.record.is_balancing && !urgency && IsReplicaInSync(chunk, replaced_index);
 }
 
-// A promotion must leave three members that have every write.
+// A promotion must leave three members that have every write. Each must also have saved the record
+// that names the learner, so that verification after a restore knows to ask the learner.
 bool CanPromoteLearner(const ChunkState& chunk) {
+  const uint64_t added_version = chunk.record.replicas[kLearnerIndex].added_version;
   for (uint8_t index = 0; index < kReplicaSlotCount; ++index) {
-    if (index != chunk.record.replaced_index && !IsReplicaInSync(chunk, index)) return false;
+    if (index == chunk.record.replaced_index) continue;
+    if (!IsReplicaInSync(chunk, index) ||
+        chunk.nodes[index]->session.stats.saved_records_version() < added_version) {
+      return false;
+    }
   }
   return true;
 }

@@ -58,16 +58,12 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   } else if (!chunk.IsStored()) {
     return false;
   }
-  if (!AreMembersAccountedFor(record)) return false;
-  if (latest != latest_records_.end()) {
-    // If a member was rolled back, only the learner may have the record of its promotion.
-    const ReplicaRecord& learner = latest->second.replicas[kLearnerIndex];
-    if (latest->second.HasLearner() &&
-        CheckReport(record.chunk, learner) == ReplicaReport::kAwaited) {
-      return false;
-    }
-    latest_records_.erase(latest);
+  const bool has_evidence = latest != latest_records_.end();
+  const ChunkRecord& evidence = has_evidence ? latest->second : record;
+  if (!IsFinal(record, evidence.HasLearner() ? &evidence.replicas[kLearnerIndex] : nullptr)) {
+    return false;
   }
+  if (has_evidence) latest_records_.erase(latest);
   record.RemoveLearner();
   record.is_unverified = 0;
   record.required_member_mask =
@@ -78,14 +74,27 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   return true;
 }
 
-bool RestoreVerifier::AreMembersAccountedFor(const ChunkRecord& record) {
+bool RestoreVerifier::IsFinal(const ChunkRecord& record, const ReplicaRecord* learner) {
   size_t holder_count = 0;
   for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
     const ReplicaReport report = CheckReport(record.chunk, member);
     if (report == ReplicaReport::kAwaited) return false;
     holder_count += report == ReplicaReport::kHeld ? 1 : 0;
   }
-  return holder_count >= kQuorumSize;
+  const ReplicaReport learner_report =
+      learner == nullptr ? ReplicaReport::kHeld : CheckReport(record.chunk, *learner);
+  if (holder_count < kQuorumSize || learner_report == ReplicaReport::kAwaited) return false;
+  if (holder_count == kReplicaCount && learner_report == ReplicaReport::kHeld) return true;
+  CLEAT_COVER("verification_awaited_all_nodes");
+  return HaveAllNodesReported(record.chunk);
+}
+
+bool RestoreVerifier::HaveAllNodesReported(ChunkId chunk) {
+  // Running nodes that joined after the backup have registered by then.
+  if (context_.Now() < context_.inherited_lease_expiry) return false;
+  return std::ranges::none_of(context_.state.GetNodes(), [&](const NodeState* node) {
+    return CheckReport(chunk, {.node = node->id}) == ReplicaReport::kAwaited;
+  });
 }
 
 RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
@@ -96,12 +105,14 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
     return ReplicaReport::kAwaited;
   }
   const NodeSession& session = node->session;
-  const auto listed = session.unassigned_replicas.find(chunk);
-  const bool is_listed = listed != session.unassigned_replicas.end();
+  // A truncated list has the lowest chunks.
+  const auto listed = session.unassigned_replicas.lower_bound(chunk);
+  const bool is_covered = listed != session.unassigned_replicas.end();
+  const bool is_listed = is_covered && listed->first == chunk;
   const bool has_reported =
       session.has_complete_report && !session.stats.has_stopped_shards() &&
       session.reported_version >= context_.state.cluster.record.restore_floor() &&
-      (is_listed || !session.is_replica_list_truncated);
+      (is_covered || !session.is_replica_list_truncated);
   // No lease of the lost node may remain.
   const bool is_waived = IsDeclaredLost(*node) && context_.Now() >= context_.inherited_lease_expiry;
   if (!has_reported && !is_waived) {

@@ -9,8 +9,10 @@ namespace cleat {
 // Brings restored metadata up to date from the chunkservers.
 //
 // A restored chunk is assigned to no node, so each node reports its replica as unassigned, with the
-// last record that it had. A membership serves only after one of the previous members has stored
-// it, so the latest record is final once all three of its members, and its learner, have reported.
+// last record that it had. A learner is promoted only after the members that stay have saved its
+// name, and it votes only after it has saved its promotion. So even if one disk was rolled back,
+// the latest record is final once each of its members, and its learner, has reported the replica.
+// If one of them lacks the replica, a later record may be anywhere, and every node must report.
 // Not thread-safe.
 class RestoreVerifier {
  public:
@@ -27,7 +29,9 @@ class RestoreVerifier {
  private:
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kHeld };
 
-  bool AreMembersAccountedFor(const ChunkRecord& record);
+  // `learner` may be null.
+  bool IsFinal(const ChunkRecord& record, const ReplicaRecord* learner);
+  bool HaveAllNodesReported(ChunkId chunk);
   // A replica on a node that is declared lost is kAbsent.
   ReplicaReport CheckReport(ChunkId chunk, const ReplicaRecord& replica);
   void AddPlaceholderNode(NodeId id);

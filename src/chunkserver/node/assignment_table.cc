@@ -11,11 +11,11 @@ ChunkId GetChunkId(const proto::ReplicaName& name) {
 
 }  // namespace
 
-Result<AssignmentTable::Changes> AssignmentTable::Apply(const proto::HeartbeatResponse& response) {
+Result<std::vector<AssignmentUpdate>> AssignmentTable::Apply(
+    const proto::HeartbeatResponse& response) {
   CLEAT_ASSIGN_OR_RETURN(const auto assigned, DecodeChunkRecords(response.assigned()));
   CLEAT_RETURN_IF_ERROR(Validate(response, assigned));
 
-  Changes changes;
   AssignmentUpdate common{.version = response.assignment_version(),
                           .is_complete = response.is_complete()};
   common.extra_copy_rate_percent = response.extra_copy_rate_percent();
@@ -24,9 +24,9 @@ Result<AssignmentTable::Changes> AssignmentTable::Apply(const proto::HeartbeatRe
     common.revoked_credentials.emplace(ids.begin(), ids.end());
     context_.rpc.SetRevokedCredentials(*common.revoked_credentials);
   }
-  changes.updates.assign(context_.shards.size(), common);
+  std::vector<AssignmentUpdate> updates(context_.shards.size(), common);
   const auto get_update = [&](ChunkId chunk) -> AssignmentUpdate& {
-    return changes.updates[GetShardIndex(chunk, changes.updates.size())];
+    return updates[GetShardIndex(chunk, updates.size())];
   };
 
   absl::btree_set<NodeId> changed_peers;
@@ -42,9 +42,15 @@ Result<AssignmentTable::Changes> AssignmentTable::Apply(const proto::HeartbeatRe
   for (const ChunkRecord& record : assigned) {
     Assign(record);
     UpdateLimits(record.chunk, response);
-    changes.needs_archive_flush |= archive_.Update(record) && HoldsGrant(record);
     changed_chunks.insert(record.chunk);
+    if (!CanVote(record)) nonvoting_chunks_.insert(record.chunk);
   }
+  archive_.Update(response.assignment_version(), assigned);
+  absl::erase_if(nonvoting_chunks_, [&](ChunkId chunk) {
+    const bool can_vote = CanVote(records_.at(chunk));
+    if (can_vote) changed_chunks.insert(chunk);
+    return can_vote;
+  });
   if (!changed_peers.empty()) {
     const auto has_changed = [&](const auto& replica) {
       return changed_peers.contains(replica.node);
@@ -63,7 +69,7 @@ Result<AssignmentTable::Changes> AssignmentTable::Apply(const proto::HeartbeatRe
   for (const proto::ReplicaName& name : response.deletions()) {
     get_update(GetChunkId(name)).deletions.push_back({GetChunkId(name), {name.replica_id()}});
   }
-  return changes;
+  return updates;
 }
 
 Status AssignmentTable::Validate(const proto::HeartbeatResponse& response,
@@ -105,6 +111,7 @@ void AssignmentTable::UpdateLimits(ChunkId chunk, const proto::HeartbeatResponse
 
 void AssignmentTable::Unassign(ChunkId chunk) {
   limits_.erase(chunk);
+  nonvoting_chunks_.erase(chunk);
   const auto entry = records_.find(chunk);
   if (entry == records_.end()) return;
   AddReferences(entry->second, -1);
@@ -126,6 +133,11 @@ bool AssignmentTable::HoldsGrant(const ChunkRecord& record) const {
          record.primary_boot_count == context_.identity.boot_count();
 }
 
+bool AssignmentTable::CanVote(const ChunkRecord& record) const {
+  const uint8_t index = *FindOwnIndex(record);
+  return index != kLearnerIndex && !archive_.IsSavedAsLearner(record.replicas[index].id);
+}
+
 ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const {
   const ReplicaRecord& own = record.replicas[*FindOwnIndex(record)];
   return {.chunk = record.chunk,
@@ -133,6 +145,7 @@ ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const
           .added_version = own.added_version,
           .initial_writer_epoch = record.initial_writer_epoch,
           .epoch = record.epoch,
+          .can_vote = CanVote(record),
           .grant = HoldsGrant(record) ? std::optional(MakeGrant(record)) : std::nullopt};
 }
 

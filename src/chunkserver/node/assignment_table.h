@@ -11,17 +11,12 @@ namespace cleat {
 // The node's assignment, from which it derives each shard's. Not thread-safe.
 class AssignmentTable {
  public:
-  struct Changes {
-    std::vector<AssignmentUpdate> updates;  // One for each shard, without a lease expiry.
-    // A membership that this node serves has changed, and must be archived before it is used.
-    bool needs_archive_flush = false;
-  };
-
   AssignmentTable(NodeContext& context, PeerTable& peers, RecordArchive& archive)
       : context_(context), peers_(peers), archive_(archive) {}
 
-  // After an error the assignment is unchanged, and the whole of it must be requested.
-  Result<Changes> Apply(const proto::HeartbeatResponse& response);
+  // Returns one update for each shard, without a lease expiry. After an error the assignment is
+  // unchanged, and the whole of it must be requested.
+  Result<std::vector<AssignmentUpdate>> Apply(const proto::HeartbeatResponse& response);
   bool Contains(ChunkId chunk) const { return records_.contains(chunk); }
   size_t GetChunkCount() const { return records_.size(); }
 
@@ -34,6 +29,7 @@ class AssignmentTable {
   void AddReferences(const ChunkRecord& record, int count);
   std::optional<uint8_t> FindOwnIndex(const ChunkRecord& record) const;
   bool HoldsGrant(const ChunkRecord& record) const;
+  bool CanVote(const ChunkRecord& record) const;
   ChunkAssignment MakeAssignment(const ChunkRecord& record) const;
   Grant MakeGrant(const ChunkRecord& record) const;
 
@@ -42,6 +38,7 @@ class AssignmentTable {
   RecordArchive& archive_;
   absl::btree_map<ChunkId, ChunkRecord> records_;
   absl::btree_map<ChunkId, VolumeLimits> limits_;  // Only for chunks of limited volumes.
+  absl::btree_set<ChunkId> nonvoting_chunks_;
 };
 
 }  // namespace cleat

@@ -37,20 +37,6 @@ Result<std::string> Decode(std::string_view bytes) {
   return std::string(bytes.substr(0, header->content_bytes));
 }
 
-Task<Status> WriteFile(Disk& disk, std::string name, std::string contents) {
-  FileHeader header{.content_bytes = contents.size()};
-  header.crc = ComputeChecksum(header, contents);
-  const Buffer buffer =
-      Buffer::AllocateAligned(AlignUp(sizeof(header) + contents.size(), kBlockBytes));
-  char* end =
-      std::ranges::copy(contents, std::ranges::copy(ViewBytes(header), buffer.data()).out).out;
-  std::fill(end, buffer.data() + buffer.size(), 0);
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.Open(name, OpenMode::kCreate));
-  std::vector<Buffer> buffers = {buffer};
-  CLEAT_CO_RETURN_IF_ERROR(co_await file->Write(0, std::move(buffers), Durability::kUnsynced));
-  co_return co_await file->Sync();
-}
-
 }  // namespace
 
 Task<Result<std::string>> ReadCheckedFile(Disk& disk, std::string name) {
@@ -64,15 +50,17 @@ Task<Result<std::string>> ReadCheckedFile(Disk& disk, std::string name) {
 }
 
 Task<Status> OverwriteCheckedFile(Disk& disk, std::string name, std::string contents) {
-  CLEAT_CHECK(sizeof(FileHeader) + contents.size() <= kSectorBytes);
-  CLEAT_CO_RETURN_IF_ERROR(co_await WriteFile(disk, std::move(name), std::move(contents)));
-  co_return co_await disk.SyncDirectory();
-}
-
-Task<Status> ReplaceCheckedFile(Disk& disk, std::string name, std::string contents) {
-  const std::string temporary_name = name + ".new";
-  CLEAT_CO_RETURN_IF_ERROR(co_await WriteFile(disk, temporary_name, std::move(contents)));
-  CLEAT_CO_RETURN_IF_ERROR(co_await disk.Rename(temporary_name, std::move(name)));
+  FileHeader header{.content_bytes = contents.size()};
+  header.crc = ComputeChecksum(header, contents);
+  const Buffer buffer =
+      Buffer::AllocateAligned(AlignUp(sizeof(header) + contents.size(), kBlockBytes));
+  char* end =
+      std::ranges::copy(contents, std::ranges::copy(ViewBytes(header), buffer.data()).out).out;
+  std::fill(end, buffer.data() + buffer.size(), 0);
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.Open(name, OpenMode::kCreate));
+  std::vector<Buffer> buffers = {buffer};
+  CLEAT_CO_RETURN_IF_ERROR(co_await file->Write(0, std::move(buffers), Durability::kUnsynced));
+  CLEAT_CO_RETURN_IF_ERROR(co_await file->Sync());
   co_return co_await disk.SyncDirectory();
 }
 

@@ -16,7 +16,4 @@ Task<Result<std::string>> ReadCheckedFile(Disk& disk, std::string name);
 // header and the contents fit in one sector.
 Task<Status> OverwriteCheckedFile(Disk& disk, std::string name, std::string contents);
 
-// Durably and atomically replaces the file, through a temporary one.
-Task<Status> ReplaceCheckedFile(Disk& disk, std::string name, std::string contents);
-
 }  // namespace cleat

@@ -13,7 +13,6 @@ constexpr Duration kHeartbeatTimeout = 1500ms;
 // A whole assignment or report may have megabytes, and every node may be sending one.
 constexpr Duration kLargeHeartbeatTimeout = 4s;
 constexpr Duration kHeartbeatRetryDelay = 100ms;
-constexpr Duration kArchiveFlushTimeout = 500ms;
 constexpr Duration kStoppingInterval = 50ms;
 constexpr size_t kFailuresPerWarning = 100;
 // A report costs the shards time for each chunk. This keeps it to a small share of theirs.
@@ -24,7 +23,7 @@ constexpr Duration kMinSpacingPerChunk = 2us;
 HeartbeatLoop::HeartbeatLoop(NodeContext& context)
     : context_(context),
       peers_(context, [this] { RequestHeartbeat(); }),
-      archive_(context),
+      archive_(context, [this] { RequestHeartbeat(); }),
       assignment_(context, peers_, archive_),
       reports_(context, archive_) {
   context.rpc.Listen(kRequestHeartbeat, [this](const auto&, const auto&) { RequestHeartbeat(); });
@@ -147,12 +146,12 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   interval_ = GetHeartbeatInterval(lease_duration);
   next_periodic_at_ = std::min(next_periodic_at_, sent_at + interval_);
 
-  Result<AssignmentTable::Changes> changes = assignment_.Apply(response);
-  needs_whole_assignment_ = !changes.ok();
-  if (!changes.ok()) {
+  Result<std::vector<AssignmentUpdate>> updates = assignment_.Apply(response);
+  needs_whole_assignment_ = !updates.ok();
+  if (!updates.ok()) {
     CLEAT_COVER("whole_assignment_requested");
     if (!response.is_complete()) RequestHeartbeat();
-    co_return response.is_complete() ? changes.status() : Status();
+    co_return response.is_complete() ? updates.status() : Status();
   }
   if (response.is_lease_renewed() && !clock_rate_.IsRateWrong()) {
     if (lease_expiry_ != Instant::min() && context_.Now() > lease_expiry_) {
@@ -160,20 +159,16 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
     }
     lease_expiry_ = std::max(lease_expiry_, ComputeHolderExpiry(sent_at, lease_duration));
   }
-  CLEAT_CO_RETURN_IF_ERROR(co_await UpdateShards(*std::move(changes)));
+  CLEAT_CO_RETURN_IF_ERROR(co_await UpdateShards(*std::move(updates)));
   is_handover_finished_ = response.is_handover_finished();
   co_return Status();
 }
 
-Task<Status> HeartbeatLoop::UpdateShards(AssignmentTable::Changes changes) {
-  if (changes.needs_archive_flush) {
-    const Task<> flush = archive_.Flush();
-    co_await WaitWithTimeout(context_.runtime.clock, flush, kArchiveFlushTimeout);
-  }
-  const uint64_t version = changes.updates.front().version;
+Task<Status> HeartbeatLoop::UpdateShards(std::vector<AssignmentUpdate> updates) {
+  const uint64_t version = updates.front().version;
   std::vector<Task<Status>> tasks;
-  for (size_t index = 0; index < changes.updates.size(); ++index) {
-    AssignmentUpdate& update = changes.updates[index];
+  for (size_t index = 0; index < updates.size(); ++index) {
+    AssignmentUpdate& update = updates[index];
     update.lease_expiry = lease_expiry_;
     // The replicas that it leaves behind are reported, and then deleted, without a delay.
     if (!update.unassigned.empty() || update.is_complete) RequestHeartbeat();

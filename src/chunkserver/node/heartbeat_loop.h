@@ -28,7 +28,7 @@ class HeartbeatLoop {
   proto::HeartbeatRequest BuildRequest();
   Task<Status> HandleFailure(Status status);
   Task<Status> HandleResponse(proto::HeartbeatResponse response, Instant sent_at);
-  Task<Status> UpdateShards(AssignmentTable::Changes changes);
+  Task<Status> UpdateShards(std::vector<AssignmentUpdate> updates);
   Task<> WaitForNextHeartbeat(Instant sent_at);
   bool IsControllerUnreachable() const;
 

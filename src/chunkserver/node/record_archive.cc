@@ -8,30 +8,51 @@ namespace cleat {
 namespace {
 
 constexpr Duration kSaveDelay = 1s;
+constexpr size_t kFileCount = 2;
+
+std::string GetFileName(size_t index) {
+  return fmt::format("{}{}", kRecordArchiveFileName, index == 0 ? "" : ".copy");
+}
+
+bool HasSameReplicas(const ChunkRecord& first, const ChunkRecord& second) {
+  return first.HasSameMembers(second) &&
+         first.replicas[kLearnerIndex].id == second.replicas[kLearnerIndex].id;
+}
 
 }  // namespace
 
 Task<> RecordArchive::Load() {
-  const Result<std::string> contents =
-      co_await ReadCheckedFile(context_.disk, std::string(kRecordArchiveFileName));
-  const auto records = contents.ok() ? DecodeChunkRecords(*contents) : contents.status();
-  if (records.ok()) {
-    for (const ChunkRecord& record : *records) records_[record.chunk] = record;
-  } else if (records.status().code() != StatusCode::kNotFound) {
-    spdlog::warn("the chunk records will be fetched again: {}", records.status());
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const Result<std::string> contents =
+        co_await ReadCheckedFile(context_.disk, GetFileName(index));
+    const auto records = contents.ok() ? DecodeChunkRecords(*contents) : contents.status();
+    if (!records.ok()) {
+      next_file_index_ = index;
+      if (records.status().code() == StatusCode::kNotFound) continue;
+      spdlog::warn("a copy of the chunk records will be replaced: {}", records.status());
+      continue;
+    }
+    for (const ChunkRecord& record : *records) {
+      ChunkRecord& latest = records_[record.chunk];
+      if (record.version >= latest.version) latest = record;
+      // From either file, since the later one may not have been synced.
+      if (record.HasLearner()) saved_learners_.insert(record.replicas[kLearnerIndex].id);
+    }
   }
 }
 
-bool RecordArchive::Update(const ChunkRecord& record) {
-  const auto [entry, is_new] = records_.try_emplace(record.chunk, record);
-  const bool has_changed_members = !entry->second.HasSameMembers(record);
-  const bool has_changed_replicas =
-      has_changed_members ||
-      entry->second.replicas[kLearnerIndex].id != record.replicas[kLearnerIndex].id;
-  entry->second = record;
-  if (is_new || has_changed_replicas) ScheduleSave();
-  if (has_changed_replicas) SkipSaveDelay();
-  return has_changed_members;
+void RecordArchive::Update(uint64_t version, const std::vector<ChunkRecord>& records) {
+  bool is_urgent = urgent_version_ == 0 && !records.empty();
+  for (const ChunkRecord& record : records) {
+    const auto [entry, is_new] = records_.try_emplace(record.chunk, record);
+    is_urgent |= is_new ? record.HasLearner() : !HasSameReplicas(entry->second, record);
+    entry->second = record;
+    if (is_new) ScheduleSave();
+  }
+  if (!is_urgent) return;
+  urgent_version_ = version;
+  ScheduleSave();
+  urgent_change_.NotifyAll();
 }
 
 const ChunkRecord* RecordArchive::Find(ChunkId chunk) const {
@@ -39,38 +60,45 @@ const ChunkRecord* RecordArchive::Find(ChunkId chunk) const {
   return entry == records_.end() ? nullptr : &entry->second;
 }
 
-Task<> RecordArchive::Flush() {
-  SkipSaveDelay();
-  const uint64_t generation = changed_generation_;
-  while (saved_generation_ < generation) co_await saved_.Wait();
-}
-
-void RecordArchive::SkipSaveDelay() {
-  urgent_generation_ = changed_generation_;
-  flush_requested_.NotifyAll();
-}
-
 void RecordArchive::ScheduleSave() {
-  ++changed_generation_;
-  if (!saver_.IsRunning()) saver_ = Save();
+  has_unsaved_changes_ = true;
+  if (!saver_.IsRunning()) saver_ = SaveUntilCurrent();
 }
 
-Task<> RecordArchive::Save() {
-  while (saved_generation_ < changed_generation_) {
-    if (urgent_generation_ <= saved_generation_) {
-      const Task<> request = flush_requested_.Wait();
-      co_await WaitWithTimeout(context_.runtime.clock, request, kSaveDelay);
-      flush_requested_.NotifyAll();  // Discards the waiter after a timeout.
+Task<> RecordArchive::SaveUntilCurrent() {
+  Clock& clock = context_.runtime.clock;
+  while (has_unsaved_changes_) {
+    if (urgent_version_ <= saved_version_) {
+      const Task<> change = urgent_change_.Wait();
+      co_await WaitWithTimeout(clock, change, kSaveDelay);
+      urgent_change_.NotifyAll();  // Discards the waiter after a timeout.
     }
-    const uint64_t generation = changed_generation_;
-    std::string contents;
-    for (const auto& [chunk, record] : records_) contents.append(ViewBytes(record));
-    const Status status = co_await ReplaceCheckedFile(
-        context_.disk, std::string(kRecordArchiveFileName), std::move(contents));
-    if (!status.ok()) spdlog::warn("saving the chunk records: {}", status);
-    saved_generation_ = generation;
-    saved_.NotifyAll();
+    has_unsaved_changes_ = false;
+    if (const Status status = co_await Save(); !status.ok()) {
+      spdlog::warn("saving the chunk records: {}", status);
+      has_unsaved_changes_ = true;
+      co_await Sleep(clock, kSaveDelay);
+    }
   }
+}
+
+Task<Status> RecordArchive::Save() {
+  const uint64_t version = urgent_version_;
+  std::string contents;
+  absl::btree_set<ReplicaId> learners;
+  for (const auto& [chunk, record] : records_) {
+    contents.append(ViewBytes(record));
+    if (record.HasLearner()) learners.insert(record.replicas[kLearnerIndex].id);
+  }
+  // Both, so that neither has to grow for a later change of the same records.
+  for (size_t count = 0; count < kFileCount; ++count) {
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await OverwriteCheckedFile(context_.disk, GetFileName(next_file_index_), contents));
+    next_file_index_ = (next_file_index_ + 1) % kFileCount;
+  }
+  saved_learners_ = std::move(learners);
+  if (std::exchange(saved_version_, version) != version) on_saved_();
+  co_return Status();
 }
 
 }  // namespace cleat

@@ -1,24 +1,29 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "base/synchronization.h"
 #include "chunkserver/node/node_context.h"
 
 namespace cleat {
 
+// The start of the names of the archive's two files.
 inline constexpr std::string_view kRecordArchiveFileName = "chunk-records";
 
-// The last record that assigned each replica on this disk, kept in a file. The controller needs
-// them only to correct restored metadata, so a failure to save is not fatal. Not thread-safe.
+// The last record that assigned each replica on this disk, from which the controller corrects
+// restored metadata. It is kept in two files that are overwritten in turn, so that a crash leaves
+// one intact and a full disk can still save a change. Not thread-safe.
 class RecordArchive {
  public:
-  explicit RecordArchive(NodeContext& context) : context_(context) {}
+  // `on_saved` runs whenever GetSavedVersion() has risen.
+  RecordArchive(NodeContext& context, Callback<> on_saved)
+      : context_(context), on_saved_(std::move(on_saved)) {}
 
   Task<> Load();
-  // A change of the members or of the learner is saved at once.
-  // Returns whether the record changes the members of a chunk that the archive already has.
-  bool Update(const ChunkRecord& record);
+  // `records` are the changes in assignment `version`. A change of a chunk's members or learner is
+  // saved at once, and a failed save is repeated.
+  void Update(uint64_t version, const std::vector<ChunkRecord>& records);
   // Returns null if there is none.
   const ChunkRecord* Find(ChunkId chunk) const;
   // `predicate` has the signature bool(ChunkId).
@@ -28,21 +33,26 @@ class RecordArchive {
     absl::erase_if(records_, [&](const auto& entry) { return predicate(entry.first); });
     if (records_.size() != old_count) ScheduleSave();
   }
-  // Completes once every update so far has been saved, or has failed to be.
-  Task<> Flush();
+
+  // The files have every change of members or learners through this assignment version.
+  uint64_t GetSavedVersion() const { return saved_version_; }
+  // Whether the files name `replica` as a learner.
+  bool IsSavedAsLearner(ReplicaId replica) const { return saved_learners_.contains(replica); }
 
  private:
   void ScheduleSave();
-  void SkipSaveDelay();
-  Task<> Save();
+  Task<> SaveUntilCurrent();
+  Task<Status> Save();
 
   NodeContext& context_;
+  Callback<> on_saved_;
   absl::btree_map<ChunkId, ChunkRecord> records_;
-  uint64_t changed_generation_ = 0;
-  uint64_t saved_generation_ = 0;
-  uint64_t urgent_generation_ = 0;
-  Condition flush_requested_;
-  Condition saved_;
+  absl::btree_set<ReplicaId> saved_learners_;
+  uint64_t urgent_version_ = 0;  // The last assignment version that must be saved at once.
+  uint64_t saved_version_ = 0;
+  bool has_unsaved_changes_ = false;
+  size_t next_file_index_ = 0;  // The other file is intact, if either is.
+  Condition urgent_change_;
   Task<> saver_;
 };
 

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "chunkserver/node/record_archive.h"
 #include "chunkserver/peer_messages.h"
 #include "simulation/faults/faults.h"
 
@@ -30,6 +31,17 @@ Node& FindPrimaryNode(FaultContext& context, const ChunkRecord& record) {
   return *context.cluster.FindNode(record.replicas.at(record.primary_index).node);
 }
 
+Task<> HoldRecordSaves(FaultContext& context, Node& node, Duration duration) {
+  spdlog::info("fault: holding the saves of chunk records on {}", node.GetName());
+  SimulatedDrive& drive = node.machine.GetDrive();
+  drive.SetFilter([](const DiskOperation& operation) {
+    return operation.file_name.starts_with(kRecordArchiveFileName);
+  });
+  co_await context.simulation.Sleep(duration);
+  drive.SetFilter(nullptr);
+  drive.ReleaseHeldOperations();
+}
+
 Task<> RestoreUntilDone(FaultContext& context, proto::RestoreRequest request) {
   spdlog::info("fault: restoring the metadata from a backup");
   Administrator& administrator = context.cluster.GetAdministrator();
@@ -53,6 +65,10 @@ Task<> InterruptPromotion(FaultContext& context) {
   context.workload.StartBurst();
   record = co_await WaitForLearnerPhase(context, LearnerPhase::kPromoting);
   Node& primary = FindPrimaryNode(context, record);
+  if (random.DrawBool(0.3)) {
+    Node& learner = *context.cluster.FindNode(record.replicas[kLearnerIndex].node);
+    context.StartFault(HoldRecordSaves(context, learner, context.DrawDuration()));
+  }
   if (random.DrawBool(0.7)) {
     // The controller cannot learn that the new members have started.
     co_await context.WaitForMessage(kSeal.id, 1);

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "chunkserver/node/record_archive.h"
 #include "controller/metadata_keys.h"
+#include "rpc/chunk_record.h"
 #include "rpc/routing_methods.h"
 #include "unit/control/test_cluster.h"
 
@@ -105,51 +107,131 @@ TEST_F(RestoreTest, StaleMembersDoNotServe) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
-TEST_F(RestoreTest, VerificationWaitsForALearnerWhosePromotionNoOldMemberReports) {
-  StartWithVolume(3, 3);
-  const proto::RestoreRequest backup = BackUp();
-  // A boot after the backup, so that the restored boot count does not expose the rollback.
-  for (TestNode& node : nodes_) {
-    node.machine->LosePower();
-    StartNode(node);
-  }
-  simulation_.RunFor(15s);
-  ASSERT_TRUE(WaitUntilHealthy());
-  std::map<const TestNode*, DriveSnapshot> snapshots;
-  for (TestNode& node : nodes_) snapshots[&node] = node.machine->GetDrive().TakeSnapshot();
-  // The backup that stays a member stops before it can receive the promoted membership.
-  TestNode* primary = nullptr;
-  etcds_.back().SetCommitObserver([&](const Transaction& commit) {
-    for (const auto& put : commit.puts) {
-      if (primary != nullptr || !put.key.starts_with(kChunkKeyPrefix)) continue;
-      const ChunkRecord record = DecodeChunkRecords(put.value)->front();
-      if (record.learner_phase != LearnerPhase::kPromoting) continue;
-      const size_t index =
-          record.replicas[record.primary_index].node == ComputeNodeId("node0") ? 0 : 2;
-      primary = &nodes_[index];
-      simulation_.Schedule(0s, [this, index] { nodes_[2 - index].machine->LosePower(); });
+// Membership changes that a rollback of one disk and a stale backup could hide together.
+class PromotionRestoreTest : public RestoreTest {
+ protected:
+  void SetUp() override { StartWithVolume(3, 3); }
+
+  void TakeBackupAndSnapshots() {
+    backup_ = BackUp();
+    // A boot after the backup, so that the restored boot count does not expose the rollback.
+    for (TestNode& node : nodes_) {
+      node.machine->LosePower();
+      StartNode(node);
     }
-  });
-  StartNode(AddNode("node1-next", nodes_[1].rack));
-  simulation_.RunFor(1s);
-  proto::DrainNodeRequest drain;
-  drain.set_name("node1");
-  ASSERT_TRUE(Call(kDrainNode, drain).ok());
+    simulation_.RunFor(15s);
+    ASSERT_TRUE(WaitUntilHealthy());
+    for (TestNode& node : nodes_) snapshots_[&node] = node.machine->GetDrive().TakeSnapshot();
+  }
+
+  void StartReplacingNode1() {
+    StartNode(AddNode("node1-next", nodes_[1].rack));
+    simulation_.RunFor(1s);
+    proto::DrainNodeRequest drain;
+    drain.set_name("node1");
+    ASSERT_TRUE(Call(kDrainNode, drain).ok());
+  }
+
+  // The backup that stays a member stops before it can receive the promoted membership.
+  void StopBackupAtPromotion(std::function<void()> on_promotion = [] {}) {
+    etcds_.back().SetCommitObserver([this, on_promotion](const Transaction& commit) {
+      for (const auto& put : commit.puts) {
+        if (primary_ != nullptr || !put.key.starts_with(kChunkKeyPrefix)) continue;
+        const ChunkRecord record = DecodeChunkRecords(put.value)->front();
+        if (record.learner_phase != LearnerPhase::kPromoting) continue;
+        const size_t index =
+            record.replicas[record.primary_index].node == ComputeNodeId("node0") ? 0 : 2;
+        primary_ = &nodes_[index];
+        simulation_.Schedule(0s, [this, index] { nodes_[2 - index].machine->LosePower(); });
+        on_promotion();
+      }
+    });
+  }
+
+  static void HoldRecordSaves(TestNode& node) {
+    node.machine->GetDrive().SetFilter([](const DiskOperation& operation) {
+      return operation.file_name.starts_with(kRecordArchiveFileName);
+    });
+  }
+
+  static void ReleaseRecordSaves(TestNode& node) {
+    node.machine->GetDrive().SetFilter(nullptr);
+    node.machine->GetDrive().ReleaseHeldOperations();
+  }
+
+  // The chunk must not serve from the first three nodes alone, which lack the last write.
+  void CheckRestoreAfterRollback(TestNode& rolled_back_node) {
+    ASSERT_TRUE(WriteToEachChunk("new").ok());
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    rolled_back_node.machine->GetDrive().RestoreSnapshot(snapshots_[&rolled_back_node]);
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup_).ok());
+    for (size_t index = 0; index < 3; ++index) StartNode(nodes_[index]);
+    simulation_.RunFor(30s);
+    EXPECT_EQ(DescribeFirstChunk().primary(), "");
+    for (size_t index = 3; index < nodes_.size(); ++index) StartNode(nodes_[index]);
+    ASSERT_TRUE(WaitUntilHealthy());
+    EXPECT_TRUE(EachChunkContains("new"));
+  }
+
+  proto::RestoreRequest backup_;
+  std::map<const TestNode*, DriveSnapshot> snapshots_;
+  TestNode* primary_ = nullptr;
+};
+
+TEST_F(PromotionRestoreTest, VerificationWaitsForALearnerWhosePromotionNoOldMemberReports) {
+  TakeBackupAndSnapshots();
+  StopBackupAtPromotion();
+  StartReplacingNode1();
   simulation_.RunFor(10s);
   ASSERT_THAT(ListReplicaNodes(), testing::ElementsAre("node0", "node1-next", "node2"));
-  ASSERT_TRUE(WriteToEachChunk("new").ok());
-  for (TestNode& node : nodes_) node.machine->LosePower();
-  primary->machine->GetDrive().RestoreSnapshot(snapshots[primary]);
+  CheckRestoreAfterRollback(*primary_);
+}
 
-  // Only node1-next has "new", and the record of its own promotion.
-  LoseEtcd();
-  ASSERT_TRUE(Restore(backup).ok());
-  for (size_t index = 0; index < 3; ++index) StartNode(nodes_[index]);
-  simulation_.RunFor(30s);
-  EXPECT_EQ(DescribeFirstChunk().primary(), "");
-  StartNode(GetNode("node1-next"));
-  ASSERT_TRUE(WaitUntilHealthy());
-  EXPECT_TRUE(EachChunkContains("new"));
+TEST_F(PromotionRestoreTest, PromotionWaitsUntilTheMembersThatStayHaveSavedTheLearner) {
+  simulation_.RunFor(2s);
+  HoldRecordSaves(nodes_[2]);
+  StartReplacingNode1();
+  simulation_.RunFor(10s);
+  EXPECT_THAT(ListReplicaNodes(), testing::Contains("node1"));
+  EXPECT_TRUE(WriteToEachChunk("meanwhile").ok());
+  ReleaseRecordSaves(nodes_[2]);
+  simulation_.RunFor(300ms);
+  EXPECT_THAT(ListReplicaNodes(), testing::ElementsAre("node0", "node1-next", "node2"));
+}
+
+TEST_F(PromotionRestoreTest, PromotedLearnerVotesOnlyAfterSavingItsPromotion) {
+  TakeBackupAndSnapshots();
+  StopBackupAtPromotion([this] { HoldRecordSaves(GetNode("node1-next")); });
+  StartReplacingNode1();
+  simulation_.RunFor(10s);
+  ASSERT_THAT(ListReplicaNodes(), testing::ElementsAre("node0", "node1-next", "node2"));
+  EXPECT_FALSE(WriteToEachChunk("early").ok());
+  ReleaseRecordSaves(GetNode("node1-next"));
+  CheckRestoreAfterRollback(*primary_);
+}
+
+TEST_F(PromotionRestoreTest, FullDiskOfAMemberThatStaysDoesNotStopAPromotion) {
+  simulation_.RunFor(2s);
+  SimulatedDrive& drive = nodes_[2].machine->GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+  StartReplacingNode1();
+  simulation_.RunFor(10s);
+  EXPECT_THAT(ListReplicaNodes(), testing::ElementsAre("node0", "node1-next", "node2"));
+}
+
+TEST_F(PromotionRestoreTest, VerificationWaitsForEveryNodeIfAMemberLacksItsReplica) {
+  for (const size_t index : {0, 1}) {
+    StartNode(AddNode(nodes_[index].name + "-next", nodes_[index].rack));
+  }
+  simulation_.RunFor(1s);
+  TakeBackupAndSnapshots();
+  // node0 keeps the backup's membership. node1 deletes its replica, and then its record.
+  nodes_[0].machine->LosePower();
+  ASSERT_TRUE(DrainNode("node0"));
+  ASSERT_TRUE(DrainNode("node1"));
+  simulation_.RunFor(15s);
+  CheckRestoreAfterRollback(nodes_[2]);
 }
 
 class RollbackRestoreTest : public RestoreTest {
