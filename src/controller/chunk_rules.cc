@@ -193,9 +193,9 @@ std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t i
   return std::nullopt;
 }
 
-std::optional<RepairNeed> FindRepairNeed(const ChunkState& chunk) {
+std::optional<RepairNeed> FindRepairNeed(const ChunkState& chunk, uint8_t first_index) {
   std::optional<RepairNeed> need;
-  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+  for (uint8_t index = first_index; index < kReplicaCount; ++index) {
     const std::optional<RepairUrgency> urgency = GetRepairUrgency(chunk, index);
     if (urgency && (!need || *urgency < need->urgency)) need = {index, *urgency};
   }

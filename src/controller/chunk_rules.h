@@ -56,6 +56,7 @@ int GetImpairment(const NodeState& node);
 
 std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t index);
 // Returns the member that most urgently needs to be replaced.
-std::optional<RepairNeed> FindRepairNeed(const ChunkState& chunk);
+// Members before `first_index` are skipped.
+std::optional<RepairNeed> FindRepairNeed(const ChunkState& chunk, uint8_t first_index = 0);
 
 }  // namespace cleat

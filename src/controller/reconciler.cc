@@ -61,6 +61,18 @@ bool CanPromoteLearner(const ChunkState& chunk) {
   return true;
 }
 
+// A member that no node can replace gives way to another whose repair is as urgent.
+std::pair<uint8_t, ReplacementTarget> SelectRepair(ClusterState& state, const ChunkState& chunk,
+                                                   RepairNeed need, int64_t max_cost) {
+  while (true) {
+    const ReplacementTarget target = SelectReplacement(state, chunk, need.index, max_cost);
+    if (target.node != nullptr || target.is_busy) return {need.index, target};
+    const std::optional<RepairNeed> next = FindRepairNeed(chunk, need.index + 1);
+    if (!next || next->urgency != need.urgency) return {need.index, target};
+    need = *next;
+  }
+}
+
 }  // namespace
 
 Reconciler::Reconciler(LeaderContext& context, RestoreVerifier& verifier)
@@ -251,7 +263,7 @@ void Reconciler::ScheduleRepairsFrom(NodeState& source, RepairUrgency urgency) {
     }
     if (need && need->urgency == urgency) {
       if (source.usage.outgoing_copy_cost + GetCopyCost(*chunk) > max_cost) return;
-      const ReplacementTarget target = SelectReplacement(state_, *chunk, need->index, max_cost);
+      const auto [index, target] = SelectRepair(state_, *chunk, *need, max_cost);
       if (target.is_busy) {
         ++busy_target_count;
         ++entry;
@@ -260,7 +272,7 @@ void Reconciler::ScheduleRepairsFrom(NodeState& source, RepairUrgency urgency) {
       if (target.node == nullptr) {
         Defer(*chunk);
       } else {
-        AddLearner(context_, *chunk, need->index, *target.node, false);
+        AddLearner(context_, *chunk, index, *target.node, false);
       }
     }
     entry = queue.erase(entry);
