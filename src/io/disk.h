@@ -52,15 +52,13 @@ struct DiskSpace {
   uint64_t available_bytes = 0;
 };
 
-// One flat directory. Creations, renames and removals are durable only after SyncDirectory.
+// One flat directory. Creations and removals are durable only after SyncDirectory.
 // Not thread-safe.
 class Disk {
  public:
   virtual ~Disk() = default;
 
   virtual Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) = 0;
-  // Atomically replaces any file named `to`.
-  virtual Task<Status> Rename(std::string from, std::string to) = 0;
   virtual Task<Status> Remove(std::string name) = 0;
   virtual Task<Status> SyncDirectory() = 0;
   // Regular files only, sorted. May block: for start-up.

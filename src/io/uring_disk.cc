@@ -44,9 +44,9 @@ class UringDisk final : public Disk {
                       (settings_.memory_backed ? 0 : O_DIRECT);
     const Promise<Result<std::shared_ptr<File>>> promise;
     Submit(
-        {name},
-        [flags](io_uring_sqe* entry, int fd, const Names& names) {
-          io_uring_prep_openat(entry, fd, names[0].c_str(), flags, 0600);
+        name,
+        [flags](io_uring_sqe* entry, int fd, const std::string& name) {
+          io_uring_prep_openat(entry, fd, name.c_str(), flags, 0600);
         },
         [promise, &loop = loop_, settings = settings_, path = GetPath(name)](int32_t result) {
           if (result >= 0)
@@ -57,25 +57,17 @@ class UringDisk final : public Disk {
     return promise.GetTask();
   }
 
-  Task<Status> Rename(std::string from, std::string to) override {
-    return StartOperation(fmt::format("rename {} to {}", GetPath(from), to), {from, to},
-                          [](io_uring_sqe* entry, int fd, const Names& names) {
-                            io_uring_prep_renameat(entry, fd, names[0].c_str(), fd,
-                                                   names[1].c_str(), 0);
-                          });
-  }
-
   Task<Status> Remove(std::string name) override {
-    return StartOperation("remove " + GetPath(name), {name},
-                          [](io_uring_sqe* entry, int fd, const Names& names) {
-                            io_uring_prep_unlinkat(entry, fd, names[0].c_str(), 0);
+    return StartOperation("remove " + GetPath(name), name,
+                          [](io_uring_sqe* entry, int fd, const std::string& name) {
+                            io_uring_prep_unlinkat(entry, fd, name.c_str(), 0);
                           });
   }
 
   Task<Status> SyncDirectory() override {
     return StartOperation(
         "sync directory " + path_.string(), {},
-        [](io_uring_sqe* entry, int fd, const Names&) { io_uring_prep_fsync(entry, fd, 0); });
+        [](io_uring_sqe* entry, int fd, const std::string&) { io_uring_prep_fsync(entry, fd, 0); });
   }
 
   Task<Result<std::vector<std::string>>> ListFiles() override {
@@ -102,23 +94,21 @@ class UringDisk final : public Disk {
   }
 
  private:
-  using Names = std::vector<std::string>;
-
   std::string GetPath(const std::string& name) const { return path_ / name; }
 
-  // Keeps `names` and the directory's descriptor alive until the operation completes.
+  // Keeps `name` and the directory's descriptor alive until the operation completes.
   template <typename Prepare>
-  void Submit(Names names, Prepare prepare, Callback<void(int32_t)> handler) {
-    auto owned_names = std::make_shared<const Names>(std::move(names));
-    loop_.Submit([&](io_uring_sqe* entry) { prepare(entry, fd_->get(), *owned_names); },
-                 [fd = fd_, owned_names, handler = std::move(handler)](
+  void Submit(std::string name, Prepare prepare, Callback<void(int32_t)> handler) {
+    auto owned_name = std::make_shared<const std::string>(std::move(name));
+    loop_.Submit([&](io_uring_sqe* entry) { prepare(entry, fd_->get(), *owned_name); },
+                 [fd = fd_, owned_name, handler = std::move(handler)](
                      int32_t result, uint32_t) mutable { handler(result); });
   }
 
   template <typename Prepare>
-  Task<Status> StartOperation(std::string description, Names names, Prepare prepare) {
+  Task<Status> StartOperation(std::string description, std::string name, Prepare prepare) {
     const Promise<Status> promise;
-    Submit(std::move(names), prepare, [promise, description = std::move(description)](int result) {
+    Submit(std::move(name), prepare, [promise, description = std::move(description)](int result) {
       promise.Set(result >= 0 ? Status() : Status::FromErrno(-result, description));
     });
     return promise.GetTask();

@@ -162,21 +162,19 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
           if (drive.DrawError(drive.options_.open_error_probability)) return MakeIoError("open");
           if (!drive.directory_.contains(name)) {
             if (mode == OpenMode::kExisting) return MakeNotFoundError(name);
-            drive.ChangeDirectory({.added_name = name, .file = std::make_shared<FileContents>()});
+            drive.ChangeDirectory({.name = name, .file = std::make_shared<FileContents>()});
           }
           return std::make_shared<SimulatedFile>(drive, loop, name, drive.directory_[name]);
         });
   }
 
-  Task<Status> Rename(std::string from, std::string to) override {
-    return drive_.Submit<Status>(loop_, nullptr, {.file_name = from}, [&drive = drive_, from, to] {
-      if (!drive.directory_.contains(from)) return MakeNotFoundError(from);
-      drive.ChangeDirectory({from, to, drive.directory_[from]});
+  Task<Status> Remove(std::string name) override {
+    return drive_.Submit<Status>(loop_, nullptr, {.file_name = name}, [&drive = drive_, name] {
+      if (!drive.directory_.contains(name)) return MakeNotFoundError(name);
+      drive.ChangeDirectory({.name = name});
       return Status();
     });
   }
-
-  Task<Status> Remove(std::string name) override { return Rename(std::move(name), ""); }
 
   Task<Status> SyncDirectory() override {
     return drive_.Submit<Status>(
@@ -205,8 +203,8 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
 };
 
 void SimulatedDrive::DirectoryChange::ApplyTo(Directory& directory) const {
-  directory.erase(removed_name);
-  if (!added_name.empty()) directory[added_name] = file;
+  directory.erase(name);
+  if (file) directory[name] = file;
 }
 
 SimulatedDrive::SimulatedDrive(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -248,7 +246,7 @@ size_t SimulatedDrive::DeleteFiles(std::string_view name_suffix) {
   size_t file_count = 0;
   for (const std::string& name : ListFileNames()) {
     if (!name.ends_with(name_suffix)) continue;
-    ChangeDirectory({.removed_name = name});
+    ChangeDirectory({.name = name});
     ++file_count;
   }
   SyncDirectoryChanges(directory_changes_.size());

@@ -93,10 +93,9 @@ class SimulatedDrive {
   using FilePointer = std::shared_ptr<FileContents>;
   using Directory = std::map<std::string, FilePointer>;
 
-  // Removes `removed_name`, then links `file` as `added_name`. Either name may be empty.
+  // Links `file` as `name`, or removes `name` if `file` is null.
   struct DirectoryChange {
-    std::string removed_name;
-    std::string added_name;
+    std::string name;
     FilePointer file;
 
     void ApplyTo(Directory& directory) const;

@@ -36,13 +36,6 @@ class DiskMonitor::TrackedDisk final : public Disk {
     return disk_.Open(std::move(name), OpenMode::kExisting);
   }
 
-  Task<Status> Rename(std::string from, std::string to) override {
-    registry_.Erase(from);
-    CLEAT_CO_RETURN_IF_ERROR(co_await disk_.Rename(from, to));
-    registry_.Insert(to);
-    co_return Status();
-  }
-
   Task<Status> Remove(std::string name) override {
     registry_.Erase(name);
     return disk_.Remove(std::move(name));

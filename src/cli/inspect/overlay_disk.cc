@@ -110,12 +110,6 @@ class OverlayDisk final : public Disk {
     return CompleteLater(clock_, status.ok() ? FileResult(files_[name]) : FileResult(status));
   }
 
-  Task<Status> Rename(std::string from, std::string to) override {
-    const Status status = CheckExists(from);
-    if (status.ok()) files_[to] = std::move(files_.extract(from).mapped());
-    return CompleteLater(clock_, status);
-  }
-
   Task<Status> Remove(std::string name) override {
     const Status status = CheckExists(name);
     files_.erase(name);

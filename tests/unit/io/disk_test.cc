@@ -118,17 +118,18 @@ TEST_P(DiskTest, DirectoryOperations) {
             fs::perms::owner_read | fs::perms::owner_write);
   fs::create_directory(directory_.GetPath("a/b/subdirectory"));
   std::ofstream(directory_.GetPath("a/b/another")) << "abc";
-  EXPECT_THAT(Run([&] { return disk_->Rename("file", "renamed"); }), IsOk());
+  EXPECT_THAT(Run([&] { return disk_->Remove("file"); }), IsOk());
   EXPECT_THAT(Run([&] { return disk_->Open("file", OpenMode::kExisting); }),
               HasError(StatusCode::kNotFound, "a/b/file"));
-  EXPECT_THAT(*Run([&] { return disk_->ListFiles(); }), ElementsAre("another", "renamed"));
+  EXPECT_THAT(*Run([&] { return disk_->ListFiles(); }), ElementsAre("another"));
   EXPECT_THAT(Run([&] { return disk_->Remove("another"); }), IsOk());
   EXPECT_THAT(Run([&] { return disk_->Remove("another"); }),
               HasError(StatusCode::kNotFound, "another"));
   EXPECT_THAT(Run([&] { return disk_->SyncDirectory(); }), IsOk());
   thread_->RunAndWait([&] {
     EXPECT_EQ(disk_->GetSpace()->total_bytes, fs::space(GetParam()).capacity);
-    EXPECT_THAT(thread_->OpenDisk(directory_.GetPath("a/b/renamed")),
+    std::ofstream(directory_.GetPath("a/b/regular")) << "abc";
+    EXPECT_THAT(thread_->OpenDisk(directory_.GetPath("a/b/regular")),
                 HasError(StatusCode::kIoError, "Not a directory"));
   });
 }

@@ -66,16 +66,15 @@ TEST(SimulatedDriveTest, SyncCoversOnlyWritesThatCompletedBeforeIt) {
   EXPECT_EQ(observed, (std::set{'a', 'b'}));
 }
 
-TEST(SimulatedDriveTest, UnsyncedRenameMayBeLost) {
+TEST(SimulatedDriveTest, UnsyncedRemovalMayBeLost) {
   std::set<std::vector<std::string>> outcomes;
   for (uint64_t seed = 0; seed < 30; ++seed) {
     DriveFixture fixture(seed);
-    ASSERT_TRUE(
-        fixture.simulation.RunUntilDone(fixture.process->GetDisk().Rename("file", "new")).ok());
+    ASSERT_TRUE(fixture.simulation.RunUntilDone(fixture.process->GetDisk().Remove("file")).ok());
     fixture.machine.LosePower();
     outcomes.insert(fixture.machine.GetDrive().ListFileNames());
   }
-  EXPECT_EQ(outcomes, (std::set<std::vector<std::string>>{{"file"}, {"new"}}));
+  EXPECT_EQ(outcomes, (std::set<std::vector<std::string>>{{"file"}, {}}));
 }
 
 TEST(SimulatedDriveTest, ReadSeesSectorsOfHeldWrite) {
