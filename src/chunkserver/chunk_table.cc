@@ -7,6 +7,11 @@
 #include "base/test_hooks.h"
 
 namespace cleat {
+namespace {
+
+constexpr Duration kFileCheckInterval = 1s;
+
+}  // namespace
 
 Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
   if (update.version < applied_version_) {
@@ -92,12 +97,23 @@ ShardMetrics ChunkTable::CollectMetrics() const {
   return metrics;
 }
 
-void ChunkTable::Stop() {
+void ChunkTable::HandleDiskFailure(const Status& status) {
   is_stopped_ = true;
   for (auto& [id, entry] : entries_) {
     entry.creation = {};
     Deactivate(entry);
   }
+  context_.events.on_disk_failure(status);
+}
+
+// The next report lists a replica with a damaged image as lost.
+Task<> ChunkTable::RunFileChecks() {
+  Status status;
+  while (status.ok()) {
+    co_await Sleep(context_.runtime.clock, kFileCheckInterval);
+    status = co_await context_.store.CheckFiles();
+  }
+  HandleDiskFailure(status);
 }
 
 Chunk* ChunkTable::FindChunk(ChunkId id) const {

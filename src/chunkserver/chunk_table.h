@@ -16,14 +16,15 @@ class ChunkTable {
   explicit ChunkTable(ShardContext& context)
       : context_(context),
         applied_version_(context.store.GetAssignmentVersion()),
-        durable_version_(applied_version_) {}
+        durable_version_(applied_version_),
+        file_checks_(RunFileChecks()) {}
 
   // See ShardControl.
   Status ApplyAssignment(AssignmentUpdate update);
   ShardReport BuildReport();
   ShardMetrics CollectMetrics() const;
-  // After a disk failure: answers nothing more.
-  void Stop();
+  // Reports the failure, and answers nothing more.
+  void HandleDiskFailure(const Status& status);
 
   // Returns null unless the chunk has an assigned, usable replica here.
   Chunk* FindChunk(ChunkId id) const;
@@ -38,6 +39,7 @@ class ChunkTable {
     Task<> creation;
   };
 
+  Task<> RunFileChecks();
   // Returns whether it began to create a replica.
   bool Assign(ChunkAssignment assignment);
   void Unassign(ChunkId id);
@@ -58,6 +60,7 @@ class ChunkTable {
   absl::flat_hash_map<ChunkId, Chunk*> active_chunks_;
   std::map<ChunkId, Entry> entries_;
   TaskGroup version_writes_;
+  Task<> file_checks_;
 };
 
 }  // namespace cleat

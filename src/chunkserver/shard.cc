@@ -61,10 +61,7 @@ class Shard final : public ShardControl {
     ServePeers();
     store.SetFailureHandler([this](const Status& status) {
       // Not inline: one of the chunks' tasks may have called the store.
-      failure_timer_.Start({}, [this, status] {
-        chunks_.Stop();
-        context_.events.on_disk_failure(status);
-      });
+      failure_timer_.Start({}, [this, status] { chunks_.HandleDiskFailure(status); });
     });
   }
 

@@ -58,6 +58,7 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
+  // Fails with kUnavailable for lack of descriptors or memory.
   virtual Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) = 0;
   virtual Task<Status> Remove(std::string name) = 0;
   virtual Task<Status> SyncDirectory() = 0;

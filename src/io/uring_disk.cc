@@ -51,8 +51,10 @@ class UringDisk final : public Disk {
         [promise, &loop = loop_, settings = settings_, path = GetPath(name)](int32_t result) {
           if (result >= 0)
             return promise.Set(MakeUringFile(loop, settings, UniqueFd(result), path));
-          promise.Set(Status::FromErrno(
-              -result, "open " + path + (result == -EINVAL ? " with O_DIRECT" : "")));
+          const Status error = Status::FromErrno(
+              -result, "open " + path + (result == -EINVAL ? " with O_DIRECT" : ""));
+          const bool lacks_resources = result == -EMFILE || result == -ENFILE || result == -ENOMEM;
+          promise.Set(lacks_resources ? Status(StatusCode::kUnavailable, "{}", error) : error);
         });
     return promise.GetTask();
   }

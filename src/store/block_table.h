@@ -29,6 +29,11 @@ constexpr uint64_t GetFileOffset(uint64_t offset, BlockState slot) {
   return kTableBytes + (slot == BlockState::kAlternateSlot ? kChunkBytes : 0) + offset;
 }
 
+// The last block follows the slots and is never written, so no write restores the size of a
+// truncated file.
+inline constexpr uint64_t kImageFileBytes =
+    GetFileOffset(kChunkBytes, BlockState::kAlternateSlot) + kBlockBytes;
+
 // One page of the table. Each sector has its own checksum, so a torn write leaves every block's
 // entry wholly old or wholly new. Methods take offsets in the chunk, within the page's span.
 class TablePage {

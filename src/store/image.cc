@@ -6,12 +6,14 @@
 #include <cstring>
 
 #include "base/crc32c.h"
+#include "base/test_hooks.h"
 #include "store/log_format.h"
 
 namespace cleat {
 namespace {
 
 constexpr size_t kMaxOpenFiles = 512;
+constexpr Duration kOpenFailureTimeout = 3s;
 constexpr size_t kMinCachedPages = 4;
 constexpr size_t kMaxPinnedPages = 2 * kTablePageCount;
 
@@ -52,15 +54,44 @@ bool Image::IsMapped(uint64_t page_index) const {
   return page_index / 64 < words.size() && (words[page_index / 64] >> page_index % 64 & 1) != 0;
 }
 
+Task<Result<std::shared_ptr<File>>> Image::OpenExistingFile() {
+  auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
+  // A lack of descriptors (kUnavailable) is no damage, and DiskMonitor handles a deleted file.
+  const StatusCode code = file.status().code();
+  if (code != StatusCode::kIoError && code != StatusCode::kPermissionDenied) {
+    first_open_failure_time_.reset();
+  } else if (!first_open_failure_time_) {
+    first_open_failure_time_ = context_.clock.Now();
+  }
+  co_return file;
+}
+
 Task<Result<std::shared_ptr<File>>> Image::OpenFile(OpenMode mode) {
   if (std::shared_ptr<File> cached = context_.files.Find(id_)) co_return cached;
-  auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
+  auto file = co_await OpenExistingFile();
   if (file.status().code() == StatusCode::kNotFound && mode == OpenMode::kCreate) {
     is_directory_synced_ = false;
     file = co_await context_.disk.Open(file_name_, mode);
   }
   if (file.ok()) context_.files.Insert(id_, *file);
   co_return file;
+}
+
+Task<Status> Image::CheckFile() {
+  if (!HasContents()) co_return Status();
+  Result<std::shared_ptr<File>> file = context_.files.Find(id_);
+  if (!*file) file = co_await OpenExistingFile();
+  if (!file.ok()) {
+    const Instant now = context_.clock.Now();
+    if (now - first_open_failure_time_.value_or(now) < kOpenFailureTimeout) co_return Status();
+    CLEAT_COVER("store_could_not_open_image");
+    co_return file.status();
+  }
+  const Result<uint64_t> file_bytes = co_await (*file)->GetSize();
+  if (!file_bytes.ok() || *file_bytes >= kImageFileBytes) co_return Status();
+  CLEAT_COVER("store_found_truncated_image");
+  co_return Status(StatusCode::kCorruptData, "{} was truncated to {} of its {} bytes", file_name_,
+                   *file_bytes, kImageFileBytes);
 }
 
 Task<Status> Image::RemoveFile() {

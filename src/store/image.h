@@ -76,6 +76,10 @@ class Image {
   // Returns whether the block at `offset` has a table page, and makes the next access to that page
   // read it from disk.
   bool EvictTablePage(uint64_t offset);
+  // Fails if the file is needed, and is truncated or persistently cannot be opened. The Task may be
+  // dropped.
+  Task<Status> CheckFile();
+
   // No read or update is in progress.
   Task<Status> RemoveFile();
 
@@ -83,6 +87,8 @@ class Image {
   friend class ImageUpdate;
 
   bool IsMapped(uint64_t page_index) const;
+  // Bypasses the cache of open files.
+  Task<Result<std::shared_ptr<File>>> OpenExistingFile();
   Task<Result<std::shared_ptr<File>>> OpenFile(OpenMode mode);
   // A missing file reads as zeros, which fail their checksums.
   Task<Result<Buffer>> ReadFile(ByteRange file_range);
@@ -98,6 +104,7 @@ class Image {
   // The file may hold unsynced changes, which `summary_` does not count.
   bool was_interrupted_;
   bool is_directory_synced_ = true;
+  std::optional<Instant> first_open_failure_time_;  // Since the last successful open.
 };
 
 }  // namespace cleat

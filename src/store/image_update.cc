@@ -70,8 +70,8 @@ Task<Status> ImageUpdate::Begin() {
   file_ = *std::move(file);
   if (!image_.HasContents()) {
     // Gives the file its final size, because ext4 serializes direct writes that extend a file.
-    const uint64_t end_offset = GetFileOffset(kChunkBytes, BlockState::kAlternateSlot);
-    CLEAT_CO_RETURN_IF_ERROR(co_await file_->Allocate({end_offset, kBlockBytes}));
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await file_->Allocate({kImageFileBytes - kBlockBytes, kBlockBytes}));
   }
   if (!image_.was_interrupted_) co_return Status();
   // A slot that the table no longer refers to may be overwritten only once that is durable.

@@ -1,5 +1,7 @@
 #include "store/local_replica.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -54,6 +56,14 @@ Status LocalReplica::FinishRecovery(bool has_image_file) {
   }
   RefreshState();
   return {};
+}
+
+Task<> LocalReplica::CheckImageFile() {
+  if (state_.is_damaged) co_return;
+  const Status status = co_await image_.CheckFile();
+  if (status.ok() || is_deleted_) co_return;
+  spdlog::error("the image of chunk {} is unusable: {}", durable_.chunk, status);
+  state_.is_damaged = true;
 }
 
 Status LocalReplica::CheckUsable() const {

@@ -43,6 +43,8 @@ class LocalReplica final : public StoredReplica,
   const std::string& GetFileName() const { return image_.GetFileName(); }
   Task<Status> SetIdentity(ReplicaId replica_id, Epoch sealed_epoch);
   Task<Status> Delete();
+  // Sets ReplicaState::is_damaged if Image::CheckFile fails.
+  Task<> CheckImageFile();
   void WakeWaiters() { changed_.NotifyAll(); }
 
   // ---- StoredReplica

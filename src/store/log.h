@@ -89,6 +89,8 @@ class Log {
   // released before the call. The Task must be awaited.
   Task<Result<Buffer>> ReadPayload(const LogEntry& entry, ByteRange range);
 
+  Task<Status> CheckFileSize() { return file_.CheckSize(); }
+
   // Takes the log out of service. Only the first cause is kept.
   void Fail(const Status& cause);
   const Status& GetFailure() const { return failure_; }

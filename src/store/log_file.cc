@@ -22,15 +22,21 @@ Task<Status> WriteZeros(File& file, uint64_t file_bytes) {
   co_return co_await file.Sync();
 }
 
+Status CheckFileBytes(const Superblock& superblock, uint64_t file_bytes) {
+  const uint64_t expected_bytes = superblock.log_bytes + superblock.guard_bytes;
+  if (file_bytes == expected_bytes) return {};
+  return {StatusCode::kCorruptData, "the log has {} bytes and was formatted with {}", file_bytes,
+          expected_bytes};
+}
+
 Status ValidateSuperblock(const Superblock& superblock, uint32_t shard_index, uint64_t file_bytes) {
   if (superblock.shard_index != shard_index) {
     return {StatusCode::kCorruptData, "the log belongs to shard {}", superblock.shard_index};
   }
-  if (superblock.log_bytes != file_bytes) {
-    return {StatusCode::kCorruptData, "the log has {} bytes and was formatted with {}", file_bytes,
-            superblock.log_bytes};
-  }
-  const bool is_consistent = file_bytes >= kMinLogBytes && file_bytes % kBlockBytes == 0 &&
+  CLEAT_RETURN_IF_ERROR(CheckFileBytes(superblock, file_bytes));
+  const bool is_consistent = superblock.log_bytes >= kMinLogBytes &&
+                             superblock.log_bytes <= file_bytes &&
+                             superblock.log_bytes % kBlockBytes == 0 &&
                              superblock.generation < std::numeric_limits<uint32_t>::max() &&
                              superblock.tail_position % kBlockBytes == 0 &&
                              superblock.tail_position <= superblock.durable_position &&
@@ -56,9 +62,10 @@ Task<Status> LogFile::Format(Disk& disk, uint32_t shard_index, uint64_t log_byte
   const Status removal = co_await disk.Remove(name);
   if (!removal.ok() && removal.code() != StatusCode::kNotFound) co_return removal;
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.Open(name, OpenMode::kCreate));
-  CLEAT_CO_RETURN_IF_ERROR(co_await file->Allocate({0, log_bytes}));
+  CLEAT_CO_RETURN_IF_ERROR(co_await file->Allocate({0, log_bytes + kBlockBytes}));
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteZeros(*file, log_bytes));
-  LogFile log_file(file, {.shard_index = shard_index, .log_bytes = log_bytes});
+  LogFile log_file(
+      file, {.shard_index = shard_index, .log_bytes = log_bytes, .guard_bytes = kBlockBytes});
   CLEAT_CO_RETURN_IF_ERROR(co_await log_file.WriteSuperblock(log_file.superblock_));
   co_return co_await disk.SyncDirectory();
 }
@@ -75,6 +82,11 @@ Task<Result<LogFile>> LogFile::Open(Disk& disk, uint32_t shard_index) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Superblock superblock, DecodeSuperblock(bytes.view()));
   CLEAT_CO_RETURN_IF_ERROR(ValidateSuperblock(superblock, shard_index, file_bytes));
   co_return LogFile(file, superblock);
+}
+
+Task<Status> LogFile::CheckSize() {
+  CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t file_bytes, co_await file_->GetSize());
+  co_return CheckFileBytes(superblock_, file_bytes);
 }
 
 Task<Status> LogFile::WriteSuperblock(Superblock superblock) {

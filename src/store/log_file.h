@@ -23,6 +23,8 @@ class LogFile {
   const Superblock& GetSuperblock() const { return superblock_; }
   uint64_t GetCapacity() const { return superblock_.log_bytes - kSuperblockBytes; }
 
+  // Fails with kCorruptData if another process has resized the file.
+  Task<Status> CheckSize();
   // One at a time. GetSuperblock changes once the write is durable.
   Task<Status> WriteSuperblock(Superblock superblock);
   // Durable on completion.

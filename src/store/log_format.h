@@ -23,12 +23,14 @@ Buffer AllocateZeros(size_t size);
 // Stored twice at the start of the log file. It fits one sector, so each copy changes atomically.
 struct Superblock {
   uint64_t shard_index = 0;
-  uint64_t log_bytes = 0;            // Size of the file.
+  uint64_t log_bytes = 0;            // Size of the superblocks and the ring.
   uint64_t write_count = 0;          // The copy with the higher count is the newer one.
   uint64_t generation = 0;           // Rises with every recovery.
   uint64_t generation_position = 0;  // Blocks from here on are valid only in `generation`.
   uint64_t tail_position = 0;        // Recovery starts here.
   uint64_t durable_position = 0;     // Every batch below was durable.
+  // Follow the ring and are never written, so no write restores the size of a truncated file.
+  uint64_t guard_bytes = 0;
 };
 
 inline constexpr uint64_t kSuperblockBytes = 2 * kBlockBytes;

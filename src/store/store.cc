@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kSpaceSampleLifetime = 100ms;
 // Between the 150 bytes of an empty replica and the 800 of a full one.
 constexpr uint64_t kTypicalSnapshotBytes = 512;
+constexpr size_t kFileChecksPerRotation = 10;
+constexpr size_t kMinImagesPerCheck = 8;
 constexpr std::string_view kImageSuffix = ".image";
 
 // What the log's entries say, once superseded ones are dropped.
@@ -56,6 +58,7 @@ class LocalStore final : public Store {
   bool HasReserveFor(uint64_t payload_bytes) const override;
   bool IsLowOnSpace() const override;
   StoreStats GetStats() const override;
+  Task<Status> CheckFiles() override;
   void SetFailureHandler(Callback<void(const Status&)> handler) override;
 
  private:
@@ -74,6 +77,7 @@ class LocalStore final : public Store {
   ReplicaContext context_;
   absl::btree_map<ChunkId, std::shared_ptr<LocalReplica>> replicas_;
   uint64_t last_image_id_;
+  ChunkId last_checked_chunk_;
   uint64_t assignment_version_ = 0;
   uint64_t next_assignment_version_ = 0;        // Possibly not durable yet.
   std::shared_ptr<LogEntry> assignment_entry_;  // The last one appended.
@@ -271,6 +275,23 @@ StoreStats LocalStore::GetStats() const {
           .image_bytes_written = images_.written_bytes,
           .cached_table_bytes = images_.pages.GetEntryCount() * kBlockBytes,
           .max_payload_bytes = log_.GetLimits().max_payload_bytes};
+}
+
+Task<Status> LocalStore::CheckFiles() {
+  if (const Status status = co_await log_.CheckFileSize();
+      status.code() == StatusCode::kCorruptData) {
+    CLEAT_COVER("store_found_truncated_log");
+    co_return status.WithContext(GetLogFileName(options_.shard_index));
+  }
+  const size_t max_count =
+      std::max(kMinImagesPerCheck, replicas_.size() / kFileChecksPerRotation + 1);
+  for (size_t count = 0; count < std::min(max_count, replicas_.size()); ++count) {
+    const auto next = replicas_.upper_bound(last_checked_chunk_);
+    const auto [chunk, replica] = next == replicas_.end() ? *replicas_.begin() : *next;
+    last_checked_chunk_ = chunk;
+    co_await replica->CheckImageFile();
+  }
+  co_return Status();
 }
 
 void LocalStore::SetFailureHandler(Callback<void(const Status&)> handler) {

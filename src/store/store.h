@@ -74,6 +74,12 @@ class Store {
   virtual bool IsLowOnSpace() const = 0;
   virtual StoreStats GetStats() const = 0;
 
+  // Looks for damage that no read or write reveals, in the log file and in a tenth of the images;
+  // successive calls rotate through them. An image that is truncated or cannot be opened sets its
+  // replica's `is_damaged`. Fails with kCorruptData if the log was resized: the store would not
+  // open again. Drop the Task before the store is destroyed.
+  virtual Task<Status> CheckFiles() = 0;
+
   // `handler` runs once, when a write or a sync has failed. The store is then out of service.
   virtual void SetFailureHandler(Callback<void(const Status&)> handler) = 0;
 };

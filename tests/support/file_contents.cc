@@ -74,6 +74,15 @@ void FileContents::PunchHole(ByteRange range) {
   }
 }
 
+void FileContents::Truncate(uint64_t size_bytes) {
+  const uint64_t last_index = size_bytes / kBlockBytes;
+  std::string last_block(kBlockBytes, '\0');
+  GetBlock(last_index).data.view().copy(last_block.data(), size_bytes % kBlockBytes);
+  SyncChanges(change_count_);
+  SetDurableSize(size_bytes);
+  if (size_bytes % kBlockBytes != 0) StoreBlock(last_index, FileBlock::CopyFrom(last_block.data()));
+}
+
 void FileContents::SyncChanges(uint64_t change_count) {
   for (auto entry = unsynced_blocks_.begin(); entry != unsynced_blocks_.end();) {
     auto& history = entry->second;
@@ -99,14 +108,14 @@ void FileContents::TearUnsyncedChanges(Random& random) {
   }
   const bool keeps_extension = !unsynced_sizes_.empty() && random.DrawBool(0.7);
   const uint64_t size_bytes = keeps_extension ? random.DrawElement(unsynced_sizes_).size_bytes : 0;
-  Truncate(std::max(size_bytes, durable_size_bytes_));
+  SetDurableSize(std::max(size_bytes, durable_size_bytes_));
 }
 
 void FileContents::DropUnsyncedChanges() {
   for (const auto& [index, history] : std::exchange(unsynced_blocks_, {})) {
     StoreBlock(index, history.front().previous);
   }
-  Truncate(durable_size_bytes_);
+  SetDurableSize(durable_size_bytes_);
 }
 
 void FileContents::StoreBlock(uint64_t index, FileBlock block) {
@@ -117,7 +126,7 @@ void FileContents::StoreBlock(uint64_t index, FileBlock block) {
   }
 }
 
-void FileContents::Truncate(uint64_t size_bytes) {
+void FileContents::SetDurableSize(uint64_t size_bytes) {
   size_bytes_ = durable_size_bytes_ = size_bytes;
   unsynced_sizes_.clear();
   blocks_.erase(blocks_.lower_bound(size_bytes / kBlockBytes), blocks_.end());

@@ -37,6 +37,8 @@ class FileContents {
   void SetBlock(uint64_t index, FileBlock block, bool durable);
   void Extend(uint64_t size_bytes, bool durable);
   void PunchHole(ByteRange range);
+  // Shrinks the file, and makes all of it durable.
+  void Truncate(uint64_t size_bytes);
 
   // A sync covers the changes up to the count that was read when it started.
   uint64_t GetChangeCount() const { return change_count_; }
@@ -57,7 +59,7 @@ class FileContents {
   };
 
   void StoreBlock(uint64_t index, FileBlock block);
-  void Truncate(uint64_t size_bytes);
+  void SetDurableSize(uint64_t size_bytes);
 
   absl::btree_map<uint64_t, Buffer> blocks_;
   absl::btree_map<uint64_t, absl::InlinedVector<Undo, 1>> unsynced_blocks_;  // Oldest first.

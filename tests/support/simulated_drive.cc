@@ -137,7 +137,7 @@ class SimulatedDrive::SimulatedFile final : public File {
   }
 
   Task<Result<uint64_t>> GetSize() override {
-    return drive_.Submit<Result<uint64_t>>(loop_, file_, {.file_name = name_},
+    return drive_.Submit<Result<uint64_t>>(loop_, file_, {DiskOperationType::kGetSize, name_},
                                            [&file = *file_] { return file.GetSize(); });
   }
 

@@ -32,6 +32,7 @@ enum class DiskOperationType : uint8_t {
   kPunchHole,
   kDirectory,
   kOpenExisting,
+  kGetSize,
 };
 
 struct DiskOperation {

@@ -42,7 +42,7 @@ class RunningChunkserver final : public Chunkserver {
           context_.runtime,
           ChunkserverThread{thread.runtime, &disk_monitor_.TrackDisk(*thread.disk)}, store_options,
           ShardEvents{[this] { heartbeats_->RequestHeartbeat(); },
-                      [this](const Status& status) { HandleDiskFailure(status); }});
+                      [this](const Status& status) { HandleDiskFault(status); }});
     }
     heartbeats_.emplace(context_);
     runner_ = Run();
@@ -51,6 +51,7 @@ class RunningChunkserver final : public Chunkserver {
   Task<> Stop(Duration handover_timeout) override {
     metrics_.Stop();
     disk_checks_ = {};
+    exit_ = {};
     Clock& clock = context_.runtime.clock;
     const bool is_serving = context_.applied_version != 0 && runner_.IsRunning();
     if (is_serving) {
@@ -85,12 +86,18 @@ class RunningChunkserver final : public Chunkserver {
     ReportFatalError(status);
   }
 
-  Task<> MonitorDisk() {
-    const Status status = co_await disk_monitor_.WaitForFailure();
+  Task<> MonitorDisk() { HandleDiskFault(co_await disk_monitor_.WaitForFailure()); }
+
+  void HandleDiskFault(const Status& status) {
     HandleDiskFailure(status);
-    if (status.code() != StatusCode::kNotFound) co_return;
-    // The disk itself works. The next process rebuilds what is missing, and keeps the rest.
-    CLEAT_COVER("deleted_file_detected");
+    const bool has_lost_file =
+        status.code() == StatusCode::kNotFound || status.code() == StatusCode::kCorruptData;
+    if (has_lost_file && !exit_.IsRunning()) exit_ = ExitAfterFileLoss(status);
+  }
+
+  // The disk itself works. The next process rebuilds what is missing, and keeps the rest.
+  Task<> ExitAfterFileLoss(Status status) {
+    CLEAT_COVER("lost_file_detected");
     if (failure_handler_.IsRunning()) {
       co_await WaitWithTimeout(context_.runtime.clock, failure_handler_, kFinalHeartbeatTimeout);
     }
@@ -131,6 +138,7 @@ class RunningChunkserver final : public Chunkserver {
   Task<> runner_;
   Task<> failure_handler_;
   Task<> disk_checks_;
+  Task<> exit_;
 };
 
 }  // namespace

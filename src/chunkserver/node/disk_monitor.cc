@@ -117,6 +117,10 @@ Task<Status> DiskMonitor::CheckIdentityFile() {
   if (file.status().code() == StatusCode::kNotFound) co_return MakeDeletionError(kIdentityFileName);
   // Any other error may be a lack of descriptors, which is no fault of the disk.
   if (!file.ok()) co_return Status();
+  if (const Result<uint64_t> size = co_await (*file)->GetSize(); size.ok() && *size < kBlockBytes) {
+    co_return Status(StatusCode::kCorruptData, "file \"{}\" was truncated to {} bytes",
+                     kIdentityFileName, *size);
+  }
   const Result<Buffer> block = co_await (*file)->Read({0, kBlockBytes});
   read_failure_count_ = block.ok() ? 0 : read_failure_count_ + 1;
   if (read_failure_count_ < kMaxReadFailures) co_return Status();

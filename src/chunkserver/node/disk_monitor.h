@@ -26,8 +26,8 @@ class DiskMonitor {
   Disk& TrackDisk(Disk& disk);
   // Call once, before any store is opened.
   Task<Status> TrackExistingFiles();
-  // Call after the identity file is written. Completes with kNotFound if a file was deleted, and
-  // with kIoError if the disk is unreadable.
+  // Call after the identity file is written. Completes with kNotFound if a file was deleted, with
+  // kCorruptData if the identity file was truncated, and with kIoError if the disk is unreadable.
   Task<Status> WaitForFailure();
 
  private:

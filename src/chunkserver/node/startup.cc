@@ -7,6 +7,7 @@
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/record_archive.h"
 #include "rpc/heartbeat_methods.h"
+#include "store/log_file.h"
 
 namespace cleat {
 namespace {
@@ -64,14 +65,15 @@ class Startup {
     const Result<std::string> contents =
         co_await ReadCheckedFile(context_.disk, std::string(kIdentityFileName));
     if (contents.ok() && identity_.ParseFromString(*contents)) co_return CheckIdentity();
-    if (contents.status().code() == StatusCode::kNotFound) {
-      CLEAT_CO_RETURN_IF_ERROR(co_await CheckDirectoryIsEmpty());
-    } else if (contents.ok() || contents.status().code() == StatusCode::kCorruptData) {
+    const Status status = contents.status().code() == StatusCode::kNotFound
+                              ? co_await CheckDirectoryIsEmpty()
+                              : contents.status();
+    if (contents.ok() || status.code() == StatusCode::kCorruptData) {
       // Nothing then shows whose data the stores hold.
       spdlog::error("the identity file is damaged");
       damaged_shards_ = ListShards();
     } else {
-      co_return contents.status();
+      CLEAT_CO_RETURN_IF_ERROR(status);
     }
     identity_.Clear();
     identity_.set_node_name(context_.options.name);
@@ -95,6 +97,11 @@ class Startup {
 
   Task<Status> CheckDirectoryIsEmpty() {
     CLEAT_CO_ASSIGN_OR_RETURN(const auto names, co_await context_.disk.ListFiles());
+    // The identity is durable before any log is created.
+    if (std::ranges::binary_search(names, kIdentityFileName) &&
+        std::ranges::binary_search(names, GetLogFileName(0))) {
+      co_return Status(StatusCode::kCorruptData, "the identity file was truncated");
+    }
     for (const std::string& name : names) {
       if (name == kLockFileName || name == kIdentityFileName) continue;
       // The previous process may have saved it after the directory was wiped.

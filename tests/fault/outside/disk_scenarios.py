@@ -106,6 +106,38 @@ def corrupt_disk(nemesis: Nemesis) -> None:
     verify_until_repaired(nemesis)
 
 
+@register_scenario()
+def truncate_images(nemesis: Nemesis) -> None:
+    """Of a primary, so that reads meet the damage. It must replace them without a verification."""
+    name = nemesis.pick_chunk().primary
+    nemesis.count_fault("truncate_images", name)
+    with nemesis.stop_or_pause_nodes(name):
+        paths = sorted(nemesis.cluster.get_data_directory(name).glob("*.image"))
+        for path in paths:
+            disks.truncate_file(path, nemesis.random)
+    crash_during_repair(nemesis, name)
+    wait_until(lambda: not any(map(disks.is_truncated_image, paths)),
+               f"the truncated images of {name} to be replaced")
+
+
+@register_scenario()
+def truncate_log_or_identity(nemesis: Nemesis) -> None:
+    """A running chunkserver must exit by itself, although its log still accepts writes."""
+    name = nemesis.pick_chunk().primary
+    path = nemesis.cluster.get_data_directory(name) / nemesis.random.choice(
+        ["shard-0.log", "shard-0.log", "identity"])
+    nemesis.count_fault("truncate_file", f"{name} {path.name}")
+    if nemesis.random.random() < 0.3:
+        with nemesis.stop_nodes(name):
+            disks.truncate_file(path, nemesis.random)
+    else:
+        disks.truncate_file(path, nemesis.random)
+        nemesis.cluster.wait_for_error_exit(name)
+        nemesis.cluster.start_node(name)
+    crash_during_repair(nemesis, name)
+    nemesis.cluster.wait_for_all_chunkservers()
+
+
 @contextlib.contextmanager
 def fill_disk(nemesis: Nemesis, name: str) -> Iterator[None]:
     nemesis.count_fault("full_disk", name)

@@ -11,6 +11,7 @@ from typing import Iterator
 from harness.command import run_program
 
 BLOCK_BYTES = 4096
+IMAGE_BYTES = (20 << 30) + (20 << 20) + BLOCK_BYTES
 
 
 @contextlib.contextmanager
@@ -62,6 +63,21 @@ def corrupt_file(path: Path, block_count: int, generator: random.Random) -> None
             offset = block_offset + generator.randrange(BLOCK_BYTES)
             inverted = bytes(255 - byte for byte in os.pread(file.fileno(), 1, offset))
             os.pwrite(file.fileno(), inverted, offset)
+
+
+def truncate_file(path: Path, generator: random.Random) -> None:
+    """To zero bytes, or to an offset in an allocated block. The file may be in use."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        offsets = list_allocated_blocks(file.fileno())
+        is_partial = offsets and generator.random() < 0.8
+        file.truncate(generator.choice(offsets) + generator.randrange(64) if is_partial else 0)
+
+
+def is_truncated_image(path: Path) -> bool:
+    try:
+        return path.stat().st_size < IMAGE_BYTES
+    except FileNotFoundError:
+        return False
 
 
 @contextlib.contextmanager

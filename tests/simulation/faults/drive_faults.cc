@@ -82,6 +82,25 @@ void CorruptOldBlock(FaultContext& context, Node& node, const DriveSnapshot& ear
   drive.CorruptByte(name, offset);
 }
 
+Task<> RestartAfterFileLoss(FaultContext& context, Node& node) {
+  {
+    // Also on cancellation: nothing would restart a process that exits later.
+    const absl::Cleanup crash = [process = node.process] { process->Crash(); };
+    co_await context.simulation.Sleep(context.DrawDuration());
+  }
+  context.RestartNode(node);
+}
+
+bool IsImage(std::string_view file_name) { return file_name.ends_with(".image"); }
+
+// Zero, the start of a written block, or an offset within one.
+uint64_t DrawTruncatedSize(Random& random, const FileContents& file) {
+  const std::vector<uint64_t> indices = file.ListNonzeroBlocks();
+  if (indices.empty() || random.DrawBool(0.2)) return 0;
+  const uint64_t offset = random.DrawBool() ? 0 : random.DrawLogUniform(1, kBlockBytes - 1);
+  return std::min(file.GetSize(), random.DrawElement(indices) * kBlockBytes + offset);
+}
+
 }  // namespace
 
 Task<> SlowDrive(FaultContext& context) {
@@ -210,13 +229,30 @@ Task<> DeleteFiles(FaultContext& context) {
   const auto suffix = context.random.DrawChoice<std::string_view>({"", "", ".log", ".image"});
   spdlog::info("fault: deleting the files *{} of {}", suffix, node.GetName());
   node.machine.GetDrive().DeleteFiles(suffix);
-  {
-    // Also on cancellation: nothing would restart a process that exits later.
-    const absl::Cleanup crash = [process = node.process] { process->Crash(); };
-    co_await context.simulation.Sleep(context.DrawDuration());
-  }
-  context.RestartNode(node);
+  co_await RestartAfterFileLoss(context, node);
   co_await ReleaseDamagedNode(context, node, damage_count);
+}
+
+Task<> TruncateFile(FaultContext& context) {
+  co_await context.WaitForLoad();
+  Random& random = context.random;
+  Node& node = DrawDamageTarget(context);
+  if (!node.IsRunning() || !node.is_ready || !ClaimDamage(context, node)) co_return;
+  context.damage_is_latent = context.volume.may_have_bit_rot = true;
+  if (random.DrawBool(0.3)) KillNode(context, node);
+  SimulatedDrive& drive = node.machine.GetDrive();
+  std::vector<std::string> names = drive.ListFileNames();
+  if (random.DrawBool()) std::erase_if(names, std::not_fn(IsImage));
+  if (!names.empty()) {
+    const std::string& name = random.DrawElement(names);
+    FileContents& file = *drive.FindFile(name);
+    const uint64_t size_bytes = DrawTruncatedSize(random, file);
+    spdlog::info("fault: truncating {} on {} to {} bytes", name, node.GetName(), size_bytes);
+    if (name.starts_with("shard-")) context.truncated_file_sizes.emplace(name, file.GetSize());
+    file.Truncate(size_bytes);
+    if (IsImage(name) && node.IsRunning()) co_return;
+  }
+  co_await RestartAfterFileLoss(context, node);
 }
 
 // The snapshot predates a registration, so the boot counter reveals the rollback (M3).

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <list>
+#include <map>
+#include <string>
 
 #include "base/task_group.h"
 #include "simulation/harness/workload.h"
@@ -66,6 +68,8 @@ class FaultContext {
   Node* damaged_node = nullptr;
   bool damage_is_latent = false;  // The system may not have noticed it yet.
   uint64_t damage_count = 0;
+  // The original sizes of the truncated logs and images of `damaged_node`, by file name.
+  std::map<std::string, uint64_t> truncated_file_sizes;
   bool has_failed_drive = false;
   bool has_removed_node = false;
   bool combines_removal_rollback_and_restore = false;

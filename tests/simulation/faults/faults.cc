@@ -29,6 +29,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"fail_drive", FailDrive, 0.15, 1},
       {"wipe_drive", WipeDrive, 0.25, 1},
       {"delete_files", DeleteFiles, 0.15, 1},
+      {"truncate_file", TruncateFile, 0.15, 1},
       {"roll_back_drive", RollBackDrive, 0.15, 1},
       {"corrupt_drive", CorruptDrive, 0.15, 2},
       {"drain_node", DrainNode, 0.3, 1.5},

@@ -65,6 +65,8 @@ void ImpairNode(FaultContext& context, Node& node);
 Task<> WipeDrive(FaultContext& context);
 // Deletes the logs, the images or all files under a running process.
 Task<> DeleteFiles(FaultContext& context);
+// Truncates one file, under a running process or while the node is down.
+Task<> TruncateFile(FaultContext& context);
 Task<> RollBackDrive(FaultContext& context);
 // While another node lags, rolls a drive back to a boot after a backup, and restores that backup.
 Task<> RollBackBeforeRestore(FaultContext& context);

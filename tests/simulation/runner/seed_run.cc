@@ -63,6 +63,7 @@ class SeedRun {
     if (has_restored) CLEAT_RETURN_IF_ERROR(WaiveDamagedNode());
     CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress after the faults"));
     CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
+    CLEAT_RETURN_IF_ERROR(WaitUntilTruncatedFilesAreReplaced());
     CLEAT_RETURN_IF_ERROR(CheckHealth());
     CLEAT_RETURN_IF_ERROR(CheckReplicas());
     return CheckRepairsHadCause();
@@ -263,6 +264,19 @@ class SeedRun {
     return cluster_.RunTask(administrator_.WaitUntilHealthy(kHealthTimeout, live_node_count));
   }
 
+  // Without a verification, which would repair the blocks whether or not a node had noticed.
+  Status WaitUntilTruncatedFilesAreReplaced() {
+    for (const auto& [name, size_bytes] : faults_->truncated_file_sizes) {
+      const auto is_replaced = [&] {
+        const FileContents* file = faults_->damaged_node->machine.GetDrive().FindFile(name);
+        return file == nullptr || file->GetSize() >= size_bytes;
+      };
+      if (cluster_.RunUntil(is_replaced, kHealthTimeout)) continue;
+      return {StatusCode::kTimeout, "the truncated file {} was not replaced", name};
+    }
+    return {};
+  }
+
   Status CheckHealth() {
     int repair_count = 0;
     for (uint64_t index = 0; index < plan_.chunk_count;) {
@@ -284,7 +298,8 @@ class SeedRun {
     if (faults_->damage_count == 0) {
       paths.insert(paths.end(), {"replica_lost", "disk_identity_replaced", "blocks_repaired",
                                  "store_dropped_damaged_replica", "store_read_found_corruption",
-                                 "store_found_damaged_table_sector", "deleted_file_detected",
+                                 "store_found_damaged_table_sector", "lost_file_detected",
+                                 "store_found_truncated_image", "store_could_not_open_image",
                                  "disk_found_unreadable"});
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_drive)

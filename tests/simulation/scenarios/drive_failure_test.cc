@@ -29,10 +29,35 @@ class DriveFailureTest : public ScenarioTest {
   void CheckRebuildAfterDeletion(std::string_view name_suffix) {
     Node& node = *FindBackups()[0];
     ASSERT_GT(node.machine.GetDrive().DeleteFiles(name_suffix), 0);
+    CheckRebuildAfterExit(node, "was deleted");
+  }
+
+  void CheckRebuildAfterExit(Node& node, std::string_view expected_error) {
     ASSERT_TRUE(cluster->RunUntil([&] { return !node.IsRunning(); }, 2s));
-    EXPECT_NE(node.fatal_error.message().find("was deleted"), std::string::npos);
+    EXPECT_NE(node.fatal_error.message().find(expected_error), std::string::npos);
     cluster->StartNode(node);
     ASSERT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 60s));
+    CheckContents();
+  }
+
+  static std::string FindFileName(Node& node, std::string_view name_suffix) {
+    for (const std::string& name : node.machine.GetDrive().ListFileNames()) {
+      if (name.ends_with(name_suffix)) return name;
+    }
+    return {};
+  }
+
+  static void TruncateFile(Node& node, std::string_view name_suffix, uint64_t size_bytes) {
+    node.machine.GetDrive().FindFile(FindFileName(node, name_suffix))->Truncate(size_bytes);
+  }
+
+  // The process must keep running, and no read or verification may be needed.
+  void CheckImageIsReplaced(Node& node) {
+    const std::string name = FindFileName(node, ".image");
+    SimulatedDrive& drive = node.machine.GetDrive();
+    ASSERT_TRUE(cluster->RunUntil([&] { return drive.FindFile(name) == nullptr; }, 15s));
+    drive.GetOptions() = {};
+    EXPECT_TRUE(node.IsRunning());
     CheckContents();
   }
 };
@@ -85,6 +110,56 @@ TEST_F(DriveFailureTest, IdleNodeDetectsDeletionOfImageThatItHasNotOpened) {
   StartWithCheckpointedWrite();
   RestartChunkservers();
   CheckRebuildAfterDeletion(".image");
+}
+
+TEST_F(DriveFailureTest, IdleNodeRebuildsTruncatedImage) {
+  StartWithCheckpointedWrite();
+  Node& node = *FindBackups()[0];
+  TruncateFile(node, ".image", kMiB);
+  CheckImageIsReplaced(node);
+}
+
+TEST_F(DriveFailureTest, ReadFailsOverFromPrimaryWithTruncatedImage) {
+  RecordedClient& writer = StartWithCheckpointedWrite();
+  RestartChunkservers();
+  Node& node = FindPrimary();
+  TruncateFile(node, ".image", 0);
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Read({0, 1}, 1500ms))));
+  CheckImageIsReplaced(node);
+}
+
+TEST_F(DriveFailureTest, IdleNodeRebuildsImageThatCannotBeOpened) {
+  StartWithCheckpointedWrite();
+  RestartChunkservers();
+  Node& node = *FindBackups()[0];
+  node.machine.GetDrive().GetOptions().open_error_probability = 1;
+  CheckImageIsReplaced(node);
+}
+
+TEST_F(DriveFailureTest, BriefOpenFailuresLoseNoReplica) {
+  StartWithCheckpointedWrite();
+  RestartChunkservers();
+  for (const double probability : {1.0, 0.0, 1.0, 0.0}) {
+    for (Node* node : FindMembers()) {
+      node->machine.GetDrive().GetOptions().open_error_probability = probability;
+    }
+    simulation.RunFor(2500ms);
+  }
+  CheckContents();
+}
+
+TEST_F(DriveFailureTest, IdleNodeDetectsTruncationOfItsLog) {
+  StartWithCheckpointedWrite();
+  Node& node = *FindBackups()[0];
+  TruncateFile(node, ".log", 10000);
+  CheckRebuildAfterExit(node, "the log has 10000 bytes");
+}
+
+TEST_F(DriveFailureTest, IdleNodeDetectsTruncationOfItsIdentity) {
+  StartWithCheckpointedWrite();
+  Node& node = *FindBackups()[0];
+  TruncateFile(node, "identity", 0);
+  CheckRebuildAfterExit(node, "was truncated");
 }
 
 }  // namespace

@@ -140,6 +140,15 @@ TEST_F(CorruptionTest, TruncatedImageIsNotHole) {
   GetDrive().RestoreSnapshot(files);
   Restart();
   EXPECT_EQ(Read({0, 1}), kCorrupt);
+  EXPECT_OK(Await(store_->CheckFiles()));
+  EXPECT_TRUE(replica_->GetState().is_damaged);
+}
+
+TEST_F(CorruptionTest, WritesDoNotHideTruncationOfLog) {
+  GetLog().Truncate(kMiB / 2);
+  for (int index = 0; index < 200; ++index) Write(0, contents_);  // Several laps.
+  EXPECT_EQ(Await(store_->CheckFiles()).code(), StatusCode::kCorruptData);
+  EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
 }
 
 TEST_F(CorruptionTest, MissingImageDropsOnlyItsReplica) {
