@@ -79,6 +79,11 @@ Status EventLoop::CreateRing() {
           Status::FromErrno(-result, "io_uring_setup")};
 }
 
+Status EventLoop::RetainFile(int fd) {
+  const int result = io_uring_register_files(&ring_, &fd, 1);
+  return result == 0 ? Status() : Status::FromErrno(-result, "io_uring_register");
+}
+
 void EventLoop::Stop(Callback<> cleanup) {
   if (!thread_.joinable()) return;
   cleanup_ = std::move(cleanup);

@@ -59,6 +59,9 @@ class EventLoop final : public Clock, public Executor {
   // other work, and get a third of the time of a loop that stays busy.
   void DeferBulkSlice(Callback<> slice) { bulk_slices_.push_back(std::move(slice)); }
 
+  // See IoThread. Uses the ring's table of registered files.
+  Status RetainFile(int fd);
+
   // Queues the entry that `prepare(io_uring_sqe*)` fills in. The loop owns `handler` until the
   // operation's last completion. Returns the operation's `user_data`.
   template <typename Prepare>

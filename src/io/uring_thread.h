@@ -17,6 +17,7 @@ class UringThread final : public IoThread {
   Runtime& GetRuntime() override { return runtime_; }
   void RunAndWait(Callback<> callback) override { loop_->RunAndWait(std::move(callback)); }
   Task<> WaitForDescriptor(int fd, short events) override { return PollOnce(*loop_, fd, events); }
+  Status RetainFile(int fd) override { return loop_->RetainFile(fd); }
   Result<std::unique_ptr<Disk>> OpenDisk(const std::filesystem::path& directory) override;
 
   // These are thread-safe.

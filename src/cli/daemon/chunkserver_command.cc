@@ -12,12 +12,14 @@ namespace cleat {
 namespace {
 
 // A predecessor that was just killed holds the lock until its I/O has ended.
-constexpr Duration kLockTimeout = 2s;
+constexpr Duration kLockTimeout = 5s;
 constexpr Duration kHandoverTimeout = 8s;
 
 // The control thread, then the shards' threads, each with its handle on the data directory.
 class ChunkserverThreads {
  public:
+  // `lock_fd` holds the lock on the data directory.
+  explicit ChunkserverThreads(int lock_fd) : lock_fd_(lock_fd) {}
   ~ChunkserverThreads() {
     for (size_t index = 0; index < disks_.size(); ++index) {
       threads_[index]->RunAndWait([&] { disks_[index].reset(); });
@@ -60,12 +62,15 @@ class ChunkserverThreads {
                    const std::filesystem::path& directory) {
     CLEAT_ASSIGN_OR_RETURN(auto started, IoThread::Start(name, options));
     IoThread& thread = *threads_.emplace_back(std::move(started));
+    // Otherwise a write of a killed process could overwrite a record of its successor.
+    CLEAT_RETURN_IF_ERROR(CallAndWait(thread, [&] { return thread.RetainFile(lock_fd_); }));
     CLEAT_ASSIGN_OR_RETURN(auto disk,
                            CallAndWait(thread, [&] { return thread.OpenDisk(directory); }));
     disks_.push_back(std::move(disk));
     return {};
   }
 
+  const int lock_fd_;
   std::vector<std::unique_ptr<IoThread>> threads_;
   std::vector<std::unique_ptr<Disk>> disks_;
 };
@@ -83,7 +88,7 @@ Status RunChunkserver(const GlobalOptions& global) {
   const Result<UniqueFd> lock = LockFile(config.data_directory / "lock", kLockTimeout);
   CLEAT_RETURN_IF_ERROR(lock.status().WithContext("data_directory"));
 
-  ChunkserverThreads threads;
+  ChunkserverThreads threads(lock->get());
   CLEAT_RETURN_IF_ERROR(threads.Start(config));
   CLEAT_ASSIGN_OR_RETURN(const auto listener, threads.Listen(config.listen_address));
   spdlog::info("chunkserver {} is listening on {} with {} shards", config.options.name,
