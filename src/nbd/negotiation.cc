@@ -27,6 +27,9 @@ Result<Negotiation::Step> Negotiation::HandleClientFlags(std::string_view bytes)
   if ((flags & ~uint32_t{kHandshakeFlags}) != 0) {
     return Status(StatusCode::kInvalidArgument, "unknown client flags {:#x}", flags);
   }
+  if (requires_tls_ && (flags & kFlagFixedNewstyle) == 0) {
+    return Status(StatusCode::kPermissionDenied, "TLS requires NBD_FLAG_C_FIXED_NEWSTYLE");
+  }
   omits_padding_ = (flags & kFlagNoZeroes) != 0;
   ExpectOptionHeader();
   return Step();

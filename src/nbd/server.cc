@@ -74,10 +74,12 @@ Task<> Server::Serve(Session& session) {
   if (status.ok()) {
     session.is_negotiated = true;
     Transmission transmission(
-        thread_.GetRuntime().executor, *session.stream, volume_, *export_info,
+        thread_.GetRuntime().executor, *session.stream, volume_, write_order_, *export_info,
         [this](const Status& failure) { LogWarning(failure.WithContext("a request failed")); });
     status = co_await transmission.Run();
-    if (status.ok()) co_await session.stream->ShutDownTls();
+  }
+  if (session.is_negotiated || status.code() == StatusCode::kCancelled) {
+    co_await session.stream->ShutDownTls();
   }
   session.revocation_monitor = {};
   session.stream.reset();

@@ -9,6 +9,7 @@
 #include "client/volume.h"
 #include "nbd/negotiation.h"
 #include "nbd/socket_stream.h"
+#include "nbd/write_order.h"
 
 namespace cleat::nbd {
 
@@ -55,6 +56,7 @@ class Server {
   Clock& clock_;
   Volume& volume_;
   const ServerOptions options_;
+  WriteOrder write_order_;
   Instant next_warning_time_;
   std::list<Session> sessions_;  // Oldest first.
   Task<> acceptor_;

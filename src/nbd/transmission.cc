@@ -7,6 +7,9 @@
 namespace cleat::nbd {
 namespace {
 
+// A quarter of the smallest log, so no chunkserver refuses it.
+constexpr uint64_t kMaxUnrepeatedBytes = 256 * kKiB;
+
 bool WritesZeroData(const Request& request) {
   return request.type == CommandType::kWriteZeroes && (request.flags & kCommandFlagNoHole) != 0;
 }
@@ -20,10 +23,12 @@ uint64_t GetBufferBytes(const Request& request) {
 }  // namespace
 
 Transmission::Transmission(Executor& executor, SocketStream& stream, Volume& volume,
-                           ExportInfo export_info, Callback<void(const Status&)> log_failure)
+                           WriteOrder& write_order, ExportInfo export_info,
+                           Callback<void(const Status&)> log_failure)
     : executor_(executor),
       stream_(stream),
       volume_(volume),
+      write_order_(write_order),
       export_(std::move(export_info)),
       log_failure_(std::move(log_failure)) {}
 
@@ -74,22 +79,33 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
     Result<Buffer> data = co_await volume_.Read(request.range, kNoTimeout);
     status = data.status();
     if (data.ok()) reply_data = *std::move(data);
-  } else if (request.type == CommandType::kWrite) {
-    status = co_await WriteData(request.range.offset, std::move(payload), payload_crc);
-  } else if (WritesZeroData(request)) {
-    status = co_await WriteZeros(request.range);
   } else if (request.type != CommandType::kFlush) {
-    status = co_await volume_.Discard(request.range, kNoTimeout);
+    const auto repetition = GetBufferBytes(request) > kMaxUnrepeatedBytes
+                                ? WriteOrder::Repetition::kPossible
+                                : WriteOrder::Repetition::kNever;
+    status = co_await write_order_.IssueInOrder(request.range, repetition, [&] {
+      return IssueModification(request, std::move(payload), payload_crc);
+    });
   }
   if (!status.ok()) log_failure_(status);
   QueueReply(request.cookie, ToErrorCode(status.code()), std::move(reply_data), std::move(permit));
 }
 
-// A chunkserver with a small log accepts less than the advertised maximum. NBD promises neither
-// atomicity nor an order among requests in progress, so such a write is repeated in halves.
+Task<Status> Transmission::IssueModification(const Request& request, Buffer payload,
+                                             uint32_t payload_crc) {
+  if (request.type == CommandType::kWrite) {
+    return WriteData(request.range.offset, std::move(payload), payload_crc);
+  }
+  return WritesZeroData(request) ? WriteZeros(request.range)
+                                 : volume_.Discard(request.range, kNoTimeout);
+}
+
+// A chunkserver with a small log accepts less than the advertised maximum. NBD does not promise
+// atomicity, so such a write is repeated in halves.
 Task<Status> Transmission::WriteData(uint64_t offset, Buffer data, std::optional<uint32_t> crc) {
   const Status status = co_await volume_.Write(offset, data, kNoTimeout, crc);
-  if (status.code() != StatusCode::kTooLarge || data.size() < 2 * kBlockBytes) co_return status;
+  if (status.code() != StatusCode::kTooLarge || data.size() <= kMaxUnrepeatedBytes)
+    co_return status;
   const uint64_t half_bytes = AlignUp(data.size() / 2, kBlockBytes);
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteData(offset, data.Slice(0, half_bytes)));
   co_return co_await WriteData(offset + half_bytes,

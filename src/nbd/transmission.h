@@ -8,6 +8,7 @@
 #include "client/volume.h"
 #include "nbd/request.h"
 #include "nbd/socket_stream.h"
+#include "nbd/write_order.h"
 
 namespace cleat::nbd {
 
@@ -20,9 +21,9 @@ class Transmission {
   static constexpr uint64_t kMaxBufferedBytes = 65 * kMiB;
   static constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
 
-  // `log_failure` receives the cause of each failed volume request.
-  Transmission(Executor& executor, SocketStream& stream, Volume& volume, ExportInfo export_info,
-               Callback<void(const Status&)> log_failure);
+  // All connections share `write_order`. `log_failure` receives the cause of each failed request.
+  Transmission(Executor& executor, SocketStream& stream, Volume& volume, WriteOrder& write_order,
+               ExportInfo export_info, Callback<void(const Status&)> log_failure);
 
   // Completes after NBD_CMD_DISC or a connection error, once every request has completed. So a
   // client cannot exceed the memory limit by reconnecting during an outage.
@@ -38,6 +39,7 @@ class Transmission {
   Task<Status> ReceiveRequests();
   Task<Status> SkipPayload(uint64_t length);
   Task<> Execute(Request request, Buffer payload, uint32_t payload_crc, Semaphore::Permit permit);
+  Task<Status> IssueModification(const Request& request, Buffer payload, uint32_t payload_crc);
   Task<Status> WriteData(uint64_t offset, Buffer data, std::optional<uint32_t> crc = std::nullopt);
   Task<Status> WriteZeros(ByteRange range);
   void QueueReply(uint64_t cookie, ErrorCode error, Buffer data, Semaphore::Permit permit);
@@ -46,6 +48,7 @@ class Transmission {
   Executor& executor_;
   SocketStream& stream_;
   Volume& volume_;
+  WriteOrder& write_order_;
   const ExportInfo export_;
   Callback<void(const Status&)> log_failure_;
   Semaphore memory_{kMaxBufferedBytes};

@@ -61,6 +61,17 @@ def test_nbd_accepts_its_advertised_maximum_with_small_logs(cluster: Cluster) ->
         assert handle.pread(len(payload), 5) == bytes(zeroed_bytes) + payload[zeroed_bytes:]
 
 
+def test_nbd_keeps_the_order_of_a_write_that_is_repeated_in_halves(cluster: Cluster) -> None:
+    with serve_nbd(cluster.config, cluster.create_volume("data")) as server:
+        handle = server.connect()
+        cookies = [handle.aio_pwrite(LARGE_PAYLOAD, 0), handle.aio_pwrite(b"later", 0),
+                   handle.aio_pwrite(b"L", 0), handle.aio_trim(1, 1)]
+        while handle.aio_in_flight():
+            handle.poll(-1)
+        assert all(handle.aio_command_completed(cookie) for cookie in cookies)
+        assert handle.pread(6, 0) == b"L\0terx"
+
+
 def test_replica_catches_up_past_a_record_that_exceeds_its_log(cluster: Cluster) -> None:
     small, *large = cluster.list_nodes("chunkserver")
     reformat_with_large_logs(cluster, large)

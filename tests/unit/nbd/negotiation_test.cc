@@ -42,6 +42,12 @@ std::string EncodeGoData(const std::string& name) {
          EncodeFields(uint16_t{1}, InfoType::kBlockSize);
 }
 
+TEST(NegotiationTest, TlsNeedsAFixedNewstyleClient) {
+  Negotiation negotiation({}, /*requires_tls=*/true);
+  EXPECT_EQ(negotiation.Consume(EncodeFields(uint32_t{0})).status().code(),
+            StatusCode::kPermissionDenied);
+}
+
 TEST(NegotiationTest, GreetingAndExportNameReplyHaveTheSpecifiedBytes) {
   EXPECT_EQ(Negotiation::MakeGreeting(), "NBDMAGICIHAVEOPT\0\3"s);
   const std::string expected = "\0\0\0\2\x80\0\0\0\x09\x6d"s;

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <list>
+
+#include "base/byte_range.h"
+#include "base/callback.h"
+#include "base/status.h"
+#include "base/synchronization.h"
+
+namespace cleat::nbd {
+
+// Keeps overlapping writes and discards in order of arrival. The volume orders its calls, but a
+// write that it refuses as too large is issued again in parts, after later requests have arrived.
+// Not thread-safe.
+class WriteOrder {
+ public:
+  enum class Repetition : uint8_t { kNever, kPossible };
+
+  // Calls `issue` once no earlier request that overlaps `range` can issue another call: inline, if
+  // there is none. Destroy the Task before this object.
+  Task<Status> IssueInOrder(ByteRange range, Repetition repetition, Callback<Task<Status>()> issue);
+
+ private:
+  struct Entry {
+    ByteRange range;
+    Condition removed;
+  };
+  using Entries = std::list<Entry>;
+
+  // Returns the last entry before `end` that overlaps `range`, or null.
+  Entry* FindOverlap(ByteRange range, Entries::iterator end);
+  Task<Status> WaitAndIssue(ByteRange range, Repetition repetition, Callback<Task<Status>()> issue);
+
+  Entries entries_;  // The requests that may still issue a call, oldest first.
+};
+
+}  // namespace cleat::nbd
