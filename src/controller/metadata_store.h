@@ -84,7 +84,7 @@ class ChangeStream {
 
   // Waits for at least one change, however long that takes. Changes arrive in revision order with
   // none omitted, and one revision is never split between results. Any error ends the stream:
-  // kOutOfRange if the next revision was compacted. One call at a time.
+  // kOutOfRange if the last known revision was compacted. One call at a time.
   virtual Task<Result<std::vector<KeyChange>>> ReadChanges() = 0;
 };
 

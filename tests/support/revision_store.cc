@@ -75,7 +75,7 @@ void RevisionStore::DeleteSessionKeys(SessionId session) {
 }
 
 Result<std::vector<KeyChange>> RevisionStore::ListChanges(Revision after) const {
-  if (after + 1 < compacted_revision_) return MakeCompactedError(after + 1);
+  if (after < compacted_revision_) return MakeCompactedError(after);
   return std::vector(std::ranges::upper_bound(changes_, after, {}, &KeyChange::revision),
                      changes_.end());
 }

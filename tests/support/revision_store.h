@@ -19,7 +19,7 @@ class RevisionStore {
   // Applies the mutations, whatever the comparisons.
   void Apply(const Transaction& transaction);
   void DeleteSessionKeys(SessionId session);
-  // Fails with kOutOfRange if the revision that follows `after` was compacted.
+  // Fails with kOutOfRange if `after` was compacted.
   Result<std::vector<KeyChange>> ListChanges(Revision after) const;
   void Compact(Revision revision);
 

@@ -39,7 +39,10 @@ class EtcdChangeStream final : public ChangeStream {
     if (!route || (exchange_ && route == route_) || clock_.Now() < next_attempt_time_) return;
     route_ = *route;
     partial_line_.clear();
-    exchange_ = router_.Post(route_, "/v3/watch", codec_.EncodeWatch(last_revision_));
+    // A watch that starts at the compaction revision may omit that revision's deletions
+    // (etcd-io/etcd#18089), so it starts at one that is already known. Zero would mean "now".
+    exchange_ = router_.Post(route_, "/v3/watch",
+                             codec_.EncodeWatch(std::max<Revision>(last_revision_, 1)));
     next_attempt_time_ = clock_.Now() + kRetryDelay;
   }
 
@@ -57,6 +60,8 @@ class EtcdChangeStream final : public ChangeStream {
         exchange_.reset();
         return;
       }
+      std::erase_if(*decoded,
+                    [this](const KeyChange& change) { return change.revision <= last_revision_; });
       if (!decoded->empty()) last_revision_ = decoded->back().revision;
       std::ranges::move(*decoded, std::back_inserter(changes));
     }

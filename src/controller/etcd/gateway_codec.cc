@@ -135,13 +135,13 @@ std::string GatewayCodec::EncodeTransaction(const Transaction& transaction) cons
   return Json{{"compare", std::move(comparisons)}, {"success", std::move(operations)}}.dump();
 }
 
-std::string GatewayCodec::EncodeWatch(Revision after) const {
+std::string GatewayCodec::EncodeWatch(Revision first) const {
   std::string prefix_end = prefix_;
   ++prefix_end.back();
   Json request;
   request["create_request"] = {{"key", EncodeKey("")},
                                {"range_end", absl::Base64Escape(prefix_end)},
-                               {"start_revision", std::to_string(after + 1)}};
+                               {"start_revision", std::to_string(first)}};
   return request.dump();
 }
 

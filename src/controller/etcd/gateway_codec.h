@@ -28,7 +28,7 @@ class GatewayCodec {
   // times as long on each key (journal/controller-scale.md).
   std::string EncodeGrpcRange(const RangeRequest& request) const;
   std::string EncodeTransaction(const Transaction& transaction) const;
-  std::string EncodeWatch(Revision after) const;
+  std::string EncodeWatch(Revision first) const;
   // Returns {"`field`": `value`}.
   static std::string EncodeInteger(std::string_view field, int64_t value);
 

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <thread>
 
 #include "cli/credentials/credential_directory.h"
 #include "cli/dev/node_files.h"
@@ -181,6 +182,16 @@ TEST_F(EtcdStoreTest, WatchDeliversWholeRevisionsUntilCompaction) {
   }
   StartWatch(first);
   EXPECT_EQ(ReadChanges().status().code(), StatusCode::kOutOfRange);
+}
+
+TEST_F(EtcdStoreTest, WatchOmitsNoDeletionOfTheCompactionRevision) {
+  const Revision first = PutValue("a", "1");
+  const Revision second = *Commit({.puts = {{"b", ""}}, .deletions = {{"a", "b"}}});
+  ASSERT_TRUE(Call(&MetadataStore::Compact, second).ok());
+  std::this_thread::sleep_for(500ms);  // etcd removes the tombstone in the background.
+  StartWatch(first);
+  const Result<std::vector<KeyChange>> changes = ReadChanges();
+  EXPECT_EQ(changes.status().code(), StatusCode::kOutOfRange);
 }
 
 TEST_F(EtcdStoreTest, KeysEndWithTheirSession) {
