@@ -94,8 +94,12 @@ class ElectedController final : public Controller {
   Task<> Campaign(MetadataCache& cache) {
     for (bool has_warned = false;;) {
       const Task<> change = cache.WaitForLeaderChange();
-      const Result<bool> is_elected = cache.IsLoaded() ? co_await TryToLead() : false;
-      if (!is_elected.ok()) {
+      const Result<bool> is_elected =
+          cache.IsLoaded() ? co_await TryToLead(cache.GetRevision()) : false;
+      if (is_elected.status().code() == StatusCode::kOutOfRange) {
+        spdlog::warn("reloading the metadata: {}", is_elected.status());
+        cache.Reload();
+      } else if (!is_elected.ok()) {
         if (!std::exchange(has_warned, true)) spdlog::warn("election: {}", is_elected.status());
         co_await Sleep(runtime_.clock, kElectionRetryDelay);
       } else if (*is_elected) {
@@ -106,9 +110,9 @@ class ElectedController final : public Controller {
     }
   }
 
-  Task<Result<bool>> TryToLead() {
+  Task<Result<bool>> TryToLead(Revision cached_revision) {
     CLEAT_CO_ASSIGN_OR_RETURN(const KeyValue key,
-                              co_await ReadKey(store_, std::string(kLeaderKey)));
+                              co_await ReadKey(store_, std::string(kLeaderKey), cached_revision));
     metadata_contact_at_ = runtime_.clock.Now();
     if (!first_seen_revision_) first_seen_revision_ = key.mod_revision;
     // This process, or the one that it replaces, need not wait for its own session to expire.

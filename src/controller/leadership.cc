@@ -35,6 +35,7 @@ Leadership::Leadership(Runtime& runtime, MetadataStore& store, SessionId session
       store_(store),
       session_(session),
       revision_(revision),
+      known_revision_(revision),
       confirmed_at_(requested_at),
       renewer_(RenewSession()),
       confirmer_(ConfirmKey()) {}
@@ -65,7 +66,8 @@ Task<> Leadership::ConfirmKey() {
   while (!HasEnded()) {
     co_await Sleep(runtime_.clock, IsConfirmed() ? kRefreshInterval : kRefreshInterval / 4);
     const Instant requested_at = runtime_.clock.Now();
-    const Result<KeyValue> key = co_await ReadKey(store_, std::string(kLeaderKey));
+    const Result<KeyValue> key = co_await ReadKey(store_, std::string(kLeaderKey), known_revision_);
+    if (key.status().code() == StatusCode::kOutOfRange) End(key.status());
     if (!key.ok()) continue;
     if (key->mod_revision == revision_) {
       confirmed_at_ = requested_at;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/synchronization.h"
@@ -28,6 +29,8 @@ class Leadership {
   Revision GetRevision() const { return revision_; }
   SessionId GetSession() const { return session_; }
   bool IsConfirmed() const;
+  // The leadership ends if the store is later found behind `revision`.
+  void RecordCommit(Revision revision) { known_revision_ = std::max(known_revision_, revision); }
   bool HasEnded() const { return ended_.IsSet(); }
   // Call once.
   Task<> WaitUntilEnded() const { return ended_.GetTask(); }
@@ -41,6 +44,7 @@ class Leadership {
   MetadataStore& store_;
   SessionId session_;
   Revision revision_;
+  Revision known_revision_;
   Instant confirmed_at_;
   Promise<> ended_;
   Task<> renewer_;

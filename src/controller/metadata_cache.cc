@@ -39,6 +39,12 @@ std::vector<std::string> ComputeChunkBoundaries(const MetadataSnapshot& entries)
 MetadataCache::MetadataCache(Runtime& runtime, MetadataStore& store)
     : runtime_(runtime), store_(store), follower_(FollowChanges()) {}
 
+void MetadataCache::Reload() {
+  follower_ = {};
+  revision_ = 0;
+  follower_ = FollowChanges();
+}
+
 Task<> MetadataCache::WaitForLeaderChange() {
   leader_changed_ = {};
   return leader_changed_.GetTask();

@@ -23,6 +23,9 @@ class MetadataCache {
   MetadataCache(Runtime& runtime, MetadataStore& store);
 
   bool IsLoaded() const { return revision_ != 0; }
+  Revision GetRevision() const { return revision_; }
+  // Discards the copy. A watch on a store that went back in time reports nothing.
+  void Reload();
   // Completes when the leader key next changes.
   Task<> WaitForLeaderChange();
   // Waits until the copy includes `revision`, and then stops following and hands the copy over.

@@ -42,10 +42,16 @@ inline std::vector<DeleteRange> MakeVolumeKeyRanges(VolumeId volume) {
           {MakeChunkKey({volume}), MakeChunkKey({next})}};
 }
 
-// Reads one key linearizably. An absent key has `mod_revision` zero.
-inline Task<Result<KeyValue>> ReadKey(MetadataStore& store, std::string key) {
+// Reads one key linearizably. An absent key has `mod_revision` zero. Fails with kOutOfRange if the
+// store is behind `known_revision`, which it had before the call: it has then been replaced.
+inline Task<Result<KeyValue>> ReadKey(MetadataStore& store, std::string key,
+                                      Revision known_revision = 0) {
   CLEAT_CO_ASSIGN_OR_RETURN(RangePage page,
                             co_await store.ReadRange({.begin = key, .end = key + '\0'}));
+  if (page.revision < known_revision) {
+    co_return Status(StatusCode::kOutOfRange, "etcd went back from revision {} to {}",
+                     known_revision, page.revision);
+  }
   co_return page.entries.empty() ? KeyValue{.key = key} : std::move(page.entries.front());
 }
 

@@ -87,10 +87,13 @@ Task<> TransactionQueue::ApplyBatches() {
 // The comparisons make a transaction idempotent, so it is repeated until the outcome is definite.
 Task<Result<Revision>> TransactionQueue::CommitWithRetry(Transaction transaction) {
   for (bool is_retry = false;; is_retry = true) {
+    // After an outage the store may be a restored snapshot, in which the comparisons still hold.
+    while (!leadership_.IsConfirmed()) co_await Sleep(runtime_.clock, kCommitRetryDelay);
     Result<Revision> revision = co_await store_.Commit(transaction);
     if (is_retry && revision.status().code() == StatusCode::kConflict) {
       revision = co_await FindEarlierCommit(transaction.puts.front());
     }
+    if (revision.ok()) leadership_.RecordCommit(*revision);
     if (revision.ok() || revision.status().code() == StatusCode::kConflict) co_return revision;
     if (!is_retry) spdlog::warn("retrying a metadata transaction: {}", revision.status());
     co_await Sleep(runtime_.clock, kCommitRetryDelay);

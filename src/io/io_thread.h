@@ -66,8 +66,9 @@ class IoThread {
   // Loop thread only. Completes when `fd` has one of the poll(2) `events`, an error or a hang-up.
   // Destroying the Task cancels the wait. Several waits on one descriptor are allowed.
   virtual Task<> WaitForDescriptor(int fd, short events) = 0;
-  // Loop thread only, and at most once. Keeps the open file of `fd`, and so its flock(2) lock, until
-  // this thread's last disk operation has ended. A killed process closes its descriptors earlier.
+  // Loop thread only, and at most once. Keeps the open file of `fd`, and so its flock(2) lock,
+  // until this thread's last disk operation has ended. A killed process closes its descriptors
+  // earlier.
   virtual Status RetainFile(int fd) = 0;
   // Loop thread only. Creates `directory`, private to its owner, if it is absent.
   virtual Result<std::unique_ptr<Disk>> OpenDisk(const std::filesystem::path& directory) = 0;

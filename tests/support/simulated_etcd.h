@@ -41,6 +41,10 @@ class SimulatedEtcd {
   // Ends every session now, as a forward step of etcd's clock would.
   void ExpireSessions();
 
+  // As `etcdctl snapshot restore` of an earlier GetContents(), or as new members if it is empty.
+  // Sessions are kept.
+  void ReplaceContents(RevisionStore contents) { contents_ = std::move(contents); }
+
   const RevisionStore& GetContents() const { return contents_; }
   // `observer` runs after each transaction that is applied.
   void SetCommitObserver(Callback<void(const Transaction&)> observer) {

@@ -83,6 +83,44 @@ TEST_F(RestoreTest, EmptyEtcdDoesNotReportOpenVolumeAsDeleted) {
   EXPECT_TRUE(Call(kGetRoutes, request).ok());
 }
 
+TEST_F(RestoreTest, RunningStandbysReloadAReplacedEtcd) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  for (int index = 0; index < 20; ++index)
+    ASSERT_TRUE(CreateVolume(fmt::format("a{}", index), 1).ok());
+  const Revision old_revision = etcds_.back().GetContents().GetRevision();
+  etcds_.back().ReplaceContents({});
+  simulation_.RunFor(10s);
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  for (int index = 0; etcds_.back().GetContents().GetRevision() < old_revision + 10; ++index) {
+    ASSERT_TRUE(CreateVolume(fmt::format("b{}", index), 1).ok());
+  }
+  const std::string expected = Call(kListVolumes, {})->DebugString();
+  for (int standby_count = 2; standby_count > 0; --standby_count) {
+    GetLeader().machine->CrashProcesses();
+    EXPECT_EQ(Call(kListVolumes, {})->DebugString(), expected);
+  }
+}
+
+TEST_F(RestoreTest, RunningLeaderDoesNotWriteToAnEtcdSnapshot) {
+  StartWithVolume(3, 3);
+  ASSERT_TRUE(CreateVolume("other", 1).ok());
+  simulation_.RunFor(5s);
+  const RevisionStore snapshot = etcds_.back().GetContents();
+  OpenWriter();
+  nodes_[0].machine->LosePower();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(5s);
+  etcds_.back().SetAvailable(false);
+  simulation_.RunFor(10s);
+  etcds_.back().ReplaceContents(snapshot);
+  etcds_.back().SetAvailable(true);
+  // It would store a version above that of any node, in keys that equal the snapshot's.
+  EXPECT_FALSE(CreateVolume("later", 1).ok());
+  EXPECT_THAT(GetStatusText(), HasSubstr("the metadata is older"));
+}
+
 TEST_F(RestoreTest, StaleMembersDoNotServe) {
   StartWithVolume(3, 3);
   const proto::RestoreRequest backup = BackUp();
