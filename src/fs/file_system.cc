@@ -51,6 +51,7 @@ Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
 
 Task<Result<Buffer>> FileSystem::ReadExtents(ByteRange file_range,
                                              const std::vector<Extent>& extents) {
+  if (extents.empty()) CLEAT_CO_RETURN_IF_ERROR(co_await CheckNotFenced());
   if (file_range.empty()) co_return Buffer();
   if (extents.size() == 1 && extents.front().GetFileRange() == file_range) {
     co_return co_await ReadVolume(extents.front().volume_range);

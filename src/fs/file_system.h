@@ -48,6 +48,8 @@ class FileSystem {
  private:
   virtual const Superblock& GetSuperblock() const = 0;
   virtual Task<Result<Buffer>> ReadVolume(ByteRange range) = 0;
+  // For a read of a hole or at the end of a file, which needs no ReadVolume.
+  virtual Task<Status> CheckNotFenced() = 0;
 
   // Returns the bytes of `file_range`, of which `extents` are the mapped parts.
   Task<Result<Buffer>> ReadExtents(ByteRange file_range, const std::vector<Extent>& extents);

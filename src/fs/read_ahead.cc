@@ -97,6 +97,8 @@ Task<> ReadAhead::FetchSegment(InodeNumber number, Segment& segment) {
 
 Task<ReadResult> ReadAhead::ReadFromSegments(InodeNumber number, ByteRange range,
                                              Segments segments) {
+  // Fails if the writer has been fenced since the segments were fetched.
+  if (const Errno error = (co_await read_(number, {range.offset, 1})).error) co_return {error};
   const Buffer data = segments.size() == 1 ? Buffer() : Buffer::Allocate(range.length);
   for (const std::shared_ptr<Segment>& segment : segments) {
     while (!segment->result) co_await segment->completed.Wait();

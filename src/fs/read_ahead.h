@@ -21,7 +21,7 @@ class ReadAhead {
  public:
   using ReadFunction = std::function<Task<ReadResult>(InodeNumber, ByteRange)>;
 
-  // Bounds how long a fenced writer returns bytes that it fetched earlier.
+  // Bounds how long an abandoned stream holds memory.
   static constexpr Duration kMaxAge = 1s;
 
   ReadAhead(Clock& clock, ReadFunction read) : clock_(clock), read_(std::move(read)) {}

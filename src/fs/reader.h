@@ -25,6 +25,7 @@ class Reader final : public FileSystem {
   Task<Result<Buffer>> ReadVolume(ByteRange range) override {
     return GetVolume().Read(range, kNoTimeout);
   }
+  Task<Status> CheckNotFenced() override { return MakeCompletedTask(Status()); }
 
   JournalReader journal_;
   StatusCode last_refresh_code_ = StatusCode::kOk;

@@ -50,6 +50,11 @@ Task<Result<Buffer>> Writer::ReadVolume(ByteRange range) {
   co_return data;
 }
 
+// A new writer has fenced every chunk before it changes any, so one byte of any chunk will do.
+Task<Status> Writer::CheckNotFenced() {
+  co_return (co_await ReadVolume({kSuperblockRange.offset, 1})).status();
+}
+
 const Inode& Writer::GetInode(InodeNumber number) const {
   const Inode* inode = GetMetadata().FindInode(number);
   CLEAT_CHECK(inode != nullptr);

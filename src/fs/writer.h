@@ -86,6 +86,7 @@ class Writer final : public FileSystem {
 
   const Superblock& GetSuperblock() const override { return journal_.GetSuperblock(); }
   Task<Result<Buffer>> ReadVolume(ByteRange range) override;
+  Task<Status> CheckNotFenced() override;
 
   const Inode& GetInode(InodeNumber number) const;
   InodeState GetInodeState(InodeNumber number) const;

@@ -272,6 +272,22 @@ def test_new_writer_fences_old_one(shared_cluster: Cluster, volume: str, writer:
     assert writer.terminate() == 1 and "fenced" in writer.log.read_text()
 
 
+@pytest.mark.parametrize("offset", [2 * PAGE_BYTES, 2 * MIB, 4 * MIB], ids=["scan", "hole", "end"])
+def test_fenced_writer_answers_no_read_from_memory(shared_cluster: Cluster, volume: str,
+                                                   writer: Mount, offset: int) -> None:
+    with open_descriptor(writer.path / "file") as descriptor:
+        os.write(descriptor, b"o" * MIB)
+        os.ftruncate(descriptor, 4 * MIB)
+        os.fsync(descriptor)
+        for index in range(2):
+            assert os.pread(descriptor, PAGE_BYTES, index * PAGE_BYTES) == b"o" * PAGE_BYTES
+        with mount_volume(shared_cluster.config, volume) as successor, \
+                open_descriptor(successor.path / "file", os.O_WRONLY | os.O_DSYNC) as output:
+            os.pwrite(output, b"n", offset)
+            assert get_errno(os.pread, descriptor, PAGE_BYTES, offset) == errno.EIO
+    assert writer.terminate() == 1
+
+
 def test_fenced_writer_cannot_sync(shared_cluster: Cluster, volume: str, writer: Mount) -> None:
     write_durably(writer.path / "file", b"old")
     with open_descriptor(writer.path / "file") as descriptor, \

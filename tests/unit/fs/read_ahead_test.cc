@@ -26,13 +26,13 @@ class ReadAheadTest : public testing::Test {
   const uint64_t initial_read_count = system.storage.read_count;
 };
 
-TEST_F(ReadAheadTest, ScanThatRewritesEachPageNeedsFewVolumeReads) {
+TEST_F(ReadAheadTest, ScanThatRewritesEachPageNeedsFewVolumeReadsBesidesConfirmations) {
   const Buffer page = Buffer::CopyFrom(std::string(kPageBytes, 'b'));
   for (uint64_t index = 0; index < kPageCount; ++index) {
     ASSERT_EQ(ReadPage(index).data.view(), std::string(kPageBytes, 'a'));
     ASSERT_EQ(system.Run(system.writer->Write(file, index * kPageBytes, page)), 0);
   }
-  EXPECT_LT(system.storage.read_count - initial_read_count, kPageCount / 10);
+  EXPECT_LT(system.storage.read_count - initial_read_count, kPageCount + kPageCount / 10);
 }
 
 TEST_F(ReadAheadTest, RandomReadsFetchNothingElse) {
@@ -54,7 +54,7 @@ TEST_F(ReadAheadTest, HandlesScanIndependently) {
     ASSERT_EQ(ReadPage(index, /*handle=*/1).error, 0);
     ASSERT_EQ(ReadPage(kPageCount / 2 + index, /*handle=*/2).error, 0);
   }
-  EXPECT_LT(system.storage.read_count - initial_read_count, kPageCount / 5);
+  EXPECT_LT(system.storage.read_count - initial_read_count, kPageCount + kPageCount / 5);
 }
 
 TEST_F(ReadAheadTest, WriteReplacesFetchedBytes) {
@@ -77,11 +77,10 @@ TEST_F(ReadAheadTest, TruncationDropsFetchedBytes) {
   EXPECT_EQ(ReadPage(2).data.view(), std::string(kPageBytes, '\0'));
 }
 
-TEST_F(ReadAheadTest, FencedWriterReturnsNoFetchedBytesAfterMaxAge) {
+TEST_F(ReadAheadTest, FencedWriterReturnsNoFetchedBytes) {
   StartScan();
   system.scheduler.RunFor(ReadAhead::kMaxAge / 2);
   const FakeVolume successor(system.scheduler, system.storage, /*is_writer=*/true);
-  system.scheduler.RunFor(ReadAhead::kMaxAge / 2);
   EXPECT_EQ(ReadPage(2).error, EIO);
 }
 
