@@ -26,22 +26,9 @@ Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_
     : FileSystem(volume),
       queue_(volume, clock),
       journal_(std::move(state), queue_),
-      free_space_(std::move(free_space)),
-      read_ahead_(clock,
-                  [this](InodeNumber number, ByteRange range) { return Read(number, range); }) {}
+      free_space_(std::move(free_space)) {}
 
 Task<Errno> Writer::Refresh() { co_return queue_.GetFailure().ok() ? 0 : EIO; }
-
-Task<ReadResult> Writer::ReadOpenFile(FileHandle handle, InodeNumber number, ByteRange range) {
-  const Inode* inode = GetMetadata().FindInode(number);
-  if (inode == nullptr || !queue_.GetFailure().ok()) return Read(number, range);
-  return read_ahead_.Read(handle, number, range, inode->attributes.size_bytes);
-}
-
-void Writer::CloseFile(FileHandle handle, InodeNumber number) {
-  read_ahead_.RemoveStream(handle);
-  SaveTimes(number);
-}
 
 Task<Result<Buffer>> Writer::ReadVolume(ByteRange range) {
   CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WaitForRange(range));

@@ -9,7 +9,6 @@
 #include "fs/file_system.h"
 #include "fs/free_space.h"
 #include "fs/journal_writer.h"
-#include "fs/read_ahead.h"
 
 namespace cleat::cleatfs {
 
@@ -51,9 +50,6 @@ class Writer final : public FileSystem {
 
   Task<Errno> Refresh() override;
   const Metadata& GetMetadata() const override { return journal_.GetMetadata(); }
-  // As Read, and reads ahead if the reads of `handle` are sequential.
-  Task<ReadResult> ReadOpenFile(FileHandle handle, InodeNumber number, ByteRange range);
-  void CloseFile(FileHandle handle, InodeNumber number);
 
   // Names (writer_names.cc).
   Task<Errno> Create(EntryName entry, NewInode inode);
@@ -71,6 +67,8 @@ class Writer final : public FileSystem {
   // Zeroes the range and returns its space to the cluster. It stays allocated to the file.
   Task<Errno> PunchHole(InodeNumber number, ByteRange range);
   Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes);
+  // Journals the modification time that overwrites have changed in memory only.
+  void SaveTimes(InodeNumber number);
 
   // Waits for the inode's earlier writes, and every metadata change up to its last.
   Task<Errno> Sync(InodeNumber number);
@@ -122,8 +120,6 @@ class Writer final : public FileSystem {
   // Zeroes the mapped bytes from the end of the file to `end`, whose contents are arbitrary.
   void ZeroPastEnd(InodeNumber number, uint64_t end);
   void MarkModified(InodeNumber number);
-  // Journals the modification time that overwrites have changed in memory only.
-  void SaveTimes(InodeNumber number);
 
   WriteQueue queue_;
   JournalWriter journal_;
@@ -131,7 +127,6 @@ class Writer final : public FileSystem {
   std::unordered_map<InodeNumber, InodeState> inode_states_;
   uint64_t reclamation_count_ = 0;
   Condition reclaimed_;
-  ReadAhead read_ahead_;
   TaskGroup reclamations_;
 };
 

@@ -104,7 +104,6 @@ Errno Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data
     std::ranges::copy(extents->FindExtents(range), std::back_inserter(parts));
   }
   ZeroPastEnd(number, offset);
-  read_ahead_.Invalidate(number, range);
   for (const Extent& part : parts) {
     queue_.StartWrite(part.volume_range.offset,
                       data.Slice(part.file_offset - offset, part.volume_range.length),
@@ -203,7 +202,6 @@ Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {
   for (const Extent& extent : GetInode(number).extents.FindExtents(range)) {
     queue_.StartDiscard(extent.volume_range, {.inode = number});
   }
-  read_ahead_.Invalidate(number, range);
   MarkModified(number);
   co_return 0;
 }
@@ -225,10 +223,7 @@ Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges change
       transaction.UnmapTail(number, mapped_end);
     }
   }
-  if (shrinks) {
-    ++attributes.truncation_count;
-    read_ahead_.Invalidate(number, ByteRange::FromBounds(attributes.size_bytes, kMaxFileBytes));
-  }
+  if (shrinks) ++attributes.truncation_count;
   transaction.PutInode(number, attributes);
   Commit(transaction, {number});
   if (shrinks && attributes.size_bytes % kExtentAlignmentBytes != 0) {

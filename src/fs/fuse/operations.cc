@@ -86,12 +86,12 @@ void RequestHandler::AddReadOperations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
     Dispatch<&RequestHandler::Open, kRead>(request, inode, *file);
   };
-  operations.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    Dispatch<&RequestHandler::Release, kRead>(request, inode, file->fh);
+  operations.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
+    Dispatch<&RequestHandler::Release, kRead>(request, inode);
   };
   operations.read = [](fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
-                       fuse_file_info* file) {
-    Dispatch<&RequestHandler::Read, kRead>(request, inode, file->fh, MakeRange(offset, size));
+                       fuse_file_info*) {
+    Dispatch<&RequestHandler::Read, kRead>(request, inode, MakeRange(offset, size));
   };
   operations.lseek = [](fuse_req_t request, fuse_ino_t inode, off_t offset, int whence,
                         fuse_file_info*) {

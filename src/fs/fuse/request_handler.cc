@@ -123,16 +123,13 @@ Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_fi
   co_return kReplied;
 }
 
-Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, FileHandle handle) {
-  if (writer_ != nullptr) writer_->CloseFile(handle, number);
+Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number) {
+  if (writer_ != nullptr) writer_->SaveTimes(number);
   co_return kReplyWithSuccess;
 }
 
-Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, FileHandle handle,
-                                 ByteRange range) {
-  const Task<ReadResult> read = writer_ == nullptr ? file_system_->Read(number, range)
-                                                   : writer_->ReadOpenFile(handle, number, range);
-  const ReadResult result = co_await read;
+Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRange range) {
+  const ReadResult result = co_await file_system_->Read(number, range);
   if (result.error != 0) co_return result.error;
   fuse_reply_buf(request, result.data.data(), result.data.size());
   co_return kReplied;

@@ -48,8 +48,8 @@ class RequestHandler {
   Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number);
   Task<Errno> ReadLink(fuse_req_t request, InodeNumber number);
   Task<Errno> Open(fuse_req_t request, InodeNumber number, fuse_file_info file);
-  Task<Errno> Release(fuse_req_t request, InodeNumber number, FileHandle handle);
-  Task<Errno> Read(fuse_req_t request, InodeNumber number, FileHandle handle, ByteRange range);
+  Task<Errno> Release(fuse_req_t request, InodeNumber number);
+  Task<Errno> Read(fuse_req_t request, InodeNumber number, ByteRange range);
   // `whence` is SEEK_DATA or SEEK_HOLE; the kernel handles the others.
   Task<Errno> Seek(fuse_req_t request, InodeNumber number, uint64_t offset, int whence);
   Task<Errno> OpenDirectory(fuse_req_t request, fuse_file_info file);
@@ -82,7 +82,7 @@ class RequestHandler {
   Writer* writer_ = nullptr;
   std::unordered_set<InodeNumber> cached_inodes_;  // Those opened with the kernel's page cache.
   std::unordered_map<uint64_t, std::vector<ListedEntry>> listings_;  // By directory handle.
-  FileHandle next_handle_ = 1;
+  uint64_t next_handle_ = 1;
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

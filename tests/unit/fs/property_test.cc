@@ -61,7 +61,7 @@ class PropertyRun {
     if (choice < 33 || file == 0) return ChangeNames(file);
     if (choice < 39) return Sync(file);
     if (choice < 52) return reads_.push_back(ReadConcurrently(file));
-    if (choice < 64) return ContinueScan(file);
+    if (choice < 64) return CheckWriterRead(file);
     if (choice < 66) {
       EXPECT_TRUE(system_.ReadFile(GetWriter(), file) == *history_.back().FindContents(file));
       return;
@@ -69,18 +69,13 @@ class PropertyRun {
     ChangeFile(file);
   }
 
-  // Reads on from where the previous call stopped, so that changes meet the writer's read-ahead.
-  void ContinueScan(InodeNumber file) {
+  void CheckWriterRead(InodeNumber file) {
     const std::string_view contents = *history_.back().FindContents(file);
-    uint64_t& offset = scan_offsets_[file];
-    for (uint64_t count = random_.DrawLogUniform(1, 4); count > 0; --count) {
-      if (offset >= contents.size()) offset = 0;
-      const ByteRange range = {offset, random_.DrawLogUniform(kKiB, 80 * kKiB)};
-      const ReadResult result = system_.Run(GetWriter().ReadOpenFile(/*handle=*/file, file, range));
-      ASSERT_EQ(result.error, 0);
-      ASSERT_TRUE(result.data.view() == contents.substr(offset, range.length)) << offset;
-      offset = range.end();
-    }
+    const ByteRange range = {random_.DrawIndex(contents.size() + 1),
+                             random_.DrawLogUniform(kKiB, 80 * kKiB)};
+    const ReadResult result = system_.Run(GetWriter().Read(file, range));
+    ASSERT_EQ(result.error, 0);
+    ASSERT_TRUE(result.data.view() == contents.substr(range.offset, range.length)) << range.offset;
   }
 
   // Returns 0 if there is none.
@@ -267,7 +262,6 @@ class PropertyRun {
   std::map<InodeNumber, size_t> creation_versions_;
   std::map<InodeNumber, size_t> synced_versions_;
   std::map<InodeNumber, PastWrite> last_writes_;
-  std::map<InodeNumber, uint64_t> scan_offsets_;
   std::vector<Task<>> reads_;
 };
 
