@@ -97,20 +97,27 @@ Status RunFsck(const GlobalOptions& global, const FileSystemOptions& options) {
   return {};
 }
 
+Task<> ReportReadyAfter(DaemonProcess& process, Task<> task) {
+  co_await task;
+  process.ReportReady();
+}
+
 // Serves `session` until `stop` completes or the directory is unmounted, and then syncs.
-Task<Status> ServeAndSync(IoThread& thread, cleatfs::FuseSession& session,
+Task<Status> ServeAndSync(DaemonProcess& process, IoThread& thread, cleatfs::FuseSession& session,
                           cleatfs::FileSystem& file_system, cleatfs::Writer* writer,
                           Promise<Status> stop) {
   Task<> server = [](Task<Status> serving, Promise<Status> result) -> Task<> {
     const Status status = co_await serving;
     if (!result.IsSet()) result.Set(status);
   }(session.Serve(thread, file_system, writer), stop);
+  Task<> startup = ReportReadyAfter(process, session.ChooseWriteMode(thread));
   const Status status = co_await stop.GetTask();
+  startup = {};
   server = {};
   Clock& clock = thread.GetRuntime().clock;
   co_await session.Drain(clock, kUnmountTimeout);
   if (writer == nullptr) co_return status;
-  const Task<Status> sync = writer->SyncAll();
+  const Task<Status> sync = writer->Close();
   if (!co_await WaitWithTimeout(clock, sync, kUnmountTimeout)) {
     co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after {}",
                      FormatDuration(kUnmountTimeout));
@@ -129,9 +136,9 @@ Task<Status> RunFileSystem(DaemonProcess& process, IoThread& thread, cleatfs::Fu
     CLEAT_CO_ASSIGN_OR_RETURN(writer,
                               co_await cleatfs::Writer::Open(volume, thread.GetRuntime().clock));
   }
-  process.ReportReady();
   cleatfs::FileSystem& file_system = writer ? static_cast<cleatfs::FileSystem&>(*writer) : *reader;
-  co_return co_await ServeAndSync(thread, session, file_system, writer.get(), std::move(stop));
+  co_return co_await ServeAndSync(process, thread, session, file_system, writer.get(),
+                                  std::move(stop));
 }
 
 Task<Status> WakeProcessAfter(DaemonProcess& process, Task<Status> task) {
@@ -189,6 +196,8 @@ void DefineFileSystemCommands(Command cleat) {
   VolumeMonitor::AddOption(mount, options.metrics_address);
   mount.AddOption("--allow-other", options.mount.allow_other,
                   "Admit other users, subject to file modes (always on for root)");
+  mount.AddOption("--ignore-syncfs", options.mount.ignore_syncfs,
+                  "Write behind even if sync and syncfs cannot reach the mount; fsync still syncs");
 }
 
 const CommandRegistration kFileSystemRegistration(DefineFileSystemCommands);

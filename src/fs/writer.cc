@@ -103,9 +103,22 @@ Task<Errno> Writer::Sync(InodeNumber number) {
   co_return (co_await journal_.WaitUntilDurable(change)).ok() ? 0 : EIO;
 }
 
+Task<Errno> Writer::SyncWithTimes(InodeNumber number) {
+  SaveTimes(number);
+  const ChangeNumber change = GetInodeState(number).last_time_change;
+  if (const Errno error = co_await Sync(number)) co_return error;
+  co_return (co_await journal_.WaitUntilDurable(change)).ok() ? 0 : EIO;
+}
+
 Task<Status> Writer::SyncAll() {
-  for (const auto& [number, inode] : GetMetadata().GetInodes()) SaveTimes(number);
+  for (const auto& [number, state] : inode_states_) SaveTimes(number);
+  const Task<Status> writes = queue_.WaitForRange({0, kMaxVolumeBytes});
   CLEAT_CO_RETURN_IF_ERROR(co_await journal_.WaitUntilDurable(journal_.GetLastChange()));
+  co_return co_await writes;
+}
+
+Task<Status> Writer::Close() {
+  CLEAT_CO_RETURN_IF_ERROR(co_await SyncAll());
   while (reclamation_count_ > 0) co_await reclaimed_.Wait();
   co_return co_await queue_.WaitForRange({0, kMaxVolumeBytes});
 }

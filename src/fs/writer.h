@@ -72,12 +72,18 @@ class Writer final : public FileSystem {
 
   // Waits for the inode's earlier writes, and every metadata change up to its last.
   Task<Errno> Sync(InodeNumber number);
+  // Also saves the modification time of overwrites.
+  Task<Errno> SyncWithTimes(InodeNumber number);
+  // Waits for every earlier change.
   Task<Status> SyncAll();
+  // As SyncAll, and waits until the space of deleted files is returned. No change may follow.
+  Task<Status> Close();
 
  private:
   struct InodeState {
     uint64_t reference_count = 0;
     ChangeNumber last_change = 0;
+    ChangeNumber last_time_change = 0;
     ChangeNumber last_partial_truncation = 0;  // The last that left truncated bytes mapped.
     bool has_unsaved_times = false;
   };

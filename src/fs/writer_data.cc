@@ -193,7 +193,7 @@ void Writer::SaveTimes(InodeNumber number) {
   state->second.has_unsaved_times = false;
   Transaction transaction;
   transaction.PutInode(number, GetInode(number).attributes);
-  Commit(transaction, {});
+  state->second.last_time_change = journal_.Commit(transaction);
 }
 
 Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {

@@ -12,4 +12,8 @@ target_link_libraries(fenced_writer_test PRIVATE cleat_client GTest::gtest_main)
 # For test_access_control.py and test_daemons.py.
 add_executable(try_operations support/try_operations.cc)
 target_link_libraries(try_operations PRIVATE cleat_cli)
-add_executable(run_without_io_uring support/run_without_io_uring.cc)
+add_executable(run_without_system_call support/run_without_system_call.cc)
+
+# For test_filesystem_coherence.py.
+add_executable(read_asynchronously support/read_asynchronously.cc)
+target_link_libraries(read_asynchronously PRIVATE PkgConfig::uring)

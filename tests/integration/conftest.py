@@ -10,6 +10,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.command import Argument
+from harness.mount import Mount, mount_volume
 
 
 @contextlib.contextmanager
@@ -90,3 +91,24 @@ def shared_cluster() -> Iterator[Cluster]:
 def volume_name() -> str:
     """A name that no other test uses."""
     return f"volume-{os.urandom(6).hex()}"
+
+
+@pytest.fixture
+def volume(shared_cluster: Cluster, volume_name: str) -> Iterator[str]:
+    """A volume with an empty file system, which must be consistent after the test."""
+    shared_cluster.run("mkfs", shared_cluster.create_volume(volume_name))
+    yield volume_name
+    shared_cluster.run("fsck", volume_name)
+    shared_cluster.run("volume", "delete", volume_name)
+
+
+@pytest.fixture
+def writer(shared_cluster: Cluster, volume: str) -> Iterator[Mount]:
+    with mount_volume(shared_cluster.config, volume) as mount:
+        yield mount
+
+
+@pytest.fixture
+def reader(shared_cluster: Cluster, volume: str) -> Iterator[Mount]:
+    with mount_volume(shared_cluster.config, volume, "--read-only") as mount:
+        yield mount

@@ -92,8 +92,8 @@ def test_controller_logs_an_etcd_member_that_is_down_from_its_start(cluster):
 def test_io_uring_unavailable(directory, occupied_port):
     config = directory / "config.toml"
     config.write_text(CHUNKSERVER_CONFIG.format(port=occupied_port))
-    result = run_program(BUILD_DIRECTORY / "bin" / "run_without_io_uring", CLEAT, "chunkserver",
-                         "--config", config, check=False)
+    result = run_program(BUILD_DIRECTORY / "bin" / "run_without_system_call", "io_uring_setup",
+                         CLEAT, "chunkserver", "--config", config, check=False)
     assert result.returncode == 1 and "io_uring" in result.stderr
 
 

@@ -6,17 +6,16 @@ import fcntl
 import mmap
 import os
 import random
-import shutil
 import sqlite3
 import stat
 import threading
 from pathlib import Path
-from typing import Any, Callable, Iterator
 
 import pytest
 
 from harness.cluster import Cluster
 from harness.command import COMMAND_TIMEOUT_S, run_program, wait_until
+from harness.files import get_errno, open_descriptor, sync_path, write_durably
 from harness.mount import CAN_MOUNT, Mount, mount_volume
 from harness.nbd_server import serve_nbd
 
@@ -26,52 +25,6 @@ MIB = 1 << 20
 GIB = 1 << 30
 PAGE_BYTES = 16384
 RUN_AS_NOBODY = ("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups")
-
-
-@pytest.fixture
-def volume(shared_cluster: Cluster, volume_name: str) -> Iterator[str]:
-    """A volume with an empty file system, which must be consistent after the test."""
-    shared_cluster.run("mkfs", shared_cluster.create_volume(volume_name))
-    yield volume_name
-    shared_cluster.run("fsck", volume_name)
-    shared_cluster.run("volume", "delete", volume_name)
-
-
-@pytest.fixture
-def writer(shared_cluster: Cluster, volume: str) -> Iterator[Mount]:
-    with mount_volume(shared_cluster.config, volume) as mount:
-        yield mount
-
-
-@pytest.fixture
-def reader(shared_cluster: Cluster, volume: str) -> Iterator[Mount]:
-    with mount_volume(shared_cluster.config, volume, "--read-only") as mount:
-        yield mount
-
-
-@contextlib.contextmanager
-def open_descriptor(path: Path, flags: int = os.O_RDWR | os.O_CREAT) -> Iterator[int]:
-    descriptor = os.open(path, flags, 0o644)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
-
-
-def sync_path(path: Path) -> None:
-    with open_descriptor(path, os.O_RDONLY) as descriptor:
-        os.fsync(descriptor)
-
-
-def write_durably(path: Path, data: bytes) -> None:
-    path.write_bytes(data)
-    sync_path(path)
-
-
-def get_errno(function: Callable[..., Any], *arguments: Any) -> int | None:
-    with pytest.raises(OSError) as failure:
-        function(*arguments)
-    return failure.value.errno
 
 
 @pytest.mark.sanitizers
@@ -199,19 +152,6 @@ def test_reader_sees_synced_changes_at_once(writer: Mount, reader: Mount) -> Non
     sync_path(writer.path)
     assert os.listdir(reader.path) == ["renamed"] and not (reader.path / "file").exists()
     assert get_errno((reader.path / "new").touch) == errno.EROFS
-
-
-def test_reader_maps_contents_as_of_open(writer: Mount, reader: Mount, directory: Path) -> None:
-    """Both calls use the kernel's page cache, which each open must drop."""
-    write_durably(writer.path / "file", b"")
-    with open_descriptor(writer.path / "file", os.O_WRONLY | os.O_DSYNC) as output:
-        for data in (os.urandom(MIB), os.urandom(MIB), os.urandom(2 * MIB)):
-            os.pwrite(output, data, 0)
-            shutil.copyfile(reader.path / "file", directory / "copy")  # Uses sendfile.
-            assert (directory / "copy").read_bytes() == data
-            with open_descriptor(reader.path / "file", os.O_RDONLY) as descriptor, \
-                    mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
-                assert mapping[:] == data
 
 
 def test_program_runs_from_both_mounts(writer: Mount, reader: Mount) -> None:

@@ -44,6 +44,8 @@ void ConfigureConnection(void* /*handler*/, fuse_conn_info* connection) {
   // when the modification time changes.
   connection->want &= ~static_cast<unsigned>(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV |
                                              FUSE_CAP_AUTO_INVAL_DATA);
+  // A thread then waits for every page that it makes the kernel read, as FindFillCause requires.
+  connection->want &= ~static_cast<unsigned>(FUSE_CAP_ASYNC_READ);
   connection->max_background = kMaxBackgroundRequests;
 }
 
@@ -56,8 +58,8 @@ void RequestHandler::Dispatch(fuse_req_t request, Arguments&&... arguments) {
     fuse_reply_err(request, EROFS);
     return;
   }
-  handler.requests_.Add(handler.ReplyWithResult(
-      request, (handler.*Method)(request, std::forward<Arguments>(arguments)...)));
+  handler.requests_.Add(handler.CountAsActive(
+      ReplyWithResult(request, (handler.*Method)(request, std::forward<Arguments>(arguments)...))));
 }
 
 fuse_lowlevel_ops RequestHandler::MakeOperations() {
@@ -86,12 +88,17 @@ void RequestHandler::AddReadOperations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
     Dispatch<&RequestHandler::Open, kRead>(request, inode, *file);
   };
-  operations.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
-    Dispatch<&RequestHandler::Release, kRead>(request, inode);
+  operations.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    Dispatch<&RequestHandler::Release, kRead>(request, inode, file->fh);
   };
   operations.read = [](fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
-                       fuse_file_info*) {
-    Dispatch<&RequestHandler::Read, kRead>(request, inode, MakeRange(offset, size));
+                       fuse_file_info* file) {
+    Dispatch<&RequestHandler::Read, kRead>(request, inode, MakeRange(offset, size), *file);
+  };
+  operations.poll = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                       fuse_pollhandle* notification) {
+    fuse_pollhandle_destroy(notification);  // A regular file is always ready.
+    Dispatch<&RequestHandler::Poll, kRead>(request, inode, file->fh);
   };
   operations.lseek = [](fuse_req_t request, fuse_ino_t inode, off_t offset, int whence,
                         fuse_file_info*) {
@@ -110,8 +117,8 @@ void RequestHandler::AddReadOperations(fuse_lowlevel_ops& operations) {
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {
     Dispatch<&RequestHandler::GetUsage, kRead>(request);
   };
-  operations.fsync = [](fuse_req_t request, fuse_ino_t inode, int, fuse_file_info*) {
-    Dispatch<&RequestHandler::Sync, kRead>(request, inode);
+  operations.fsync = [](fuse_req_t request, fuse_ino_t inode, int is_data_only, fuse_file_info*) {
+    Dispatch<&RequestHandler::Sync, kRead>(request, inode, /*includes_times=*/is_data_only == 0);
   };
   operations.fsyncdir = operations.fsync;
 }
@@ -163,6 +170,12 @@ void RequestHandler::AddDataOperations(fuse_lowlevel_ops& operations) {
                         off_t offset, fuse_file_info* file) {
     Dispatch<&RequestHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}),
                                              file->flags);
+  };
+  operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
+                                  fuse_file_info*, fuse_ino_t target, off_t target_offset,
+                                  fuse_file_info* target_file, size_t length, int) {
+    Dispatch<&RequestHandler::CopyRange, kWrite>(request, source, MakeRange(source_offset, length),
+                                                 target, target_offset, target_file->fh);
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t inode, int mode, off_t offset,
                             off_t length, fuse_file_info*) {

@@ -1,6 +1,7 @@
 #include "fs/fuse/request_handler.h"
 
-#include <fcntl.h>
+#include <linux/fuse.h>
+#include <unistd.h>
 
 #include <cstdio>
 
@@ -38,35 +39,67 @@ struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
 
 }  // namespace
 
-void RequestHandler::Attach(fuse_session* session, FileSystem& file_system, Writer* writer) {
+void RequestHandler::Attach(fuse_session* session, Runtime& runtime, FileSystem& file_system,
+                            Writer* writer) {
   session_ = session;
+  clock_ = &runtime.clock;
   file_system_ = &file_system;
   writer_ = writer;
+  size_notifier_ = std::make_unique<SizeNotifier>(session, runtime.executor);
+}
+
+// libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
+void RequestHandler::StartRequest(const fuse_buf& request) {
+  const auto& header = *static_cast<const fuse_in_header*>(request.mem);
+  if (writer_ == nullptr || (header.opcode != FUSE_SYNCFS && header.opcode != FUSE_DESTROY)) {
+    fuse_session_process_buf(session_, &request);
+    return;
+  }
+  if (header.opcode == FUSE_SYNCFS) EnableWriteBehind();
+  requests_.Add(CountAsActive(SyncFileSystem(header.unique)));
+}
+
+Task<> RequestHandler::SyncFileSystem(uint64_t request_id) {
+  const Status status = co_await writer_->SyncAll();
+  const fuse_out_header reply = {
+      .len = sizeof(reply), .error = status.ok() ? 0 : -EIO, .unique = request_id};
+  // Fails only if the connection has ended.
+  std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));
+}
+
+void RequestHandler::CancelRequests() {
+  requests_.CancelAll();
+  size_notifier_.reset();
 }
 
 Task<> RequestHandler::WaitForActiveCountAtMost(size_t count) {
   while (active_count_ > count) co_await request_finished_.Wait();
 }
 
-Task<> RequestHandler::ReplyWithResult(fuse_req_t request, Task<Errno> result) {
+Task<> RequestHandler::CountAsActive(Task<> request) {
   ++active_count_;
-  if (const Errno error = co_await result; error != kReplied) fuse_reply_err(request, error);
+  co_await request;
   --active_count_;
   request_finished_.NotifyAll();
+}
+
+Task<> RequestHandler::ReplyWithResult(fuse_req_t request, Task<Errno> result) {
+  if (const Errno error = co_await result; error != kReplied) fuse_reply_err(request, error);
 }
 
 double RequestHandler::GetCacheTimeoutSeconds() const {
   return writer_ == nullptr ? 0 : kWriterCacheTimeoutSeconds;
 }
 
-// Without the page cache, a reader sees no stale data, and a write arrives as one request, which
-// makes a page atomic. But the kernel then refuses shared mappings, which SQLite needs for its
-// "-shm" file. See journal/filesystem-kernel-cache.md.
-void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
-  file.fh = next_handle_++;
-  const bool is_cached = cached_inodes_.contains(number);
-  file.direct_io = !is_cached;
-  file.keep_cache = is_cached;
+Task<Errno> RequestHandler::RefreshInode(InodeNumber number) {
+  if (const Errno error = co_await file_system_->Refresh()) co_return error;
+  co_return GetMetadata().FindInode(number) == nullptr ? ESTALE : 0;
+}
+
+Task<Errno> RequestHandler::FinishChange(InodeNumber number, Task<Errno> change) {
+  const Errno error = co_await change;
+  if (error != 0 || is_write_behind_) co_return error;
+  co_return co_await writer_->Sync(number);
 }
 
 Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
@@ -79,11 +112,13 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                                .attr = MakeStat(GetMetadata(), number),
                                .attr_timeout = GetCacheTimeoutSeconds(),
                                .entry_timeout = GetCacheTimeoutSeconds()};
-  if (writer_ != nullptr && entry.name.ends_with(kSharedMemorySuffix))
+  if (writer_ != nullptr && entry.name.ends_with(kSharedMemorySuffix)) {
     cached_inodes_.insert(number);
+  }
   if (file) PrepareOpenFile(number, *file);
   const int result =
       file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
+  if (result != 0 && file) open_files_.erase(file->fh);
   if (result == 0 && writer_ != nullptr) writer_->AddReference(number);
   return kReplied;
 }
@@ -101,52 +136,15 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
 }
 
 Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number) {
-  if (const Errno error = co_await file_system_->Refresh()) co_return error;
-  if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
+  if (const Errno error = co_await RefreshInode(number)) co_return error;
   const struct stat attributes = MakeStat(GetMetadata(), number);
   fuse_reply_attr(request, &attributes, GetCacheTimeoutSeconds());
   co_return kReplied;
 }
 
 Task<Errno> RequestHandler::ReadLink(fuse_req_t request, InodeNumber number) {
-  if (const Errno error = co_await file_system_->Refresh()) co_return error;
-  if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
+  if (const Errno error = co_await RefreshInode(number)) co_return error;
   fuse_reply_readlink(request, GetMetadata().FindInode(number)->symlink_target.c_str());
-  co_return kReplied;
-}
-
-Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
-  if (const Errno error = co_await file_system_->Refresh()) co_return error;
-  if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
-  PrepareOpenFile(number, file);
-  fuse_reply_open(request, &file);
-  co_return kReplied;
-}
-
-Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number) {
-  if (writer_ != nullptr) writer_->SaveTimes(number);
-  co_return kReplyWithSuccess;
-}
-
-Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRange range) {
-  const ReadResult result = co_await file_system_->Read(number, range);
-  if (result.error != 0) co_return result.error;
-  fuse_reply_buf(request, result.data.data(), result.data.size());
-  co_return kReplied;
-}
-
-Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_t offset,
-                                 int whence) {
-  if (const Errno error = co_await file_system_->Refresh()) co_return error;
-  const Inode* inode = GetMetadata().FindInode(number);
-  if (inode == nullptr) co_return ESTALE;
-  const uint64_t size_bytes = inode->attributes.size_bytes;
-  if (offset >= size_bytes) co_return ENXIO;
-  const uint64_t result = whence == SEEK_DATA
-                              ? inode->extents.FindNextMappedOffset(offset)
-                              : std::min(inode->extents.FindNextUnmappedOffset(offset), size_bytes);
-  if (whence == SEEK_DATA && result >= size_bytes) co_return ENXIO;
-  fuse_reply_lseek(request, static_cast<off_t>(result));
   co_return kReplied;
 }
 
@@ -157,11 +155,10 @@ Task<Errno> RequestHandler::OpenDirectory(fuse_req_t request, fuse_file_info fil
 }
 
 // A handle lists the directory as of its first read, so concurrent changes skip no entry.
-Task<Errno> RequestHandler::ReadDirectory(fuse_req_t request, InodeNumber number, uint64_t handle,
+Task<Errno> RequestHandler::ReadDirectory(fuse_req_t request, InodeNumber number, FileHandle handle,
                                           size_t first_index, size_t max_bytes) {
   if (first_index == 0 || !listings_.contains(handle)) {
-    if (const Errno error = co_await file_system_->Refresh()) co_return error;
-    if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
+    if (const Errno error = co_await RefreshInode(number)) co_return error;
     const Inode& directory = *GetMetadata().FindInode(number);
     std::vector<ListedEntry>& listing = listings_[handle];
     listing = {{".", number, S_IFDIR}, {"..", directory.parent, S_IFDIR}};
@@ -185,7 +182,7 @@ Task<Errno> RequestHandler::ReadDirectory(fuse_req_t request, InodeNumber number
   co_return kReplied;
 }
 
-Task<Errno> RequestHandler::ReleaseDirectory(fuse_req_t /*request*/, uint64_t handle) {
+Task<Errno> RequestHandler::ReleaseDirectory(fuse_req_t /*request*/, FileHandle handle) {
   listings_.erase(handle);
   co_return kReplyWithSuccess;
 }
@@ -205,76 +202,42 @@ Task<Errno> RequestHandler::GetUsage(fuse_req_t request) {
   co_return kReplied;
 }
 
-Task<Errno> RequestHandler::Sync(fuse_req_t /*request*/, InodeNumber number) {
-  return writer_ == nullptr ? MakeCompletedTask(kReplyWithSuccess) : writer_->Sync(number);
-}
-
 Task<Errno> RequestHandler::Create(fuse_req_t request, EntryName entry, uint32_t mode,
                                    std::string target, std::optional<fuse_file_info> file) {
   const fuse_ctx& caller = *fuse_req_ctx(request);
   const NewInode inode{mode, caller.uid, caller.gid, std::move(target)};
-  if (const Errno error = co_await writer_->Create(entry, inode)) co_return error;
+  if (const Errno error = co_await FinishChange(entry.directory, writer_->Create(entry, inode))) {
+    co_return error;
+  }
   co_return ReplyWithEntry(request, entry, file);
 }
 
 Task<Errno> RequestHandler::Link(fuse_req_t request, EntryName entry, InodeNumber number) {
-  if (const Errno error = co_await writer_->Link(entry, number)) co_return error;
+  if (const Errno error = co_await FinishChange(number, writer_->Link(entry, number))) {
+    co_return error;
+  }
   co_return ReplyWithEntry(request, entry);
 }
 
-Task<Errno> RequestHandler::Remove(fuse_req_t /*request*/, EntryName entry, bool is_directory) {
-  return writer_->Remove(std::move(entry), is_directory);
+Task<Errno> RequestHandler::Remove(fuse_req_t /*request*/, const EntryName& entry,
+                                   bool is_directory) {
+  return FinishChange(entry.directory, writer_->Remove(entry, is_directory));
 }
 
-Task<Errno> RequestHandler::Rename(fuse_req_t /*request*/, EntryName source, EntryName target,
-                                   unsigned flags) {
+Task<Errno> RequestHandler::Rename(fuse_req_t /*request*/, const EntryName& source,
+                                   const EntryName& target, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE) return MakeCompletedTask(EINVAL);
-  return writer_->Rename(std::move(source), std::move(target), /*may_replace=*/flags == 0);
+  return FinishChange(source.directory,
+                      writer_->Rename(source, target, /*may_replace=*/flags == 0));
 }
 
 Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber number,
                                              AttributeChanges changes) {
-  if (const Errno error = co_await writer_->ChangeAttributes(number, changes)) co_return error;
+  if (const Errno error =
+          co_await FinishChange(number, writer_->ChangeAttributes(number, changes))) {
+    co_return error;
+  }
   co_return co_await GetAttributes(request, number);
-}
-
-// Without the page cache, the kernel leaves this to the server.
-Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
-  const Inode* inode = GetMetadata().FindInode(number);
-  const uint32_t mode = inode == nullptr ? 0 : inode->attributes.mode;
-  const uint32_t bits = mode & (mode & S_IXGRP ? S_ISUID | S_ISGID : S_ISUID);
-  if (bits == 0) co_return 0;
-  const Errno error = co_await writer_->ChangeAttributes(number, {.permissions = mode & ~bits});
-  fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);  // Only the attributes.
-  co_return error;
-}
-
-Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
-                                  Buffer data, int open_flags) {
-  const size_t data_bytes = data.size();
-  if (fuse_req_ctx(request)->uid != 0) {
-    if (const Errno error = co_await ClearSetIdBits(number)) co_return error;
-  }
-  if (const Errno error = co_await writer_->Write(number, offset, std::move(data))) co_return error;
-  // Without the page cache, the kernel sends no fsync for O_DSYNC. O_SYNC includes that bit.
-  if (open_flags & O_DSYNC) {
-    if (const Errno error = co_await writer_->Sync(number)) co_return error;
-  }
-  fuse_reply_write(request, data_bytes);
-  co_return kReplied;
-}
-
-Task<Errno> RequestHandler::Allocate(fuse_req_t /*request*/, InodeNumber number, int mode,
-                                     ByteRange range) {
-  switch (mode) {
-    case 0:
-    case FALLOC_FL_KEEP_SIZE:
-      return writer_->Allocate(number, range, /*keep_size=*/mode != 0);
-    case FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE:
-      return writer_->PunchHole(number, range);
-    default:
-      return MakeCompletedTask(EOPNOTSUPP);
-  }
 }
 
 }  // namespace cleat::cleatfs

@@ -5,7 +5,9 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "fs/fuse/size_notifier.h"
 #include "fs/writer.h"
+#include "io/runtime.h"
 
 namespace cleat::cleatfs {
 
@@ -17,11 +19,22 @@ class RequestHandler {
   static fuse_lowlevel_ops MakeOperations();
 
   // Precedes the first request. `writer` is `file_system`, or null for a read-only mount.
-  void Attach(fuse_session* session, FileSystem& file_system, Writer* writer);
+  void Attach(fuse_session* session, Runtime& runtime, FileSystem& file_system, Writer* writer);
+  // `request` is as the kernel sent it.
+  void StartRequest(const fuse_buf& request);
   Task<> WaitForActiveCountAtMost(size_t count);
-  void CancelRequests() { requests_.CancelAll(); }
+  // No request may follow.
+  void CancelRequests();
+
+  // Lets a change return before it is durable. Unless the kernel passes syncfs(2) on, that call
+  // then succeeds without effect. The first such request proves that it does, and calls this.
+  void EnableWriteBehind() { is_write_behind_ = true; }
+  bool IsWriteBehind() const { return is_write_behind_; }
 
  private:
+  // Identifies one open file or directory.
+  using FileHandle = uint64_t;
+
   // A reply that carries no more than success.
   static constexpr Errno kReplyWithSuccess = 0;
   // The handler has sent the reply. Any other result is sent as the reply.
@@ -33,12 +46,25 @@ class RequestHandler {
     uint32_t mode = 0;
   };
 
+  struct SizeVersion {
+    uint64_t size_bytes = 0;
+    uint64_t truncation_count = 0;
+
+    bool operator==(const SizeVersion&) const = default;
+  };
+
+  struct OpenFile {
+    int flags = 0;  // As of open(2).
+    SizeVersion notified_size;
+  };
+
   enum class Access : uint8_t { kRead, kWrite };
 
   // Runs the handler `Method`. Its parameters copy what libfuse lends only for the callback.
   template <auto Method, Access RequiredAccess, typename... Arguments>
   static void Dispatch(fuse_req_t request, Arguments&&... arguments);
-  Task<> ReplyWithResult(fuse_req_t request, Task<Errno> result);
+  Task<> CountAsActive(Task<> request);
+  static Task<> ReplyWithResult(fuse_req_t request, Task<Errno> result);
   static void AddReadOperations(fuse_lowlevel_ops& operations);
   static void AddNameOperations(fuse_lowlevel_ops& operations);
   static void AddDataOperations(fuse_lowlevel_ops& operations);
@@ -47,42 +73,63 @@ class RequestHandler {
   void Forget(InodeNumber number, uint64_t count);
   Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number);
   Task<Errno> ReadLink(fuse_req_t request, InodeNumber number);
-  Task<Errno> Open(fuse_req_t request, InodeNumber number, fuse_file_info file);
-  Task<Errno> Release(fuse_req_t request, InodeNumber number);
-  Task<Errno> Read(fuse_req_t request, InodeNumber number, ByteRange range);
-  // `whence` is SEEK_DATA or SEEK_HOLE; the kernel handles the others.
-  Task<Errno> Seek(fuse_req_t request, InodeNumber number, uint64_t offset, int whence);
   Task<Errno> OpenDirectory(fuse_req_t request, fuse_file_info file);
-  Task<Errno> ReadDirectory(fuse_req_t request, InodeNumber number, uint64_t handle,
+  Task<Errno> ReadDirectory(fuse_req_t request, InodeNumber number, FileHandle handle,
                             size_t first_index, size_t max_bytes);
-  Task<Errno> ReleaseDirectory(fuse_req_t request, uint64_t handle);
+  Task<Errno> ReleaseDirectory(fuse_req_t request, FileHandle handle);
   Task<Errno> GetUsage(fuse_req_t request);
-  Task<Errno> Sync(fuse_req_t request, InodeNumber number);
+  Task<> SyncFileSystem(uint64_t request_id);
 
   // Also opens the new file if `file` is set.
   Task<Errno> Create(fuse_req_t request, EntryName entry, uint32_t mode, std::string target,
                      std::optional<fuse_file_info> file);
   Task<Errno> Link(fuse_req_t request, EntryName entry, InodeNumber number);
-  Task<Errno> Remove(fuse_req_t request, EntryName entry, bool is_directory);
-  Task<Errno> Rename(fuse_req_t request, EntryName source, EntryName target, unsigned flags);
+  Task<Errno> Remove(fuse_req_t request, const EntryName& entry, bool is_directory);
+  Task<Errno> Rename(fuse_req_t request, const EntryName& source, const EntryName& target,
+                     unsigned flags);
   Task<Errno> ChangeAttributes(fuse_req_t request, InodeNumber number, AttributeChanges changes);
+
+  // Open files (request_handler_files.cc).
+  Task<Errno> Open(fuse_req_t request, InodeNumber number, fuse_file_info file);
+  Task<Errno> Release(fuse_req_t request, InodeNumber number, FileHandle handle);
+  Task<Errno> Read(fuse_req_t request, InodeNumber number, ByteRange range, fuse_file_info file);
+  Task<Errno> Poll(fuse_req_t request, InodeNumber number, FileHandle handle);
+  // `whence` is SEEK_DATA or SEEK_HOLE; the kernel handles the others.
+  Task<Errno> Seek(fuse_req_t request, InodeNumber number, uint64_t offset, int whence);
+  Task<Errno> Sync(fuse_req_t request, InodeNumber number, bool includes_times);
   Task<Errno> Write(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
                     int open_flags);
+  // May copy only a prefix of `range`.
+  Task<Errno> CopyRange(fuse_req_t request, InodeNumber source, ByteRange range, InodeNumber target,
+                        uint64_t target_offset, FileHandle target_handle);
   Task<Errno> Allocate(fuse_req_t request, InodeNumber number, int mode, ByteRange range);
+  void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
+  bool IsSizeCheckedByKernel(int open_flags) const;
+  Task<Errno> AdmitCacheFill(pid_t thread_id, fuse_file_info file);
+  void WarnOfRefusedMapping(const Status& reason);
+  Task<Errno> RaiseCachedSize(InodeNumber number, FileHandle handle);
+  Task<Errno> ClearSetIdBits(InodeNumber number);
 
+  // As FileSystem::Refresh, and fails with ESTALE if the inode has been deleted.
+  Task<Errno> RefreshInode(InodeNumber number);
+  // Returns the result of `change`. Without write-behind, first syncs the inode that it changed.
+  Task<Errno> FinishChange(InodeNumber number, Task<Errno> change);
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
-  Task<Errno> ClearSetIdBits(InodeNumber number);
-  void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
   double GetCacheTimeoutSeconds() const;
   const Metadata& GetMetadata() const { return file_system_->GetMetadata(); }
 
   fuse_session* session_ = nullptr;
+  Clock* clock_ = nullptr;
   FileSystem* file_system_ = nullptr;
   Writer* writer_ = nullptr;
+  bool is_write_behind_ = false;
   std::unordered_set<InodeNumber> cached_inodes_;  // Those opened with the kernel's page cache.
-  std::unordered_map<uint64_t, std::vector<ListedEntry>> listings_;  // By directory handle.
-  uint64_t next_handle_ = 1;
+  std::unordered_map<FileHandle, OpenFile> open_files_;
+  std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
+  FileHandle next_handle_ = 1;
+  Instant next_warning_time_;
+  std::unique_ptr<SizeNotifier> size_notifier_;
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

@@ -6,7 +6,7 @@ import os
 import subprocess
 import tempfile
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Sequence
 
 from harness.command import CLEAT, COMMAND_TIMEOUT_S, Argument, run_program, wait_until
 
@@ -30,15 +30,17 @@ class Mount:
 
 
 @contextlib.contextmanager
-def mount_volume(config: Path, volume: str, *flags: Argument) -> Iterator[Mount]:
-    """Mount on a new directory that every user can reach.
+def mount_volume(config: Path, volume: str, *flags: Argument,
+                 launcher: Sequence[Argument] = ()) -> Iterator[Mount]:
+    """Mount on a new directory that every user can reach. `launcher` precedes the command.
 
     At the end, assert that the process, unless its exit was awaited, exits cleanly on SIGTERM."""
     with tempfile.TemporaryDirectory(prefix="cleat-mount-") as directory:
         os.chmod(directory, 0o755)
         path, log = Path(directory) / "mount", Path(directory) / "log"
         path.mkdir()
-        command = [str(word) for word in (CLEAT, "--config", config, "mount", volume, path, *flags)]
+        command = [str(word) for word in
+                   (*launcher, CLEAT, "--config", config, "mount", volume, path, *flags)]
         with log.open("wb") as output:
             mount = Mount(subprocess.Popen(command, stdout=output, stderr=output), path, log)
 

@@ -121,7 +121,7 @@ TEST(FileSystemTest, SnapshotLargerThanOneRequestIsLoaded) {
     const EntryName entry = {kRootInode, fmt::format("{:0255}", index)};
     ASSERT_EQ(system.Run(system.writer->Create(entry, {.mode = S_IFREG})), 0);
   }
-  ASSERT_TRUE(system.Run(system.writer->SyncAll()).ok());
+  ASSERT_TRUE(system.Run(system.writer->Close()).ok());
   JournalReader journal(system.reader_volume);
   ASSERT_TRUE(system.Run(journal.Refresh(kNoTimeout)).ok());
   EXPECT_GT(journal.GetState().position.snapshot_bytes, kMaxJournalRequestBytes);
@@ -136,7 +136,7 @@ TEST(FileSystemTest, FullMetadataRefusesFilesUntilOneIsRemoved) {
   };
   uint64_t count = 0;
   while (create_file(count) == 0) ++count;
-  ASSERT_TRUE(system.Run(system.writer->SyncAll()).ok());
+  ASSERT_TRUE(system.Run(system.writer->Close()).ok());
   system.RestartWriter();
   EXPECT_EQ(system.Run(CheckVolume(system.reader_volume))->file_count, count);
   EXPECT_EQ(create_file(count), ENOSPC);
@@ -153,7 +153,7 @@ TEST(FileSystemTest, NextWriterDeletesOrphans) {
   EXPECT_EQ(system.ReadFile(*system.writer, file), "contents");
   EXPECT_EQ(system.Run(CheckVolume(system.reader_volume))->orphan_count, 1);
   system.RestartWriter();
-  ASSERT_TRUE(system.Run(system.writer->SyncAll()).ok());
+  ASSERT_TRUE(system.Run(system.writer->Close()).ok());
   EXPECT_EQ(system.Run(CheckVolume(system.reader_volume))->allocated_bytes, 0);
   EXPECT_EQ(system.storage.bytes.find("contents"), std::string::npos);
 }

@@ -43,7 +43,7 @@ class PropertyRun {
         system_.scheduler.RunFor(random_.DrawLogUniformDuration({10us, 5ms}));
       }
     }
-    ASSERT_TRUE(system_.Run(system_.writer->SyncAll()).ok());
+    ASSERT_TRUE(system_.Run(system_.writer->Close()).ok());
     for (Task<>& read : reads_) system_.Run(std::move(read));
     ASSERT_EQ(system_.Run(system_.reader->Refresh()), 0);
     EXPECT_TRUE(history_.back().MatchesMetadata(system_.reader->GetMetadata()));

@@ -1,4 +1,5 @@
-// Runs a program for which io_uring_setup fails, as it does under Docker's default seccomp profile.
+// Usage: run_without_system_call io_uring_setup|memfd_create PROGRAM ARGUMENT...
+// Runs a program for which that system call fails, as it may under a container's seccomp profile.
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -10,19 +11,22 @@
 #include <cerrno>
 #include <cstddef>
 #include <cstdio>
+#include <string_view>
 
 int main(int /*argument_count*/, char** arguments) {
+  const uint32_t number =
+      std::string_view(arguments[1]) == "io_uring_setup" ? SYS_io_uring_setup : SYS_memfd_create;
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
   });
   const sock_fprog filter{instructions.size(), instructions.data()};
   if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
       prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0) {
-    execv(arguments[1], arguments + 1);
+    execv(arguments[2], arguments + 2);
   }
-  perror("run_without_io_uring");
+  perror("run_without_system_call");
   return 127;
 }

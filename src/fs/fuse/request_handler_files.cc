@@ -1,0 +1,186 @@
+// The RequestHandler's operations on open files. journal/filesystem-kernel-cache.md has the kernel
+// behavior that they rely on.
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include "fs/fuse/calling_thread.h"
+#include "fs/fuse/request_handler.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+// Marks the kernel's own open for execve(2). No process has a descriptor of that file.
+constexpr int kExecuteFlag = 040;
+constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
+constexpr Duration kFillWarningInterval = 1min;
+
+}  // namespace
+
+// With `direct_io`, a reader sees no stale data, and a write arrives as one request, which makes a
+// page atomic. But the kernel then refuses shared mappings, which SQLite needs for its "-shm" file.
+void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
+  file.fh = next_handle_++;
+  open_files_[file.fh] = {.flags = file.flags};
+  file.keep_cache = cached_inodes_.contains(number);
+  file.direct_io = !file.keep_cache && !IsSizeCheckedByKernel(file.flags);
+}
+
+// O_DIRECT bypasses the page cache by itself. Without `direct_io`, the kernel then asks for the
+// size before a read at the end of the file. With it, an asynchronous read trusts the cached size.
+bool RequestHandler::IsSizeCheckedByKernel(int open_flags) const {
+  return writer_ == nullptr && (open_flags & O_DIRECT) != 0;
+}
+
+Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
+  if (const Errno error = co_await RefreshInode(number)) co_return error;
+  PrepareOpenFile(number, file);
+  if (fuse_reply_open(request, &file) != 0) open_files_.erase(file.fh);
+  co_return kReplied;
+}
+
+Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, FileHandle handle) {
+  open_files_.erase(handle);
+  if (writer_ != nullptr) writer_->SaveTimes(number);
+  co_return kReplyWithSuccess;
+}
+
+// The kernel serves sendfile and splice from cached pages without asking the mount, which cannot
+// invalidate them in time. So only private mappings, which promise no coherence, may load pages.
+Task<Errno> RequestHandler::AdmitCacheFill(pid_t thread_id, fuse_file_info file) {
+  const int open_flags = open_files_[file.fh].flags;
+  if (open_flags & kExecuteFlag) co_return 0;
+  const Result<FillCause> cause = co_await FindFillCause(*clock_, thread_id);
+  if (!cause.ok()) {
+    WarnOfRefusedMapping(cause.status().WithContext("the mount needs ptrace access to it"));
+    co_return EINVAL;
+  }
+  if (!IsSizeCheckedByKernel(open_flags)) co_return *cause == FillCause::kOther ? EINVAL : 0;
+  // The kernel allows such a file a shared mapping. It also reads the last page through the cache
+  // when a direct read ends before the cached size.
+  if (*cause == FillCause::kPageFault) {
+    WarnOfRefusedMapping(Status(StatusCode::kInvalidArgument, "it opened the file with O_DIRECT"));
+  }
+  co_return *cause == FillCause::kRead && (file.flags & O_DIRECT) != 0 ? 0 : EINVAL;
+}
+
+void RequestHandler::WarnOfRefusedMapping(const Status& reason) {
+  if (clock_->Now() < next_warning_time_) return;
+  next_warning_time_ = clock_->Now() + kFillWarningInterval;
+  spdlog::warn("a process cannot use its mapping of a file, and gets SIGBUS: {}", reason);
+}
+
+Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRange range,
+                                 fuse_file_info file) {
+  // Only a read for the page cache has no lock owner.
+  if (file.lock_owner == 0 && !cached_inodes_.contains(number)) {
+    if (const Errno error = co_await AdmitCacheFill(fuse_req_ctx(request)->pid, file)) {
+      co_return error;
+    }
+  }
+  const ReadResult result = co_await file_system_->Read(number, range);
+  if (result.error != 0) co_return result.error;
+  fuse_reply_buf(request, result.data.data(), result.data.size());
+  co_return kReplied;
+}
+
+// io_uring polls a file before each read, and then ends the read at the cached size.
+Task<Errno> RequestHandler::Poll(fuse_req_t request, InodeNumber number, FileHandle handle) {
+  if (writer_ != nullptr) co_return ENOSYS;  // The kernel stops asking.
+  if (!IsSizeCheckedByKernel(open_files_[handle].flags)) {
+    if (const Errno error = co_await RaiseCachedSize(number, handle)) co_return error;
+  }
+  fuse_reply_poll(request, POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
+  co_return kReplied;
+}
+
+Task<Errno> RequestHandler::RaiseCachedSize(InodeNumber number, FileHandle handle) {
+  while (true) {
+    if (const Errno error = co_await RefreshInode(number)) co_return error;
+    const Attributes& attributes = GetMetadata().FindInode(number)->attributes;
+    const SizeVersion size = {attributes.size_bytes, attributes.truncation_count};
+    if (size.size_bytes == 0 || size == open_files_[handle].notified_size) co_return 0;
+    const ReadResult last_byte = co_await file_system_->Read(number, {size.size_bytes - 1, 1});
+    if (last_byte.error != 0) co_return last_byte.error;
+    if (last_byte.data.empty()) continue;  // The file was truncated meanwhile.
+    co_await size_notifier_->RaiseSize(number, size.size_bytes, *last_byte.data.data());
+    open_files_[handle].notified_size = size;
+    co_return 0;
+  }
+}
+
+Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_t offset,
+                                 int whence) {
+  if (const Errno error = co_await RefreshInode(number)) co_return error;
+  const Inode& inode = *GetMetadata().FindInode(number);
+  const uint64_t size_bytes = inode.attributes.size_bytes;
+  if (offset >= size_bytes) co_return ENXIO;
+  const uint64_t result = whence == SEEK_DATA
+                              ? inode.extents.FindNextMappedOffset(offset)
+                              : std::min(inode.extents.FindNextUnmappedOffset(offset), size_bytes);
+  if (whence == SEEK_DATA && result >= size_bytes) co_return ENXIO;
+  fuse_reply_lseek(request, static_cast<off_t>(result));
+  co_return kReplied;
+}
+
+Task<Errno> RequestHandler::Sync(fuse_req_t /*request*/, InodeNumber number, bool includes_times) {
+  if (writer_ == nullptr) return MakeCompletedTask(kReplyWithSuccess);
+  return includes_times ? writer_->SyncWithTimes(number) : writer_->Sync(number);
+}
+
+// Without the page cache, the kernel leaves this to the server.
+Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
+  const Inode* inode = GetMetadata().FindInode(number);
+  const uint32_t mode = inode == nullptr ? 0 : inode->attributes.mode;
+  const uint32_t bits = mode & (mode & S_IXGRP ? S_ISUID | S_ISGID : S_ISUID);
+  if (bits == 0) co_return 0;
+  const Errno error = co_await writer_->ChangeAttributes(number, {.permissions = mode & ~bits});
+  fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);  // Only the attributes.
+  co_return error;
+}
+
+Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
+                                  Buffer data, int open_flags) {
+  const size_t data_bytes = data.size();
+  if (fuse_req_ctx(request)->uid != 0) {
+    if (const Errno error = co_await ClearSetIdBits(number)) co_return error;
+  }
+  if (const Errno error =
+          co_await FinishChange(number, writer_->Write(number, offset, std::move(data)))) {
+    co_return error;
+  }
+  // Without the page cache, the kernel sends no fsync for O_DSYNC. O_SYNC includes that bit.
+  if (open_flags & O_DSYNC) {
+    const bool includes_times = (open_flags & O_SYNC) == O_SYNC;
+    if (const Errno error = co_await Sync(request, number, includes_times)) co_return error;
+  }
+  fuse_reply_write(request, data_bytes);
+  co_return kReplied;
+}
+
+// The kernel's own implementation would read through the page cache.
+Task<Errno> RequestHandler::CopyRange(fuse_req_t request, InodeNumber source, ByteRange range,
+                                      InodeNumber target, uint64_t target_offset,
+                                      FileHandle target_handle) {
+  const ReadResult result =
+      co_await writer_->Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)});
+  if (result.error != 0) co_return result.error;
+  co_return co_await Write(request, target, target_offset, result.data,
+                           open_files_[target_handle].flags);
+}
+
+Task<Errno> RequestHandler::Allocate(fuse_req_t /*request*/, InodeNumber number, int mode,
+                                     ByteRange range) {
+  switch (mode) {
+    case 0:
+    case FALLOC_FL_KEEP_SIZE:
+      return FinishChange(number, writer_->Allocate(number, range, /*keep_size=*/mode != 0));
+    case FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE:
+      return FinishChange(number, writer_->PunchHole(number, range));
+    default:
+      return MakeCompletedTask(EOPNOTSUPP);
+  }
+}
+
+}  // namespace cleat::cleatfs

@@ -1,0 +1,63 @@
+#include "fs/fuse/syncfs_support.h"
+
+#include <fcntl.h>
+#include <linux/loop.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+
+namespace cleat::cleatfs {
+namespace {
+
+constexpr off_t kDeviceBytes = 4096;
+constexpr int kMaxAttachAttempts = 16;
+constexpr size_t kMaxLabelBytes = 128;
+
+}  // namespace
+
+Result<PlaceholderDevice> CreatePlaceholderDevice(const std::string& label) {
+  if (geteuid() != 0) return Status(StatusCode::kPermissionDenied, "that needs root");
+  const UniqueFd contents(memfd_create(label.substr(0, kMaxLabelBytes).c_str(), MFD_CLOEXEC));
+  if (!contents || ftruncate(contents.get(), kDeviceBytes) != 0) {
+    return Status::FromErrno(errno, "cannot create a memory file");
+  }
+  const UniqueFd control(open("/dev/loop-control", O_RDWR | O_CLOEXEC));
+  if (!control) return Status::FromErrno(errno, "cannot open /dev/loop-control");
+  const loop_config config = {.fd = static_cast<uint32_t>(contents.get()),
+                              .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
+  for (int attempt = 1;; ++attempt) {
+    const int index = ioctl(control.get(), LOOP_CTL_GET_FREE);
+    if (index < 0) return Status::FromErrno(errno, "cannot find a free loop device");
+    std::string path = fmt::format("/dev/loop{}", index);
+    UniqueFd device(open(path.c_str(), O_RDWR | O_CLOEXEC));
+    if (device && ioctl(device.get(), LOOP_CONFIGURE, &config) == 0) {
+      return PlaceholderDevice{std::move(device), std::move(path)};
+    }
+    // Another process may have taken the device.
+    if (const int error = errno; error != EBUSY || attempt == kMaxAttachAttempts) {
+      return Status::FromErrno(error, "cannot attach " + path);
+    }
+  }
+}
+
+Task<Status> RunSyncfs(IoThread& thread, std::filesystem::path directory) {
+  std::array<std::string, 3> words = {"/bin/sync", "--file-system", directory.string()};
+  const std::array<char*, 4> arguments = {words[0].data(), words[1].data(), words[2].data()};
+  pid_t child = 0;
+  if (const int error =
+          posix_spawn(&child, arguments[0], nullptr, nullptr, arguments.data(), environ)) {
+    co_return Status::FromErrno(error, "cannot run " + words[0]);
+  }
+  const UniqueFd process(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
+  if (!process) co_return Status::FromErrno(errno, "pidfd_open");
+  co_await thread.WaitForDescriptor(process.get(), POLLIN);
+  waitpid(child, nullptr, 0);
+  co_return Status();
+}
+
+}  // namespace cleat::cleatfs

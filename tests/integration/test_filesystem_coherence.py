@@ -1,0 +1,226 @@
+"""Calls that the kernel could answer without the mount: each is right, or fails."""
+
+import concurrent.futures
+import errno
+import mmap
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from typing import Callable
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.command import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, run_program
+from harness.files import get_errno, open_descriptor, sync_path, write_durably
+from harness.mount import CAN_MOUNT, Mount, mount_volume
+
+pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse")
+
+MIB = 1 << 20
+PAGE_BYTES = 4096
+DURABLE_WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
+# The mount then cannot create its block device, as without root.
+WITHOUT_DEVICE = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "memfd_create")
+# Copies the first page of a file to a pipe, or to another file.
+Transfer = Callable[[int, int], int]
+
+
+def send_page(source: int, target: int) -> int:
+    return os.sendfile(target, source, 0, PAGE_BYTES)
+
+
+def splice_page(source: int, target: int) -> int:
+    return os.splice(source, target, PAGE_BYTES, offset_src=0)
+
+
+def read_through_pipe(transfer: Transfer, descriptor: int) -> bytes | int | None:
+    """Return the first page of the file, or errno."""
+    read_end, write_end = os.pipe()
+    try:
+        return os.read(read_end, transfer(descriptor, write_end))
+    except OSError as error:
+        return error.errno
+    finally:
+        os.close(read_end)
+        os.close(write_end)
+
+
+def read_asynchronously(method: str, descriptor: int, offset: int) -> bytes:
+    command = [str(word) for word in (BUILD_DIRECTORY / "bin" / "read_asynchronously", method,
+                                      descriptor, offset, MIB)]
+    return subprocess.check_output(command, pass_fds=[descriptor], timeout=COMMAND_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("transfer", [send_page, splice_page])
+def test_reader_transfers_no_overwritten_bytes(writer: Mount, reader: Mount,
+                                               transfer: Transfer) -> None:
+    write_durably(writer.path / "file", bytes(MIB))
+    with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS) as output, \
+            open_descriptor(reader.path / "file", os.O_RDONLY) as buffered, \
+            open_descriptor(reader.path / "file", os.O_RDONLY | os.O_DIRECT) as direct:
+        os.posix_fadvise(buffered, 0, MIB, os.POSIX_FADV_WILLNEED)
+        for _ in range(3):
+            page = os.urandom(PAGE_BYTES)
+            os.pwrite(output, page, 0)
+            # Some kernels bypass the page cache.
+            assert read_through_pipe(transfer, buffered) in (page, errno.EINVAL)
+            assert read_through_pipe(transfer, direct) == page
+
+
+def test_fenced_writer_transfers_no_bytes(shared_cluster: Cluster, volume: str,
+                                          writer: Mount) -> None:
+    page = os.urandom(PAGE_BYTES)
+    write_durably(writer.path / "file", page)
+    with open_descriptor(writer.path / "file") as descriptor:
+        assert read_through_pipe(send_page, descriptor) in (page, errno.EINVAL)
+        with mount_volume(shared_cluster.config, volume):
+            assert read_through_pipe(send_page, descriptor) in (errno.EIO, errno.EINVAL)
+            assert get_errno(os.pread, descriptor, 1, 0) == errno.EIO
+    assert writer.terminate() == 1
+
+
+def test_copy_from_reader_has_no_overwritten_bytes(writer: Mount, reader: Mount) -> None:
+    with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS) as output, \
+            open_descriptor(writer.path / "copy") as target:
+        os.pwrite(output, bytes(PAGE_BYTES), 0)
+        with open_descriptor(reader.path / "file", os.O_RDONLY) as source:
+            for _ in range(2):
+                page = os.urandom(PAGE_BYTES)
+                os.pwrite(output, page, 0)
+                try:
+                    os.copy_file_range(source, target, PAGE_BYTES, 0, 0)
+                except OSError as error:
+                    assert error.errno == errno.EINVAL
+                else:
+                    assert os.pread(target, PAGE_BYTES, 0) == page
+
+
+def test_writer_copies_range(writer: Mount, reader: Mount) -> None:
+    data = os.urandom(3 * MIB)
+    (writer.path / "file").write_bytes(data)
+    with open_descriptor(writer.path / "file") as source, \
+            open_descriptor(writer.path / "copy", DURABLE_WRITE_FLAGS) as target:
+        os.lseek(source, 5, os.SEEK_SET)
+        while os.copy_file_range(source, target, len(data)):
+            pass
+        assert (reader.path / "copy").read_bytes() == data[5:]
+
+
+def test_copy_programs_work_on_both_mounts(writer: Mount, reader: Mount, directory: Path) -> None:
+    """They try copy_file_range or sendfile first."""
+    data = os.urandom(MIB)
+    write_durably(writer.path / "file", data)
+    for source in (writer.path / "file", reader.path / "file"):
+        for target_directory in (writer.path, directory):
+            run_program("cp", source, target_directory / "cp")
+            shutil.copyfile(source, target_directory / "shutil")
+            for name in ("cp", "shutil"):
+                assert (target_directory / name).read_bytes() == data
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("method, flags", [
+    ("io_uring", 0), ("io_uring_worker", 0), ("io_uring", os.O_DIRECT), ("aio", os.O_DIRECT)])
+def test_asynchronous_read_sees_appends(writer: Mount, reader: Mount, method: str,
+                                        flags: int) -> None:
+    write_durably(writer.path / "file", b"")
+    with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS | os.O_APPEND) as output, \
+            open_descriptor(reader.path / "file", os.O_RDONLY | flags) as follower, \
+            open_descriptor(writer.path / "file", os.O_RDONLY | flags) as local_follower:
+        for _ in range(2):
+            offset = 0
+            for length in (1, 100, PAGE_BYTES - 100, 300_000):
+                data = os.urandom(length)
+                os.write(output, data)
+                for descriptor in (follower, local_follower):
+                    assert read_asynchronously(method, descriptor, offset) == data
+                offset += length
+            os.ftruncate(output, 0)
+            os.fsync(output)
+            assert read_asynchronously(method, follower, 0) == b""
+
+
+def test_direct_read_sees_truncation(writer: Mount, reader: Mount) -> None:
+    data = os.urandom(MIB)
+    write_durably(writer.path / "file", data)
+    with open_descriptor(reader.path / "file", os.O_RDONLY | os.O_DIRECT) as descriptor:
+        for size, offset in ((9000, 8192), (5000, 5000), (0, 0)):
+            os.truncate(writer.path / "file", size)
+            sync_path(writer.path / "file")
+            assert os.pread(descriptor, PAGE_BYTES // 2, offset) == data[offset:size]
+
+
+def test_private_mapping_starts_with_current_bytes(writer: Mount, reader: Mount) -> None:
+    write_durably(writer.path / "file", b"")
+    with open_descriptor(writer.path / "file", os.O_RDWR | os.O_DSYNC) as output, \
+            open_descriptor(reader.path / "file", os.O_RDONLY) as follower:
+        for data in (os.urandom(MIB), os.urandom(MIB), os.urandom(2 * MIB)):
+            os.pwrite(output, data, 0)
+            for descriptor in (output, follower):
+                with mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
+                    assert mapping[:] == data
+
+
+def test_shared_mapping_is_refused(writer: Mount, reader: Mount) -> None:
+    write_durably(writer.path / "file", b"data")
+    for mount in (writer, reader):
+        with open_descriptor(mount.path / "file", os.O_RDONLY) as descriptor:
+            assert get_errno(mmap.mmap, descriptor, 0, mmap.MAP_SHARED,
+                             mmap.PROT_READ) == errno.ENODEV
+    script = ("import mmap, os, sys; descriptor = os.open(sys.argv[1], os.O_DIRECT); "
+              "print(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)[0])")
+    result = run_program(sys.executable, "-c", script, reader.path / "file", check=False)
+    assert result.returncode == -signal.SIGBUS and "O_DIRECT" in reader.log.read_text()
+
+
+def test_fsync_publishes_modification_time(writer: Mount, reader: Mount) -> None:
+    with open_descriptor(writer.path / "file") as descriptor:
+        os.write(descriptor, b"old")
+        os.utime(descriptor, (0, 0))
+        os.pwrite(descriptor, b"new", 0)
+        os.fsync(descriptor)
+        assert (reader.path / "file").stat().st_mtime_ns == os.fstat(descriptor).st_mtime_ns > 0
+
+
+@pytest.mark.parametrize("launcher", [(), WITHOUT_DEVICE], ids=["default", "without_device"])
+def test_syncfs_waits_for_changes(cluster: Cluster, launcher: tuple[Argument, ...]) -> None:
+    cluster.run("mkfs", cluster.create_volume("data"))
+    chunkservers = cluster.list_nodes("chunkserver")
+    changes: list[Callable[[], object]] = [lambda: os.pwrite(descriptor, b"new", 0),
+                                           lambda: (mount.path / "directory").mkdir()]
+
+    def change_and_sync(change: Callable[[], object]) -> None:
+        change()
+        run_program("sync", "--file-system", mount.path)
+
+    with mount_volume(cluster.config, "data", launcher=launcher) as mount, \
+            concurrent.futures.ThreadPoolExecutor() as executor:
+        assert not launcher or "every change waits" in mount.log.read_text()
+        write_durably(mount.path / "file", b"old")
+        with open_descriptor(mount.path / "file") as descriptor:
+            for change in changes:
+                for node in chunkservers:
+                    os.kill(node.pid, signal.SIGSTOP)
+                sync = executor.submit(change_and_sync, change)
+                finished, _ = concurrent.futures.wait([sync], timeout=0.5)
+                for node in chunkservers:
+                    os.kill(node.pid, signal.SIGCONT)
+                assert not finished, "syncfs returned while no replica could store the change"
+                sync.result(COMMAND_TIMEOUT_S)
+            mount.kill()
+    with mount_volume(cluster.config, "data") as mount:
+        assert (mount.path / "file").read_bytes() == b"new" and (mount.path / "directory").is_dir()
+
+
+def test_ignore_syncfs_writes_behind(cluster: Cluster) -> None:
+    cluster.run("mkfs", cluster.create_volume("data"))
+    with concurrent.futures.ThreadPoolExecutor() as executor, \
+            mount_volume(cluster.config, "data", "--ignore-syncfs",
+                         launcher=WITHOUT_DEVICE) as mount:
+        cluster.kill_all_nodes()
+        executor.submit((mount.path / "directory").mkdir).result(COMMAND_TIMEOUT_S)
+        mount.kill()
