@@ -10,15 +10,12 @@
 #include "cli/report.h"
 #include "client/client_thread.h"
 #include "fs/fuse/session.h"
+#include "fs/journal_reader.h"
 #include "fs/maintenance.h"
-#include "fs/reader.h"
 #include "rpc/admin_methods.h"
 
 namespace cleat {
 namespace {
-
-// Longer than a failover.
-constexpr Duration kUnmountTimeout = 30s;
 
 struct FileSystemOptions {
   std::string volume_name;
@@ -97,50 +94,6 @@ Status RunFsck(const GlobalOptions& global, const FileSystemOptions& options) {
   return {};
 }
 
-Task<> ReportReadyAfter(DaemonProcess& process, Task<> task) {
-  co_await task;
-  process.ReportReady();
-}
-
-// Serves `session` until `stop` completes or the directory is unmounted, and then syncs.
-Task<Status> ServeAndSync(DaemonProcess& process, IoThread& thread, cleatfs::FuseSession& session,
-                          cleatfs::FileSystem& file_system, cleatfs::Writer* writer,
-                          Promise<Status> stop) {
-  Task<> server = [](Task<Status> serving, Promise<Status> result) -> Task<> {
-    const Status status = co_await serving;
-    if (!result.IsSet()) result.Set(status);
-  }(session.Serve(thread, file_system, writer), stop);
-  Task<> startup = ReportReadyAfter(process, session.ChooseWriteMode(thread));
-  const Status status = co_await stop.GetTask();
-  startup = {};
-  server = {};
-  Clock& clock = thread.GetRuntime().clock;
-  co_await session.Drain(clock, kUnmountTimeout);
-  if (writer == nullptr) co_return status;
-  const Task<Status> sync = writer->Close();
-  if (!co_await WaitWithTimeout(clock, sync, kUnmountTimeout)) {
-    co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after {}",
-                     FormatDuration(kUnmountTimeout));
-  }
-  CLEAT_CO_RETURN_IF_ERROR(co_await sync);
-  co_return status;
-}
-
-Task<Status> RunFileSystem(DaemonProcess& process, IoThread& thread, cleatfs::FuseSession& session,
-                           Volume& volume, Promise<Status> stop) {
-  std::unique_ptr<cleatfs::Reader> reader;
-  std::unique_ptr<cleatfs::Writer> writer;
-  if (volume.GetWriterEpoch() == 0) {
-    CLEAT_CO_ASSIGN_OR_RETURN(reader, co_await cleatfs::Reader::Open(volume));
-  } else {
-    CLEAT_CO_ASSIGN_OR_RETURN(writer,
-                              co_await cleatfs::Writer::Open(volume, thread.GetRuntime().clock));
-  }
-  cleatfs::FileSystem& file_system = writer ? static_cast<cleatfs::FileSystem&>(*writer) : *reader;
-  co_return co_await ServeAndSync(process, thread, session, file_system, writer.get(),
-                                  std::move(stop));
-}
-
 Task<Status> WakeProcessAfter(DaemonProcess& process, Task<Status> task) {
   const Status status = co_await task;
   process.ReportFatalError(Status(StatusCode::kCancelled));
@@ -168,7 +121,8 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   IoThread& thread = client->GetIoThread();
   const Promise<Status> stop;
   Task<Status> running = CallAndWait(thread, [&] {
-    return WakeProcessAfter(process, RunFileSystem(process, thread, *session, *volume, stop));
+    const auto report_ready = [&process] { process.ReportReady(); };
+    return WakeProcessAfter(process, session->ServeVolume(thread, *volume, report_ready, stop));
   });
   std::ignore = process.WaitForTermination();
   const Status status = RunTaskAndWait(thread, [&] {
@@ -197,7 +151,7 @@ void DefineFileSystemCommands(Command cleat) {
   mount.AddOption("--allow-other", options.mount.allow_other,
                   "Admit other users, subject to file modes (always on for root)");
   mount.AddOption("--ignore-syncfs", options.mount.ignore_syncfs,
-                  "Write behind even if sync and syncfs cannot reach the mount; fsync still syncs");
+                  "Always write behind; sync and syncfs then sync nothing, but fsync does");
 }
 
 const CommandRegistration kFileSystemRegistration(DefineFileSystemCommands);

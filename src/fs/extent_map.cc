@@ -47,7 +47,7 @@ uint64_t ExtentMap::FindNextUnmappedOffset(uint64_t file_offset) const {
   return file_offset;
 }
 
-void ExtentMap::Map(const Extent& extent) {
+void ExtentMap::MapExtent(const Extent& extent) {
   mapped_bytes_ += extent.volume_range.length;
   if (const auto next = extents_.upper_bound(extent.file_offset); next != extents_.begin()) {
     auto& [file_offset, volume_range] = *std::prev(next);

@@ -21,7 +21,7 @@ class ExtentMap {
   uint64_t GetMappedBytes() const { return mapped_bytes_; }
 
   // The extent's file range is a hole.
-  void Map(const Extent& extent);
+  void MapExtent(const Extent& extent);
   void UnmapTail(uint64_t file_offset);
 
  private:

@@ -8,10 +8,10 @@ Result<FreeSpace> FreeSpace::Compute(const Metadata& metadata, uint64_t data_off
                                      uint64_t volume_bytes) {
   FreeSpace space;
   space.end_offset_ = data_offset;
-  space.Grow(volume_bytes);
+  space.GrowToVolumeSize(volume_bytes);
   for (const auto& [number, inode] : metadata.GetInodes()) {
     for (const Extent& extent : inode.extents.FindExtents()) {
-      if (space.Take(extent.volume_range)) continue;
+      if (space.TakeRange(extent.volume_range)) continue;
       return Status(StatusCode::kCorruptData,
                     "the extent of inode {} at volume offset {} with length {} overlaps another or "
                     "lies outside the data area",
@@ -21,7 +21,7 @@ Result<FreeSpace> FreeSpace::Compute(const Metadata& metadata, uint64_t data_off
   return space;
 }
 
-ByteRange FreeSpace::Allocate(uint64_t preferred_offset, uint64_t max_bytes) {
+ByteRange FreeSpace::AllocateRange(uint64_t preferred_offset, uint64_t max_bytes) {
   CLEAT_CHECK(free_bytes_ > 0 && max_bytes > 0);
   auto found = begin_by_end_.upper_bound(preferred_offset);
   if (found == begin_by_end_.end()) {
@@ -30,11 +30,11 @@ ByteRange FreeSpace::Allocate(uint64_t preferred_offset, uint64_t max_bytes) {
   }
   const uint64_t offset = std::max(found->second, preferred_offset);
   const ByteRange range = {offset, std::min(max_bytes, found->first - offset)};
-  CLEAT_CHECK(Take(range));
+  CLEAT_CHECK(TakeRange(range));
   return range;
 }
 
-bool FreeSpace::Take(ByteRange range) {
+bool FreeSpace::TakeRange(ByteRange range) {
   const auto found = begin_by_end_.lower_bound(range.end());
   if (found == begin_by_end_.end() || found->second > range.offset) return false;
   if (found->second < range.offset) begin_by_end_.emplace(range.offset, found->second);
@@ -44,7 +44,7 @@ bool FreeSpace::Take(ByteRange range) {
   return true;
 }
 
-void FreeSpace::Free(ByteRange range) {
+void FreeSpace::FreeRange(ByteRange range) {
   uint64_t begin = range.offset;
   if (const auto previous = begin_by_end_.extract(range.offset)) begin = previous.mapped();
   const auto next = begin_by_end_.upper_bound(range.offset);
@@ -57,9 +57,9 @@ void FreeSpace::Free(ByteRange range) {
   free_bytes_ += range.length;
 }
 
-void FreeSpace::Grow(uint64_t volume_bytes) {
+void FreeSpace::GrowToVolumeSize(uint64_t volume_bytes) {
   const uint64_t end = AlignDown(volume_bytes, kExtentAlignmentBytes);
-  if (end > end_offset_) Free(ByteRange::FromBounds(std::exchange(end_offset_, end), end));
+  if (end > end_offset_) FreeRange(ByteRange::FromBounds(std::exchange(end_offset_, end), end));
 }
 
 }  // namespace cleat::cleatfs

@@ -21,14 +21,14 @@ class FreeSpace {
 
   // Takes the first free bytes at or after `preferred_offset`, wrapping around: at most
   // `max_bytes`, and at least one. Requires GetFreeBytes() > 0.
-  ByteRange Allocate(uint64_t preferred_offset, uint64_t max_bytes);
-  void Free(ByteRange range);
+  ByteRange AllocateRange(uint64_t preferred_offset, uint64_t max_bytes);
+  void FreeRange(ByteRange range);
   // Adds the space that the volume has gained.
-  void Grow(uint64_t volume_bytes);
+  void GrowToVolumeSize(uint64_t volume_bytes);
 
  private:
   // Returns false, and changes nothing, unless all of `range` is free.
-  bool Take(ByteRange range);
+  bool TakeRange(ByteRange range);
 
   std::map<uint64_t, uint64_t> begin_by_end_;  // No two ranges are adjacent.
   uint64_t free_bytes_ = 0;

@@ -2,7 +2,6 @@
 
 #include "fs/free_space.h"
 #include "fs/journal_reader.h"
-#include "fs/writer.h"
 
 namespace cleat::cleatfs {
 

@@ -144,7 +144,7 @@ bool Metadata::MapExtent(Inode& inode, std::string_view body) {
       !inode.extents.FindExtents(extent->GetFileRange()).empty()) {
     return false;
   }
-  ChangeExtents(inode, [&](ExtentMap& extents) { extents.Map(*extent); });
+  ChangeExtents(inode, [&](ExtentMap& extents) { extents.MapExtent(*extent); });
   return true;
 }
 

@@ -18,6 +18,11 @@ inline constexpr InodeNumber kRootInode = 1;
 inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr uint64_t kMaxFileBytes = 1024 * kTiB;
 
+// Nanoseconds since 1970, as in Attributes.
+inline int64_t GetWallTimeNs() {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 struct Attributes {
   uint64_t size_bytes = 0;
   uint64_t truncation_count = 0;  // A read that spans a change of this is repeated.

@@ -4,10 +4,6 @@
 
 namespace cleat::cleatfs {
 
-int64_t GetWallTimeNs() {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
 Task<Result<std::unique_ptr<Writer>>> Writer::Open(Volume& volume, Clock& clock) {
   JournalReader journal(volume);
   CLEAT_CO_RETURN_IF_ERROR(co_await journal.Refresh(kDefaultRequestTimeout));
@@ -90,7 +86,7 @@ Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
       co_await queue_.WaitForCapacity(/*inode=*/0);
       // Only to return the space to the cluster: its next file does not rely on zeros.
       queue_.StartDiscard(extent.volume_range, {});
-      free_space_.Free(extent.volume_range);
+      free_space_.FreeRange(extent.volume_range);
     }
   }
   --reclamation_count_;

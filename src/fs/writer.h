@@ -33,9 +33,6 @@ struct EntryName {
   std::string name;
 };
 
-// Nanoseconds since 1970.
-int64_t GetWallTimeNs();
-
 // The one view that changes a file system. Changes are visible at once and durable after Sync.
 // Metadata changes survive a crash in order: some prefix of them does.
 //

@@ -138,7 +138,7 @@ Errno Writer::StartAllocate(InodeNumber number, ByteRange range, bool keep_size)
 }
 
 std::optional<ExtentMap> Writer::ReserveExtents(InodeNumber number, ByteRange range) {
-  free_space_.Grow(GetVolume().GetSizeBytes());
+  free_space_.GrowToVolumeSize(GetVolume().GetSizeBytes());
   const std::vector<ByteRange> holes = GetInode(number).extents.FindHoles(range);
   uint64_t hole_bytes = 0;
   for (const ByteRange& hole : holes) hole_bytes += hole.length;
@@ -148,14 +148,15 @@ std::optional<ExtentMap> Writer::ReserveExtents(InodeNumber number, ByteRange ra
   for (const ByteRange& hole : holes) {
     uint64_t preferred_offset = ChoosePreferredOffset(number, hole.offset);
     for (uint64_t offset = hole.offset; offset < hole.end();) {
-      const ByteRange volume_range = free_space_.Allocate(preferred_offset, hole.end() - offset);
-      extents.Map({offset, volume_range});
+      const ByteRange volume_range =
+          free_space_.AllocateRange(preferred_offset, hole.end() - offset);
+      extents.MapExtent({offset, volume_range});
       offset += volume_range.length;
       preferred_offset = volume_range.end();
     }
   }
   if (journal_.HasMetadataSpace(extents.GetExtentCount() * kExtentRecordBytes)) return extents;
-  for (const Extent& extent : extents.FindExtents()) free_space_.Free(extent.volume_range);
+  for (const Extent& extent : extents.FindExtents()) free_space_.FreeRange(extent.volume_range);
   return std::nullopt;
 }
 

@@ -14,7 +14,7 @@ from typing import Callable
 import pytest
 
 from harness.cluster import Cluster
-from harness.command import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, run_program
+from harness.command import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, run_program, wait_until
 from harness.files import get_errno, open_descriptor, sync_path, write_durably
 from harness.mount import CAN_MOUNT, Mount, mount_volume
 
@@ -53,6 +53,14 @@ def read_asynchronously(method: str, descriptor: int, offset: int) -> bytes:
     command = [str(word) for word in (BUILD_DIRECTORY / "bin" / "read_asynchronously", method,
                                       descriptor, offset, MIB)]
     return subprocess.check_output(command, pass_fds=[descriptor], timeout=COMMAND_TIMEOUT_S)
+
+
+def pause_process(pid: int) -> None:
+    """A thread keeps running until the one that takes SIGSTOP has been scheduled."""
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all("State:\tT" in path.read_text()
+                           for path in Path(f"/proc/{pid}/task").glob("*/status")),
+               f"every thread of process {pid} to stop")
 
 
 @pytest.mark.parametrize("transfer", [send_page, splice_page])
@@ -204,7 +212,7 @@ def test_syncfs_waits_for_changes(cluster: Cluster, launcher: tuple[Argument, ..
         with open_descriptor(mount.path / "file") as descriptor:
             for change in changes:
                 for node in chunkservers:
-                    os.kill(node.pid, signal.SIGSTOP)
+                    pause_process(node.pid)
                 sync = executor.submit(change_and_sync, change)
                 finished, _ = concurrent.futures.wait([sync], timeout=0.5)
                 for node in chunkservers:
@@ -219,8 +227,7 @@ def test_syncfs_waits_for_changes(cluster: Cluster, launcher: tuple[Argument, ..
 def test_ignore_syncfs_writes_behind(cluster: Cluster) -> None:
     cluster.run("mkfs", cluster.create_volume("data"))
     with concurrent.futures.ThreadPoolExecutor() as executor, \
-            mount_volume(cluster.config, "data", "--ignore-syncfs",
-                         launcher=WITHOUT_DEVICE) as mount:
+            mount_volume(cluster.config, "data", "--ignore-syncfs") as mount:
         cluster.kill_all_nodes()
         executor.submit((mount.path / "directory").mkdir).result(COMMAND_TIMEOUT_S)
         mount.kill()

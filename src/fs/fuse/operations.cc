@@ -10,7 +10,7 @@ namespace {
 constexpr unsigned kMaxBackgroundRequests = 256;
 
 RequestHandler& GetHandler(fuse_req_t request) {
-  return *static_cast<RequestHandler*>(fuse_req_userdata(request));
+  return **static_cast<RequestHandler**>(fuse_req_userdata(request));
 }
 
 ByteRange MakeRange(off_t offset, uint64_t length) {
@@ -44,7 +44,7 @@ void ConfigureConnection(void* /*handler*/, fuse_conn_info* connection) {
   // when the modification time changes.
   connection->want &= ~static_cast<unsigned>(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV |
                                              FUSE_CAP_AUTO_INVAL_DATA);
-  // A thread then waits for every page that it makes the kernel read, as FindFillCause requires.
+  // A thread then waits for every page that it makes the kernel read, as CacheFillGate requires.
   connection->want &= ~static_cast<unsigned>(FUSE_CAP_ASYNC_READ);
   connection->max_background = kMaxBackgroundRequests;
 }

@@ -39,14 +39,13 @@ struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
 
 }  // namespace
 
-void RequestHandler::Attach(fuse_session* session, Runtime& runtime, FileSystem& file_system,
-                            Writer* writer) {
-  session_ = session;
-  clock_ = &runtime.clock;
-  file_system_ = &file_system;
-  writer_ = writer;
-  size_notifier_ = std::make_unique<SizeNotifier>(session, runtime.executor);
-}
+RequestHandler::RequestHandler(fuse_session* session, Runtime& runtime, FileSystem& file_system,
+                               Writer* writer)
+    : session_(session),
+      file_system_(file_system),
+      writer_(writer),
+      fill_gate_(runtime.clock),
+      size_notifier_(session, runtime.executor) {}
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
 void RequestHandler::StartRequest(const fuse_buf& request) {
@@ -65,11 +64,6 @@ Task<> RequestHandler::SyncFileSystem(uint64_t request_id) {
       .len = sizeof(reply), .error = status.ok() ? 0 : -EIO, .unique = request_id};
   // Fails only if the connection has ended.
   std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));
-}
-
-void RequestHandler::CancelRequests() {
-  requests_.CancelAll();
-  size_notifier_.reset();
 }
 
 Task<> RequestHandler::WaitForActiveCountAtMost(size_t count) {
@@ -92,7 +86,7 @@ double RequestHandler::GetCacheTimeoutSeconds() const {
 }
 
 Task<Errno> RequestHandler::RefreshInode(InodeNumber number) {
-  if (const Errno error = co_await file_system_->Refresh()) co_return error;
+  if (const Errno error = co_await file_system_.Refresh()) co_return error;
   co_return GetMetadata().FindInode(number) == nullptr ? ESTALE : 0;
 }
 
@@ -125,7 +119,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
 
 Task<Errno> RequestHandler::LookUp(fuse_req_t request, EntryName entry) {
   if (entry.name.size() > kMaxNameBytes) co_return ENAMETOOLONG;
-  if (const Errno error = co_await file_system_->Refresh()) co_return error;
+  if (const Errno error = co_await file_system_.Refresh()) co_return error;
   co_return ReplyWithEntry(request, entry);
 }
 
@@ -188,8 +182,8 @@ Task<Errno> RequestHandler::ReleaseDirectory(fuse_req_t /*request*/, FileHandle 
 }
 
 Task<Errno> RequestHandler::GetUsage(fuse_req_t request) {
-  if (const Errno error = co_await file_system_->Refresh()) co_return error;
-  const Usage usage = co_await file_system_->GetUsage();
+  if (const Errno error = co_await file_system_.Refresh()) co_return error;
+  const Usage usage = co_await file_system_.GetUsage();
   const struct statvfs reply = {.f_bsize = kBlockBytes,
                                 .f_frsize = kBlockBytes,
                                 .f_blocks = usage.total_bytes / kBlockBytes,

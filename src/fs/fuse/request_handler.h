@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "fs/fuse/cache_fill_gate.h"
 #include "fs/fuse/size_notifier.h"
 #include "fs/writer.h"
 #include "io/runtime.h"
@@ -15,16 +16,15 @@ namespace cleat::cleatfs {
 // Loop thread only.
 class RequestHandler {
  public:
-  // The session's user data is the RequestHandler.
+  // The session's user data is a RequestHandler**.
   static fuse_lowlevel_ops MakeOperations();
 
-  // Precedes the first request. `writer` is `file_system`, or null for a read-only mount.
-  void Attach(fuse_session* session, Runtime& runtime, FileSystem& file_system, Writer* writer);
+  // `writer` is `file_system`, or null for a read-only mount. Destruction cancels the requests.
+  RequestHandler(fuse_session* session, Runtime& runtime, FileSystem& file_system, Writer* writer);
+
   // `request` is as the kernel sent it.
   void StartRequest(const fuse_buf& request);
   Task<> WaitForActiveCountAtMost(size_t count);
-  // No request may follow.
-  void CancelRequests();
 
   // Lets a change return before it is durable. Unless the kernel passes syncfs(2) on, that call
   // then succeeds without effect. The first such request proves that it does, and calls this.
@@ -105,8 +105,6 @@ class RequestHandler {
   Task<Errno> Allocate(fuse_req_t request, InodeNumber number, int mode, ByteRange range);
   void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
   bool IsSizeCheckedByKernel(int open_flags) const;
-  Task<Errno> AdmitCacheFill(pid_t thread_id, fuse_file_info file);
-  void WarnOfRefusedMapping(const Status& reason);
   Task<Errno> RaiseCachedSize(InodeNumber number, FileHandle handle);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
@@ -117,19 +115,18 @@ class RequestHandler {
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
   double GetCacheTimeoutSeconds() const;
-  const Metadata& GetMetadata() const { return file_system_->GetMetadata(); }
+  const Metadata& GetMetadata() const { return file_system_.GetMetadata(); }
 
-  fuse_session* session_ = nullptr;
-  Clock* clock_ = nullptr;
-  FileSystem* file_system_ = nullptr;
-  Writer* writer_ = nullptr;
+  fuse_session* const session_;
+  FileSystem& file_system_;
+  Writer* const writer_;
   bool is_write_behind_ = false;
   std::unordered_set<InodeNumber> cached_inodes_;  // Those opened with the kernel's page cache.
   std::unordered_map<FileHandle, OpenFile> open_files_;
   std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
   FileHandle next_handle_ = 1;
-  Instant next_warning_time_;
-  std::unique_ptr<SizeNotifier> size_notifier_;
+  CacheFillGate fill_gate_;
+  SizeNotifier size_notifier_;
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

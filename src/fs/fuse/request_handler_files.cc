@@ -3,18 +3,13 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 
-#include "fs/fuse/calling_thread.h"
 #include "fs/fuse/request_handler.h"
 
 namespace cleat::cleatfs {
 namespace {
 
-// Marks the kernel's own open for execve(2). No process has a descriptor of that file.
-constexpr int kExecuteFlag = 040;
 constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
-constexpr Duration kFillWarningInterval = 1min;
 
 }  // namespace
 
@@ -46,40 +41,18 @@ Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, 
   co_return kReplyWithSuccess;
 }
 
-// The kernel serves sendfile and splice from cached pages without asking the mount, which cannot
-// invalidate them in time. So only private mappings, which promise no coherence, may load pages.
-Task<Errno> RequestHandler::AdmitCacheFill(pid_t thread_id, fuse_file_info file) {
-  const int open_flags = open_files_[file.fh].flags;
-  if (open_flags & kExecuteFlag) co_return 0;
-  const Result<FillCause> cause = co_await FindFillCause(*clock_, thread_id);
-  if (!cause.ok()) {
-    WarnOfRefusedMapping(cause.status().WithContext("the mount needs ptrace access to it"));
-    co_return EINVAL;
-  }
-  if (!IsSizeCheckedByKernel(open_flags)) co_return *cause == FillCause::kOther ? EINVAL : 0;
-  // The kernel allows such a file a shared mapping. It also reads the last page through the cache
-  // when a direct read ends before the cached size.
-  if (*cause == FillCause::kPageFault) {
-    WarnOfRefusedMapping(Status(StatusCode::kInvalidArgument, "it opened the file with O_DIRECT"));
-  }
-  co_return *cause == FillCause::kRead && (file.flags & O_DIRECT) != 0 ? 0 : EINVAL;
-}
-
-void RequestHandler::WarnOfRefusedMapping(const Status& reason) {
-  if (clock_->Now() < next_warning_time_) return;
-  next_warning_time_ = clock_->Now() + kFillWarningInterval;
-  spdlog::warn("a process cannot use its mapping of a file, and gets SIGBUS: {}", reason);
-}
-
 Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRange range,
                                  fuse_file_info file) {
   // Only a read for the page cache has no lock owner.
   if (file.lock_owner == 0 && !cached_inodes_.contains(number)) {
-    if (const Errno error = co_await AdmitCacheFill(fuse_req_ctx(request)->pid, file)) {
-      co_return error;
-    }
+    const int open_flags = open_files_[file.fh].flags;
+    const CacheFill fill = {.thread_id = fuse_req_ctx(request)->pid,
+                            .open_flags = open_flags,
+                            .current_flags = file.flags,
+                            .allows_shared_mapping = IsSizeCheckedByKernel(open_flags)};
+    if (const Errno error = co_await fill_gate_.AdmitFill(fill)) co_return error;
   }
-  const ReadResult result = co_await file_system_->Read(number, range);
+  const ReadResult result = co_await file_system_.Read(number, range);
   if (result.error != 0) co_return result.error;
   fuse_reply_buf(request, result.data.data(), result.data.size());
   co_return kReplied;
@@ -101,10 +74,10 @@ Task<Errno> RequestHandler::RaiseCachedSize(InodeNumber number, FileHandle handl
     const Attributes& attributes = GetMetadata().FindInode(number)->attributes;
     const SizeVersion size = {attributes.size_bytes, attributes.truncation_count};
     if (size.size_bytes == 0 || size == open_files_[handle].notified_size) co_return 0;
-    const ReadResult last_byte = co_await file_system_->Read(number, {size.size_bytes - 1, 1});
+    const ReadResult last_byte = co_await file_system_.Read(number, {size.size_bytes - 1, 1});
     if (last_byte.error != 0) co_return last_byte.error;
     if (last_byte.data.empty()) continue;  // The file was truncated meanwhile.
-    co_await size_notifier_->RaiseSize(number, size.size_bytes, *last_byte.data.data());
+    co_await size_notifier_.RaiseSize(number, size.size_bytes, *last_byte.data.data());
     open_files_[handle].notified_size = size;
     co_return 0;
   }

@@ -1,13 +1,16 @@
 #include "fs/fuse/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/vfs.h>
 
+#include "base/parse.h"
 #include "fs/fuse/request_handler.h"
 #include "fs/fuse/syncfs_support.h"
+#include "fs/reader.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -16,6 +19,8 @@ namespace {
 constexpr size_t kMaxActiveRequests = 1024;
 // Requests started before the loop gets a turn to send and receive.
 constexpr int kMaxRequestBatch = 8;
+// Longer than a failover.
+constexpr Duration kUnmountTimeout = 30s;
 
 // The buffer that libfuse allocates at the first receive.
 struct ReceiveBuffer {
@@ -42,7 +47,7 @@ Status CheckMountPoint(const std::filesystem::path& directory) {
 
 // libfuse prints the cause of a failure.
 fuse_session* CreateSession(const MountOptions& options, const std::string& device_path,
-                            RequestHandler& handler) {
+                            RequestHandler** handler) {
   char* flags = nullptr;
   fuse_opt_add_opt(&flags, "subtype=cleat,default_permissions,noatime");
   fuse_opt_add_opt(&flags, options.read_only ? "ro" : "rw");
@@ -55,16 +60,14 @@ fuse_session* CreateSession(const MountOptions& options, const std::string& devi
     fuse_opt_add_arg(&arguments, argument);
   }
   const fuse_lowlevel_ops operations = RequestHandler::MakeOperations();
-  fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), &handler);
+  fuse_session* session =
+      fuse_session_new(&arguments, &operations, sizeof(operations), static_cast<void*>(handler));
   fuse_opt_free_args(&arguments);
   std::free(flags);
   return session;
 }
 
 }  // namespace
-
-FuseSession::FuseSession(MountOptions options)
-    : options_(std::move(options)), handler_(std::make_unique<RequestHandler>()) {}
 
 FuseSession::~FuseSession() {
   if (session_ == nullptr) return;
@@ -76,8 +79,9 @@ Result<std::unique_ptr<FuseSession>> FuseSession::Mount(MountOptions options) {
   CLEAT_RETURN_IF_ERROR(CheckMountPoint(options.directory));
   // Given a relative path, libfuse would unmount by that path too.
   options.directory = std::filesystem::absolute(options.directory);
+  const bool needs_device = !options.read_only && !options.ignore_syncfs;
   auto session = std::make_unique<FuseSession>(std::move(options));
-  if (!session->options_.read_only) session->device_status_ = session->MountOnPlaceholderDevice();
+  if (needs_device) session->device_status_ = session->MountOnPlaceholderDevice();
   if (session->session_ == nullptr) CLEAT_RETURN_IF_ERROR(session->MountOnDevice(""));
   return session;
 }
@@ -89,7 +93,7 @@ Status FuseSession::MountOnPlaceholderDevice() {
 }
 
 Status FuseSession::MountOnDevice(const std::string& device_path) {
-  fuse_session* session = CreateSession(options_, device_path, *handler_);
+  fuse_session* session = CreateSession(options_, device_path, &handler_);
   if (session == nullptr || fuse_session_mount(session, options_.directory.c_str()) != 0) {
     if (session != nullptr) fuse_session_destroy(session);
     return {StatusCode::kIoError, "cannot mount on {}", options_.directory.string()};
@@ -99,38 +103,70 @@ Status FuseSession::MountOnDevice(const std::string& device_path) {
   return {};
 }
 
-Task<> FuseSession::ChooseWriteMode(IoThread& thread) {
-  if (options_.ignore_syncfs) handler_->EnableWriteBehind();
-  if (options_.read_only || options_.ignore_syncfs) co_return;
-  Status status = device_status_;
-  if (status.ok()) status = co_await RunSyncfs(thread, options_.directory);
-  if (handler_->IsWriteBehind()) co_return;
-  spdlog::warn(
-      "syncfs(2) does not reach this mount ({}), so every change waits until it is durable; "
-      "--ignore-syncfs is faster if every program uses fsync",
-      status.ok() ? "that needs Linux 6.18" : status.message());
+Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback<> report_ready,
+                                      Promise<Status> stop) {
+  if (options_.read_only) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const auto reader, co_await Reader::Open(volume));
+    co_return co_await ServeFileSystem(thread, *reader, nullptr, std::move(report_ready), stop);
+  }
+  Clock& clock = thread.GetRuntime().clock;
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto writer, co_await Writer::Open(volume, clock));
+  const Status status =
+      co_await ServeFileSystem(thread, *writer, writer.get(), std::move(report_ready), stop);
+  const Task<Status> sync = writer->Close();
+  if (!co_await WaitWithTimeout(clock, sync, kUnmountTimeout)) {
+    co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after {}",
+                     FormatDuration(kUnmountTimeout));
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await sync);
+  co_return status;
 }
 
-Task<Status> FuseSession::Serve(IoThread& thread, FileSystem& file_system, Writer* writer) {
-  handler_->Attach(session_, thread.GetRuntime(), file_system, writer);
+Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
+                                          Callback<> report_ready, Promise<Status> stop) {
+  RequestHandler handler(session_, thread.GetRuntime(), file_system, writer);
+  handler_ = &handler;
+  const absl::Cleanup detach = [this] { handler_ = nullptr; };
+  Task<> receiver = ReceiveRequests(thread, stop);
+  Task<> startup = ChooseWriteMode(thread, std::move(report_ready));
+  const Status status = co_await stop.GetTask();
+  startup = {};
+  receiver = {};
+  const Task<> idle = handler.WaitForActiveCountAtMost(0);
+  co_await WaitWithTimeout(thread.GetRuntime().clock, idle, kUnmountTimeout);
+  co_return status;
+}
+
+Task<> FuseSession::ReceiveRequests(IoThread& thread, Promise<Status> stop) {
   ReceiveBuffer buffer;
-  while (true) {
+  int result = 0;  // A request's size, 0 after an unmount, or a negated errno.
+  do {
     co_await handler_->WaitForActiveCountAtMost(kMaxActiveRequests - kMaxRequestBatch);
     co_await thread.WaitForDescriptor(fuse_session_fd(session_), POLLIN);
     for (int index = 0; index < kMaxRequestBatch; ++index) {
-      const int result = fuse_session_receive_buf(session_, &buffer.value);
-      if (result == -EAGAIN || result == -EINTR) break;
-      if (result < 0) co_return Status::FromErrno(-result, "cannot receive a FUSE request");
-      if (result == 0) co_return Status();
+      result = fuse_session_receive_buf(session_, &buffer.value);
+      if (result <= 0) break;
       handler_->StartRequest(buffer.value);
     }
-  }
+  } while (result > 0 || result == -EAGAIN || result == -EINTR);
+  if (stop.IsSet()) co_return;
+  stop.Set(result == 0 ? Status() : Status::FromErrno(-result, "cannot receive a FUSE request"));
 }
 
-Task<> FuseSession::Drain(Clock& clock, Duration timeout) {
-  const Task<> idle = handler_->WaitForActiveCountAtMost(0);
-  co_await WaitWithTimeout(clock, idle, timeout);
-  handler_->CancelRequests();
+Task<> FuseSession::ChooseWriteMode(IoThread& thread, Callback<> report_ready) {
+  if (options_.ignore_syncfs) {
+    handler_->EnableWriteBehind();
+  } else if (!options_.read_only) {
+    Status status = device_status_;
+    if (status.ok()) status = co_await RunSyncfs(thread, options_.directory);
+    if (!handler_->IsWriteBehind()) {
+      spdlog::warn(
+          "syncfs(2) does not reach this mount ({}), so every change waits until it is durable; "
+          "--ignore-syncfs is faster if every program uses fsync",
+          status.ok() ? "that needs Linux 6.18" : status.message());
+    }
+  }
+  report_ready();
 }
 
 }  // namespace cleat::cleatfs

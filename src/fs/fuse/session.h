@@ -15,43 +15,45 @@ class RequestHandler;
 
 struct MountOptions {
   std::filesystem::path directory;
-  std::string source_name;  // Shown by mount(8) and df(1).
+  std::string source_name;  // Shown by df(1), or by losetup(8) if the mount has a device.
   bool read_only = false;
   bool allow_other = false;  // Whether other users may use the mount, subject to file modes.
-  // Writes behind even where the kernel does not pass on sync(2) and syncfs(2), which then do not
-  // sync. Appends and page writes gain several times the rate (journal/filesystem-syncfs.md). Set
-  // it if every program uses fsync.
+  // Writes behind without attaching the block device that sync(2) and syncfs(2) need, so those sync
+  // nothing. Where the mount would write through, appends get 20 times the rate
+  // (journal/filesystem-syncfs.md). Set it if every program uses fsync.
   bool ignore_syncfs = false;
 };
 
-// A FUSE mount. System calls on it block until Serve runs. Create and destroy it outside the event
-// loop, because both may run fusermount3(1).
+// A FUSE mount. System calls on it block until ServeVolume runs. Create and destroy it outside the
+// event loop, because both may run fusermount3(1).
 class FuseSession {
  public:
   static Result<std::unique_ptr<FuseSession>> Mount(MountOptions options);
   // Use Mount.
-  explicit FuseSession(MountOptions options);
+  explicit FuseSession(MountOptions options) : options_(std::move(options)) {}
   FuseSession(const FuseSession&) = delete;
   // Unmounts. Files that are still open fail with ENOTCONN.
   ~FuseSession();
 
-  // Loop thread only. Starts requests until the directory is unmounted. `writer` is `file_system`,
-  // or null for a read-only mount. Call once, and call Drain after destroying the Task.
-  Task<Status> Serve(IoThread& thread, FileSystem& file_system, Writer* writer);
-  // Loop thread only, while Serve runs. Finds out whether the kernel passes on syncfs(2). Until
-  // then, and if it does not, every change waits until it is durable.
-  Task<> ChooseWriteMode(IoThread& thread);
-  // Loop thread only. Waits up to `timeout` for the requests in progress, and cancels the rest.
-  Task<> Drain(Clock& clock, Duration timeout);
+  // Loop thread only. Serves the file system in `volume` until `stop` is set or the directory is
+  // unmounted, and then syncs. Call once, and do not cancel it.
+  Task<Status> ServeVolume(IoThread& thread, Volume& volume, Callback<> report_ready,
+                           Promise<Status> stop);
 
  private:
   Status MountOnPlaceholderDevice();
   // `device_path` is empty for a mount without a block device.
   Status MountOnDevice(const std::string& device_path);
+  Task<Status> ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
+                               Callback<> report_ready, Promise<Status> stop);
+  // Sets `stop` when the connection ends.
+  Task<> ReceiveRequests(IoThread& thread, Promise<Status> stop);
+  // Finds out whether the kernel passes on syncfs(2), and then calls `report_ready`.
+  Task<> ChooseWriteMode(IoThread& thread, Callback<> report_ready);
 
   const MountOptions options_;
-  Status device_status_;  // Why a writer's mount has no block device, if so.
-  std::unique_ptr<RequestHandler> handler_;
+  Status device_status_;               // Why a writer's mount has no block device, if so.
+  RequestHandler* handler_ = nullptr;  // While ServeFileSystem runs.
   fuse_session* session_ = nullptr;
 };
 
