@@ -33,23 +33,67 @@ and only those. It is a special case for SQLite, to be replaced by the flag abov
 Read-only mounts also give names and attributes a timeout of zero. Invalidating the kernel's caches from
 the journal would be faster, but it lags the writer's `fsync`, and overwrites are not journaled at all.
 
-## What still goes through the cache
+## Calls that bypass the mount
 
-The first version of the manual promised readers that *every* system call sees all synced data. Tests on
-Linux 7.3, with a descriptor that stayed open on a read-only mount, showed two exceptions:
+`FOPEN_DIRECT_IO` does not cover every path. The first manual listed the stale answers as exceptions, which
+left them wrong. From the source of Linux 6.1 and 6.12, and from tests on 7.3:
 
-- `sendfile` returned overwritten bytes. `splice` reads use the page cache even with `FOPEN_DIRECT_IO`,
-  unless the file has `O_DIRECT`. Each `open` drops the cache, so `cp` is right.
-- An io_uring read of appended bytes returned 0 until an `fstat`: `fuse_direct_IO` compares the offset with
-  the cached size, and sends no request.
+| Path | Kernel behavior | Now |
+| --- | --- | --- |
+| `sendfile`, `splice` | Direct in 6.1 and 6.12.124. On 7.3, from the page cache unless the file has `O_DIRECT` | `EINVAL` when the kernel asks to fill a page |
+| `copy_file_range` | Clamped to the cached size, then the server's operation within a mount, or a splice | The writer implements it |
+| Asynchronous read with `O_DIRECT` | `fuse_direct_IO` returns 0 at the cached size | Opened without `FOPEN_DIRECT_IO`, so `fuse_cache_read_iter` first asks for the size |
+| io_uring without `O_DIRECT` | Direct and right in 6.1 and 6.12. On 7.3, through `fuse_direct_IO` | The size is raised during `FUSE_POLL` |
+| `MAP_SHARED` | `ENODEV`, as long as `FUSE_DIRECT_IO_ALLOW_MMAP` is not negotiated | Unchanged |
+| `MAP_PRIVATE` | `mmap` drops the file's pages, and faults fill them by ordinary, validated reads | Unchanged |
 
-The mount never sees these calls, and does not learn of overwrites, so it has nothing to invalidate from.
-Refusing the page cache's reads would make the first an error, but would also break every program and
-private mapping on the mount. The manual now states both exceptions.
+The writer's mount had the first problem too: once fenced, it served cached pages without limit.
+
+**Telling a fault from a splice.** A read for the page cache has no lock owner, but nothing in the request says
+what caused it. Refusing them all gives `SIGBUS` to `git` and to every program on the mount. So the mount turns
+`FUSE_ASYNC_READ` off, which makes the thread wait for each fill, and reads `/proc/TID/syscall`. `/proc/TID/maps`
+needs less privilege, but reading it takes a lock that the faulting thread may hold. `cp` and Python fall back
+to `read` on `EINVAL`, as the manual page of `sendfile` advises.
+
+**A request before each io_uring read.** FUSE files have no `FMODE_NOWAIT`, so io_uring polls them first. The
+mount used to answer `ENOSYS`, after which the kernel stops asking. A reader now refreshes there, and raises the
+size by storing the file's last byte, since no notification carries a size. That costs one round trip a read.
+
+### Rejected
+
+| Option | Why |
+| --- | --- |
+| `FUSE_AUTO_INVAL_DATA` with the page cache | Only `read` revalidates. It admits `MAP_SHARED`, and a page may come from two fills |
+| Invalidating from the journal | It lags the writer's `fsync`, and overwrites are not journaled |
+| Polling for sizes | It lags too, and each poll keeps two event loops spinning for 100 ms |
+| Keeping the kernel's size at the maximum | `SEEK_END` and `FIONREAD` return that same field |
+| Turning off `FUSE_ASYNC_DIO` | The test for the end of the file comes before it |
+
+### What remains
+
+Three answers can still be stale, each reproduced on 7.3, because the kernel sends no request: Linux AIO without
+`O_DIRECT` at the cached size, a splice that starts at the cached size, and a splice of pages that a private
+mapping loaded. No server can fix the first two: `SEEK_END` needs the cached size to be exact, and only a
+writer that waits for its readers could raise it in time. The third would need `SIGBUS` for every mapping.
+
+By reading only: the kernel discards an attribute reply if it applied another for that inode in the meantime,
+even an older one. So `SEEK_END` on a reader can miss an append that was synced while another thread's `stat`
+of the file was in progress. `stat` itself returns its own reply.
+
+## Audit against libfuse and the kernel
+
+| Finding | Outcome |
+| --- | --- |
+| `fsync` and `O_SYNC` ignored the `datasync` flag, so readers saw an overwrite's old modification time until `close` | Fixed |
+| A fenced writer answered reads of holes and at the end of a file from memory | Fixed: it reads one byte of the volume |
+| `POSIX_FADV_WILLNEED` read from the volume into a cache that `read` never uses | Refused with the other fills |
+| `fusermount3 -u` returned before the last writes were durable | Fixed in both write modes, except with `--ignore-syncfs` |
+| `FUSE_INTERRUPT` is ignored | Kept: it does not say whether the signal is fatal, and a sent write cannot be withdrawn |
+| A request holds at most 256 pages, and each buffer of a `writev` takes at least one | Stated with the atomicity promise |
+| Mounting without root | Not tested again: `/dev/fuse` had mode 0600. The same fallback ran in a user namespace, and runs in a test that denies the device |
 
 ## Cost
 
-Every `read` is a request to the mount, about 40 us. The writer reads ahead by itself
-([filesystem-speed.md](filesystem-speed.md)). A write-through cache could keep pages atomic if the mount held
-back a fragment until the rest arrived. It was not built: it depends on where the kernel splits a write,
-and a fenced writer would read stale pages without limit.
+Every `read` is a request to the mount, about 40 us, and a volume read. A write-through cache could keep pages
+atomic if the mount held back a fragment until the rest arrived. It was not built: it depends on where the kernel
+splits a write, and a fenced writer would read stale pages without limit.

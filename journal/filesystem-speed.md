@@ -45,14 +45,28 @@ Each row compares a commit with the one before. Times are in us.
   a file, and kept one for each open file instead (b181681). That gave only 3,519, 5,802 and 5,048. The main
   cause was that the kernel splits such a read in two, and the second part is sequential. A read that is
   shorter than the one before no longer starts read-ahead (62f0f5f): from 4,041, 6,562 and 7,232 to
-  2,799, 3,155 and 3,438. The remaining cost is that a fenced writer can return bytes that it fetched up to 1 s earlier.
-  Readers cannot have it: they do not learn of overwrites.
+  2,799, 3,155 and 3,438. It was later removed (below).
 - **Only changed sectors** came from a measurement: a volume write on the disk took 436, 489 and 555 us for 1,
   8 and 16 KiB. It applies only if no overlapping write is incomplete, or a crash could keep the second of two
   shortened writes alone. The gain did not show in pgbench, whose runs vary by more: 5,371, 9,636, 10,037, 9,392
   and 11,687 commits/s before, and 7,705, 9,015, 9,249, 10,037 and 9,975 after. It stays for the latency
   above, and because it sends 2 KiB instead of 8 on average in that test.
 - **`st_blksize`** gained less than expected, because glibc's buffer stops at 8 KiB.
+
+## Read-ahead removed
+
+A fenced writer returned prefetched bytes for up to 1 s, after its successor had overwritten them. Confirming
+with a one-byte read before each reply (7dbd0de) is correct, but costs the round trip that read-ahead saved. So
+it was removed (559f7f2), and small sequential reads are now two to four times slower. On tmpfs, in us:
+
+| Read | Unconfirmed | Confirmed | None (chosen) |
+| --- | --- | --- | --- |
+| Sequential, 8 KiB | 28, 52, 48 | 121, 92, 137 | 118, 115, 137 |
+| Sequential, 1 MiB | 2,742, 2,835, 2,320 | 3,363, 3,222, 3,159 | 2,741, 3,473, 3,004 |
+| Random, 1 MiB | 2,927, 4,345, 3,446 | 4,111, 4,148, 3,618 | 2,720, 3,233, 2,828 |
+
+A lease would keep the gain: every new writer would wait out the old one's right to answer from memory. That
+makes reads depend on clocks, which they do nowhere else, and binds NBD and library writers too.
 
 ## Commits beside other writes
 
