@@ -17,11 +17,10 @@ include(cmake/targets.cmake)
 
 # A directory may link only to those before it.
 foreach(directory base metrics io rpc replication store chunkserver controller client nbd fs cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
-    add_subdirectory(src/${directory})
-  endif()
+  add_subdirectory(src/${directory})
 endforeach()
 
+add_subdirectory(bench/common)
 add_subdirectory(bench/fleet)
 add_subdirectory(bench/floor)
 add_subdirectory(bench/load)

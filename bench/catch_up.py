@@ -9,12 +9,10 @@ import argparse
 import json
 import math
 import signal
-import sys
-import tempfile
 import time
-from pathlib import Path
 
-from suite.cleat_cluster import CleatCluster, wait_for_phase
+from suite.cleat_cluster import (CleatCluster, add_cluster_arguments, run_temporary_cluster,
+                                 wait_for_phase)
 from suite.processes import finish_command, run_command, start_command, wait_until
 
 WRITES_PER_MIB = 64
@@ -60,10 +58,9 @@ def measure_catch_up(cluster: CleatCluster, arguments: argparse.Namespace) -> No
         run_command(*cluster.client_command, "volume", "verify", name)
 
 
-def main() -> int:
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program", type=Path, default=Path("build/bin/cleat"))
-    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
+    add_cluster_arguments(parser)
     parser.add_argument("--data-mib", type=int, default=2048, help="takes three times this space")
     parser.add_argument("--log-mib", type=int, default=256)
     parser.add_argument("--rate", type=int, default=12000, help="16 KiB writes/s")
@@ -77,12 +74,9 @@ def main() -> int:
     options = ["--shards", "1", "--log-size", f"{arguments.log_mib}MiB",
                "--network-latency", arguments.network_latency,
                "--disk-latency", arguments.disk_latency]
-    with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
-        cluster = CleatCluster(arguments.program, Path(directory))
-        with cluster.start_cluster(options):
-            measure_catch_up(cluster, arguments)
-    return 0
+    with run_temporary_cluster(arguments, options) as cluster:
+        measure_catch_up(cluster, arguments)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

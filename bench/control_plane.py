@@ -14,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from fleet.cluster import BINARY_DIRECTORY, CHUNK_GIB, MAX_VOLUME_CHUNKS, FleetCluster
+from fleet.cluster import BINARY_DIRECTORY, MAX_VOLUME_CHUNKS, FleetCluster
+from suite.cleat_cluster import CHUNK_GIB
 from suite.processes import format_arguments, read_cpu_seconds, read_max_resident_mib, wait_until
 
 STEADY_STATE_S = 12  # Longer than a lease.
@@ -67,14 +68,14 @@ class Experiment:
 
     def measure_leader_failure(self) -> None:
         self.command_fleet("renewal-gap")
-        with self._cluster.kill([self._cluster.find_controller_leader()]):
+        with self._cluster.kill_nodes([self._cluster.find_controller_leader()]):
             self.record_seconds("failover_until_healthy_s", self._cluster.wait_until_healthy)
         time.sleep(STEADY_STATE_S)
         self.results.update(failover_longest_renewal_gap_s=self.command_fleet("renewal-gap") / 1000,
                             failover_epoch_changes=self._cluster.get_status()["grant_count"])
 
     def measure_controller_outage(self) -> None:
-        with self._cluster.kill(self._cluster.list_nodes("controller")):
+        with self._cluster.kill_nodes(self._cluster.list_nodes("controller")):
             time.sleep(STEADY_STATE_S)
             start = time.monotonic()
         wait_until(lambda: self.command_fleet("expired-count") == 0, "every lease is renewed")

@@ -67,7 +67,7 @@ def run_machine_command(arguments: argparse.Namespace) -> None:
         machine.kill_daemon(arguments.role, arguments.time)
     elif machine.find_node(CHUNKSERVER) is None:
         if arguments.command == "wait":
-            machine.wait_for_chunkservers()
+            deployment.wait_for_all_chunkservers(timeout_s=300)
     elif arguments.command == "create-volumes":
         machine.create_volumes()
     elif arguments.command in MEASUREMENTS:

@@ -7,13 +7,12 @@ Reports it against the copy budget, with the foreground latency. See docs/benchm
 import argparse
 import json
 import signal
-import sys
-import tempfile
 import time
 from pathlib import Path
 from typing import Any
 
-from suite.cleat_cluster import CleatCluster, wait_for_phase
+from suite.cleat_cluster import (CleatCluster, add_cluster_arguments, run_temporary_cluster,
+                                 wait_for_phase)
 from suite.model import BenchmarkError
 from suite.processes import (Command, finish_command, read_disk_usage_mib, run_command,
                              start_command)
@@ -91,10 +90,9 @@ def measure_rebuild(cluster: CleatCluster, arguments: argparse.Namespace) -> Non
         run_command(*cluster.client_command, "volume", "verify", name)
 
 
-def main() -> int:
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program", type=Path, default=Path("build/bin/cleat"))
-    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
+    add_cluster_arguments(parser)
     parser.add_argument("--data-gib", type=int, default=24, help="takes three times this space")
     parser.add_argument("--copy-mib-s", type=int, default=32, help="budget of each chunkserver")
     parser.add_argument("--log-mib", type=int, default=256)
@@ -105,12 +103,9 @@ def main() -> int:
                "--rebuild-delay", f"{REBUILD_DELAY_S}s",
                "--rack-rebuild-delay", f"{REBUILD_DELAY_S}s",
                "--disk-latency", "50us", "--network-latency", "25us"]
-    with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
-        cluster = CleatCluster(arguments.program, Path(directory))
-        with cluster.start_cluster(options):
-            measure_rebuild(cluster, arguments)
-    return 0
+    with run_temporary_cluster(arguments, options) as cluster:
+        measure_rebuild(cluster, arguments)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

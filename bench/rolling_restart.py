@@ -8,12 +8,10 @@ import argparse
 import json
 import os
 import signal
-import sys
-import tempfile
 import time
-from pathlib import Path
 
-from suite.cleat_cluster import CHUNK_GIB, CleatCluster, wait_for_phase
+from suite.cleat_cluster import (CHUNK_GIB, CleatCluster, add_cluster_arguments,
+                                 run_temporary_cluster, wait_for_phase)
 from suite.model import BenchmarkError
 from suite.processes import finish_command, run_command, start_command, wait_until
 
@@ -63,22 +61,18 @@ def measure_rolling_restart(cluster: CleatCluster, arguments: argparse.Namespace
     print(f"Longest write stall: {stall_ms:.1f} ms")
 
 
-def main() -> int:
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to `dev up`.")
-    parser.add_argument("--program", type=Path, default=Path("build/bin/cleat"))
-    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
+    add_cluster_arguments(parser)
     parser.add_argument("--rate", type=int, default=6000, help="16 KiB writes/s")
     parser.add_argument("--chunks", type=int, default=400)
     parser.add_argument("--baseline", action="store_true", help="first run without restarts")
     parser.add_argument("--downtime-s", type=float, default=0.3)
     parser.add_argument("--duration-s", type=int, default=8, help="of the load")
     arguments, options = parser.parse_known_args()
-    with tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory:
-        cluster = CleatCluster(arguments.program, Path(directory))
-        with cluster.start_cluster(options):
-            measure_rolling_restart(cluster, arguments)
-    return 0
+    with run_temporary_cluster(arguments, options) as cluster:
+        measure_rolling_restart(cluster, arguments)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

@@ -147,7 +147,7 @@ class Experiment:
     def run_leader_storm(self, storm: str) -> None:
         cluster = self._cluster
         fault_name, role = storm.split("-")
-        fault: Fault = getattr(cluster, fault_name)
+        fault: Fault = getattr(cluster, f"{fault_name}_nodes")
         leader = cluster.find_etcd_leader() if role == "etcd" else cluster.find_controller_leader()
         epoch_sum, loss_count = self.sum_epochs(), cluster.count_log_lines(LEASE_LOSS_MESSAGE)
         with fault([leader]):
@@ -163,7 +163,7 @@ class Experiment:
     def run_outage(self) -> None:
         cluster = self._cluster
         epoch_sum = self.sum_epochs()
-        with cluster.kill(cluster.list_nodes("controller")):
+        with cluster.kill_nodes(cluster.list_nodes("controller")):
             time.sleep(1.3 * LEASE_S)
             end_s = get_time_s()
         cluster.wait_until_healthy()
@@ -179,7 +179,7 @@ class Experiment:
         rack = [node for node in servers if node.rack == servers[0].rack]
         before = self.command_clients("inspect", nodes=[node.name for node in rack])
         # As after a power loss, the rack's connections are not closed.
-        with cluster.pause(rack):
+        with cluster.pause_nodes(rack):
             written_s = measure_seconds(partial(self.command_clients, "write-selected"))
             wait_until(lambda: not cluster.get_status()["unavailable_chunk_count"],
                        "every chunk has a primary")
@@ -188,7 +188,7 @@ class Experiment:
                       epochs=epoch_count,
                       healthy_after_return_s=measure_seconds(cluster.wait_until_healthy))
 
-    def run(self) -> None:
+    def run_all_stages(self) -> None:
         self.create_fleet()
         self.measure_cold_start()
         self.measure_steady_state("idle")
@@ -241,7 +241,7 @@ def main() -> int:
         cluster = FleetCluster(Path(temporary) / "cluster")
         experiment = Experiment(cluster, options)
         try:
-            experiment.run()
+            experiment.run_all_stages()
         except BenchmarkError as error:
             print(f"error: {error}", file=sys.stderr)
             return 1

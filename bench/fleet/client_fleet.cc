@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/client_config.h"
+#include "common/program.h"
 #include "io/run_task.h"
 #include "rpc/admin_methods.h"
 #include "rpc/controller_client.h"
@@ -171,13 +172,11 @@ Status RunFleet() {
 }
 
 }  // namespace
-}  // namespace cleat
 
-int main() try {
-  const cleat::Status status = cleat::RunFleet();
-  if (!status.ok()) std::cerr << status.message() << '\n';
-  return status.ok() ? 0 : 1;
-} catch (const std::exception& error) {
-  std::cerr << error.what() << '\n';
-  return 1;
+Status RunProgram(CLI::App& app, int argc, char** argv) {
+  app.description("Clients of the cluster of $CLEAT_CONFIG, driven by JSON lines on stdin");
+  app.parse(argc, argv);
+  return RunFleet();
 }
+
+}  // namespace cleat

@@ -16,7 +16,6 @@ from suite.model import BenchmarkError
 from suite.processes import run_command, wait_until
 
 BINARY_DIRECTORY = Path(__file__).resolve().parents[2] / "build" / "bin"
-CHUNK_GIB = 10
 MAX_VOLUME_CHUNKS = 4096
 FIRST_GROUP_ID = 60_000
 
@@ -94,23 +93,23 @@ class FleetCluster:
                     node.name)
 
     def assign_groups(self, nodes: Iterable[Node]) -> None:
-        """From its next start, each node has a group ID by which `partition` finds its packets."""
+        """From its next start, each node has a group ID by which a partition finds its packets."""
         self._group_ids = {node.name: FIRST_GROUP_ID + index for index, node in enumerate(nodes)}
 
     @contextmanager
-    def kill(self, nodes: list[Node]) -> Iterator[None]:
+    def kill_nodes(self, nodes: list[Node]) -> Iterator[None]:
         send_signal(nodes, signal.SIGKILL)
         yield
         self.start_nodes(nodes)
 
     @contextmanager
-    def pause(self, nodes: list[Node]) -> Iterator[None]:
+    def pause_nodes(self, nodes: list[Node]) -> Iterator[None]:
         send_signal(nodes, signal.SIGSTOP)
         yield
         send_signal(nodes, signal.SIGCONT)
 
     @contextmanager
-    def partition(self, nodes: list[Node]) -> Iterator[None]:
+    def partition_nodes(self, nodes: list[Node]) -> Iterator[None]:
         """Drops all that the nodes send, and all that is sent to their addresses. The caller must
         be in a private network namespace."""
         script = ["table ip partition {", "chain output {", "type filter hook output priority 0"]

@@ -5,11 +5,11 @@
 //   lose-rack      Silences the first rack. Its peers withdraw one support period later.
 //   renewal-gap    Prints the longest time between two renewals of any node, in milliseconds.
 
-#include <CLI/CLI.hpp>
 #include <iostream>
 #include <map>
 
 #include "client/client_config.h"
+#include "common/program.h"
 #include "io/run_task.h"
 #include "replication/peer_support.h"
 #include "rpc/heartbeat_methods.h"
@@ -80,21 +80,17 @@ Status RunFleet(const std::string& config_path, size_t node_count, size_t rack_c
 }
 
 }  // namespace
-}  // namespace cleat
 
-int main(int argc, char** argv) try {
+Status RunProgram(CLI::App& app, int argc, char** argv) {
   std::string config_path;
   size_t node_count = 1000;
   size_t rack_count = 30;
-  CLI::App app("Stub chunkservers for measuring the controller");
+  app.description("Stub chunkservers for measuring the controller");
   app.add_option("--config", config_path, "The cluster's client.toml")->required();
   app.add_option("--nodes", node_count)->check(CLI::PositiveNumber);
   app.add_option("--racks", rack_count)->check(CLI::PositiveNumber);
-  CLI11_PARSE(app, argc, argv);
-  const cleat::Status status = cleat::RunFleet(config_path, node_count, rack_count);
-  if (!status.ok()) std::cerr << status.message() << '\n';
-  return status.ok() ? 0 : 1;
-} catch (const std::exception& error) {
-  std::cerr << error.what() << '\n';
-  return 1;
+  app.parse(argc, argv);
+  return RunFleet(config_path, node_count, rack_count);
 }
+
+}  // namespace cleat

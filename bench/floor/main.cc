@@ -1,10 +1,10 @@
-#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "base/parse.h"
+#include "common/program.h"
 #include "floor.h"
 
 namespace cleat {
@@ -87,10 +87,12 @@ void AddParsedOption(CLI::App& app, const std::string& name, T& value,
   app.add_option_function<std::string>(name, assign, description);
 }
 
-int RunProgram(int argc, char** argv) {
+}  // namespace
+
+Status RunProgram(CLI::App& app, int argc, char** argv) {
   FloorOptions options = {.directory = "/dev/shm"};
   std::string filter;
-  CLI::App app(
+  app.description(
       "Measures loopback round trips and durable writes, and prints JSON. The *_blocking "
       "benchmarks use plain system calls at depth 1, and only --directory, --size and --duration.");
   app.add_option("--directory", options.directory, "File system to write to (default /dev/shm)");
@@ -105,25 +107,11 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--loops", options.loop_count, "Independent clients")->check(CLI::Range(1, 256));
   app.add_option("--bulk-depth", options.bulk_depth, "Concurrent 512 KiB operations per loop")
       ->check(CLI::Range(0, 64));
-  CLI11_PARSE(app, argc, argv);
+  app.parse(argc, argv);
 
-  const Result<Json> report = RunInTemporaryDirectory(options, filter);
-  if (!report.ok()) {
-    fmt::print(stderr, "cleat-floor: {}\n", report.status());
-    return EXIT_FAILURE;
-  }
-  fmt::print("{}\n", report->dump(2));
-  return EXIT_SUCCESS;
+  CLEAT_ASSIGN_OR_RETURN(const Json report, RunInTemporaryDirectory(options, filter));
+  fmt::print("{}\n", report.dump(2));
+  return {};
 }
 
-}  // namespace
 }  // namespace cleat
-
-int main(int argc, char** argv) {
-  try {
-    return cleat::RunProgram(argc, argv);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "cleat-floor: %s\n", error.what());
-    return EXIT_FAILURE;
-  }
-}

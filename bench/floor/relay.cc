@@ -4,11 +4,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <CLI/CLI.hpp>
 #include <thread>
 
 #include "base/synchronization.h"
 #include "base/task_group.h"
+#include "common/program.h"
 #include "floor.h"
 
 namespace cleat {
@@ -132,10 +132,12 @@ Result<Measurement> RunRelay(const RelayOptions& options) {
   return measurement;
 }
 
-int RunProgram(int argc, char** argv) {
+}  // namespace
+
+Status RunProgram(CLI::App& app, int argc, char** argv) {
   RelayOptions options;
   int duration_seconds = 0;
-  CLI::App app("Relays 16 KiB writes between machines, and prints each latency in nanoseconds");
+  app.description("Relays 16 KiB writes between machines, and prints each latency in nanoseconds");
   app.add_option("--listen", options.listen_address, "HOST:PORT")->required();
   app.add_option("--peers", options.peers, "HOST:PORT of other relays")->required();
   app.add_option("--directory", options.floor.directory, "Receives the log")->required();
@@ -144,21 +146,12 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--rate", options.floor.rate_per_second, "Poisson writes per second")
       ->check(CLI::PositiveNumber)
       ->required();
-  CLI11_PARSE(app, argc, argv);
+  app.parse(argc, argv);
   options.floor.duration = std::chrono::seconds(duration_seconds);
 
-  const Result<Measurement> measurement = RunRelay(options);
-  if (!measurement.ok()) throw std::runtime_error(fmt::format("{}", measurement.status()));
-  for (const Duration latency : measurement->latencies) fmt::print("{}\n", latency.count());
-  return EXIT_SUCCESS;
+  CLEAT_ASSIGN_OR_RETURN(const Measurement measurement, RunRelay(options));
+  for (const Duration latency : measurement.latencies) fmt::print("{}\n", latency.count());
+  return {};
 }
 
-}  // namespace
 }  // namespace cleat
-
-int main(int argc, char** argv) try {
-  return cleat::RunProgram(argc, argv);
-} catch (const std::exception& error) {
-  std::fprintf(stderr, "cleat-relay: %s\n", error.what());
-  return EXIT_FAILURE;
-}

@@ -3,6 +3,5 @@ file(GLOB generator_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/cli/benc
 list(FILTER generator_sources EXCLUDE REGEX "_command\\.cc$")
 add_executable(cleat-load ${CMAKE_CURRENT_SOURCE_DIR}/main.cc ${generator_sources})
 cleat_group_sources(cleat-load)
-target_link_libraries(cleat-load PRIVATE cleat_base cleat_shared CLI11::CLI11
-                                         nlohmann_json::nlohmann_json)
+target_link_libraries(cleat-load PRIVATE cleat_bench_main cleat_shared nlohmann_json::nlohmann_json)
 add_dependencies(cleat_products cleat-load)

@@ -7,13 +7,13 @@
 
 #include <cleat/cleat.h>
 
-#include <CLI/CLI.hpp>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <random>
 
 #include "cli/bench/benchmark.h"
 #include "cli/bench/report.h"
+#include "common/program.h"
 
 namespace cleat::bench {
 namespace {
@@ -78,20 +78,15 @@ Status RunLoads(const Arguments& arguments) {
 }  // namespace
 }  // namespace cleat::bench
 
-int main(int argc, char** argv) try {
-  cleat::bench::Arguments arguments;
-  CLI::App app("Runs the loads that stdin describes. Overwrites the volumes without a check");
+cleat::Status cleat::RunProgram(CLI::App& app, int argc, char** argv) {
+  bench::Arguments arguments;
+  app.description("Runs the loads that stdin describes. Overwrites the volumes without a check");
   app.add_option("NAME", arguments.volume_names, "Volumes")->required();
   app.add_option("--config", arguments.config_path, "Client configuration")->required();
   app.add_option("--workload", arguments.workload_name, "Decides the layout")->required();
   app.add_option("--working-set-mib", arguments.working_set_mib, "Of all volumes")->required();
   app.add_flag("--no-prefill", arguments.skip_prefill, "Discard the working set instead");
   app.add_flag("--no-polling", arguments.disable_polling, "Sleep while waiting for completions");
-  CLI11_PARSE(app, argc, argv);
-  const cleat::Status status = cleat::bench::RunLoads(arguments);
-  if (!status.ok()) fmt::print(stderr, "cleat-load: {}\n", status);
-  return status.ok() ? 0 : 1;
-} catch (const std::exception& error) {
-  std::cerr << "cleat-load: " << error.what() << '\n';
-  return 1;
+  app.parse(argc, argv);
+  return bench::RunLoads(arguments);
 }

@@ -11,12 +11,12 @@ from typing import Any
 
 from harness.command import CLEAT
 from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD, Deployment, Node
+from suite.cleat_cluster import CHUNK_GIB
 from suite.model import BenchmarkError
-from suite.processes import run_command, wait_until
+from suite.processes import run_command
 
 CONTROL_HOST_COUNT = 3
 MAX_RACK_COUNT = 30
-CHUNK_GIB = 10
 # Each storage machine's client has these volumes: 133 chunks, the fleet's share of one machine.
 LOAD_VOLUME_CHUNK_COUNTS = (64, 32, 16, 10, 5, 3)
 HISTORY_VOLUME_CHUNK_COUNT = 3
@@ -106,13 +106,3 @@ class Machine:
                     [*LOAD_VOLUME_CHUNK_COUNTS, HISTORY_VOLUME_CHUNK_COUNT])
         for name, chunk_count in sizes:
             self.run_client("volume", "create", name, "--size", f"{chunk_count * CHUNK_GIB}GiB")
-
-    def wait_for_chunkservers(self) -> None:
-        def have_all_joined() -> bool:
-            try:
-                nodes = self.run_client("node", "list")["nodes"]
-            except BenchmarkError:
-                return False
-            return len(nodes) == len(self.deployment.list_nodes(CHUNKSERVER))
-
-        wait_until(have_all_joined, "every chunkserver has joined")

@@ -13,6 +13,7 @@ from typing import Any
 
 from harness.command import BUILD_DIRECTORY
 from outside.deployment import CHUNKSERVER
+from suite.cleat_cluster import wait_for_phase
 from suite.processes import (finish_command, format_arguments, read_cpu_seconds,
                              read_max_resident_mib, run_command, start_command)
 
@@ -93,7 +94,7 @@ def measure_floor(machine: Machine, schedule: Schedule) -> Result:
 
 @contextmanager
 def record_history(machine: Machine, result: Result) -> Iterator[None]:
-    """Runs a writer and a reader, and then adds the verdict on their history to `result`.
+    """Runs a writer and a reader, and then adds the check of their history to `result`.
 
     The volume keeps its contents, so each check covers the histories of all earlier runs too.
     """
@@ -133,10 +134,7 @@ def measure_load(machine: Machine, schedule: Schedule) -> Result:
             "--workload", workload, "--overwrite", "--histograms", "--spin", 0,
             "--start-time", schedule.start_time, "--warmup", f"{WARMUP_S}s",
             "--duration", f"{schedule.duration_s}s"]) as bench:
-        assert bench.stderr is not None
-        for line in bench.stderr:
-            if line.strip() == "phase: warm-up":
-                break
+        wait_for_phase(bench, "warm-up")
         result["start_delay_s"] = time.time() - schedule.start_time
         result |= measure_cpu(schedule, machine.find_pid(node))
         report = json.loads(finish_command(bench, schedule.duration_s + FINISH_TIMEOUT_S))

@@ -1,2 +1,2 @@
 add_executable(cleat-store-bench main.cc)
-target_link_libraries(cleat-store-bench PRIVATE cleat_store CLI11::CLI11)
+target_link_libraries(cleat-store-bench PRIVATE cleat_store cleat_bench_main)

@@ -3,13 +3,13 @@
 
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
 #include <chrono>
 #include <cstring>
 #include <filesystem>
 #include <random>
 
 #include "base/product_limits.h"
+#include "common/program.h"
 #include "io/run_task.h"
 #include "store/concurrency.h"
 #include "store/store.h"
@@ -130,32 +130,19 @@ Task<Status> RunOnThread(IoThread& thread, std::filesystem::path directory, Stor
   co_return co_await benchmark.Run();
 }
 
-int RunProgram(int argc, char** argv) {
-  CLI::App app("Measure one store without replication");
+}  // namespace
+
+Status RunProgram(CLI::App& app, int argc, char** argv) {
+  app.description("Measure one store without replication");
   std::filesystem::path directory;
   uint64_t data_mib = 1024;
   StoreOptions options{.log_bytes = 256 * kMiB};
   app.add_option("directory", directory, "An empty directory, which keeps the files")->required();
   app.add_option("--data-mib", data_mib)->check(CLI::Range(uint64_t{1}, kChunkBytes / kMiB));
-  CLI11_PARSE(app, argc, argv);
-  const auto thread = IoThread::Start("store", {});
-  Status status = thread.status();
-  if (status.ok()) {
-    status = RunTaskAndWait(
-        **thread, [&] { return RunOnThread(**thread, directory, options, data_mib * kMiB); });
-  }
-  if (!status.ok()) fmt::print(stderr, "{}\n", status);
-  return status.ok() ? 0 : 1;
+  app.parse(argc, argv);
+  CLEAT_ASSIGN_OR_RETURN(const auto thread, IoThread::Start("store", {}));
+  return RunTaskAndWait(*thread,
+                        [&] { return RunOnThread(*thread, directory, options, data_mib * kMiB); });
 }
 
-}  // namespace
 }  // namespace cleat
-
-int main(int argc, char** argv) {
-  try {
-    return cleat::RunProgram(argc, argv);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "cleat-store-bench: %s\n", error.what());
-    return EXIT_FAILURE;
-  }
-}

@@ -1,9 +1,11 @@
 """A `cleat dev` cluster."""
 
+import argparse
 import json
 import os
 import signal
 import subprocess
+import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -87,3 +89,18 @@ class CleatCluster:
 
     def _run_dev(self, subcommand: str, *arguments: str) -> str:
         return run_command(self._program, "dev", subcommand, "--dir", self._directory, *arguments)
+
+
+def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the arguments that `run_temporary_cluster` reads."""
+    parser.add_argument("--program", type=Path, default=Path("build/bin/cleat"))
+    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"),
+                        help="the parent of the temporary cluster")
+
+
+@contextmanager
+def run_temporary_cluster(arguments: argparse.Namespace,
+                          options: Sequence[str]) -> Iterator[CleatCluster]:
+    with (tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory,
+          CleatCluster(arguments.program, Path(directory)).start_cluster(options) as cluster):
+        yield cluster

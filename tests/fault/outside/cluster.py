@@ -12,7 +12,7 @@ from typing import Any
 
 from harness.command import Argument, run_cleat, wait_until
 from outside.clocks import FalseClock
-from outside.deployment import CHUNKSERVER, ETCD, Deployment
+from outside.deployment import ETCD, Deployment
 from outside.network import Network
 
 EXIT_TIMEOUT_S = 60
@@ -89,12 +89,7 @@ class Cluster:
     def start(self) -> None:
         for name in self.nodes:
             self.start_node(name)
-        self.wait_for_all_chunkservers()
-
-    def wait_for_all_chunkservers(self) -> None:
-        chunkserver_count = len(self.list_names(CHUNKSERVER))
-        wait_until(lambda: int(self.get_status().get("live_node_count", 0)) == chunkserver_count,
-                   "the chunkservers to register")
+        self.deployment.wait_for_all_chunkservers()
 
     def run_command(self, *arguments: Argument,
                     check: bool = True) -> subprocess.CompletedProcess[str]:

@@ -4,7 +4,7 @@ import json
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from harness.command import CLEAT, run_cleat
+from harness.command import CLEAT, run_cleat, wait_until
 
 ETCD = "etcd"
 CONTROLLER = "controller"
@@ -73,6 +73,14 @@ class Deployment:
                      for key, value in self._build_daemon_config(node).items()]
             lines += [*self.settings.get(node.role, []), *extra_settings]
         (self.get_bundle(node) / "config").write_text("\n".join(lines) + "\n")
+
+    def wait_for_all_chunkservers(self, timeout_s: float = 120) -> None:
+        def count_live_nodes() -> int:
+            result = run_cleat("status", "--json", "--config", self.client_config, check=False)
+            return 0 if result.returncode else int(json.loads(result.stdout)["live_node_count"])
+
+        wait_until(lambda: count_live_nodes() == len(self.list_nodes(CHUNKSERVER)),
+                   "the chunkservers to register", timeout_s)
 
     def _build_daemon_config(self, node: Node) -> dict[str, object]:
         config: dict[str, object] = {

@@ -135,7 +135,7 @@ def truncate_log_or_identity(nemesis: Nemesis) -> None:
         nemesis.cluster.wait_for_error_exit(name)
         nemesis.cluster.start_node(name)
     crash_during_repair(nemesis, name)
-    nemesis.cluster.wait_for_all_chunkservers()
+    nemesis.cluster.deployment.wait_for_all_chunkservers()
 
 
 @contextlib.contextmanager
@@ -295,4 +295,4 @@ def force_recovery(nemesis: Nemesis) -> None:
             nemesis.restart_node(nemesis.pick_node(CHUNKSERVER, [first, second]))
             for name in (first, second):
                 wipe_removed_node(nemesis, name)
-    nemesis.cluster.wait_for_all_chunkservers()  # The cluster is healthy before both have joined.
+    nemesis.cluster.deployment.wait_for_all_chunkservers()  # It is healthy before both join.
