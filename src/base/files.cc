@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -57,6 +59,15 @@ Status WriteWholeFile(const std::filesystem::path& path, std::string_view conten
     return Status::FromErrno(error_number, operation);
   }
   return SyncParentDirectory(path);
+}
+
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  CLEAT_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  limit.rlim_cur = limit.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    spdlog::warn("{}", Status::FromErrno(errno, "cannot raise the file descriptor limit"));
+  }
 }
 
 Status CreatePrivateDirectory(const std::filesystem::path& path) {

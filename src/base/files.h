@@ -19,5 +19,7 @@ Status WriteWholeFile(const std::filesystem::path& path, std::string_view conten
 Status CreatePrivateDirectory(const std::filesystem::path& path);
 // Returns false also if `path` cannot be examined.
 bool FileExists(const std::filesystem::path& path);
+// Raises the soft limit on file descriptors to the hard limit.
+void RaiseDescriptorLimit();
 
 }  // namespace cleat

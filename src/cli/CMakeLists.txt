@@ -1,7 +1,5 @@
-cleat_add_library(cleat_cli cleat_rpc CLI11::CLI11 nlohmann_json::nlohmann_json)
-foreach(library cleat_chunkserver cleat_controller cleat_client cleat_nbd cleat_fs)
-  target_link_libraries(cleat_cli PUBLIC $<TARGET_NAME_IF_EXISTS:${library}>)
-endforeach()
+cleat_add_library(cleat_cli cleat_rpc cleat_chunkserver cleat_controller cleat_client cleat_nbd
+                  cleat_fs CLI11::CLI11 nlohmann_json::nlohmann_json)
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
                                                   CLEAT_VERSION="${PROJECT_VERSION}")
 

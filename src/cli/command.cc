@@ -89,7 +89,6 @@ std::string GetSelectedCommandName(const CLI::App& root) {
 
 Option Option::Require() const { return Option(option_->required()); }
 Option Option::Exclude(Option other) const { return Option(option_->excludes(other.option_)); }
-Option Option::Hide() const { return Option(option_->group("")); }
 Option Option::SetValueName(const std::string& name) const {
   return Option(option_->type_name(name));
 }

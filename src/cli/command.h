@@ -43,8 +43,6 @@ class Option {
 
   Option Require() const;
   Option Exclude(Option other) const;
-  // Omits the option from --help.
-  Option Hide() const;
   // Names the value in --help, as in "--socket PATH".
   Option SetValueName(const std::string& name) const;
   // Valid in the command's action.

@@ -50,7 +50,7 @@ Task<std::vector<ControllerProbe>> ProbeControllers(AdminSession::Context& conte
 // Returns what is wrong with the controllers and etcd, and what to do.
 std::vector<std::string> DescribeControlPlane(const std::vector<ControllerProbe>& probes) {
   std::vector<std::string> messages;
-  const proto::ControllerState* witness = nullptr;  // The leader, or else the first that answered.
+  const proto::ControllerState* reporter = nullptr;  // The leader, or else the first that answered.
   for (const auto& [address, response] : probes) {
     if (!response.ok()) {
       std::string_view cause = response.status().message();
@@ -60,14 +60,14 @@ std::vector<std::string> DescribeControlPlane(const std::vector<ControllerProbe>
       continue;
     }
     const proto::ControllerState& state = response->body;
-    if (!state.obstacle().empty()) {
+    if (!state.election_error().empty()) {
       messages.push_back(
-          fmt::format("controller {} cannot lead: {}", state.name(), state.obstacle()));
+          fmt::format("controller {} cannot lead: {}", state.name(), state.election_error()));
     }
-    if (witness == nullptr || state.is_leader()) witness = &state;
+    if (reporter == nullptr || state.is_leader()) reporter = &state;
   }
-  if (witness == nullptr) return messages;
-  for (const std::string& problem : witness->metadata_problems()) {
+  if (reporter == nullptr) return messages;
+  for (const std::string& problem : reporter->metadata_problems()) {
     messages.push_back(problem + "; see `journalctl -u etcd` there");
   }
   return messages;

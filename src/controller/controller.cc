@@ -15,7 +15,8 @@ constexpr Duration kVacancyPollInterval = 1s;
 constexpr Duration kMetadataContactLifetime = 3 * kVacancyPollInterval;
 constexpr Duration kElectionRetryDelay = 200ms;
 // Longer than a session lives, so that another controller gets its turn.
-constexpr Duration kUnfitDelay = 5s;
+constexpr Duration kStepDownDelay = 5s;
+// etcd may be stopping too. A standby then takes over when the session expires.
 constexpr Duration kResignationTimeout = 2s;
 
 Status ValidateOptions(const ControllerOptions& options) {
@@ -67,11 +68,12 @@ class ElectedController final : public Controller {
     for (std::string& problem : store_.ListProblems())
       state.add_metadata_problems(std::move(problem));
     if (!metadata_error_.ok()) {
-      state.set_obstacle(
+      state.set_election_error(
           fmt::format("{}; run the release that wrote the metadata", metadata_error_));
     } else if (!IsLeader() &&
                runtime_.clock.Now() >= metadata_contact_at_ + kMetadataContactLifetime) {
-      state.set_obstacle("etcd is unreachable or has no quorum; start a majority of its members");
+      state.set_election_error(
+          "etcd is unreachable or has no quorum; start a majority of its members");
     }
     return state;
   }
@@ -82,11 +84,11 @@ class ElectedController final : public Controller {
       co_await Campaign(cache);
       const Task<> term = RunTerm(cache);
       co_await leadership_->WaitUntilEnded();
-      const bool is_unfit = !leader_ ? !metadata_error_.ok() : leader_->HasWrongClock();
+      const bool should_step_down = !leader_ ? !metadata_error_.ok() : leader_->HasWrongClock();
       leader_.reset();
-      if (is_unfit) {
+      if (should_step_down) {
         co_await EndSession();
-        co_await Sleep(runtime_.clock, kUnfitDelay);
+        co_await Sleep(runtime_.clock, kStepDownDelay);
       }
     }
   }

@@ -1,10 +1,10 @@
 #include <netinet/in.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "base/cores.h"
+#include "base/files.h"
 #include "io/handshake_worker.h"
 
 namespace cleat {
@@ -54,14 +54,6 @@ uint16_t GetLocalPort(int fd) {
   CLEAT_CHECK(getsockname(fd, address.get(), &address.length) == 0);
   static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
   return ntohs(reinterpret_cast<const sockaddr_in*>(address.get())->sin_port);
-}
-
-// The usual soft limit, 1024, is below the connection limit.
-void RaiseFileDescriptorLimit() {
-  rlimit limit = {};
-  CLEAT_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // Accepts connections and reads their preambles. Not thread-safe.
@@ -162,7 +154,7 @@ class TcpListener final : public Listener {
 Result<std::unique_ptr<Listener>> Listener::Start(const std::string& address,
                                                   std::span<IoThread* const> threads) {
   CLEAT_CHECK(!threads.empty());
-  RaiseFileDescriptorLimit();
+  RaiseDescriptorLimit();  // The usual soft limit, 1024, is below the connection limit.
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateListeningSocket(address));
   std::vector<UringThread*> targets;
   for (IoThread* thread : threads) targets.push_back(&dynamic_cast<UringThread&>(*thread));

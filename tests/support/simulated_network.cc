@@ -121,8 +121,6 @@ void SimulatedNetwork::ReleaseHeldMessages() {
   }
 }
 
-void SimulatedNetwork::DropHeldMessages() { held_.clear(); }
-
 std::unique_ptr<Network> SimulatedNetwork::AttachPort(std::shared_ptr<NetworkPort> port) {
   if (!port->endpoint.address.empty()) {
     const bool endpoint_is_free = !std::exchange(listeners_[port->endpoint], port);

@@ -72,7 +72,6 @@ class SimulatedNetwork {
   size_t GetHeldMessageCount() const { return held_.size(); }
   // Sends the held messages, in order, without filtering them again.
   void ReleaseHeldMessages();
-  void DropHeldMessages();
 
   // For SimulatedProcess. A port with an empty address accepts no connection.
   std::unique_ptr<Network> AttachPort(std::shared_ptr<NetworkPort> port);

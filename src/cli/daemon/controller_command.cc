@@ -11,14 +11,6 @@
 namespace cleat {
 namespace {
 
-// Etcd may be stopping too. A standby then takes over when the session expires.
-constexpr Duration kResignTimeout = 2s;
-
-Task<> Resign(Clock& clock, Controller& controller) {
-  const Task<> resignation = controller.Resign();
-  co_await WaitWithTimeout(clock, resignation, kResignTimeout);
-}
-
 Status RunController(const GlobalOptions& global) {
   DaemonProcess process;
   CLEAT_ASSIGN_OR_RETURN(const ControllerConfig config, LoadControllerConfig(global.config));
@@ -46,7 +38,7 @@ Status RunController(const GlobalOptions& global) {
     process.ReportReady();
     status = process.WaitForTermination();
     metrics.StopCollecting();
-    RunTaskAndWait(*thread, [&] { return Resign(runtime.clock, *controller); });
+    RunTaskAndWait(*thread, [&] { return controller->Resign(); });
   }
   thread->RunAndWait([&] {
     controller.reset();

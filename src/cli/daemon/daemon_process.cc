@@ -1,7 +1,6 @@
 #include "cli/daemon/daemon_process.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -9,6 +8,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/files.h"
 #include "io/credentials.h"
 #include "io/identity_uri.h"
 #include "io/unique_fd.h"
@@ -49,15 +49,6 @@ DaemonProcess::DaemonProcess() {
   std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails like any other.
   umask(S_IRWXG | S_IRWXO);
   RaiseDescriptorLimit();
-}
-
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  CLEAT_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  limit.rlim_cur = limit.rlim_max;
-  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) {
-    spdlog::warn("{}", Status::FromErrno(errno, "cannot raise the file descriptor limit"));
-  }
 }
 
 void DaemonProcess::ReportReady() {

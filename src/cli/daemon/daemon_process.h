@@ -30,9 +30,6 @@ class DaemonProcess {
   Status fatal_error_;
 };
 
-// Raises the soft limit on file descriptors to the hard limit.
-void RaiseDescriptorLimit();
-
 // Fails unless the daemon's certificate has `role`, and for a chunkserver also `name`.
 Status CheckOwnCredential(const IoOptions& io, Role role, const std::string& name);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/files.h"
-#include "cli/daemon/daemon_process.h"
 #include "cli/dev/dev_up.h"
 #include "cli/dev/node_files.h"
 #include "cli/dev/node_launcher.h"

@@ -42,8 +42,8 @@ void AddNodeMetrics(const proto::NodeInfo& node, MetricSet& set) {
 
 ProcessSnapshot DescribeController(const ControllerMetrics& metrics) {
   ProcessSnapshot snapshot;
-  if (!metrics.state.obstacle().empty()) {
-    snapshot.readiness = {StatusCode::kUnavailable, "{}", metrics.state.obstacle()};
+  if (!metrics.state.election_error().empty()) {
+    snapshot.readiness = {StatusCode::kUnavailable, "{}", metrics.state.election_error()};
   }
   snapshot.metrics.AddGauge("controller_leader", "Whether this controller is the leader",
                             metrics.state.is_leader());

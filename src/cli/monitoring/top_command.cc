@@ -3,8 +3,8 @@
 #include <cstdio>
 #include <thread>
 
+#include "base/files.h"
 #include "base/parse.h"
-#include "cli/daemon/daemon_process.h"
 #include "cli/monitoring/top_report.h"
 
 namespace cleat {

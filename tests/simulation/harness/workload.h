@@ -37,7 +37,6 @@ class Workload {
   // Returns the latest writer that has opened the volume, unless it has crashed or is fenced.
   RecordedClient* FindWriter();
   Node& GetWriterNode() { return *writer_node_; }
-  const std::vector<Node*>& GetReaderNodes() const { return reader_nodes_; }
 
  private:
   class Driver;

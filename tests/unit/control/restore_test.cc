@@ -171,7 +171,7 @@ class PromotionRestoreTest : public RestoreTest {
   }
 
   // The backup that stays a member stops before it can receive the promoted membership.
-  void StopBackupAtPromotion(std::function<void()> on_promotion = [] {}) {
+  void StopBackupAtPromotion(const std::function<void()>& on_promotion = [] {}) {
     etcds_.back().SetCommitObserver([this, on_promotion](const Transaction& commit) {
       for (const auto& put : commit.puts) {
         if (primary_ != nullptr || !put.key.starts_with(kChunkKeyPrefix)) continue;
