@@ -9,6 +9,7 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <csignal>
+#include <set>
 
 #include "base/parse.h"
 
@@ -44,6 +45,12 @@ Result<T> ParseNumber(std::string_view text) {
   return Status(StatusCode::kInvalidArgument, "'{}' is not a number", text);
 }
 
+Result<Duration> ParseTimeout(const std::string& text) {
+  CLEAT_ASSIGN_OR_RETURN(const Duration timeout, ParseDuration(text));
+  if (timeout > 0s) return timeout;
+  return Status(StatusCode::kInvalidArgument, "a timeout must be above 0");
+}
+
 Result<std::filesystem::path> ParsePath(const std::string& text) {
   if (text.empty()) return Status(StatusCode::kInvalidArgument, "the path is empty");
   return std::filesystem::path(text);
@@ -74,15 +81,23 @@ void ConfigureLogging() {
   spdlog::cfg::load_env_levels();
 }
 
-// Returns the full name of the innermost command that the arguments selected.
-std::string GetSelectedCommandName(const CLI::App& root) {
+// Returns the error, and the --help of the innermost command that the arguments selected.
+std::string DescribeUsageError(const CLI::App& root, const CLI::ParseError& error) {
   const CLI::App* app = &root;
   std::string name = root.get_name();
   while (!app->get_subcommands().empty()) {
     app = app->get_subcommands().front();
     name += " " + app->get_name();
   }
-  return name;
+  std::string message = error.what();
+  std::set<std::string> choices;
+  for (const CLI::App* choice : app->get_subcommands(nullptr)) choices.insert(choice->get_name());
+  const std::vector<std::string> extras = root.remaining(/*recurse=*/true);
+  if (!choices.empty() && !extras.empty() && !extras.front().starts_with('-')) {
+    message = fmt::format("unknown command '{}': expected one of {}", extras.front(),
+                          fmt::join(choices, ", "));
+  }
+  return fmt::format("{}\nRun '{} --help' for usage.", message, name);
 }
 
 }  // namespace
@@ -145,6 +160,13 @@ Option Command::AddSizeOption(const std::string& name, uint64_t& target_bytes,
       .SetValueName("SIZE");
 }
 
+Option Command::AddTimeoutOption(const std::string& name, Duration& target,
+                                 const std::string& description) const {
+  return AddParsedOption(name, MakeAssigner(target, ParseTimeout),
+                         AppendDefault(description, FormatDuration(target)))
+      .SetValueName("DURATION");
+}
+
 Option Command::AddParsedOption(const std::string& name,
                                 std::function<Status(const std::string&)> parse,
                                 const std::string& description) const {
@@ -184,8 +206,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   } catch (const CLI::Success& request) {
     return program.app.exit(request);
   } catch (const CLI::ParseError& error) {
-    fmt::print(stderr, "cleat: {}\nRun '{} --help' for usage.\n", error.what(),
-               GetSelectedCommandName(program.app));
+    fmt::print(stderr, "cleat: {}\n", DescribeUsageError(program.app, error));
     return kUsageExitStatus;
   }
   if (!program.selected_action) {

@@ -88,6 +88,9 @@ class Command {
   Option AddOption(const std::string& name, T& target, const std::string& description) const;
   Option AddSizeOption(const std::string& name, uint64_t& target_bytes,
                        const std::string& description) const;
+  // As AddOption, but refuses 0.
+  Option AddTimeoutOption(const std::string& name, Duration& target,
+                          const std::string& description) const;
   // `parse` receives the option's value. An error is a usage error, with exit status 2.
   Option AddParsedOption(const std::string& name, std::function<Status(const std::string&)> parse,
                          const std::string& description) const;

@@ -32,7 +32,9 @@ struct NbdOptions {
 Result<std::shared_ptr<TlsContext>> LoadTls(const NbdOptions& options) {
   TlsFiles files = options.tls;
   const bool needs_tls = !options.listen_address.empty() && !options.plaintext;
-  if (!needs_tls && files.authority.empty() && files.certificate.empty()) return nullptr;
+  const bool has_files =
+      !files.authority.empty() || !files.certificate.empty() || !files.private_key.empty();
+  if (!needs_tls && !has_files) return nullptr;
   if (files.authority.empty() || files.certificate.empty()) {
     return Status(StatusCode::kInvalidArgument,
                   "TLS needs both --tls-authority and --tls-certificate; --listen needs TLS unless "
@@ -111,9 +113,9 @@ void DefineNbd(Command cleat) {
       .AddOption("--tls-private-key", options.tls.private_key,
                  "Its private key, if that is a separate file")
       .Exclude(plaintext);
-  command.AddOption("--open-timeout", options.open_timeout, "Limit for opening the volume");
-  command.AddOption("--handshake-timeout", options.server.handshake_timeout,
-                    "Limit for a client's handshake");
+  command.AddTimeoutOption("--open-timeout", options.open_timeout, "Limit for opening the volume");
+  command.AddTimeoutOption("--handshake-timeout", options.server.handshake_timeout,
+                           "Limit for a client's handshake");
   command.AddOption("--max-connections", options.server.max_connections, "Connection limit");
   VolumeMonitor::AddOption(command, options.metrics_address);
   command.SetAction([&options](const GlobalOptions& global) { return RunNbd(global, options); });

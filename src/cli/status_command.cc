@@ -105,7 +105,8 @@ void DefineStatus(Command cleat) {
   const Command command = cleat.AddSubcommand("status", "Show the cluster's health and problems");
   auto& options = command.MakeOptions<Options>();
   command.AddOption("--check", options.check, "Exit with status 1 if the cluster is unhealthy");
-  command.AddOption("--timeout", options.timeout, "How long to wait for a controller leader");
+  command.AddTimeoutOption("--timeout", options.timeout,
+                           "How long to wait for a controller leader");
   command.SetAction([&options](const GlobalOptions& global) {
     return ShowStatus(global, options.check, options.timeout);
   });

@@ -12,7 +12,7 @@ Result<ClientConfig> LoadClientConfig(const std::filesystem::path& path) {
   ClientConfig config{ReadAddresses(file, "controllers"), ReadNetworkOptions(file)};
   file.Read("polling", config.io.polling);
   file.Read("poll_time", config.io.poll_time);
-  CLEAT_RETURN_IF_ERROR(file.Finish());
+  CLEAT_RETURN_IF_ERROR(file.Finish().WithContext("client configuration"));
   return config;
 }
 

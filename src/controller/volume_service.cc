@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/parse.h"
 #include "controller/chunk_rules.h"
 #include "controller/placement.h"
 #include "rpc/heartbeat_methods.h"
@@ -34,8 +35,8 @@ Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view n
 
 Status ValidateSize(uint64_t size_bytes) {
   if (size_bytes >= kMinVolumeBytes && size_bytes <= kMaxVolumeBytes) return {};
-  return {StatusCode::kInvalidArgument, "the size must be from {}GiB to {}TiB, not {} bytes",
-          kMinVolumeBytes / kGiB, kMaxVolumeBytes / kTiB, size_bytes};
+  return {StatusCode::kInvalidArgument, "the size must be from {} to {}, not {}",
+          FormatSize(kMinVolumeBytes), FormatSize(kMaxVolumeBytes), FormatSize(size_bytes)};
 }
 
 Status CheckCapacity(const ClusterState& state, uint64_t chunk_count) {
@@ -212,8 +213,8 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context,
   const VolumeId id = volume->GetId();
   if (request.size_bytes() < record.size_bytes()) {
     co_return Status(StatusCode::kInvalidArgument,
-                     "volume {} has {} bytes and can only grow, not shrink to {} bytes",
-                     request.name(), record.size_bytes(), request.size_bytes());
+                     "volume {} has {} and can only grow, not shrink to {}", request.name(),
+                     FormatSize(record.size_bytes()), FormatSize(request.size_bytes()));
   }
   if (const uint64_t count = GetChunkCount(request.size_bytes()) - volume->chunks.size()) {
     // The volume may have grown after the backup, and the nodes have yet to report those chunks.

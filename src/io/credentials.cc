@@ -1,5 +1,6 @@
 #include "io/credentials.h"
 
+#include <absl/strings/ascii.h>
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <openssl/rand.h>
@@ -99,9 +100,12 @@ Result<OpenSslPtr<GENERAL_NAMES>> MakeAlternativeNames(const CredentialSpec& spe
   CLEAT_RETURN_IF_ERROR(AddAlternativeName(*names, GEN_URI, uri));
   for (const std::string& host : spec.hosts) {
     if (AddAlternativeName(*names, GEN_IPADD, host).ok()) continue;
-    if (host.empty() || !std::ranges::all_of(host, [](char c) { return c > ' ' && c <= '~'; })) {
-      return Status(StatusCode::kInvalidArgument, "host \"{}\" is not a DNS name or an IP address",
-                    host);
+    const auto is_allowed = [](char c) {
+      return absl::ascii_isalnum(c) || std::string_view("-._*").find(c) != std::string_view::npos;
+    };
+    if (host.empty() || !std::ranges::all_of(host, is_allowed)) {
+      return Status(StatusCode::kInvalidArgument,
+                    "host \"{}\" is not a DNS name or an IP address, without a port", host);
     }
     CLEAT_RETURN_IF_ERROR(AddAlternativeName(*names, GEN_DNS, host));
   }

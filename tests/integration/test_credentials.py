@@ -38,6 +38,16 @@ def test_create_writes_a_bundle_for_each_process(directory):
     assert "not an empty directory" in get_error(*CREATE, "--dir", directory)
 
 
+@pytest.mark.parametrize("flags, cause", [
+    (["--etcd", "127.0.0.1:2379"], "without a port"),
+    (["--etcd", "127.0.0.1", "--chunkservers", "s1,s1"], "lists 's1' twice"),
+])
+def test_invalid_create(directory, flags, cause):
+    assert cause in get_error("credentials", "create", "--dir", directory,
+                              "--controllers", "127.0.0.1:7000", *flags)
+    assert "is not a bundle" in get_error("credentials", "show", directory)
+
+
 def test_create_with_an_existing_authority(directory):
     authority = directory / "key-and-certificate.pem"
     run_program("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=Test",

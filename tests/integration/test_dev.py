@@ -134,4 +134,6 @@ def test_usage():
     assert "--lease-duration" in run_cleat("dev", "up", "--help").stdout
     assert "subcommand is required" in get_error("dev")
     assert "--dir is required" in get_error("dev", "up")
-    assert "not expected: volumes" in get_error("volumes")
+    assert "unknown command 'volumes': expected one of bench," in get_error("volumes", "list")
+    assert "unknown command 'ls': expected one of create," in get_error("volume", "ls")
+    assert "--timeout: a timeout must be above 0" in get_error("status", "--timeout", "0")

@@ -198,6 +198,8 @@ def test_bad_arguments_do_not_fence_the_writer(shared_cluster: Cluster, volume: 
         (["--socket", f"{directory}/absent/socket"], "No such file"),
         (["--socket", f"{directory}/{'x' * 108}"], "107 bytes"),
         (["--listen", "127.0.0.1:0"], "--plaintext"),
+        (["--socket", f"{directory}/socket", "--tls-private-key", "key"], "--tls-certificate"),
+        (["--socket", f"{directory}/socket", "--handshake-timeout", "0s"], "above 0"),
         (["--listen", "127.0.0.1", "--plaintext"], "HOST:PORT"),
         ([], "--socket or --listen")]
     for flags, message in cases:

@@ -71,6 +71,10 @@ Result<CertificateInfo> ReadCredential(const fs::path& path) {
   for (const BundleFiles& files : {kClusterFiles, kEtcdFiles}) {
     if (FileExists(path / files.credential)) return ReadCertificate(path / files.credential);
   }
+  if (std::error_code error; fs::is_directory(path, error)) {
+    return Status(StatusCode::kNotFound, "{} is not a bundle: it has no {}", path.string(),
+                  kClusterFiles.credential);
+  }
   return ReadCertificate(path);
 }
 
@@ -120,6 +124,9 @@ Status IssueClusterBundles(const CredentialOptions& options, const fs::path& pat
   }
   for (const std::string& name : options.chunkservers) {
     CLEAT_RETURN_IF_ERROR(ValidateName("node", name));
+    if (std::ranges::count(options.chunkservers, name) > 1) {
+      return {StatusCode::kInvalidArgument, "--chunkservers lists '{}' twice", name};
+    }
     CLEAT_RETURN_IF_ERROR(issue(Role::kChunkserver, name, path / "chunkservers" / name));
   }
   return {};

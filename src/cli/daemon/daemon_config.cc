@@ -101,7 +101,7 @@ Result<ControllerConfig> LoadControllerConfig(const std::filesystem::path& path)
   config.metrics = ReadMetricsOptions(file, kDefaultControllerMetricsAddress);
   config.etcd = ReadEtcdOptions(file.GetTable("etcd"));
   ReadSettings(file, ListSettings(config));
-  CLEAT_RETURN_IF_ERROR(file.Finish());
+  CLEAT_RETURN_IF_ERROR(file.Finish().WithContext("controller configuration"));
   return config;
 }
 
@@ -129,7 +129,7 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
     file.Reject("shards",
                 fmt::format("expected 1 to {}, not {}", kMaxShardCount, config.shard_count));
   }
-  CLEAT_RETURN_IF_ERROR(file.Finish());
+  CLEAT_RETURN_IF_ERROR(file.Finish().WithContext("chunkserver configuration"));
   return config;
 }
 
