@@ -82,7 +82,9 @@ def test_prometheus_alerts_when_a_chunk_loses_a_replica(cluster, directory):
     with (run_prometheus(directory, targets) as prometheus,
           run_background_load(cluster.config, cluster.create_volume("v")) as load):
         for query in list_dashboard_queries():
-            wait_until(lambda: prometheus.run_query(query), f"a result of {query}")
+            wait_until(lambda: any(series["value"][1] != "NaN"
+                                   for series in prometheus.run_query(query)),
+                       f"a result of {query}")
         wait_until(lambda: "CleatChunksDegraded" not in prometheus.list_firing_alerts(), "no alert")
 
         primary = cluster.get_primary("v")
