@@ -10,7 +10,10 @@ namespace {
 constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kMaxLag = 1s;
 constexpr Duration kMaxProbeInterval = 250ms;
-constexpr Duration kBulkTransferAllowance = 500ms;
+// A record that is unacknowledged for this long may be lost.
+constexpr Duration kBarrierDelay = 15ms;
+// Above the queue delay that clients aim for, and below the one at which pings are too late.
+constexpr Duration kCongestedLaneDelay = 120ms;
 // Appends carry the checkpoint limits. After this long without one, a probe does.
 constexpr Duration kLimitsDelay = 100ms;
 // Bounds the memory that a paused follower holds on the primary.
@@ -26,8 +29,8 @@ FollowerLink::FollowerLink(ShardContext& context, ChunkId chunk, Epoch epoch, Me
       address_{chunk, member_.replica_id, epoch},
       lanes_(context.lanes.GetLanes(member_.endpoint)),
       needed_seq_(checkpoint_seq),
-      expected_seq_time_(context.Now()),
-      append_time_(expected_seq_time_) {}
+      candidate_time_(context.Now()),
+      append_time_(candidate_time_) {}
 
 void FollowerLink::UpdateMember(Member member) {
   if (member.endpoint != member_.endpoint) lanes_ = context_.lanes.GetLanes(member.endpoint);
@@ -38,6 +41,13 @@ void FollowerLink::UpdateMember(Member member) {
 
 bool FollowerLink::IsResponsive(Instant now) const {
   return !silent_since_ || now - *silent_since_ < kSilenceTimeout;
+}
+
+bool FollowerLink::IsCongested(uint64_t payload_bytes, Instant now) {
+  LaneMonitor& monitor = lanes_->GetMonitor(SelectLane(payload_bytes));
+  if (monitor.GetDelay(now) <= kCongestedLaneDelay) return false;
+  monitor.RequestBarrier(now);  // The earlier ones may be lost.
+  return true;
 }
 
 bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
@@ -69,7 +79,8 @@ bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
 
 void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, bool has_backlog,
                               Instant now) {
-  Channel& channel = *GetChannel(SelectLane(record.payload.size()));
+  const Lane lane = SelectLane(record.payload.size());
+  Channel& channel = *GetChannel(lane);
   // The status may be somewhat out of date, so the follower has the last word on the distance.
   if (!HasStarted() || !IsResponsive(now) || channel.GetQueuedBytes() > kMaxQueuedBytes ||
       record.header.seq > status_.contiguous_seq + 2 * kMaxRecordsPastPrefix) {
@@ -77,6 +88,7 @@ void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, boo
   }
   SendNotification(channel, kAppend,
                    {{address_, limits, record.header, has_backlog}, record.payload});
+  last_sent_seqs_[static_cast<size_t>(lane)] = record.header.seq;
   append_time_ = now;
   if (timed_seq_ == 0) std::tie(timed_seq_, timed_since_) = std::pair(record.header.seq, now);
   sent_retained_seq_ = limits.retained_seq;
@@ -84,16 +96,18 @@ void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, boo
 }
 
 bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
+  last_seq_at_poll_ = last_seq;
   AdvanceExpectedSeq(last_seq, now);
   UpdateInSync(now);
   const bool has_news = !KnowsLimits(limits) && now - append_time_ >= kLimitsDelay;
+  const bool is_silent = silent_since_ && now - *silent_since_ >= kMaxProbeInterval;
   const bool is_due = !IsConfirmed() || status_.contiguous_seq < expected_seq_ || has_news ||
-                      status_.is_low_on_space != 0 || !is_in_sync_;
+                      status_.is_low_on_space != 0 || !is_in_sync_ || is_silent;
   if (!is_due || now < next_probe_time_) return false;
   ExpectAnswer(now);
   const bool is_waiting = status_.is_copying != 0 || status_.is_low_on_space != 0;
-  next_probe_time_ =
-      now + std::min(is_waiting ? 50ms : (now - *silent_since_) / 4, kMaxProbeInterval);
+  const Duration interval = is_waiting ? 50ms : (now - *silent_since_) / 4;
+  next_probe_time_ = now + std::min(std::max(interval, GetRoundTrip() / 2), kMaxProbeInterval);
   return true;
 }
 
@@ -112,14 +126,22 @@ bool FollowerLink::KnowsLimits(CheckpointLimits limits) const {
   return status_.stable_seq >= limits.stable_seq && sent_retained_seq_ >= limits.retained_seq;
 }
 
+// A follower that fetched records which are only queued would double the load on its slow path.
 void FollowerLink::AdvanceExpectedSeq(Seq last_seq, Instant now) {
-  const Seq previous_last_seq = std::exchange(last_seq_at_poll_, last_seq);
-  // A bulk record that is still being sent is not lost.
-  if (GetChannel(Lane::kBulk)->GetQueuedBytes() == 0 ||
-      now - expected_seq_time_ > kBulkTransferAllowance) {
-    expected_seq_ = previous_last_seq;
-    expected_seq_time_ = now;
+  bool is_queued = false;
+  for (const Lane lane : MonitoredLanes::kAppendLanes) {
+    const Seq sent_seq = std::min(last_sent_seqs_[static_cast<size_t>(lane)], candidate_seq_);
+    LaneMonitor& monitor = lanes_->GetMonitor(lane);
+    if (sent_seq <= std::max(expected_seq_, status_.contiguous_seq) ||
+        monitor.IsDrainedThrough(candidate_time_)) {
+      continue;
+    }
+    is_queued = true;
+    if (now - candidate_time_ >= kBarrierDelay) monitor.RequestBarrier(now);
   }
+  if (is_queued) return;
+  expected_seq_ = std::exchange(candidate_seq_, last_seq);
+  candidate_time_ = now;
 }
 
 void FollowerLink::UpdateInSync(Instant now) {

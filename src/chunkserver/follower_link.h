@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 
@@ -30,6 +31,10 @@ class FollowerLink {
   bool IsResponsive(Instant now) const;
   // Whether its current process has started the epoch, and is at most briefly behind.
   bool IsInSync() const { return is_in_sync_; }
+  // Whether the lane for `payload_bytes` has a long queue.
+  bool IsCongested(uint64_t payload_bytes, Instant now);
+  // How long a small message recently took to be answered.
+  Duration GetRoundTrip() const { return lanes_->GetMonitor(Lane::kSmall).GetRoundTrip(); }
   // It needs the records after this seq.
   Seq GetNeededSeq() const { return needed_seq_; }
   void RaiseNeededSeq(Seq seq) { needed_seq_ = std::max(needed_seq_, seq); }
@@ -60,12 +65,16 @@ class FollowerLink {
   Member member_;
   bool is_voter_;
   ReplicaAddress address_;
-  std::shared_ptr<Lanes> lanes_;
+  std::shared_ptr<MonitoredLanes> lanes_;
   StatusMessage status_;
   Seq needed_seq_;
+  // The records through `expected_seq_` are no longer on their way. `candidate_seq_`, which was the
+  // last at `candidate_time_`, is its next value.
   Seq expected_seq_ = 0;
+  Seq candidate_seq_ = 0;
+  Instant candidate_time_;
+  std::array<Seq, MonitoredLanes::kAppendLanes.size()> last_sent_seqs_{};
   Seq last_seq_at_poll_ = 0;
-  Instant expected_seq_time_;
   Instant append_time_;
   Seq sent_retained_seq_ = 0;
   std::optional<Instant> silent_since_;

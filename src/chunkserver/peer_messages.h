@@ -131,6 +131,8 @@ inline constexpr Notification<ProbeMessage> kProbe{22, kChunkservers};
 inline constexpr Notification<StatusMessage> kStatus{23, kChunkservers};
 inline constexpr Notification<ConfirmMessage> kConfirm{24, kChunkservers};
 inline constexpr Notification<ConfirmMessage> kConfirmed{25, kChunkservers};
+// Answered at once. See LaneMonitor.
+inline constexpr Method<Empty, Empty> kBarrier{26, kChunkservers};
 
 // Each fails with kUnavailable if the recipient does not have that replica, and with kStaleEpoch
 // if the replica has sealed another epoch (for kSeal, a higher one).

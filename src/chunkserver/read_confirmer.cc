@@ -1,8 +1,15 @@
 #include "chunkserver/read_confirmer.h"
 
+#include <bit>
+
 #include "base/test_hooks.h"
 
 namespace cleat {
+namespace {
+
+constexpr uint64_t kMaxPollsPerRepeat = 16;
+
+}  // namespace
 
 Task<> ReadConfirmer::Confirm() {
   Task<> confirmed = pending_.emplace_back().GetTask();
@@ -26,11 +33,13 @@ void ReadConfirmer::HandleConfirmed(const ConfirmMessage& message) {
     pending_.front().Set();
     pending_.pop_front();
     preferred_voter_ = *index;
+    late_poll_count_ = 0;
   }
 }
 
 void ReadConfirmer::Poll() {
-  if (confirmed_round_ < std::exchange(last_round_at_poll_, GetLastRound())) {
+  if (confirmed_round_ >= std::exchange(last_round_at_poll_, GetLastRound())) return;
+  if (std::has_single_bit(++late_poll_count_) || late_poll_count_ % kMaxPollsPerRepeat == 0) {
     CLEAT_COVER("confirmation_repeated");
     for (const ReplicaGroup::Link& voter : group_.GetVoters()) SendRound(*voter);
   }

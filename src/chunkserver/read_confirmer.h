@@ -17,7 +17,8 @@ class ReadConfirmer {
   // iteration share a message.
   Task<> Confirm();
   void HandleConfirmed(const ConfirmMessage& message);
-  // Call periodically. Asks both backups again if a round has been open since the previous call.
+  // Call periodically. Asks both backups again if a round has been open since the previous call,
+  // at intervals that double while none is confirmed.
   void Poll();
   bool HasPending() const { return !pending_.empty(); }
   uint64_t GetConfirmedRound() const { return confirmed_round_; }
@@ -32,6 +33,7 @@ class ReadConfirmer {
   size_t preferred_voter_ = 0;
   uint64_t confirmed_round_ = 0;
   uint64_t last_round_at_poll_ = 0;
+  uint64_t late_poll_count_ = 0;  // Since the last confirmation.
   std::deque<Promise<>> pending_;
   Task<> sender_;
 };

@@ -13,7 +13,7 @@ constexpr Duration kRetryDelay = 10ms;
 constexpr Duration kThirdReplyTimeout = 300ms;
 
 struct SealReply {
-  std::shared_ptr<Lanes> lanes;  // Null for the local replica.
+  std::shared_ptr<MonitoredLanes> lanes;  // Null for the local replica.
   ReplicaId replica_id;
   LogSummary log;
   bool has_damaged_image = false;
@@ -27,7 +27,7 @@ struct SealRound {
 
 Task<> SealMember(ShardContext& context, ReplicaAddress address, Endpoint endpoint,
                   SealRound& round) {
-  const std::shared_ptr<Lanes> lanes = context.lanes.GetLanes(endpoint);
+  const std::shared_ptr<MonitoredLanes> lanes = context.lanes.GetLanes(endpoint);
   for (Duration timeout = kFirstSealTimeout;;) {
     const auto response =
         co_await context.rpc.Call(lanes->GetChannel(Lane::kSmall), kSeal, {address}, timeout);

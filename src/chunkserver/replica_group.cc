@@ -98,6 +98,19 @@ bool ReplicaGroup::IsUrgent(const FollowerLink& link, Instant now) const {
   return is_voter && !has_other_voter;
 }
 
+bool ReplicaGroup::ShouldDeferAppend(FollowerLink& link, uint64_t payload_bytes,
+                                     Instant now) const {
+  return link.IsCongested(payload_bytes, now) &&
+         std::ranges::any_of(GetVoters(), [&](const Link& voter) {
+           return voter->IsInSync() && voter->IsResponsive(now) &&
+                  !voter->IsCongested(payload_bytes, now);
+         });
+}
+
+Duration ReplicaGroup::GetQuorumRoundTrip() const {
+  return std::min(links_[0]->GetRoundTrip(), links_[1]->GetRoundTrip());
+}
+
 Seq ReplicaGroup::GetRetainedSeq() const {
   Seq retained_seq = UINT64_MAX;
   for (const Link& link : links_) {

@@ -91,9 +91,9 @@ void ServingPrimary::Verify(uint64_t offset, ClientReply reply) {
   tasks_.Add(ServeVerify(offset, std::move(reply), std::move(reservation)));
 }
 
-void ServingPrimary::Charge(const LimitCost& cost, ClientReply reply) {
+void ServingPrimary::Charge(const ChargeRequest& request, ClientReply reply) {
   VolumeLimiter& limiter = replica_.GetVolume().limiter;
-  reply.SendResponse(Packet<ChargeResponse>{limiter.ChargeSharedBuckets(cost, context_.Now())});
+  reply.SendResponse(Packet<ChargeResponse>{limiter.ChargeSharedBuckets(request, context_.Now())});
 }
 
 void ServingPrimary::HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq) {
@@ -201,7 +201,11 @@ void ServingPrimary::Replicate(const Record& record) {
   const Instant now = context_.Now();
   const bool has_backlog = replica_.GetVolume().window.HasBacklog(now);
   for (const ReplicaGroup::Link& link : group_.GetLinks()) {
-    link->SendAppend(record, limits, has_backlog, now);
+    if (group_.ShouldDeferAppend(*link, record.payload.size(), now)) {
+      CLEAT_COVER("append_deferred_on_congested_lane");
+    } else {
+      link->SendAppend(record, limits, has_backlog, now);
+    }
   }
   tasks_.Add(AppendLocally(record, now));
   context_.metrics.admission_latency.Record(now - record.received_at);

@@ -21,7 +21,7 @@ class ServingPrimary final : private Sequencer::Host {
   void Submit(Submission submission, ClientReply reply);
   void Read(ByteRange range, ClientReply reply);
   void Verify(uint64_t offset, ClientReply reply);
-  void Charge(const LimitCost& cost, ClientReply reply);
+  void Charge(const ChargeRequest& request, ClientReply reply);
   // `voter_index` is into ReplicaGroup::GetVoters.
   void HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq);
   void HandleConfirmed(const ConfirmMessage& message) { confirmer_.HandleConfirmed(message); }

@@ -116,8 +116,8 @@ class Shard final : public ShardControl {
     });
     rpc.Serve(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {
       RunOnPrimary({request.body.volume, 0}, {}, 0, {std::move(responder), context_, nullptr},
-                   [cost = request.body.cost](ServingPrimary& primary, ClientReply reply) {
-                     primary.Charge(cost, std::move(reply));
+                   [charge = request.body](ServingPrimary& primary, ClientReply reply) {
+                     primary.Charge(charge, std::move(reply));
                    });
     });
   }
@@ -162,6 +162,9 @@ class Shard final : public ShardControl {
   void ServePeers() {
     context_.rpc.Listen(kAppend, [this](const auto& channel, Packet<AppendMessage> message) {
       RouteAppend(channel, std::move(message));
+    });
+    context_.rpc.Serve(kBarrier, [](const Packet<Empty>&, const Responder& responder) {
+      responder.SendStatus({});
     });
     RouteToReplica(kStart, &Chunk::HandleStart);
     RouteToReplica(kProbe, &Chunk::HandleProbe);

@@ -2,11 +2,11 @@
 
 #include "base/byte_budget.h"
 #include "base/synchronization.h"
+#include "chunkserver/lane_monitor.h"
 #include "chunkserver/rate_limiter.h"
 #include "chunkserver/shard_control.h"
 #include "chunkserver/volume_table.h"
 #include "replication/contention_monitor.h"
-#include "rpc/lanes.h"
 #include "rpc/rpc.h"
 
 namespace cleat {
@@ -20,7 +20,7 @@ struct ShardContext {
         options(shard_options),
         events(std::move(shard_events)),
         rpc(runtime),
-        lanes(runtime.network),
+        lanes(rpc, runtime),
         copy_rate(runtime.clock, options.copy_bytes_per_second),
         scrub_rate(runtime.clock, options.scrub_bytes_per_second) {}
 

@@ -14,9 +14,11 @@ class VolumeLimiter {
     shard_buckets_.Refill();
   }
 
-  // Answers kCharge.
-  ChargeResponse ChargeSharedBuckets(const LimitCost& cost, Instant now) {
-    if (limits_ != VolumeLimits()) shared_buckets_.Charge(cost, now);
+  // Answers kCharge. A change of the limits cancels every debt, also one that is charged later.
+  ChargeResponse ChargeSharedBuckets(const ChargeRequest& request, Instant now) {
+    if (limits_ != VolumeLimits() && request.limits == limits_) {
+      shared_buckets_.Charge(request.cost, now);
+    }
     return {limits_, shared_buckets_.GetDelay(now)};
   }
 

@@ -62,8 +62,7 @@ void VolumeWindow::ReportContention(Contention contention, Instant now) {
 }
 
 VolumeWindow::Queue& VolumeWindow::SelectQueue(RequestShape request) {
-  return queues_[(request.is_read ? 2 : 0) +
-                 (request.payload_bytes > kMaxSmallPayloadBytes ? 1 : 0)];
+  return queues_[request.GetClassIndex()];
 }
 
 bool VolumeWindow::HasRoom(const Queue& queue, uint64_t cost, Instant now) {

@@ -8,13 +8,9 @@
 #include "io/clock.h"
 #include "replication/contention_monitor.h"
 #include "replication/window_controller.h"
+#include "rpc/request_shape.h"
 
 namespace cleat {
-
-struct RequestShape {
-  uint64_t payload_bytes = 0;
-  bool is_read = false;
-};
 
 // Bounds the work that one volume's primaries on a shard have in progress. The rest waits here,
 // where it delays no other volume, and not in the event loops, connections and logs of three

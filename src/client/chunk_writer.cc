@@ -84,7 +84,7 @@ void ChunkWriter::SendCandidates() {
 Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
   Status status;
   for (Duration no_space_duration{};;) {
-    status = co_await router_.CallPrimary(chunk_.index, entry.write.payload.size(),
+    status = co_await router_.CallPrimary(chunk_.index, {entry.write.payload.size()},
                                           [this, &entry](const std::shared_ptr<Channel>& channel) {
                                             return SendOnce(entry, channel);
                                           });

@@ -33,8 +33,6 @@ class ShardConnection {
  private:
   Endpoint endpoint_;
   Lanes lanes_;
-  // Under overload the rest waits here. At a primary it would time out, or be refused, and be
-  // resent.
   Semaphore small_window_{kWindowBytes / 8};
   Semaphore bulk_window_{kWindowBytes};
 };

@@ -16,16 +16,13 @@ constexpr Duration kStallThreshold = 100ms;
 // Time without an answer after which a request is sent to the same primary again.
 constexpr Duration kFirstResendDelay = 500ms;
 constexpr Duration kMaxResendDelay = 4s;
+// A resend would add to a queue, so it also waits for this multiple of the latest latency.
+constexpr int kResendLatencyFactor = 2;
 // A resend is postponed, for a limited time, while earlier messages are still in the send queue.
 constexpr uint64_t kCongestedQueueBytes = 256 * kKiB;
 constexpr Duration kMaxResendPostponement = 10s;
 // Responses to this many of the latest copies are accepted, so that a slow request completes.
 constexpr size_t kMaxOpenAttempts = 3;
-
-// Lengthens delays so that one repeated request takes at most 64 MiB/s.
-Duration GetTransferAllowance(uint64_t payload_bytes) {
-  return Duration(payload_bytes * (1s / 1ns) / (64 * kMiB));
-}
 
 bool IsDefinitive(StatusCode code) {
   switch (code) {
@@ -48,24 +45,25 @@ bool IsDefinitive(StatusCode code) {
 
 struct PrimaryCaller::PendingCall {
   uint64_t index = 0;
-  uint64_t payload_bytes = 0;
+  RequestShape shape;
   RequestSender send;
   Promise<Status> result;
   // Held until the route changes. If a retry had to acquire it again, the requests that depend on
   // this one could fill the window and exclude it.
   Semaphore::Permit window_permit;
+  std::optional<Instant> send_time;  // Set while it counts in its CongestionWindow.
   Duration resend_delay = kFirstResendDelay;
   std::optional<Instant> resend_time;  // Set while the latest copy is unanswered.
   absl::InlinedVector<Task<>, 1> attempts;
 };
 
-Task<Status> PrimaryCaller::Call(uint64_t payload_bytes, RequestSender send) {
-  PendingCall call{next_call_index_++, payload_bytes, std::move(send)};
+Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send) {
+  PendingCall call{next_call_index_++, shape, std::move(send)};
   calls_.emplace_hint(calls_.end(), call.index, &call);
   const absl::Cleanup unregister = [this, &call] { Unregister(call); };
   if (!unanswered_since_) unanswered_since_ = clock_.Now();
   if (primary_) {
-    Send(call);
+    SendOrWait(call);
   } else if (calls_.size() == 1) {
     listener_.HandleStall();
   }
@@ -78,7 +76,9 @@ void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> pr
   epoch_ = epoch;
   primary_ = std::move(primary);
   refused_calls_.clear();
+  flows_ = {};
   for (const auto& [index, call] : calls_) {
+    call->send_time.reset();
     call->attempts.clear();
     call->window_permit = nullptr;
     call->resend_delay = kFirstResendDelay;
@@ -87,23 +87,26 @@ void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> pr
   if (!primary_) return;
   for (const auto& [index, call] : calls_) {
     CLEAT_COVER("client_resent_after_route_change");
-    Send(*call);
+    SendOrWait(*call);
   }
 }
 
 void PrimaryCaller::Tick(Instant now) {
   if (!refused_calls_.empty() && now >= next_probe_time_) {
-    next_probe_time_ = now + GetRetryDelay(now - *unanswered_since_) +
-                       GetTransferAllowance(calls_.at(*refused_calls_.begin())->payload_bytes);
+    next_probe_time_ =
+        now + GetRetryDelay(now - *unanswered_since_) +
+        GetTransferAllowance(calls_.at(*refused_calls_.begin())->shape.payload_bytes);
     ResendRefused(refused_calls_.begin());
     if (++probe_count_ % 2 == 0) ResendRefusedInRotation();
   }
   ResendUnanswered(now);
+  for (Flow& flow : flows_) SendWaiting(flow);  // Cancelled calls have made room.
 }
 
 void PrimaryCaller::FailCalls(const Status& status) {
   for (const auto& [index, call] : calls_) call->result.Set(status);
   calls_.clear();
+  for (Flow& flow : flows_) flow.waiting_calls.clear();
   refused_calls_.clear();
 }
 
@@ -121,17 +124,48 @@ std::string PrimaryCaller::DescribeState() const {
   return fmt::format("primary {}: {}", address, transient_error_);
 }
 
+PrimaryCaller::Flow& PrimaryCaller::GetFlow(const PendingCall& call) {
+  return flows_[call.shape.GetClassIndex()];
+}
+
+void PrimaryCaller::SendOrWait(PendingCall& call) {
+  if (call.shape.payload_bytes == 0) return Send(call);
+  Flow& flow = GetFlow(call);
+  if (flow.waiting_calls.empty() && flow.window.HasRoom(call.shape.payload_bytes, 0)) {
+    return SendInWindow(call);
+  }
+  CLEAT_COVER("client_request_waited_for_window");
+  flow.waiting_calls.insert(flow.waiting_calls.end(), call.index);
+}
+
+void PrimaryCaller::SendWaiting(Flow& flow) {
+  while (!flow.waiting_calls.empty()) {
+    PendingCall& call = *calls_.at(*flow.waiting_calls.begin());
+    if (!flow.window.HasRoom(call.shape.payload_bytes, flow.waiting_calls.size())) return;
+    flow.waiting_calls.erase(flow.waiting_calls.begin());
+    SendInWindow(call);
+  }
+}
+
+void PrimaryCaller::SendInWindow(PendingCall& call) {
+  GetFlow(call).window.AddRequest(call.shape.payload_bytes);
+  call.send_time = clock_.Now();
+  Send(call);
+}
+
 void PrimaryCaller::Send(PendingCall& call) {
   if (call.attempts.size() == kMaxOpenAttempts) call.attempts.erase(call.attempts.begin());
   call.attempts.push_back(RunAttempt(call));
 }
 
 Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
-  if (!call.window_permit) {
-    call.window_permit = co_await primary_->AcquireWindow(call.payload_bytes);
-  }
-  call.resend_time = clock_.Now() + call.resend_delay + GetTransferAllowance(call.payload_bytes);
-  const Status status = co_await call.send(primary_->GetChannel(call.payload_bytes));
+  const uint64_t payload_bytes = call.shape.payload_bytes;
+  if (!call.window_permit) call.window_permit = co_await primary_->AcquireWindow(payload_bytes);
+  const Duration queue_allowance =
+      std::min(kResendLatencyFactor * GetFlow(call).window.GetLastLatency(), kMaxResendDelay);
+  call.resend_time = clock_.Now() + std::max(call.resend_delay, queue_allowance) +
+                     GetTransferAllowance(payload_bytes);
+  const Status status = co_await call.send(primary_->GetChannel(payload_bytes));
   if (!call.result.IsSet()) HandleResponse(call, status);
 }
 
@@ -142,13 +176,17 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Status& status) {
     if (std::exchange(transient_error_, status).ok()) listener_.HandleStall();
     return;
   }
+  const Instant now = clock_.Now();
+  Flow& flow = GetFlow(call);
+  if (call.send_time) flow.window.RecordAnswer(call.shape.payload_bytes, *call.send_time, now);
   Unregister(call);
   call.result.Set(status);
   transient_error_ = {};
-  unanswered_since_ = calls_.empty() ? std::nullopt : std::optional(clock_.Now());
+  unanswered_since_ = calls_.empty() ? std::nullopt : std::optional(now);
   if (status.code() == StatusCode::kFenced) listener_.HandleFenced(status);
   if (!refused_calls_.empty()) ResendRefused(refused_calls_.begin());
   ResendRefusedInRotation();
+  SendWaiting(flow);
 }
 
 void PrimaryCaller::ResendRefused(absl::btree_set<uint64_t>::iterator refused) {
@@ -168,7 +206,7 @@ void PrimaryCaller::ResendRefusedInRotation() {
 void PrimaryCaller::ResendUnanswered(Instant now) {
   for (const auto& [index, call] : calls_) {
     if (!call->resend_time || now < *call->resend_time) continue;
-    if (primary_->GetChannel(call->payload_bytes)->GetQueuedBytes() > kCongestedQueueBytes &&
+    if (primary_->GetChannel(call->shape.payload_bytes)->GetQueuedBytes() > kCongestedQueueBytes &&
         now < *call->resend_time + kMaxResendPostponement) {
       continue;
     }
@@ -178,7 +216,12 @@ void PrimaryCaller::ResendUnanswered(Instant now) {
   }
 }
 
-void PrimaryCaller::Unregister(const PendingCall& call) {
+void PrimaryCaller::Unregister(PendingCall& call) {
+  Flow& flow = GetFlow(call);
+  if (std::exchange(call.send_time, std::nullopt)) {
+    flow.window.RemoveRequest(call.shape.payload_bytes);
+  }
+  flow.waiting_calls.erase(call.index);
   calls_.erase(call.index);
   refused_calls_.erase(call.index);
 }

@@ -3,10 +3,13 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <memory>
 #include <optional>
 
 #include "client/cluster_connections.h"
+#include "client/congestion_window.h"
+#include "rpc/request_shape.h"
 
 namespace cleat {
 
@@ -29,9 +32,9 @@ class PrimaryCaller {
   PrimaryCaller(Clock& clock, Listener& listener) : clock_(clock), listener_(listener) {}
   PrimaryCaller(const PrimaryCaller&) = delete;
 
-  // `payload_bytes` is the larger of the request's payload and the response's. Requests are first
-  // sent, and resent to a new primary, in the order of the calls. Never completes inline.
-  Task<Status> Call(uint64_t payload_bytes, RequestSender send);
+  // The requests of one class are first sent, and resent to a new primary, in the order of the
+  // calls. Never completes inline.
+  Task<Status> Call(RequestShape shape, RequestSender send);
 
   // `primary` is null if the chunk has none. Ignores a route that is older than the current one.
   void UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> primary);
@@ -47,13 +50,23 @@ class PrimaryCaller {
  private:
   struct PendingCall;
 
+  // The calls of one class that have a payload.
+  struct Flow {
+    CongestionWindow window;
+    absl::btree_set<uint64_t> waiting_calls;
+  };
+
+  Flow& GetFlow(const PendingCall& call);
+  void SendOrWait(PendingCall& call);
+  void SendWaiting(Flow& flow);
+  void SendInWindow(PendingCall& call);
   void Send(PendingCall& call);
   Task<> RunAttempt(PendingCall& call);
   void HandleResponse(PendingCall& call, const Status& status);
   void ResendRefused(absl::btree_set<uint64_t>::iterator refused);
   void ResendRefusedInRotation();
   void ResendUnanswered(Instant now);
-  void Unregister(const PendingCall& call);
+  void Unregister(PendingCall& call);
 
   Clock& clock_;
   Listener& listener_;
@@ -61,6 +74,7 @@ class PrimaryCaller {
   std::shared_ptr<ShardConnection> primary_;
   uint64_t next_call_index_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;
+  std::array<Flow, RequestShape::kClassCount> flows_;  // For the current primary.
   // Calls whose last response was a transient error. While the primary refuses, the oldest is
   // resent once per retry delay; each definitive answer then releases two, so the rate follows the
   // primary's. The oldest has priority, since later writes may depend on it. The others are resent

@@ -25,7 +25,7 @@ Task<Status> RemoteVolume::FenceChunks() {
   std::vector<Task<Status>> fences;
   for (uint64_t index = 0; index * kChunkBytes < GetSizeBytes(); ++index) {
     fences.push_back(router_.CallPrimaryUnthrottled(
-        index, 0, [this, index](const auto& channel) { return SendFence(index, channel); }));
+        index, {}, [this, index](const auto& channel) { return SendFence(index, channel); }));
   }
   for (const Task<Status>& fence : fences) CLEAT_CO_RETURN_IF_ERROR(co_await fence);
   co_return Status();
@@ -70,7 +70,7 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
     Packet<ReadResponse> response;
     const Status status = co_await router_.CallPrimary(
-        part.chunk_index, part.range.length,
+        part.chunk_index, {part.range.length, /*is_read=*/true},
         [&](const auto& channel) { return SendRead(part, channel, response); });
     if (!status.ok()) co_return status;
     const std::string_view data = response.payload.view();

@@ -23,22 +23,23 @@ Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes)
   ApplyRoutes(routes);
 }
 
-Task<Status> Router::CallPrimary(uint64_t chunk_index, uint64_t payload_bytes, RequestSender send) {
-  if (!failure_.ok() || throttle_.TryAdmit(payload_bytes)) {
-    return CallPrimaryUnthrottled(chunk_index, payload_bytes, std::move(send));
+Task<Status> Router::CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send) {
+  if (!failure_.ok() || throttle_.TryAdmit(shape.payload_bytes)) {
+    return CallPrimaryUnthrottled(chunk_index, shape, std::move(send));
   }
-  return throttle_.RunWhenAdmitted(payload_bytes, [=, this, send = std::move(send)]() mutable {
-    return CallPrimaryUnthrottled(chunk_index, payload_bytes, std::move(send));
-  });
+  return throttle_.RunWhenAdmitted(
+      shape.payload_bytes, [=, this, send = std::move(send)]() mutable {
+        return CallPrimaryUnthrottled(chunk_index, shape, std::move(send));
+      });
 }
 
-Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, uint64_t payload_bytes,
+Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape,
                                             RequestSender send) {
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   CLEAT_CHECK(chunk_index < chunks_.size());
   active_chunks_.insert(chunk_index);
   if (!tick_timer_.IsPending()) tick_timer_.Start(kTickInterval, [this] { Tick(); });
-  return chunks_[chunk_index].Call(payload_bytes, std::move(send));
+  return chunks_[chunk_index].Call(shape, std::move(send));
 }
 
 Task<Status> Router::RefreshSize(Duration timeout) {
@@ -75,17 +76,17 @@ void Router::HandleStall() {
 void Router::HandleFenced(const Status& status) { Fail(status); }
 
 Task<Result<ChargeResponse>> Router::ChargeLimits(LimitCost cost) {
+  const ChargeRequest request{volume_id_, cost, throttle_.GetLimits()};
   ChargeResponse response;
   CLEAT_CO_RETURN_IF_ERROR(co_await CallPrimaryUnthrottled(
-      0, 0, [&](const auto& channel) { return SendCharge(cost, channel, response); }));
+      0, {}, [&](const auto& channel) { return SendCharge(request, channel, response); }));
   co_return response;
 }
 
-Task<Status> Router::SendCharge(LimitCost cost, const std::shared_ptr<Channel>& channel,
+Task<Status> Router::SendCharge(ChargeRequest request, const std::shared_ptr<Channel>& channel,
                                 ChargeResponse& response) {
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const Packet<ChargeResponse> packet,
-      co_await GetRpc().Call(channel, kCharge, {{volume_id_, cost}}, kNoTimeout));
+  CLEAT_CO_ASSIGN_OR_RETURN(const Packet<ChargeResponse> packet,
+                            co_await GetRpc().Call(channel, kCharge, {request}, kNoTimeout));
   response = packet.body;
   co_return Status();
 }

@@ -25,10 +25,9 @@ class Router final : private PrimaryCaller::Listener {
 
   // See PrimaryCaller::Call. The chunk lies within GetSizeBytes. Completes inline only with
   // GetFailure.
-  Task<Status> CallPrimary(uint64_t chunk_index, uint64_t payload_bytes, RequestSender send);
+  Task<Status> CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send);
   // As CallPrimary, for a request that the volume's limits do not count.
-  Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, uint64_t payload_bytes,
-                                      RequestSender send);
+  Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape, RequestSender send);
 
   Task<Status> RefreshSize(Duration timeout);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
@@ -46,7 +45,7 @@ class Router final : private PrimaryCaller::Listener {
   void HandleFenced(const Status& status) override;
 
   Task<Result<ChargeResponse>> ChargeLimits(LimitCost cost);
-  Task<Status> SendCharge(LimitCost cost, const std::shared_ptr<Channel>& channel,
+  Task<Status> SendCharge(ChargeRequest request, const std::shared_ptr<Channel>& channel,
                           ChargeResponse& response);
   void Fail(const Status& status);
   void Tick();

@@ -9,7 +9,7 @@ namespace {
 
 // Half of it is charged while the other half is used, so it must exceed two round trips.
 constexpr Duration kCredit = 20ms;
-// A handle in use charges at least this often, to learn of new limits.
+// A handle that is in use or in debt charges at least this often, to learn of new limits.
 constexpr Duration kMaxChargeInterval = 1s;
 constexpr Duration kChargeTimeout = 100ms;
 
@@ -18,6 +18,9 @@ constexpr Duration kChargeTimeout = 100ms;
 void VolumeThrottle::SetLimits(const VolumeLimits& limits) {
   if (std::exchange(limits_, limits) == limits) return;
   local_buckets_.Refill();
+  shared_paid_time_ = Instant::min();
+  unpaid_cost_ -= std::exchange(uncharged_cost_, {});
+  if (!limits_changed_.IsSet()) limits_changed_.Set();
   credit_returned_.NotifyAll();
 }
 
@@ -76,7 +79,14 @@ Task<> VolumeThrottle::WaitUntilPaid(LimitCost cost) {
   }
   const Instant now = clock_.Now();
   const Instant paid_time = std::max(now + local_buckets_.GetDelay(now), shared_paid_time_);
-  if (paid_time > now) co_await Sleep(clock_, paid_time - now);
+  if (paid_time <= now) co_return;
+  limits_changed_ = {};
+  const Task<> change = limits_changed_.GetTask();
+  while (paid_time - clock_.Now() > kMaxChargeInterval) {
+    if (co_await WaitWithTimeout(clock_, change, kMaxChargeInterval)) co_return;
+    if (!shared_charge_.IsRunning()) shared_charge_ = ChargeSharedBuckets({});
+  }
+  co_await WaitWithTimeout(clock_, change, paid_time - clock_.Now());
 }
 
 Task<> VolumeThrottle::ChargeSharedBuckets(LimitCost cost) {

@@ -19,6 +19,8 @@ class VolumeThrottle {
   VolumeThrottle(Clock& clock, ChargeSender send_charge)
       : clock_(clock), send_charge_(std::move(send_charge)) {}
 
+  const VolumeLimits& GetLimits() const { return limits_; }
+  // A change cancels the debt of earlier requests.
   void SetLimits(const VolumeLimits& limits);
   // Accounts for a request and returns true, if it may be sent now.
   bool TryAdmit(uint64_t payload_bytes);
@@ -30,7 +32,7 @@ class VolumeThrottle {
   void UseCredit(uint64_t payload_bytes);
   bool IsChargeDue() const;
   Task<> SettleCharges();
-  // Completes when the buckets have paid for `cost`.
+  // Completes when the buckets have paid for `cost`, or the limits have changed.
   Task<> WaitUntilPaid(LimitCost cost);
   Task<> ChargeSharedBuckets(LimitCost cost);
 
@@ -45,6 +47,7 @@ class VolumeThrottle {
   size_t waiter_count_ = 0;
   Semaphore admission_lock_{1};
   Condition credit_returned_;
+  Promise<> limits_changed_;  // Since the current wait began.
   Task<> shared_charge_;
   Task<> settlement_;
 };

@@ -54,6 +54,7 @@ struct VerifyResponse {
 struct ChargeRequest {
   VolumeId volume;
   LimitCost cost;
+  VolumeLimits limits;  // Under which `cost` was computed.
 };
 
 struct ChargeResponse {

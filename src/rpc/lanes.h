@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <memory>
 
 #include "io/network.h"
@@ -29,26 +28,6 @@ class Lanes {
 
  private:
   std::array<std::shared_ptr<Channel>, 3> channels_;
-};
-
-// Shares one Lanes object for each endpoint among its users. The last user closes it.
-class LanePool {
- public:
-  explicit LanePool(Network& network) : network_(network) {}
-
-  std::shared_ptr<Lanes> GetLanes(const Endpoint& endpoint) {
-    std::weak_ptr<Lanes>& entry = entries_[endpoint];
-    std::shared_ptr<Lanes> lanes = entry.lock();
-    if (!lanes) {
-      entry = lanes = std::make_shared<Lanes>(network_, endpoint);
-      std::erase_if(entries_, [](const auto& other) { return other.second.expired(); });
-    }
-    return lanes;
-  }
-
- private:
-  Network& network_;
-  std::map<Endpoint, std::weak_ptr<Lanes>> entries_;
 };
 
 }  // namespace cleat

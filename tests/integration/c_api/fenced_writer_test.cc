@@ -31,7 +31,7 @@ Task<uint64_t> CountFencedChunks(Runtime& runtime, ClientConfig config, std::str
   std::vector<Task<Status>> discards;
   for (uint64_t index = 0; index * kChunkBytes < router.GetSizeBytes(); ++index) {
     const WriteRequest request{{router.GetVolumeId(), index}, {0, 1}, writer_epoch, 1, 1};
-    discards.push_back(router.CallPrimary(index, 0, [&cluster, request](const auto& channel) {
+    discards.push_back(router.CallPrimary(index, {}, [&cluster, request](const auto& channel) {
       return SendDiscard(cluster.GetRpc(), channel, request);
     }));
   }

@@ -34,6 +34,57 @@ TEST_F(OverloadTest, NewPrimaryRecoversWithSlowFetch) { CheckRecoveryWithSlowFet
 
 TEST_F(OverloadTest, BackupRecoversWithSlowFetch) { CheckRecoveryWithSlowFetch(1); }
 
+TEST_F(OverloadTest, BacklogOnASlowNetworkWaitsInTheClient) {
+  constexpr size_t kWriteCount = 400;
+  StartCluster({}, kWriteCount, 16 * kKiB);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  RecordedClient& reader = OpenClient(AccessMode::kReader);
+  const Epoch epoch = GetVolumeInfo().chunks(0).epoch();
+  size_t sent_count = 0;
+  size_t fetch_count = 0;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& message) {
+    sent_count += MatchMessage(message, kWrite) ? 1 : 0;
+    fetch_count += MatchMessage(message, kFetch) ? 1 : 0;
+    return FilterAction::kDeliver;
+  });
+  simulation.GetNetwork().GetOptions().transfer_time_per_kib = 1ms;
+  std::vector<Task<Status>> writes;
+  while (writes.size() < kWriteCount)
+    writes.push_back(writer.Write({writes.size(), writes.size() + 1}));
+  simulation.RunFor(3s);
+  EXPECT_LE(sent_count - CountDone(writes), 16);
+  EXPECT_TRUE(IsOk(cluster->RunTask(reader.Read({0, 1}))));
+  simulation.RunFor(4500ms);  // The network needs 6.4 s.
+  EXPECT_EQ(CountDone(writes), kWriteCount);
+  EXPECT_EQ(sent_count, kWriteCount);
+  EXPECT_EQ(fetch_count, 0);
+  EXPECT_EQ(GetVolumeInfo().chunks(0).epoch(), epoch);
+  cluster->SetMessageFilter(nullptr);
+}
+
+TEST_F(OverloadTest, DelayedBackupGetsNoMoreAppendsAndCatchesUp) {
+  constexpr size_t kWriteCount = 60;
+  StartCluster({}, kWriteCount);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  const std::string backup = FindBackups()[0]->GetName();
+  const std::string primary = FindPrimary().GetName();
+  size_t append_count = 0;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort& to, const Message& message) {
+    append_count += to.machine == backup && MatchMessage(message, kAppend) ? 1 : 0;
+    return FilterAction::kDeliver;
+  });
+  simulation.GetNetwork().Partition(primary, backup, PartitionMode::kDelay);
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({index, index + 1}))));
+    simulation.RunFor(5ms);
+  }
+  EXPECT_LT(append_count, kWriteCount * 2 / 3);
+  cluster->SetMessageFilter(nullptr);
+  simulation.GetNetwork().HealAllPartitions();
+  WaitUntilHealthy();
+  CheckContents();
+}
+
 TEST_F(OverloadTest, FloodOfVerifyRequestsIsRefused) {
   constexpr size_t kRequestCount = 1500;
   StartCluster({}, 1);

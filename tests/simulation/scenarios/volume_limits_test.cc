@@ -74,6 +74,36 @@ TEST_F(VolumeLimitsTest, HandlesShareTheLowerLimit) {
   EXPECT_NEAR(MeasureRequestsPerSecond(), 2000, 60);
 }
 
+TEST_F(VolumeLimitsTest, RaisingOrRemovingALimitEndsAWaitInProgress) {
+  loops.clear();
+  Volume& reader = *handles.back();
+  for (const VolumeLimits& limits : {VolumeLimits{.bytes_per_second = kGiB}, VolumeLimits()}) {
+    SetLimits({.bytes_per_second = kMiB});
+    simulation.RunFor(1500ms);
+    ASSERT_TRUE(IsOk(cluster->RunTask(reader.Read({0, 1}, kNoTimeout)).status()));
+    simulation.RunFor(10ms);  // The handle learns of the limit.
+    ASSERT_TRUE(IsOk(cluster->RunTask(reader.Read({0, 8 * kMiB}, kNoTimeout)).status()));
+    const Task<Result<Buffer>> read = reader.Read({0, 1}, kNoTimeout);
+    simulation.RunFor(1500ms);
+    EXPECT_FALSE(read.IsDone());
+    SetLimits(limits);
+    simulation.RunFor(1200ms);
+    EXPECT_TRUE(read.IsDone());
+  }
+}
+
+TEST_F(VolumeLimitsTest, CostUnderAnEarlierLimitIsNotCharged) {
+  SetLimits({.bytes_per_second = kMiB});
+  simulation.RunFor(2s);
+  loops.clear();
+  simulation.RunFor(1s);
+  SetLimits({.bytes_per_second = kGiB});
+  simulation.RunFor(100ms);
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(IsOk(cluster->RunTask(handles.back()->Read({0, 8 * kMiB}, 1s)).status()));
+  }
+}
+
 TEST_F(VolumeLimitsTest, NodesThatMissedAChangeLearnItFromTheNextLeader) {
   const std::vector<Node*> controllers = cluster->ListNodes(NodeKind::kController);
   cluster->SetMessageFilter([](const NetworkPort& from, const NetworkPort& to, const Message&) {

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "rpc/lanes.h"
+#include "rpc/rpc.h"
+
+namespace cleat {
+
+// Tells messages that are queued on one lane from messages that were lost. A connection keeps its
+// order, so the answer to a barrier shows that no earlier message is still on its way. All chunks
+// that use the lane share its barriers. Not thread-safe.
+class LaneMonitor {
+ public:
+  LaneMonitor(Rpc& rpc, Clock& clock, std::shared_ptr<Channel> channel)
+      : rpc_(rpc), clock_(clock), channel_(std::move(channel)) {}
+
+  // Sends a barrier, unless a recent one is unanswered.
+  void RequestBarrier(Instant now);
+  // Whether every message that was sent by `time` has arrived or is lost.
+  bool IsDrainedThrough(Instant time) const { return drained_time_ > time; }
+  // The age of the oldest unanswered barrier, or zero.
+  Duration GetDelay(Instant now) const;
+  // That of the last barrier.
+  Duration GetRoundTrip() const { return round_trip_; }
+
+ private:
+  Task<> ExchangeBarrier(Instant send_time);
+
+  Rpc& rpc_;
+  Clock& clock_;
+  std::shared_ptr<Channel> channel_;
+  std::deque<Instant> unanswered_send_times_;
+  Instant next_send_time_ = Instant::min();
+  Instant drained_time_ = Instant::min();
+  Duration round_trip_{};
+  TaskGroup barriers_;
+};
+
+// The lanes to one peer shard, with a monitor for each lane that carries appends.
+class MonitoredLanes {
+ public:
+  static constexpr std::array kAppendLanes = {Lane::kSmall, Lane::kBulk};
+
+  MonitoredLanes(Rpc& rpc, Runtime& runtime, const Endpoint& endpoint)
+      : lanes_(runtime.network, endpoint),
+        monitors_{LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kSmall)),
+                  LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kBulk))} {}
+
+  const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_.GetChannel(lane); }
+  LaneMonitor& GetMonitor(Lane lane) { return monitors_.at(static_cast<size_t>(lane)); }
+
+ private:
+  Lanes lanes_;
+  std::array<LaneMonitor, kAppendLanes.size()> monitors_;
+};
+
+// Shares one MonitoredLanes object for each endpoint among its users. The last user closes it.
+class LanePool {
+ public:
+  LanePool(Rpc& rpc, Runtime& runtime) : rpc_(rpc), runtime_(runtime) {}
+
+  std::shared_ptr<MonitoredLanes> GetLanes(const Endpoint& endpoint);
+
+ private:
+  Rpc& rpc_;
+  Runtime& runtime_;
+  std::map<Endpoint, std::weak_ptr<MonitoredLanes>> entries_;
+};
+
+}  // namespace cleat
