@@ -115,5 +115,5 @@ Rejected:
 A record can have 32 MiB and is fetched in one message. If that took over 1 s, the primary gave up its
 epoch, and the next one began the same fetch again, for good (`overload_test.cc`). Fetching in pieces would
 count each piece as progress, but does not help when the source's read or the local write is the slow
-part. So the timeouts double after each stalled attempt instead. The cost: after several such attempts, a
-recovery whose source has died holds its epoch for up to 16 s, or 48 s during a copy.
+part. So the timeouts double after each stalled attempt instead. The cost was that a recovery whose source
+then died held its epoch for up to 48 s; see [recovery-progress.md](recovery-progress.md#a-source-that-dies).

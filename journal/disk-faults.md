@@ -47,3 +47,19 @@ was needed: a new replica has started no epoch, so the merge takes the survivor'
 stale survivor would. The danger is that the two new replicas are a quorum by themselves. If the survivor failed
 before the copy, they would serve an empty chunk. The record therefore requires the survivor's seal until the chunk
 serves, and unlike after a restore, no loss or removal lifts that.
+
+## Truncated files
+
+The suspicion was that a truncated image reads as holes. It does not: a hole needs an intact table sector, and
+zeros fail every checksum. A truncated log fails its size check at start-up. 4,500 seeds with the new
+`truncate_file` fault found no wrong read. The faults were elsewhere:
+
+| File | Before | Now |
+| --- | --- | --- |
+| Image | The copy stayed damaged until a read or the daily scrub met each block | Its size is checked every 10 s, and the replica is rebuilt |
+| Log, while running | It kept acknowledging records that no restart would accept. One lap restored its size | A guard block keeps it short, and the chunkserver exits within 1 s |
+| `identity`, to zero bytes | Taken for a foreign directory, so the chunkserver did not start | Damage: the disk is rebuilt |
+
+Repairing a truncated image block by block would keep its vote, but a follower has no way to ask an idle primary
+for a scrub. Reporting it lost deletes nothing until a serving primary rebuilds it, so three truncated copies can
+still be extended by hand. An image that fails to open for 3 s is treated alike, unless descriptors or memory ran out.

@@ -105,12 +105,13 @@ another.
 The review also found that seeds with a metadata restore never rolled back a drive, which hid a loss of data
 ([rollback-and-restore.md](rollback-and-restore.md#both-at-once)). They now do.
 
-## Open failures
+## The last two of 100,000 seeds
 
-Of seeds 1 to 100,000, these two fail on 176d6bd. Each is a chunk that stays unavailable for the 60 s of the progress check; no check
-found a wrong answer. They are not fixed, and so not yet in `failed_seeds.txt`.
+On 176d6bd, two seeds left a chunk unavailable for the 60 s of the progress check. Neither gave a wrong answer.
 
-| Seed | Observed |
-| --- | --- |
-| 61525 | One member's drive hangs. The other two hold two chunks in one 1 MiB log each. Each lacks records of one chunk, and cannot fetch them because its log's reserve is full, so neither chunk starts an epoch. Whether a log of the default 512 MiB can reach this state was not tested |
-| 63023 | After a metadata restore and bit rot on one member, every recovery makes the other two copy that member's damaged image, and fails. It resembles seed 275. The chunk takes a new epoch every 15 ms |
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 61525 | With one drive hung, the other two members each needed log space that only the other's start would free | [Overflow files](recovery-progress.md#full-logs) |
+| 63023 | After a restore, every merge made two replicas copy the damaged image of the third | [The stable epoch](recovery-progress.md#a-damaged-image-after-a-restore) |
+
+`recovery_test.cc` has a scenario for each, seen to fail without its fix.

@@ -59,8 +59,8 @@ void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
   SetPrimary(channel, start.primary_id, start.is_urgent != 0);
   std::optional<LogRuns> records = DecodeRuns(message.trailer.view());
   if (records && !replica_.IsFollowing(epoch_) && !sync_task_.IsRunning()) {
-    sync_task_ = StartEpoch(
-        {epoch_, start.merged_epoch, start.checkpoint_seq, start.last_seq, *std::move(records)});
+    sync_task_ = StartEpoch({epoch_, start.merged_epoch, start.checkpoint_seq, start.last_seq,
+                             *std::move(records), start.stable_epoch});
   }
   SendStatus(*channel, 0);
 }

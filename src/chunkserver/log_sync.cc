@@ -9,6 +9,8 @@ namespace cleat {
 namespace {
 
 constexpr Duration kTransferTimeout = 2s;
+constexpr Duration kSilenceTimeout = 2s;
+constexpr Duration kSilencePollInterval = 500ms;
 constexpr size_t kMaxRecordsPerStep = 512;
 constexpr uint32_t kBackgroundCopyStepBytes = 512 * kKiB;
 constexpr ImagePrefetcher::Limits kUrgentCopyLimits = {.max_read_bytes = 8 * kMiB, .depth = 3};
@@ -29,18 +31,34 @@ LogRuns ListAbsent(const StoredReplica& stored, const LogRuns& runs) {
   return absent;
 }
 
-// Appends the first records, as many as the log has room for.
-Task<Status> AppendRecords(Replica& replica, std::vector<Record> records) {
+bool HasRoomFor(const Store& store, const Record& record, bool uses_reserve) {
+  return uses_reserve ? store.HasReserveFor(record.payload.size())
+                      : store.CheckCapacity(record.payload.size(), /*extends_prefix=*/false).ok();
+}
+
+// Appends the first records, as many as the log has room for, with or without its reserve.
+Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool uses_reserve) {
   std::vector<Task<Status>> appends;
   appends.reserve(records.size());
   for (Record& record : records) {
-    if (!replica.GetContext().store.HasReserveFor(record.payload.size())) break;
+    if (!HasRoomFor(replica.GetContext().store, record, uses_reserve)) break;
     appends.push_back(replica.GetStored().Append(std::move(record)));
   }
   if (appends.empty()) co_return Status(StatusCode::kUnavailable, "the log's reserve is full");
   if (CLEAT_MUTATION("start_before_durable")) co_return Status();
   for (const Task<Status>& append : appends) CLEAT_CO_RETURN_IF_ERROR(co_await append);
   co_return Status();
+}
+
+// Records that wait for a start cannot be checkpointed. If they filled the log, two replicas could
+// each wait for the space that the other's start would free.
+Task<Status> StageRecords(Replica& replica, std::vector<Record> records) {
+  const bool fits = HasRoomFor(replica.GetContext().store, records.front(), /*uses_reserve=*/false);
+  if (!fits) {
+    const Status status = co_await replica.GetStored().StageOutsideLog(records);
+    if (status.code() != StatusCode::kNoSpace) co_return status;
+  }
+  co_return co_await AppendRecords(replica, std::move(records), /*uses_reserve=*/!fits);
 }
 
 std::vector<Record> MakeNoops(ChunkId chunk, const MergedLog& log, const LogRuns& absent) {
@@ -55,12 +73,23 @@ std::vector<Record> MakeNoops(ChunkId chunk, const MergedLog& log, const LogRuns
 
 }  // namespace
 
+bool SyncSource::IsSilent(Instant now) const {
+  return support_expiry && support_expiry->load() < now - kSilenceTimeout;
+}
+
 template <typename Request, typename Body>
 Task<Result<Packet<Body>>> LogSync::CallSource(const SyncSource& source,
                                                Method<Request, Body> method,
                                                std::type_identity_t<Packet<Request>> request) {
-  Result<Packet<Body>> response = co_await replica_.GetContext().rpc.Call(
-      source.channel, method, std::move(request), replica_.ScaleSyncTimeout(kTransferTimeout));
+  ShardContext& context = replica_.GetContext();
+  Task<Result<Packet<Body>>> call = context.rpc.Call(source.channel, method, std::move(request),
+                                                     replica_.ScaleSyncTimeout(kTransferTimeout));
+  while (source.support_expiry && !call.IsDone()) {
+    co_await WaitWithTimeout(context.runtime.clock, call, kSilencePollInterval);
+    if (call.IsDone() || !source.IsSilent(context.Now())) continue;
+    co_return Status(StatusCode::kUnavailable, "the source's machine does not answer pings");
+  }
+  Result<Packet<Body>> response = co_await call;
   if (response.status().code() == StatusCode::kTimeout) replica_.DoubleSyncTimeouts();
   co_return response;
 }
@@ -80,7 +109,7 @@ Task<Status> LogSync::StartEpoch(MergedLog log) {
       CLEAT_CO_RETURN_IF_ERROR(co_await CopyImage());
     } else if (std::vector<Record> noops = MakeNoops(replica_.GetChunk(), log, absent);
                !noops.empty()) {
-      CLEAT_CO_RETURN_IF_ERROR(co_await AppendRecords(replica_, std::move(noops)));
+      CLEAT_CO_RETURN_IF_ERROR(co_await StageRecords(replica_, std::move(noops)));
     } else if (!absent.empty()) {
       CLEAT_COVER("start_fetched_records");
       CLEAT_CO_RETURN_IF_ERROR(co_await ObtainRecords(absent, /*is_staged=*/true));
@@ -127,10 +156,13 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
   }
   if (records->back().header.seq == last_missing_seq) copy_round_count_ = 0;
   if (replica_.GetState().copy) CLEAT_CO_RETURN_IF_ERROR(co_await AbortCopy());
-  if (!is_staged || !is_urgent_) {
+  if (is_staged) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await StageRecords(replica_, *std::move(records)));
+  } else {
     CLEAT_CO_RETURN_IF_ERROR(co_await WaitForLogSpace(records->front().payload.size()));
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await AppendRecords(replica_, *std::move(records), /*uses_reserve=*/true));
   }
-  CLEAT_CO_RETURN_IF_ERROR(co_await AppendRecords(replica_, *std::move(records)));
   ++step_count_;
   co_return Status();
 }

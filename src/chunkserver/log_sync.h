@@ -10,8 +10,13 @@ namespace cleat {
 
 // A peer replica that holds the latest log, or part of it.
 struct SyncSource {
+  // Whether its machine has stopped answering pings. A slow source still answers them.
+  bool IsSilent(Instant now) const;
+
   std::shared_ptr<Channel> channel;
   ReplicaId replica_id;
+  // Null for a follower's source: the death of a primary ends the epoch.
+  std::shared_ptr<const SupportExpiry> support_expiry;
 };
 
 // Brings one replica up to date within one sealed epoch, by fetching records or, where a source
@@ -23,7 +28,7 @@ class LogSync {
 
   // In order of preference as a source of blocks. A change applies to the task in progress.
   void SetSources(std::vector<SyncSource> sources) { sources_ = std::move(sources); }
-  // An urgent sync ignores the copy budget, and may use the log's reserved space.
+  // An urgent sync ignores the copy budget.
   void SetUrgent(bool is_urgent) { is_urgent_ = is_urgent; }
   uint32_t GetStepCount() const { return step_count_; }
   bool IsStarting() const { return is_starting_; }

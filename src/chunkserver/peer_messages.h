@@ -39,6 +39,7 @@ struct StartMessage {
   Seq checkpoint_seq = 0;
   Seq last_seq = 0;
   uint64_t is_urgent = 0;  // The chunk has no write quorum without the recipient (C5).
+  Epoch stable_epoch = 0;
 };
 
 struct ProbeMessage {
@@ -78,6 +79,7 @@ struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;
   uint64_t has_damaged_image = 0;  // See Replica::HasDamagedImage.
+  Epoch stable_epoch = 0;
 };
 
 struct BeginCopyRequest {

@@ -61,7 +61,7 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(request.body.epoch));
   const LogSummary log = replica.SummarizeLog();
   co_return Packet<SealResponse>{
-      .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage()},
+      .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage(), log.stable_epoch},
       .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log.records))};
 }
 

@@ -124,8 +124,9 @@ void Primary::HandleBeginCopy(ReplicaId follower) {
 void Primary::HandleDamagedImage(uint64_t offset) {
   if (serving_) {
     serving_->RepairInBackground(offset);
-  } else if (phase_ == PrimaryPhase::kRecovering) {
-    // Only a serving primary repairs, and the followers have no other source.
+  } else if (phase_ == PrimaryPhase::kRecovering &&
+             context_.Now() - progress_time_ >= kRecoveryStallTimeout) {
+    // Only a serving primary repairs, and no follower has started without the image.
     recovery_failure_ = {StatusCode::kUnavailable, "the image is damaged after offset {}", offset};
   }
 }
@@ -266,10 +267,11 @@ bool Primary::PollFollowers(Instant now) {
 }
 
 void Primary::SendStart(const FollowerLink& link, Instant now) {
-  SendNotification(*link.GetChannel(Lane::kBackground), kStart,
-                   {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch,
-                             log_->checkpoint_seq, log_->last_seq, group_.IsUrgent(link, now)},
-                    .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log_->records))});
+  SendNotification(
+      *link.GetChannel(Lane::kBackground), kStart,
+      {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch, log_->checkpoint_seq,
+                log_->last_seq, group_.IsUrgent(link, now), log_->stable_epoch},
+       .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log_->records))});
 }
 
 }  // namespace cleat

@@ -17,6 +17,7 @@ struct SealReply {
   ReplicaId replica_id;
   LogSummary log;
   bool has_damaged_image = false;
+  std::shared_ptr<const SupportExpiry> support_expiry;
 };
 
 struct SealRound {
@@ -25,18 +26,18 @@ struct SealRound {
   Condition changed;
 };
 
-Task<> SealMember(ShardContext& context, ReplicaAddress address, Endpoint endpoint,
-                  SealRound& round) {
-  const std::shared_ptr<MonitoredLanes> lanes = context.lanes.GetLanes(endpoint);
+Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, SealRound& round) {
+  const std::shared_ptr<MonitoredLanes> lanes = context.lanes.GetLanes(member.endpoint);
   for (Duration timeout = kFirstSealTimeout;;) {
     const auto response =
         co_await context.rpc.Call(lanes->GetChannel(Lane::kSmall), kSeal, {address}, timeout);
     if (auto runs = response.ok() ? DecodeRuns(response->trailer.view()) : std::nullopt) {
-      round.replies.push_back(
-          {lanes,
-           address.replica_id,
-           {response->body.started_epoch, response->body.checkpoint_seq, *std::move(runs)},
-           response->body.has_damaged_image != 0});
+      round.replies.push_back({lanes,
+                               address.replica_id,
+                               {response->body.started_epoch, response->body.checkpoint_seq,
+                                *std::move(runs), response->body.stable_epoch},
+                               response->body.has_damaged_image != 0,
+                               member.support_expiry});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -57,17 +58,20 @@ bool HasEnoughReplies(const SealRound& round, const Grant& grant) {
          });
 }
 
-// Any two replies are a quorum. If a replica with a damaged image has alone started the highest
-// epoch, a merge that includes it makes the others copy that image, which can never succeed.
-Task<> ExcludeDamagedReplica(Clock& clock, SealRound& round) {
+// Any two replies are a quorum, if they include the required ones. A merge that includes a replica
+// with a damaged image can make a lagging replica copy that image, which can never succeed.
+Task<> ExcludeDamagedReplica(Clock& clock, const Grant& grant, SealRound& round) {
   if (std::ranges::count(round.replies, true, &SealReply::has_damaged_image) != 1) co_return;
+  const ReplicaId id =
+      std::ranges::find(round.replies, true, &SealReply::has_damaged_image)->replica_id;
+  if (std::ranges::count(grant.required_seals, id) > 0) co_return;
   if (round.replies.size() < kReplicaCount) {
     const Task<> change = round.changed.Wait();
     co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
   }
   if (round.replies.size() < kReplicaCount) co_return;
   CLEAT_COVER("merge_excluded_damaged_replica");
-  round.replies.erase(std::ranges::find(round.replies, true, &SealReply::has_damaged_image));
+  round.replies.erase(std::ranges::find(round.replies, id, &SealReply::replica_id));
 }
 
 Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant) {
@@ -81,12 +85,12 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
           {nullptr, member.replica_id, replica.SummarizeLog(), replica.HasDamagedImage()});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
-                           member.endpoint, round));
+                           member, round));
     }
   }
   while (!HasEnoughReplies(round, grant) && round.failure.ok()) co_await round.changed.Wait();
-  if (round.failure.ok() && grant.required_seals.empty()) {
-    co_await ExcludeDamagedReplica(replica.GetContext().runtime.clock, round);
+  if (round.failure.ok()) {
+    co_await ExcludeDamagedReplica(replica.GetContext().runtime.clock, grant, round);
   }
   CLEAT_CO_RETURN_IF_ERROR(round.failure);
   co_return std::move(round.replies);
@@ -100,7 +104,8 @@ std::vector<SyncSource> ListSources(std::vector<SealReply> replies, const Merged
   for (const SealReply& reply : replies) {
     if (reply.lanes && (reply.log.started_epoch == log.merged_epoch ||
                         CLEAT_MUTATION("merge_without_epoch_filter"))) {
-      sources.push_back({reply.lanes->GetChannel(Lane::kBackground), reply.replica_id});
+      sources.push_back(
+          {reply.lanes->GetChannel(Lane::kBackground), reply.replica_id, reply.support_expiry});
     }
   }
   return sources;
@@ -119,7 +124,8 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     co_return Status(StatusCode::kStaleEpoch, "epoch {} has already been started", epoch);
   }
 
-  sync.SetSources(ListSources(replies, log));
+  const std::vector<SyncSource> sources = ListSources(replies, log);
+  sync.SetSources(sources);
   sync.SetUrgent(true);
   while (true) {
     const Status status = co_await sync.StartEpoch(log);
@@ -127,6 +133,12 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     if (status.code() == StatusCode::kStaleEpoch || status.code() == StatusCode::kIoError ||
         status.code() == StatusCode::kCorruptData) {
       co_return status;
+    }
+    // The stall timeout grows for slow sources, and would hold the epoch long after a death.
+    const Instant now = replica.GetContext().Now();
+    if (std::ranges::any_of(sources, [now](const auto& source) { return source.IsSilent(now); })) {
+      CLEAT_COVER("recovery_lost_its_source");
+      co_return Status(StatusCode::kUnavailable, "a source has stopped answering: {}", status);
     }
     CLEAT_COVER("recovery_retried_sync");
     spdlog::debug("chunk {}: recovery in epoch {} failed: {}", replica.GetChunk(), epoch, status);

@@ -29,7 +29,8 @@ Task<Status> Replica::Seal(Epoch epoch) {
 }
 
 LogSummary Replica::SummarizeLog() const {
-  return {GetState().started_epoch, GetState().checkpoint_seq, stored_->ListRecords()};
+  return {GetState().started_epoch, GetState().checkpoint_seq, stored_->ListRecords(),
+          GetState().stable_epoch};
 }
 
 void Replica::RecordRequest(uint64_t payload_bytes, bool has_backlog) {

@@ -20,6 +20,11 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
     log.checkpoint_seq = std::max(log.checkpoint_seq, reply.checkpoint_seq);
     log.records = UniteRuns(log.records, reply.records);
   }
+  log.stable_epoch = log.merged_epoch;
+  for (const LogSummary& reply : replies) {
+    if (reply.checkpoint_seq < log.checkpoint_seq) continue;
+    log.stable_epoch = std::min(log.stable_epoch, reply.stable_epoch);
+  }
   log.last_seq =
       std::max(log.checkpoint_seq, log.records.empty() ? 0 : log.records.back().last_seq);
   const LogRuns noops = FindGaps(log.records, log.checkpoint_seq + 1, log.last_seq, epoch);
@@ -31,7 +36,8 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
 StartPlan PlanStart(const MergedLog& log, const LogSummary& local, Seq image_valid_at) {
   StartPlan plan{.last_seq = std::max({log.last_seq, image_valid_at, local.checkpoint_seq})};
   LogRuns records = log.records;
-  if (local.started_epoch == log.merged_epoch) {
+  // So an epoch that one replica started alone does not make the others copy its image.
+  if (local.started_epoch >= log.stable_epoch || CLEAT_MUTATION("trust_log_before_stable_epoch")) {
     records = UniteRuns(records, ClipRuns(local.records, 1, log.checkpoint_seq));
   }
   if (plan.last_seq > log.last_seq) {

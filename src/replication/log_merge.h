@@ -3,6 +3,7 @@
 // The decisions of a primary change: which log the new epoch begins with (R2), and what one replica
 // needs before it can start that epoch (R3).
 
+#include <limits>
 #include <span>
 
 #include "replication/log_runs.h"
@@ -14,6 +15,8 @@ struct LogSummary {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;
   LogRuns records;
+  // `checkpoint_seq` became stable in this epoch or an earlier one.
+  Epoch stable_epoch = std::numeric_limits<Epoch>::max();
 };
 
 // The log that `epoch` begins with.
@@ -25,6 +28,8 @@ struct MergedLog {
   // No gap above `checkpoint_seq`: a record of `epoch` is a no-op that fills one. At or below it,
   // the records that some reply still had.
   LogRuns records;
+  // The logs of this epoch and all later ones agree through `checkpoint_seq`.
+  Epoch stable_epoch = merged_epoch;
 };
 
 // `replies` are from a quorum of replicas that have sealed `epoch`.

@@ -89,7 +89,7 @@ Task<Result<VerifiedBytes>> ChunkView::ReadExtent(const Extent& extent) const {
   const ByteRange range = extent.range;
   if (extent.IsDiscard()) co_return VerifiedBytes{AllocateZeros(range.length)};
   const ByteRange payload_range{range.offset - extent.record->header.range.offset, range.length};
-  Result<Buffer> payload = co_await log_.ReadPayload(*extent.record->entry, payload_range);
+  Result<Buffer> payload = co_await extent.record->ReadPayload(log_, payload_range);
   if (payload.status().code() == StatusCode::kCorruptData) {
     found_damaged_record_ = true;
     co_return VerifiedBytes{AllocateZeros(range.length), {range}};

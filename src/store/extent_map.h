@@ -7,17 +7,9 @@
 #include <vector>
 
 #include "replication/record.h"
-#include "store/log.h"
+#include "store/logged_record.h"
 
 namespace cleat {
-
-struct LoggedRecord {
-  RecordHeader header;
-  std::shared_ptr<LogEntry> entry;
-  bool is_durable = false;
-  bool is_unstable = false;                         // Counted in RecordIndex's `unstable_bytes`.
-  absl::InlinedVector<Promise<Status>, 1> waiters;  // Of Append.
-};
 
 // A part of a write or discard record's range.
 struct Extent {

@@ -20,17 +20,20 @@ LocalReplica::LocalReplica(ReplicaContext& context, ReplicaSnapshot snapshot,
              durable_.is_updating_image),
       is_created_(snapshot_entry_ != nullptr) {}
 
-void LocalReplica::RecoverRecord(const RecordHeader& header, std::shared_ptr<LogEntry> entry) {
-  if (header.seq > durable_.checkpoint.seq && durable_.IsLive(header.epoch, header.seq)) {
+void LocalReplica::RecoverRecord(LoggedRecord record) {
+  const RecordHeader& header = record.header;
+  if (header.seq > durable_.checkpoint.seq && record.IsLive(durable_)) {
     const std::shared_ptr<LoggedRecord> earlier = records_.GetLive(header.seq);
     if (!earlier) {
-      records_.Add(std::make_shared<LoggedRecord>(LoggedRecord{header, std::move(entry), true}));
+      records_.Add(std::make_shared<LoggedRecord>(std::move(record)));
       return;
     }
     // It was copied forward, and the tail had not advanced yet.
-    if (!entry->IsDamaged() && earlier->header == header) std::swap(earlier->entry, entry);
+    if (record.entry && !record.IsDamaged() && earlier->header == header) {
+      std::swap(earlier->entry, record.entry);
+    }
   }
-  context_.log.Release(*entry);
+  record.Release(context_.log);
 }
 
 Status LocalReplica::FinishRecovery(bool has_image_file) {
@@ -45,8 +48,7 @@ Status LocalReplica::FinishRecovery(bool has_image_file) {
   ExtentMap applying;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     const Seq seq = record->header.seq;
-    if (record->entry->IsDamaged())
-      status = {StatusCode::kCorruptData, "record {} is damaged", seq};
+    if (record->IsDamaged()) status = {StatusCode::kCorruptData, "record {} is damaged", seq};
     if (seq <= durable_.applying_seq) applying.Insert({record->header.range, record});
   });
   CLEAT_RETURN_IF_ERROR(status);
@@ -77,6 +79,7 @@ void LocalReplica::RefreshState() {
             .sealed_epoch = durable_.sealed_epoch,
             .started_epoch = durable_.started_epoch,
             .checkpoint_seq = durable_.checkpoint.seq,
+            .stable_epoch = durable_.stable_epoch,
             .image_valid_at = durable_.image_valid_at,
             .contiguous_seq = records_.GetContiguousSeq(),
             .allocated_bytes = durable_.image.allocated_bytes,
@@ -109,9 +112,7 @@ void LocalReplica::InstallSnapshot(ReplicaSnapshot snapshot) {
   is_created_ = true;
   if (has_started) {
     records_.Reclassify();
-    records_.DropStaged([this](const LoggedRecord& record) {
-      return !next_.IsLive(record.header.epoch, record.header.seq);
-    });
+    records_.DropStaged([this](const LoggedRecord& record) { return !record.IsLive(next_); });
   }
   records_.AdvancePrefix();
   RefreshState();
@@ -176,12 +177,38 @@ Task<Status> LocalReplica::Append(Record record) {
   return logged->waiters.emplace_back().GetTask();
 }
 
+Task<Status> LocalReplica::StageOutsideLog(std::vector<Record> records) {
+  return Detach(WriteOverflowFile(std::move(records)));
+}
+
+Task<Status> LocalReplica::WriteOverflowFile(std::vector<Record> records) {
+  CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
+  CLEAT_COVER("store_wrote_overflow_file");
+  const OperationBarrier::Token token = log_writes_.BeginOperation();
+  std::string name =
+      fmt::format("{}{:x}-{:x}{}", context_.file_prefix, context_.log.GetGeneration(),
+                  ++context_.overflow_file_count, kOverflowFileSuffix);
+  const auto file =
+      co_await OverflowFile::Create(context_.images.disk, std::move(name), std::move(records));
+  if (!file.ok() && !IsRetryable(file.status())) context_.log.Fail(file.status());
+  CLEAT_CO_RETURN_IF_ERROR(file);
+  for (LoggedRecord& record : ListOverflowRecords(*file)) {
+    const RecordHeader& header = record.header;
+    if (is_deleted_ || header.seq <= durable_.checkpoint.seq ||
+        records_.Find(header.epoch, header.seq)) {
+      record.Release(context_.log);
+    } else {
+      records_.Add(std::make_shared<LoggedRecord>(std::move(record)));
+    }
+  }
+  co_return CheckUsable();
+}
+
 Task<Status> LocalReplica::Seal(Epoch epoch) {
   if (CheckUsable().ok() && epoch > next_.sealed_epoch) {
     next_.sealed_epoch = epoch;
-    records_.DropStaged([this](const LoggedRecord& record) {
-      return record.is_durable && !next_.IsLive(record.header.epoch, record.header.seq);
-    });
+    records_.DropStaged(
+        [this](const LoggedRecord& record) { return record.is_durable && !record.IsLive(next_); });
     // WaitForEarlierWrites covers it.
     std::ignore = SaveSnapshot(/*is_requested=*/true);
   }
@@ -249,7 +276,7 @@ Task<Result<Record>> LocalReplica::ReadRecord(Epoch epoch, Seq seq) {
 
 Task<Result<Record>> LocalReplica::LoadRecord(std::shared_ptr<LoggedRecord> record) {
   Result<Buffer> payload =
-      co_await context_.log.ReadPayload(*record->entry, {0, record->header.GetPayloadBytes()});
+      co_await record->ReadPayload(context_.log, {0, record->header.GetPayloadBytes()});
   state_.is_damaged |= payload.status().code() == StatusCode::kCorruptData;
   CLEAT_CO_RETURN_IF_ERROR(payload);
   co_return Record{record->header, *std::move(payload)};

@@ -18,8 +18,10 @@ struct ReplicaContext {
   Log& log;
   ImageContext& images;
   CheckpointScheduler& scheduler;
-  TaskGroup& tasks;             // Destroyed before the rest.
-  uint64_t unstable_bytes = 0;  // See RecordIndex.
+  TaskGroup& tasks;  // Destroyed before the rest.
+  std::string file_prefix;
+  uint64_t unstable_bytes = 0;       // See RecordIndex.
+  uint64_t overflow_file_count = 0;  // Created by this process.
 };
 
 // StoredReplica on the shard's log and an image. It may outlive its store, but then only GetState
@@ -34,8 +36,8 @@ class LocalReplica final : public StoredReplica,
 
   // ---- For the store
 
-  // Takes a recovered entry, or releases it if it is not needed.
-  void RecoverRecord(const RecordHeader& header, std::shared_ptr<LogEntry> entry);
+  // Takes a recovered record, or releases it if it is not needed. Those of the log come first.
+  void RecoverRecord(LoggedRecord record);
   // Call after the last RecoverRecord. Fails if a needed record or file is damaged or missing.
   Status FinishRecovery(bool has_image_file);
   // Whether its creation is durable.
@@ -51,6 +53,7 @@ class LocalReplica final : public StoredReplica,
 
   const ReplicaState& GetState() const override { return state_; }
   Task<Status> Append(Record record) override;
+  Task<Status> StageOutsideLog(std::vector<Record> records) override;
   Task<Status> Seal(Epoch epoch) override;
   Task<Status> Start(Epoch epoch, LogRuns runs, Seq last_seq) override;
   RecordPresence FindRecord(Epoch epoch, Seq seq) const override;
@@ -104,11 +107,15 @@ class LocalReplica final : public StoredReplica,
   }
 
   // In local_replica.cc: the log.
+  static bool IsRetryable(const Status& status) {
+    return status.code() == StatusCode::kNoSpace || status.code() == StatusCode::kUnavailable;
+  }
   Status CheckUsable() const;
   void RefreshState();
   // Logs `next_`, which becomes `durable_` on completion.
   Task<Status> SaveSnapshot(bool is_requested);
   void InstallSnapshot(ReplicaSnapshot snapshot);
+  Task<Status> WriteOverflowFile(std::vector<Record> records);
   Task<Status> WaitForEarlierWrites();
   Task<Result<Record>> LoadRecord(std::shared_ptr<LoggedRecord> record);
   Task<Status> LogDeletion();
@@ -143,6 +150,7 @@ class LocalReplica final : public StoredReplica,
   Image image_;
   // The records above the checkpoint through `next_.applying_seq`. Every read overlays them.
   std::shared_ptr<const ExtentMap> applying_;
+  Epoch stable_epoch_ = 0;  // The sealed epoch at the last SetStableSeq.
   Seq retained_seq_ = UINT64_MAX;
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
   uint64_t failed_checkpoint_count_ = 0;

@@ -11,13 +11,6 @@
 #include "store/local_replica.h"
 
 namespace cleat {
-namespace {
-
-bool IsRetryable(const Status& status) {
-  return status.code() == StatusCode::kNoSpace || status.code() == StatusCode::kUnavailable;
-}
-
-}  // namespace
 
 Task<LocalReplica::ImageLock> LocalReplica::LockImage() {
   while (is_image_locked_) co_await changed_.Wait();
@@ -29,6 +22,7 @@ Task<LocalReplica::ImageLock> LocalReplica::LockImage() {
 }
 
 void LocalReplica::SetStableSeq(Seq seq) {
+  stable_epoch_ = next_.sealed_epoch;
   records_.SetStableSeq(seq);
   context_.scheduler.Update(shared_from_this());
 }
@@ -78,6 +72,7 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
   ImageUpdate update(image_, reads_, throttle);
   auto overlay = std::make_shared<ExtentMap>();
   Checkpoint checkpoint = co_await CollectRecords(max_charge, *overlay, update);
+  next_.stable_epoch = std::max(next_.stable_epoch, stable_epoch_);
   Status status;
   if (!overlay->IsEmpty()) {
     applying_ = overlay;
@@ -114,7 +109,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
     overlay.Insert({header.range, record});
     if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
     if (header.type == RecordType::kDiscard) update.MarkDiscarded(header.range);
-    charge += context_.log.GetCharge(*record->entry);
+    charge += record->GetCharge(context_.log);
     if (checkpoint.seq % throttle.GetRecordsPerSlice() == 0) co_await throttle.WaitForSlice();
   }
   co_return checkpoint;
@@ -219,6 +214,7 @@ Task<Status> LocalReplica::InstallCopyTarget() {
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   if (!next_.copy_target) co_return Status(StatusCode::kConflict, "no copy is in progress");
   next_.copy_offset = 0;
+  next_.stable_epoch = next_.sealed_epoch;
   co_return co_await InstallCheckpoint(*std::exchange(next_.copy_target, {}),
                                        /*is_requested=*/true);
 }

@@ -35,14 +35,14 @@ void RecordIndex::ForEachLive(absl::FunctionRef<void(const RecordPointer&)> visi
 }
 
 void RecordIndex::Add(RecordPointer record) {
-  charge_ += log_.GetCharge(*record->entry);
+  charge_ += record->GetCharge(log_);
   Insert(std::move(record));
 }
 
 void RecordIndex::Insert(RecordPointer record) {
   const RecordHeader& header = record->header;
   SetUnstable(*record, true);
-  if (snapshot_.IsLive(header.epoch, header.seq)) {
+  if (record->IsLive(snapshot_)) {
     bytes_past_prefix_ += header.GetPayloadBytes();
     live_.emplace_hint(live_.end(), header.seq, std::move(record));
   } else {
@@ -53,7 +53,7 @@ void RecordIndex::Insert(RecordPointer record) {
 
 void RecordIndex::SetUnstable(LoggedRecord& record, bool is_unstable) {
   if (std::exchange(record.is_unstable, is_unstable) == is_unstable) return;
-  const uint64_t charge = log_.GetCharge(*record.entry);
+  const uint64_t charge = record.GetCharge(log_);
   unstable_bytes_ = is_unstable ? unstable_bytes_ + charge : unstable_bytes_ - charge;
 }
 
@@ -102,8 +102,8 @@ void RecordIndex::Publish(const RecordPointer& record) {
 void RecordIndex::Release(LoggedRecord& record) {
   published_.Erase(record);
   SetUnstable(record, false);
-  charge_ -= log_.GetCharge(*record.entry);
-  log_.Release(*record.entry);
+  charge_ -= record.GetCharge(log_);
+  record.Release(log_);
 }
 
 void RecordIndex::DropStaged(Predicate should_drop) {

@@ -8,7 +8,11 @@ namespace {
 
 enum class DescriptorType : uint32_t { kRecord = 1, kSnapshot = 2, kDeletion = 3, kAssignment = 4 };
 
-// Followed by the runs, the mapped-page bitmap, and the two request tables.
+constexpr uint32_t kIsUpdatingImage = 1;
+constexpr uint32_t kHasStableEpoch = 2;
+
+// Followed by the stable epoch if its flag is set, the runs, the mapped-page bitmap, and the two
+// request tables.
 struct SnapshotHeader {
   uint64_t image_id = 0;
   ChunkId chunk;
@@ -22,7 +26,7 @@ struct SnapshotHeader {
   uint64_t allocated_bytes = 0;
   Seq copy_target_seq = 0;  // Zero if there is no copy.
   uint64_t copy_offset = 0;
-  uint32_t is_updating_image = 0;
+  uint32_t flags = 0;
   uint32_t run_count = 0;
   uint32_t bitmap_word_count = 0;
   uint32_t request_table_bytes = 0;
@@ -72,9 +76,13 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
                            .checkpoint = {header->checkpoint_seq, RequestTable()},
                            .applying_seq = header->applying_seq,
                            .image_valid_at = header->image_valid_at,
-                           .is_updating_image = header->is_updating_image != 0,
+                           .is_updating_image = (header->flags & kIsUpdatingImage) != 0,
                            .image = {.allocated_bytes = header->allocated_bytes},
                            .copy_offset = header->copy_offset};
+  const std::optional<Epoch> stable_epoch =
+      (header->flags & kHasStableEpoch) != 0 ? ConsumeStruct<Epoch>(bytes) : header->sealed_epoch;
+  if (!stable_epoch) return std::nullopt;
+  snapshot.stable_epoch = *stable_epoch;
   if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
       !ConsumeArray(bytes, header->bitmap_word_count, snapshot.image.mapped_pages) ||
       header->request_table_bytes > bytes.size()) {
@@ -116,11 +124,12 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
       .allocated_bytes = snapshot.image.allocated_bytes,
       .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
       .copy_offset = snapshot.copy_offset,
-      .is_updating_image = snapshot.is_updating_image,
+      .flags = kHasStableEpoch | (snapshot.is_updating_image ? kIsUpdatingImage : 0),
       .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};
   std::string bytes = EncodeStruct(DescriptorType::kSnapshot, header);
+  bytes += ViewBytes(snapshot.stable_epoch);
   bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
   bytes += ViewArrayBytes<uint64_t>(snapshot.image.mapped_pages);
   bytes += table;

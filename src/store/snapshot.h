@@ -24,6 +24,7 @@ struct ReplicaSnapshot {
   LogRuns started_runs;  // The log through `started_last_seq`.
   Seq started_last_seq = 0;
   Checkpoint checkpoint;
+  Epoch stable_epoch = 0;  // See ReplicaState.
   // A checkpoint through this seq has begun. Until it ends, blocks that it rewrites may be torn.
   Seq applying_seq = 0;
   Seq image_valid_at = 0;

@@ -40,7 +40,7 @@ class LocalStore final : public Store {
              [this] { HandleFailure(); }),
         images_(runtime.clock, disk, options.cache_bytes),
         scheduler_(runtime.clock, log_, options.cache_bytes),
-        context_{log_, images_, scheduler_, tasks_},
+        context_{log_, images_, scheduler_, tasks_, fmt::format("shard-{}-", options.shard_index)},
         last_image_id_(log_.GetGeneration() << 32),
         failure_timer_(runtime.clock) {}
 
@@ -62,11 +62,14 @@ class LocalStore final : public Store {
   void SetFailureHandler(Callback<void(const Status&)> handler) override;
 
  private:
-  std::string GetImagePrefix() const { return fmt::format("shard-{}-", options_.shard_index); }
+  bool IsOwnFile(std::string_view name, std::string_view suffix) const {
+    return name.starts_with(context_.file_prefix) && name.ends_with(suffix);
+  }
   std::shared_ptr<LocalReplica> MakeReplica(ReplicaSnapshot snapshot,
                                             std::shared_ptr<LogEntry> entry);
   Status ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state);
   Status RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entries);
+  Task<Status> RecoverOverflowFile(std::string name);
   void HandleFailure();
 
   Runtime runtime_;
@@ -90,7 +93,7 @@ class LocalStore final : public Store {
 
 std::shared_ptr<LocalReplica> LocalStore::MakeReplica(ReplicaSnapshot snapshot,
                                                       std::shared_ptr<LogEntry> entry) {
-  std::string file_name = fmt::format("{}chunk-{}-{:x}{}", GetImagePrefix(), snapshot.chunk,
+  std::string file_name = fmt::format("{}chunk-{}-{:x}{}", context_.file_prefix, snapshot.chunk,
                                       snapshot.image_id, kImageSuffix);
   return std::make_shared<LocalReplica>(context_, std::move(snapshot), std::move(entry),
                                         std::move(file_name));
@@ -137,7 +140,7 @@ Status LocalStore::RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entrie
   }
   for (auto& [record, entry] : state.records) {
     if (const auto found = by_image_id.find(record.image_id); found != by_image_id.end()) {
-      found->second->RecoverRecord(record.header, std::move(entry));
+      found->second->RecoverRecord({record.header, std::move(entry), /*is_durable=*/true});
     } else {
       log_.Release(*entry);
     }
@@ -145,9 +148,26 @@ Status LocalStore::RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entrie
   return {};
 }
 
+Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto file,
+                            co_await OverflowFile::Open(images_.disk, std::move(name)));
+  for (LoggedRecord& record : ListOverflowRecords(file)) {
+    if (const auto found = replicas_.find(record.header.chunk); found != replicas_.end()) {
+      found->second->RecoverRecord(std::move(record));
+    } else {
+      record.Release(log_);
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
                                  absl::btree_set<std::string> files) {
   CLEAT_CO_RETURN_IF_ERROR(RebuildReplicas(std::move(entries)));
+  for (const std::string& name : files) {
+    if (!IsOwnFile(name, kOverflowFileSuffix)) continue;
+    CLEAT_CO_RETURN_IF_ERROR(co_await RecoverOverflowFile(name));
+  }
   std::vector<ChunkId> damaged_chunks;
   for (const auto& [chunk, replica] : replicas_) {
     const Status status = replica->FinishRecovery(files.erase(replica->GetFileName()) > 0);
@@ -161,7 +181,7 @@ Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
   CLEAT_CO_RETURN_IF_ERROR(co_await deletions.Drain());
   // A crash came between a replica's deletion and the removal of its file.
   for (const std::string& name : files) {
-    if (!name.starts_with(GetImagePrefix()) || !name.ends_with(kImageSuffix)) continue;
+    if (!IsOwnFile(name, kImageSuffix)) continue;
     CLEAT_CO_RETURN_IF_ERROR(co_await images_.disk.Remove(name));
   }
   co_return log_.GetFailure();

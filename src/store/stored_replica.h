@@ -23,6 +23,7 @@ struct ReplicaState {
   Epoch sealed_epoch = 0;
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;  // The image and its request table cover all records through this seq.
+  Epoch stable_epoch = 0;  // `checkpoint_seq` became stable in this epoch or an earlier one.
   Seq image_valid_at = 0;  // The image may hold bytes of records through this seq (C4).
   Seq contiguous_seq = 0;  // Every seq through this one is checkpointed, or live and durable.
   std::optional<CopyProgress> copy;
@@ -77,6 +78,9 @@ class StoredReplica {
   // once. Appends complete in any order, and a small record never waits for the I/O of a bulk
   // record.
   virtual Task<Status> Append(Record record) = 0;
+  // As Append, for records that wait for a Start, and without using log space. They stay staged
+  // until that Start, whatever their epoch. Fails with kNoSpace if the disk is full.
+  virtual Task<Status> StageOutsideLog(std::vector<Record> records) = 0;
   // Raises `sealed_epoch`. Completes when it and every earlier Append and Start are durable.
   virtual Task<Status> Seal(Epoch epoch) = 0;
   // Atomically sets `started_epoch` and makes `runs` the log through `last_seq`, voiding every

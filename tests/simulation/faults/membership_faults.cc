@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kMaxChunkserverCount = 7;
 constexpr Duration kOperationTimeout = 1h;
-constexpr uint64_t kUnixTimeSeconds = 1'800'000'000;
 
 Task<> DrainFor(FaultContext& context, std::string name, Duration duration) {
   spdlog::info("fault: draining {}", name);
@@ -42,11 +41,12 @@ Task<> HoldRecordSaves(FaultContext& context, Node& node, Duration duration) {
   drive.ReleaseHeldOperations();
 }
 
-Task<> RestoreUntilDone(FaultContext& context, proto::RestoreRequest request) {
+Task<> RestoreUntilDone(FaultContext& context, proto::BackupPage backup) {
   spdlog::info("fault: restoring the metadata from a backup");
   Administrator& administrator = context.cluster.GetAdministrator();
-  const auto result = co_await administrator.Call(kRestoreMetadata, request, kOperationTimeout);
-  if (!result.ok()) context.cluster.GetVerdict().ReportViolation("restore: {}", result.status());
+  const Status status = co_await administrator.RestoreMetadata(
+      std::move(backup), context.random.DrawBits() | 1, kOperationTimeout);
+  if (!status.ok()) context.cluster.GetVerdict().ReportViolation("restore: {}", status);
 }
 
 }  // namespace
@@ -132,13 +132,7 @@ Task<> RestoreStaleMetadata(FaultContext& context) {
 
 void StartRestore(FaultContext& context, const proto::BackupPage& backup) {
   if (context.restore.IsRunning() || context.restore.IsDone()) return;
-  proto::RestoreRequest request;
-  request.set_request_token(context.random.DrawBits() | 1);
-  request.set_is_last_page(true);
-  request.set_overwrite(true);
-  request.set_unix_time_seconds(kUnixTimeSeconds + context.simulation.GetTime() / 1s);
-  *request.mutable_entries() = backup.entries();
-  context.restore = RestoreUntilDone(context, std::move(request));
+  context.restore = RestoreUntilDone(context, backup);
 }
 
 }  // namespace cleat

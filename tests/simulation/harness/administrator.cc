@@ -8,6 +8,7 @@
 namespace cleat {
 namespace {
 
+constexpr uint64_t kUnixTimeSeconds = 1'800'000'000;
 constexpr Duration kPollInterval = 100ms;
 
 }  // namespace
@@ -48,6 +49,17 @@ Task<Result<proto::NodeProgress>> Administrator::RemoveNode(std::string node_nam
   request.set_name(std::move(node_name));
   request.set_request_token(runtime_.random() | 1);
   return Call(kRemoveNode, request);
+}
+
+Task<Status> Administrator::RestoreMetadata(proto::BackupPage backup, uint64_t request_token,
+                                            Duration timeout) {
+  proto::RestoreRequest request;
+  request.set_request_token(request_token);
+  request.set_is_last_page(true);
+  request.set_overwrite(true);
+  request.set_unix_time_seconds(kUnixTimeSeconds + (runtime_.clock.Now() - start_time_) / 1s);
+  *request.mutable_entries() = backup.entries();
+  co_return (co_await Call(kRestoreMetadata, std::move(request), timeout)).status();
 }
 
 Task<Status> Administrator::WaitUntilHealthy(Duration timeout, size_t live_node_count) {

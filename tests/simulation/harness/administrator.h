@@ -36,6 +36,9 @@ class Administrator {
   Task<Result<proto::VolumeInfo>> GetVolume(std::string name);
   Task<Result<proto::NodeProgress>> SetDraining(std::string node_name, bool is_draining);
   Task<Result<proto::NodeProgress>> RemoveNode(std::string node_name);
+  // `backup` is the only page. `request_token` is not zero.
+  Task<Status> RestoreMetadata(proto::BackupPage backup, uint64_t request_token,
+                               Duration timeout = 60s);
   // Completes once the cluster is healthy, with no replica moving, and with `live_node_count`
   // chunkservers up if that is not zero.
   Task<Status> WaitUntilHealthy(Duration timeout, size_t live_node_count = 0);
@@ -46,6 +49,7 @@ class Administrator {
   Task<Result<Endpoint>> FindPrimary(ChunkId chunk);
 
   Runtime& runtime_;
+  Instant start_time_ = runtime_.clock.Now();
   Rpc rpc_;
   ControllerClient controller_;
 };

@@ -9,19 +9,6 @@ namespace {
 
 using RegressionTest = ScenarioTest;
 
-// Corrupts each image block that holds `contents`, and returns their number.
-size_t CorruptImageBlocks(SimulatedDrive& drive, std::string_view contents) {
-  size_t block_count = 0;
-  for (const auto& [name, file] : drive.TakeSnapshot()) {
-    for (const uint64_t index : file.ListNonzeroBlocks()) {
-      if (!name.ends_with(".image") || file.GetBlock(index).data.view() != contents) continue;
-      drive.CorruptByte(name, index * kBlockBytes);
-      ++block_count;
-    }
-  }
-  return block_count;
-}
-
 TEST_F(RegressionTest, WipedNodeIsRebuiltAfterItsPeersHaveWithdrawnSupport) {
   StartCluster({}, 1);
   ASSERT_TRUE(IsOk(cluster->RunTask(OpenClient(AccessMode::kWriter).Write({0, 1}))));
@@ -32,32 +19,6 @@ TEST_F(RegressionTest, WipedNodeIsRebuiltAfterItsPeersHaveWithdrawnSupport) {
   cluster->StartNode(node);
   ASSERT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 60s));
   CheckContents();
-}
-
-TEST_F(RegressionTest, RecoveryEndsItsEpochWhenItsOnlySourceDies) {
-  StartCluster({}, 1);
-  RecordedClient& writer = OpenClient(AccessMode::kWriter);
-  Node& old_primary = FindPrimary();
-  const std::vector<Node*> backups = FindBackups();
-  Node& successor = *backups[0];
-  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort& to, const Message& message) {
-    const bool is_withheld = to.machine == successor.GetName() && MatchMessage(message, kAppend);
-    return is_withheld || MatchMessage(message, kFetch) ? FilterAction::kDrop
-                                                        : FilterAction::kDeliver;
-  });
-  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
-  old_primary.machine.CrashProcesses();
-  ASSERT_TRUE(cluster->RunUntil(
-      [&] {
-        return cluster->GetMonitor().FindPrimaryMachine({volume->id, 0}) == successor.GetName();
-      },
-      5s));
-  simulation.RunFor(10ms);
-
-  backups[1]->machine.CrashProcesses();
-  cluster->StartNode(old_primary);
-  cluster->SetMessageFilter(nullptr);
-  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}, 15s))));
 }
 
 TEST_F(RegressionTest, ReadsSurviveHungDriveOfIdlePrimary) {

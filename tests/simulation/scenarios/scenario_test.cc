@@ -71,6 +71,18 @@ void ScenarioTest::CheckContents() {
   AuditReplicas(*cluster, *volume, GetVolumeInfo(), *contents, /*rotten_node=*/nullptr);
 }
 
+size_t CorruptImageBlocks(SimulatedDrive& drive, std::string_view contents) {
+  size_t block_count = 0;
+  for (const auto& [name, file] : drive.TakeSnapshot()) {
+    for (const uint64_t index : file.ListNonzeroBlocks()) {
+      if (!name.ends_with(".image") || file.GetBlock(index).data.view() != contents) continue;
+      drive.CorruptByte(name, index * kBlockBytes);
+      ++block_count;
+    }
+  }
+  return block_count;
+}
+
 size_t CountDone(const std::vector<Task<Status>>& tasks) {
   return std::ranges::count_if(tasks, &Task<Status>::IsDone);
 }

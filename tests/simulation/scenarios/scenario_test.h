@@ -40,6 +40,9 @@ class ScenarioTest : public testing::Test {
   std::optional<CheckedVolume> volume;
 };
 
+// Corrupts each image block that holds `contents`, and returns their number.
+size_t CorruptImageBlocks(SimulatedDrive& drive, std::string_view contents);
+
 size_t CountDone(const std::vector<Task<Status>>& tasks);
 
 }  // namespace cleat

@@ -37,6 +37,14 @@ TEST(PlanStartTest, ReplicaOfOlderEpochMustCopy) {
   EXPECT_TRUE(PlanStart(kLog, {1, 1, {{2, 6, 1}}}, 0).needs_copy);
 }
 
+TEST(PlanStartTest, EpochThatMadeNothingStableLeavesOlderLogsValid) {
+  const LogSummary older = {3, 1, {{2, 4, 3}}, /*stable_epoch=*/1};
+  const LogSummary replies[] = {{5, 4, {}, /*stable_epoch=*/3}, older};
+  const MergedLog log = MergeLogs(replies, 6);
+  EXPECT_FALSE(PlanStart(log, older, 0).needs_copy);
+  EXPECT_TRUE(PlanStart(log, {2, 1, {{2, 4, 2}}}, 0).needs_copy);
+}
+
 TEST(PlanStartTest, LogMustReachNewestCopiedBlock) {
   const StartPlan plan = PlanStart(kLog, {1, 7, {}}, /*image_valid_at=*/9);
   EXPECT_EQ(plan.missing, (LogRuns{{8, 9, 3}}));
