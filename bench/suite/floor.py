@@ -7,10 +7,11 @@ from pathlib import Path
 from .model import FLOOR_PRESET, ClassResult, Load, RunResult
 from .processes import run_command
 
-# The name of each class, its benchmark and its depth. Polling is the fastest way to wait.
-BENCHMARKS = (("round_trip", "round_trip_tls_polling", 1),
-              ("durable_write", "durable_write_polling", 1),
-              ("durable_write_peak", "durable_write_polling", 64))
+# The name of each class, its benchmark and its load. Polling is the fastest way to wait.
+BENCHMARKS = (("round_trip", "round_trip_tls_polling", "--depth 1"),
+              ("durable_write", "durable_write_polling", "--depth 1"),
+              ("durable_write_peak", "durable_write_polling", "--depth 64"),
+              ("fleet_rate_write", "durable_write_polling", "--loops 3 --rate 6000 --duration 3s"))
 
 
 class HardwareFloor:
@@ -31,10 +32,10 @@ class HardwareFloor:
 
     def run_load(self, load: Load) -> RunResult:
         classes, reports = {}, {}
-        for class_name, benchmark, depth in BENCHMARKS:
+        for class_name, benchmark, options in BENCHMARKS:
             report = reports[class_name] = json.loads(run_command(
                 self._program, "--directory", self._directory, "--filter", benchmark,
-                "--depth", depth, *load.profile.injection_options))[benchmark]
+                *options.split(), *load.profile.injection_options))[benchmark]
             classes[class_name] = ClassResult(
                 p50_ms=report["p50_us"] / 1000, p99_ms=report["p99_us"] / 1000,
                 p999_ms=report["p999_us"] / 1000, max_ms=math.nan,

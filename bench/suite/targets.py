@@ -187,7 +187,8 @@ def list_floor_metrics() -> list[Metric]:
             Metric(FLOOR_ID, f"16 KiB {label} {percentile}, ms", load,
                    select_field(class_name, f"{percentile}_ms"))
             for class_name, label in (("round_trip", "TLS round trip"),
-                                      ("durable_write", "durable write"))
+                                      ("durable_write", "durable write"),
+                                      ("fleet_rate_write", "durable write, 3 logs at 6,000/s,"))
             for percentile in ("p50", "p99")]
         metrics += [
             make_write_floor_metric(profile),
