@@ -100,5 +100,16 @@ Inputs that nobody had tuned to, one run each:
 | Write-zeroes of 2 GiB | 33 ms |
 | `qemu-img convert` from a nearly empty 10 GiB volume | Stopped after 6 s |
 
-The last is the worst gap, and is still open. Without block status every unwritten byte is read, at about 1 GiB/s.
-Closing it needs a chunkserver call that lists allocated ranges, and NBD's structured replies.
+The last was the worst gap: without block status every unwritten byte is read, at about 1 GiB/s.
+
+## Block status
+
+| Source of the answer | Verdict |
+| --- | --- |
+| The block table, exact to 4 KiB | Each call reads table pages, and QEMU asks for one extent at a time, twice. Alternating blocks would need 5 million round trips for a chunk that can be read in 10 s. Not built |
+| Reads that encode holes compactly | The NBD client would still ask for every byte. Not built |
+| **The bitmap of table pages that exist, and the log's records** | Chosen. No I/O, and at most 5,120 extents a chunk. A page stays mapped after a discard, so trimmed data is still read |
+
+It is confirmed like a read, since a deposed primary would otherwise call new data a hole. `qemu-img convert` from a volume
+with 1 MiB of data now takes 0.02 to 0.03 s at 10 GiB and 0.20 s at 1 TiB (three runs each). The cost is a read reply
+header of 28 bytes instead of 16 for clients that negotiate structured replies; that was not timed.

@@ -28,4 +28,10 @@ struct ByteRange {
   bool operator==(const ByteRange&) const = default;
 };
 
+// The start of a range, up to where it changes between a hole and possible data.
+struct LeadingRun {
+  uint64_t length = 0;
+  bool is_hole = false;  // If so, it reads as zeros. If not, it may.
+};
+
 }  // namespace cleat

@@ -64,22 +64,36 @@ void ServingPrimary::StartWrite(Submission submission, ClientReply reply) {
 
 void ServingPrimary::Read(ByteRange range, ClientReply reply) {
   gate_.Admit({range.length, /*is_read=*/true}, std::move(reply),
-              [this, range](ClientReply admitted) { StartRead(range, std::move(admitted)); });
+              [this, range](ClientReply admitted) {
+                if (auto reservation = ReserveRead(range.length, admitted)) {
+                  tasks_.Add(ServeRead(range, std::move(admitted), std::move(reservation)));
+                }
+              });
 }
 
-void ServingPrimary::StartRead(ByteRange range, ClientReply reply) {
-  const Instant now = context_.Now();
-  if (!IsLeaseUsable(now)) {
+void ServingPrimary::FindLeadingRun(ByteRange range, ClientReply reply) {
+  gate_.Admit({0, /*is_read=*/true}, std::move(reply), [this, range](ClientReply admitted) {
+    if (auto reservation = ReserveRead(0, admitted)) {
+      tasks_.Add(ServeLeadingRun(range, std::move(admitted), std::move(reservation)));
+    }
+  });
+}
+
+ByteBudget::Reservation ServingPrimary::ReserveRead(uint64_t payload_bytes, ClientReply& reply) {
+  if (!IsLeaseUsable(context_.Now())) {
     lacked_support_ = true;
     reply.SendStatus(Status(StatusCode::kUnavailable, "the primary's lease is not usable"));
-    return;
+    return {};
   }
-  auto reservation = context_.reads.TryReserve(std::min(range.length, kMaxSmallPayloadBytes));
+  auto reservation = context_.reads.TryReserve(std::min(payload_bytes, kMaxSmallPayloadBytes));
   if (!reservation) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "too many reads are in progress"));
-    return;
   }
-  tasks_.Add(ServeRead(range, std::move(reply), std::move(reservation)));
+  return reservation;
+}
+
+bool ServingPrimary::NeedsConfirmation() const {
+  return !context_.options.read_on_lease_alone && !CLEAT_MUTATION("no_read_confirmation");
 }
 
 void ServingPrimary::Verify(uint64_t offset, ClientReply reply) {
@@ -236,9 +250,7 @@ Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
 
 Task<> ServingPrimary::ServeRead(ByteRange range, ClientReply reply,
                                  ByteBudget::Reservation /*reservation*/) {
-  const bool needs_confirmation =
-      !context_.options.read_on_lease_alone && !CLEAT_MUTATION("no_read_confirmation");
-  const Task<> confirmed = needs_confirmation ? confirmer_.Confirm() : Task<>();
+  const Task<> confirmed = NeedsConfirmation() ? confirmer_.Confirm() : Task<>();
   Semaphore::Permit permit;
   if (SelectLane(range.length) == Lane::kBulk) {
     permit = co_await context_.bulk_read_bytes.Acquire(range.length);
@@ -253,10 +265,19 @@ Task<> ServingPrimary::ServeRead(ByteRange range, ClientReply reply,
     co_return;
   }
   const uint32_t crc = co_await ComputeCrc32cInSlices(context_.runtime.clock, *data);
-  if (needs_confirmation) co_await confirmed;
+  if (NeedsConfirmation()) co_await confirmed;
   context_.metrics.read_bytes += range.length;
   reply.SendResponse(Packet<ReadResponse>{
       {.payload_crc = crc, .writer_epoch = sequencer_.GetWriterEpoch()}, *std::move(data)});
+}
+
+Task<> ServingPrimary::ServeLeadingRun(ByteRange range, ClientReply reply,
+                                       ByteBudget::Reservation /*reservation*/) {
+  if (NeedsConfirmation()) co_await confirmer_.Confirm();
+  const Result<LeadingRun> run = replica_.GetStored().FindLeadingRun(range);
+  if (!run.ok()) co_return reply.SendStatus(Status(StatusCode::kUnavailable, "{}", run.status()));
+  reply.SendResponse(
+      Packet<LeadingRunResponse>{{run->length, run->is_hole, sequencer_.GetWriterEpoch()}});
 }
 
 Task<Result<Buffer>> ServingPrimary::ReadWithRepair(ByteRange range) {

@@ -20,6 +20,7 @@ class ServingPrimary final : private Sequencer::Host {
   // Replaces `submission.on_done`.
   void Submit(Submission submission, ClientReply reply);
   void Read(ByteRange range, ClientReply reply);
+  void FindLeadingRun(ByteRange range, ClientReply reply);
   void Verify(uint64_t offset, ClientReply reply);
   void Charge(const ChargeRequest& request, ClientReply reply);
   // `voter_index` is into ReplicaGroup::GetVoters.
@@ -60,13 +61,16 @@ class ServingPrimary final : private Sequencer::Host {
   void Publish(Seq seq) override;
 
   void StartWrite(Submission submission, ClientReply reply);
-  void StartRead(ByteRange range, ClientReply reply);
+  // Answers `reply` and returns null if the read is refused.
+  ByteBudget::Reservation ReserveRead(uint64_t payload_bytes, ClientReply& reply);
+  bool NeedsConfirmation() const;
   bool IsLeaseUsable(Instant now) const;
   Status CheckCapacity(uint64_t payload_bytes) const;
   // Whether the disk may hang although no log write shows it: checkpoints or reads do not finish.
   bool IsDiskSuspect(Instant now);
   Task<> AppendLocally(Record record, Instant admitted_at);
   Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
+  Task<> ServeLeadingRun(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
   Task<Result<Buffer>> ReadWithRepair(ByteRange range);
   Task<> ServeVerify(uint64_t offset, ClientReply reply, ByteBudget::Reservation reservation);
 

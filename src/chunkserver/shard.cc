@@ -41,16 +41,17 @@ Result<Submission> DecodeWrite(RecordType type, Packet<WriteRequest> packet) {
   return submission;
 }
 
+Status CheckChunkRange(ByteRange range) {
+  if (!range.empty() && range.FitsWithin(kChunkBytes)) return {};
+  return {StatusCode::kOutOfRange, "offset {} and length {} are not a range of a chunk",
+          range.offset, range.length};
+}
+
 Status CheckReadRange(ByteRange range) {
-  if (range.empty() || !range.FitsWithin(kChunkBytes)) {
-    return {StatusCode::kOutOfRange, "offset {} and length {} are not a range of a chunk",
-            range.offset, range.length};
-  }
-  if (range.length > kMaxRequestBytes) {
-    return {StatusCode::kTooLarge, "length {} exceeds the request limit {}", range.length,
-            kMaxRequestBytes};
-  }
-  return {};
+  CLEAT_RETURN_IF_ERROR(CheckChunkRange(range));
+  if (range.length <= kMaxRequestBytes) return {};
+  return {StatusCode::kTooLarge, "length {} exceeds the request limit {}", range.length,
+          kMaxRequestBytes};
 }
 
 class Shard final : public ShardControl {
@@ -106,9 +107,17 @@ class Shard final : public ShardControl {
                      primary.Read(range, std::move(reply));
                    });
     });
+    rpc.Serve(kFindLeadingRun, [this](const Packet<ReadRequest>& request, Responder responder) {
+      const ByteRange range = request.body.range;
+      RunOnPrimary(request.body.chunk, CheckChunkRange(range), 0,
+                   {std::move(responder), context_, nullptr},
+                   [range](ServingPrimary& primary, ClientReply reply) {
+                     primary.FindLeadingRun(range, std::move(reply));
+                   });
+    });
     rpc.Serve(kVerify, [this](const Packet<VerifyRequest>& request, Responder responder) {
       const uint64_t offset = AlignDown(request.body.offset, kBlockBytes);
-      RunOnPrimary(request.body.chunk, CheckReadRange({offset, 1}), 0,
+      RunOnPrimary(request.body.chunk, CheckChunkRange({offset, 1}), 0,
                    {std::move(responder), context_, nullptr},
                    [offset](ServingPrimary& primary, ClientReply reply) {
                      primary.Verify(offset, std::move(reply));

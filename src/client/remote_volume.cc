@@ -71,7 +71,7 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
     Packet<ReadResponse> response;
     const Status status = co_await router_.CallPrimary(
         part.chunk_index, {part.range.length, /*is_read=*/true},
-        [&](const auto& channel) { return SendRead(part, channel, response); });
+        [&](const auto& channel) { return SendRead(kRead, part, channel, response); });
     if (!status.ok()) co_return status;
     const std::string_view data = response.payload.view();
     uint32_t crc = 0;
@@ -88,11 +88,26 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
                    kMaxReadAttempts, part.range.offset, part.range.length, part.chunk_index);
 }
 
-Task<Status> RemoteVolume::SendRead(const ChunkPart& part, const std::shared_ptr<Channel>& channel,
-                                    Packet<ReadResponse>& response) {
+Task<Result<LeadingRun>> RemoteVolume::FindLeadingRun(ByteRange range) {
+  if (range.empty() || !range.FitsWithin(GetSizeBytes())) {
+    co_return MakeOutOfRangeError(range, GetSizeBytes());
+  }
+  CLEAT_CO_RETURN_IF_ERROR(router_.GetFailure());
+  const ChunkPart part = SplitIntoParts(range).front();
+  Packet<LeadingRunResponse> response;
+  CLEAT_CO_RETURN_IF_ERROR(co_await router_.CallPrimary(
+      part.chunk_index, {0, /*is_read=*/true},
+      [&](const auto& channel) { return SendRead(kFindLeadingRun, part, channel, response); }));
+  co_return LeadingRun{response.body.length, response.body.is_hole != 0};
+}
+
+template <typename Response>
+Task<Status> RemoteVolume::SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
+                                    const std::shared_ptr<Channel>& channel,
+                                    Packet<Response>& response) {
   const ReadRequest request{{GetId(), part.chunk_index}, part.range};
   CLEAT_CO_ASSIGN_OR_RETURN(response,
-                            co_await router_.GetRpc().Call(channel, kRead, {request}, kNoTimeout));
+                            co_await router_.GetRpc().Call(channel, method, {request}, kNoTimeout));
   if (writer_epoch_ == 0 || response.body.writer_epoch <= writer_epoch_) co_return Status();
   co_return Status(StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}",
                    writer_epoch_, response.body.writer_epoch);

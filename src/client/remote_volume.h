@@ -41,14 +41,16 @@ class RemoteVolume final : public Volume {
   }
   void DisableWriteCancellation() override { writer_.DisableWriteCancellation(); }
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
+  Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override;
 
  private:
   Task<Status> FenceChunks();
   Task<Status> SendFence(uint64_t chunk_index, const std::shared_ptr<Channel>& channel);
   Task<Result<Buffer>> ReadParts(ByteRange range);
   Task<Result<Buffer>> ReadPart(ChunkPart part);
-  Task<Status> SendRead(const ChunkPart& part, const std::shared_ptr<Channel>& channel,
-                        Packet<ReadResponse>& response);
+  template <typename Response>
+  Task<Status> SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
+                        const std::shared_ptr<Channel>& channel, Packet<Response>& response);
 
   Executor& executor_;
   WriterEpoch writer_epoch_;

@@ -56,6 +56,9 @@ class Volume {
   // Is not ordered with incomplete writes. Destroying the Task cancels the read. A writer gets
   // kFenced, never a later writer's data.
   virtual Task<Result<Buffer>> Read(ByteRange range, Duration timeout = kDefaultRequestTimeout) = 0;
+  // As current as Read, and has no timeout. Fails unless `range` is within the known size.
+  // The run also ends with its chunk.
+  virtual Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) = 0;
 };
 
 }  // namespace cleat

@@ -1,5 +1,7 @@
 #include "nbd/negotiation.h"
 
+#include <optional>
+
 #include "base/buffer.h"
 #include "base/product_limits.h"
 
@@ -9,6 +11,14 @@ namespace {
 constexpr size_t kOptionHeaderBytes = 16;
 constexpr size_t kExportNamePaddingBytes = 124;
 constexpr uint16_t kHandshakeFlags = kFlagFixedNewstyle | kFlagNoZeroes;
+
+// Removes a string and its preceding length from the front of `bytes`.
+std::optional<std::string_view> ConsumeString(std::string_view& bytes) {
+  if (bytes.size() < sizeof(uint32_t)) return std::nullopt;
+  const size_t length = ConsumeField<uint32_t>(bytes);
+  if (bytes.size() < length) return std::nullopt;
+  return std::exchange(bytes, bytes.substr(length)).substr(0, length);
+}
 
 }  // namespace
 
@@ -58,6 +68,10 @@ Result<Negotiation::Step> Negotiation::HandleOption(std::string_view data) {
   if (IsTlsMissing()) return MakeErrorStep(ReplyType::kErrorTlsRequired, "TLS is required");
   if (option_ == OptionType::kList) return HandleList(data);
   if (option_ == OptionType::kInfo || option_ == OptionType::kGo) return HandleInfoOrGo(data);
+  if (option_ == OptionType::kStructuredReply) return HandleStructuredReply(data);
+  if (option_ == OptionType::kListMetaContext || option_ == OptionType::kSetMetaContext) {
+    return HandleMetaContext(data);
+  }
   return MakeErrorStep(ReplyType::kErrorUnsupported, "the option is not supported");
 }
 
@@ -86,18 +100,11 @@ Negotiation::Step Negotiation::HandleStartTls(std::string_view data) {
 
 // A server may send information that was not requested, so the request list is only validated.
 Negotiation::Step Negotiation::HandleInfoOrGo(std::string_view data) const {
-  Step malformed = MakeErrorStep(ReplyType::kErrorInvalid, "the option's lengths are inconsistent");
-  if (data.size() < sizeof(uint32_t)) return malformed;
-  const size_t name_length = ConsumeField<uint32_t>(data);
-  if (data.size() < name_length + sizeof(uint16_t)) return malformed;
-  const std::string_view name = data.substr(0, name_length);
-  data.remove_prefix(name_length);
+  const std::optional<std::string_view> name = ConsumeString(data);
+  if (!name || data.size() < sizeof(uint16_t)) return MakeMalformedStep();
   const size_t request_count = ConsumeField<uint16_t>(data);
-  if (data.size() != request_count * sizeof(InfoType)) return malformed;
-  if (!IsExportName(name)) {
-    return MakeErrorStep(ReplyType::kErrorUnknownExport,
-                         fmt::format("the only export is \"{}\"", export_.name));
-  }
+  if (data.size() != request_count * sizeof(InfoType)) return MakeMalformedStep();
+  if (!IsExportName(*name)) return MakeUnknownExportStep();
   const std::string block_sizes =
       EncodeFields(InfoType::kBlockSize, /*minimum*/ uint32_t{1},
                    /*preferred*/ uint32_t{kBlockBytes}, /*maximum*/ uint32_t{kMaxRequestBytes});
@@ -105,6 +112,38 @@ Negotiation::Step Negotiation::HandleInfoOrGo(std::string_view data) const {
           EncodeReply(ReplyType::kInfo, EncodeFields(InfoType::kExport) + EncodeSizeAndFlags()) +
               EncodeReply(ReplyType::kInfo, EncodeFields(InfoType::kName) + export_.name) +
               EncodeReply(ReplyType::kInfo, block_sizes) + EncodeReply(ReplyType::kAck)};
+}
+
+Negotiation::Step Negotiation::HandleStructuredReply(std::string_view data) {
+  if (!data.empty()) {
+    return MakeErrorStep(ReplyType::kErrorInvalid, "NBD_OPT_STRUCTURED_REPLY has no data");
+  }
+  export_.has_structured_replies = true;
+  return {.reply = EncodeReply(ReplyType::kAck)};
+}
+
+Negotiation::Step Negotiation::HandleMetaContext(std::string_view data) {
+  const bool is_list = option_ == OptionType::kListMetaContext;
+  if (!is_list) export_.has_block_status = false;  // Also if the option fails.
+  if (!is_list && !export_.has_structured_replies) {
+    return MakeErrorStep(ReplyType::kErrorInvalid, "NBD_OPT_STRUCTURED_REPLY must come first");
+  }
+  const std::optional<std::string_view> name = ConsumeString(data);
+  if (!name || data.size() < sizeof(uint32_t)) return MakeMalformedStep();
+  const auto query_count = ConsumeField<uint32_t>(data);
+  bool is_matched = is_list && query_count == 0;
+  for (uint32_t index = 0; index < query_count; ++index) {
+    const std::optional<std::string_view> query = ConsumeString(data);
+    if (!query) return MakeMalformedStep();
+    is_matched |= query == kAllocationContextName || (is_list && query == "base:");
+  }
+  if (!data.empty()) return MakeMalformedStep();
+  if (!IsExportName(*name)) return MakeUnknownExportStep();
+  if (!is_matched) return {.reply = EncodeReply(ReplyType::kAck)};
+  export_.has_block_status |= !is_list;
+  const std::string context =
+      EncodeFields(is_list ? 0 : kAllocationContextId).append(kAllocationContextName);
+  return {.reply = EncodeReply(ReplyType::kMetaContext, context) + EncodeReply(ReplyType::kAck)};
 }
 
 void Negotiation::ExpectOptionHeader() {
@@ -127,6 +166,15 @@ std::string Negotiation::EncodeReply(ReplyType type, std::string_view data) cons
 
 Negotiation::Step Negotiation::MakeErrorStep(ReplyType type, std::string_view message) const {
   return {.reply = EncodeReply(type, message)};
+}
+
+Negotiation::Step Negotiation::MakeMalformedStep() const {
+  return MakeErrorStep(ReplyType::kErrorInvalid, "the option's lengths are inconsistent");
+}
+
+Negotiation::Step Negotiation::MakeUnknownExportStep() const {
+  return MakeErrorStep(ReplyType::kErrorUnknownExport,
+                       fmt::format("the only export is \"{}\"", export_.name));
 }
 
 }  // namespace cleat::nbd

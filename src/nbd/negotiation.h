@@ -12,6 +12,9 @@ struct ExportInfo {
   std::string name;  // The empty name selects the export too.
   uint64_t size_bytes = 0;
   bool read_only = false;
+  // The extensions that the client has asked for.
+  bool has_structured_replies = false;
+  bool has_block_status = false;
 };
 
 // The server side of the fixed newstyle handshake. It does no I/O.
@@ -52,6 +55,8 @@ class Negotiation {
   Step HandleList(std::string_view data) const;
   Step HandleStartTls(std::string_view data);
   Step HandleInfoOrGo(std::string_view data) const;
+  Step HandleStructuredReply(std::string_view data);
+  Step HandleMetaContext(std::string_view data);
 
   void ExpectOptionHeader();
   bool IsTlsMissing() const { return requires_tls_ && !has_tls_; }
@@ -59,6 +64,8 @@ class Negotiation {
   std::string EncodeSizeAndFlags() const;
   std::string EncodeReply(ReplyType type, std::string_view data = {}) const;
   Step MakeErrorStep(ReplyType type, std::string_view message) const;
+  Step MakeMalformedStep() const;
+  Step MakeUnknownExportStep() const;
 
   ExportInfo export_;
   bool requires_tls_;

@@ -17,6 +17,7 @@ inline constexpr uint64_t kOptionMagic = 0x49484156454f5054;    // "IHAVEOPT"
 inline constexpr uint64_t kOptionReplyMagic = 0x3e889045565a9;
 inline constexpr uint32_t kRequestMagic = 0x25609513;
 inline constexpr uint32_t kSimpleReplyMagic = 0x67446698;
+inline constexpr uint32_t kStructuredReplyMagic = 0x668e33ef;
 
 // The same bits in the server's handshake flags and in the client's flags.
 inline constexpr uint16_t kFlagFixedNewstyle = 1 << 0;
@@ -34,7 +35,16 @@ inline constexpr uint16_t kFlagSendFastZero = 1 << 11;
 
 inline constexpr uint16_t kCommandFlagFua = 1 << 0;
 inline constexpr uint16_t kCommandFlagNoHole = 1 << 1;
+inline constexpr uint16_t kCommandFlagRequestOne = 1 << 3;
 inline constexpr uint16_t kCommandFlagFastZero = 1 << 4;
+
+inline constexpr uint16_t kChunkFlagDone = 1 << 0;
+
+// The only metadata context, and its status flags. The server chooses the ID.
+inline constexpr std::string_view kAllocationContextName = "base:allocation";
+inline constexpr uint32_t kAllocationContextId = 1;
+inline constexpr uint32_t kStateHole = 1 << 0;
+inline constexpr uint32_t kStateZero = 1 << 1;
 
 enum class OptionType : uint32_t {
   kExportName = 1,
@@ -43,12 +53,16 @@ enum class OptionType : uint32_t {
   kStartTls = 5,
   kInfo = 6,
   kGo = 7,
+  kStructuredReply = 8,
+  kListMetaContext = 9,
+  kSetMetaContext = 10,
 };
 
 enum class ReplyType : uint32_t {
   kAck = 1,
   kServer = 2,
   kInfo = 3,
+  kMetaContext = 4,
   kErrorUnsupported = 0x80000001,
   kErrorPolicy = 0x80000002,
   kErrorInvalid = 0x80000003,
@@ -65,7 +79,11 @@ enum class CommandType : uint16_t {
   kFlush = 3,
   kTrim = 4,
   kWriteZeroes = 6,
+  kBlockStatus = 7,
 };
+
+// Of a chunk of a structured reply.
+enum class ChunkType : uint16_t { kNone = 0, kOffsetData = 1, kBlockStatus = 5, kError = 0x8001 };
 
 enum class ErrorCode : uint32_t {
   kNone = 0,

@@ -28,4 +28,9 @@ ErrorCode ValidateRequest(const Request& request, const ExportInfo& export_info)
 
 ErrorCode ToErrorCode(StatusCode code);
 
+// Returns the reply to `request`, up to the data of a successful read.
+std::string EncodeReplyHeader(const Request& request, ErrorCode error,
+                              const ExportInfo& export_info);
+std::string EncodeBlockStatusReply(const Request& request, LeadingRun run);
+
 }  // namespace cleat::nbd

@@ -50,7 +50,7 @@ Task<Status> Transmission::ReceiveRequests() {
         co_await memory_.Acquire(kRequestOverheadBytes + GetBufferBytes(request));
     if (error != ErrorCode::kNone) {
       CLEAT_CO_RETURN_IF_ERROR(co_await SkipPayload(payload_bytes));
-      QueueReply(request.cookie, error, {}, std::move(permit));
+      QueueReply({EncodeReplyHeader(request, error, export_), {}, std::move(permit)});
       continue;
     }
     Buffer payload = Buffer::Allocate(payload_bytes);
@@ -79,6 +79,11 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
     Result<Buffer> data = co_await volume_.Read(request.range, kNoTimeout);
     status = data.status();
     if (data.ok()) reply_data = *std::move(data);
+  } else if (request.type == CommandType::kBlockStatus) {
+    const Result<LeadingRun> run = co_await volume_.FindLeadingRun(request.range);
+    if (run.ok())
+      co_return QueueReply({EncodeBlockStatusReply(request, *run), {}, std::move(permit)});
+    status = run.status();
   } else if (request.type != CommandType::kFlush) {
     const auto repetition = GetBufferBytes(request) > kMaxUnrepeatedBytes
                                 ? WriteOrder::Repetition::kPossible
@@ -88,7 +93,8 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
     });
   }
   if (!status.ok()) log_failure_(status);
-  QueueReply(request.cookie, ToErrorCode(status.code()), std::move(reply_data), std::move(permit));
+  QueueReply({EncodeReplyHeader(request, ToErrorCode(status.code()), export_),
+              std::move(reply_data), std::move(permit)});
 }
 
 Task<Status> Transmission::IssueModification(const Request& request, Buffer payload,
@@ -129,10 +135,8 @@ Task<Status> Transmission::WriteZeros(ByteRange range) {
   co_return first_error;
 }
 
-void Transmission::QueueReply(uint64_t cookie, ErrorCode error, Buffer data,
-                              Semaphore::Permit permit) {
-  replies_.push_back(
-      {EncodeFields(kSimpleReplyMagic, error, cookie), std::move(data), std::move(permit)});
+void Transmission::QueueReply(Reply reply) {
+  replies_.push_back(std::move(reply));
   if (!sender_.IsRunning()) sender_ = SendReplies();
 }
 

@@ -42,7 +42,7 @@ class Transmission {
   Task<Status> IssueModification(const Request& request, Buffer payload, uint32_t payload_crc);
   Task<Status> WriteData(uint64_t offset, Buffer data, std::optional<uint32_t> crc = std::nullopt);
   Task<Status> WriteZeros(ByteRange range);
-  void QueueReply(uint64_t cookie, ErrorCode error, Buffer data, Semaphore::Permit permit);
+  void QueueReply(Reply reply);
   Task<> SendReplies();
 
   Executor& executor_;

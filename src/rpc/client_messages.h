@@ -42,6 +42,12 @@ struct ReadResponse {
   WriterEpoch writer_epoch = 0;  // Of the chunk's last fence; no later writer's data is returned.
 };
 
+struct LeadingRunResponse {
+  uint64_t length = 0;
+  uint64_t is_hole = 0;
+  WriterEpoch writer_epoch = 0;  // As in ReadResponse.
+};
+
 struct VerifyRequest {
   ChunkId chunk;
   uint64_t offset = 0;
@@ -73,5 +79,7 @@ inline constexpr Method<ReadRequest, ReadResponse> kRead{4, kReaders};
 inline constexpr Method<VerifyRequest, VerifyResponse> kVerify{5, kAdministrators};
 // Charges requests that were already sent to the volume's limits. Goes to the primary of chunk 0.
 inline constexpr Method<ChargeRequest, ChargeResponse> kCharge{6, kReaders};
+// As current as kRead. The range may exceed the request limit.
+inline constexpr Method<ReadRequest, LeadingRunResponse> kFindLeadingRun{7, kReaders};
 
 }  // namespace cleat

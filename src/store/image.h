@@ -66,6 +66,8 @@ class Image {
   const std::string& GetFileName() const { return file_name_; }
   // Whether the file is needed, and so whether its absence is damage.
   bool HasContents() const { return !summary_.mapped_pages.empty(); }
+  // The span of a table page that is not mapped is a hole.
+  bool IsMapped(uint64_t page_index) const;
 
   // `range` is block-aligned. During an update, a block that is written with kReplayable may be
   // reported as corrupt; any other block is returned in its old or its new version.
@@ -86,7 +88,6 @@ class Image {
  private:
   friend class ImageUpdate;
 
-  bool IsMapped(uint64_t page_index) const;
   // Bypasses the cache of open files.
   Task<Result<std::shared_ptr<File>>> OpenExistingFile();
   Task<Result<std::shared_ptr<File>>> OpenFile(OpenMode mode);

@@ -68,6 +68,7 @@ class LocalReplica final : public StoredReplica,
   void Publish(Seq seq) override;
   void PublishAll() override;
   Task<Result<Buffer>> Read(ByteRange range) override;
+  Result<LeadingRun> FindLeadingRun(ByteRange range) const override;
   Task<Result<RangeDigest>> ComputeDigest(ByteRange range, Seq seq,
                                           uint64_t max_read_bytes) override;
   Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,

@@ -19,6 +19,14 @@ Status ValidateRange(ByteRange range) {
           range.length, kChunkBytes};
 }
 
+bool HasWrite(const ExtentMap* overlay, ByteRange range) {
+  const Extent* extent = overlay == nullptr ? nullptr : overlay->FindNext(range.offset);
+  while (extent != nullptr && extent->range.Overlaps(range) && extent->IsDiscard()) {
+    extent = overlay->FindNext(extent->range.end());
+  }
+  return extent != nullptr && extent->range.Overlaps(range);
+}
+
 }  // namespace
 
 void LocalReplica::Publish(Seq seq) {
@@ -38,6 +46,24 @@ ChunkView LocalReplica::MakeView(const ExtentMap& overlay) {
 }
 
 Task<Result<Buffer>> LocalReplica::Read(ByteRange range) { return Detach(ReadPublished(range)); }
+
+Result<LeadingRun> LocalReplica::FindLeadingRun(ByteRange range) const {
+  CLEAT_RETURN_IF_ERROR(ValidateRange(range));
+  CLEAT_RETURN_IF_ERROR(CheckUsable());
+  const auto is_hole = [this](uint64_t page_index) {
+    const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
+    return !image_.IsMapped(page_index) && !HasWrite(&records_.GetPublished(), span) &&
+           !HasWrite(applying_.get(), span);
+  };
+  uint64_t page_index = range.offset / kTablePageSpanBytes;
+  const bool starts_with_hole = is_hole(page_index);
+  do {
+    ++page_index;
+  } while (page_index * kTablePageSpanBytes < range.end() &&
+           is_hole(page_index) == starts_with_hole);
+  return LeadingRun{range.Intersect({0, page_index * kTablePageSpanBytes}).length,
+                    starts_with_hole};
+}
 
 Task<Result<Buffer>> LocalReplica::ReadPublished(ByteRange range) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateRange(range));

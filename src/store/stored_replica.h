@@ -123,6 +123,9 @@ class StoredReplica {
   // Returns the image overlaid with the published records, as of one instant between the call and
   // its completion (D1). Fails with kCorruptData rather than return a byte that fails its checksum.
   virtual Task<Result<Buffer>> Read(ByteRange range) = 0;
+  // Of what Read would return now, for a `range` that is not empty. It needs no I/O, so holes are
+  // whole table pages: 2 MiB that no write has touched.
+  virtual Result<LeadingRun> FindLeadingRun(ByteRange range) const = 0;
   // Reads from disk and digests the contents as of `seq`, published or not. Stops at a block
   // boundary after about `max_read_bytes`; holes cost nothing. `range` is block-aligned. Fails with
   // kConflict unless the image is at or below `seq` and `contiguous_seq` is at or above it.

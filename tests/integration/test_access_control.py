@@ -16,7 +16,7 @@ CHUNKSERVERS = {"chunkserver"}
 METHODS = {
     "shard": {
         **dict.fromkeys([1, 2, 3], WRITERS),  # Write, discard, fence.
-        **dict.fromkeys([4, 6], READERS),  # Read, charge.
+        **dict.fromkeys([4, 6, 7], READERS),  # Read, charge, find a leading run.
         5: ADMINISTRATORS,  # Verify.
         **dict.fromkeys([*range(20, 26), *range(30, 36)], CHUNKSERVERS),  # Replication.
     },
@@ -35,7 +35,8 @@ METHODS = {
 
 # Well-formed requests for one volume.
 VOLUME_OPERATIONS = {
-    **dict.fromkeys(["info", "get_routes", "open_as_reader", "read", "charge"], READERS),
+    **dict.fromkeys(["info", "get_routes", "open_as_reader", "read", "find_leading_run",
+                     "charge"], READERS),
     **dict.fromkeys(["open_as_writer", "fence", "discard", "write"], WRITERS),
     "verify": ADMINISTRATORS,
 }

@@ -163,6 +163,41 @@ def test_qemu_and_nbdcopy(server: NbdServer, directory: Path) -> None:
         assert bool(server.connect().pread(len(data), 0) == data)
 
 
+def list_data_ranges(server: NbdServer) -> list[tuple[int, int]]:
+    extents = json.loads(run_program("nbdinfo", "--map", "--json", server.get_uri()).stdout)
+    assert sum(extent["length"] for extent in extents) == 2 * CHUNK_BYTES
+    assert {extent["type"] for extent in extents} <= {0, nbd.STATE_HOLE | nbd.STATE_ZERO}
+    return [(extent["offset"], extent["length"]) for extent in extents if extent["type"] == 0]
+
+
+@pytest.mark.sanitizers
+def test_copy_from_a_sparse_volume_skips_holes(server: NbdServer, directory: Path) -> None:
+    handle, image = server.connect(), directory / "image"
+    handle.trim(1 << 30, 0)
+    assert list_data_ranges(server) == []
+    writes = {1: b"a", 6 * MIB - 1: b"bc", CHUNK_BYTES - 1: b"de", 2 * CHUNK_BYTES - 1: b"f"}
+    for offset, data in writes.items():
+        handle.pwrite(data, offset)
+    expected = [(0, 2 * MIB), (4 * MIB, 4 * MIB), (CHUNK_BYTES - 2 * MIB, 4 * MIB),
+                (2 * CHUNK_BYTES - 2 * MIB, 2 * MIB)]
+    assert list_data_ranges(server) == expected
+    for copy in (["nbdcopy"], ["qemu-img", "convert", "-f", "raw", "-O", "raw"]):
+        image.unlink(missing_ok=True)
+        run_program(*copy, server.get_uri(), image)
+        with image.open("rb") as file:
+            assert {offset: os.pread(file.fileno(), len(data), offset)
+                    for offset, data in writes.items()} == writes
+    assert list_data_ranges(server) == expected
+
+
+def test_client_without_structured_replies_reads(server: NbdServer) -> None:
+    server.connect().pwrite(b"data", 5)
+    with start_transmission(server) as connection:
+        connection.sendall(encode_request(0, 5, 4))
+        assert connection.recv(20, socket.MSG_WAITALL) == struct.pack(
+            ">IIQ4s", 0x67446698, 0, 1, b"data")
+
+
 def test_fio_verifies(server: NbdServer) -> None:
     run_program("fio", "--name=verify", "--ioengine=nbd", f"--uri={server.get_uri()}",
                 "--rw=randwrite", "--bsrange=512-256k", "--iodepth=16", "--size=32M", "--numjobs=2",

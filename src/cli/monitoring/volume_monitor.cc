@@ -31,6 +31,9 @@ class MeasuredVolume final : public Volume {
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override {
     return Measure(counters_.read_latency, volume_->Read(range, timeout));
   }
+  Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override {
+    return volume_->FindLeadingRun(range);
+  }
 
  private:
   template <typename T>

@@ -81,6 +81,8 @@ Task<nlohmann::json> TryOperations(AdminSession::Context& context, Targets targe
       rpc, shard, kWrite,
       {{targets.chunk, range, epoch, 2, 2, ComputeCrc32c(payload.view())}, payload});
   codes["read"] = co_await TryCall(rpc, shard, kRead, {{targets.chunk, range}});
+  codes["find_leading_run"] =
+      co_await TryCall(rpc, shard, kFindLeadingRun, {{targets.chunk, range}});
   codes["charge"] = co_await TryCall(rpc, shard, kCharge, {{targets.chunk.volume}});
   codes["verify"] = co_await TryCall(rpc, shard, kVerify, {{targets.chunk}});
   co_return report;

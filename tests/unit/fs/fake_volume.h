@@ -36,6 +36,9 @@ class FakeVolume : public Volume {
   Task<Status> Discard(ByteRange range, Duration timeout) override;
   Task<Status> Retry(RequestId request_id, Duration timeout) override;
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
+  Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override {
+    co_return LeadingRun{range.length};
+  }
 
  private:
   struct PendingWrite {

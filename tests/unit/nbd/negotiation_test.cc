@@ -78,7 +78,12 @@ TEST(NegotiationTest, ContinuesAfterRefusedOptions) {
       {OptionType::kGo, EncodeGoData("") + "x", ReplyType::kErrorInvalid},
       {OptionType::kList, "x", ReplyType::kErrorInvalid},
       {OptionType::kStartTls, "", ReplyType::kErrorPolicy},
-      {std::bit_cast<OptionType>(8), "x", ReplyType::kErrorUnsupported}};
+      {OptionType::kStructuredReply, "x", ReplyType::kErrorInvalid},
+      {OptionType::kSetMetaContext, EncodeFields(uint32_t{0}, uint32_t{0}),
+       ReplyType::kErrorInvalid},
+      {OptionType::kListMetaContext, EncodeFields(uint32_t{0}, uint32_t{1}, uint32_t{9}),
+       ReplyType::kErrorInvalid},
+      {std::bit_cast<OptionType>(11), "x", ReplyType::kErrorUnsupported}};
   Negotiation negotiation = StartNegotiation(false);
   for (const auto& [type, data, expected] : cases) {
     const auto step = SendOption(negotiation, type, data);

@@ -177,8 +177,12 @@ Task<> ReplicaDriver::Read(ByteRange range) {
   const Seq first_seq = GetState().checkpoint_seq;
   const Seq last_seq = std::min(stable_seq_, GetState().contiguous_seq);
   const std::set<Seq> published_seqs = published_seqs_;
+  const Result<LeadingRun> run = replica_->FindLeadingRun(range);
   const Result<Buffer> bytes = co_await replica_->Read(range);
-  if (!CheckStatus(bytes.status())) co_return;
+  if (!CheckStatus(bytes.status()) || !CheckStatus(run.status())) co_return;
+  if (run->is_hole) {
+    EXPECT_GE(bytes->view().find_first_not_of('\0'), run->length);
+  }
   for (Seq seq = first_seq; seq <= last_seq; ++seq) {
     const bool changes_range = seq == first_seq || (!published_seqs.contains(seq) &&
                                                     log_[seq - 1].header.range.Overlaps(range));
