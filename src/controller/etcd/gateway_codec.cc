@@ -72,12 +72,11 @@ template <typename Convert>
 std::invoke_result_t<Convert, Json> DecodeResponse(std::string_view response, Convert convert) {
   try {
     const Json document = Json::parse(response);
-    if (const auto error = document.find("error"); error != document.end()) {
-      // Streaming methods nest the error.
-      if (error->is_object()) {
-        return ConvertError(error->value("grpc_code", 0), error->value("message", ""));
-      }
-      return ConvertError(document.value("code", 0), error->get<std::string>());
+    // Streaming methods nest the error. Before etcd 3.6, they name its code "grpc_code".
+    const auto nested = document.find("error");
+    const Json& error = nested != document.end() && nested->is_object() ? *nested : document;
+    if (error.contains("message")) {
+      return ConvertError(error.value("grpc_code", error.value("code", 0)), error.at("message"));
     }
     const Json& message = document.contains("result") ? document.at("result") : document;
     if (!message.contains("header")) throw std::invalid_argument("no header");

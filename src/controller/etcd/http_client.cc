@@ -231,7 +231,7 @@ class CurlClient final : public HttpClient {
       transfer.progress.result = result;
       if (transfer.grpc_code != 0) {
         const nlohmann::json error = {{"code", transfer.grpc_code},
-                                      {"error", transfer.grpc_message}};
+                                      {"message", transfer.grpc_message}};
         transfer.progress.body =
             error.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
       }
