@@ -14,22 +14,21 @@ constexpr Duration kMaxPollTimeout = 100ms;
 LoadGenerator::LoadGenerator(const Workload& workload, const GeneratorOptions& options,
                              std::span<TestedVolume> volumes, VerifyingQueue& queue,
                              Measurement& measurement)
-    : workload_(&workload),
-      options_(options),
-      queue_(&queue),
-      measurement_(&measurement),
-      random_(options.seed) {
+    : workload_(&workload), options_(options), queue_(&queue), measurement_(&measurement) {
+  Random seeds(options.seed);
+  const auto add_generator = [&]() -> Random& { return generators_.emplace_back(seeds()); };
   const std::vector<double> weights =
       ComputeZipfWeights(options.volume_count, workload.volume_skew);
   for (TestedVolume& volume : volumes) {
     ByteRange& last_log_write = last_log_writes_.emplace_back();
     for (size_t index = 0; index < workload.streams.size(); ++index) {
       const Stream& stream = workload.streams[index];
-      sources_.push_back({&volume, &stream, index,
-                          RangeSampler(workload, stream, volume.layout, last_log_write, random_)});
+      sources_.push_back(
+          {&volume, &stream, index,
+           RangeSampler(workload, stream, volume.layout, last_log_write, add_generator())});
       if (stream.arrival == Arrival::kClosedLoop) continue;
       sources_.back().arrivals.emplace(stream, workload.rate * stream.share * weights[volume.index],
-                                       random_);
+                                       add_generator());
     }
   }
 }

@@ -65,7 +65,8 @@ class LoadGenerator {
   GeneratorOptions options_;
   VerifyingQueue* queue_;
   Measurement* measurement_;
-  Random random_;
+  // One for each sampler and arrival process, because the order of their draws depends on timing.
+  std::deque<Random> generators_;
   std::deque<ByteRange> last_log_writes_;
   std::vector<Source> sources_;
   // The sources that are below their depth and have a request due before the end.

@@ -53,6 +53,16 @@ class BenchmarkTest : public ::testing::Test {
   BenchmarkOptions options{.volume_names = {"a"}};
 };
 
+TEST_F(BenchmarkTest, SeedRepeatsTheDueTimesWhateverTheLatency) {
+  SelectPreset("database");
+  options.generator.seed = 1;
+  const auto expected = GetReport(RunInThisProcess())["streams"];
+  const auto delayed = GetReport(RunInThisProcess(/*freeze_duration=*/50ms))["streams"];
+  for (const auto& [name, stream] : expected.items()) {
+    EXPECT_EQ(delayed[name]["count"], stream["count"]) << name;
+  }
+}
+
 TEST_F(BenchmarkTest, EveryPresetPassesOnCorrectStorage) {
   options.volume_names = {"a", "b", "c"};
   for (const auto& [name, text] : GetPresets()) {
