@@ -34,6 +34,7 @@ def test_exports_replicas_without_changing_directory(cluster: Cluster, directory
         assert replica["volume_id"] == volume["volume_id"]
         assert replica["writer_epoch"] == volume["writer_epoch"]
         offset = replica["chunk_index"] * CHUNK_BYTES
+        assert Path(replica["export_file"]).stat().st_mode & 0o077 == 0
         with open(replica["export_file"], "rb") as file:
             assert file.read(4 * MIB) == (bytes(MIB) + generate_block(0, offset + MIB) +
                                           generate_block(0, offset + 2 * MIB) + bytes(MIB))

@@ -1,5 +1,7 @@
 // `cleat inspect`: what a stopped chunkserver would recover from its data directory.
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <fstream>
 
@@ -48,6 +50,7 @@ Status CreateExportDirectory(const InspectOptions& options) {
     return {StatusCode::kInvalidArgument, "--export {} is inside the data directory",
             options.export_directory.string()};
   }
+  umask(S_IRWXG | S_IRWXO);  // The directory may exist, and be readable by others.
   CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(options.export_directory));
   if (fs::is_empty(options.export_directory, error)) return {};
   return {StatusCode::kAlreadyExists, "--export {} is not an empty directory",
