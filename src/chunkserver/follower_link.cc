@@ -99,9 +99,9 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   last_seq_at_poll_ = last_seq;
   AdvanceExpectedSeq(last_seq, now);
   UpdateInSync(now);
-  const bool has_news = !KnowsLimits(limits) && now - append_time_ >= kLimitsDelay;
+  const bool has_new_limits = !KnowsLimits(limits) && now - append_time_ >= kLimitsDelay;
   const bool is_silent = silent_since_ && now - *silent_since_ >= kMaxProbeInterval;
-  const bool is_due = !IsConfirmed() || status_.contiguous_seq < expected_seq_ || has_news ||
+  const bool is_due = !IsConfirmed() || status_.contiguous_seq < expected_seq_ || has_new_limits ||
                       status_.is_low_on_space != 0 || !is_in_sync_ || is_silent;
   if (!is_due || now < next_probe_time_) return false;
   ExpectAnswer(now);

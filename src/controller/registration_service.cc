@@ -124,7 +124,8 @@ Task<Status> InspectEarlierProcess(LeaderContext& context, NodeState& node) {
 }
 
 // Returns the boot count for a reset, or zero to admit the disk as it is.
-Result<uint64_t> JudgeDisk(NodeState* node, const proto::RegisterRequest& request, Instant now) {
+Result<uint64_t> ComputeResetBootCount(NodeState* node, const proto::RegisterRequest& request,
+                                       Instant now) {
   const bool has_history = node != nullptr && node->record.boot_count() != 0;
   if (has_history) CLEAT_RETURN_IF_ERROR(CheckSameNode(*node, request, now));
   if (request.is_damaged()) {
@@ -163,7 +164,7 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
 
   CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t reset_boot_count,
-                            JudgeDisk(node, request, context.Now()));
+                            ComputeResetBootCount(node, request, context.Now()));
   response.set_reset_boot_count(reset_boot_count);
   if (reset_boot_count != 0) co_return response;
   if (node != nullptr) node->is_being_replaced = true;

@@ -65,20 +65,20 @@ def wipe_running_disk(nemesis: Nemesis) -> None:
 
 @register_scenario(weight=2)
 def lose_one_of_two_copies(nemesis: Nemesis) -> None:
-    """Recent writes are on two replicas. One forgets them while the other is down, so the forgetful
+    """Recent writes are on two replicas. One loses them while the other is down, so the reset
     one and the lagging one must not form a quorum."""
-    forgetful = nemesis.random.choice(nemesis.pick_chunk().replicas)
-    snapshot = copy_running_disk(nemesis, forgetful) if nemesis.random.random() < 0.5 else None
-    chunks = [chunk for chunk in nemesis.list_chunks() if forgetful in chunk.replicas]
+    reset_name = nemesis.random.choice(nemesis.pick_chunk().replicas)
+    snapshot = copy_running_disk(nemesis, reset_name) if nemesis.random.random() < 0.5 else None
+    chunks = [chunk for chunk in nemesis.list_chunks() if reset_name in chunk.replicas]
     others = set(nemesis.random.choice(chunks).replicas) if chunks else set()
     lagging, intact = nemesis.random.sample(
-        sorted((others or set(nemesis.cluster.list_names(CHUNKSERVER))) - {forgetful}), 2)
+        sorted((others or set(nemesis.cluster.list_names(CHUNKSERVER))) - {reset_name}), 2)
     with contextlib.ExitStack() as lag:
         lag.enter_context(nemesis.pause_nodes(lagging))
         nemesis.hold_fault(1)
         with nemesis.excuse_stalls("one_copy_left"), nemesis.stop_nodes(intact):
-            with nemesis.stop_nodes(forgetful):
-                reset_disk(nemesis, forgetful, snapshot)
+            with nemesis.stop_nodes(reset_name):
+                reset_disk(nemesis, reset_name, snapshot)
             lag.close()
             nemesis.sleep_between(3, 5)
 
