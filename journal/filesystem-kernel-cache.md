@@ -65,20 +65,35 @@ size by storing the file's last byte, since no notification carries a size. That
 | --- | --- |
 | `FUSE_AUTO_INVAL_DATA` with the page cache | Only `read` revalidates. It admits `MAP_SHARED`, and a page may come from two fills |
 | Invalidating from the journal | It lags the writer's `fsync`, and overwrites are not journaled |
-| Polling for sizes | It lags too, and each poll keeps two event loops spinning for 100 ms |
 | Keeping the kernel's size at the maximum | `SEEK_END` and `FIONREAD` return that same field |
 | Turning off `FUSE_ASYNC_DIO` | The test for the end of the file comes before it |
 
-### What remains
+### Where the kernel sends no request
 
-Three answers can still be stale, each reproduced on 7.3, because the kernel sends no request: Linux AIO without
-`O_DIRECT` at the cached size, a splice that starts at the cached size, and a splice of pages that a private
-mapping loaded. No server can fix the first two: `SEEK_END` needs the cached size to be exact, and only a
-writer that waits for its readers could raise it in time. The third would need `SIGBUS` for every mapping.
+Three answers were still stale without limit, each reproduced on 7.3: Linux AIO without `O_DIRECT` at the cached
+size, a splice that starts at the cached size, and a splice of pages that a private mapping loaded. No server can
+make the first two exact or refuse them: `SEEK_END` needs the cached size to be the true one, and only a writer that
+waits for its readers could raise it in time. Refusing the third means `SIGBUS` for every mapping. So they are
+bounded: every 40 ms a reader with open files follows the journal, raises sizes and drops filled pages. A writer
+drops pages only once it finds itself fenced, so its mappings keep their speed.
 
-By reading only: the kernel discards an attribute reply if it applied another for that inode in the meantime,
-even an older one. So `SEEK_END` on a reader can miss an append that was synced while another thread's `stat`
-of the file was in progress. `stat` itself returns its own reply.
+| Measure, on a busy machine | Result |
+| --- | --- |
+| Lag of a size; of a page (100 trials each) | Median 23 ms, at most 60; median 42 ms, at most 61 |
+| CPU with one idle open file: the mount; the primary | 0.9%; 1.9%, against 0.0% and 0.4% with none |
+| `git log -p` of a 3.6 MB repository on a reader, one run | 8.8 s, against 5.1 s with lasting pages |
+
+- **Spinning.** Any payload made both event loops spin for 100 ms, so 25 reads a second would have taken two
+  cores. An idle reader now reads one 40-byte header, and a payload of up to 64 bytes starts no spin.
+- **A notification makes the kernel discard an attribute reply that it overlaps,** and `SEEK_END` then returns
+  the notified size, which may be older. So a reader raises the size before it answers `GETATTR` for an open file.
+  That also covers the discard after another thread's `stat`. By reading, `SEEK_END` can still miss a truncation
+  in such an overlap.
+- **A killed mount could hang.** A notification waits for a locked page uninterruptibly, and its thread keeps
+  `/dev/fuse` open, so nothing aborts the fill that holds the lock. Dropping only ranges that were filled was not
+  enough, because `open` and `mmap` drop pages too, which are then filled again. With three processes that map one
+  file in a loop, 2 of 45 kills hung. Forgetting ranges at `open` and at a second fill left 3 of 300; `umount -f`
+  ends each. A cloned descriptor would abort only requests that were already received.
 
 ## Audit against libfuse and the kernel
 

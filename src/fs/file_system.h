@@ -31,6 +31,8 @@ class FileSystem {
 
   // Makes GetMetadata() reflect every change that was synced before the call.
   virtual Task<Errno> Refresh() = 0;
+  // Asks the cluster whether this is a writer that has been fenced.
+  virtual Task<Status> CheckNotFenced() = 0;
   // Inode pointers are valid until the caller suspends.
   virtual const Metadata& GetMetadata() const = 0;
 
@@ -48,8 +50,6 @@ class FileSystem {
  private:
   virtual const Superblock& GetSuperblock() const = 0;
   virtual Task<Result<Buffer>> ReadVolume(ByteRange range) = 0;
-  // For a read of a hole or at the end of a file, which needs no ReadVolume.
-  virtual Task<Status> CheckNotFenced() = 0;
 
   // Returns the bytes of `file_range`, of which `extents` are the mapped parts.
   Task<Result<Buffer>> ReadExtents(ByteRange file_range, const std::vector<Extent>& extents);

@@ -5,6 +5,9 @@ namespace {
 
 // The usual refresh finds no new entry, or a few.
 constexpr uint64_t kFirstReadBytes = 1 * kKiB;
+// After this many refreshes without a new entry, the first read is of one header. So an idle
+// mount's reads are too small to make event loops spin.
+constexpr uint64_t kIdleRefreshCount = 8;
 constexpr uint64_t kReadGrowthFactor = 16;
 
 bool IsExpectedHeader(const EntryHeader& header, const JournalPosition& position) {
@@ -61,7 +64,8 @@ Task<Result<std::optional<EntryKind>>> JournalReader::ApplyEntries(JournalState&
                                                                    Duration timeout) {
   JournalPosition& position = state.position;
   // Each read starts at an entry, because the entry that ends the journal may change at any time.
-  for (uint64_t read_bytes = kFirstReadBytes;;) {
+  const bool is_idle = ++refresh_count_since_entry_ > kIdleRefreshCount;
+  for (uint64_t read_bytes = is_idle ? sizeof(EntryHeader) : kFirstReadBytes;;) {
     const ByteRange range = {position.GetVolumeOffset(),
                              std::min(read_bytes, position.GetRemainingBytes())};
     CLEAT_CO_ASSIGN_OR_RETURN(const std::string window, co_await ReadBytes(range, timeout));
@@ -80,6 +84,7 @@ Task<Result<std::optional<EntryKind>>> JournalReader::ApplyEntries(JournalState&
         is_loaded_ = false;  // The entry may be applied in part.
         co_return status.WithContext(fmt::format("journal entry {}", position.sequence));
       }
+      refresh_count_since_entry_ = 0;
       position.Advance(payload.size());
       bytes.remove_prefix(payload.size());
     }

@@ -38,6 +38,7 @@ class JournalReader {
   Volume& volume_;
   JournalState state_;
   bool is_loaded_ = false;
+  uint64_t refresh_count_since_entry_ = 0;
 };
 
 }  // namespace cleat::cleatfs

@@ -16,6 +16,7 @@ class Reader final : public FileSystem {
   explicit Reader(Volume& volume);
 
   Task<Errno> Refresh() override;
+  Task<Status> CheckNotFenced() override { return MakeCompletedTask(Status()); }
   const Metadata& GetMetadata() const override { return journal_.GetState().metadata; }
 
  private:
@@ -25,7 +26,6 @@ class Reader final : public FileSystem {
   Task<Result<Buffer>> ReadVolume(ByteRange range) override {
     return GetVolume().Read(range, kNoTimeout);
   }
-  Task<Status> CheckNotFenced() override { return MakeCompletedTask(Status()); }
 
   JournalReader journal_;
   StatusCode last_refresh_code_ = StatusCode::kOk;

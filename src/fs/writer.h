@@ -46,6 +46,7 @@ class Writer final : public FileSystem {
   Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space);
 
   Task<Errno> Refresh() override;
+  Task<Status> CheckNotFenced() override;
   const Metadata& GetMetadata() const override { return journal_.GetMetadata(); }
 
   // Names (writer_names.cc).
@@ -87,7 +88,6 @@ class Writer final : public FileSystem {
 
   const Superblock& GetSuperblock() const override { return journal_.GetSuperblock(); }
   Task<Result<Buffer>> ReadVolume(ByteRange range) override;
-  Task<Status> CheckNotFenced() override;
 
   const Inode& GetInode(InodeNumber number) const;
   InodeState GetInodeState(InodeNumber number) const;

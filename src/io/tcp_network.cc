@@ -7,6 +7,8 @@
 namespace cleat {
 namespace {
 
+// A payload of this size, as in an idle mount's journal reads, does not start a spin.
+constexpr size_t kMaxProbeBytes = 64;
 // The least time between the starts of two connection attempts of one channel.
 constexpr Duration kReconnectInterval = 20ms;
 constexpr Duration kRejectedReconnectInterval = 200ms;
@@ -65,7 +67,7 @@ class TcpNetwork::TcpChannel : public Channel,
         GetQueuedBytes() + GetFrameBytes(message) > network_.limits_.max_channel_queue_bytes) {
       return false;
     }
-    if (!message.payload.empty()) GetLoop().RecordDataTransfer();
+    if (message.payload.size() > kMaxProbeBytes) GetLoop().RecordDataTransfer();
     const Duration latency = network_.injected_latency_;
     queue_.Push(std::move(message), latency == 0ns ? Instant() : GetLoop().Now() + latency);
     if (connection_) connection_->ScheduleSend();
@@ -80,7 +82,7 @@ class TcpNetwork::TcpChannel : public Channel,
  private:
   void HandleMessage(Message message) final {
     if (network_.receiver_ == nullptr) return;
-    if (!message.payload.empty()) GetLoop().RecordDataTransfer();
+    if (message.payload.size() > kMaxProbeBytes) GetLoop().RecordDataTransfer();
     network_.receiver_->HandleMessage(shared_from_this(), std::move(message));
   }
 

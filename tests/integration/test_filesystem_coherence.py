@@ -22,6 +22,7 @@ pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse
 
 MIB = 1 << 20
 PAGE_BYTES = 4096
+STALENESS_TIMEOUT_S = 20  # Far above the bound, for a loaded machine.
 DURABLE_WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
 # The mount then cannot create its block device, as without root.
 WITHOUT_DEVICE = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "memfd_create")
@@ -150,6 +151,61 @@ def test_asynchronous_read_sees_appends(writer: Mount, reader: Mount, method: st
             os.ftruncate(output, 0)
             os.fsync(output)
             assert read_asynchronously(method, follower, 0) == b""
+
+
+def test_cached_size_follows_appends(writer: Mount, reader: Mount) -> None:
+    """Neither call need make a request at the cached size, and nothing else reads the size."""
+    write_durably(writer.path / "file", b"")
+    with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS) as output, \
+            open_descriptor(reader.path / "file", os.O_RDONLY) as follower:
+        os.write(output, b"a")
+        wait_until(lambda: read_through_pipe(send_page, follower) in (b"a", errno.EINVAL),
+                   "sendfile to see the append", STALENESS_TIMEOUT_S)
+        os.write(output, b"bc")
+        wait_until(lambda: read_asynchronously("aio", follower, 1) == b"bc",
+                   "AIO to see the append", STALENESS_TIMEOUT_S)
+
+
+def test_seek_to_end_is_current_during_size_notifications(writer: Mount, reader: Mount) -> None:
+    write_durably(writer.path / "file", b"")
+    with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS) as output, \
+            open_descriptor(reader.path / "file", os.O_RDONLY) as follower:
+        for size in range(1, 1000):
+            os.write(output, b"a")
+            assert os.lseek(follower, 0, os.SEEK_END) == size
+        for size in (PAGE_BYTES + 1, 1, 0):
+            os.ftruncate(output, size)
+            os.fsync(output)
+            assert os.lseek(follower, 0, os.SEEK_END) == size
+
+
+@pytest.mark.sanitizers
+def test_mapped_pages_expire_on_reader(writer: Mount, reader: Mount) -> None:
+    write_durably(writer.path / "file", b"o" * MIB)
+    with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS) as output, \
+            open_descriptor(reader.path / "file", os.O_RDONLY) as follower, \
+            mmap.mmap(follower, 0, access=mmap.ACCESS_COPY) as mapping:
+        mapping[-1:] = b"p"
+        assert mapping[:1] == b"o"
+        os.write(output, b"n" * MIB)
+        wait_until(lambda: read_through_pipe(send_page, follower) in (b"n" * PAGE_BYTES,
+                                                                      errno.EINVAL),
+                   "the pages to be dropped", STALENESS_TIMEOUT_S)
+        assert (mapping[:1], mapping[-1:]) == (b"n", b"p")
+
+
+def test_mapped_pages_expire_on_fenced_writer(shared_cluster: Cluster, volume: str,
+                                              writer: Mount) -> None:
+    write_durably(writer.path / "file", b"o" * MIB)
+    with open_descriptor(writer.path / "file") as descriptor, \
+            mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
+        assert mapping[:1] == b"o"
+        with mount_volume(shared_cluster.config, volume):
+            wait_until(
+                lambda: read_through_pipe(send_page, descriptor) in (errno.EIO, errno.EINVAL),
+                "the pages to be dropped", STALENESS_TIMEOUT_S)
+            assert get_errno(os.pread, descriptor, 1, 0) == errno.EIO
+    assert writer.terminate() == 1
 
 
 def test_direct_read_sees_truncation(writer: Mount, reader: Mount) -> None:

@@ -45,7 +45,7 @@ RequestHandler::RequestHandler(fuse_session* session, Runtime& runtime, FileSyst
       file_system_(file_system),
       writer_(writer),
       fill_gate_(runtime.clock),
-      size_notifier_(session, runtime.executor) {}
+      cache_refresher_(session, runtime, file_system, /*is_reader=*/writer == nullptr) {}
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
 void RequestHandler::StartRequest(const fuse_buf& request) {
@@ -112,7 +112,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   if (file) PrepareOpenFile(number, *file);
   const int result =
       file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
-  if (result != 0 && file) open_files_.erase(file->fh);
+  if (result != 0 && file) ReleaseHandle(number, file->fh);
   if (result == 0 && writer_ != nullptr) writer_->AddReference(number);
   return kReplied;
 }
@@ -129,8 +129,13 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
   if (GetMetadata().FindInode(number) == nullptr) cached_inodes_.erase(number);
 }
 
-Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number) {
+Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number,
+                                          bool is_for_open_file) {
   if (const Errno error = co_await RefreshInode(number)) co_return error;
+  if (is_for_open_file) {
+    if (const Errno error = co_await cache_refresher_.PrepareSizeReply(number)) co_return error;
+    if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
+  }
   const struct stat attributes = MakeStat(GetMetadata(), number);
   fuse_reply_attr(request, &attributes, GetCacheTimeoutSeconds());
   co_return kReplied;
@@ -231,7 +236,7 @@ Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber num
           co_await FinishChange(number, writer_->ChangeAttributes(number, changes))) {
     co_return error;
   }
-  co_return co_await GetAttributes(request, number);
+  co_return co_await GetAttributes(request, number, /*is_for_open_file=*/false);
 }
 
 }  // namespace cleat::cleatfs

@@ -6,7 +6,7 @@
 #include <unordered_set>
 
 #include "fs/fuse/cache_fill_gate.h"
-#include "fs/fuse/size_notifier.h"
+#include "fs/fuse/cache_refresher.h"
 #include "fs/writer.h"
 #include "io/runtime.h"
 
@@ -25,6 +25,8 @@ class RequestHandler {
   // `request` is as the kernel sent it.
   void StartRequest(const fuse_buf& request);
   Task<> WaitForActiveCountAtMost(size_t count);
+  // Must complete before the last StartRequest.
+  Task<> StopNotifications() { return cache_refresher_.StopNotifications(); }
 
   // Lets a change return before it is durable. Unless the kernel passes syncfs(2) on, that call
   // then succeeds without effect. The first such request proves that it does, and calls this.
@@ -46,18 +48,6 @@ class RequestHandler {
     uint32_t mode = 0;
   };
 
-  struct SizeVersion {
-    uint64_t size_bytes = 0;
-    uint64_t truncation_count = 0;
-
-    bool operator==(const SizeVersion&) const = default;
-  };
-
-  struct OpenFile {
-    int flags = 0;  // As of open(2).
-    SizeVersion notified_size;
-  };
-
   enum class Access : uint8_t { kRead, kWrite };
 
   // Runs the handler `Method`. Its parameters copy what libfuse lends only for the callback.
@@ -71,7 +61,7 @@ class RequestHandler {
 
   Task<Errno> LookUp(fuse_req_t request, EntryName entry);
   void Forget(InodeNumber number, uint64_t count);
-  Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number);
+  Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number, bool is_for_open_file);
   Task<Errno> ReadLink(fuse_req_t request, InodeNumber number);
   Task<Errno> OpenDirectory(fuse_req_t request, fuse_file_info file);
   Task<Errno> ReadDirectory(fuse_req_t request, InodeNumber number, FileHandle handle,
@@ -105,7 +95,7 @@ class RequestHandler {
   Task<Errno> Allocate(fuse_req_t request, InodeNumber number, int mode, ByteRange range);
   void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
   bool IsSizeCheckedByKernel(int open_flags) const;
-  Task<Errno> RaiseCachedSize(InodeNumber number, FileHandle handle);
+  void ReleaseHandle(InodeNumber number, FileHandle handle);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
   // As FileSystem::Refresh, and fails with ESTALE if the inode has been deleted.
@@ -121,12 +111,12 @@ class RequestHandler {
   FileSystem& file_system_;
   Writer* const writer_;
   bool is_write_behind_ = false;
-  std::unordered_set<InodeNumber> cached_inodes_;  // Those opened with the kernel's page cache.
-  std::unordered_map<FileHandle, OpenFile> open_files_;
+  std::unordered_set<InodeNumber> cached_inodes_;   // Those opened with the kernel's page cache.
+  std::unordered_map<FileHandle, int> open_flags_;  // As of open(2).
   std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
   FileHandle next_handle_ = 1;
   CacheFillGate fill_gate_;
-  SizeNotifier size_notifier_;
+  CacheRefresher cache_refresher_;
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

@@ -17,9 +17,15 @@ constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
 // page atomic. But the kernel then refuses shared mappings, which SQLite needs for its "-shm" file.
 void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   file.fh = next_handle_++;
-  open_files_[file.fh] = {.flags = file.flags};
+  open_flags_[file.fh] = file.flags;
+  cache_refresher_.RecordOpen(number);
   file.keep_cache = cached_inodes_.contains(number);
   file.direct_io = !file.keep_cache && !IsSizeCheckedByKernel(file.flags);
+}
+
+void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
+  open_flags_.erase(handle);
+  cache_refresher_.RecordRelease(number);
 }
 
 // O_DIRECT bypasses the page cache by itself. Without `direct_io`, the kernel then asks for the
@@ -31,12 +37,12 @@ bool RequestHandler::IsSizeCheckedByKernel(int open_flags) const {
 Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
   if (const Errno error = co_await RefreshInode(number)) co_return error;
   PrepareOpenFile(number, file);
-  if (fuse_reply_open(request, &file) != 0) open_files_.erase(file.fh);
+  if (fuse_reply_open(request, &file) != 0) ReleaseHandle(number, file.fh);
   co_return kReplied;
 }
 
 Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, FileHandle handle) {
-  open_files_.erase(handle);
+  ReleaseHandle(number, handle);
   if (writer_ != nullptr) writer_->SaveTimes(number);
   co_return kReplyWithSuccess;
 }
@@ -44,8 +50,10 @@ Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, 
 Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRange range,
                                  fuse_file_info file) {
   // Only a read for the page cache has no lock owner.
-  if (file.lock_owner == 0 && !cached_inodes_.contains(number)) {
-    const int open_flags = open_files_[file.fh].flags;
+  const bool is_fill = file.lock_owner == 0 && !cached_inodes_.contains(number);
+  if (is_fill) {
+    cache_refresher_.RecordFillRequest(number, range);
+    const int open_flags = open_flags_[file.fh];
     const CacheFill fill = {.thread_id = fuse_req_ctx(request)->pid,
                             .open_flags = open_flags,
                             .current_flags = file.flags,
@@ -55,32 +63,19 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
   const ReadResult result = co_await file_system_.Read(number, range);
   if (result.error != 0) co_return result.error;
   fuse_reply_buf(request, result.data.data(), result.data.size());
+  if (is_fill) cache_refresher_.RecordFill(number, range);
   co_return kReplied;
 }
 
 // io_uring polls a file before each read, and then ends the read at the cached size.
 Task<Errno> RequestHandler::Poll(fuse_req_t request, InodeNumber number, FileHandle handle) {
   if (writer_ != nullptr) co_return ENOSYS;  // The kernel stops asking.
-  if (!IsSizeCheckedByKernel(open_files_[handle].flags)) {
-    if (const Errno error = co_await RaiseCachedSize(number, handle)) co_return error;
+  if (!IsSizeCheckedByKernel(open_flags_[handle])) {
+    if (const Errno error = co_await file_system_.Refresh()) co_return error;
+    if (const Errno error = co_await cache_refresher_.RaiseSize(number)) co_return error;
   }
   fuse_reply_poll(request, POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
   co_return kReplied;
-}
-
-Task<Errno> RequestHandler::RaiseCachedSize(InodeNumber number, FileHandle handle) {
-  while (true) {
-    if (const Errno error = co_await RefreshInode(number)) co_return error;
-    const Attributes& attributes = GetMetadata().FindInode(number)->attributes;
-    const SizeVersion size = {attributes.size_bytes, attributes.truncation_count};
-    if (size.size_bytes == 0 || size == open_files_[handle].notified_size) co_return 0;
-    const ReadResult last_byte = co_await file_system_.Read(number, {size.size_bytes - 1, 1});
-    if (last_byte.error != 0) co_return last_byte.error;
-    if (last_byte.data.empty()) continue;  // The file was truncated meanwhile.
-    co_await size_notifier_.RaiseSize(number, size.size_bytes, *last_byte.data.data());
-    open_files_[handle].notified_size = size;
-    co_return 0;
-  }
 }
 
 Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_t offset,
@@ -139,8 +134,7 @@ Task<Errno> RequestHandler::CopyRange(fuse_req_t request, InodeNumber source, By
   const ReadResult result =
       co_await writer_->Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)});
   if (result.error != 0) co_return result.error;
-  co_return co_await Write(request, target, target_offset, result.data,
-                           open_files_[target_handle].flags);
+  co_return co_await Write(request, target, target_offset, result.data, open_flags_[target_handle]);
 }
 
 Task<Errno> RequestHandler::Allocate(fuse_req_t /*request*/, InodeNumber number, int mode,

@@ -131,9 +131,12 @@ Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_sys
   Task<> startup = ChooseWriteMode(thread, std::move(report_ready));
   const Status status = co_await stop.GetTask();
   startup = {};
+  Clock& clock = thread.GetRuntime().clock;
+  const Task<> notifications = handler.StopNotifications();
+  co_await WaitWithTimeout(clock, notifications, kUnmountTimeout);
   receiver = {};
   const Task<> idle = handler.WaitForActiveCountAtMost(0);
-  co_await WaitWithTimeout(thread.GetRuntime().clock, idle, kUnmountTimeout);
+  co_await WaitWithTimeout(clock, idle, kUnmountTimeout);
   co_return status;
 }
 
