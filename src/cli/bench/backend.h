@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -11,7 +12,12 @@
 
 namespace cleat::bench {
 
-// The storage under test. Not thread-safe.
+// Readings of this clock are comparable between the processes of one machine.
+using BenchClock = std::chrono::steady_clock;
+using TimePoint = BenchClock::time_point;
+
+// The storage under test. Not thread-safe, except that Submit may run concurrently with Submit and
+// Poll.
 class Backend {
  public:
   using Handle = size_t;

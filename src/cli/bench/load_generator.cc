@@ -96,16 +96,14 @@ void LoadGenerator::SubmitRequest(size_t source_index, TimePoint now) {
   const Backend::Handle handle =
       stream.read_only_handles ? volume.readers[source.next_reader_index++ % volume.readers.size()]
                                : volume.writer;
-  const TimePoint submitted_at = queue_->Submit({.volume = &volume,
-                                                 .handle = handle,
-                                                 .operation = stream.operation,
-                                                 .range = source.sampler.DrawRange(length),
-                                                 .source_index = source_index,
-                                                 .due_at = due_at});
-  if (source.arrivals && IsMeasured(due_at)) {
-    measurement_->generator_lateness.Record(
-        submitted_at - std::max({due_at, source.below_depth_since, queue_available_since_}));
-  }
+  queue_->Submit(
+      {.volume = &volume,
+       .handle = handle,
+       .operation = stream.operation,
+       .range = source.sampler.DrawRange(length),
+       .source_index = source_index,
+       .due_at = due_at,
+       .allowed_at = std::max({due_at, source.below_depth_since, queue_available_since_})});
   if (++source.outstanding_count < stream.depth) ScheduleSource(source_index, now);
 }
 
@@ -141,6 +139,9 @@ void LoadGenerator::HandleCompletion(const Request& request) {
   }
   source.grouped_due_times_and_lengths.clear();
   record(source.arrivals ? request.due_at : request.submitted_at, first_length);
+  if (source.arrivals && IsMeasured(request.due_at)) {
+    measurement_->generator_lateness.Record(request.submitted_at - request.allowed_at);
+  }
 
   if (source.outstanding_count-- == source.stream->depth) {
     source.below_depth_since = request.completed_at;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/product_limits.h"
+#include "cli/bench/data_pattern.h"
+
 namespace cleat::bench {
 namespace {
 
@@ -18,7 +21,10 @@ void CountFailure(const Request& request, const Status& status, uint64_t& count,
 }  // namespace
 
 VerifyingQueue::VerifyingQueue(Backend& backend, Measurement& measurement)
-    : backend_(&backend), measurement_(&measurement), slots_(kMaxOutstandingRequests) {
+    : backend_(&backend),
+      measurement_(&measurement),
+      slots_(kMaxOutstandingRequests),
+      write_buffer_(kMaxSmallPayloadBytes) {
   free_slots_.reserve(slots_.size());
   for (Slot& slot : slots_) free_slots_.push_back(&slot);
 }
@@ -27,7 +33,7 @@ bool VerifyingQueue::IsFull() const {
   return free_slots_.empty() || outstanding_bytes_ >= kMaxOutstandingBytes;
 }
 
-TimePoint VerifyingQueue::Submit(const Request& request) {
+void VerifyingQueue::Submit(const Request& request) {
   CLEAT_CHECK(!IsFull());
   Slot& slot = *free_slots_.back();
   free_slots_.pop_back();
@@ -37,9 +43,14 @@ TimePoint VerifyingQueue::Submit(const Request& request) {
 
   char* data = nullptr;
   if (request.operation == Operation::kWrite) {
-    if (write_buffer_.size() < range.length) write_buffer_.resize(range.length);
+    slot.version_or_token = request.volume->model.BeginWrite(range);
+    const uint64_t key = request.volume->model.GetKey(slot.version_or_token);
+    if (range.length > kMaxSmallPayloadBytes) {
+      return bulk_writes_.Enqueue({request.handle, range, key, &slot.request.submitted_at, &slot});
+    }
     data = write_buffer_.data();
-    slot.version_or_token = request.volume->model.BeginWrite(range.offset, {data, range.length});
+    FillPattern(key, range.offset, {data, range.length});
+    bulk_writes_.WaitForOverlappingWrites(request.handle, range);
   } else if (request.operation == Operation::kRead) {
     // Zeroed, so that a read that stores nothing cannot pass with an earlier read's data.
     slot.read_buffer = Buffer::Allocate(range.length);
@@ -50,7 +61,6 @@ TimePoint VerifyingQueue::Submit(const Request& request) {
   slot.request.submitted_at = BenchClock::now();
   const Status status = backend_->Submit(request.handle, request.operation, range, data, &slot);
   if (!status.ok()) FinishRequest(slot, status);
-  return slot.request.submitted_at;
 }
 
 void VerifyingQueue::FinishRequest(Slot& slot, const Status& status) {
@@ -77,6 +87,7 @@ std::span<const Request> VerifyingQueue::Poll(Duration timeout) {
   completions_.clear();
   completed_requests_.clear();
   backend_->Poll(timeout, completions_);
+  bulk_writes_.TakeFailures(completions_);
   const TimePoint now = BenchClock::now();
   for (const Backend::Completion& completion : completions_) {
     Slot& slot = *static_cast<Slot*>(completion.user_data);

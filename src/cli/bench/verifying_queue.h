@@ -1,21 +1,17 @@
 #pragma once
 
-#include <chrono>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/buffer.h"
 #include "cli/bench/backend.h"
+#include "cli/bench/bulk_write_thread.h"
 #include "cli/bench/layout.h"
 #include "cli/bench/measurement.h"
 #include "cli/bench/volume_model.h"
 
 namespace cleat::bench {
-
-// Readings of this clock are comparable between the processes of one machine.
-using BenchClock = std::chrono::steady_clock;
-using TimePoint = BenchClock::time_point;
 
 struct TestedVolume {
   std::string name;
@@ -34,6 +30,7 @@ struct Request {
   // Returned unchanged with the completion.
   size_t source_index = 0;
   TimePoint due_at;
+  TimePoint allowed_at;  // When it was due and within the limits on outstanding requests.
   // Set by the queue.
   TimePoint submitted_at;
   TimePoint completed_at;
@@ -49,8 +46,8 @@ class VerifyingQueue {
   bool IsFull() const;
   size_t outstanding_count() const { return slots_.size() - free_slots_.size(); }
 
-  // Requires !IsFull(). Returns the time of submission, which follows the generation of data.
-  TimePoint Submit(const Request& request);
+  // Requires !IsFull(). The time of submission follows the generation of data.
+  void Submit(const Request& request);
   // Returns successful requests. The result is valid until the next call.
   std::span<const Request> Poll(Duration timeout);
   // Waits until no request is outstanding.
@@ -73,6 +70,7 @@ class VerifyingQueue {
   std::vector<char> write_buffer_;
   std::vector<Backend::Completion> completions_;
   std::vector<Request> completed_requests_;
+  BulkWriteThread bulk_writes_{*backend_};
 };
 
 }  // namespace cleat::bench

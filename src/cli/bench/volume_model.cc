@@ -23,9 +23,8 @@ VolumeModel::Extents VolumeModel::GetIssuedExtents(ByteRange range) const {
   return extents;
 }
 
-VolumeModel::Version VolumeModel::BeginWrite(uint64_t offset, std::span<char> data) {
-  CLEAT_CHECK(!data.empty());
-  const ByteRange range{offset, data.size()};
+VolumeModel::Version VolumeModel::BeginWrite(ByteRange range) {
+  CLEAT_CHECK(!range.empty());
   const Version version = ++last_version_;
   RecentWrite& write = recent_writes_[version];
   write.replaced = GetIssuedExtents(range);
@@ -34,8 +33,7 @@ VolumeModel::Version VolumeModel::BeginWrite(uint64_t offset, std::span<char> da
   for (const Extent& extent : std::span(write.replaced).subspan(1)) {
     version_by_offset_.erase(extent.range.offset);
   }
-  version_by_offset_[offset] = version;
-  FillPattern(GetKey(version), offset, data);
+  version_by_offset_[range.offset] = version;
   return version;
 }
 

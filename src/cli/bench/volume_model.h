@@ -29,8 +29,9 @@ class VolumeModel {
 
   explicit VolumeModel(uint64_t seed) : seed_(seed) {}
 
-  // Fills `data` with the bytes to write at `offset`.
-  Version BeginWrite(uint64_t offset, std::span<char> data);
+  Version BeginWrite(ByteRange range);
+  // Returns the key of a write's data pattern.
+  uint64_t GetKey(Version version) const;
   // A write that is never acknowledged may be either visible or absent.
   void AcknowledgeWrite(Version version);
 
@@ -59,7 +60,6 @@ class VolumeModel {
     Version highest = 0;
   };
 
-  uint64_t GetKey(Version version) const;
   Extents GetIssuedExtents(ByteRange range) const;
   // Returns every version that a read may return, with the bytes for which it may.
   Extents GetCandidates(ReadToken token, ByteRange range) const;

@@ -140,6 +140,25 @@ TEST_F(BenchmarkTest, FailedRequestEndsTheRun) {
   EXPECT_EQ(measurement->read_back_bytes, 0);
 }
 
+TEST_F(BenchmarkTest, RefusedBulkWriteEndsTheRun) {
+  SelectPreset("t8");
+  options.workload.duration = 1h;
+  storage.refused_length = 512 * kKiB;
+  EXPECT_THAT(std::string(GetVerdict(*RunInChildProcesses()).message()), HasSubstr("refused"));
+}
+
+TEST_F(BenchmarkTest, SmallWriteDoesNotOvertakeABulkWriteThatItOverlaps) {
+  std::string text = "rate = 200\n";
+  for (const char* size : {"1MiB", "4KiB"}) {
+    text +=
+        fmt::format("[[stream]]\nname='{0}'\nsize='{0}'\nregion='log'\narrival='periodic'\n", size);
+  }
+  SelectWorkload(text);
+  const Result<Measurement> measurement = RunInChildProcesses();
+  EXPECT_EQ(measurement->mismatch_count, 0) << measurement->first_mismatch;
+  EXPECT_GT(measurement->read_back_bytes, 0);
+}
+
 TEST_F(BenchmarkTest, ReportsAKilledWorker) {
   SelectPreset("t1");
   storage.handle_request = [](const FakeStorage::Request&) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <mutex>
 #include <random>
 #include <string>
 #include <thread>
@@ -48,6 +49,8 @@ struct FakeStorage {
   size_t writer_open_count = 0;
   // Replaces Apply if set.
   std::function<Status(const Request&)> handle_request;
+  // Submit fails for requests of this length.
+  uint64_t refused_length = 0;
   // No request completes in this interval.
   TimePoint frozen_from;
   TimePoint frozen_until;
@@ -70,6 +73,8 @@ class FakeBackend final : public Backend {
                 void* user_data) override {
     const auto& [name, is_writer] = handles_[handle];
     CLEAT_CHECK(is_writer || operation == Operation::kRead);
+    if (range.length == storage_->refused_length) return {StatusCode::kUnavailable, "refused"};
+    const std::lock_guard lock(mutex_);
     submitted_.push_back({name, operation, range, is_writer, data,
                           operation == Operation::kWrite ? std::string(data, range.length) : "",
                           user_data});
@@ -79,7 +84,9 @@ class FakeBackend final : public Backend {
   void Poll(Duration timeout, std::vector<Completion>& completions) override {
     const TimePoint now = BenchClock::now();
     const bool is_frozen = now >= storage_->frozen_from && now < storage_->frozen_until;
+    std::unique_lock lock(mutex_);
     if (is_frozen || (submitted_.empty() && applied_.empty())) {
+      lock.unlock();
       std::this_thread::sleep_for(std::min<Duration>(timeout, 100us));
       return;
     }
@@ -104,6 +111,7 @@ class FakeBackend final : public Backend {
   }
 
   FakeStorage* storage_;
+  std::mutex mutex_;
   std::vector<std::pair<std::string, bool>> handles_;
   std::deque<FakeStorage::Request> submitted_;
   std::vector<Completion> applied_;

@@ -20,7 +20,8 @@ class VolumeModelTest : public ::testing::Test {
 
   Write BeginWrite(uint64_t offset, size_t length) {
     Write write{.data = std::string(length, '\0')};
-    write.version = model.BeginWrite(offset, write.data);
+    write.version = model.BeginWrite({offset, length});
+    FillPattern(model.GetKey(write.version), offset, write.data);
     return write;
   }
   std::string CompleteWrite(uint64_t offset, size_t length) {
