@@ -100,12 +100,16 @@ def list_closed_loop_metrics() -> list[Metric]:
 
 
 def list_head_of_line_metrics() -> list[Metric]:
+    """A 512 KiB write is held for 20 ms after it got its seq, and the small ones are due after
+    10 ms. So if it takes under 30 ms, it has the lower seq, and they commit out of order."""
     load = Load(SLOW_BULK, "t9", VolumeSet(1, 1, layout_preset="t9", working_set_fraction=1 / 8))
     return [
         Metric("T9", "40 × 4 KiB behind 512 KiB, p99, ms", load, select_field("small", "p99_ms")),
         Metric("T9", "slowest 4 KiB write of all trials, ms", load,
                select_field("small", "max_ms"), target="1"),
-        Metric("T9", "the 512 KiB write, p50, ms", load, select_field("bulk", "p50_ms"))]
+        Metric("T9", "the 512 KiB write, p50, ms", load, select_field("bulk", "p50_ms")),
+        Metric("T9", "the slowest 512 KiB write, ms", load, select_field("bulk", "max_ms"),
+               target="20 to 30")]
 
 
 def list_sweeps() -> list[Row]:

@@ -21,7 +21,7 @@ namespace cleat::bench {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRange, min_bytes, max_bytes, weight)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stream, name, operation, read_only_handles, pattern, region,
                                    sizes, alignment_bytes, arrival, share, depth, batch_size,
-                                   burst_factor, burst_duration, group_commit_bytes)
+                                   start_delay, burst_factor, burst_duration, group_commit_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, streams, rate, duration, warmup, reader_count,
                                    volume_skew, chunk_skew, block_skew)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GeneratorOptions, seed, spin_time, backlog_timeout)

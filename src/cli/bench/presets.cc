@@ -113,8 +113,8 @@ pattern = "tail"
 size = "32KiB"
 )";
 
-constexpr const char* kHeadOfLine = R"(# `rate` times a second, one 512 KiB write and then 40
-# writes of 4 KiB to other ranges of the same chunk.
+constexpr const char* kHeadOfLine = R"(# `rate` times a second, one 512 KiB write and, 10 ms later,
+# 40 writes of 4 KiB to other ranges of the same chunk. Use it with --bulk-write-latency 20ms.
 rate = 20
 working_set = "256MiB"
 max_chunks = 1
@@ -131,6 +131,7 @@ name = "small"
 arrival = "periodic"
 share = 40.0
 batch_size = 40
+start_delay = "10ms"
 pattern = "sequential"
 size = "4KiB"
 )";

@@ -83,8 +83,9 @@ Duration ArrivalProcess::DrawDueTime() {
     }
   }
   --remaining_in_batch_;
+  const double due_s = std::min(time_s_ + Seconds(stream_->start_delay).count(), kMaxDueSeconds);
   // Whole microseconds, so that periodic streams with equal periods have equal due times.
-  return std::chrono::round<std::chrono::microseconds>(Seconds(std::min(time_s_, kMaxDueSeconds)));
+  return std::chrono::round<std::chrono::microseconds>(Seconds(due_s));
 }
 
 RangeSampler::RangeSampler(const Workload& workload, const Stream& stream, const Layout& layout,

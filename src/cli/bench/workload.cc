@@ -105,8 +105,9 @@ void ReadArrival(const ConfigTable& table, Stream& stream) {
     table.Reject("burst_duration", fmt::format("{} is outside the range 1ms to 1h",
                                                FormatDuration(stream.burst_duration)));
   }
+  table.Read("start_delay", stream.start_delay);
   ReadBoundedSize(table, "group_commit", stream.group_commit_bytes);
-  for (const char* key : {"share", "batch_size", "burst_factor", "group_commit"}) {
+  for (const char* key : {"share", "batch_size", "start_delay", "burst_factor", "group_commit"}) {
     RestrictKey(table, key, is_open_loop, "an open-loop `arrival`");
   }
   RestrictKey(table, "burst_duration", table.Contains("burst_factor"), "`burst_factor`");

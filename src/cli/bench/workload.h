@@ -42,6 +42,7 @@ struct Stream {
   double share = 1;  // Of Workload::rate.
   uint32_t depth = kMaxOutstandingRequests;
   uint32_t batch_size = 1;
+  Duration start_delay{};  // Added to every due time.
   double burst_factor = 1;
   Duration burst_duration = 50ms;
   uint64_t group_commit_bytes = 0;  // 0 disables group commit.

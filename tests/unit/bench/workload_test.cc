@@ -93,6 +93,17 @@ TEST(ArrivalProcessTest, BurstsKeepTheMeanRate) {
   EXPECT_NEAR(ComputeMoment(CountArrivals({.burst_factor = 5}, 2), 1), 0.02, 0.002);
 }
 
+TEST(ArrivalProcessTest, HeadOfLinePresetDelaysTheSmallWrites) {
+  const Workload workload = LoadPreset("t9");
+  Random random(1);
+  ArrivalProcess bulk(workload.streams[0], workload.rate, random);
+  ArrivalProcess small(workload.streams[1], workload.rate * workload.streams[1].share, random);
+  for (int trial = 0; trial < 3; ++trial) {
+    const Duration bulk_due_time = bulk.DrawDueTime();
+    for (int index = 0; index < 40; ++index) EXPECT_EQ(small.DrawDueTime(), bulk_due_time + 10ms);
+  }
+}
+
 struct SamplerFixture {
   explicit SamplerFixture(const std::string& preset)
       : workload(LoadPreset(preset)), layout(*PlanLayout(workload, 1, 4 * kChunkBytes)) {}
