@@ -7,14 +7,15 @@ namespace cleat {
 Chunk::Chunk(ShardContext& context, ChunkId id, std::shared_ptr<StoredReplica> stored)
     : replica_(context, id, std::move(stored), [this] { StopLowerEpochs(); }) {}
 
-void Chunk::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message) {
+void Chunk::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
+                         BlockCrcs block_crcs) {
   if (CLEAT_MUTATION("append_without_seal_check") &&
       message.body.address.epoch < replica_.GetSealedEpoch()) {
     const Epoch epoch = message.body.address.epoch;
     SendNotification(*channel, kStatus,
                      {{message.body.address, epoch, epoch, message.body.record.seq}});
   } else if (Follower* follower = FindFollower(*channel, message.body.address.epoch)) {
-    follower->HandleAppend(channel, std::move(message));
+    follower->HandleAppend(channel, std::move(message), std::move(block_crcs));
   }
 }
 

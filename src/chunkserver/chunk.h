@@ -20,7 +20,8 @@ class Chunk {
   Primary* GetPrimary() const { return primary_.get(); }
   void SetPrimary(std::unique_ptr<Primary> primary) { primary_ = std::move(primary); }
 
-  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message);
+  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
+                    BlockCrcs block_crcs);
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
   void HandleProbe(const std::shared_ptr<Channel>& channel, const Packet<ProbeMessage>& message);
   void HandleConfirm(const std::shared_ptr<Channel>& channel, Packet<ConfirmMessage> message);

@@ -26,9 +26,11 @@ StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
           .is_low_on_space = context.store.IsLowOnSpace()};
 }
 
-void Follower::HandleAppend(const std::shared_ptr<Channel>& channel,
-                            Packet<AppendMessage> message) {
-  Record record{message.body.record, std::move(message.payload)};
+void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
+                            BlockCrcs block_crcs) {
+  Record record{.header = message.body.record,
+                .payload = std::move(message.payload),
+                .block_crcs = std::move(block_crcs)};
   if (!replica_.IsFollowing(epoch_) || record.header.epoch != epoch_ ||
       record.header.chunk != replica_.GetChunk()) {
     SendStatus(*channel, 0);

@@ -16,7 +16,8 @@ class Follower {
       : replica_(replica), epoch_(epoch), sync_(replica, epoch) {}
 
   // The caller has verified the payload's checksum.
-  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message);
+  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
+                    BlockCrcs block_crcs);
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
   void HandleProbe(const std::shared_ptr<Channel>& channel, const ProbeMessage& message);
 

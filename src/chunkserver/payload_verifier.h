@@ -12,12 +12,16 @@ namespace cleat {
 
 inline constexpr uint64_t kChecksumSliceBytes = 128 * kKiB;
 
-// As ComputeCrc32c. The event loop handles other requests between the slices.
-inline Task<uint32_t> ComputeCrc32cInSlices(Clock& clock, Buffer bytes) {
+// As ComputeCrc32c, or with `block_crcs` as ComputeBlockCrcs. The event loop handles other requests
+// between the slices.
+inline Task<uint32_t> ComputeCrc32cInSlices(Clock& clock, Buffer bytes,
+                                            BlockCrcs* block_crcs = nullptr) {
   uint32_t crc = 0;
   for (size_t offset = 0; offset < bytes.size(); offset += kChecksumSliceBytes) {
     if (offset > 0) co_await Sleep(clock, 1ns);
-    crc = ComputeCrc32c(bytes.view().substr(offset, kChecksumSliceBytes), crc);
+    const std::string_view slice = bytes.view().substr(offset, kChecksumSliceBytes);
+    crc = block_crcs != nullptr ? ComputeBlockCrcs(slice, *block_crcs, crc)
+                                : ComputeCrc32c(slice, crc);
   }
   co_return crc;
 }
@@ -27,8 +31,8 @@ class PayloadVerifier {
  public:
   explicit PayloadVerifier(Clock& clock) : clock_(clock) {}
 
-  // Calls `handler(const Status&)`: inline for a small payload, and in order for large ones. When
-  // too many wait, it verifies a large one inline too, which slows down the senders.
+  // Calls `handler(const Status&, BlockCrcs)`: inline for a small payload, and in order for large
+  // ones. When too many wait, it verifies a large one inline too, which slows down the senders.
   template <typename Handler>
   void Verify(const Buffer& payload, uint32_t expected_crc, Handler handler) {
     auto memory =
@@ -36,7 +40,9 @@ class PayloadVerifier {
     if (memory) {
       tasks_.Add(VerifyInSlices(payload, expected_crc, std::move(handler), std::move(memory)));
     } else {
-      handler(CheckPayloadCrc(ComputeCrc32c(payload.view()), expected_crc));
+      BlockCrcs block_crcs;
+      const uint32_t crc = ComputeBlockCrcs(payload.view(), block_crcs);
+      handler(CheckPayloadCrc(crc, expected_crc), std::move(block_crcs));
     }
   }
 
@@ -45,8 +51,9 @@ class PayloadVerifier {
   Task<> VerifyInSlices(Buffer payload, uint32_t expected_crc, Handler handler,
                         ByteBudget::Reservation /*memory*/) {
     const Semaphore::Permit lock = co_await lock_.Acquire();
-    handler(
-        CheckPayloadCrc(co_await ComputeCrc32cInSlices(clock_, std::move(payload)), expected_crc));
+    BlockCrcs block_crcs;
+    const uint32_t crc = co_await ComputeCrc32cInSlices(clock_, std::move(payload), &block_crcs);
+    handler(CheckPayloadCrc(crc, expected_crc), std::move(block_crcs));
   }
 
   Clock& clock_;

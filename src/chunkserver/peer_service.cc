@@ -153,10 +153,10 @@ Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response) {
   size_t offset = 0;
   while (const std::optional<RecordHeader> header = ConsumeStruct<RecordHeader>(headers)) {
     const size_t size = std::min(header->GetPayloadBytes(), response.payload.size() - offset);
-    records.push_back({*header, response.payload.Slice(offset, size)});
-    CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(records.back()));
-    CLEAT_RETURN_IF_ERROR(
-        CheckPayloadCrc(ComputeCrc32c(records.back().payload.view()), header->payload_crc));
+    Record& record = records.emplace_back(*header, response.payload.Slice(offset, size));
+    CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(record));
+    CLEAT_RETURN_IF_ERROR(CheckPayloadCrc(
+        ComputeBlockCrcs(record.payload.view(), record.block_crcs), header->payload_crc));
     offset += size;
   }
   if (records.empty()) return Status(StatusCode::kInvalidArgument, "the response has no record");

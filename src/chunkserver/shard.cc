@@ -85,12 +85,14 @@ class Shard final : public ShardControl {
       rpc.Serve(method, [this, type](Packet<WriteRequest> request, Responder responder) {
         const Buffer payload = request.payload;
         const uint32_t crc = request.body.payload_crc;
-        payloads_.Verify(payload, crc,
-                         [this, decoded = DecodeWrite(type, std::move(request)),
-                          responder = std::move(responder)](const Status& status) mutable {
-                           if (decoded.ok() && !status.ok()) decoded = status;
-                           Submit(std::move(decoded), std::move(responder));
-                         });
+        payloads_.Verify(
+            payload, crc,
+            [this, decoded = DecodeWrite(type, std::move(request)),
+             responder = std::move(responder)](const Status& status, BlockCrcs block_crcs) mutable {
+              if (decoded.ok() && !status.ok()) decoded = status;
+              if (decoded.ok()) decoded->record.block_crcs = std::move(block_crcs);
+              Submit(std::move(decoded), std::move(responder));
+            });
       });
     }
     rpc.Serve(kFence, [this](const Packet<FenceRequest>& request, Responder responder) {
@@ -192,10 +194,12 @@ class Shard final : public ShardControl {
     const Buffer payload = message.payload;
     const uint32_t crc = message.body.record.payload_crc;
     payloads_.Verify(payload, crc,
-                     [this, channel, message = std::move(message)](const Status& status) mutable {
+                     [this, channel, message = std::move(message)](const Status& status,
+                                                                   BlockCrcs block_crcs) mutable {
                        Chunk* chunk = FindReplica(message.body.address);
-                       if (status.ok() && chunk != nullptr)
-                         chunk->HandleAppend(channel, std::move(message));
+                       if (status.ok() && chunk != nullptr) {
+                         chunk->HandleAppend(channel, std::move(message), std::move(block_crcs));
+                       }
                      });
   }
 

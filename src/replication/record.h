@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/byte_range.h"
+#include "base/crc32c.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/units.h"
@@ -33,6 +34,9 @@ struct Record {
   RecordHeader header;
   Buffer payload;
   Instant received_at;  // At the primary, for metrics. Neither stored nor sent.
+  // Of `payload`, from the pass that verified `header.payload_crc`. Not sent. If it is
+  // empty, the store computes it.
+  BlockCrcs block_crcs;
 };
 
 // Checks the type, the range and the payload's length.

@@ -45,8 +45,8 @@ uint64_t MixBits(uint64_t value) {
   return value ^ value >> 31;
 }
 
-Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, OverlayRun run,
-                          Semaphore::Permit permit) {
+Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, OverlayRun run,
+                             Semaphore::Permit permit) {
   const Semaphore::Permit held_until_completion = std::move(permit);
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, co_await view.Read(run.range));
   const UpdateMode mode = run.is_covered ? UpdateMode::kReplayable : UpdateMode::kAtomic;
@@ -55,6 +55,13 @@ Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, OverlayRun
     co_return co_await update.DiscardBlocks(run.range, run.seq, UpdateMode::kAtomic);
   }
   co_return co_await update.WriteBlocks(run.range.offset, std::move(blocks), run.seq, mode);
+}
+
+Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, const OverlayRun& run,
+                          Semaphore::Permit permit) {
+  std::optional<ChecksummedBlocks> blocks = view.FindChecksummedBlocks(run.range);
+  if (!blocks) return ReadAndApplyRun(view, update, run, std::move(permit));
+  return update.OverwriteBlocks(run.range.offset, *std::move(blocks), run.seq, std::move(permit));
 }
 
 Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& digest) {

@@ -125,7 +125,7 @@ std::optional<OverlayRun> ChunkView::FindOverlayRun(uint64_t offset) const {
   if (const ByteRange hole = GetDiscardedBlocks(*extent); hole.Overlaps({begin, kBlockBytes})) {
     return OverlayRun{{ByteRange::FromBounds(begin, hole.end()), extent->GetSeq()}};
   }
-  const uint64_t limit = begin + kMaxRunBytes;
+  const uint64_t limit = std::min(begin + kMaxRunBytes, AlignUp(begin + 1, kTablePageSpanBytes));
   uint64_t covered_end = begin;
   for (; extent != nullptr && extent->range.offset <= covered_end && covered_end < limit;
        extent = overlay_.FindNext(covered_end)) {
@@ -143,6 +143,26 @@ std::optional<OverlayRun> ChunkView::FindOverlayRun(uint64_t offset) const {
     run.has_discard |= extent->IsDiscard();
   }
   return run;
+}
+
+std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange range) const {
+  ChecksummedBlocks blocks;
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    const Extent* extent = overlay_.FindNext(offset);
+    if (extent == nullptr || extent->range.offset > offset) return std::nullopt;
+    const LoggedRecord& record = *extent->record;
+    const Buffer& payload = record.entry->GetCachedPayload();
+    const uint64_t payload_offset = offset - record.header.range.offset;
+    const uint64_t length = std::min(extent->range.end(), range.end()) - offset;
+    if (payload.empty() || payload_offset % kBlockBytes != 0 || length % kBlockBytes != 0) {
+      return std::nullopt;
+    }
+    blocks.buffers.push_back(payload.Slice(payload_offset, length));
+    std::copy_n(record.entry->GetBlockCrcs().begin() + payload_offset / kBlockBytes,
+                length / kBlockBytes, std::back_inserter(blocks.crcs));
+    offset += length;
+  }
+  return blocks;
 }
 
 Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(ByteRange range, std::optional<Seq> changed_after,

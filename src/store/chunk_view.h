@@ -33,8 +33,11 @@ class ChunkView {
   Task<Result<VerifiedBytes>> Read(ByteRange range) const;
   // Adds `read`, one of a long series, to `window`, and waits until the next may start.
   Task<> AddRead(TaskWindow& window, Task<Status> read) const;
-  // Returns the first run at or after the block-aligned `offset`.
+  // Returns the first run at or after the block-aligned `offset`. One with data is within the span
+  // of one table page.
   std::optional<OverlayRun> FindOverlayRun(uint64_t offset) const;
+  // Returns nothing unless each block of `range` is a block of a cached payload.
+  std::optional<ChecksummedBlocks> FindChecksummedBlocks(ByteRange range) const;
 
   struct Scan {
     ByteRange range;  // What was examined.

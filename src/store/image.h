@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/crc32c.h"
 #include "base/synchronization.h"
 #include "io/clock.h"
 #include "store/block_table.h"
@@ -27,6 +28,12 @@ struct ImageSummary {
 struct VerifiedBytes {
   Buffer bytes;
   std::vector<ByteRange> corrupt_ranges;  // In the chunk. `bytes` has no meaning there.
+};
+
+// Whole blocks, and the checksums that they had when they were received.
+struct ChecksummedBlocks {
+  std::vector<Buffer> buffers;
+  BlockCrcs crcs;
 };
 
 // Consecutive blocks that are all holes, or all not.

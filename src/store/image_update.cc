@@ -160,6 +160,22 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
   co_return Status();
 }
 
+Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq,
+                                          Semaphore::Permit /*permit*/) {
+  CLEAT_COVER("store_reused_block_checksums");
+  CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
+                            co_await GetTable(offset / kTablePageSpanBytes));
+  for (Buffer& buffer : blocks.buffers) buffer = AlignBuffer(std::move(buffer));
+  image_.context_.written_bytes += blocks.crcs.size() * kBlockBytes;
+  CLEAT_CO_RETURN_IF_ERROR(co_await file_->Write(GetFileOffset(offset, BlockState::kPrimarySlot),
+                                                 std::move(blocks.buffers), Durability::kUnsynced));
+  for (const uint32_t crc : blocks.crcs) {
+    SetBlock(*table, offset, BlockState::kPrimarySlot, crc, seq, /*is_freed=*/false);
+    offset += kBlockBytes;
+  }
+  co_return Status();
+}
+
 Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, UpdateMode mode) {
   const bool frees_now = mode == UpdateMode::kReplayable;
   uint64_t page_count = 0;

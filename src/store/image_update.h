@@ -38,6 +38,10 @@ class ImageUpdate {
   Task<Status> Begin();
   // Blocks that overlap `blocks.corrupt_ranges` become damaged.
   Task<Status> WriteBlocks(uint64_t offset, VerifiedBytes blocks, Seq seq, UpdateMode mode);
+  // As WriteBlocks with kReplayable, within the span of one table page. It reads no payload byte,
+  // so one that was damaged in memory fails its checksum later. Holds `permit` until completion.
+  Task<Status> OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq,
+                               Semaphore::Permit permit);
   // With kReplayable it frees the space at once, and needs none.
   Task<Status> DiscardBlocks(ByteRange range, Seq seq, UpdateMode mode);
   // Makes the changes durable and updates the image's summary.

@@ -160,7 +160,7 @@ Task<Status> LocalReplica::Append(Record record) {
   if (logged) return logged->waiters.emplace_back().GetTask();
 
   auto entry = std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{GetImageId(), header}),
-                                          std::move(record.payload));
+                                          std::move(record.payload), std::move(record.block_crcs));
   logged = std::make_shared<LoggedRecord>(LoggedRecord{header, entry});
   records_.Add(logged);
   context_.log.AppendRecord(

@@ -20,6 +20,23 @@ constexpr Duration kLatencySampleLifetime = 2s;
 
 }  // namespace
 
+LogEntry::LogEntry(std::string descriptor, Buffer payload, BlockCrcs block_crcs)
+    : descriptor_(std::move(descriptor)),
+      payload_(std::move(payload)),
+      block_crcs_(std::move(block_crcs)),
+      payload_bytes_(static_cast<uint32_t>(payload_.size())) {
+  if (block_crcs_.empty()) ComputeBlockCrcs(payload_.view(), block_crcs_);
+  CLEAT_CHECK(block_crcs_.size() * kBlockBytes == AlignUp(payload_bytes_, kBlockBytes));
+}
+
+bool LogEntry::IsCacheIntact(ByteRange range) const {
+  for (size_t index = range.offset / kBlockBytes; index * kBlockBytes < range.end(); ++index) {
+    const std::string_view block = payload_.view().substr(index * kBlockBytes, kBlockBytes);
+    if (ComputeCrc32c(block) != block_crcs_[index]) return false;
+  }
+  return true;
+}
+
 Log::Log(Runtime& runtime, LogFile file, uint64_t cache_bytes, std::vector<RecoveredBatch> batches,
          std::vector<std::shared_ptr<LogEntry>>& recovered, Callback<> on_failure)
     : runtime_(runtime),
@@ -238,6 +255,7 @@ void Log::DropPayload(LogEntry& entry) {
   cached_entries_.erase(entry.cache_position_);
   cached_bytes_ -= entry.payload_bytes_;
   entry.payload_ = {};
+  entry.block_crcs_.clear();
 }
 
 void Log::Release(LogEntry& entry) {
@@ -253,7 +271,8 @@ void Log::Release(LogEntry& entry) {
 }
 
 Task<Result<Buffer>> Log::ReadPayload(const LogEntry& entry, ByteRange range) {
-  if (entry.is_damaged_) {
+  // The log's copy is no substitute for a damaged cached one: it may have been encoded from that.
+  if (entry.is_damaged_ || (!entry.payload_.empty() && !entry.IsCacheIntact(range))) {
     return MakeCompletedTask<Result<Buffer>>(
         Status(StatusCode::kCorruptData, "the payload of a log record is damaged"));
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/callback.h"
+#include "base/crc32c.h"
 #include "base/task_group.h"
 #include "io/runtime.h"
 #include "store/log_file.h"
@@ -21,11 +22,9 @@ namespace cleat {
 // Something that the log keeps until it is released.
 class LogEntry {
  public:
-  // `descriptor` stays in memory and is returned by recovery. `payload` is only cached.
-  LogEntry(std::string descriptor, Buffer payload)
-      : descriptor_(std::move(descriptor)),
-        payload_(std::move(payload)),
-        payload_bytes_(static_cast<uint32_t>(payload_.size())) {}
+  // `descriptor` stays in memory and is returned by recovery. `payload` is only cached. Its
+  // `block_crcs` are computed if they are empty.
+  LogEntry(std::string descriptor, Buffer payload, BlockCrcs block_crcs = {});
 
   std::string_view GetDescriptor() const { return descriptor_; }
   uint64_t GetPayloadBytes() const { return payload_bytes_; }
@@ -33,14 +32,21 @@ class LogEntry {
   uint64_t GetEncodedBytes() const {
     return sizeof(EntryHeader) + descriptor_.size() + payload_bytes_;
   }
+  // Both are empty if the payload is not cached. The bytes have not been verified.
+  const Buffer& GetCachedPayload() const { return payload_; }
+  const BlockCrcs& GetBlockCrcs() const { return block_crcs_; }
   bool IsDamaged() const { return is_damaged_; }
 
  private:
   friend class Log;
   struct Batch;
 
+  // Verifies the blocks of the cached payload that overlap `range`.
+  bool IsCacheIntact(ByteRange range) const;
+
   std::string descriptor_;
   Buffer payload_;
+  BlockCrcs block_crcs_;
   uint32_t payload_bytes_;
   uint32_t payload_offset_ = 0;  // In the data of `batch_`.
   Batch* batch_ = nullptr;       // Set while the entry is durable and not released.

@@ -12,6 +12,19 @@ TEST(Crc32cTest, MatchesStandardCheckValue) {
   EXPECT_EQ(ComputeCrc32c("6789", ComputeCrc32c("12345")), 0xe3069283U);
 }
 
+TEST(Crc32cTest, BlockChecksumsCombineToTheChecksumOfAllBytes) {
+  std::string blocks;
+  for (int number = 0; blocks.size() < 3 * kBlockBytes; ++number) blocks += std::to_string(number);
+  blocks.resize(3 * kBlockBytes - 1);
+  BlockCrcs crcs;
+  EXPECT_EQ(ComputeBlockCrcs(blocks, crcs, ComputeCrc32c("prefix")),
+            ComputeCrc32c("prefix" + blocks));
+  ASSERT_EQ(crcs.size(), 3U);
+  for (size_t index = 0; index < crcs.size(); ++index) {
+    EXPECT_EQ(crcs[index], ComputeCrc32c(blocks.substr(index * kBlockBytes, kBlockBytes)));
+  }
+}
+
 TEST(BufferTest, SliceOutlivesItsParent) {
   const Buffer slice = Buffer::CopyFrom("abcdef").Slice(2, 3);
   EXPECT_EQ(slice.view(), "cde");

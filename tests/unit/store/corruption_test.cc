@@ -12,7 +12,8 @@ constexpr std::string_view kCorrupt = "corrupt data";
 
 class CorruptionTest : public StoreFixture {
  protected:
-  CorruptionTest() : StoreFixture({.log_bytes = kMiB, .cache_bytes = 0}) {}
+  explicit CorruptionTest(uint64_t cache_bytes = 0)
+      : StoreFixture({.log_bytes = kMiB, .cache_bytes = cache_bytes}) {}
 
   SimulatedDrive& GetDrive() { return store_.GetDrive(); }
   FileContents& GetLog() { return *GetDrive().FindFile(log_name_); }
@@ -286,6 +287,38 @@ TEST_F(CorruptionTest, DamagedTransferIsRefused) {
     EXPECT_FALSE(Await(replica_->WriteImage(blocks)).ok()) << offset;
   }
   EXPECT_OK(Await(replica_->WriteImage(intact)));
+}
+
+class MemoryCorruptionTest : public CorruptionTest {
+ protected:
+  MemoryCorruptionTest() : CorruptionTest(/*cache_bytes=*/kMiB) {}
+};
+
+TEST_F(MemoryCorruptionTest, CheckpointGivesNoNewChecksumToPayloadDamagedInMemory) {
+  // The checkpoint writes both records together, across the end of a table page's span.
+  const uint64_t offset = kTablePageSpanBytes - kBlockBytes;
+  const Record record = MakeWrite(++last_seq_, offset, contents_);
+  EXPECT_OK(Await(replica_->Append(record)));
+  record.payload.data()[2 * kBlockBytes] ^= 1;
+  Write(offset + contents_.size(), contents_);
+  RunCheckpoint();
+  EXPECT_EQ(FindCorruptRanges(), (std::vector<ByteRange>{{offset + 2 * kBlockBytes, kBlockBytes}}));
+  EXPECT_TRUE(Read({offset + contents_.size(), contents_.size()}) == contents_);
+}
+
+TEST_F(MemoryCorruptionTest, UnalignedPayloadDamagedInMemoryIsNeitherReadNorMerged) {
+  const Record record = MakeWrite(++last_seq_, 100, contents_ + "end");
+  EXPECT_OK(Await(replica_->Append(record)));
+  replica_->Publish(last_seq_);
+  record.payload.data()[contents_.size()] ^= 1;
+  const ByteRange damaged_byte{100 + contents_.size(), 1};
+  EXPECT_EQ(Read({100, 1}), contents_.substr(0, 1));
+  EXPECT_EQ(Read(damaged_byte), kCorrupt);
+  EXPECT_TRUE(replica_->GetState().is_damaged);
+  replica_->SetStableSeq(last_seq_);
+  RunCheckpoint();
+  Restart();
+  EXPECT_EQ(Read(damaged_byte), kCorrupt);
 }
 
 }  // namespace

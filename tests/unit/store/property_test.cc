@@ -140,9 +140,10 @@ TEST(StorePropertyTest, MatchesReferenceModelAcrossCrashes) {
   for (const char* path :
        {"store_dropped_torn_batch", "store_filled_log_hole", "store_copied_entries_forward",
         "store_ignored_block_of_earlier_generation", "store_read_payload_from_log",
-        "store_recovered_interrupted_checkpoint", "store_resumed_interrupted_image_update",
-        "store_retried_checkpoint", "store_overrode_retention", "store_append_waited_for_log_space",
-        "store_log_full", "store_failed"}) {
+        "store_reused_block_checksums", "store_recovered_interrupted_checkpoint",
+        "store_resumed_interrupted_image_update", "store_retried_checkpoint",
+        "store_overrode_retention", "store_append_waited_for_log_space", "store_log_full",
+        "store_failed"}) {
     EXPECT_GT(GetTestHooks().coverage_counts[path], 0) << path << " was not reached";
   }
 #endif
