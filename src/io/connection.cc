@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the time that one connection's small frames take from the others in one iteration.
 constexpr int kMaxReceiveSlices = 4;
+constexpr int kMaxYieldCount = 8;
 constexpr std::chrono::seconds kMaxExpirationDelay = std::chrono::days(36500);
 
 // A certificate is valid during the whole second of its notAfter time.
@@ -44,6 +45,7 @@ void Connection::Close() {
   socket_.fd = {};
   due_timer_.Cancel();
   expiration_timer_.Cancel();
+  SetBacklogged(false);
   ReleaseBudget();
 }
 
@@ -138,13 +140,30 @@ void Connection::ScheduleReceive() {
                     : resources_.loop.Defer(EventLoop::Stage::kNextIteration, std::move(receive));
 }
 
+// A saturated shard that took new requests ahead of its peers' appends would fall behind as a
+// backup without limit, since the other two replicas commit without it (journal/roofline.md).
+bool Connection::YieldToBackloggedPeers() {
+  const bool is_client = socket_.peer.role == Role::kWriter || socket_.peer.role == Role::kReader;
+  const bool yields =
+      is_client && resources_.backlogged_peer_count > 0 && yield_count_ < kMaxYieldCount;
+  yield_count_ = yields ? yield_count_ + 1 : 0;
+  return yields;
+}
+
+void Connection::SetBacklogged(bool is_backlogged) {
+  if (std::exchange(backlogged_, is_backlogged)) --resources_.backlogged_peer_count;
+  if (is_backlogged) ++resources_.backlogged_peer_count;
+}
+
 void Connection::ReceiveFrames() {
-  for (int slice_count = 0; slice_count < kMaxReceiveSlices && CanReceive(); ++slice_count) {
+  const int max_slice_count = YieldToBackloggedPeers() ? 0 : kMaxReceiveSlices;
+  for (int slice_count = 0; slice_count < max_slice_count && CanReceive(); ++slice_count) {
     const bool was_bulk = IsReceivingBulk();
     if (const Status status = ReceiveSlice(); !status.ok()) return Fail(status);
     if (was_bulk || IsReceivingBulk()) break;
   }
   if (hung_up_ && !CanReceive()) return Fail(MakeEndOfStreamError());
+  SetBacklogged(socket_.peer.role == Role::kChunkserver && CanReceive() && !IsReceivingBulk());
   ScheduleReceive();
 }
 

@@ -22,6 +22,8 @@ struct ConnectionResources {
   std::vector<char> send_buffer = std::vector<char>(kSliceBytes);
   std::string decryption_scratch;
   std::string encryption_scratch;
+  // Connections from chunkservers that have more small frames than one iteration receives.
+  size_t backlogged_peer_count = 0;
 };
 
 // Moves frames between an established socket and its owner. Loop thread only.
@@ -65,6 +67,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   bool CanReceive() const;
   bool IsReceivingBulk() const { return parser_.GetFrameBytes() > kMaxSmallFrameBytes; }
   void ScheduleReceive();
+  bool YieldToBackloggedPeers();
+  void SetBacklogged(bool is_backlogged);
   void ReceiveFrames();
   Status ReceiveSlice();
   Status ParseFrames(std::string_view bytes);
@@ -88,6 +92,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   bool readable_ = false;
   bool hung_up_ = false;  // The stream ends after the buffered bytes, with no further event.
   bool receive_scheduled_ = false;
+  bool backlogged_ = false;  // Counted in `backlogged_peer_count`.
+  int yield_count_ = 0;      // Consecutive iterations without receiving.
   BudgetState budget_state_ = BudgetState::kNone;
   uint64_t received_bytes_ = 0;
   std::string unparsed_bytes_;  // Plaintext of a frame that waits for the receive budget.
