@@ -10,6 +10,8 @@ namespace {
 // Bounds the time that one connection's small frames take from the others in one iteration.
 constexpr int kMaxReceiveSlices = 4;
 constexpr int kMaxYieldCount = 8;
+// A larger payload is encrypted from its own memory, into TLS records of its own.
+constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
 constexpr std::chrono::seconds kMaxExpirationDelay = std::chrono::days(36500);
 
 // A certificate is valid during the whole second of its notAfter time.
@@ -103,10 +105,22 @@ void Connection::SendSlice(Instant now) {
     return;
   }
   std::vector<char>& buffer = resources_.send_buffer;
-  const std::string_view frames(buffer.data(), queue_.Pop(buffer, now));
-  if (frames.empty()) return;
-  unsent_bytes_ =
-      SendBytes(socket_.tls ? socket_.tls->Encrypt(frames, resources_.encryption_scratch) : frames);
+  unsent_bytes_ = SendBytes(socket_.tls ? EncryptSlice(now)
+                                        : std::string_view(buffer.data(), queue_.Pop(buffer, now)));
+}
+
+std::string_view Connection::EncryptSlice(Instant now) {
+  std::string_view records;
+  for (std::span<char> buffer = resources_.send_buffer; !buffer.empty();) {
+    const Buffer payload = queue_.PopPayload(buffer.size());
+    std::string_view plaintext = payload.view();
+    if (payload.empty())
+      plaintext = {buffer.data(), queue_.Pop(buffer, now, kMaxCopiedPayloadBytes)};
+    if (plaintext.empty()) break;
+    records = socket_.tls->Encrypt(plaintext, resources_.encryption_scratch, records.size());
+    buffer = buffer.first(buffer.size() - plaintext.size());
+  }
+  return records;
 }
 
 std::string_view Connection::SendBytes(std::string_view bytes) {

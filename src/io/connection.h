@@ -61,6 +61,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   bool IsSendingBulk() const { return !queue_.IsEmpty() && queue_.IsNextFrameBulk(); }
   void SendFrames();
   void SendSlice(Instant now);
+  std::string_view EncryptSlice(Instant now);
   // Returns the bytes that the socket did not accept.
   std::string_view SendBytes(std::string_view bytes);
 

@@ -70,29 +70,47 @@ void FrameQueue::Push(Message message, Instant due_time) {
   entries_.push_back({std::move(message), due_time});
 }
 
-size_t FrameQueue::Pop(std::span<char> output, Instant now) {
+size_t FrameQueue::Pop(std::span<char> output, Instant now, size_t max_copied_payload_bytes) {
   size_t size = 0;
   while (size < output.size() && !IsEmpty() && GetNextDueTime() <= now) {
-    const Message& message = entries_.front().message;
-    const FramePrefix prefix = {static_cast<uint32_t>(message.header.size()),
-                                static_cast<uint32_t>(message.payload.size())};
+    const auto& [header, payload] = entries_.front().message;
+    const FramePrefix prefix = {static_cast<uint32_t>(header.size()),
+                                static_cast<uint32_t>(payload.size())};
+    const size_t remaining_bytes = GetFrameBytes(entries_.front().message) - front_offset_;
+    const bool copies_payload =
+        std::min(remaining_bytes, payload.size()) <= max_copied_payload_bytes;
+    const size_t start_size = size;
     size_t skipped_bytes = front_offset_;
     for (const std::string_view section :
-         {ViewBytes(prefix), message.header.view(), message.payload.view()}) {
+         {ViewBytes(prefix), header.view(), copies_payload ? payload.view() : ""}) {
       const size_t offset = std::min(skipped_bytes, section.size());
-      const size_t copied_bytes = section.copy(output.data() + size, output.size() - size, offset);
+      size += section.copy(output.data() + size, output.size() - size, offset);
       skipped_bytes -= offset;
-      front_offset_ += copied_bytes;
-      size += copied_bytes;
     }
-    if (front_offset_ == GetFrameBytes(message)) {
-      entries_.pop_front();
-      front_offset_ = 0;
-    }
+    Advance(size - start_size);
+    if (!copies_payload) break;
   }
-  queued_bytes_ -= size;
-  total_bytes_ -= size;
   return size;
+}
+
+Buffer FrameQueue::PopPayload(size_t max_bytes) {
+  if (IsEmpty()) return {};
+  const Message& message = entries_.front().message;
+  const size_t remaining_bytes = GetFrameBytes(message) - front_offset_;
+  if (remaining_bytes > message.payload.size()) return {};
+  Buffer part = message.payload.Slice(message.payload.size() - remaining_bytes,
+                                      std::min(remaining_bytes, max_bytes));
+  Advance(part.size());
+  return part;
+}
+
+void FrameQueue::Advance(size_t byte_count) {
+  queued_bytes_ -= byte_count;
+  total_bytes_ -= byte_count;
+  front_offset_ += byte_count;
+  if (front_offset_ < GetFrameBytes(entries_.front().message)) return;
+  entries_.pop_front();
+  front_offset_ = 0;
 }
 
 void FrameQueue::Clear() {

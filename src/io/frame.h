@@ -68,7 +68,11 @@ class FrameQueue {
   // The message's size must be valid. Due times must not decrease.
   void Push(Message message, Instant due_time);
   // Moves the next bytes of the stream that are due at `now` to `output`. Returns their count.
-  size_t Pop(std::span<char> output, Instant now);
+  // Stops at a payload of which more than `max_copied_payload_bytes` are left.
+  size_t Pop(std::span<char> output, Instant now, size_t max_copied_payload_bytes = SIZE_MAX);
+  // If the next bytes of the stream belong to a payload, removes and returns up to `max_bytes` of
+  // it.
+  Buffer PopPayload(size_t max_bytes);
   void Clear();
 
   bool IsEmpty() const { return entries_.empty(); }
@@ -85,6 +89,9 @@ class FrameQueue {
     Message message;
     Instant due_time;
   };
+
+  // `byte_count` is at most the rest of the first frame.
+  void Advance(size_t byte_count);
 
   std::deque<Entry> entries_;
   size_t front_offset_ = 0;  // Bytes of the first frame that were already popped.

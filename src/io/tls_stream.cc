@@ -25,11 +25,13 @@ size_t TlsStream::GetRecordBytes(std::string_view bytes) {
          (static_cast<uint8_t>(bytes[3]) << 8 | static_cast<uint8_t>(bytes[4]));
 }
 
-std::string_view TlsStream::Encrypt(std::string_view plaintext, std::string& scratch) {
+std::string_view TlsStream::Encrypt(std::string_view plaintext, std::string& scratch,
+                                    size_t kept_bytes) {
   const size_t max_record_count = plaintext.size() / kMaxContentBytes + 1;
-  GrowScratch(scratch, plaintext.size() + max_record_count * (2 * RecordCipher::kOverheadBytes +
-                                                              kKeyUpdate.size()));
-  size_t size = 0;
+  GrowScratch(scratch,
+              kept_bytes + plaintext.size() +
+                  max_record_count * (2 * RecordCipher::kOverheadBytes + kKeyUpdate.size()));
+  size_t size = kept_bytes;
   for (size_t offset = 0; offset < plaintext.size(); offset += kMaxContentBytes) {
     if (std::exchange(key_update_requested_, false) ||
         send_cipher_.GetSequenceNumber() >= max_records_per_key_) {

@@ -22,8 +22,9 @@ class TlsStream {
         receive_cipher_(receive_secret),
         max_records_per_key_(max_records_per_key) {}
 
-  // Returns the records for `plaintext`, as a view of `scratch`, which grows as needed.
-  std::string_view Encrypt(std::string_view plaintext, std::string& scratch);
+  // Returns the records for `plaintext`, as a view of `scratch`, which grows as needed. They
+  // follow the first `kept_bytes` of `scratch`, which the view includes.
+  std::string_view Encrypt(std::string_view plaintext, std::string& scratch, size_t kept_bytes = 0);
   // Returns the record that ends this direction of the session.
   std::string EncryptCloseNotify();
   // Returns the authenticated plaintext of the records that `ciphertext` completes, as a view of
