@@ -12,19 +12,10 @@ void* AllocateFromFreeList(size_t size);
 // `size` is the one passed to AllocateFromFreeList.
 void ReturnToFreeList(void* block, size_t size);
 
-template <typename T>
-struct FreeListAllocator {
-  using value_type = T;
-
-  FreeListAllocator() = default;
-  template <typename Other>
-  explicit FreeListAllocator(const FreeListAllocator<Other>&) {}
-
-  // NOLINTBEGIN(readability-identifier-naming): the standard's allocator requirements.
-  T* allocate(size_t count) { return static_cast<T*>(AllocateFromFreeList(count * sizeof(T))); }
-  void deallocate(T* block, size_t count) { ReturnToFreeList(block, count * sizeof(T)); }
-  // NOLINTEND(readability-identifier-naming)
-  bool operator==(const FreeListAllocator&) const = default;
+// A base class for such objects, or for the promise type of such a coroutine.
+struct FreeListAllocated {
+  static void* operator new(size_t size) { return AllocateFromFreeList(size); }
+  static void operator delete(void* block, size_t size) { ReturnToFreeList(block, size); }
 };
 
 }  // namespace cleat

@@ -5,12 +5,18 @@
 namespace cleat {
 namespace {
 
-thread_local std::deque<std::shared_ptr<task_internal::Completion>> ready_queue;
+thread_local std::deque<task_internal::IntrusivePointer<task_internal::Completion>> ready_queue;
 
 }  // namespace
 
-void task_internal::EnqueueWaiter(std::shared_ptr<Completion> completion) {
-  ready_queue.push_back(std::move(completion));
+void task_internal::DestroyCompletion(Completion* completion) { delete completion; }
+
+void task_internal::Complete(Completion& completion) {
+  CLEAT_CHECK(!completion.done);
+  completion.done = true;
+  if (!completion.waiter) return;
+  ++completion.reference_count;
+  ready_queue.emplace_back(&completion);
 }
 
 bool RunReadyTasks() {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Single-threaded asynchronous results.
+// Single-threaded asynchronous results. No other thread may even copy or destroy a Task or Promise.
 //
 // A Task<T> is an operation that has already started: a coroutine, which runs until it first
 // suspends, or the consumer side of a Promise<T>. It has one waiter at a time. Destroying a Task
@@ -14,6 +14,7 @@
 // outlives it. A capturing lambda must not be a coroutine.
 
 #include <coroutine>
+#include <cstdint>
 #include <exception>
 #include <memory>
 #include <optional>
@@ -34,8 +35,11 @@ class Task;
 
 namespace task_internal {
 
-struct Completion {
+struct Completion : FreeListAllocated {
+  virtual ~Completion() = default;
+
   std::coroutine_handle<> waiter;
+  uint32_t reference_count = 1;
   bool done = false;
 };
 
@@ -46,29 +50,49 @@ struct State : Completion {
   std::optional<std::conditional_t<std::is_void_v<T>, Unit, T>> value;
 };
 
-template <typename T>
-std::shared_ptr<State<T>> MakeState() {
-  return std::allocate_shared<State<T>>(FreeListAllocator<State<T>>());
-}
+void DestroyCompletion(Completion* completion);
+void Complete(Completion& completion);
 
-void EnqueueWaiter(std::shared_ptr<Completion> completion);
+// As std::shared_ptr, without atomic operations.
+template <typename Target>
+class IntrusivePointer {
+ public:
+  IntrusivePointer() = default;
+  // Takes over one reference.
+  explicit IntrusivePointer(Target* target) : target_(target) {}
+  IntrusivePointer(const IntrusivePointer& other) : target_(other.target_) {
+    if (target_ != nullptr) ++target_->reference_count;
+  }
+  IntrusivePointer(IntrusivePointer&& other) noexcept
+      : target_(std::exchange(other.target_, nullptr)) {}
+  IntrusivePointer& operator=(IntrusivePointer other) noexcept {
+    std::swap(target_, other.target_);
+    return *this;
+  }
+  ~IntrusivePointer() {
+    if (target_ != nullptr && --target_->reference_count == 0) DestroyCompletion(target_);
+  }
+
+  explicit operator bool() const { return target_ != nullptr; }
+  Target& operator*() const { return *target_; }
+  Target* operator->() const { return target_; }
+
+ private:
+  Target* target_ = nullptr;
+};
 
 template <typename T>
-void Complete(const std::shared_ptr<State<T>>& state) {
-  CLEAT_CHECK(!state->done);
-  state->done = true;
-  if (state->waiter) EnqueueWaiter(state);
-}
+using StatePointer = IntrusivePointer<State<T>>;
 
 template <typename T>
-struct CoroutineResult {
-  std::shared_ptr<State<T>> state = MakeState<T>();
+struct CoroutineResult : FreeListAllocated {
+  StatePointer<T> state{new State<T>};
   void return_value(T value) { state->value.emplace(std::move(value)); }
 };
 
 template <>
-struct CoroutineResult<void> {
-  std::shared_ptr<State<void>> state = MakeState<void>();
+struct CoroutineResult<void> : FreeListAllocated {
+  StatePointer<void> state{new State<void>};
   void return_void() {}
 };
 
@@ -76,19 +100,16 @@ struct CoroutineResult<void> {
 
 template <typename T = void>
 class [[nodiscard]] Task {
-  using State = task_internal::State<T>;
+  using StatePointer = task_internal::StatePointer<T>;
 
  public:
   struct promise_type : task_internal::CoroutineResult<T> {
-    static void* operator new(size_t size) { return AllocateFromFreeList(size); }
-    static void operator delete(void* frame, size_t size) { ReturnToFreeList(frame, size); }
-
     Task get_return_object() {
       return Task(this->state, std::coroutine_handle<promise_type>::from_promise(*this));
     }
     std::suspend_never initial_suspend() { return {}; }
     std::suspend_never final_suspend() noexcept {
-      task_internal::Complete(this->state);
+      task_internal::Complete(*this->state);
       return {};
     }
     void unhandled_exception() { std::terminate(); }
@@ -98,9 +119,7 @@ class [[nodiscard]] Task {
   template <typename Value>
   class Awaiter {
    public:
-    explicit Awaiter(std::shared_ptr<State> state) : state_(std::move(state)) {
-      CLEAT_CHECK(state_ != nullptr);
-    }
+    explicit Awaiter(StatePointer state) : state_(std::move(state)) { CLEAT_CHECK(state_); }
     Awaiter(const Awaiter&) = delete;
     ~Awaiter() { state_->waiter = nullptr; }
 
@@ -114,7 +133,7 @@ class [[nodiscard]] Task {
     }
 
    private:
-    std::shared_ptr<State> state_;
+    StatePointer state_;
   };
 
   Task() = default;
@@ -150,10 +169,10 @@ class [[nodiscard]] Task {
   template <typename>
   friend class Promise;
 
-  Task(std::shared_ptr<State> state, std::coroutine_handle<> frame)
+  Task(StatePointer state, std::coroutine_handle<> frame)
       : state_(std::move(state)), frame_(frame) {}
 
-  std::shared_ptr<State> state_;
+  StatePointer state_;
   std::coroutine_handle<> frame_;  // Dangles once the coroutine has finished.
 };
 
@@ -169,11 +188,11 @@ class Promise {
   template <typename... Args>
   void Set(Args&&... args) const {
     state_->value.emplace(std::forward<Args>(args)...);
-    task_internal::Complete(state_);
+    task_internal::Complete(*state_);
   }
 
  private:
-  std::shared_ptr<task_internal::State<T>> state_ = task_internal::MakeState<T>();
+  task_internal::StatePointer<T> state_{new task_internal::State<T>};
 };
 
 template <typename T>

@@ -83,10 +83,16 @@ struct ShardHost::Remote {
 
 namespace {
 
+// The shard's thread has only a weak pointer, so it never copies or destroys the Promise.
 template <typename T>
-Task<> PostResult(Executor& control, Task<T> task, Promise<T> promise) {
+Task<T> AwaitPromise(std::shared_ptr<Promise<T>> promise) {
+  co_return co_await promise->GetTask();
+}
+
+template <typename T>
+Task<> PostResult(Executor& control, Task<T> task, std::weak_ptr<Promise<T>> promise) {
   control.Post([promise = std::move(promise), result = co_await task]() mutable {
-    promise.Set(std::move(result));
+    if (const auto awaited = promise.lock()) awaited->Set(std::move(result));
   });
 }
 
@@ -99,15 +105,16 @@ ShardHost::ShardHost(Runtime& control, ChunkserverThread thread, StoreOptions op
 
 template <typename T, typename Function>
 Task<T> ShardHost::Call(Function function) {
-  const Promise<T> promise;
-  remote_->thread.runtime->executor.Post(
-      [weak = std::weak_ptr(remote_), promise, function = std::move(function)]() mutable {
-        if (const std::shared_ptr<Remote> remote = weak.lock()) {
-          Task<T> task = function(*remote);
-          remote->tasks.Add(PostResult(remote->control, std::move(task), std::move(promise)));
-        }
-      });
-  return promise.GetTask();
+  auto promise = std::make_shared<Promise<T>>();
+  remote_->thread.runtime->executor.Post([weak = std::weak_ptr(remote_),
+                                          promise = std::weak_ptr(promise),
+                                          function = std::move(function)]() mutable {
+    if (const std::shared_ptr<Remote> remote = weak.lock()) {
+      Task<T> task = function(*remote);
+      remote->tasks.Add(PostResult(remote->control, std::move(task), std::move(promise)));
+    }
+  });
+  return AwaitPromise(std::move(promise));
 }
 
 Task<Status> ShardHost::FormatStore() {
