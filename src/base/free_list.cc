@@ -1,67 +1,79 @@
 #include "base/free_list.h"
 
 #include <array>
+#include <cstdlib>
 #include <new>
 #include <utility>
 
+#include "base/check.h"
 #include "base/units.h"
 
 namespace cleat {
 namespace {
 
-constexpr size_t kGranuleBytes = 32;
-constexpr size_t kClassCount = 48;
+constexpr size_t kGranuleBytes = 16;
+constexpr size_t kClassCount = 96;
 // Reuse would hide a use after free from AddressSanitizer.
-constexpr size_t kMaxCachedBytes = __has_feature(address_sanitizer) ? 0 : kMiB;
+constexpr size_t kMaxBytesPerClass = __has_feature(address_sanitizer) ? 0 : 48 * kKiB;
 
 struct FreeBlock {
   FreeBlock* next;
 };
 
-// Trivially destructible, since tasks may be destroyed after the thread's destructors have run.
-struct FreeLists {
-  std::array<FreeBlock*, kClassCount> heads{};
-  size_t available_bytes = 0;  // Further bytes that the lists may take.
-  bool is_initialized = false;
+struct FreeList {
+  FreeBlock* head = nullptr;
+  size_t available_bytes = 0;  // Further bytes that it may take.
 };
-thread_local constinit FreeLists free_lists;
+
+// Trivially destructible, since blocks may be freed after the thread's destructors have run.
+thread_local constinit std::array<FreeList, kClassCount> free_lists;
+thread_local constinit bool is_initialized = false;
 
 struct FreeListOwner {
+  FreeListOwner() {
+    for (FreeList& list : free_lists) list.available_bytes = kMaxBytesPerClass;
+  }
   ~FreeListOwner() {
-    free_lists.available_bytes = 0;
-    for (FreeBlock*& head : free_lists.heads) {
-      while (head != nullptr) operator delete(std::exchange(head, head->next));
+    for (auto& [head, available_bytes] : free_lists) {
+      available_bytes = 0;
+      while (head != nullptr) std::free(std::exchange(head, head->next));
     }
   }
 };
 
-size_t GetClassIndex(size_t size) { return (size + kGranuleBytes - 1) / kGranuleBytes; }
+// Size zero has no class.
+size_t GetClassIndex(size_t size) { return (size - 1) / kGranuleBytes; }
+size_t GetClassBytes(size_t index) { return (index + 1) * kGranuleBytes; }
+
+[[gnu::noinline]] void* AllocateNewBlock(size_t size) {
+  if (!std::exchange(is_initialized, true)) thread_local const FreeListOwner owner;
+  const size_t index = GetClassIndex(size);
+  void* block =
+      std::malloc(index < kClassCount && kMaxBytesPerClass > 0 ? GetClassBytes(index) : size);
+  CLEAT_CHECK(block != nullptr);
+  return block;
+}
 
 }  // namespace
 
 void* AllocateFromFreeList(size_t size) {
   const size_t index = GetClassIndex(size);
-  if (index >= kClassCount || kMaxCachedBytes == 0) return operator new(size);
-  FreeLists& lists = free_lists;
-  if (FreeBlock*& head = lists.heads[index]; head != nullptr) {
-    lists.available_bytes += index * kGranuleBytes;
-    return std::exchange(head, head->next);
-  }
-  if (!std::exchange(lists.is_initialized, true)) {
-    thread_local const FreeListOwner owner;
-    lists.available_bytes = kMaxCachedBytes;
-  }
-  return operator new(index * kGranuleBytes);
+  if (index >= kClassCount || free_lists[index].head == nullptr) return AllocateNewBlock(size);
+  FreeList& list = free_lists[index];
+  list.available_bytes += GetClassBytes(index);
+  FreeBlock* block = std::exchange(list.head, list.head->next);
+  __builtin_prefetch(list.head);
+  return block;
 }
 
 void ReturnToFreeList(void* block, size_t size) {
   const size_t index = GetClassIndex(size);
-  FreeLists& lists = free_lists;
-  if (index == 0 || index >= kClassCount || lists.available_bytes < index * kGranuleBytes) {
-    return operator delete(block);
+  if (index >= kClassCount || free_lists[index].available_bytes < GetClassBytes(index)) {
+    return std::free(block);
   }
-  lists.available_bytes -= index * kGranuleBytes;
-  lists.heads[index] = new (block) FreeBlock{lists.heads[index]};
+  FreeList& list = free_lists[index];
+  list.available_bytes -= GetClassBytes(index);
+  list.head = new (block) FreeBlock{list.head};
 }
 
 }  // namespace cleat
