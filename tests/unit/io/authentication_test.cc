@@ -1,4 +1,5 @@
 #include <fstream>
+#include <thread>
 
 #include "unit/io/test_node.h"
 
@@ -36,6 +37,25 @@ TEST_F(AuthenticationTest, ServerLearnsTheIdentityInTheCertificate) {
   EXPECT_EQ(peer.volume, VolumeId{7});
   EXPECT_EQ(peer.name, "writer");
   EXPECT_EQ(peer.credential_id, ReadCertificate(files.certificate)->identity.credential_id);
+}
+
+TEST_F(AuthenticationTest, ClientIsServedDuringEndlessBacklogFromChunkserver) {
+  server_.SetHandler([](Channel& channel, const Message& message) {
+    std::this_thread::sleep_for(100us);
+    if (channel.GetPeer().role == Role::kChunkserver) EchoMessage(channel, message);
+  });
+  TestNode peer({.tls = authority_.Issue({.role = Role::kChunkserver, .name = "peer"})});
+  peer.SetHandler(EchoMessage);
+  Channel& channel = peer.Connect(endpoint_);
+  for (int count = 0; count < 200; ++count) peer.Send(channel, MakeMessage("append", 16 * kKiB));
+  peer.WaitForMessage();
+  TestNode client({.tls = authority_.Issue(writer_)});
+  client.Send(client.Connect(endpoint_), MakeMessage("request"));
+  Role role = Role::kChunkserver;
+  for (int count = 0; count < 10'000 && role == Role::kChunkserver; ++count) {
+    role = server_.WaitForMessage().peer.role;
+  }
+  EXPECT_EQ(role, Role::kWriter);
 }
 
 TEST_F(AuthenticationTest, ClientOfAnotherAuthorityIsRefused) {

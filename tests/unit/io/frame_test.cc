@@ -35,6 +35,20 @@ TEST(FrameTest, MessagesSurviveEverySliceSize) {
   }
 }
 
+TEST(FrameTest, LargePayloadIsPoppedWithoutCopy) {
+  uint64_t total_bytes = 0;
+  FrameQueue queue(total_bytes);
+  const Buffer payload = MakeRandomBuffer(9, 1);
+  for (const size_t size : {8, 9, 8}) queue.Push({.payload = payload.Slice(0, size)}, Instant());
+  std::vector<char> output(100);
+  EXPECT_TRUE(queue.PopPayload(100).empty());
+  EXPECT_EQ(queue.Pop(output, Instant(), 8), 2 * sizeof(FramePrefix) + 8);
+  EXPECT_EQ(queue.PopPayload(4).data(), payload.data());
+  EXPECT_EQ(queue.PopPayload(100).view(), payload.view().substr(4));
+  EXPECT_EQ(queue.Pop(output, Instant(), 8), sizeof(FramePrefix) + 8);
+  EXPECT_EQ(total_bytes, 0);
+}
+
 TEST(FrameTest, ParserAcceptsTheLimitsAndNothingLarger) {
   const auto parse_prefix = [](uint32_t header_bytes, uint32_t payload_bytes) {
     const FramePrefix prefix = {header_bytes, payload_bytes};
