@@ -105,6 +105,16 @@ another.
 The review also found that seeds with a metadata restore never rolled back a drive, which hid a loss of data
 ([rollback-and-restore.md](rollback-and-restore.md#both-at-once)). They now do.
 
+## Two gaps in the checks
+
+**Cancelled writes** were accepted in any seed that had filled a disk. No seed in 2,000 reached one, because a single
+full disk never refuses a write for 5 s. With `fill_all_drives`, 63 of 1,000 aimed seeds do, and `CancellationChecker`
+requires the waiting discard.
+
+**Forced recovery** may lose writes, which no check here allows. So the first node dies 3 s before the second: the
+survivor then has every committed record, and all checks stay strict. A lost node is wiped, or removed and later
+restarted with its old replicas. A survivor that lags is not simulated.
+
 ## The last two of 100,000 seeds
 
 On 176d6bd, two seeds left a chunk unavailable for the 60 s of the progress check. Neither gave a wrong answer.

@@ -69,6 +69,7 @@ void ReplicaMonitor::ObserveRecord(const ChunkRecord& record) {
                          &ReplicaRecord::id, &ReplicaRecord::id)) {
     return;
   }
+  if (record.IsForcedRecovery()) return;  // It replaces two members at once.
   const auto promotion = chunk.promotions.extract(previous->epoch);
   if (!promotion || std::ranges::none_of(members, [&](const ReplicaRecord& member) {
         return promotion.mapped().started_followers.contains(member.id);

@@ -170,6 +170,21 @@ Task<> FillDrive(FaultContext& context) {
   drive.GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
 }
 
+Task<> FillAllDrives(FaultContext& context) {
+  context.volume.may_run_out_of_space = true;
+  spdlog::info("fault: every drive is full");
+  const std::vector<Node*> nodes = context.cluster.ListNodes(NodeKind::kChunkserver);
+  for (Node* node : nodes) {
+    SimulatedDrive& drive = node->machine.GetDrive();
+    drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+  }
+  context.workload.StartBurst();
+  co_await context.simulation.Sleep(context.random.DrawDuration({5s, 10s}));
+  for (Node* node : nodes) {
+    node->machine.GetDrive().GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
+  }
+}
+
 // A failed write or sync loses nothing that was durable, so several drives may have them at once.
 Task<> FailDrive(FaultContext& context) {
   Random& random = context.random;

@@ -26,6 +26,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"hold_drive_operations", HoldDriveOperations, 0.4, 1.5},
       {"kill_during_drive_operation", KillDuringDriveOperation, 0.4, 2},
       {"fill_drive", FillDrive, 0.15, 1},
+      {"fill_all_drives", FillAllDrives, 0.03, 1},
       {"fail_drive", FailDrive, 0.15, 1},
       {"wipe_drive", WipeDrive, 0.25, 1},
       {"delete_files", DeleteFiles, 0.15, 1},

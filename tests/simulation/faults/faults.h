@@ -58,6 +58,8 @@ Task<> SlowDrive(FaultContext& context);
 Task<> HoldDriveOperations(FaultContext& context);
 Task<> KillDuringDriveOperation(FaultContext& context);
 Task<> FillDrive(FaultContext& context);
+// For long enough that clients report the lack of space, and cancel writes for discards.
+Task<> FillAllDrives(FaultContext& context);
 Task<> FailDrive(FaultContext& context);
 // Until RepairAll, the node is dead, paused or cut off from its peers, or its drive is full, hung
 // or failing.
@@ -87,5 +89,13 @@ Task<> ChangeVolumeLimits(FaultContext& context);
 Task<> RestoreStaleMetadata(FaultContext& context);
 // Does nothing if the run has had its one restore.
 void StartRestore(FaultContext& context, const proto::BackupPage& backup);
+
+// ---- Forced recovery (forced_recovery.cc)
+
+// Loses the replicas of two nodes, such that the third replica of each chunk has every committed
+// record. The cluster must be healthy, and no other fault may run until it completes.
+Task<> LoseTwoNodes(FaultContext& context);
+// Forces the recovery of each chunk that has one replica left. Never completes.
+Task<> ForceRecoveries(FaultContext& context);
 
 }  // namespace cleat

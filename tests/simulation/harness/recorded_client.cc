@@ -51,6 +51,7 @@ Task<Status> RecordedClient::Open(Duration timeout) {
   }
   is_fenced_ = false;
   handle_ = *std::move(handle);
+  cancellations_.emplace(volume_.layout);
   spdlog::info("opened {} with writer epoch {}", volume_.name, handle_->GetWriterEpoch());
   if (mode_ == AccessMode::kWriter) volume_.history.RecordWriterOpened(handle_->GetWriterEpoch());
   co_return Status();
@@ -112,6 +113,7 @@ Task<Status> RecordedClient::Submit(CellSpan span, Buffer data, Duration timeout
   volume_.history.RecordWriteIssued({handle_->GetWriterEpoch(), id}, span, data);
   if (range.end() > volume_.acknowledged_size_bytes) writes_beyond_end_.insert(id);
   unresolved_writes_[id] = cluster_.GetSimulation().GetTime();
+  cancellations_->RecordIssued(id, span, data.empty(), unresolved_writes_[id]);
   const Task<Status> request =
       data.empty() ? handle_->Discard(range, timeout) : handle_->Write(range.offset, data, timeout);
   co_return RecordOutcome(id, co_await request);
@@ -135,17 +137,26 @@ Status RecordedClient::RecordOutcome(RequestId id, Status status) {
   spdlog::debug("result of {}:{}: {}", key.writer_epoch, id, status);
   if (status.ok()) {
     volume_.history.RecordWriteAcknowledged(key);
-    unresolved_writes_.erase(id);
+    ResolveWrite(id, status);
   } else if (status.code() == StatusCode::kUnavailable ||
              (status.code() == StatusCode::kOutOfRange && writes_beyond_end_.contains(id))) {
     volume_.history.RecordWriteRefused(key);
-    unresolved_writes_.erase(id);
+    ResolveWrite(id, status);
   } else if (status.code() == StatusCode::kCancelled && volume_.may_run_out_of_space) {
-    unresolved_writes_.erase(id);  // It held up a discard. Its outcome stays unknown.
+    ResolveWrite(id, status);  // Its outcome stays unknown.
+    if (!cancellations_->IsCancellationAllowed(id)) {
+      cluster_.GetVerdict().ReportViolation("write {}:{} was cancelled, and no discard waited: {}",
+                                            key.writer_epoch, id, status);
+    }
   } else {
     CheckError(status);
   }
   return status;
+}
+
+void RecordedClient::ResolveWrite(RequestId id, const Status& status) {
+  unresolved_writes_.erase(id);
+  cancellations_->RecordResolved(id, status.ok(), cluster_.GetSimulation().GetTime());
 }
 
 void RecordedClient::CheckError(const Status& status) {

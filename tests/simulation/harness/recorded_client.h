@@ -6,6 +6,7 @@
 #include <string>
 
 #include "client/client.h"
+#include "simulation/checks/cancellation_checker.h"
 #include "simulation/checks/history_checker.h"
 #include "simulation/harness/cluster.h"
 
@@ -62,6 +63,7 @@ class RecordedClient {
   Task<Status> Submit(CellSpan span, Buffer data, Duration timeout);
   Task<Result<Buffer>> ReadAndCheck(CellSpan span, Duration timeout);
   Status RecordOutcome(RequestId id, Status status);
+  void ResolveWrite(RequestId id, const Status& status);
   void CheckError(const Status& status);
 
   Cluster& cluster_;
@@ -69,8 +71,9 @@ class RecordedClient {
   CheckedVolume& volume_;
   AccessMode mode_;
   bool is_fenced_ = false;
-  std::map<RequestId, Duration> unresolved_writes_;
-  std::set<RequestId> writes_beyond_end_;  // With the time of issue.
+  std::map<RequestId, Duration> unresolved_writes_;  // With the time of issue.
+  std::set<RequestId> writes_beyond_end_;
+  std::optional<CancellationChecker> cancellations_;  // Of `handle_`.
   Client client_;
   std::unique_ptr<Volume> handle_;
 };

@@ -79,9 +79,16 @@ WorkloadOptions DrawWorkloadOptions(Random& random) {
           .retry_probability = random.DrawChoice({0.0, 0.7})};
 }
 
+bool MayLoseReplica(const WeightedFault& fault) {
+  const auto runs = {
+      FailDrive,    WipeDrive,  DeleteFiles,          TruncateFile,         RollBackDrive,
+      CorruptDrive, RemoveNode, RestoreStaleMetadata, RollBackBeforeRestore};
+  return std::ranges::count(runs, fault.type->run) > 0;
+}
+
 }  // namespace
 
-SeedPlan DrawSeedPlan(Random& random, const std::vector<std::string>& fault_names) {
+SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   SeedPlan plan = {.cluster = DrawClusterOptions(random),
                    .chunk_count = random.DrawChoice<uint64_t>({1, 1, 2, 2, 3, 4})};
   plan.initial_chunk_count = plan.chunk_count;
@@ -97,7 +104,9 @@ SeedPlan DrawSeedPlan(Random& random, const std::vector<std::string>& fault_name
     plan.workload.short_timeout_probability = 0;
     return plan;
   }
-  if (random.DrawBool(0.15)) plan.initial_chunk_count = 1;
+  plan.forces_recovery = fault_names.empty() ? random.DrawBool(0.04)
+                                             : std::erase(fault_names, kForcedRecoveryName) > 0;
+  if (!plan.forces_recovery && random.DrawBool(0.15)) plan.initial_chunk_count = 1;
   while (plan.faults.empty()) {
     for (const FaultType& type : ListFaultTypes()) {
       const bool is_enabled = fault_names.empty() ? random.DrawBool(type.enable_probability)
@@ -106,6 +115,12 @@ SeedPlan DrawSeedPlan(Random& random, const std::vector<std::string>& fault_name
       plan.faults.push_back({&type, type.weight * random.DrawChoice({0.3, 1.0, 3.0})});
     }
   }
+  if (plan.forces_recovery) {
+    std::erase_if(plan.faults, MayLoseReplica);
+    // Otherwise the first node is rebuilt before the second is lost.
+    plan.cluster.controller.rebuild_delay = plan.cluster.controller.rack_rebuild_delay = 5s;
+  }
+  if (plan.faults.empty()) plan.faults.push_back({&ListFaultTypes().front(), 1});
   // A restore brings back the record of a deleted volume, whose chunks then stay unverified.
   const auto restores = [](const WeightedFault& fault) {
     return fault.type->run == RestoreStaleMetadata || fault.type->run == RollBackBeforeRestore;
@@ -129,6 +144,7 @@ std::string DescribePlan(const SeedPlan& plan) {
       cluster.store.log_bytes / kKiB, cluster.store.cache_bytes / kKiB, plan.chunk_count,
       plan.layout.GetCellCount(), plan.fault_phase / 1ms);
   for (const WeightedFault& fault : plan.faults) text += fmt::format(" {}", fault.type->name);
+  if (plan.forces_recovery) text += fmt::format(" {}", kForcedRecoveryName);
   return plan.checks_failover_bound ? fmt::format("{} {}", text, kSingleFaultsName) : text;
 }
 

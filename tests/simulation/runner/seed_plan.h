@@ -9,6 +9,8 @@ namespace cleat {
 
 // In place of a list of faults, selects SeedPlan::checks_failover_bound.
 inline constexpr std::string_view kSingleFaultsName = "single_faults";
+// In a list of faults, selects SeedPlan::forces_recovery.
+inline constexpr std::string_view kForcedRecoveryName = "forced_recovery";
 
 struct WeightedFault {
   const FaultType* type = nullptr;
@@ -26,6 +28,8 @@ struct SeedPlan {
   NetworkOptions network;
   // Without `faults`: one chunkserver at a time is disabled, and the failover bound is checked.
   bool checks_failover_bound = false;
+  // Two nodes are lost before `faults` begin, none of which then loses data.
+  bool forces_recovery = false;
   std::vector<WeightedFault> faults;
   Duration fault_phase{};
   Duration mean_fault_interval{};
@@ -33,7 +37,7 @@ struct SeedPlan {
 };
 
 // `fault_names`, if not empty, replaces the seed's own choice of faults.
-SeedPlan DrawSeedPlan(Random& random, const std::vector<std::string>& fault_names);
+SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names);
 std::string DescribePlan(const SeedPlan& plan);
 
 }  // namespace cleat

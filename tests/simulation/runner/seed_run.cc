@@ -26,6 +26,7 @@ class SeedRun {
   // The clients' processes refer to the workload and the volume.
   ~SeedRun() {
     growth_ = {};
+    forced_recoveries_ = {};
     faults_.reset();
     for (Node* node : cluster_.ListAllNodes()) node->machine.CrashProcesses();
   }
@@ -42,6 +43,7 @@ class SeedRun {
  private:
   Status RunPhases() {
     CLEAT_RETURN_IF_ERROR(StartUp().WithContext("start-up"));
+    if (plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(BeginForcedRecovery());
     CLEAT_RETURN_IF_ERROR(plan_.checks_failover_bound ? RunSingleFaults() : RunFaults());
     faults_->RepairAll();
     workload_->Stop();
@@ -55,7 +57,7 @@ class SeedRun {
       faults_->RepairAll();
     }
     RestartServers();
-    if (growth_.IsRunning()) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
+    if (growth_.IsRunning() || plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     if (!cluster_.RunUntil([&] { return !faults_->restore.IsRunning() && !growth_.IsRunning(); },
                            kProgressTimeout)) {
       return {StatusCode::kTimeout, "a restore or a resize did not finish"};
@@ -85,6 +87,14 @@ class SeedRun {
                                  (HasFault(RollBackDrive) && HasFault(RestoreStaleMetadata)));
     // Some seeds have faults while the first primaries start.
     return random_.DrawBool(0.1) ? Status() : WaitUntilHealthy();
+  }
+
+  Status BeginForcedRecovery() {
+    CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
+    const Task<> loss = LoseTwoNodes(*faults_);
+    std::ignore = cluster_.RunUntil([&] { return loss.IsDone(); }, kProgressTimeout);
+    forced_recoveries_ = ForceRecoveries(*faults_);
+    return {};
   }
 
   bool HasFault(Task<> (*run)(FaultContext&)) const {
@@ -335,6 +345,7 @@ class SeedRun {
   std::optional<FaultContext> faults_;
   RecordedClient* final_writer_ = nullptr;
   Task<> growth_;
+  Task<> forced_recoveries_;
 };
 
 }  // namespace
