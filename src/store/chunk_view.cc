@@ -151,6 +151,7 @@ std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange rang
     const Extent* extent = overlay_.FindNext(offset);
     if (extent == nullptr || extent->range.offset > offset) return std::nullopt;
     const LoggedRecord& record = *extent->record;
+    if (!record.entry) return std::nullopt;
     const Buffer& payload = record.entry->GetCachedPayload();
     const uint64_t payload_offset = offset - record.header.range.offset;
     const uint64_t length = std::min(extent->range.end(), range.end()) - offset;
