@@ -54,6 +54,12 @@ the image, the chunk serves, and the verifier repairs the block. The mutation `t
 wrong reads within 100 seeds. A recovering primary with a damaged image now waits 1 s for that replica, instead of
 ending the epoch at the first failed copy.
 
+The first version had a hole, which an aimed run found (1 of 2,000 seeds with full drives and interrupted recoveries).
+A primary could now start from records of its own that the merged log did not list. A follower that lacked them asked
+for a copy, but the primary's checkpoint was below them and could not advance before it served. The primary now adds its
+own records to the log that it sends. That seed also showed that a refused `BeginCopy` counted as progress, which kept
+the epoch for good.
+
 ## A source that dies
 
 The timeouts of a slow recovery double, up to 48 s ([catch-up.md](catch-up.md#a-transfer-that-outlasts-its-timeout)),

@@ -230,10 +230,11 @@ Task<Status> LogSync::BeginCopy(SyncSource source) {
   if (CLEAT_MUTATION("copy_without_request_table")) {
     requests = RequestTable(requests->GetWriterEpoch());
   }
-  ++step_count_;
-  co_return co_await replica_.ChangeImage([&](StoredReplica& stored) {
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage([&](StoredReplica& stored) {
     return stored.BeginCopy({response.body.checkpoint_seq, *std::move(requests)});
-  });
+  }));
+  ++step_count_;
+  co_return Status();
 }
 
 Task<Status> LogSync::CopyBlocks(SyncSource source) {

@@ -119,7 +119,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   std::vector<LogSummary> summaries;
   summaries.reserve(replies.size());
   for (const SealReply& reply : replies) summaries.push_back(reply.log);
-  const MergedLog log = MergeLogs(summaries, epoch);
+  MergedLog log = MergeLogs(summaries, epoch);
   if (log.merged_epoch >= epoch) {
     co_return Status(StatusCode::kStaleEpoch, "epoch {} has already been started", epoch);
   }
@@ -129,7 +129,12 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   sync.SetUrgent(true);
   while (true) {
     const Status status = co_await sync.StartEpoch(log);
-    if (status.ok()) co_return log;
+    if (status.ok()) {
+      // Followers have no other source, and the local checkpoint may be below the merged one.
+      log.records = UniteRuns(log.records,
+                              ClipRuns(replica.GetStored().ListRecords(), 1, log.checkpoint_seq));
+      co_return log;
+    }
     if (status.code() == StatusCode::kStaleEpoch || status.code() == StatusCode::kIoError ||
         status.code() == StatusCode::kCorruptData) {
       co_return status;

@@ -18,6 +18,13 @@ class RecoveryTest : public ScenarioTest {
         });
   }
 
+  void RestartMembers() {
+    for (Node* node : FindMembers()) {
+      node->machine.CrashProcesses();
+      cluster->StartNode(*node);
+    }
+  }
+
   bool IsPrimary(const Node& node) {
     return cluster->GetMonitor().FindPrimaryMachine({volume->id, 0}) == node.GetName();
   }
@@ -62,10 +69,7 @@ class RecoveryTest : public ScenarioTest {
     const std::string cell = cluster->RunTask(writer.ReadAll())->front();
     simulation.RunFor(1s);
 
-    for (Node* node : FindMembers()) {
-      node->machine.CrashProcesses();
-      cluster->StartNode(*node);
-    }
+    RestartMembers();
     if (restores_metadata) {
       ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
     }
@@ -89,6 +93,35 @@ TEST_F(RecoveryTest, NeedsNoDamagedImageOfReplicaThatStartedAlone) {
 // Every member must then take part in the merge.
 TEST_F(RecoveryTest, NeedsNoDamagedImageAfterRestore) {
   CheckRecoveryWithDamagedImage(/*restores_metadata=*/true);
+}
+
+// The successor starts from its own record, which the merged log has only as a checkpoint.
+TEST_F(RecoveryTest, FollowerFetchesRecordThatOnlyThePrimaryLists) {
+  constexpr size_t kCellCount = 48;
+  StartCluster({.store = {.log_bytes = kMiB}}, kCellCount);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  const std::string checkpointed = FindPrimary().GetName();
+  const std::string successor = FindBackups()[0]->GetName();
+  const std::string lagging = FindBackups()[1]->GetName();
+  DropMessages([&](const NetworkPort& from, const NetworkPort& to, const Message& message) {
+    return MatchMessage(message, kProbe) || MatchMessage(message, kStart) ||
+           (MatchMessage(message, kAppend) && to.machine == lagging) ||
+           (MatchMessage(message, kSeal) &&
+            (from.machine != checkpointed || to.machine == lagging));
+  });
+  // More than the primary retains for the lagging backup.
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, kCellCount}))));
+  simulation.RunFor(1s);
+  RestartMembers();
+  simulation.RunFor(20s);
+
+  DropMessages([&](const NetworkPort& from, const NetworkPort& to, const Message& message) {
+    return (MatchMessage(message, kStart) &&
+            (from.machine != successor || to.machine != lagging)) ||
+           (MatchMessage(message, kSeal) && (from.machine != successor || to.machine == lagging));
+  });
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Read({0, 1}, 60s))));
+  cluster->SetMessageFilter(nullptr);
 }
 
 // Each log is full of records that only it has, and that the other must log before they are stable.
