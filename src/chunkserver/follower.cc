@@ -37,7 +37,9 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
     return;
   }
   replica_.SetCheckpointLimits(message.body.limits);
-  replica_.RecordRequest(record.payload.size(), message.body.has_backlog != 0);
+  const Instant now = replica_.GetContext().Now();
+  if (message.body.has_backlog != 0) replica_.GetVolume().window.ReportBacklog(now);
+  replica_.RecordRequest(record.payload.size(), now);
   if (!IsWithinDistance(record.header) || !ValidateRecordFormat(record).ok()) {
     CLEAT_COVER("append_beyond_distance");
     return;
@@ -109,7 +111,6 @@ Status Follower::CheckCapacity(const RecordHeader& header) {
 
 Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
   const Seq seq = record.header.seq;
-  const uint64_t payload_bytes = record.payload.size();
   const Instant start_time = replica_.GetContext().Now();
   if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
   const ReplicaState& state = replica_.GetState();
@@ -119,7 +120,8 @@ Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
     acknowledged_prefix_ = state.contiguous_seq;
     SendStatus(*channel, is_whole ? seq : 0);
   }
-  replica_.RecordAppend(payload_bytes, start_time);
+  ShardContext& context = replica_.GetContext();
+  context.metrics.log_latency.Record(context.Now() - start_time);
 }
 
 Task<> Follower::DrainBacklog() {
@@ -176,8 +178,9 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();
   // A slow follower must not hold back an ordinary load, which the other two replicas can commit.
-  if (replica_.GetContext().contention.IsHeavy(replica_.GetChunk().volume)) {
-    status.contention = replica_.DetectContention();
+  const Instant now = replica_.GetContext().Now();
+  if (replica_.GetVolume().window.HasBacklog(now)) {
+    status.contention = replica_.DetectContention(now);
   }
   SendNotification(channel, kStatus, {status});
 }

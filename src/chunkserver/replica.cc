@@ -33,23 +33,17 @@ LogSummary Replica::SummarizeLog() const {
           GetState().stable_epoch};
 }
 
-void Replica::RecordRequest(uint64_t payload_bytes, bool has_backlog) {
-  context_.contention.RecordRequest(chunk_.volume, payload_bytes, has_backlog, context_.Now());
+void Replica::RecordRequest(uint64_t payload_bytes, Instant now) {
+  if (volume_->window.HasBacklog(now)) return;
+  context_.contention.RecordRequest(chunk_.volume, payload_bytes, now);
 }
 
-void Replica::RecordAppend(uint64_t payload_bytes, Instant start_time) {
-  const Instant now = context_.Now();
-  context_.metrics.log_latency.Record(now - start_time);
-  context_.contention.RecordAppend(payload_bytes, now - start_time, now);
-}
-
-Contention Replica::DetectContention() const {
+Contention Replica::DetectContention(Instant now) const {
   // Reported before the log is full, so that it still has room for the other volumes.
   const Status capacity =
       context_.store.CheckCapacity(context_.max_payload_bytes / 2, /*extends_prefix=*/true);
   if (capacity.code() == StatusCode::kUnavailable) return Contention::kLogSpace;
-  return context_.contention.IsDelayingOthers(chunk_.volume) ? Contention::kDelay
-                                                             : Contention::kNone;
+  return context_.contention.DetectNeighbors(chunk_.volume, now);
 }
 
 void Replica::SetCheckpointLimits(CheckpointLimits limits) {

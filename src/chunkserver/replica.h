@@ -38,11 +38,9 @@ class Replica {
   LogSummary SummarizeLog() const;
 
   // Accounts for a request that this replica is about to work on, as a primary or as a follower.
-  void RecordRequest(uint64_t payload_bytes, bool has_backlog);
-  // Accounts for a record that began to be appended at `start_time`, and is now durable.
-  void RecordAppend(uint64_t payload_bytes, Instant start_time);
+  void RecordRequest(uint64_t payload_bytes, Instant now);
   // Whether the volume's primaries should send less to this shard. See VolumeWindow.
-  Contention DetectContention() const;
+  Contention DetectContention(Instant now) const;
 
   // Only for limits that come from the log which this replica holds (C1).
   void SetCheckpointLimits(CheckpointLimits limits);

@@ -17,12 +17,14 @@ class RequestGate {
   void Admit(RequestShape request, ClientReply reply, Start start) {
     ShardVolume& volume = replica_.GetVolume();
     const Instant now = replica_.GetContext().Now();
-    volume.window.ReportContention(replica_.DetectContention(), now);
+    if (reply.HasClientBacklog()) volume.window.ReportBacklog(now);
+    volume.window.ReportContention(replica_.DetectContention(now), now);
+    replica_.RecordRequest(request.payload_bytes, now);
     if (const Status status = volume.limiter.AdmitRequest(request.payload_bytes, now);
         !status.ok()) {
       reply.SendStatus(status);
     } else if (VolumeWindow::Permit permit = volume.window.TryAcquire(request, now)) {
-      HoldPermit(reply, std::move(permit), request.payload_bytes);
+      reply.HoldPermit(std::move(permit));
       start(std::move(reply));
     } else {
       waiters_.Add(StartWhenPermitted(request, std::move(reply), std::move(start)));
@@ -32,12 +34,6 @@ class RequestGate {
   bool HasWaiting() const { return waiter_count_ > 0; }
 
  private:
-  void HoldPermit(ClientReply& reply, VolumeWindow::Permit permit, uint64_t payload_bytes) {
-    reply.HoldPermit(std::move(permit));
-    const Instant now = replica_.GetContext().Now();
-    replica_.RecordRequest(payload_bytes, replica_.GetVolume().window.HasBacklog(now));
-  }
-
   template <typename Start>
   Task<> StartWhenPermitted(RequestShape request, ClientReply reply, Start start) {
     VolumeWindow& window = replica_.GetVolume().window;
@@ -50,7 +46,7 @@ class RequestGate {
       co_return;
     }
     ++waiter_count_;
-    HoldPermit(reply, co_await window.Acquire(request), request.payload_bytes);
+    reply.HoldPermit(co_await window.Acquire(request));
     --waiter_count_;
     start(std::move(reply));
   }

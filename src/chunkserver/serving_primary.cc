@@ -198,7 +198,7 @@ bool ServingPrimary::IsDiskSuspect(Instant now) {
   }
   // Paused writes fill the rest of the log too slowly for a refusal to show this in time.
   const bool awaits_checkpoint =
-      gate_.HasWaiting() && replica_.DetectContention() == Contention::kLogSpace;
+      gate_.HasWaiting() && replica_.DetectContention(now) == Contention::kLogSpace;
   const uint64_t image_bytes =
       awaits_checkpoint ? context_.store.GetStats().image_bytes_written : 0;
   if (checkpoint_stall_.IsStalled(awaits_checkpoint, image_bytes, now)) return true;
@@ -238,13 +238,12 @@ bool ServingPrimary::IsLeaseUsable(Instant now) const {
 
 Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
   const Seq seq = record.header.seq;
-  const uint64_t payload_bytes = record.payload.size();
   const Task<Status> append = replica_.GetStored().Append(std::move(record));
   // The sequencer is the caller, and must not be entered again from here.
   if (append.IsDone()) co_await context_.runtime.executor.Yield();
   if ((co_await append).ok()) {
     sequencer_.MarkDurable(kLocalMember, seq, replica_.GetState().contiguous_seq);
-    replica_.RecordAppend(payload_bytes, admitted_at);
+    context_.metrics.log_latency.Record(context_.Now() - admitted_at);
   }
 }
 

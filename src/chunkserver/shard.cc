@@ -85,13 +85,14 @@ class Shard final : public ShardControl {
       rpc.Serve(method, [this, type](Packet<WriteRequest> request, Responder responder) {
         const Buffer payload = request.payload;
         const uint32_t crc = request.body.payload_crc;
+        const bool has_backlog = request.body.has_backlog != 0;
         payloads_.Verify(
             payload, crc,
-            [this, decoded = DecodeWrite(type, std::move(request)),
+            [this, has_backlog, decoded = DecodeWrite(type, std::move(request)),
              responder = std::move(responder)](const Status& status, BlockCrcs block_crcs) mutable {
               if (decoded.ok() && !status.ok()) decoded = status;
               if (decoded.ok()) decoded->record.block_crcs = std::move(block_crcs);
-              Submit(std::move(decoded), std::move(responder));
+              Submit(std::move(decoded), std::move(responder), has_backlog);
             });
       });
     }
@@ -99,12 +100,13 @@ class Shard final : public ShardControl {
       Submit(Submission{.record = {{.chunk = request.body.chunk,
                                     .writer_epoch = request.body.writer_epoch,
                                     .type = RecordType::kFence}}},
-             std::move(responder));
+             std::move(responder), /*has_backlog=*/false);
     });
     rpc.Serve(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {
       const ByteRange range = request.body.range;
       RunOnPrimary(request.body.chunk, CheckReadRange(range), range.length,
-                   {std::move(responder), context_, &context_.metrics.read_latency},
+                   {std::move(responder), context_, &context_.metrics.read_latency,
+                    request.body.has_backlog != 0},
                    [range](ServingPrimary& primary, ClientReply reply) {
                      primary.Read(range, std::move(reply));
                    });
@@ -133,7 +135,7 @@ class Shard final : public ShardControl {
     });
   }
 
-  void Submit(Result<Submission> decoded, Responder responder) {
+  void Submit(Result<Submission> decoded, Responder responder, bool has_backlog) {
     if (!decoded.ok()) {
       responder.SendStatus(decoded.status());
       return;
@@ -143,7 +145,8 @@ class Shard final : public ShardControl {
                                 ? context_.metrics.bulk_write_latency
                                 : context_.metrics.small_write_latency;
     RunOnPrimary(
-        header.chunk, {}, header.GetPayloadBytes(), {std::move(responder), context_, &latency},
+        header.chunk, {}, header.GetPayloadBytes(),
+        {std::move(responder), context_, &latency, has_backlog},
         [submission = *std::move(decoded)](ServingPrimary& primary, ClientReply reply) mutable {
           primary.Submit(std::move(submission), std::move(reply));
         });

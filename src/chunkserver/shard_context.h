@@ -33,8 +33,8 @@ struct ShardContext {
   ShardEvents events;
   Rpc rpc;
   LanePool lanes;
-  VolumeTable volumes{runtime.clock};
   ContentionMonitor contention;
+  VolumeTable volumes{runtime.clock, contention};
   Instant lease_expiry = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
   ShardCounters metrics;

@@ -11,7 +11,7 @@ namespace cleat {
 
 // What the replicas of one volume on one shard share.
 struct ShardVolume {
-  explicit ShardVolume(Clock& clock) : window(clock) {}
+  ShardVolume(Clock& clock, const ContentionMonitor& neighbors) : window(clock, neighbors) {}
 
   VolumeLimiter limiter;
   VolumeWindow window;
@@ -20,14 +20,15 @@ struct ShardVolume {
 // The volumes that have a replica on a shard. It must outlive them.
 class VolumeTable {
  public:
-  explicit VolumeTable(Clock& clock) : clock_(clock) {}
+  VolumeTable(Clock& clock, const ContentionMonitor& neighbors)
+      : clock_(clock), neighbors_(neighbors) {}
 
   // The last user removes the volume.
   std::shared_ptr<ShardVolume> GetVolume(VolumeId id) {
     std::weak_ptr<ShardVolume>& entry = volumes_[id];
     std::shared_ptr<ShardVolume> volume = entry.lock();
     if (!volume) {
-      entry = volume = {new ShardVolume(clock_), [this, id](ShardVolume* unused) {
+      entry = volume = {new ShardVolume(clock_, neighbors_), [this, id](ShardVolume* unused) {
                           volumes_.erase(id);
                           delete unused;
                         }};
@@ -37,6 +38,7 @@ class VolumeTable {
 
  private:
   Clock& clock_;
+  const ContentionMonitor& neighbors_;
   absl::flat_hash_map<VolumeId, std::weak_ptr<ShardVolume>> volumes_;
 };
 

@@ -11,70 +11,84 @@ namespace {
 // Holds one request of the largest size, and all the small ones that a client sends to one shard.
 constexpr uint64_t kQueueCapacityBytes = kMaxRequestBytes + 16 * kMiB;
 
+constexpr uint64_t kMaxWindowCost = 4 * kMiB;
+// Of a flood that has a neighbor.
+constexpr uint64_t kSharedWindowCost = 256 * kKiB;
+// Of a flood that has busy neighbors, per second, unless one of them has a higher rate.
+constexpr uint64_t kMinPacedRate = 32 * kMiB;
 // Even the smallest window can fill a log faster than starved checkpoints empty it.
 constexpr Duration kLogSpacePause = 10ms;
-// Below the delay after which a client suspects its route.
-constexpr Duration kMaxPause = 50ms;
+constexpr Duration kReportLifetime = 100ms;
 // Then the permits stop counting, so that a chunk without a quorum blocks no other chunk.
 constexpr Duration kPermitStallTimeout = 100ms;
 
 }  // namespace
 
-VolumeWindow::VolumeWindow(Clock& clock) : clock_(clock), queue_budget_(kQueueCapacityBytes) {}
+VolumeWindow::VolumeWindow(Clock& clock, const ContentionMonitor& neighbors)
+    : clock_(clock), neighbors_(neighbors), queue_budget_(kQueueCapacityBytes) {}
 
 VolumeWindow::Permit VolumeWindow::TryAcquire(RequestShape request, Instant now) {
-  Queue& queue = SelectQueue(request);
+  Queue& queue = queues_[request.GetClassIndex()];
   const uint64_t cost = GetRequestCost(request.payload_bytes);
   if (!queue.waiters.empty() || !HasRoom(queue, cost, now)) return {nullptr, {}};
-  queue.window.AddRequest(cost, now);
-  return MakePermit(queue, cost, now);
+  queue.detector.AddRequest(cost, now);
+  return MakePermit(queue, cost, /*has_waited=*/false, now);
 }
 
 Task<VolumeWindow::Permit> VolumeWindow::Acquire(RequestShape request) {
   CLEAT_COVER("request_waited_for_volume_window");
-  Queue& queue = SelectQueue(request);
+  Queue& queue = queues_[request.GetClassIndex()];
   const Waiter& waiter = queue.waiters.emplace_back(Waiter{GetRequestCost(request.payload_bytes)});
   const Instant now = clock_.Now();
-  queue.window.AddRequest(waiter.cost, now);
+  queue.detector.AddRequest(waiter.cost, now);
   Task<Permit> permit = waiter.promise.GetTask();
   GrantPermits(queue, now);
   return permit;
 }
 
-bool VolumeWindow::HasBacklog(Instant now) const {
-  return std::ranges::any_of(queues_,
-                             [&](const Queue& queue) { return queue.window.HasBacklog(now); });
-}
+void VolumeWindow::ReportBacklog(Instant now) { client_backlog_expiry_ = now + kReportLifetime; }
 
 void VolumeWindow::ReportContention(Contention contention, Instant now) {
-  if (contention == Contention::kDelay) {
-    for (Queue& queue : queues_) queue.window.ReportContention();
+  if (contention == Contention::kNone) return;
+  if (contention == Contention::kLogSpace) {
+    log_shortage_expiry_ = now + kLogSpacePause;
+    return;
   }
-  if (contention != Contention::kLogSpace) return;
-  for (const uint64_t payload_bytes : {uint64_t{0}, kMaxRequestBytes}) {
-    Queue& writes = SelectQueue({payload_bytes});
-    if (!writes.window.HandleLogShortage(now)) continue;
-    // Reads report too. If each renewed the pause, no write would find that the log is stuck.
-    if (!std::exchange(writes.has_granted_since_pause, false)) continue;
-    CLEAT_COVER("volume_paused_for_log_space");
-    writes.resume_time = std::max(writes.resume_time, now + kLogSpacePause);
-  }
+  neighbor_expiry_ = now + kReportLifetime;
+  if (contention == Contention::kBusyNeighbor) busy_neighbor_expiry_ = neighbor_expiry_;
 }
 
-VolumeWindow::Queue& VolumeWindow::SelectQueue(RequestShape request) {
-  return queues_[request.GetClassIndex()];
-}
-
-bool VolumeWindow::HasRoom(const Queue& queue, uint64_t cost, Instant now) {
+bool VolumeWindow::HasRoom(const Queue& queue, uint64_t cost, Instant now) const {
+  const bool is_shared = queue.detector.IsFlood() && now < neighbor_expiry_;
   return now >= queue.resume_time &&
-         (queue.in_flight_cost == 0 || queue.in_flight_cost + cost <= queue.window.GetWindowCost());
+         (queue.in_flight_cost == 0 ||
+          queue.in_flight_cost + cost <= (is_shared ? kSharedWindowCost : kMaxWindowCost));
 }
 
-VolumeWindow::Permit VolumeWindow::MakePermit(Queue& queue, uint64_t cost, Instant now) {
+Duration VolumeWindow::ComputePause(const Queue& queue, uint64_t cost) const {
+  // No report arrives during a pause, so those that were valid before it still count.
+  const Instant time = queue.progress_time;
+  const bool is_flood = queue.detector.IsFlood();
+  Duration pause{};
+  if (is_flood && time < busy_neighbor_expiry_) {
+    const uint64_t rate = std::max(kMinPacedRate, neighbors_.GetMaxNeighborRate());
+    CLEAT_COVER("flood_paced");
+    pause = Duration(cost * (1s / 1ns) / rate);
+  }
+  if (queue.uses_log && time < log_shortage_expiry_ && (is_flood || queue.detector.IsDeep())) {
+    CLEAT_COVER("volume_paused_for_log_space");
+    pause = std::max(pause, kLogSpacePause);
+  }
+  return pause;
+}
+
+VolumeWindow::Permit VolumeWindow::MakePermit(Queue& queue, uint64_t cost, bool has_waited,
+                                              Instant now) {
+  if (queue.detector.IsFlood()) flood_expiry_ = now + kReportLifetime;
   queue.in_flight_cost += cost;
+  queue.resume_time = now + ComputePause(queue, cost);
   queue.progress_time = now;
-  queue.has_granted_since_pause = true;
-  return {this, {&queue, cost, queue.generation, now}};
+  return {this, {&queue, cost, queue.generation, has_waited}};
 }
 
 void VolumeWindow::GrantPermits(Queue& queue, Instant now) {
@@ -88,7 +102,7 @@ void VolumeWindow::GrantPermits(Queue& queue, Instant now) {
   while (!queue.waiters.empty() && HasRoom(queue, queue.waiters.front().cost, now)) {
     const Waiter waiter = std::move(queue.waiters.front());
     queue.waiters.pop_front();
-    waiter.promise.Set(MakePermit(queue, waiter.cost, now));
+    waiter.promise.Set(MakePermit(queue, waiter.cost, /*has_waited=*/true, now));
   }
   queue.is_granting = false;
   const bool is_paused = now < queue.resume_time;
@@ -101,12 +115,14 @@ void VolumeWindow::GrantPermits(Queue& queue, Instant now) {
 void VolumeWindow::Release(const Releaser& permit) {
   const Instant now = clock_.Now();
   Queue& queue = *permit.queue;
-  queue.window.RemoveRequest(permit.cost, now);
+  // A client's own window may admit one request at a time, if they are large or are being slowed.
+  const bool is_backlog_in_client =
+      (permit.has_waited && queue.detector.IsFlood()) ||
+      (permit.cost > GetRequestCost(kMaxSmallPayloadBytes) && now < client_backlog_expiry_);
+  queue.detector.RemoveRequest(permit.cost, is_backlog_in_client, now);
   if (permit.generation != queue.generation) return;
   queue.in_flight_cost -= permit.cost;
   queue.progress_time = now;
-  const Duration pause = queue.window.ComputePause(permit.cost, now - permit.start_time);
-  queue.resume_time = std::max(queue.resume_time, now + std::min(pause, kMaxPause));
   GrantPermits(queue, now);
 }
 

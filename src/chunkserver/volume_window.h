@@ -7,14 +7,15 @@
 #include "base/byte_budget.h"
 #include "io/clock.h"
 #include "replication/contention_monitor.h"
-#include "replication/window_controller.h"
+#include "replication/flood_detector.h"
 #include "rpc/request_shape.h"
 
 namespace cleat {
 
-// Bounds the work that one volume's primaries on a shard have in progress. The rest waits here,
-// where it delays no other volume, and not in the event loops, connections and logs of three
-// machines. Small and bulk reads and writes each have their own queue and window. Not thread-safe.
+// Bounds the work that one volume's primaries on a shard have in progress, and paces a flood that
+// has neighbors. The rest waits here, where it delays no other volume, and not in the event loops,
+// connections and logs of three machines. Each class of requests has its own queue and window.
+// Not thread-safe.
 class VolumeWindow {
   struct Queue;
   struct Releaser {
@@ -23,14 +24,15 @@ class VolumeWindow {
     Queue* queue;
     uint64_t cost;
     uint64_t generation;
-    Instant start_time;
+    bool has_waited;
   };
 
  public:
   // Destroy it when the request has been answered. Must not outlive the window.
   using Permit = std::unique_ptr<VolumeWindow, Releaser>;
 
-  explicit VolumeWindow(Clock& clock);
+  // `neighbors` is that of this shard.
+  VolumeWindow(Clock& clock, const ContentionMonitor& neighbors);
   VolumeWindow(const VolumeWindow&) = delete;
 
   // Returns null if the request must wait.
@@ -40,8 +42,11 @@ class VolumeWindow {
   // For the memory of the requests that wait.
   ByteBudget& GetQueueBudget() { return queue_budget_; }
 
-  // Whether a queue has had many requests outstanding for most of the last half second.
-  bool HasBacklog(Instant now) const;
+  // Whether the volume recently flooded this shard, or a client said that it has a backlog.
+  bool HasBacklog(Instant now) const {
+    return now < std::max(flood_expiry_, client_backlog_expiry_);
+  }
+  void ReportBacklog(Instant now);
   // Takes the finding of any replica's shard.
   void ReportContention(Contention contention, Instant now);
 
@@ -52,28 +57,37 @@ class VolumeWindow {
   };
 
   struct Queue {
-    explicit Queue(Clock& clock) : timer(clock) {}
+    Queue(Clock& clock, bool uses_log_space) : uses_log(uses_log_space), timer(clock) {}
 
-    WindowController window;
+    const bool uses_log;
+    FloodDetector detector;
     std::deque<Waiter> waiters;
     uint64_t in_flight_cost = 0;  // Of the permits of `generation`.
     uint64_t generation = 0;
     Instant progress_time;
     Instant resume_time = Instant::min();
     bool is_granting = false;
-    bool has_granted_since_pause = false;  // The last one for log space.
     Timer timer;
   };
 
-  Queue& SelectQueue(RequestShape request);
-  static bool HasRoom(const Queue& queue, uint64_t cost, Instant now);
-  Permit MakePermit(Queue& queue, uint64_t cost, Instant now);
+  bool HasRoom(const Queue& queue, uint64_t cost, Instant now) const;
+  // The least time from the start of a request of `cost` to that of the next.
+  Duration ComputePause(const Queue& queue, uint64_t cost) const;
+  Permit MakePermit(Queue& queue, uint64_t cost, bool has_waited, Instant now);
   void GrantPermits(Queue& queue, Instant now);
   void Release(const Releaser& permit);
 
   Clock& clock_;
+  const ContentionMonitor& neighbors_;
   ByteBudget queue_budget_;
-  std::array<Queue, 4> queues_{Queue(clock_), Queue(clock_), Queue(clock_), Queue(clock_)};
+  Instant flood_expiry_ = Instant::min();
+  Instant client_backlog_expiry_ = Instant::min();
+  Instant neighbor_expiry_ = Instant::min();
+  Instant busy_neighbor_expiry_ = Instant::min();
+  Instant log_shortage_expiry_ = Instant::min();
+  // By RequestShape::GetClassIndex.
+  std::array<Queue, RequestShape::kClassCount> queues_{Queue(clock_, true), Queue(clock_, true),
+                                                       Queue(clock_, false), Queue(clock_, false)};
 };
 
 }  // namespace cleat

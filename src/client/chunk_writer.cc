@@ -124,7 +124,8 @@ Task<Status> ChunkWriter::SendOnce(const Entry& entry, const std::shared_ptr<Cha
                                         .writer_epoch = writer_epoch_,
                                         .request_id = write.request_id,
                                         .completed_below = entries_.front()->write.request_id,
-                                        .payload_crc = write.payload_crc},
+                                        .payload_crc = write.payload_crc,
+                                        .has_backlog = router_.HasBacklog()},
                                .payload = write.payload,
                                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))};
   const auto method = write.payload.empty() ? kDiscard : kWrite;

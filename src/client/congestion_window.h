@@ -21,6 +21,7 @@ class CongestionWindow {
   // Call before RemoveRequest, for a request that was answered at `now`.
   void RecordAnswer(uint64_t payload_bytes, Instant send_time, Instant now);
 
+  uint64_t GetInFlightBytes() const { return in_flight_bytes_; }
   // Of the last answer, or zero.
   Duration GetLastLatency() const { return last_latency_; }
 

@@ -110,6 +110,12 @@ void PrimaryCaller::FailCalls(const Status& status) {
   refused_calls_.clear();
 }
 
+uint64_t PrimaryCaller::GetCallBytes() const {
+  uint64_t in_flight_bytes = 0;
+  for (const Flow& flow : flows_) in_flight_bytes += flow.window.GetInFlightBytes();
+  return std::max(in_flight_bytes, calls_.size() * 16 * kKiB);
+}
+
 std::optional<Duration> PrimaryCaller::GetStall(Instant now) const {
   if (calls_.empty()) return std::nullopt;
   const Duration stall = now - *unanswered_since_;

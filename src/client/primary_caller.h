@@ -43,6 +43,8 @@ class PrimaryCaller {
   void FailCalls(const Status& status);
 
   bool HasCalls() const { return !calls_.empty(); }
+  // The size of the outstanding calls: at least 16 KiB each, and as charged to their windows.
+  uint64_t GetCallBytes() const;
   // The time since the last definitive answer, if there is reason to refresh the route.
   std::optional<Duration> GetStall(Instant now) const;
   std::string DescribeState() const;

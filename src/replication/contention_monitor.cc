@@ -1,69 +1,47 @@
 #include "replication/contention_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace cleat {
 namespace {
 
-constexpr Duration kCostPeriod = 100ms;
-// Volumes whose costs are within this factor of each other compete as equals.
-constexpr uint64_t kDominanceFactor = 4;
-// Less than 4,000 pages a second is ordinary load, however much a disk's latency varies.
-constexpr uint64_t kMinDominantCost = 400 * GetRequestCost(16 * kKiB);
-
-constexpr uint64_t kMaxSampledPayloadBytes = 16 * kKiB;
-constexpr Duration kLatencyPeriod = 10s;
-// An append is delayed if it takes this much more than twice the lowest latency.
-constexpr Duration kDelayTolerance = 50us;
-constexpr double kMaxDelayedFraction = 0.05;
-constexpr double kSampleWeight = 1.0 / 64;
+constexpr Duration kPeriod = 100ms;
+constexpr uint64_t kBusyRequestCount = 20;  // In one period.
 
 }  // namespace
 
-void ContentionMonitor::RecordRequest(VolumeId volume, uint64_t payload_bytes, bool has_backlog,
-                                      Instant now) {
-  if (now >= cost_period_end_) {
-    cost_period_end_ = now + kCostPeriod;
-    previous_usages_ = std::exchange(usages_, {});
-    FindDominantCost();
-  }
-  Usage& usage = usages_[volume];
+void ContentionMonitor::RecordRequest(VolumeId volume, uint64_t payload_bytes, Instant now) {
+  AdvancePeriod(now);
+  Usage& usage = current_.usages[volume];
+  ++usage.request_count;
+  ++current_.request_count;
   usage.cost += GetRequestCost(payload_bytes);
-  usage.has_backlog |= has_backlog;
+  current_.max_cost = std::max(current_.max_cost, usage.cost);
 }
 
-void ContentionMonitor::RecordAppend(uint64_t payload_bytes, Duration latency, Instant now) {
-  if (payload_bytes > kMaxSampledPayloadBytes) return;
-  if (now >= latency_period_end_) {
-    latency_period_end_ = now + kLatencyPeriod;
-    min_latencies_ = {latency, min_latencies_[0]};
-  }
-  min_latencies_[0] = std::min(min_latencies_[0], latency);
-  const bool is_delayed = latency > 2 * std::ranges::min(min_latencies_) + kDelayTolerance;
-  delayed_fraction_ += kSampleWeight * ((is_delayed ? 1 : 0) - delayed_fraction_);
+Contention ContentionMonitor::DetectNeighbors(VolumeId volume, Instant now) {
+  AdvancePeriod(now);
+  const uint64_t count =
+      std::max(current_.CountOtherRequests(volume), previous_.CountOtherRequests(volume));
+  if (count == 0) return Contention::kNone;
+  return count < kBusyRequestCount ? Contention::kNeighbor : Contention::kBusyNeighbor;
 }
 
-bool ContentionMonitor::IsHeavy(VolumeId volume) const {
-  return GetPreviousCost(volume) >= kMinDominantCost;
+uint64_t ContentionMonitor::GetMaxNeighborRate() const {
+  return previous_.max_cost * (1s / kPeriod);
 }
 
-bool ContentionMonitor::IsDelayingOthers(VolumeId volume) const {
-  return delayed_fraction_ > kMaxDelayedFraction && GetPreviousCost(volume) >= dominant_cost_;
+uint64_t ContentionMonitor::Period::CountOtherRequests(VolumeId volume) const {
+  const auto entry = usages.find(volume);
+  return request_count - (entry == usages.end() ? 0 : entry->second.request_count);
 }
 
-uint64_t ContentionMonitor::GetPreviousCost(VolumeId volume) const {
-  const auto entry = previous_usages_.find(volume);
-  return entry == previous_usages_.end() ? 0 : entry->second.cost;
-}
-
-void ContentionMonitor::FindDominantCost() {
-  uint64_t max_cost = 0;
-  uint64_t neighbor_cost = UINT64_MAX / kDominanceFactor;
-  for (const auto& [volume, usage] : previous_usages_) {
-    max_cost = std::max(max_cost, usage.cost);
-    if (!usage.has_backlog) neighbor_cost = std::min(neighbor_cost, usage.cost);
-  }
-  dominant_cost_ = std::max({kDominanceFactor * neighbor_cost, max_cost / 2, kMinDominantCost});
+void ContentionMonitor::AdvancePeriod(Instant now) {
+  if (now < period_end_) return;
+  previous_ = std::exchange(current_, {});
+  if (now - kPeriod >= period_end_) previous_ = {};
+  period_end_ = now + kPeriod;
 }
 
 }  // namespace cleat

@@ -23,7 +23,8 @@ struct WriteRequest {
   // The writer's lowest incomplete request to this chunk, so at most `request_id`.
   RequestId completed_below = 0;
   uint32_t payload_crc = 0;
-  uint32_t reserved = 0;
+  // The handle has many requests outstanding, over all chunks. No flood is slowed for its sake.
+  uint32_t has_backlog = 0;
 };
 
 struct FenceRequest {
@@ -33,7 +34,8 @@ struct FenceRequest {
 
 struct ReadRequest {
   ChunkId chunk;
-  ByteRange range;  // Not empty.
+  ByteRange range;           // Not empty.
+  uint64_t has_backlog = 0;  // See WriteRequest.
 };
 
 struct ReadResponse {

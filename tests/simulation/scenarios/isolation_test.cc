@@ -9,7 +9,7 @@ class IsolationTest : public ScenarioTest {
   void SetUp() override {
     StartCluster({.store = {.log_bytes = 64 * kMiB}}, /*cell_count=*/1);
     for (Node* node : FindMembers())
-      node->machine.GetDrive().GetOptions().latency.usual = {3ms, 3ms};
+      node->machine.GetDrive().GetOptions().latency.usual = {2ms, 2ms};
     ASSERT_TRUE(
         IsOk(cluster->RunTask(GetAdministrator().CreateVolume("flood", kChunkBytes)).status()));
     client.emplace(cluster->AddClientNode().machine.StartProcess().GetRuntime(),
@@ -25,36 +25,45 @@ class IsolationTest : public ScenarioTest {
     }
   }
 
-  // Returns the flood's writes in 300 ms, after 200 ms. `neighbor`, if any, writes every 10 ms.
-  size_t MeasureFlood(RecordedClient* neighbor) {
-    for (int step = 0; step < 50; ++step) {
-      if (step == 20) flood_write_count = 0;
-      const Task<Status> write = neighbor != nullptr ? neighbor->Write({0, 1}) : Task<Status>();
-      simulation.RunFor(10ms);
-      EXPECT_FALSE(write.IsRunning());
-    }
-    return flood_write_count;
+  static Task<> RepeatRead(Volume& handle) {
+    for (;;) EXPECT_TRUE(IsOk((co_await handle.Read({0, 1})).status()));
   }
 
-  size_t flood_write_count = 0;
+  static Task<> RepeatNeighborWrite(RecordedClient& neighbor) {
+    for (;;) EXPECT_TRUE(IsOk(co_await neighbor.Write({0, 1})));
+  }
+
+  // Returns the flood's writes per second, after 300 ms.
+  double MeasureFlood() {
+    simulation.RunFor(300ms);
+    flood_write_count = 0;
+    simulation.RunFor(100ms);
+    return 10 * flood_write_count;
+  }
+
+  double flood_write_count = 0;
   std::optional<Client> client;
   std::unique_ptr<Volume> flood;
   std::vector<Task<>> loops;
 };
 
-TEST_F(IsolationTest, DelaysAtABackupSlowTheFloodOnlyWhileItHasANeighbor) {
+TEST_F(IsolationTest, FloodIsPacedOnlyWhileItHasANeighbor) {
   RecordedClient& neighbor = OpenClient(AccessMode::kWriter);
   while (loops.size() < 64) loops.push_back(RepeatFloodWrite(loops.size() * kBlockBytes));
-  const size_t undisturbed_count = MeasureFlood(&neighbor);
-  simulation.RunFor(200ms);  // The shards forget the neighbor.
+  EXPECT_GT(MeasureFlood(), 10'000);
+  loops.push_back(RepeatNeighborWrite(neighbor));
+  EXPECT_NEAR(MeasureFlood(), 2000, 200);
+  loops.pop_back();
+  EXPECT_GT(MeasureFlood(), 10'000);
+}
 
-  const auto info = cluster->RunTask(GetAdministrator().GetVolume("flood"));
-  ASSERT_TRUE(IsOk(info.status()));
-  const std::vector<Node*> nodes = FindMembers();
-  Node* backup = nodes[nodes[0]->GetName() == info->chunks(0).primary() ? 1 : 0];
-  backup->machine.GetDrive().GetOptions().latency.usual = {8ms, 8ms};
-  EXPECT_GT(MeasureFlood(nullptr), undisturbed_count * 3 / 4);
-  EXPECT_LT(MeasureFlood(&neighbor), undisturbed_count / 2);
+TEST_F(IsolationTest, FloodsDoNotPaceEachOther) {
+  auto other = cluster->RunTask(client->OpenVolume("volume", AccessMode::kReader));
+  ASSERT_TRUE(IsOk(other.status()));
+  while (loops.size() < 64) loops.push_back(RepeatFloodWrite(loops.size() * kBlockBytes));
+  while (loops.size() < 80) loops.push_back(RepeatRead(**other));
+  EXPECT_GT(MeasureFlood(), 10'000);
+  loops.clear();
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ class VolumeWindowTest : public testing::Test {
 
   // Returns the mean number of requests in flight, once the window has had time to adjust.
   double MeasureConcurrency() {
-    simulation.RunFor(5s);
+    simulation.RunFor(2s);
     completed_count = 0;
     simulation.RunFor(200 * kServiceTime);
     return completed_count / 200;
@@ -35,21 +35,32 @@ class VolumeWindowTest : public testing::Test {
 
   Simulation simulation;
   Clock& clock = simulation.AddMachine("node").StartProcess().GetRuntime().clock;
-  VolumeWindow window{clock};
+  ContentionMonitor neighbors;
+  VolumeWindow window{clock, neighbors};
   Contention contention = Contention::kNone;
   double completed_count = 0;
   std::vector<Task<>> loops;
 };
 
-TEST_F(VolumeWindowTest, BacklogShrinksTheWindowOnlyDuringContention) {
+TEST_F(VolumeWindowTest, FloodIsSlowedOnlyDuringContention) {
   StartLoad(32, kPageBytes);
   EXPECT_NEAR(MeasureConcurrency(), 32, 2);
-  contention = Contention::kDelay;
+  contention = Contention::kNeighbor;
+  EXPECT_NEAR(MeasureConcurrency(), 8, 0.5);
+  contention = Contention::kBusyNeighbor;
   EXPECT_NEAR(MeasureConcurrency(), 1, 0.1);
   contention = Contention::kLogSpace;
-  EXPECT_NEAR(MeasureConcurrency(), 1.0 / 11, 0.01);
+  EXPECT_NEAR(MeasureConcurrency(), 0.1, 0.01);
   contention = Contention::kNone;
   EXPECT_NEAR(MeasureConcurrency(), 32, 2);
+}
+
+TEST_F(VolumeWindowTest, FloodGetsTheRateOfItsBusiestNeighbor) {
+  contention = Contention::kBusyNeighbor;
+  for (int index = 0; index < 400; ++index) neighbors.RecordRequest({2}, kPageBytes, clock.Now());
+  neighbors.DetectNeighbors({1}, clock.Now() + 100ms);
+  StartLoad(32, kPageBytes);
+  EXPECT_NEAR(MeasureConcurrency(), 4, 0.4);
 }
 
 TEST_F(VolumeWindowTest, RepeatedReportsDoNotProlongAPause) {
@@ -59,27 +70,35 @@ TEST_F(VolumeWindowTest, RepeatedReportsDoNotProlongAPause) {
     window.ReportContention(Contention::kLogSpace, clock.Now());
     simulation.RunFor(1ms);
   }
-  EXPECT_GE(completed_count, 40);
-  EXPECT_LE(completed_count, 100);
+  EXPECT_NEAR(completed_count, 50, 5);
 }
 
-TEST_F(VolumeWindowTest, VolumeWithoutBacklogKeepsItsWindow) {
-  contention = Contention::kLogSpace;
-  StartLoad(4, kPageBytes);
-  EXPECT_NEAR(MeasureConcurrency(), 4, 0.3);
+TEST_F(VolumeWindowTest, ShallowQueueIsNeverSlowed) {
+  StartLoad(3, kPageBytes);
+  for (const Contention report : {Contention::kBusyNeighbor, Contention::kLogSpace}) {
+    contention = report;
+    EXPECT_NEAR(MeasureConcurrency(), 3, 0.3);
+  }
 }
 
-TEST_F(VolumeWindowTest, BriefBacklogKeepsItsWindow) {
-  contention = Contention::kDelay;
+TEST_F(VolumeWindowTest, BurstIsNotSlowedAndAFloodGetsAnotherAfterItsLifetime) {
+  contention = Contention::kBusyNeighbor;
   StartLoad(32, kPageBytes);
-  simulation.RunFor(400 * kServiceTime);
-  EXPECT_NEAR(completed_count / 400, 32, 2);
+  simulation.RunFor(30 * kServiceTime);
+  EXPECT_NEAR(completed_count / 30, 32, 2);
+  simulation.RunFor(29500ms);
+  completed_count = 0;
+  simulation.RunFor(1s);
+  EXPECT_NEAR(completed_count, 2000, 100);
 }
 
-TEST_F(VolumeWindowTest, RequestsLargerThanTheWindowArePaced) {
-  contention = Contention::kDelay;
-  StartLoad(4, 512 * kKiB);
-  EXPECT_NEAR(MeasureConcurrency(), 1.0 / 16, 0.01);
+TEST_F(VolumeWindowTest, LargeRequestsArePacedByTheirSize) {
+  contention = Contention::kBusyNeighbor;
+  StartLoad(4, 8 * kMiB);
+  simulation.RunFor(1s);
+  completed_count = 0;
+  simulation.RunFor(10s);
+  EXPECT_NEAR(completed_count, 40, 2);
 }
 
 TEST_F(VolumeWindowTest, OtherQueuesPassWaitingBulkWrites) {
