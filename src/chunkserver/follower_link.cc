@@ -107,7 +107,8 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   ExpectAnswer(now);
   const bool is_waiting = status_.is_copying != 0 || status_.is_low_on_space != 0;
   const Duration interval = is_waiting ? 50ms : (now - *silent_since_) / 4;
-  next_probe_time_ = now + std::min(std::max(interval, GetRoundTrip() / 2), kMaxProbeInterval);
+  const Duration round_trip = lanes_->GetMonitor(Lane::kSmall).GetRoundTrip(now);
+  next_probe_time_ = now + std::min(std::max(interval, round_trip / 2), kMaxProbeInterval);
   return true;
 }
 

@@ -33,8 +33,6 @@ class FollowerLink {
   bool IsInSync() const { return is_in_sync_; }
   // Whether the lane for `payload_bytes` has a long queue.
   bool IsCongested(uint64_t payload_bytes, Instant now);
-  // How long a small message recently took to be answered.
-  Duration GetRoundTrip() const { return lanes_->GetMonitor(Lane::kSmall).GetRoundTrip(); }
   // It needs the records after this seq.
   Seq GetNeededSeq() const { return needed_seq_; }
   void RaiseNeededSeq(Seq seq) { needed_seq_ = std::max(needed_seq_, seq); }

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMinBarrierInterval = 20ms;
 constexpr Duration kMaxBarrierInterval = 250ms;
 constexpr Duration kBarrierTimeout = 5s;
+constexpr Duration kRoundTripLifetime = 1s;
 
 }  // namespace
 
@@ -22,6 +23,10 @@ void LaneMonitor::RequestBarrier(Instant now) {
 
 Duration LaneMonitor::GetDelay(Instant now) const {
   return unanswered_send_times_.empty() ? 0ns : now - unanswered_send_times_.front();
+}
+
+Duration LaneMonitor::GetRoundTrip(Instant now) const {
+  return IsDrainedThrough(now - kRoundTripLifetime) ? round_trip_ : 0ns;
 }
 
 Task<> LaneMonitor::ExchangeBarrier(Instant send_time) {

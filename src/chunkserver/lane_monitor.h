@@ -24,8 +24,8 @@ class LaneMonitor {
   bool IsDrainedThrough(Instant time) const { return drained_time_ > time; }
   // The age of the oldest unanswered barrier, or zero.
   Duration GetDelay(Instant now) const;
-  // That of the last barrier.
-  Duration GetRoundTrip() const { return round_trip_; }
+  // That of the last barrier if that is recent, or zero.
+  Duration GetRoundTrip(Instant now) const;
 
  private:
   Task<> ExchangeBarrier(Instant send_time);

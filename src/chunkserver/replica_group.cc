@@ -107,10 +107,6 @@ bool ReplicaGroup::ShouldDeferAppend(FollowerLink& link, uint64_t payload_bytes,
          });
 }
 
-Duration ReplicaGroup::GetQuorumRoundTrip() const {
-  return std::min(links_[0]->GetRoundTrip(), links_[1]->GetRoundTrip());
-}
-
 Seq ReplicaGroup::GetRetainedSeq() const {
   Seq retained_seq = UINT64_MAX;
   for (const Link& link : links_) {

@@ -40,8 +40,6 @@ class ReplicaGroup {
   // Whether a record of `payload_bytes` should not be sent to `link`, because its lane is congested
   // and the record can commit without it. The follower fetches it later, at its own pace.
   bool ShouldDeferAppend(FollowerLink& link, uint64_t payload_bytes, Instant now) const;
-  // How long a message to the faster voter recently took to be answered.
-  Duration GetQuorumRoundTrip() const;
   // The lowest seq after which a follower needs records that the local log still has.
   Seq GetRetainedSeq() const;
   std::vector<InSyncReplica> ListInSync() const;
