@@ -42,6 +42,7 @@ struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
 RequestHandler::RequestHandler(fuse_session* session, Runtime& runtime, FileSystem& file_system,
                                Writer* writer)
     : session_(session),
+      executor_(runtime.executor),
       file_system_(file_system),
       writer_(writer),
       fill_gate_(runtime.clock),

@@ -108,9 +108,11 @@ class RequestHandler {
   const Metadata& GetMetadata() const { return file_system_.GetMetadata(); }
 
   fuse_session* const session_;
+  Executor& executor_;
   FileSystem& file_system_;
   Writer* const writer_;
   bool is_write_behind_ = false;
+  InodeNumber synced_inode_ = 0;  // The last that was synced, until its next write.
   std::unordered_set<InodeNumber> cached_inodes_;   // Those opened with the kernel's page cache.
   std::unordered_map<FileHandle, int> open_flags_;  // As of open(2).
   std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;

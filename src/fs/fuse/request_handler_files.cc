@@ -94,6 +94,7 @@ Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_
 
 Task<Errno> RequestHandler::Sync(fuse_req_t /*request*/, InodeNumber number, bool includes_times) {
   if (writer_ == nullptr) return MakeCompletedTask(kReplyWithSuccess);
+  synced_inode_ = number;
   return includes_times ? writer_->SyncWithTimes(number) : writer_->Sync(number);
 }
 
@@ -122,6 +123,12 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
   if (open_flags & O_DSYNC) {
     const bool includes_times = (open_flags & O_SYNC) == O_SYNC;
     if (const Errno error = co_await Sync(request, number, includes_times)) co_return error;
+  } else if (number == synced_inode_) {
+    // Probably a commit. The reply wakes the caller, which would delay the send by about 20 us. The
+    // loop sends between these two. Other writes gain more from the early reply.
+    synced_inode_ = 0;
+    co_await executor_.Yield();
+    co_await executor_.Yield();
   }
   fuse_reply_write(request, data_bytes);
   co_return kReplied;
