@@ -125,6 +125,9 @@ Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, IoThrottle
     const size_t end_index = std::min(data_runs.size(), index + kRunsPerSubmissionLock);
     for (; index < end_index && !writes.HasFailed(); ++index) {
       Semaphore::Permit permit = co_await throttle.Acquire(data_runs[index].range.length);
+      if (index % kPrefetchedRecordCount == 0) {
+        view.PrefetchAfter(data_runs[index].range.offset);
+      }
       writes.Add(ApplyDataRun(view, update, data_runs[index], std::move(permit)));
     }
   }

@@ -36,6 +36,7 @@ class ChunkView {
   // Returns the first run at or after the block-aligned `offset`. One with data is within the span
   // of one table page.
   std::optional<OverlayRun> FindOverlayRun(uint64_t offset) const;
+  void PrefetchAfter(uint64_t offset) const { overlay_.PrefetchAfter(offset); }
   // Returns nothing unless each block of `range` is a block of a cached payload.
   std::optional<ChecksummedBlocks> FindChecksummedBlocks(ByteRange range) const;
 

@@ -3,6 +3,37 @@
 #include <algorithm>
 
 namespace cleat {
+namespace {
+
+// Includes the reference count, which std::make_shared puts before the object.
+template <typename T>
+void PrefetchShared(const T* object) {
+  constexpr ptrdiff_t kCacheLineBytes = 64;
+  constexpr ptrdiff_t kControlBlockBytes = 16;
+  const char* end = reinterpret_cast<const char*>(object + 1);
+  const char* line = reinterpret_cast<const char*>(object) - kControlBlockBytes;
+  for (; end - line > kCacheLineBytes; line += kCacheLineBytes) __builtin_prefetch(line);
+  __builtin_prefetch(line);
+  __builtin_prefetch(end - 1);
+}
+
+}  // namespace
+
+void PrefetchRecords(const RecordList& records) {
+  for (const LoggedRecord* record : records) PrefetchShared(record);
+  for (const LoggedRecord* record : records) {
+    if (record->entry) PrefetchShared(record->entry.get());
+  }
+}
+
+void ExtentMap::PrefetchAfter(uint64_t offset) const {
+  RecordList records;
+  for (auto next = extents_.upper_bound(offset);
+       next != extents_.end() && records.size() < kPrefetchedRecordCount; ++next) {
+    records.push_back(next->second.record.get());
+  }
+  PrefetchRecords(records);
+}
 
 void ExtentMap::Insert(const Extent& extent) {
   const uint64_t end = extent.range.end();

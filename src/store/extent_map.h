@@ -11,6 +11,12 @@
 
 namespace cleat {
 
+inline constexpr size_t kPrefetchedRecordCount = 16;
+using RecordList = absl::InlinedVector<const LoggedRecord*, kPrefetchedRecordCount>;
+
+// A record has left the processor's cache by the time of its checkpoint. This overlaps the misses.
+void PrefetchRecords(const RecordList& records);
+
 // A part of a write or discard record's range.
 struct Extent {
   ByteRange range;
@@ -34,6 +40,8 @@ class ExtentMap {
   const Extent* FindNext(uint64_t offset) const;
   // Returns the extents that overlap `range`, in order and clipped to it.
   std::vector<Extent> FindAll(ByteRange range) const;
+  // Calls PrefetchRecords for the first extents that end after `offset`.
+  void PrefetchAfter(uint64_t offset) const;
 
  private:
   absl::btree_map<uint64_t, Extent> extents_;  // Disjoint, by end offset.

@@ -103,6 +103,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
   // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
   for (uint64_t charge = 0; checkpoint.seq < std::min(limit_seq, records_.GetFinalSeq()) &&
                             (charge < max_charge || checkpoint.seq < next_.applying_seq);) {
+    if (checkpoint.seq % kPrefetchedRecordCount == 0) records_.PrefetchAfter(checkpoint.seq);
     const std::shared_ptr<LoggedRecord> record = records_.GetLive(++checkpoint.seq);
     const RecordHeader& header = record->header;
     checkpoint.request_table.Apply(header);

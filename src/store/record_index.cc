@@ -12,9 +12,27 @@ RecordIndex::RecordIndex(Log& log, const ReplicaSnapshot& snapshot, uint64_t& un
       contiguous_seq_(snapshot.checkpoint.seq),
       final_seq_(contiguous_seq_) {}
 
+RecordIndex::LiveRecords::const_iterator RecordIndex::FindLiveAfter(Seq seq) const {
+  constexpr Seq kMaxStepCount = 8;
+  auto next = live_.end();
+  while (next != live_.begin() && std::prev(next)->first > seq) {
+    if ((--next)->first - seq > kMaxStepCount) return live_.upper_bound(seq);
+  }
+  return next;
+}
+
 RecordIndex::RecordPointer RecordIndex::GetLive(Seq seq) const {
-  const auto found = live_.find(seq);
-  return found == live_.end() ? nullptr : found->second;
+  const auto found = FindLiveAfter(seq - 1);
+  return found == live_.end() || found->first != seq ? nullptr : found->second;
+}
+
+void RecordIndex::PrefetchAfter(Seq seq) const {
+  RecordList records;
+  for (auto next = live_.upper_bound(seq);
+       next != live_.end() && records.size() < kPrefetchedRecordCount; ++next) {
+    records.push_back(next->second.get());
+  }
+  PrefetchRecords(records);
 }
 
 RecordIndex::RecordPointer RecordIndex::FindLive(Epoch epoch, Seq seq) const {
@@ -65,7 +83,7 @@ void RecordIndex::SetStableSeq(Seq seq) {
 
 void RecordIndex::AdvancePrefix() {
   const Seq checkpoint_seq = snapshot_.checkpoint.seq;
-  auto next = live_.upper_bound(contiguous_seq_);
+  auto next = FindLiveAfter(contiguous_seq_);
   contiguous_seq_ = std::max(contiguous_seq_, checkpoint_seq);
   for (; next != live_.end(); ++next) {
     if (next->first == contiguous_seq_ + 1 && next->second->is_durable) ++contiguous_seq_;
@@ -75,8 +93,7 @@ void RecordIndex::AdvancePrefix() {
   const Seq stable_seq = std::max({stable_seq_, checkpoint_seq, snapshot_.applying_seq});
   const Seq final_seq = std::min(stable_seq, contiguous_seq_);
   if (final_seq == final_seq_) return;
-  for (next = live_.upper_bound(final_seq_); next != live_.end() && next->first <= final_seq;
-       ++next) {
+  for (next = FindLiveAfter(final_seq_); next != live_.end() && next->first <= final_seq; ++next) {
     SetUnstable(*next->second, false);
   }
   final_seq_ = final_seq;
@@ -116,7 +133,8 @@ void RecordIndex::DropStaged(Predicate should_drop) {
 
 bool RecordIndex::DropCheckpointed(Seq seq, size_t max_count) {
   for (; !live_.empty() && live_.begin()->first <= seq; live_.erase(live_.begin())) {
-    if (max_count-- == 0) return true;
+    if (max_count == 0) return true;
+    if (max_count-- % kPrefetchedRecordCount == 0) PrefetchAfter(0);
     Release(*live_.begin()->second);
   }
   DropStaged([&](const LoggedRecord& record) { return record.header.seq <= seq; });

@@ -37,6 +37,9 @@ class RecordIndex {
   // Visits the live records above the checkpoint in order.
   void ForEachLive(absl::FunctionRef<void(const RecordPointer&)> visit) const;
 
+  // Calls PrefetchRecords for the first live records after `seq`.
+  void PrefetchAfter(Seq seq) const;
+
   // `record` is above the checkpoint, and its identity is new.
   void Add(RecordPointer record);
   void SetStableSeq(Seq seq);
@@ -52,6 +55,10 @@ class RecordIndex {
   void DropAll();
 
  private:
+  using LiveRecords = absl::btree_map<Seq, RecordPointer>;
+
+  // As upper_bound. Most lookups are near the end, where the nodes are still in the cache.
+  LiveRecords::const_iterator FindLiveAfter(Seq seq) const;
   void Insert(RecordPointer record);
   void SetUnstable(LoggedRecord& record, bool is_unstable);
   void Release(LoggedRecord& record);
@@ -59,7 +66,7 @@ class RecordIndex {
   Log& log_;
   const ReplicaSnapshot& snapshot_;
   uint64_t& unstable_bytes_;
-  absl::btree_map<Seq, RecordPointer> live_;
+  LiveRecords live_;
   absl::btree_map<std::pair<Epoch, Seq>, RecordPointer> staged_;
   ExtentMap published_;
   Seq contiguous_seq_;
