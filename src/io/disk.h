@@ -16,8 +16,9 @@ namespace cleat {
 inline constexpr size_t kSectorBytes = 512;
 
 enum class Durability : uint8_t {
-  kUnsynced,  // Durable only after a later Sync.
-  kDurable,   // Durable on completion (RWF_DSYNC).
+  kUnsynced,           // Durable only after a later Sync.
+  kUnsyncedOverwrite,  // The same, with a hint that the range is no hole.
+  kDurable,            // Durable on completion (RWF_DSYNC).
 };
 
 // A file opened for direct I/O. Offsets, lengths and memory addresses are multiples of kBlockBytes.

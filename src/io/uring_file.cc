@@ -20,7 +20,13 @@ constexpr uint64_t kInjectedBulkWriteBytes = 512 * kKiB;
 constexpr uint64_t kMaxUnslicedBytes = kMaxSmallPayloadBytes + 64 * kKiB;
 constexpr uint64_t kMemorySliceBytes = 128 * kKiB;
 
-enum class TransferKind : uint8_t { kRead, kUnsyncedWrite, kDurableWrite };
+enum class TransferKind : uint8_t { kRead, kUnsyncedWrite, kUnsyncedOverwrite, kDurableWrite };
+
+TransferKind GetWriteKind(Durability durability) {
+  if (durability == Durability::kDurable) return TransferKind::kDurableWrite;
+  return durability == Durability::kUnsynced ? TransferKind::kUnsyncedWrite
+                                             : TransferKind::kUnsyncedOverwrite;
+}
 
 // The state of one read or write, which may take several system calls.
 struct Transfer {
@@ -85,9 +91,7 @@ class UringFile final : public File, public std::enable_shared_from_this<UringFi
 
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override {
     const Promise<Status> promise;
-    StartTransfer(durability == Durability::kDurable ? TransferKind::kDurableWrite
-                                                     : TransferKind::kUnsyncedWrite,
-                  offset, std::move(buffers),
+    StartTransfer(GetWriteKind(durability), offset, std::move(buffers),
                   [promise](Status status) { promise.Set(std::move(status)); });
     return promise.GetTask();
   }
@@ -188,6 +192,7 @@ class UringFile final : public File, public std::enable_shared_from_this<UringFi
     if (!settings_.memory_backed) return SubmitTransfer(std::move(transfer));
     // An unsynced write is background work.
     const bool is_bulk = transfer->kind == TransferKind::kUnsyncedWrite ||
+                         transfer->kind == TransferKind::kUnsyncedOverwrite ||
                          transfer->remaining.length > kMaxUnslicedBytes;
     auto copy = [self = shared_from_this(), transfer = std::move(transfer), is_bulk]() mutable {
       self->CopyInline(std::move(transfer), is_bulk ? kMemorySliceBytes : kMaxUnslicedBytes);
@@ -199,7 +204,7 @@ class UringFile final : public File, public std::enable_shared_from_this<UringFi
   bool CanCopyInline(const Transfer& transfer) const {
     if (transfer.kind == TransferKind::kRead) return true;
     if (ring_operation_count_ > 0) return false;  // A worker thread may hold the inode lock.
-    if (transfer.kind == TransferKind::kDurableWrite) return true;
+    if (transfer.kind != TransferKind::kUnsyncedWrite) return true;
     // A background write to a hole allocates pages, which can take hundreds of microseconds.
     const auto offset = static_cast<off_t>(transfer.remaining.offset);
     return lseek(fd_.get(), offset, SEEK_DATA) == offset;

@@ -167,8 +167,11 @@ Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blo
                             co_await GetTable(offset / kTablePageSpanBytes));
   for (Buffer& buffer : blocks.buffers) buffer = AlignBuffer(std::move(buffer));
   image_.context_.written_bytes += blocks.crcs.size() * kBlockBytes;
+  const Durability durability = table->GetState(offset) == BlockState::kPrimarySlot
+                                    ? Durability::kUnsyncedOverwrite
+                                    : Durability::kUnsynced;
   CLEAT_CO_RETURN_IF_ERROR(co_await file_->Write(GetFileOffset(offset, BlockState::kPrimarySlot),
-                                                 std::move(blocks.buffers), Durability::kUnsynced));
+                                                 std::move(blocks.buffers), durability));
   for (const uint32_t crc : blocks.crcs) {
     SetBlock(*table, offset, BlockState::kPrimarySlot, crc, seq, /*is_freed=*/false);
     offset += kBlockBytes;
