@@ -5,8 +5,8 @@
 #include <atomic>
 #include <bit>
 #include <cstdint>
-#include <span>
 
+#include "base/free_list.h"
 #include "base/product_limits.h"
 #include "base/units.h"
 
@@ -38,21 +38,46 @@ std::shared_ptr<char> AcquireLargeBlock() {
   return {new char[kLargeBlockBytes], ReleaseLargeBlock};
 }
 
-// The aligned blocks that this thread released last, which are likely to be in its cache. mimalloc
-// would first hand out all the other free blocks of the size class. Trivially destructible, since
-// buffers may be destroyed after the thread's destructors have run.
+size_t GetPaddingBytes(const char* memory) {
+  const auto address = reinterpret_cast<uintptr_t>(memory);
+  return AlignUp(address, kBlockBytes) - address;
+}
+
+// Holds `size` bytes from the first multiple of kBlockBytes.
+struct AlignedBlock {
+  char* memory = nullptr;
+  size_t size = 0;
+};
+
+// An allocator with size classes, such as mimalloc, aligns whole blocks without any padding. Under
+// another, such as glibc's, a thread stops trying.
+char* AllocateAlignedMemory(size_t size) {
+  thread_local int consecutive_miss_count = 0;
+  if (consecutive_miss_count < kMaxAlignmentMisses) {
+    auto exact = std::make_unique_for_overwrite<char[]>(size);
+    const bool is_aligned = GetPaddingBytes(exact.get()) == 0;
+    consecutive_miss_count = is_aligned ? 0 : consecutive_miss_count + 1;
+    if (is_aligned) return exact.release();
+  }
+  return new char[size + kBlockBytes - 1];
+}
+
+// The blocks that this thread released last, which are likely to be in its cache. mimalloc would
+// first hand out all other free blocks of the size, and glibc would merge and split them. Trivially
+// destructible, since buffers may be destroyed after the thread's destructors have run.
 class RecentBlocks {
  public:
-  // Returns null if there is none of this size.
-  char* TakeBlock(size_t size) {
+  static constexpr size_t kMaxCount = 16;
+
+  char* TakeOrAllocate(size_t size) {
     for (size_t index = count_; index-- > 0;) {
-      if (blocks_[index].size() == size) return RemoveBlock(index);
+      if (blocks_[index].size == size) return RemoveBlock(index);
     }
-    return nullptr;
+    return AllocateAlignedMemory(size);
   }
 
-  void AddBlock(std::span<char> block) {
-    if (capacity_ == 0) return delete[] block.data();
+  void AddBlock(AlignedBlock block) {
+    if (capacity_ == 0) return delete[] block.memory;
     if (count_ == capacity_) delete[] RemoveBlock(0);
     blocks_[count_++] = block;
   }
@@ -62,16 +87,14 @@ class RecentBlocks {
     while (count_ > capacity_) delete[] RemoveBlock(0);
   }
 
-  static constexpr size_t kMaxCount = 16;
-
  private:
   char* RemoveBlock(size_t index) {
-    char* block = blocks_[index].data();
+    char* memory = blocks_[index].memory;
     for (--count_; index < count_; ++index) blocks_[index] = blocks_[index + 1];
-    return block;
+    return memory;
   }
 
-  std::array<std::span<char>, kMaxCount> blocks_{};  // Oldest first.
+  std::array<AlignedBlock, kMaxCount> blocks_{};  // Oldest first.
   size_t count_ = 0;
   size_t capacity_ = 0;
 };
@@ -85,17 +108,11 @@ struct RecentBlocksOwner {
   ~RecentBlocksOwner() { recent_blocks.SetCapacity(0); }
 };
 
-// An allocator with size classes, such as mimalloc, aligns whole blocks without any padding. Under
-// another, such as glibc's, this returns null, and a thread soon stops trying.
-char* AllocateExactBlocks(size_t size) {
-  thread_local int consecutive_miss_count = 0;
-  if (consecutive_miss_count >= kMaxAlignmentMisses) return nullptr;
-  if (char* recent = recent_blocks.TakeBlock(size)) return recent;
+Buffer AllocateReusable(size_t size) {
   thread_local const RecentBlocksOwner owner;
-  auto exact = std::make_unique_for_overwrite<char[]>(size);
-  const bool is_aligned = reinterpret_cast<uintptr_t>(exact.get()) % kBlockBytes == 0;
-  consecutive_miss_count = is_aligned ? 0 : consecutive_miss_count + 1;
-  return is_aligned ? exact.release() : nullptr;
+  const AlignedBlock block{recent_blocks.TakeOrAllocate(size), size};
+  const auto release = [block](char*) { recent_blocks.AddBlock(block); };
+  return {{block.memory + GetPaddingBytes(block.memory), release, FreeListAllocator<char>()}, size};
 }
 
 }  // namespace
@@ -105,19 +122,16 @@ static_assert(std::endian::native == std::endian::little, "stored and wire struc
 Buffer Buffer::Allocate(size_t size) {
   if (size == 0) return {};
   if (size >= kMinLargeBlockBytes && size <= kLargeBlockBytes) return {AcquireLargeBlock(), size};
-  auto memory = std::make_shared_for_overwrite<char[]>(size);
+  auto memory = std::allocate_shared_for_overwrite<char[]>(FreeListAllocator<char>(), size);
   char* data = memory.get();
   return {std::shared_ptr<char>(std::move(memory), data), size};
 }
 
 Buffer Buffer::AllocateAligned(size_t size) {
-  const bool has_size_class = size > 0 && size <= kMaxSizeClassBytes && size % kBlockBytes == 0;
-  if (char* exact = has_size_class ? AllocateExactBlocks(size) : nullptr) {
-    return {{exact, [size](char* block) { recent_blocks.AddBlock({block, size}); }}, size};
-  }
+  if (size > 0 && size <= kMaxSizeClassBytes && size % kBlockBytes == 0)
+    return AllocateReusable(size);
   const Buffer memory = Allocate(size + kBlockBytes - 1);
-  const auto address = reinterpret_cast<uintptr_t>(memory.data());
-  return memory.Slice(AlignUp(address, kBlockBytes) - address, size);
+  return memory.Slice(GetPaddingBytes(memory.data()), size);
 }
 
 Buffer Buffer::CopyFrom(std::string_view bytes) {

@@ -18,4 +18,19 @@ struct FreeListAllocated {
   static void operator delete(void* block, size_t size) { ReturnToFreeList(block, size); }
 };
 
+template <typename T>
+struct FreeListAllocator {
+  using value_type = T;
+
+  FreeListAllocator() = default;
+  template <typename Other>
+  explicit FreeListAllocator(const FreeListAllocator<Other>&) {}
+
+  // NOLINTBEGIN(readability-identifier-naming): the standard's allocator requirements.
+  T* allocate(size_t count) { return static_cast<T*>(AllocateFromFreeList(count * sizeof(T))); }
+  void deallocate(T* block, size_t count) { ReturnToFreeList(block, count * sizeof(T)); }
+  // NOLINTEND(readability-identifier-naming)
+  bool operator==(const FreeListAllocator&) const = default;
+};
+
 }  // namespace cleat

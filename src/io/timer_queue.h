@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/free_list.h"
 #include "io/clock.h"
 
 namespace cleat {
@@ -25,7 +26,8 @@ class TimerQueue {
     Clock::TimerId id;
     Callback<> callback;
   };
-  using Entries = std::multimap<Instant, Entry>;
+  using Entries = std::multimap<Instant, Entry, std::less<>,
+                                FreeListAllocator<std::pair<const Instant, Entry>>>;
 
   Entries entries_;
   absl::flat_hash_map<Clock::TimerId, Entries::iterator> index_;

@@ -96,7 +96,10 @@ BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position,
 Buffer BatchEncoder::EncodeBlocks(uint64_t max_block_count) {
   const uint64_t block_count =
       std::min<uint64_t>(max_block_count, header_.batch_block_count - header_.index_in_batch);
-  Buffer blocks = Buffer::AllocateAligned(block_count * kBlockBytes);
+  // With few distinct sizes, the memory of a recent batch is reused while it is in the cache.
+  const uint64_t allocated_count = block_count > 8 ? AlignUp(block_count, 8) : block_count;
+  Buffer blocks =
+      Buffer::AllocateAligned(allocated_count * kBlockBytes).Slice(0, block_count * kBlockBytes);
   for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
     char* block = blocks.data() + offset;
     std::memcpy(block, &header_, sizeof(header_));
