@@ -46,6 +46,7 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
   }
   const Status capacity = CheckCapacity(record.header);
   if (capacity.ok()) {
+    if (record.header.seq <= received_seq_ + 1) ++ordered_append_count_;
     appends_.Add(AppendRecord(channel, std::move(record)));
   } else if (capacity.code() != StatusCode::kUnavailable) {
     SendStatus(*channel, 0);
@@ -74,9 +75,9 @@ void Follower::HandleProbe(const std::shared_ptr<Channel>& channel, const ProbeM
     SetPrimary(channel, message.primary_id, message.is_urgent != 0);
     replica_.SetCheckpointLimits(message.limits);
     expected_seq_ = std::max(expected_seq_, message.expected_seq);
-    // While appends keep arriving in order they are late, not lost.
     const Seq received_seq = AdvanceReceivedSeq();
-    const bool is_stuck = std::exchange(received_seq_at_probe_, received_seq) == received_seq;
+    const uint64_t progress = received_seq + ordered_append_count_;
+    const bool is_stuck = std::exchange(progress_at_probe_, progress) == progress;
     const bool is_in_backlog = std::ranges::any_of(backlog_, [&](const BacklogEntry& entry) {
       return entry.record.header.seq == received_seq + 1;
     });
@@ -150,7 +151,10 @@ Task<> Follower::StartEpoch(MergedLog log) {
 }
 
 Task<> Follower::CatchUp() {
-  while (AdvanceReceivedSeq() < expected_seq_ || replica_.GetState().copy) {
+  // Fetching late records too would double the work of a shard that is already behind.
+  const uint64_t append_count = ordered_append_count_;
+  while ((AdvanceReceivedSeq() < expected_seq_ && ordered_append_count_ == append_count) ||
+         replica_.GetState().copy) {
     const Seq last_seq = std::min(expected_seq_, received_seq_ + kMaxRecordsPastPrefix);
     const Status status = co_await sync_.FetchNext(received_seq_ + 1, last_seq);
     SendStatus(*primary_channel_, 0);

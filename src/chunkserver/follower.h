@@ -43,7 +43,9 @@ class Follower {
   Epoch epoch_;
   std::shared_ptr<Channel> primary_channel_;
   Seq received_seq_ = 0;
-  Seq received_seq_at_probe_ = UINT64_MAX;
+  // Appends that left no gap. While it rises, the missing records are late, not lost.
+  uint64_t ordered_append_count_ = 0;
+  uint64_t progress_at_probe_ = UINT64_MAX;
   Seq expected_seq_ = 0;
   Seq acknowledged_prefix_ = 0;  // The last `contiguous_seq` that an append reported.
   std::deque<BacklogEntry> backlog_;

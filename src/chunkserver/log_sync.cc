@@ -144,11 +144,16 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
     if ((co_await CopyImage()).ok()) co_return Status();
   }
 
+  const Seq first_missing_seq = missing.front().first_seq;
   const Seq last_missing_seq = missing.back().last_seq;
   Semaphore::Permit permit = co_await AcquireTransfer(/*urgent_units=*/1);
   Result<std::vector<Record>> records = co_await FetchRecords(std::move(missing));
   permit.reset();
-  if (records.status().code() == StatusCode::kNotFound) co_return co_await CopyImage();
+  if (records.status().code() == StatusCode::kNotFound) {
+    // The record may have arrived meanwhile, which allowed the source to checkpoint it.
+    const bool has_arrived = !is_staged && replica_.GetState().contiguous_seq >= first_missing_seq;
+    co_return has_arrived ? Status() : co_await CopyImage();
+  }
   CLEAT_CO_RETURN_IF_ERROR(records);
   // The primary admitted it while this replica's limit was unknown.
   if (records->front().payload.size() > replica_.GetContext().max_payload_bytes) {

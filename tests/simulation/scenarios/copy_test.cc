@@ -36,5 +36,32 @@ TEST_F(CopyTest, UrgentCopyOverlapsItsSteps) {
   CheckContents();
 }
 
+TEST_F(CopyTest, FetchThatLateAppendsOvertakeStartsNoCopy) {
+  StartCluster({}, /*cell_count=*/1);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  simulation.RunFor(1s);
+  const std::string backup_name = FindBackups()[0]->machine.GetName();
+  SimulatedNetwork& network = simulation.GetNetwork();
+  int fetch_count = 0;
+  int copy_count = 0;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort& to, const Message& message) {
+    if (MatchMessage(message, kBeginCopy)) ++copy_count;
+    const bool is_late_append = to.machine == backup_name && MatchMessage(message, kAppend);
+    if (MatchMessage(message, kFetch) && ++fetch_count == 1) {
+      network.ReleaseHeldMessages();
+      return FilterAction::kHold;
+    }
+    return is_late_append ? FilterAction::kHold : FilterAction::kDeliver;
+  });
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  simulation.RunFor(1s);  // The primary checkpoints the record.
+  network.ReleaseHeldMessages();
+  simulation.RunFor(1s);
+  EXPECT_GE(fetch_count, 1);
+  EXPECT_EQ(copy_count, 0);
+  cluster->SetMessageFilter(nullptr);
+  CheckContents();
+}
+
 }  // namespace
 }  // namespace cleat
