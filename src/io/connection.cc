@@ -157,7 +157,7 @@ void Connection::ScheduleReceive() {
 // A saturated shard that took new requests ahead of its peers' appends would fall behind as a
 // backup without limit, since the other two replicas commit without it (journal/roofline.md).
 bool Connection::YieldToBackloggedPeers() {
-  const bool is_client = socket_.peer.role == Role::kWriter || socket_.peer.role == Role::kReader;
+  const bool is_client = socket_.peer.role != Role::kChunkserver;
   const bool yields =
       is_client && resources_.backlogged_peer_count > 0 && yield_count_ < kMaxYieldCount;
   yield_count_ = yields ? yield_count_ + 1 : 0;
