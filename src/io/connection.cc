@@ -12,6 +12,8 @@ constexpr int kMaxReceiveSlices = 4;
 constexpr int kMaxYieldCount = 8;
 // A larger payload is encrypted from its own memory, into TLS records of its own.
 constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
+// A bulk frame lets other bulk work run after this many bytes.
+constexpr size_t kBulkTurnBytes = 2 * kMiB;
 constexpr std::chrono::seconds kMaxExpirationDelay = std::chrono::days(36500);
 
 // A certificate is valid during the whole second of its notAfter time.
@@ -84,8 +86,12 @@ void Connection::ScheduleSend() {
   }
   send_scheduled_ = true;
   auto send = [self = shared_from_this()] { self->SendFrames(); };
-  IsSendingBulk() ? resources_.loop.DeferBulkSlice(std::move(send))
-                  : resources_.loop.Defer(EventLoop::Stage::kSend, std::move(send));
+  if (!IsSendingBulk()) return resources_.loop.Defer(EventLoop::Stage::kSend, std::move(send));
+  // A write needs one backup, which has it sooner if the two sends are not interleaved.
+  const bool continues_frame =
+      queue_.GetPoppedBytes() % kBulkTurnBytes >= ConnectionResources::kSliceBytes;
+  continues_frame ? resources_.loop.DeferBulkSliceFirst(std::move(send))
+                  : resources_.loop.DeferBulkSlice(std::move(send));
 }
 
 void Connection::SendFrames() {

@@ -58,6 +58,8 @@ class EventLoop final : public Clock, public Executor {
   // Queues tens of microseconds of a large transfer. Slices run in FIFO order when the loop has no
   // other work, and get a third of the time of a loop that stays busy.
   void DeferBulkSlice(Callback<> slice) { bulk_slices_.push_back(std::move(slice)); }
+  // As DeferBulkSlice, ahead of the queued slices.
+  void DeferBulkSliceFirst(Callback<> slice) { bulk_slices_.push_front(std::move(slice)); }
 
   // See IoThread. Uses the ring's table of registered files.
   Status RetainFile(int fd);

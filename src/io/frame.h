@@ -78,6 +78,8 @@ class FrameQueue {
   bool IsEmpty() const { return entries_.empty(); }
   size_t GetMessageCount() const { return entries_.size(); }
   uint64_t GetQueuedBytes() const { return queued_bytes_; }
+  // Of the first frame.
+  size_t GetPoppedBytes() const { return front_offset_; }
   // These require !IsEmpty().
   Instant GetNextDueTime() const { return entries_.front().due_time; }
   bool IsNextFrameBulk() const {
