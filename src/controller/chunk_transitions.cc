@@ -30,10 +30,8 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
   for (size_t index = 0; index < kReplicaCount; ++index) {
     record.replicas[index] = MakeReplica(context, *copyset[index]);
   }
-  const auto* primary = std::ranges::min_element(copyset, {}, [](const NodeState* node) {
-    return std::pair(GetImpairment(*node), node->usage.primary_count);
-  });
-  SetGrant(context, record, static_cast<uint8_t>(primary - copyset.begin()), **primary);
+  const uint8_t primary_index = SelectFirstPrimary(copyset, record.chunk);
+  SetGrant(context, record, primary_index, *copyset[primary_index]);
   context.writer.WriteChunk(chunk, record);
 }
 

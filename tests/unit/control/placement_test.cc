@@ -15,6 +15,7 @@ class PlacementTest : public testing::Test {
       proto::NodeRecord record;
       record.set_node_id(ComputeNodeId(std::to_string(state_.GetNodes().size())).value);
       record.set_rack(std::to_string(index % rack_count));
+      record.set_shard_count(4);
       NodeState& node = state_.ApplyNode(record, 1);
       node.is_up = true;
       node.session.stats.set_total_bytes(total_bytes);
@@ -24,7 +25,8 @@ class PlacementTest : public testing::Test {
   void PlaceChunks(size_t chunk_count) {
     for (size_t count = 0; count < chunk_count; ++count) {
       const Copyset copyset = *SelectCopyset(state_);
-      ChunkRecord record;
+      ChunkRecord record{.chunk = {{1}, count}};
+      record.primary_index = SelectFirstPrimary(copyset, record.chunk);
       std::set<uint32_t> racks;
       for (size_t index = 0; index < kReplicaCount; ++index) {
         record.replicas[index].node = copyset[index]->id;
@@ -63,6 +65,17 @@ TEST_F(PlacementTest, ChunksOfANodeAreSpreadOverItsPeers) {
     EXPECT_NEAR(node->usage.replica_count, 48, 1);
     EXPECT_EQ(shared_counts.size(), 9);
     for (const auto& [peer, count] : shared_counts) EXPECT_LE(count, 20);  // The mean is 10.7.
+  }
+}
+
+TEST_F(PlacementTest, PrimariesOfANodeAreSpreadOverItsShards) {
+  AddNodes(4, 4);
+  PlaceChunks(160);
+  for (const NodeState* node : state_.GetNodes()) {
+    EXPECT_NEAR(node->usage.primary_count, 40, 1);
+    for (const auto& [shard_index, count] : node->usage.primary_count_by_shard) {
+      EXPECT_LE(count, 15) << "shard " << shard_index;
+    }
   }
 }
 
