@@ -86,7 +86,7 @@ limit a checkpoint to 4,000 pages a second. The remaining tail is the shared dis
 
 - **Sending before replying.** The reply to a write wakes the caller, which I expected to delay the send by
   10 to 20 us. Replying one loop iteration later gave a p50 of 345, 351, 331 and 367 us, against 317, 330, 333
-  and 398. Not committed.
+  and 398. Not committed then; a finer method later showed the gain (below).
 - **`O_DSYNC`** saves one FUSE request, but that request overlaps the volume write: 333, 361, 344 and 369 us,
   against 345, 351, 331 and 367 with `fdatasync`. So the manual does not recommend `open_datasync`.
 
@@ -101,6 +101,51 @@ Most of the mount's share is the cost of one FUSE request, in which the caller s
 polls. With 16 clients a group commit takes about 330 us locally and 600 on the mount, estimated from the
 rates at eight commits a group. A mount that cost nothing would thus reach about 0.63 of the local rate. The
 rest is three replicas flushing one disk in turn.
+
+## One group commit, by the microsecond
+
+The commit workloads stayed at 0.53 and 0.56 of the local disk. A temporary build recorded a timestamp at each step in
+the mount, under 16 clients on the disk. Medians for the log file, in us, from the middle run of three for each database:
+
+| Step | PostgreSQL | MariaDB |
+| --- | --- | --- |
+| Handle the write: copy, extents, changed sectors, checksum, queue | 11 | 7 |
+| Reply to it, which wakes the caller's CPU | 18 | 17 |
+| Encrypt and send; the caller's `fdatasync` arrives | 42 | 40 |
+| Wait for the replicas | 333 | 314 |
+| Reply to `fdatasync` | 20 | 20 |
+| The caller wakes, the next group forms, and its write arrives | 110 | 102 |
+| From one write to the next | 573 | 535 |
+
+The file system's own logic is 2% of the cycle. The only avoidable wait was the first reply, ahead of the send. Now a
+write to the file that was last synced is sent first (895838b). Other writes still get their reply first, so that a
+stream of them overlaps with the sends. Runs differ by 20%, which had hidden this gain, so the traced build chose the
+order at random for each commit:
+
+| Median cycle, us | Reply first | Send first |
+| --- | --- | --- |
+| PostgreSQL | 557, 573, 676 | 548, 552, 650 |
+| MariaDB | 717, 508, 535 | 691, 495, 514 |
+
+That is 2 to 4%. On tmpfs, where the caller's second request is not hidden by the write, one commit took 96, 122 and
+160 us before and 110, 103 and 120 after.
+
+The target of 0.70 needs a cycle of about 470 us, against 330 on the local disk, and the volume write alone takes about
+370. The rest is the database's own turn and two wake-ups. The kernel also holds the inode lock during a FUSE `fsync`,
+so a database cannot write its next group meanwhile. So the target is out of the mount's reach while three replicas flush
+one disk.
+
+## What the correctness fixes cost
+
+Before and after the changes up to a419e51 (no read-ahead, the page cache's gate, `syncfs`), in transactions/s, 2 s
+a run on one cluster. The difference is within the noise. The tables fit in the cache, so no scan is measured.
+
+| Workload | Before | After |
+| --- | --- | --- |
+| PostgreSQL, OLTP | 4,305, 5,299, 5,391 | 5,003, 4,969, 5,707 |
+| PostgreSQL, commit | 11,087, 8,986, 12,327 | 10,705, 12,210, 12,634 |
+| MariaDB, OLTP | 7,001, 9,246, 9,785 | 7,904, 8,652, 10,287 |
+| MariaDB, commit | 10,388, 15,542, 13,425 | 12,500, 10,318, 15,318 |
 
 ## A fair comparison
 
