@@ -132,8 +132,7 @@ That is 2 to 4%. On tmpfs, where the caller's second request is not hidden by th
 
 The target of 0.70 needs a cycle of about 470 us, against 330 on the local disk, and the volume write alone takes about
 370. The rest is the database's own turn and two wake-ups. The kernel also holds the inode lock during a FUSE `fsync`,
-so a database cannot write its next group meanwhile. So the target is out of the mount's reach while three replicas flush
-one disk.
+so a database cannot write its next group meanwhile. So any further gain has to come from the volume write.
 
 ## What the correctness fixes cost
 
