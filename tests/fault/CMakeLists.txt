@@ -11,3 +11,8 @@ add_library(cleat_clock_shim MODULE clock_shim/clock_shim.cc)
 add_executable(cleat_history main.cc)
 target_link_libraries(cleat_history PRIVATE cleat_fault CLI11::CLI11)
 add_dependencies(cleat_history cleat_clock_shim)
+
+add_executable(cleat_volatile_disk volatile_disk/volatile_disk.cc)
+target_link_libraries(cleat_volatile_disk PRIVATE PkgConfig::fuse3)
+target_compile_definitions(cleat_volatile_disk PRIVATE FUSE_USE_VERSION=35)
+add_dependencies(cleat_history cleat_volatile_disk)

@@ -18,7 +18,7 @@ def main() -> None:
     if probe.returncode == 0:
         command = [*UNSHARE, *command, "--in-private-namespaces"]
     else:
-        print("Skipping partitions and full disks, which need root to create namespaces: "
+        print("Skipping partitions, full disks, NBD and mounts, which need root for namespaces: "
               f"{probe.stderr.strip()}", flush=True)
     os.execvp(command[0], command)
 

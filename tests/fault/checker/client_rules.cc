@@ -133,6 +133,19 @@ void CheckAcknowledgments(const Writer& writer, Report& report) {
   }
 }
 
+void CheckReadsAfterFence(const Writer& writer, Report& report) {
+  uint64_t& late_count = report.counts["reads_issued_after_fence"];
+  for (const ReadRequest& read : writer.client->reads) {
+    if (read.interval.start <= writer.fence_time) continue;
+    ++late_count;
+    if (read.status != CLEAT_OK) continue;
+    report.AddViolation(ViolationKind::kFencing,
+                        fmt::format("a read by writer {}, issued at {}, succeeded although a newer "
+                                    "writer was open",
+                                    writer.client->id, read.interval.start));
+  }
+}
+
 }  // namespace
 
 std::vector<Writer> OrderWriters(const History& history, Report& report) {
@@ -166,6 +179,7 @@ void CheckResults(const History& history, const std::vector<Writer>& writers, Re
   for (const Writer& writer : writers) {
     CheckRetries(*writer.client, report);
     CheckAcknowledgments(writer, report);
+    CheckReadsAfterFence(writer, report);
   }
 }
 

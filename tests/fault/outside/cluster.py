@@ -14,6 +14,7 @@ from harness.command import Argument, run_cleat, wait_until
 from outside.clocks import FalseClock
 from outside.deployment import ETCD, Deployment
 from outside.network import Network
+from outside.volatile_disk import VolatileDisk
 
 EXIT_TIMEOUT_S = 60
 
@@ -40,6 +41,7 @@ class Cluster:
         # etcd is a Go program, which reads the clock without libc.
         self.clocks = {node.name: FalseClock(log_directory / f"{node.name}.clock")
                        for node in deployment.nodes if node.role != ETCD}
+        self.volatile_disks: dict[str, VolatileDisk] = {}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def list_names(self, role: str) -> list[str]:
@@ -67,6 +69,22 @@ class Cluster:
         self.check_processes()
         for name in names:
             self.signal_node(name, signal_number)
+        self._wait_for_exits(names, signal_number)
+
+    def cut_power(self, names: list[str]) -> None:
+        """All disks stop before any process, so none of them sees a failed request."""
+        self.check_processes()
+        for name in names:
+            self.volatile_disks[name].cut_power()
+        for name in names:
+            self.signal_node(name, signal.SIGKILL)
+        for name in names:
+            self.volatile_disks[name].fail_requests()
+        self._wait_for_exits(names, signal.SIGKILL)
+        for name in names:
+            self.volatile_disks[name].remount()
+
+    def _wait_for_exits(self, names: list[str], signal_number: signal.Signals) -> None:
         for name in names:
             status = self._processes[name].wait(EXIT_TIMEOUT_S)
             del self._processes[name]

@@ -5,14 +5,13 @@ the scenario ends."""
 
 import contextlib
 import resource
-import shutil
 import time
 from pathlib import Path
 from typing import Iterator
 
 from harness.command import wait_until
 from outside import disks
-from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD
+from outside.deployment import CHUNKSERVER
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -224,32 +223,6 @@ def replace_all_replicas(nemesis: Nemesis) -> None:
     """Drains the three replicas of a chunk in turn."""
     for name in nemesis.pick_chunk().replicas:
         drain_node(nemesis, name)
-
-
-@register_scenario(min_chunkserver_count=4)
-def restore_stale_metadata(nemesis: Nemesis) -> None:
-    """etcd loses its data. Members, epochs and writers have changed since the backup."""
-    cluster = nemesis.cluster
-    backup = cluster.deployment.directory / "metadata.backup"
-    cluster.run_command("metadata", "backup", backup, "--overwrite")
-    for name in nemesis.pick_chunk().replicas[:nemesis.random.randint(1, 3)]:
-        drain_node(nemesis, name)
-    nemesis.replace_writer(nemesis.random.choice(nemesis.loads))
-    nemesis.count_fault("restore_metadata", backup.name)
-    controllers = cluster.list_names(CONTROLLER) if nemesis.random.random() < 0.5 else []
-    with nemesis.excuse_stalls("no_metadata"):
-        with nemesis.stop_nodes(*cluster.list_names(ETCD), *controllers):
-            for name in cluster.list_names(ETCD):
-                shutil.rmtree(cluster.get_data_directory(name))
-        for load in nemesis.loads:
-            load.record_outside_fence()
-        nemesis.sleep_between(0, 5)
-        wait_until(lambda: cluster.run_command("metadata", "restore", backup, "--overwrite",
-                                               check=False).returncode == 0, "the restore")
-    for load in nemesis.loads:
-        load.start_writer(load.writer.site)
-    for load in nemesis.loads:
-        load.wait_for_open_writer()
 
 
 def wipe_removed_node(nemesis: Nemesis, name: str) -> None:

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import os
 import re
+import signal
 import subprocess
 import time
 from dataclasses import dataclass
@@ -12,6 +14,7 @@ from typing import Any, Callable
 from harness.command import BUILD_DIRECTORY, run_program, wait_until
 
 CLEAT_HISTORY = BUILD_DIRECTORY / "bin" / "cleat_history"
+CHUNK_BYTES = 10 << 30
 SITES = ["site-1", "site-2"]
 READER_COUNT = 5
 EXIT_TIMEOUT_S = 120
@@ -43,6 +46,15 @@ class Client:
     history: Path
     site: str
 
+    def signal_group(self, signal_number: signal.Signals) -> None:
+        """Reaches the client's NBD server or mount too."""
+        os.killpg(self.process.pid, signal_number)
+
+    def kill(self) -> None:
+        if self.process.poll() is None:
+            self.signal_group(signal.SIGKILL)
+        self.process.wait()
+
     def get_progress_time_us(self) -> int:
         """Every request issued before this time has finished. 0 until the volume is open."""
         tail = self._read_tail(1_000_000)
@@ -68,6 +80,9 @@ class Client:
 
 
 class VolumeLoad:
+    uses_library = True
+    reader_count = READER_COUNT
+
     def __init__(self, volume: str, client_config: Path, directory: Path, options: LoadOptions,
                  get_command_prefix: Callable[[str], list[str]]) -> None:
         self.volume = volume
@@ -78,16 +93,22 @@ class VolumeLoad:
         self._client_ids = itertools.count(1)
         self._clients: list[Client] = []
         directory.mkdir(parents=True)
-        self._readers = [
-            self._start_client(SITES[index % len(SITES)], f"--rate={options.read_rate}",
-                               "--depth=16")
-            for index in range(READER_COUNT)]
+        self._readers = [self._start_client(SITES[index % len(SITES)], is_writer=False)
+                         for index in range(self.reader_count)]
         self.start_writer(SITES[0])
+
+    def build_client_command(self, command: str) -> list[str]:
+        return [str(CLEAT_HISTORY), command, *self.options.get_layout_flags()]
+
+    def list_workload_flags(self, is_writer: bool, floods: bool) -> list[str]:
+        options = self.options
+        rate, depth = (options.write_rate, options.depth) if is_writer else (options.read_rate, 16)
+        flags = FLOOD_FLAGS if floods else [f"--rate={rate}", f"--depth={depth}"]
+        return flags + (["--pages"] if options.uses_only_pages else [])
 
     def start_writer(self, site: str, floods: bool = False) -> None:
         """The previous writer must be open or dead. It keeps going until it finds itself fenced."""
-        flags = [f"--rate={self.options.write_rate}", f"--depth={self.options.depth}"]
-        self.writer = self._start_client(site, "--writer", *(FLOOD_FLAGS if floods else flags))
+        self.writer = self._start_client(site, is_writer=True, floods=floods)
 
     def record_outside_fence(self) -> None:
         """Tell the checker that something other than a client may fence the writer from now on."""
@@ -100,8 +121,7 @@ class VolumeLoad:
 
     def kill_writer(self) -> None:
         self.check_processes()
-        self.writer.process.kill()
-        self.writer.process.wait()
+        self.writer.kill()
         self._clients.remove(self.writer)
 
     def get_progress_time_us(self) -> int:
@@ -129,12 +149,11 @@ class VolumeLoad:
             status = client.process.wait(EXIT_TIMEOUT_S)
             assert status == 0, f"the client of {client.history} exited with status {status}"
         self._clients.clear()
-        run_program(CLEAT_HISTORY, "scan", *self._allocate_client()[1])
+        run_program(*self.build_client_command("scan"), *self._allocate_client()[1])
 
     def close(self) -> None:
         for client in self._clients:
-            client.process.kill()
-            client.process.wait()
+            client.kill()
 
     def check_history(self, fault_history: Path) -> Any:
         """Return the checker's report."""
@@ -148,18 +167,19 @@ class VolumeLoad:
         client_id = next(self._client_ids)
         return client_id, [
             f"--config={self._client_config}", f"--volume={self.volume}",
-            f"--client-id={client_id}", f"--history={self._get_history_path(client_id)}",
-            *self.options.get_layout_flags()]
+            f"--client-id={client_id}", f"--history={self._get_history_path(client_id)}"]
 
     def _get_history_path(self, client_id: int) -> Path:
         return self.directory / f"client-{client_id}.history"
 
-    def _start_client(self, site: str, *flags: str) -> Client:
+    def _start_client(self, site: str, is_writer: bool, floods: bool = False) -> Client:
         client_id, client_flags = self._allocate_client()
-        command = [*self._get_command_prefix(site), str(CLEAT_HISTORY), "record", *client_flags,
-                   *flags, f"--site={site}", f"--seed={self.options.seed * 1_000_000 + client_id}",
-                   *(["--pages"] if self.options.uses_only_pages else [])]
+        command = [*self._get_command_prefix(site), *self.build_client_command("record"),
+                   *client_flags, *self.list_workload_flags(is_writer, floods), f"--site={site}",
+                   f"--seed={self.options.seed * 1_000_000 + client_id}",
+                   *(["--writer"] if is_writer else [])]
         with (self.directory / "clients.log").open("ab") as log:
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                       process_group=0)
         self._clients.append(Client(process, self._get_history_path(client_id), site))
         return self._clients[-1]

@@ -1,5 +1,6 @@
 """Failovers while requests wait for a volume's limits or for its window."""
 
+import contextlib
 import time
 
 from outside.load import READER_COUNT, VolumeLoad, get_time_us
@@ -32,7 +33,7 @@ def check_request_rate(nemesis: Nemesis, load: VolumeLoad, iops: int) -> None:
 @register_scenario()
 def change_limits_during_failover(nemesis: Nemesis) -> None:
     """The primary of chunk 0 fails, and with it the token buckets that the handles share."""
-    load = nemesis.random.choice(nemesis.loads)
+    load = nemesis.random.choice(nemesis.library_loads)
     set_limits(nemesis, load, nemesis.random.choice([0, 1000]), 16)
     nemesis.hold_fault()
     primary = next(chunk.primary for chunk in nemesis.list_chunks()
@@ -50,10 +51,31 @@ def change_limits_during_failover(nemesis: Nemesis) -> None:
 @register_scenario()
 def fail_primary_during_flood(nemesis: Nemesis) -> None:
     """One writer saturates the cluster, and is fenced while it still has a backlog."""
-    load = nemesis.random.choice(nemesis.loads)
+    load = nemesis.random.choice(nemesis.library_loads)
     nemesis.count_fault("flood", load.volume)
     nemesis.replace_writer(load, floods=True)
     nemesis.sleep_between(1, 2)
     with nemesis.stop_or_pause_nodes(nemesis.pick_chunk().primary):
         nemesis.hold_fault(1)
     nemesis.replace_writer(load)
+
+
+@register_scenario()
+def recover_lagging_backup_during_flood(nemesis: Nemesis) -> None:
+    """The failover needs a backup that lacks many records. With a small `log_size`, they overflow
+    its log. The backup is sometimes killed again while it holds them."""
+    chunk = nemesis.pick_chunk()
+    backup = nemesis.random.choice(chunk.backups)
+    for load in nemesis.library_loads:
+        nemesis.count_fault("flood", load.volume)
+        nemesis.replace_writer(load, floods=True)
+    with contextlib.ExitStack() as stack:
+        with nemesis.excuse_stalls("two_replicas_down"), nemesis.stop_or_pause_nodes(backup):
+            nemesis.sleep_between(0.1, 2)
+            stack.enter_context(nemesis.stop_nodes(chunk.primary))
+        if nemesis.random.random() < 0.5:
+            nemesis.sleep_between(0.3, 1.2)
+            nemesis.restart_node(backup)
+        nemesis.hold_fault(1)
+    for load in nemesis.library_loads:
+        nemesis.replace_writer(load)

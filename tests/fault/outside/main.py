@@ -15,16 +15,19 @@ from collections import Counter
 from pathlib import Path
 from typing import Any, Iterator
 
+from harness.mount import CAN_MOUNT
 from outside import disks, replicas
 from outside.cluster import Cluster, GrantObserver
 from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD, Deployment
+from outside.front_end_load import MOUNT, NBD, FrontEndLoad
 from outside.load import SITES, LoadOptions, VolumeLoad
 from outside.nemesis import Nemesis
 from outside.network import LoopbackNetwork, NamespaceNetwork, Network
 from outside.scenario import SCENARIOS
+from outside.volatile_disk import VolatileDisk
 
-for module_name in ("process_scenarios", "network_scenarios", "disk_scenarios", "load_scenarios"):
-    importlib.import_module(f"outside.{module_name}")
+for family in ("process", "network", "disk", "restore", "load", "power"):
+    importlib.import_module(f"outside.{family}_scenarios")
 
 # A scrub or a verification repairs such replicas, after which no other check would notice.
 DIVERGENCE_MESSAGE = "differ in bytes"
@@ -40,10 +43,14 @@ def parse_arguments() -> argparse.Namespace:
     add("--scenarios", nargs="+", choices=SCENARIOS, metavar="NAME",
         help=f"run only these: {', '.join(SCENARIOS)}")
     add("--data-parent", type=Path, default="/dev/shm", help="directory for the nodes' data")
+    add("--power-loss", action="store_true",
+        help="run the scenarios for power loss instead of the others; needs root and loop devices")
     add("--chunkservers", type=int, default=5, help="with 3, drains and rebuilds are skipped")
     add("--chunkserver-setting", action="append", default=[], metavar="TOML_LINE")
     add("--controller-setting", action="append", default=[], metavar="TOML_LINE")
     add("--volumes", type=int, default=2, help="each has a writer and five readers")
+    add("--front-ends", nargs="*", choices=[NBD, MOUNT], default=[NBD, MOUNT],
+        help="each gets one more volume, with a writer and two readers; they need root")
     add("--chunks", type=int, default=3, help="of each volume")
     add("--region-mib", type=int, default=32, help="in use at each end of each chunk")
     add("--write-rate", type=int, default=1500, help="requests per second of each writer")
@@ -66,11 +73,15 @@ def create_cluster(arguments: argparse.Namespace, stack: contextlib.ExitStack) -
         arguments.output / "deployment", data_directory, nodes,
         {CHUNKSERVER: arguments.chunkserver_setting, CONTROLLER: arguments.controller_setting})
     deployment.create_files()
-    if has_namespaces:
-        for node in deployment.list_nodes(CHUNKSERVER):
-            stack.enter_context(disks.mount_own_file_system(deployment.get_data_directory(node)))
     (arguments.output / "logs").mkdir()
     cluster = Cluster(deployment, network, arguments.output / "logs")
+    for name in cluster.list_names(CHUNKSERVER):
+        directory = cluster.get_data_directory(name)
+        if arguments.power_loss:
+            cluster.volatile_disks[name] = stack.enter_context(
+                contextlib.closing(VolatileDisk(directory)))
+        elif has_namespaces:
+            stack.enter_context(disks.mount_own_file_system(directory))
     stack.callback(cluster.close)
     cluster.start()
     return cluster
@@ -80,13 +91,16 @@ def start_loads(arguments: argparse.Namespace, cluster: Cluster,
                 stack: contextlib.ExitStack) -> list[VolumeLoad]:
     options = LoadOptions(arguments.chunks, arguments.region_mib, arguments.write_rate,
                           arguments.read_rate, arguments.depth, arguments.pages, arguments.seed)
+    load_types = {f"volume-{index + 1}": VolumeLoad for index in range(arguments.volumes)}
+    if arguments.in_private_namespaces:
+        load_types |= {name: FrontEndLoad for name in arguments.front_ends
+                       if name != MOUNT or CAN_MOUNT}
     loads = []
-    for index in range(arguments.volumes):
-        volume = f"volume-{index + 1}"
+    for index, (volume, load_type) in enumerate(load_types.items()):
         cluster.run_command("volume", "create", volume, "--size", f"{10 * arguments.chunks}GiB")
-        load = VolumeLoad(volume, cluster.deployment.client_config, arguments.output / volume,
-                          dataclasses.replace(options, seed=options.seed * 100 + index),
-                          cluster.network.get_command_prefix)
+        load = load_type(volume, cluster.deployment.client_config, arguments.output / volume,
+                         dataclasses.replace(options, seed=options.seed * 100 + index),
+                         cluster.network.get_command_prefix)
         loads.append(stack.enter_context(contextlib.closing(load)))
         load.wait_for_open_writer()
     return loads
@@ -98,8 +112,9 @@ def generate_scenario_names(arguments: argparse.Namespace, nemesis: Nemesis) -> 
         name for name, scenario in SCENARIOS.items() for _ in range(scenario.weight)]
     names = [name for name in names
              if arguments.in_private_namespaces or not SCENARIOS[name].needs_namespaces
-             if arguments.chunkservers >= SCENARIOS[name].min_chunkserver_count]
-    assert names, "every selected scenario needs namespaces or more chunkservers"
+             if arguments.chunkservers >= SCENARIOS[name].min_chunkserver_count
+             if arguments.power_loss == SCENARIOS[name].needs_volatile_disks]
+    assert names, "every selected scenario needs namespaces, more chunkservers or another mode"
     if arguments.duration == 0:
         yield from names
     deadline = time.monotonic() + arguments.duration
@@ -126,7 +141,7 @@ def run_scenarios(arguments: argparse.Namespace, nemesis: Nemesis, summary: dict
             nemesis.cluster.wait_until_healthy()
         previous_sum, epoch_sum = epoch_sum, sum_epochs()
         summary["scenarios"][name] += 1
-        if name != "restore_stale_metadata":  # It skips epochs.
+        if not name.startswith("restore_"):  # A restore skips epochs.
             summary["new_epochs"][name] += epoch_sum - previous_sum
     summary["epochs_with_one_primary"] = observer.stop_and_check()
 
@@ -141,7 +156,7 @@ def check_final_replicas(nemesis: Nemesis) -> None:
         cluster.run_command("volume", "verify", load.volume)
     cluster.stop_nodes(cluster.list_names(CHUNKSERVER), signal.SIGKILL)
     copies = nemesis.record_copies()
-    for load in nemesis.loads:
+    for load in nemesis.library_loads:
         chunks = cluster.list_chunks(load.volume)
         assert len(chunks) == load.options.chunk_count, f"{load.volume} has chunks {chunks}"
         for chunk in chunks:
@@ -152,9 +167,14 @@ def check_final_replicas(nemesis: Nemesis) -> None:
         assert DIVERGENCE_MESSAGE not in log.read_text(errors="replace"), f"{log} has a divergence"
 
 
-def summarize_reports(reports: list[Any], summary: dict[str, Any]) -> None:
+def summarize_reports(reports_by_volume: dict[str, Any], summary: dict[str, Any]) -> None:
+    reports = list(reports_by_volume.values())
+    summary["requests_by_volume"] = {
+        volume: {key: report["counts"][key] for key in ("acknowledged_writes", "reads", "writers")}
+        for volume, report in reports_by_volume.items()}
     summary["requests"] = sum((Counter(report["counts"]) for report in reports), Counter())
-    summary["failures"] += [text for report in reports for text in report["violations"]]
+    summary["failures"] += [f"{volume}: {text}" for volume, report in reports_by_volume.items()
+                            for text in report["violations"]]
     summary["write_stall_ms"] = {}
     for name in reports[0]["stalls_us"]:
         stalls = [max(values) // 1000
@@ -178,7 +198,7 @@ def main() -> int:
             check_final_replicas(nemesis)
         except (Exception, KeyboardInterrupt):  # The history so far is still worth checking.
             summary["failures"].append(traceback.format_exc())
-    summarize_reports([load.check_history(fault_history) for load in loads], summary)
+    summarize_reports({load.volume: load.check_history(fault_history) for load in loads}, summary)
     text = json.dumps(summary, indent=1)
     (arguments.output / "summary.json").write_text(text + "\n")
     print(text, *summary["failures"], "FAILED" if summary["failures"] else "PASSED", sep="\n")

@@ -23,6 +23,7 @@ class Nemesis:
     def __init__(self, cluster: Cluster, loads: list[VolumeLoad], history: Path, seed: int) -> None:
         self.cluster = cluster
         self.loads = loads
+        self.library_loads = [load for load in loads if load.uses_library]
         self.random = random.Random(seed)
         self.fault_counts: Counter[str] = Counter()
         self._volume_ids = {load.volume: cluster.query("volume", "info", load.volume)["volume_id"]
@@ -60,7 +61,10 @@ class Nemesis:
         return wait_until(query_chunks, "every chunk to have a primary")
 
     def pick_chunk(self) -> Chunk:
-        return self.random.choice(self.list_chunks())
+        """Of the busy volumes. The front ends' chunks are on the same chunkservers."""
+        volumes = [load.volume for load in self.library_loads]
+        return self.random.choice(
+            [chunk for chunk in self.list_chunks() if chunk.volume in volumes])
 
     def pick_node(self, role: str, excluded: Iterable[str] = ()) -> str:
         return self.random.choice(sorted(set(self.cluster.list_names(role)) - set(excluded)))
@@ -101,6 +105,16 @@ class Nemesis:
         self.count_fault("kill" if signal_number == signal.SIGKILL else "terminate", names)
         self.cluster.stop_nodes(list(names), signal_number)
         yield
+        self._start_nodes(names)
+
+    @contextlib.contextmanager
+    def cut_power(self, *names: str) -> Iterator[None]:
+        self.count_fault("power_loss", names)
+        self.cluster.cut_power(list(names))
+        yield
+        self._start_nodes(names)
+
+    def _start_nodes(self, names: tuple[str, ...]) -> None:
         self.log(f"  starting {names}")
         for name in names:
             self.cluster.start_node(name)
@@ -153,7 +167,7 @@ class Nemesis:
     def record_copies(self) -> dict[tuple[str, int], dict[str, Path]]:
         """All chunkservers are stopped. Return the files by volume and chunk, then by node."""
         time_us = get_time_us()
-        loads = {self._volume_ids[load.volume]: load for load in self.loads}
+        loads = {self._volume_ids[load.volume]: load for load in self.library_loads}
         directories = {volume_id: load.directory for volume_id, load in loads.items()}
         copies: dict[tuple[str, int], dict[str, Path]] = {}
         for name in self.cluster.list_names(CHUNKSERVER):
@@ -161,5 +175,6 @@ class Nemesis:
                     self.cluster.get_data_directory(name), directories, self.loads[0].options,
                     time_us).items():
                 copies.setdefault((loads[volume_id].volume, index), {})[name] = path
-        assert {volume for volume, _ in copies} == set(self._volume_ids), f"copies: {copies}"
+        expected_volumes = {load.volume for load in self.library_loads}
+        assert {volume for volume, _ in copies} == expected_volumes, f"copies: {copies}"
         return copies

@@ -123,12 +123,12 @@ def replace_running_writer(nemesis: Nemesis) -> None:
 @register_scenario()
 def replace_paused_writer(nemesis: Nemesis) -> None:
     load = nemesis.random.choice(nemesis.loads)
-    process = load.writer.process
+    writer = load.writer
     nemesis.count_fault("pause_writer", load.volume)
-    process.send_signal(signal.SIGSTOP)
+    writer.signal_group(signal.SIGSTOP)
     nemesis.replace_writer(load)
     nemesis.hold_fault(1)
-    process.send_signal(signal.SIGCONT)
+    writer.signal_group(signal.SIGCONT)
 
 
 @register_scenario()

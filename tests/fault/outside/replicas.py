@@ -5,9 +5,7 @@ import tempfile
 from pathlib import Path
 
 from harness.command import run_cleat, run_program
-from outside.load import CLEAT_HISTORY, LoadOptions
-
-CHUNK_BYTES = 10 << 30
+from outside.load import CHUNK_BYTES, CLEAT_HISTORY, LoadOptions
 
 
 def record_copies(data_directory: Path, history_directories: dict[int, Path], options: LoadOptions,
@@ -25,7 +23,7 @@ def record_copies(data_directory: Path, history_directories: dict[int, Path], op
         assert result.returncode in (0, 1) and result.stdout, f"{result}"
         print(result.stderr, end="")
         for replica in json.loads(result.stdout)["replicas"]:
-            if "export_file" not in replica:
+            if "export_file" not in replica or replica["volume_id"] not in history_directories:
                 continue
             volume_id, index = replica["volume_id"], replica["chunk_index"]
             history = (history_directories[volume_id] /

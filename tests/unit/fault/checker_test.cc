@@ -204,6 +204,14 @@ TEST(CheckerTest, RejectsWriteOfFencedWriter) {
               ElementsAre(kFencing));
 }
 
+TEST(CheckerTest, RejectsReadOfFencedWriter) {
+  const auto make_history = [](Time call_time) {
+    return TextHistory().Read({call_time, 30}, {900, 10}, "10:1.0").OpenWriter(2, {10, 20});
+  };
+  EXPECT_THAT(make_history(19).Check(), IsEmpty());
+  EXPECT_THAT(make_history(21).Check(), ElementsAre(kFencing));
+}
+
 TEST(CheckerTest, RejectsOldWriteThatArrivesAfterFence) {
   const auto history = TextHistory().Write({0, 10}, {8, kNever}).OpenWriter(2, {10, 20});
   EXPECT_THAT(history.CheckWithRead({40, 50}, {0, 10}, "10:1.1"), IsEmpty());

@@ -1,0 +1,223 @@
+"""One client of `cleat nbd` or `cleat mount`, which records the same history as `cleat_history`.
+
+It has one request outstanding. A write to a mount includes its sync, and a hole that NBD block
+status reports is recorded as a read of zeros."""
+
+import argparse
+import contextlib
+import errno
+import os
+import random
+import signal
+import struct
+import threading
+from pathlib import Path
+from typing import TextIO
+
+import nbd
+
+from harness.mount import mount_volume
+from harness.nbd_server import serve_nbd
+from outside.load import CHUNK_BYTES, get_time_us
+
+PAGE_BYTES = 8192
+BLOCK_STATUS_UNIT_BYTES = 2 << 20
+HOT_PAGE_COUNT = 8
+NEW_PAGE_INTERVAL_US = 100_000
+RUN_TIME_AFTER_FENCE_US = 1_000_000
+PAGE_HEADER = struct.Struct("<QQQQ")  # Client ID, write index, offset, and the offset's complement.
+
+# Values of cleat_status.
+STATUS_OK = 0
+STATUS_FENCED = 6
+STATUS_NO_SPACE = 8
+
+
+def encode_page(client_id: int, write_index: int, offset: int) -> bytes:
+    header = PAGE_HEADER.pack(client_id, write_index, offset, ~offset % (1 << 64))
+    return header * (PAGE_BYTES // len(header))
+
+
+def decode_page(offset: int, page: bytes) -> str:
+    """Return the page's source, as a history names it."""
+    if page == bytes(PAGE_BYTES):
+        return "zeros"
+    client_id, write_index, _, _ = PAGE_HEADER.unpack_from(page.ljust(PAGE_BYTES))
+    is_valid = page == encode_page(client_id, write_index, offset)
+    return f"{client_id}.{write_index}" if is_valid else "corrupt"
+
+
+class NbdFrontEnd:
+    """Each page has a unit of block status to itself, so its first write must fill a hole."""
+
+    STATUS_BY_ERRNO = {errno.EPERM: STATUS_FENCED, errno.ENOSPC: STATUS_NO_SPACE}
+
+    def __init__(self, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+        flags = ["--open-timeout=300s", *([] if arguments.writer else ["--read-only"])]
+        server = stack.enter_context(serve_nbd(arguments.config, arguments.volume, *flags))
+        self._chunk_count: int = arguments.chunk_count
+        self._handle = nbd.NBD()
+        self._handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+        self._handle.connect_uri(server.get_uri())
+
+    def get_offset(self, page_index: int) -> int:
+        unit_index, chunk_index = divmod(page_index, self._chunk_count)
+        return chunk_index * CHUNK_BYTES + unit_index * BLOCK_STATUS_UNIT_BYTES % CHUNK_BYTES
+
+    def write_page(self, offset: int, page: bytes) -> None:
+        self._handle.pwrite(page, offset)
+
+    def read_run(self, offset: int) -> tuple[int, str]:
+        """Return the length and the source of the bytes at `offset`."""
+        entries: list[int] = []
+        self._handle.block_status(
+            min(4 * BLOCK_STATUS_UNIT_BYTES, CHUNK_BYTES - offset % CHUNK_BYTES), offset,
+            lambda _context, _offset, extents, _error: entries.extend(extents))
+        length, state = entries[:2]
+        if state != 0:
+            return length, "zeros"
+        return PAGE_BYTES, decode_page(offset, bytes(self._handle.pread(PAGE_BYTES, offset)))
+
+
+class MountFrontEnd:
+    """The pages are in one file, so the first write of each is an append."""
+
+    STATUS_BY_ERRNO = {errno.EIO: STATUS_FENCED}
+
+    def __init__(self, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+        flags = [] if arguments.writer else ["--read-only"]
+        mount = stack.enter_context(mount_volume(arguments.config, arguments.volume, *flags))
+        stack.callback(mount.kill)  # A fenced mount exits with an error on SIGTERM.
+        self._descriptor = os.open(mount.path / "pages",
+                                   os.O_RDWR if arguments.writer else os.O_RDONLY)
+        stack.callback(self._close_file)
+
+    def get_offset(self, page_index: int) -> int:
+        return page_index * PAGE_BYTES
+
+    def write_page(self, offset: int, page: bytes) -> None:
+        assert os.pwrite(self._descriptor, page, offset) == len(page), f"short write at {offset}"
+        os.fdatasync(self._descriptor)
+
+    def read_run(self, offset: int) -> tuple[int, str]:
+        """A page after the end of the file counts as zeros."""
+        page = os.pread(self._descriptor, PAGE_BYTES, offset)
+        return PAGE_BYTES, decode_page(offset, page or bytes(PAGE_BYTES))
+
+    def _close_file(self) -> None:
+        with contextlib.suppress(OSError):  # EIO if the mount is fenced.
+            os.close(self._descriptor)
+
+
+FrontEnd = NbdFrontEnd | MountFrontEnd
+
+
+class Workload:
+    def __init__(self, arguments: argparse.Namespace, front_end: FrontEnd, history: TextIO) -> None:
+        self._arguments = arguments
+        self._front_end = front_end
+        self._history = history
+        self._random = random.Random(arguments.seed)
+        self._write_count = 0
+        self._stop_time_us = float("inf")
+
+    def run(self, stopping: threading.Event) -> None:
+        while (now_us := get_time_us()) < self._stop_time_us:
+            self._record_event("progress", now_us, now_us)
+            if stopping.wait(self._random.expovariate(self._arguments.rate)):
+                return
+            if self._arguments.writer and self._random.random() < 0.7:
+                is_new = self._random.random() < 0.5
+                self._write_page(self._get_newest_page_index() if is_new
+                                 else self._random.randrange(HOT_PAGE_COUNT))
+            else:
+                self._read_page(self._pick_page_to_read())
+
+    def read_all_pages(self) -> None:
+        for page_index in range(self._get_newest_page_index() + 1):
+            self._read_page(page_index)
+
+    def _get_newest_page_index(self) -> int:
+        """It depends only on the time, so that readers know where the writer is."""
+        start_time_us: int = self._arguments.start_time
+        return HOT_PAGE_COUNT + (get_time_us() - start_time_us) // NEW_PAGE_INTERVAL_US
+
+    def _pick_page_to_read(self) -> int:
+        newest_index = self._get_newest_page_index()
+        max_age = self._random.choice([0, 1, 2, 20, newest_index])
+        if self._random.random() < 0.25:
+            return self._random.randrange(HOT_PAGE_COUNT)
+        return max(0, newest_index - self._random.randint(0, max_age))
+
+    def _write_page(self, page_index: int) -> None:
+        index, self._write_count = self._write_count, self._write_count + 1
+        offset, start_us, status = self._front_end.get_offset(page_index), get_time_us(), STATUS_OK
+        self._record_event("write", index, start_us, offset, PAGE_BYTES)
+        try:
+            self._front_end.write_page(
+                offset, encode_page(self._arguments.client_id, index, offset))
+        except (OSError, nbd.Error) as error:
+            status = self._handle_error(error)
+        self._record_event("result", index, start_us, get_time_us(), 0, status)
+
+    def _read_page(self, page_index: int) -> None:
+        offset, start_us = self._front_end.get_offset(page_index), get_time_us()
+        try:
+            length, source = self._front_end.read_run(offset)
+            result = f"{length} {STATUS_OK} {length}:{source}"
+        except (OSError, nbd.Error) as error:
+            result = f"{PAGE_BYTES} {self._handle_error(error)}"
+        self._record_event("read", start_us, get_time_us(), offset, result)
+
+    def _handle_error(self, error: Exception) -> int:
+        """Return the status that `error` stands for. An undocumented error ends the process."""
+        number = error.errnum if isinstance(error, nbd.Error) else getattr(error, "errno")
+        if number not in self._front_end.STATUS_BY_ERRNO:
+            raise error
+        status = self._front_end.STATUS_BY_ERRNO[number]
+        if status == STATUS_FENCED:
+            self._stop_time_us = min(self._stop_time_us, get_time_us() + RUN_TIME_AFTER_FENCE_US)
+        return status
+
+    def _record_event(self, *fields: object) -> None:
+        self._history.write(" ".join(map(str, fields)) + "\n")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("front_end", choices=["nbd", "mount"])
+    add("command", choices=["record", "scan"])
+    add("--config", type=Path, required=True)
+    add("--volume", required=True)
+    add("--chunk-count", type=int, required=True)
+    add("--client-id", type=int, required=True)
+    add("--history", type=Path, required=True)
+    add("--start-time", type=int, required=True, help="µs; the same for all clients of a volume")
+    add("--site", default="default")
+    add("--writer", action="store_true")
+    add("--rate", type=float, default=50, help="requests per second")
+    add("--seed", type=int, default=0)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    stopping = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stopping.set())
+    with arguments.history.open("w", buffering=1) as history, contextlib.ExitStack() as stack:
+        role = "writer" if arguments.writer else "reader"
+        history.write(f"cleat-history 1\nclient {arguments.client_id} {role} {arguments.site} "
+                      f"{get_time_us()}\n")
+        front_end: FrontEnd = (NbdFrontEnd(arguments, stack) if arguments.front_end == "nbd"
+                               else MountFrontEnd(arguments, stack))
+        history.write(f"opened {get_time_us()} {STATUS_OK}\n")
+        workload = Workload(arguments, front_end, history)
+        if arguments.command == "scan":
+            workload.read_all_pages()
+        else:
+            workload.run(stopping)
+
+
+if __name__ == "__main__":
+    main()
