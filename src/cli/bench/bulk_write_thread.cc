@@ -12,7 +12,7 @@ BulkWriteThread::~BulkWriteThread() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  changed_.notify_all();
+  changed_.notify_one();
   thread_.join();
 }
 
@@ -21,15 +21,13 @@ void BulkWriteThread::Enqueue(const Write& write) {
     const auto lock = LockWithSpinning(mutex_);
     writes_.push_back(write);
   }
-  changed_.notify_all();
+  changed_.notify_one();
 }
 
-void BulkWriteThread::WaitForOverlappingWrites(Backend::Handle handle, ByteRange range) {
-  std::unique_lock lock = LockWithSpinning(mutex_);
-  changed_.wait(lock, [&] {
-    return std::ranges::none_of(writes_, [&](const Write& write) {
-      return write.handle == handle && write.range.Overlaps(range);
-    });
+bool BulkWriteThread::HasOverlappingWrite(Backend::Handle handle, ByteRange range) {
+  const auto lock = LockWithSpinning(mutex_);
+  return std::ranges::any_of(writes_, [&](const Write& write) {
+    return write.handle == handle && write.range.Overlaps(range);
   });
 }
 
@@ -59,7 +57,6 @@ void BulkWriteThread::Run() {
       has_failed_ = true;
     }
     writes_.pop_front();
-    changed_.notify_all();
   }
 }
 

@@ -27,8 +27,8 @@ class BulkWriteThread {
   ~BulkWriteThread();
 
   void Enqueue(const Write& write);
-  // Returns once a write to `range` can be submitted without overtaking one that it overlaps.
-  void WaitForOverlappingWrites(Backend::Handle handle, ByteRange range);
+  // If true, a small write to `range` must be enqueued too, to keep the issue order.
+  bool HasOverlappingWrite(Backend::Handle handle, ByteRange range);
   // Appends the writes that the backend refused.
   void TakeFailures(std::vector<Backend::Completion>& completions);
 

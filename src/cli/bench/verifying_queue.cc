@@ -45,12 +45,12 @@ void VerifyingQueue::Submit(const Request& request) {
   if (request.operation == Operation::kWrite) {
     slot.version_or_token = request.volume->model.BeginWrite(range);
     const uint64_t key = request.volume->model.GetKey(slot.version_or_token);
-    if (range.length > kMaxSmallPayloadBytes) {
+    if (range.length > kMaxSmallPayloadBytes ||
+        bulk_writes_.HasOverlappingWrite(request.handle, range)) {
       return bulk_writes_.Enqueue({request.handle, range, key, &slot.request.submitted_at, &slot});
     }
     data = write_buffer_.data();
     FillPattern(key, range.offset, {data, range.length});
-    bulk_writes_.WaitForOverlappingWrites(request.handle, range);
   } else if (request.operation == Operation::kRead) {
     // Zeroed, so that a read that stores nothing cannot pass with an earlier read's data.
     slot.read_buffer = Buffer::Allocate(range.length);
