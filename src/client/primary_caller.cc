@@ -48,9 +48,9 @@ struct PrimaryCaller::PendingCall {
   RequestShape shape;
   RequestSender send;
   Promise<Status> result;
-  // Held until the route changes. If a retry had to acquire it again, the requests that depend on
-  // this one could fill the window and exclude it.
-  Semaphore::Permit window_permit;
+  // Requested in the order of the calls, and held until the route changes. Otherwise the requests
+  // that depend on this one could fill the connection's window and exclude it.
+  Task<Semaphore::Permit> window_permit;
   std::optional<Instant> send_time;  // Set while it counts in its CongestionWindow.
   Duration resend_delay = kFirstResendDelay;
   std::optional<Instant> resend_time;  // Set while the latest copy is unanswered.
@@ -80,7 +80,7 @@ void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> pr
   for (const auto& [index, call] : calls_) {
     call->send_time.reset();
     call->attempts.clear();
-    call->window_permit = nullptr;
+    call->window_permit = {};
     call->resend_delay = kFirstResendDelay;
     call->resend_time.reset();
   }
@@ -135,6 +135,7 @@ PrimaryCaller::Flow& PrimaryCaller::GetFlow(const PendingCall& call) {
 }
 
 void PrimaryCaller::SendOrWait(PendingCall& call) {
+  call.window_permit = primary_->AcquireWindow(call.shape.payload_bytes);
   if (call.shape.payload_bytes == 0) return Send(call);
   Flow& flow = GetFlow(call);
   if (flow.waiting_calls.empty() && flow.window.HasRoom(call.shape.payload_bytes, 0)) {
@@ -166,7 +167,10 @@ void PrimaryCaller::Send(PendingCall& call) {
 
 Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
   const uint64_t payload_bytes = call.shape.payload_bytes;
-  if (!call.window_permit) call.window_permit = co_await primary_->AcquireWindow(payload_bytes);
+  if (!call.window_permit.IsDone()) {
+    co_await call.window_permit.WaitUntilDone();
+    if (call.send_time) call.send_time = clock_.Now();
+  }
   const Duration queue_allowance =
       std::min(kResendLatencyFactor * GetFlow(call).window.GetLastLatency(), kMaxResendDelay);
   call.resend_time = clock_.Now() + std::max(call.resend_delay, queue_allowance) +

@@ -5,7 +5,7 @@
 namespace cleat {
 namespace {
 
-constexpr size_t kPayloadPoolBytes = 16 * kMiB;
+constexpr size_t kPayloadPoolBytes = 40 * kMiB;
 constexpr uint64_t kMaxReadAllBytes = 1 * kMiB;
 
 Buffer GeneratePayloadPool() {

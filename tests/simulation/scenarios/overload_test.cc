@@ -85,6 +85,40 @@ TEST_F(OverloadTest, DelayedBackupGetsNoMoreAppendsAndCatchesUp) {
   CheckContents();
 }
 
+TEST_F(OverloadTest, DependentWritesDoNotTakeTheConnectionWindowOfTheirDependencies) {
+  constexpr size_t kChunkCount = 34;
+  StartCluster({.store = {.log_bytes = 512 * kMiB}}, 1, kBlockBytes, 3 * kChunkCount * kChunkBytes);
+  const proto::VolumeInfo info = GetVolumeInfo();
+  CellLayout layout;
+  std::vector<size_t> first_cells;
+  for (int index = 0; index < info.chunks_size() && first_cells.size() < kChunkCount; ++index) {
+    if (info.chunks(index).primary() != info.chunks(0).primary()) continue;
+    const std::vector<uint64_t> sizes =
+        first_cells.size() < 32 ? std::vector{132 * kKiB, 128 * kKiB, 128 * kKiB, 1792 * kKiB}
+                                : std::vector{4 * kKiB, 32 * kMiB - 4 * kKiB};
+    first_cells.push_back(layout.AddRegion(index * kChunkBytes, sizes).begin);
+  }
+  ASSERT_EQ(first_cells.size(), kChunkCount);
+  volume.emplace(cluster->GetVerdict(), std::string(volume->name), VolumeId(volume->id), layout);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  std::vector<Task<Status>> writes;
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    const auto write = [&](size_t begin, size_t end) {
+      writes.push_back(writer.Write({first_cells[index] + begin, first_cells[index] + end}, 600s));
+    };
+    write(0, 1);
+    if (index < 32) {
+      write(1, 4);  // Waits in the chunk's bulk window.
+      write(1, 2);
+      write(2, 3);
+    } else {
+      write(0, 2);
+    }
+  }
+  simulation.RunFor(120s);
+  EXPECT_EQ(CountDone(writes), writes.size());
+}
+
 TEST_F(OverloadTest, FloodOfVerifyRequestsIsRefused) {
   constexpr size_t kRequestCount = 1500;
   StartCluster({}, 1);
