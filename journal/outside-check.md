@@ -46,6 +46,54 @@ and ran for 60 s:
 | `one_seal` | Missed at first: the controller prefers an in-sync replica. Caught, as stale reads and unequal replicas, once `make_stale_replica_primary` left it no choice |
 | `merge_without_epoch_filter`, `checkpoint_past_stable` | Missed. The simulator catches both |
 
+## NBD and mounts
+
+Block status and the mount's readers were tested only without faults.
+
+| Option | Verdict |
+| --- | --- |
+| Ask for block status on the existing volumes | Every 2 MiB unit of their regions is written within seconds, so no hole would be left to get wrong |
+| A separate checker for each front end | A second, weaker definition of a stale read |
+| **One more volume for each, whose clients write the same history format** | Chosen. A hole is a read of zeros, and a write to a mount lasts until its `fdatasync` returns |
+
+The page that is written next is a function of the time, so readers probe the newest pages without talking to the
+writer. Each page fills a hole of its own on NBD, and is an append on the mount. These clients have one request
+outstanding and use one file, so they say nothing about renames, reused extents or the order of NBD requests.
+The checker now also rejects any read that a writer answers after its successor has opened, even with current data.
+
+## Power loss
+
+`SIGKILL` keeps the page cache, and on tmpfs a chunkserver skips its syncs. So the real sync calls were tested only
+by the power loss of the separate machines. A control experiment there wrote 256 KiB in each way, and cut the power:
+
+| Write | Survived |
+| --- | --- |
+| Buffered overwrite; direct write to a new file or to fallocated space | No |
+| **Direct overwrite without a flush** | **Yes** |
+| Direct with `O_DSYNC` | Yes |
+
+Log appends are direct overwrites, so those runs cannot show that an acknowledged write was flushed. This kernel has
+no device mapper, and so no `dm-flakey` or `dm-log-writes`. A loop device passes flushes to its file as `fsync`, so a
+FUSE file that caches writes in memory is a disk with a volatile cache, and killing its process is a power loss.
+It stores random sectors early, which also tears blocks.
+
+A flush covers the whole device, so the log's frequent flushes hide a missing sync of another file unless ext4's
+metadata depends on it. Only the simulator tracks each file by itself.
+
+Four deliberately broken builds each failed their first run:
+
+| Defect | Reported as |
+| --- | --- |
+| Log writes without `RWF_DSYNC` | After the first power loss of two nodes, both logs were damaged and a chunk never served again |
+| No sync of an image at a checkpoint | After the first power loss of all nodes, no replica could be exported |
+| Block status ignores records that are not checkpointed | Stale reads on NBD |
+| A read-only mount skips three of four journal refreshes | Stale reads on the mount |
+
+## Overflow files
+
+`recover_lagging_backup_during_flood` was meant to overflow a log. With 32 MiB logs, polling found no overflow file
+in six failovers. With `--pages` and 2 MiB logs it found 12 in four, so that is a run of its own.
+
 ## What it found
 
 No wrong data. Of availability:
@@ -126,6 +174,20 @@ simulator seeds passed under AddressSanitizer. It found these:
 Volume limits, floods and forced recovery got scenarios. With limits of 500 and 1,500 IOPS, the six handles
 completed 77% and 91% of the limit; a request that crosses chunks counts twice, and only requests within the
 2 s interval are counted. The bandwidth limit is set during faults, but its rate is not checked.
+
+## Review of the changes after eb051b7
+
+A reading of the changes to recovery, restores, the store, the client, NBD and the mount found no lost write or wrong
+byte. It found these:
+
+1. **The congestion window could deadlock a client, without any fault** (fixed in 5739bad). A connection's two lanes each
+   have a FIFO limit, which was safe only because writes asked for it in issue order. A write that waited in its chunk's
+   window was overtaken by its dependents on the other lane. With one chunk doing so in each direction, both limits were held
+   by writes that waited for writes without one: 32 of 132 completed. It takes 8 MiB of small and 64 MiB of bulk
+   dependents on one shard, which neither the seeds nor the outside check had produced.
+2. **A chunkserver that starts against an empty etcd exits**, although the manual said to start it before a restore.
+   systemd starts it again within 2 s. The first version of `restore_after_promotion_and_rollback` followed the manual
+   without a supervisor, and failed; it now starts the chunkservers after the restore.
 
 ## A restart that found its port in use
 
