@@ -10,18 +10,18 @@ class ClientReply {
  public:
   // A successful response is recorded in `latency`, unless that is null.
   ClientReply(Responder responder, ShardContext& context, BucketCounts* latency,
-              bool has_client_backlog = false)
+              uint64_t client_backlog_bytes = 0)
       : responder_(std::move(responder)),
         context_(context),
         latency_(latency),
         received_at_(context.Now()),
-        has_client_backlog_(has_client_backlog) {}
+        client_backlog_bytes_(client_backlog_bytes) {}
   ClientReply(ClientReply&& other) noexcept
       : responder_(std::exchange(other.responder_, {})),
         context_(other.context_),
         latency_(other.latency_),
         received_at_(other.received_at_),
-        has_client_backlog_(other.has_client_backlog_),
+        client_backlog_bytes_(other.client_backlog_bytes_),
         permit_(std::move(other.permit_)) {}
   ~ClientReply() {
     if (responder_.GetChannel()) SendStatus(Status(StatusCode::kNotPrimary));
@@ -30,8 +30,8 @@ class ClientReply {
   const Channel& GetChannel() const { return *responder_.GetChannel(); }
 
   Instant GetReceiveTime() const { return received_at_; }
-  // See WriteRequest::has_backlog.
-  bool HasClientBacklog() const { return has_client_backlog_; }
+  // See WriteRequest::backlog_bytes.
+  uint64_t GetClientBacklogBytes() const { return client_backlog_bytes_; }
 
   // Keeps `permit` until the answer.
   void HoldPermit(VolumeWindow::Permit permit) { permit_ = std::move(permit); }
@@ -62,7 +62,7 @@ class ClientReply {
   ShardContext& context_;
   BucketCounts* latency_;
   Instant received_at_;
-  bool has_client_backlog_;
+  uint64_t client_backlog_bytes_;
   VolumeWindow::Permit permit_{nullptr, {}};
 };
 

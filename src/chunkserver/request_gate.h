@@ -17,7 +17,7 @@ class RequestGate {
   void Admit(RequestShape request, ClientReply reply, Start start) {
     ShardVolume& volume = replica_.GetVolume();
     const Instant now = replica_.GetContext().Now();
-    if (reply.HasClientBacklog()) volume.window.ReportBacklog(now);
+    volume.window.ReportClientBacklog(reply.GetClientBacklogBytes(), now);
     volume.window.ReportContention(replica_.DetectContention(now), now);
     replica_.RecordRequest(request.payload_bytes, now);
     if (const Status status = volume.limiter.AdmitRequest(request.payload_bytes, now);

@@ -85,14 +85,14 @@ class Shard final : public ShardControl {
       rpc.Serve(method, [this, type](Packet<WriteRequest> request, Responder responder) {
         const Buffer payload = request.payload;
         const uint32_t crc = request.body.payload_crc;
-        const bool has_backlog = request.body.has_backlog != 0;
+        const uint64_t backlog_bytes = request.body.backlog_bytes;
         payloads_.Verify(
             payload, crc,
-            [this, has_backlog, decoded = DecodeWrite(type, std::move(request)),
+            [this, backlog_bytes, decoded = DecodeWrite(type, std::move(request)),
              responder = std::move(responder)](const Status& status, BlockCrcs block_crcs) mutable {
               if (decoded.ok() && !status.ok()) decoded = status;
               if (decoded.ok()) decoded->record.block_crcs = std::move(block_crcs);
-              Submit(std::move(decoded), std::move(responder), has_backlog);
+              Submit(std::move(decoded), std::move(responder), backlog_bytes);
             });
       });
     }
@@ -100,13 +100,13 @@ class Shard final : public ShardControl {
       Submit(Submission{.record = {{.chunk = request.body.chunk,
                                     .writer_epoch = request.body.writer_epoch,
                                     .type = RecordType::kFence}}},
-             std::move(responder), /*has_backlog=*/false);
+             std::move(responder), /*backlog_bytes=*/0);
     });
     rpc.Serve(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {
       const ByteRange range = request.body.range;
       RunOnPrimary(request.body.chunk, CheckReadRange(range), range.length,
                    {std::move(responder), context_, &context_.metrics.read_latency,
-                    request.body.has_backlog != 0},
+                    request.body.backlog_bytes},
                    [range](ServingPrimary& primary, ClientReply reply) {
                      primary.Read(range, std::move(reply));
                    });
@@ -135,7 +135,7 @@ class Shard final : public ShardControl {
     });
   }
 
-  void Submit(Result<Submission> decoded, Responder responder, bool has_backlog) {
+  void Submit(Result<Submission> decoded, Responder responder, uint64_t backlog_bytes) {
     if (!decoded.ok()) {
       responder.SendStatus(decoded.status());
       return;
@@ -146,7 +146,7 @@ class Shard final : public ShardControl {
                                 : context_.metrics.small_write_latency;
     RunOnPrimary(
         header.chunk, {}, header.GetPayloadBytes(),
-        {std::move(responder), context_, &latency, has_backlog},
+        {std::move(responder), context_, &latency, backlog_bytes},
         [submission = *std::move(decoded)](ServingPrimary& primary, ClientReply reply) mutable {
           primary.Submit(std::move(submission), std::move(reply));
         });

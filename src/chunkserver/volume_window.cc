@@ -19,6 +19,10 @@ constexpr uint64_t kMinPacedRate = 32 * kMiB;
 // Even the smallest window can fill a log faster than starved checkpoints empty it.
 constexpr Duration kLogSpacePause = 10ms;
 constexpr Duration kReportLifetime = 100ms;
+constexpr uint64_t kClientBacklogBytes = 256 * kKiB;
+// A busy volume exceeds this at every brief stall, so only an unbroken series of reports counts.
+constexpr uint64_t kDeepClientBacklogBytes = 512 * kKiB;
+constexpr Duration kDeepClientBacklogLifetime = 20ms;
 // Then the permits stop counting, so that a chunk without a quorum blocks no other chunk.
 constexpr Duration kPermitStallTimeout = 100ms;
 
@@ -46,7 +50,15 @@ Task<VolumeWindow::Permit> VolumeWindow::Acquire(RequestShape request) {
   return permit;
 }
 
-void VolumeWindow::ReportBacklog(Instant now) { client_backlog_expiry_ = now + kReportLifetime; }
+void VolumeWindow::ReportBacklog(Instant now) { backlog_expiry_ = now + kReportLifetime; }
+
+void VolumeWindow::ReportClientBacklog(uint64_t backlog_bytes, Instant now) {
+  if (backlog_bytes < kClientBacklogBytes) return;
+  ReportBacklog(now);
+  client_backlog_expiry_ = backlog_expiry_;
+  if (backlog_bytes >= kDeepClientBacklogBytes)
+    deep_client_backlog_expiry_ = now + kDeepClientBacklogLifetime;
+}
 
 void VolumeWindow::ReportContention(Contention contention, Instant now) {
   if (contention == Contention::kNone) return;
@@ -84,7 +96,7 @@ Duration VolumeWindow::ComputePause(const Queue& queue, uint64_t cost) const {
 
 VolumeWindow::Permit VolumeWindow::MakePermit(Queue& queue, uint64_t cost, bool has_waited,
                                               Instant now) {
-  if (queue.detector.IsFlood()) flood_expiry_ = now + kReportLifetime;
+  if (queue.detector.IsFlood()) ReportBacklog(now);
   queue.in_flight_cost += cost;
   queue.resume_time = now + ComputePause(queue, cost);
   queue.progress_time = now;
@@ -116,9 +128,10 @@ void VolumeWindow::Release(const Releaser& permit) {
   const Instant now = clock_.Now();
   Queue& queue = *permit.queue;
   // A client's own window may admit one request at a time, if they are large or are being slowed.
+  const bool is_bulk = permit.cost > GetRequestCost(kMaxSmallPayloadBytes);
   const bool is_backlog_in_client =
       (permit.has_waited && queue.detector.IsFlood()) ||
-      (permit.cost > GetRequestCost(kMaxSmallPayloadBytes) && now < client_backlog_expiry_);
+      now < (is_bulk ? client_backlog_expiry_ : deep_client_backlog_expiry_);
   queue.detector.RemoveRequest(permit.cost, is_backlog_in_client, now);
   if (permit.generation != queue.generation) return;
   queue.in_flight_cost -= permit.cost;

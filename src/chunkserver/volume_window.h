@@ -42,11 +42,11 @@ class VolumeWindow {
   // For the memory of the requests that wait.
   ByteBudget& GetQueueBudget() { return queue_budget_; }
 
-  // Whether the volume recently flooded this shard, or a client said that it has a backlog.
-  bool HasBacklog(Instant now) const {
-    return now < std::max(flood_expiry_, client_backlog_expiry_);
-  }
+  // Whether the volume recently had a backlog, here or in a client. It is then nobody's neighbor.
+  bool HasBacklog(Instant now) const { return now < backlog_expiry_; }
   void ReportBacklog(Instant now);
+  // A backlog may wait in the client or in its connection, where only the client can see it.
+  void ReportClientBacklog(uint64_t backlog_bytes, Instant now);
   // Takes the finding of any replica's shard.
   void ReportContention(Contention contention, Instant now);
 
@@ -80,8 +80,9 @@ class VolumeWindow {
   Clock& clock_;
   const ContentionMonitor& neighbors_;
   ByteBudget queue_budget_;
-  Instant flood_expiry_ = Instant::min();
+  Instant backlog_expiry_ = Instant::min();
   Instant client_backlog_expiry_ = Instant::min();
+  Instant deep_client_backlog_expiry_ = Instant::min();
   Instant neighbor_expiry_ = Instant::min();
   Instant busy_neighbor_expiry_ = Instant::min();
   Instant log_shortage_expiry_ = Instant::min();

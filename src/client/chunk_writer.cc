@@ -125,7 +125,7 @@ Task<Status> ChunkWriter::SendOnce(const Entry& entry, const std::shared_ptr<Cha
                                         .request_id = write.request_id,
                                         .completed_below = entries_.front()->write.request_id,
                                         .payload_crc = write.payload_crc,
-                                        .has_backlog = router_.HasBacklog()},
+                                        .backlog_bytes = router_.GetBacklogBytes()},
                                .payload = write.payload,
                                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))};
   const auto method = write.payload.empty() ? kDiscard : kWrite;

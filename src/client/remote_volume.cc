@@ -105,7 +105,7 @@ template <typename Response>
 Task<Status> RemoteVolume::SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
                                     const std::shared_ptr<Channel>& channel,
                                     Packet<Response>& response) {
-  const ReadRequest request{{GetId(), part.chunk_index}, part.range, router_.HasBacklog()};
+  const ReadRequest request{{GetId(), part.chunk_index}, part.range, router_.GetBacklogBytes()};
   CLEAT_CO_ASSIGN_OR_RETURN(response,
                             co_await router_.GetRpc().Call(channel, method, {request}, kNoTimeout));
   if (writer_epoch_ == 0 || response.body.writer_epoch <= writer_epoch_) co_return Status();

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kTickInterval = 10ms;
 // A poll that no leader answers starts again, with the chunks that are stalled by then.
 constexpr Duration kPollTimeout = 15s;
-constexpr uint64_t kBacklogBytes = 256 * kKiB;
-constexpr int kBacklogTickCount = 4;
 
 }  // namespace
 
@@ -105,8 +103,7 @@ void Router::Tick() {
   absl::erase_if(active_chunks_, [this](uint64_t index) { return !chunks_[index].HasCalls(); });
   uint64_t outstanding_bytes = 0;
   for (const uint64_t index : active_chunks_) outstanding_bytes += chunks_[index].GetCallBytes();
-  backlog_tick_count_ =
-      outstanding_bytes >= kBacklogBytes ? kBacklogTickCount : std::max(backlog_tick_count_ - 1, 0);
+  backlog_bytes_ = std::min<uint64_t>(outstanding_bytes, UINT32_MAX);
   if (active_chunks_.empty()) return;
   const Instant now = GetClock().Now();
   for (const uint64_t index : active_chunks_) chunks_[index].Tick(now);

@@ -28,8 +28,8 @@ class Router final : private PrimaryCaller::Listener {
   Task<Status> CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send);
   // As CallPrimary, for a request that the volume's limits do not count.
   Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape, RequestSender send);
-  // Whether many requests were outstanding recently.
-  bool HasBacklog() const { return backlog_tick_count_ > 0; }
+  // The sum of PrimaryCaller::GetCallBytes at the last tick.
+  uint32_t GetBacklogBytes() const { return backlog_bytes_; }
 
   Task<Status> RefreshSize(Duration timeout);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
@@ -64,8 +64,8 @@ class Router final : private PrimaryCaller::Listener {
   std::deque<PrimaryCaller> chunks_;
   absl::btree_set<uint64_t> active_chunks_;  // Includes every chunk that has calls.
   std::optional<Instant> last_poll_time_;
-  Timer tick_timer_;            // Pending while a chunk is active.
-  int backlog_tick_count_ = 0;  // For which HasBacklog still holds.
+  Timer tick_timer_;  // Pending while a chunk is active.
+  uint32_t backlog_bytes_ = 0;
   Timer stall_timer_;
   VolumeThrottle throttle_{GetClock(), [this](LimitCost cost) { return ChargeLimits(cost); }};
   Task<Status> poll_;

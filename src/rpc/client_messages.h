@@ -23,8 +23,8 @@ struct WriteRequest {
   // The writer's lowest incomplete request to this chunk, so at most `request_id`.
   RequestId completed_below = 0;
   uint32_t payload_crc = 0;
-  // The handle has many requests outstanding, over all chunks. No flood is slowed for its sake.
-  uint32_t has_backlog = 0;
+  // What the handle recently had outstanding, over all chunks. See VolumeWindow.
+  uint32_t backlog_bytes = 0;
 };
 
 struct FenceRequest {
@@ -34,8 +34,8 @@ struct FenceRequest {
 
 struct ReadRequest {
   ChunkId chunk;
-  ByteRange range;           // Not empty.
-  uint64_t has_backlog = 0;  // See WriteRequest.
+  ByteRange range;             // Not empty.
+  uint64_t backlog_bytes = 0;  // See WriteRequest.
 };
 
 struct ReadResponse {

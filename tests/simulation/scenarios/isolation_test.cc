@@ -29,8 +29,12 @@ class IsolationTest : public ScenarioTest {
     for (;;) EXPECT_TRUE(IsOk((co_await handle.Read({0, 1})).status()));
   }
 
-  static Task<> RepeatNeighborWrite(RecordedClient& neighbor) {
-    for (;;) EXPECT_TRUE(IsOk(co_await neighbor.Write({0, 1})));
+  Task<> RepeatNeighborWrite(RecordedClient& neighbor) {
+    for (;;) {
+      const Duration start_time = simulation.GetTime();
+      EXPECT_TRUE(IsOk(co_await neighbor.Write({0, 1})));
+      EXPECT_LE(simulation.GetTime() - start_time, 10ms);
+    }
   }
 
   // Returns the flood's writes per second, after 300 ms.

@@ -14,7 +14,9 @@ class VolumeWindowTest : public testing::Test {
  protected:
   Task<> RepeatWindowRequest(uint64_t payload_bytes) {
     for (;;) {
-      const VolumeWindow::Permit permit = co_await window.Acquire({payload_bytes});
+      window.ReportClientBacklog(client_backlog_bytes, clock.Now());
+      VolumeWindow::Permit permit = window.TryAcquire({payload_bytes}, clock.Now());
+      if (!permit) permit = co_await window.Acquire({payload_bytes});
       co_await Sleep(clock, kServiceTime);
       window.ReportContention(contention, clock.Now());
       ++completed_count;
@@ -38,6 +40,7 @@ class VolumeWindowTest : public testing::Test {
   ContentionMonitor neighbors;
   VolumeWindow window{clock, neighbors};
   Contention contention = Contention::kNone;
+  uint64_t client_backlog_bytes = 0;
   double completed_count = 0;
   std::vector<Task<>> loops;
 };
@@ -79,6 +82,13 @@ TEST_F(VolumeWindowTest, ShallowQueueIsNeverSlowed) {
     contention = report;
     EXPECT_NEAR(MeasureConcurrency(), 3, 0.3);
   }
+}
+
+TEST_F(VolumeWindowTest, BacklogInTheClientMakesAFlood) {
+  contention = Contention::kBusyNeighbor;
+  client_backlog_bytes = kMiB;
+  StartLoad(3, kPageBytes);
+  EXPECT_NEAR(MeasureConcurrency(), 1, 0.1);
 }
 
 TEST_F(VolumeWindowTest, BurstIsNotSlowedAndAFloodGetsAnotherAfterItsLifetime) {
