@@ -265,6 +265,7 @@ Task<> TruncateFile(FaultContext& context) {
     spdlog::info("fault: truncating {} on {} to {} bytes", name, node.GetName(), size_bytes);
     if (name.starts_with("shard-")) context.truncated_file_sizes.emplace(name, file.GetSize());
     file.Truncate(size_bytes);
+    context.has_truncated_file = true;
     if (IsImage(name) && node.IsRunning()) co_return;
   }
   co_await RestartAfterFileLoss(context, node);

@@ -120,7 +120,8 @@ void FaultContext::RepairAll() {
 void FaultContext::RestartNode(Node& node) {
   if (node.IsRunning()) return;
   const StatusCode code = node.fatal_error.code();
-  const bool has_lost_file = code == StatusCode::kNotFound || code == StatusCode::kCorruptData;
+  const bool has_lost_file =
+      code == StatusCode::kNotFound || (code == StatusCode::kCorruptData && has_truncated_file);
   const bool is_expected = node.fatal_error.ok() || (has_lost_file && &node == damaged_node) ||
                            (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
                            (code == StatusCode::kIoError && has_failed_drive);

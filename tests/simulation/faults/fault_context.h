@@ -70,6 +70,7 @@ class FaultContext {
   uint64_t damage_count = 0;
   // The original sizes of the truncated logs and images of `damaged_node`, by file name.
   std::map<std::string, uint64_t> truncated_file_sizes;
+  bool has_truncated_file = false;
   bool has_failed_drive = false;
   bool has_removed_node = false;
   bool combines_removal_rollback_and_restore = false;
