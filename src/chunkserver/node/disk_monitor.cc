@@ -52,6 +52,10 @@ class DiskMonitor::TrackedDisk final : public Disk {
       co_return MakeDeletionError(kIdentityFileName);
     }
     Result<std::shared_ptr<File>> file = co_await disk_.Open(name, OpenMode::kCreate);
+    if (co_await IsFileAbsent(disk_, std::string(kIdentityFileName))) {  // Wiped meanwhile.
+      std::ignore = co_await disk_.Remove(name);
+      co_return MakeDeletionError(kIdentityFileName);
+    }
     if (file.ok()) registry_.Insert(name);
     co_return file;
   }

@@ -101,6 +101,22 @@ TEST_F(DriveFailureTest, NodeRestartsAfterSavingChunkRecordsInWipedDirectory) {
   CheckContents();
 }
 
+TEST_F(DriveFailureTest, NodeRestartsAfterWipeDuringCreationOfImage) {
+  StartCluster({}, 1);
+  Node& node = *FindBackups()[0];
+  SimulatedDrive& drive = node.machine.GetDrive();
+  drive.SetFilter([](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kDirectory &&
+           operation.file_name.ends_with(".image");
+  });
+  ASSERT_TRUE(IsOk(cluster->RunTask(OpenClient(AccessMode::kWriter).Write({0, 1}))));
+  ASSERT_TRUE(cluster->RunUntil([&] { return drive.GetHeldOperationCount() > 0; }, 2s));
+  drive.DeleteFiles("");
+  drive.SetFilter(nullptr);
+  drive.ReleaseHeldOperations();
+  CheckRebuildAfterExit(node, "was deleted");
+}
+
 TEST_F(DriveFailureTest, IdleNodeDetectsDeletionOfItsLog) {
   StartWithCheckpointedWrite();
   CheckRebuildAfterDeletion(".log");
