@@ -29,13 +29,13 @@ Wrong guesses for the last row:
 What pointed to CPU: the `follower` stage took 16 ms where the `log` stage took 4, the p50 fell to 6.8 ms at half the
 rate, and the median machine never showed more than 2.3 busy cores of 3, whatever was offered.
 
-## What is not fixed
+## What these runs left open
 
 **Overload causes failovers.** One saturated machine delays its pings by over 500 ms, or its log by seconds. Its peers
 then withdraw support, and the recoveries time out behind the same queues. In the first 150 log lines of each of about 630
 chunkservers there were 11,000 withdrawals and 9,700 recoveries without progress. Throughput falls as well: six machines
 completed 2,000 writes/s each when offered that, and 1,650 when offered 3,000. A timeout that follows the measured ping
-delay is the obvious next step, and would cost T12 only on loaded machines. It was not tried.
+delay seemed the obvious next step. [overload.md](overload.md) removed the queues instead.
 
 **A single machine decides the tail.** Among 156 machines at 1,000 to 1,400 writes/s, the `log` stage averaged 2 to 7 ms on most, and
 60 to 150 ms on seven. Three of those had ordinary steal time and disk latency, so their cause is unknown. Each run begins

@@ -6,19 +6,21 @@ The database mix (T2) beside one volume that writes 16 KiB at depth 256 and 1 Mi
 p99 of 0.3 to 2.5 s. Nothing bounded the flood's share of the event loops, connections and logs. Once a commit takes
 over 1.2 ms, the busiest volume's commit stream (833 a second, one at a time) also queues without limit.
 
-All figures are from the reference profile with two shards a server, 512 MiB logs unless stated, and runs of 1.5 s, on 14 reserved cores
+## The first design: an adaptive window
+
+The figures in this part are from the reference profile with two shards a server, 512 MiB logs unless stated, and runs of 1.5 s, on 14 reserved cores
 of a machine that was otherwise busy.
 
-## Options
+### Options
 
 | Option | Verdict |
 | --- | --- |
 | Fair queueing in each shard | Not built. Receiving and decrypting come before any queue, and appends of all volumes share a connection. The backlog must stay at the primary |
 | A small fixed window | Not built. Two requests per round trip are 6,000 a second here and 200 on a 10 ms path |
 | A fixed rate for each volume | Not built. It wastes an idle machine |
-| A window that shrinks on a signal from any replica | Chosen (aaf2710). [docs/isolation.md](../docs/isolation.md) has its rules |
+| A window that shrinks on a signal from any replica | Built (aaf2710), and replaced by [pacing](#the-second-design-pacing) in 4bb3ec8 |
 
-## Result
+### Result
 
 Three alternating runs, after 3 s of flood. "No window" is an earlier build with the window set to 1 GB.
 
@@ -36,7 +38,7 @@ The flood's client and the checkpoint workers compete with six polling shards fo
 prevents. The constants were not tuned on an idle machine. A flood's first half second is not slowed: runs that
 began to measure about 1.3 s into a flood still had a p99 of 54 to 630 ms.
 
-## What failed
+### What failed
 
 1. **A write that waits for a dependency kept its permit.** The dependency could be queued behind it, so an
    overloaded cluster moved only when permits timed out, and a 2 s run did not end in 20 s. It now gives up the permit.
@@ -50,15 +52,76 @@ began to measure about 1.3 s into a flood still had a p99 of 54 to 630 ms.
 4. **The smallest window may still fill the log**, so a nearly full log pauses deep queues. I added this for
    stalls that 3 may explain as well, and did not measure it alone. At first a slow third replica could pause any busy volume.
 
-## Overload
+## The second design: pacing
 
-Offered more than the peak, requests waited at the primary for longer than the client's 500 ms resend delay. The window
-and an 8 MiB limit in the client, down from 32 MiB (f4b512a), were measured together, once, in the memory profile with one shard:
+On the idle machine, T11 beside a flood was 294 ms with that window, and 74 ms without it. The figures in this part are
+from the reference profile and runs of 2.2 s, on 14 reserved cores of a machine that was otherwise busy.
 
-| | Closed loop, writes/s | Offered 60,000/s | Ratio |
+### Where the neighbors waited
+
+A build that logged every neighbor's request over 1 ms, with its time before and after admission, showed:
+
+- **No neighbor waited for a window** (at most 85 µs), and none was refused. I had suspected wrong blame, or a full log.
+- The flood was blamed in most samples, and its pages waited 30 to 110 ms for admission. Yet it kept 9,400 pages/s and
+  286 MiB/s of bulk writes on two shards a server, and the neighbors' slow requests took 1.3 to 2.7 ms *after* admission.
+- One request in flight is no limit when it takes 0.3 ms: each event loop serves three primaries' windows, with two
+  queues each, and their checkpoints. And a closed loop piles up on one shard, so the other shards saw no backlog.
+- The 294 ms were the commit stream's own queue, which grows without limit above 1.2 ms a write. From submission, the p99 was 7 ms.
+
+So T11 is a cliff, and two builds on either side of it differ by a factor of 100 by chance.
+
+### What rate is harmless
+
+Twelve polling shards do not fit in 14 cores. This model has the same load on each shard as T11: one shard a server, three
+volumes at 1,500 writes/s, and a flood on three chunks. One run each; alone, the p99 was 0.53 and 0.65 ms.
+
+| Flood, for each primary | 2,000 pages/s | 1,000 pages/s | 28 MiB/s in 1 MiB writes |
 | --- | --- | --- | --- |
-| An earlier build without either | 20,400 | 12,100 | 59% |
-| With both | 25,800 | 18,400 | 71% |
+| Neighbors' p99, ms | 1.12 | 0.87 | 0.64 |
 
-The window alone, with two shards, raised that ratio from 65% to 88% in one run. Overload still costs throughput. The
-overloaded load generator shares these cores, and its part is not known.
+| Option | Verdict |
+| --- | --- |
+| A token bucket for every volume that has a neighbor | Not built. T4's busiest volume needs several times the rate that T11 tolerates |
+| Strict priority in the event loop | Not built. A write visits a loop five times, and would wait for a slice at each; connections and logs would need priorities too |
+| A rate that follows the neighbors' latency | Not built. Their log latency is above any usable threshold even without a flood, so it would stay at its minimum |
+| **A fixed rate for a queue that does not drain** | Chosen (4bb3ec8, 109d10c). [docs/isolation.md](../docs/isolation.md#isolation) has the rules |
+
+### Result
+
+| Same model | Adaptive window | Pacing |
+| --- | --- | --- |
+| Small writes' p99, ms | 380, 5.7, 15.3, 7.9 | 0.67, 0.48, 0.67, 1.43 |
+| The flood's pages/s | 8,300, 8,900, 9,600, 7,500 | 3,800, 3,900, 3,800, 4,000 |
+| Its bulk MiB/s | 110, 49, 81, 51 | 125, 120, 121, 115 |
+
+Alone, the p99 was 0.42 to 0.83 ms in these minutes. Only the last pair alternated, and the builds differ in other changes too.
+A build that logged each paced request had none in T4 at 40,000 writes/s, and in T6 with two or four volumes only
+in the first 0.4 s after the prefill.
+
+**The cost:** beside busy neighbors a deep queue gets 32 MiB/s for each shard, although the machine could give it more.
+
+### What failed
+
+1. **The client's congestion window hid a bulk flood.** It let one request through at a time, so the queue seemed to drain:
+   314 MiB/s instead of 94. Requests now carry the client's backlog.
+2. **The socket hid a flood of pages**, as far as I can tell. Once saturated shards read clients less often, the flood ran at 14,000 to 17,000
+   pages/s, with a p99 of 0.4 to 1.9 s. Counting the client's backlog for pages too cured it (109d10c).
+3. **Reports expired during a long pause**, so large requests escaped. A pause now uses the reports from before it.
+4. A sweep on all 32 cores was useless: T2 alone had a p99 of 113 and 212 ms then.
+
+## One slow disk
+
+T11 with one disk at 50 ms was 7 ms. The suite gives the slow node primaries and then measures for 2.2 s. The controller
+takes 2.5 s to call a disk slow, so those seconds contain the handover of all its primaries. With two shards:
+
+| Run | Handovers in it | p99, ms |
+| --- | --- | --- |
+| Healthy, 3,000 or 4,000 writes/s | 0 | 0.55 to 0.78 (six runs) |
+| The first second after the restart, 4,000 writes/s, with 40 primaries on the slow node | 0 | 15 |
+| The first 2.2 s after the restart, 4,000 writes/s | 40 | 24 |
+| Afterwards, 6 s at 3,000 writes/s | 0 | 0.58, 1.07 |
+
+In the second of those 6 s runs the slow replica was also catching up by block copies, and no event loop iteration
+took over 2.8 ms. Of ten shorter runs after the handovers, each of which began by discarding its working set, five had 0.46 to 0.69 ms and
+five had 1.3 to 23 ms. Reads were as slow in those. They were not traced, and the host was noisy.
+Neither the product nor the benchmark was changed for this.

@@ -39,7 +39,8 @@ void ReadConfirmer::HandleConfirmed(const ConfirmMessage& message) {
 
 void ReadConfirmer::Poll() {
   if (confirmed_round_ >= std::exchange(last_round_at_poll_, GetLastRound())) return;
-  if (std::has_single_bit(++late_poll_count_) || late_poll_count_ % kMaxPollsPerRepeat == 0) {
+  ++late_poll_count_;
+  if (std::has_single_bit(late_poll_count_) || late_poll_count_ % kMaxPollsPerRepeat == 0) {
     CLEAT_COVER("confirmation_repeated");
     for (const ReplicaGroup::Link& voter : group_.GetVoters()) SendRound(*voter);
   }
