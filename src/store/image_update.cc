@@ -229,6 +229,7 @@ ImageUpdate::Pages ImageUpdate::SelectPagesForWrite(uint64_t first_index) {
 
 Task<Status> ImageUpdate::WriteTable() {
   TaskWindow writes;
+  uint64_t page_count = 0;
   for (auto next = changed_pages_.begin(); next != changed_pages_.end() && !writes.HasFailed();) {
     const uint64_t first_index = next->first;
     const Pages pages = SelectPagesForWrite(first_index);
@@ -237,6 +238,7 @@ Task<Status> ImageUpdate::WriteTable() {
     for (size_t index = 0; index < pages.size(); ++index) {
       char* output = bytes.data() + index * kBlockBytes;
       pages[index]->table.Encode(image_.id_, first_index + index, output);
+      if (++page_count % kPagesPerSlice == 0) co_await EndSlice(image_.GetClock());
     }
     writes.Add(WriteFile(first_index * kBlockBytes, std::move(bytes), std::move(permit)));
     next = changed_pages_.lower_bound(first_index + pages.size());
