@@ -14,6 +14,9 @@ constexpr uint64_t kSuperblockMagic = 0x474f4c5441454c43;  // "CLEATLOG"
 // Every version checksums this many bytes, so that damage and a newer version can be told apart.
 constexpr size_t kSuperblockChecksumBytes = 496;
 
+// The CRC32C of these four bytes is zero, so as a prefix they change no checksum.
+constexpr uint32_t kNeutralCrcPrefix = 0x9be09bab;
+
 struct SuperblockPrefix {
   uint64_t magic = kSuperblockMagic;
   uint32_t crc = 0;
@@ -22,10 +25,6 @@ struct SuperblockPrefix {
 
 uint32_t ComputeSuperblockCrc(const char* copy) {
   return ComputeCrc32c({copy + offsetof(SuperblockPrefix, version), kSuperblockChecksumBytes});
-}
-
-uint32_t ComputeBlockCrc(std::string_view block) {
-  return ComputeCrc32c(block.substr(sizeof(uint32_t)));
 }
 
 uint64_t CountBlocks(uint64_t data_bytes) {
@@ -80,7 +79,7 @@ LogBlockHeader ParseLogBlockHeader(std::string_view block) {
 }
 
 bool HasValidLogChecksum(std::string_view block) {
-  return ParseLogBlockHeader(block).crc == ComputeBlockCrc(block);
+  return ParseLogBlockHeader(block).crc == ComputeCrc32c(block.substr(sizeof(LogBlockHeader::crc)));
 }
 
 BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position,
@@ -88,7 +87,8 @@ BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position,
     : parts_(std::move(parts)) {
   uint64_t data_bytes = 0;
   for (const std::string_view part : parts_) data_bytes += part.size();
-  header_ = {.generation = static_cast<uint32_t>(generation),
+  header_ = {.crc = kNeutralCrcPrefix,
+             .generation = static_cast<uint32_t>(generation),
              .position = position,
              .batch_block_count = static_cast<uint32_t>(CountBlocks(data_bytes))};
 }
@@ -104,7 +104,8 @@ Buffer BatchEncoder::EncodeBlocks(uint64_t max_block_count) {
     char* block = blocks.data() + offset;
     std::memcpy(block, &header_, sizeof(header_));
     FillBlock({block + sizeof(header_), kLogBlockDataBytes});
-    const uint32_t crc = ComputeBlockCrc({block, kBlockBytes});
+    // A whole aligned block takes half as long as its last 4,092 bytes.
+    const uint32_t crc = ComputeCrc32c({block, kBlockBytes});
     std::memcpy(block, &crc, sizeof(crc));
     header_.position += kBlockBytes;
     ++header_.index_in_batch;
