@@ -1,6 +1,6 @@
 # The roofline of one 16 KiB write
 
-Figures are from 14 reserved cores of a 32-core virtual machine that was otherwise busy, on tmpfs, with TLS.
+Unless stated, figures are from 14 reserved cores of a 32-core virtual machine that was otherwise busy, on tmpfs, with TLS.
 The same binary's depth-1 p50 varied from 76 to 146 µs within minutes, so most timings resolve only large
 changes. Counts and profile shares were stable. The machine has no cycle or cache-miss counters.
 [docs/performance.md](../docs/performance.md) has the figures from an idle machine.
@@ -8,24 +8,25 @@ changes. Counts and profile shares were stable. The machine has no cycle or cach
 ## Counts
 
 At depth 1, in steady state. The servers' system calls and context switches are from `perf stat`, their
-allocations from a counting `operator new` (at 2,000 writes/s, with some batching), and the rest from the code.
+allocations from a counting allocator (at 2,000 writes/s, with some batching), and the rest from the code.
+"Before" refers to the [second round](#the-second-round), except for page faults.
 
 | For each write | Client | Primary | Each backup | Servers, measured |
 | --- | --- | --- | --- | --- |
 | `send`; `recv` | 1; 1 | 3; 3 | 1; 1 | 5.0; 5.0 |
 | `io_uring_enter`, to learn of readiness | 1 | 3 | 1 | 5.1 |
 | `pwritev`, log and image | | 2 | 2 | 5.7 |
-| `lseek`, to find holes on tmpfs | | 1 | 1 | 2.7 |
+| `lseek`, to find holes on tmpfs | | Only in new space | The same | 2.7 before |
 | Packets sent | 1 | 3 | 1 | 5.0: no bare acknowledgment |
 | Context switches | | | | 0.02 |
 | Page faults | | | | 0 (9 before) |
-| Allocations | | | | 74 |
+| Allocations that reach mimalloc | | | | 10 (79 before) |
 | AES-GCM passes over the payload | 1 | 3 | 1 | |
-| CRC32C passes (receipt, log, checkpoint) | 1 | 3 | 3 | |
+| CRC32C passes (receipt, log) | 1 | 2 (3 before) | 2 (3) | |
 | Copies by the kernel (socket, log, image) | 1 | 5 | 3 | |
-| Copies by Cleat (API, frame, log blocks, checkpoint) | 2 | 5 | 3 | |
+| Copies by Cleat (API, received frame, log blocks) | 1 (2 before) | 2 (4 or 5) | 2 (2 or 3) | |
 
-## CPU of the three servers
+## CPU of the three servers after the first round
 
 Microseconds for each write: the measured total times the shares of a `perf record -g` profile. "Before" is
 commit 098f752 (`t6`, four clients, three shards a server, 32,000 writes/s). "After" is `t6` with three
@@ -55,7 +56,7 @@ at receipt.
 
 ## Distance from the limits
 
-T6, T7 and T9 are from d0e4140. The other ranges span the runs since 607c8ec that had no page faults.
+After the first round. T6, T7 and T9 are from d0e4140. The other ranges span the runs since 607c8ec that had no page faults.
 
 | Target | Goal | Here | Limit | What lies between |
 | --- | --- | --- | --- | --- |
@@ -96,7 +97,7 @@ System calls of one trial, before 6573712, in µs from the client's first `send`
 The trial starts about 300 µs earlier, when the generator makes and submits the 512 KiB write. That and the
 primary's 40 × 20 µs exceed 1 ms on this host, so T9 needs a lower cost for each record, not another order.
 
-## Changes
+## Changes of the first round
 
 ### Page faults (cef1cb6, b4b1bb3, d08dc55)
 
@@ -152,6 +153,125 @@ its frame when it finishes (e70ada5).
 | Idea | Result |
 | --- | --- |
 | tcmalloc or jemalloc. 4% of the profile is one load in `operator new`, of a cold free-list link | Allocator share in two runs: mimalloc 6.6, 5.4%; tcmalloc 6.1, 5.3; jemalloc 5.1, 5.2, with 20,000 or more faults/s. Busy time relative to AES was the same |
-| Encrypt from, and decrypt into, the payload's own buffer | Not built: those copies are 1.4% of the profile, part of it cache misses that would only move |
+| Decrypt into the payload's own buffer | Not built: that copy is 1% of the profile, part of it cache misses that would only move |
 | Multishot receive; sends through the ring | Not built: `io_uring_enter` is 1% of the profile, and the time of `send` and `recv` is in TCP and its copies |
-| Link-time optimization | Not tried: Cleat's own code is a quarter of the busy time, and a gain of a few percent could not be resolved here |
+
+## The second round
+
+The load is `t6` from four clients, on one cluster for each build, in alternating runs of 1.2 s. Identical runs
+differed by up to 60%, so small changes are judged by their share of a `perf record -g` profile.
+
+### One slow backup set the peak rate
+
+I expected only a flat profile. But split by thread, one shard never spun, and the other five spun for 17 to 43% of
+the time. That shard was falling behind as a backup, which nothing slowed down, since the other two replicas commit
+without it. Each consequence added work:
+
+1. Its peers retained records for it, overflowed their caches, read their logs back and copied entries forward.
+2. Probes overtook the appends in its sockets, so it fetched records that were only late, and received them twice.
+3. If the appends overtook such a fetch, the source checkpointed them and answered "not found", which started a block
+   copy. That moves blocks to their alternate slots, so later checkpoints wrote to holes.
+
+86df150 removes the last two. With fff8851 and 9d6e841, a shard reads a backlog from its peers ahead of its clients'
+requests, so the queue forms in front of the clients. The first version exempted the administrator's role, which is
+the one that the benchmark uses: I drew conclusions from it until `ss` showed 3 MB in each peer socket.
+
+| Two shards a server | Without 9d6e841 | With it |
+| --- | --- | --- |
+| Writes/s | 34,800; 36,000; 39,600 | 46,200; 59,500; 38,200 |
+| p99, ms | 50; 62; 47 | 36; 28; 48 |
+| Fetches, block copies and log reads in the profile | On all six shards, in an earlier run | None |
+
+The costs: **the slowest shard now limits the rate at once**, where the others used to run ahead of it for a while; a
+client can wait for eight loop iterations; and plaintext connections have no roles, so they lack the rule.
+
+### Each change
+
+Shares of the servers' busy time, from the profiles before and after the change.
+
+| Change | Gain | Cost |
+| --- | --- | --- |
+| 7638b42: the checkpoint uses the block checksums from receipt, and gathers adjacent payloads without a copy | CRC32C 6.6% to 3.3%. On tmpfs about half of that moves to the kernel's copy, which now takes the cache misses | A read from the cache verifies it first, 0.4 µs for 16 KiB |
+| 5306518: encrypt from the payload's memory | The copy was 1.3 to 1.6%, and 3% of a read | A TLS record more for a payload of 4 to 16 KiB |
+| 0d41e88: task states without atomic counts | Not resolved | No other thread may copy or destroy a `Promise` |
+| 0f64b46: reuse the last 16 aligned buffers | Not resolved | Up to 4 MiB a thread |
+| ec848e5: `operator new` takes the block that was freed last | Allocator 8.0% to 3.6% | Up to 4.5 MiB a thread |
+| fa6789c: index lookups from the newest record; prefetching in checkpoints | The four functions with most misses, 4.1% to 2.4% | |
+| 587bde6: no `lseek` where the table shows no hole | 2.4% to 0.1%; part of it warmed the cache for `pwritev` | tmpfs only |
+| d214e69: the same reuse under glibc | A client's allocator 5.8% to 4.0%. Reads/s, with the two above: 216k, 181k, 216k to 237k, 244k, 230k | |
+| Log blocks are checksummed from their aligned start | Encoding 16 KiB alone, 0.99 to 0.66 µs | |
+
+7638b42 is also a fix. A checkpoint used to compute new checksums over cached payloads, and a read over the bytes that
+it returned, so damage in the cache got a valid checksum. What remains is the time between a verification and the next
+checksum: from receipt until the log block is encoded, if the record is later read from the log; and the copy that
+merges an unaligned write.
+
+### Large writes (18e1fd6)
+
+A primary interleaved the slices of its two sends and of its log write, so all three finished last, and only then did
+the backups begin to log. Now a frame is sent 2 MiB at a time. The first backup logs while the primary does the rest.
+Three shards a server, with 9d6e841 in the second column too:
+
+| | Before | After |
+| --- | --- | --- |
+| 1 MiB at depth 1, p50, ms | 2.74; 3.18; 3.15 | 1.61; 2.16; 2.23 |
+| T8: 512 KiB writes/s | 1,648; 1,766; 1,444 | 1,555; 2,254; 1,845 |
+| T8: 4 KiB p99, µs | 317; 303; 428 | 342; 251; 369 |
+
+Other bulk work can wait about 1 ms longer. Each hop still receives a whole payload before it forwards or logs it:
+forwarding earlier would give a record its `seq` before its checksum is verified.
+
+### What remains
+
+At 18e1fd6, with four shards a server on all 32 cores, beside a compiler: 86,300, 95,700, 102,600 and 88,700 writes/s,
+and 283,000 to 331,000 reads/s. Minutes earlier, a build from before this round had 84,600, 94,800 and 67,100 writes/s,
+and 239,000 to 273,000 reads/s. The last run of each was profiled. The table is the new build's.
+
+| Part | Share of the busy time | µs for each write |
+| --- | --- | --- |
+| tmpfs writes | 26% | 31 |
+| `send`; `recv` | 20%; 9% | 24; 11 |
+| Cleat's own code, with the clock | 24% | 29 |
+| AES-GCM | 8% | 9 |
+| CRC32C; `memmove`; allocator | 4%; 3%; 3% | 4; 4; 4 |
+| Other kernel work | 2% | 2 |
+| **Busy** | | **119** |
+| Spinning | | 17 |
+
+The busy time is no lower than the first round's 116 µs, which had two saturated shards a server. Twelve shards of
+which only the slowest is saturated batch less, and share the memory system. In the same set-up, busy time relative to
+AES-GCM fell from 15 to 18 before this round to 11 to 12.5.
+
+The kernel and AES-GCM alone take 77 µs here. And since polling shards occupy their cores, T7 is 12 cores divided by
+the rate, so 75 µs would take 160,000 writes/s.
+
+The work is limited by memory. All shards did equal work, and spent equal time on CRC32C, which reads cached bytes. But
+the saturated one took 2.7 times as long as the least busy one for the tmpfs copies, and 2.4 times for AES-GCM. Whether
+its longer iterations or its position on the host cause that is unknown.
+
+Reads are limited by each client's I/O thread, at about 12 µs a read: 46% `send` and `recv`, 30% Cleat's own code and
+10% AES-GCM. The servers spun for 45% of the time in an earlier profile.
+
+### Memory (T14)
+
+The suite reads the resident size after its other loads, and a heap in huge pages is never returned. So the figure is
+the peak of those loads, and the rise from 553 to 757 MiB is probably the price of having no page faults. One run each,
+three servers of four shards:
+
+| MiB, after | Default | mimalloc's own settings |
+| --- | --- | --- |
+| Creating 400 chunks | 96 | 40 |
+| `t6` | 410 to 488 | 138 to 164 |
+| Then 32 MiB writes and reads, and 14 s of idleness | 572 to 624 | 192 to 235 |
+
+### Failures
+
+| Idea | Result |
+| --- | --- |
+| ThinLTO | Cleat's own code took 2.85 times AES-GCM's time against 2.83, and the allocator 1% less. Writes/s: 79k, 79k, 100k, 91k against 86k, 96k, 103k, 89k. Linking `cleat` took 38 s |
+| Receive 64 or 128 KiB from a connection in one iteration instead of 256, to stay in the L2 cache | `send` took 2.3 and 1.6 times as long, and the copies no less |
+| Receive 512 KiB or 1 MiB | `send` fell by 25 and 34%, and the copies rose. The rates could not be told apart |
+| Receive only 64 KiB from a client | 37k to 54k writes/s against 37k to 61k; lower in six pairs of seven |
+| Prefetch a cold payload before its checksum; write it with non-temporal stores | Alone: 2.05 µs against 2.12; 0.82 against 0.78 |
+| Map tmpfs files into memory | Alone, a 16 KiB write takes 1.3 to 1.6 µs against 4 to 6.5 for `pwrite`, so this is the largest item left. Not built: no real disk would gain, a truncated file would raise SIGBUS, and the log would count as resident |
+| Log payloads without copying them into blocks | Not built: it would save about 4%, but the header in each block is what keeps recovery from taking a payload for a header |
