@@ -111,17 +111,22 @@ in the first 0.4 s after the prefill.
 
 ## One slow disk
 
-T11 with one disk at 50 ms was 7 ms. The suite gives the slow node primaries and then measures for 2.2 s. The controller
-takes 2.5 s to call a disk slow, so those seconds contain the handover of all its primaries. With two shards:
+T11 with one disk at 50 ms was 7 ms. The suite restarts two of the three servers, so that the slow one has primaries, and then
+measures for 2.2 s. With two shards, at 3,000 or 4,000 writes/s:
 
-| Run | Handovers in it | p99, ms |
-| --- | --- | --- |
-| Healthy, 3,000 or 4,000 writes/s | 0 | 0.55 to 0.78 (six runs) |
-| The first second after the restart, 4,000 writes/s, with 40 primaries on the slow node | 0 | 15 |
-| The first 2.2 s after the restart, 4,000 writes/s | 40 | 24 |
-| Afterwards, 6 s at 3,000 writes/s | 0 | 0.58, 1.07 |
+| Run | Small writes' p99, ms |
+| --- | --- |
+| The first after the restarts, 1 or 2.2 s | 12 to 26 in eight runs |
+| Later ones, of 6 s | 0.58, 1.07 |
+| Later ones, of 1 or 2.2 s | 0.46 to 1.3 in most; 2.3 to 23 in about one of four |
+| A healthy cluster's first second | 0.59 to 24 |
 
-In the second of those 6 s runs the slow replica was also catching up by block copies, and no event loop iteration
-took over 2.8 ms. Of ten shorter runs after the handovers, each of which began by discarding its working set, five had 0.46 to 0.69 ms and
-five had 1.3 to 23 ms. Reads were as slow in those. They were not traced, and the host was noisy.
-Neither the product nor the benchmark was changed for this.
+**The stalls are first touches of the heap's huge pages.** Stack samples within event loop iterations of over 1.5 ms put 12 of the
+16 longest (15 to 40 ms) in the kernel's `init_pages_in_batches`, mostly under `Buffer::Allocate`; the other four were not running. A restarted server's heap is new, and
+the slow replica's backlog makes all heaps grow for longer. With `MIMALLOC_LARGE_OS_PAGES=0`, five of six runs had a p99 of 0.65 to 1.13 ms,
+and the median latency was about 50 µs higher. In the sixth, the first, pages took 38 ms while reads took 0.6; that was not traced.
+
+- **Wrong guess: the handovers.** The slow node's 40 primaries move within those seconds, but a run that contained all of them had 0.98 ms without huge pages.
+- **No gain: log writes of 480 KiB instead of 160 on a slow disk.** First runs had 25 and 21 ms, against 12 and 26. It was not kept.
+
+This is not fixed. A heap that is touched at start would avoid it, at the cost of that memory in every idle server.
