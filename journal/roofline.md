@@ -221,6 +221,29 @@ Three shards a server, with 9d6e841 in the second column too:
 Other bulk work can wait about 1 ms longer. Each hop still receives a whole payload before it forwards or logs it:
 forwarding earlier would give a record its `seq` before its checksum is verified.
 
+### On an idle machine
+
+32 vCPUs, default settings, three alternating runs. The later commit also has other work on the client and on floods.
+
+| | 450de5d | 5739bad |
+| --- | --- | --- |
+| T6, four clients, writes/s | 52,500; 62,500; 73,100 | 68,100; 81,400; 82,900 |
+| T7, four clients, µs | 230; 193; 165 | 176; 147; 145 |
+| T6, one client, writes/s | 57,300; 57,800; 62,600 | **49,100**; 63,200; **49,500** |
+| T10, four clients, reads/s | 205,000; 213,000; 236,000 | **179,000**; 219,000; **216,000** |
+| T10, one client, reads/s | 54,000; 65,000; 69,000 | 54,000; **59,000**; **65,000** |
+| T8, the bulk writer, MiB/s | 723; 694; 770 | 828; 895; 903 |
+| T8, 4 KiB p99, ms | 0.35; 0.37; 0.33 | **0.37**; 0.33; 0.33 |
+
+So T6 and T7 gained about 30% and are still missed, and the gain in reads was not confirmed.
+
+One client wrote less in two runs, and the cause is unknown. It did not recur on 14 cores: seven alternating runs gave
+35,000 to 60,000 writes/s before (median 47,000) and 42,000 to 61,000 after (53,000). I suspected 5306518, since the I/O
+thread now encrypts bytes that are in the caller's cache. Alone, that takes 1.6 µs from some virtual CPUs and 2.9 from
+others; copying first takes 2.0 and 2.7, and prefetching 1.7 and 3.1. That is too little to explain it. But it shows two
+classes of CPU pairs, probably the host's L3 domains, which the guest cannot see. They may be why one build read 143,000
+blocks/s from one client and, seconds later, 72,000.
+
 ### What remains
 
 At 18e1fd6, with four shards a server on all 32 cores, beside a compiler: 86,300, 95,700, 102,600 and 88,700 writes/s,
