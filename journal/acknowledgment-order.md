@@ -38,10 +38,10 @@ depth 4 on the batches queue up.
 | Poisson, p99 | 0.44, 0.47, 0.43 | 21.2, 20.6, 20.6 |
 | Preset `t9`: 40 at the instant of the large one, p99 | 2.7, 3.2, 2.3 | 2.1, 2.4, 2.0 |
 
-**The preset `t9` does not test the order.** Its small writes travel on their own connection and reach the
-primary before the last byte of the large one, so they get the lower `seq` values. It measures how fast 41
+**The preset `t9` did not test the order.** Its small writes traveled on their own connection and reached the
+primary before the last byte of the large one, so they got the lower `seq` values. It measured how fast 41
 requests pass through one client thread and one shard. `out_of_order_test.cc` waits 2 ms before the small
-writes, and does test the order.
+writes, and does test the order. Since 450de5d the preset waits 10 ms.
 
 ## A first attempt that showed nothing
 

@@ -69,7 +69,7 @@ After the first round. T6, T7 and T9 are from d0e4140. The other ranges span the
 
 ## The slowest 1%
 
-In the order in which they were found:
+In the order in which they were found. [small-write-tail.md](small-write-tail.md) attributes what remains.
 
 1. **Waking a halted virtual CPU**, up to 2.7 ms for each sleeping thread
    ([light-load-latency.md](light-load-latency.md)).
@@ -84,7 +84,8 @@ In the order in which they were found:
 
 ### T9, traced
 
-System calls of one trial, before 6573712, in µs from the client's first `send`. Tracing slowed it.
+System calls of one trial, before 6573712, in µs from the client's first `send`. Tracing slowed it. The load has since
+changed ([small-write-tail.md](small-write-tail.md#t9-and-the-first-write-to-an-idle-chunk)).
 
 | Time | Event |
 | --- | --- |
