@@ -18,7 +18,7 @@ METHODS = {
         **dict.fromkeys([1, 2, 3], WRITERS),  # Write, discard, fence.
         **dict.fromkeys([4, 6, 7], READERS),  # Read, charge, find a leading run.
         5: ADMINISTRATORS,  # Verify.
-        **dict.fromkeys([*range(20, 26), *range(30, 36)], CHUNKSERVERS),  # Replication.
+        **dict.fromkeys([*range(20, 27), *range(30, 36)], CHUNKSERVERS),  # Replication.
     },
     "control_thread": {
         **dict.fromkeys([52, 53], {"controller"}),  # Request a heartbeat, peer positions.
