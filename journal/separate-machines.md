@@ -48,3 +48,22 @@ by discarding its working set, which is a suspect.
 - Each controller asked who led, and then killed itself if it did. One that asked late was the successor, so two were killed,
   and all three in a fleet of 30 beside it. The choice is now made seconds before the kill.
 - The run could be afforded only once.
+
+## After overload control
+
+The loads were repeated on new three-core machines, once each, with the changes of [overload.md](overload.md) and the
+second round of [roofline.md](roofline.md) together.
+
+| Machines; offered writes/s each | Completed, before | After | The history's longest stall, before | After |
+| --- | --- | --- | --- | --- |
+| 6; 3,000 before and 4,000 after | 1,654 | 3,295 | 9.7 s | 0.87 s |
+| 30; 2,000 | 1,732 | 1,874 | | 0.48 s |
+| 30; 4,000 | Not run | 2,227 | | 0.57 s |
+| 120; 2,000 | 1,620 | 1,578 | Over the limit of 15 s | 0.58 s |
+
+The 120 logs had one withdrawal and nine primaries that gave up on their disk. I expected the rate of 120 to rise too. It
+did not, probably because each client has chunks on the slowest machine, and waits for it.
+
+A mistake: volumes were created before all chunkservers had joined, so I deleted and created them again, and left the earlier
+histories in place. The checker then reported about 1,270 stale reads on each of the four machines that had one, and none on the
+other two. In all 40 that it printed, the missing write was to the deleted volume.

@@ -69,6 +69,28 @@ Two follow-ups:
 One sync for a whole round would need `syncfs`, which io_uring lacks, and which would flush other
 programs' files too. The block layer already merges concurrent flushes.
 
+## Spreading a checkpoint over time
+
+On an idle disk, three bare logs at 6,000 writes/s each have a p50 of 0.22 ms and a p99 of 0.58, and Cleat's T3 had 0.86 and
+3.2. The guess was that checkpoints cause the gap: twelve shards run theirs at the same time, each as fast as queue depth 2
+allows. A trial limited their I/O to a multiple of the log's byte rate instead. T3 in ms, three alternating runs of 4 s:
+
+| | p50 | p99 |
+| --- | --- | --- |
+| Four shards a server | 0.96, 0.77, 0.73 | 4.1, 2.4, 3.0 |
+| Paced at 2 times the log's rate | 0.70, 0.75, 1.12 | 2.8, 3.2, 4.6 |
+| At 1.4 times | 0.69, 0.74, 0.70 | 3.0, 2.8, 2.5 |
+| At 2 times, with one log write in progress | 0.89, 0.77, 0.72 | 4.1, 3.2, 2.2 |
+| At 2 times, with queue depth 1 | 0.97, 0.88, 0.77 | 3.6, 2.6, 2.1 |
+| One shard a server | 0.66, 0.56, 0.54 | 1.4, 1.3, 1.3 |
+| Paced at 2 times | 0.49, 0.53, 0.53 | 0.94, 1.2, 1.2 |
+| Twelve bare logs at 1,500 writes/s each | 0.35, 0.31, 0.26 | 0.84, 0.90, 0.68 |
+
+The guess was mostly wrong. The number of shards that share the disk matters far more than the pacing, and twelve bare logs
+alone use up most of the 1 ms target. Why Cleat loses more to them than the bare logs do is not known; this ext4 has no
+journal, so each sync may also write an inode block that other files share. Pacing gains nothing certain with the default
+shards, and would make a copy or a repair wait up to a second for the checkpoint in progress, so it was not committed.
+
 ## Left on the table
 
 The store is about 35% of a chunkserver's samples at peak on tmpfs: `pwritev` 15%, planning and
