@@ -125,3 +125,11 @@ On 176d6bd, two seeds left a chunk unavailable for the 60 s of the progress chec
 | 63023 | After a restore, every merge made two replicas copy the damaged image of the third | [The stable epoch](recovery-progress.md#a-damaged-image-after-a-restore) |
 
 `recovery_test.cc` has a scenario for each, seen to fail without its fix.
+
+After these fixes, seeds 1 to 100,000 passed, in 20 runs on successive commits. So did 4,500 seeds with a heavier
+workload than any seed draws (1 MiB logs, three to six chunks, up to 20% bulk writes), and 12,500 with combinations
+of restore, damage, full drives and interrupted recoveries.
+
+In three of the 100,000, the simulator had to empty the drive of a damaged node that would not start. In the one
+examined, an image was created while the directory was wiped. The chunkserver now removes such a file, unless it
+crashes first. The other two came after that fix, and were not examined.
