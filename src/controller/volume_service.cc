@@ -21,6 +21,9 @@ constexpr Duration kPollInterval = 20ms;
 
 Result<VolumeState*> FindVolume(ClusterState& state, std::string_view name) {
   CLEAT_RETURN_IF_ERROR(ValidateName("volume", name));
+  if (state.cluster.record.is_partly_restored()) {
+    return Status(StatusCode::kUnavailable, "a restore of the metadata has not finished");
+  }
   VolumeState* volume = state.FindVolumeByName(name);
   if (volume == nullptr) return Status(StatusCode::kNotFound, "volume {} does not exist", name);
   return volume;
