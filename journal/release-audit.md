@@ -2,13 +2,14 @@
 
 The simulator replaces io_uring, etcd and NBD, so no seed can show that Cleat assumes something false
 about them. The audit therefore read those parts against their sources first. It found four ways to lose
-data or answer wrongly. Each has a test that failed before its fix.
+data or answer wrongly, and the sanitizer run at its end found a fifth. Each has a test that fails without its fix.
 
 | Code | Read against |
 | --- | --- |
 | `src/io`: the ring, files, polls, sockets | Parts of the kernel's `io_uring/rw.c`, and experiments on the development kernel. Linux 6.1 was not run |
 | `src/nbd` | `doc/proto.md` of NetworkBlockDevice/nbd at `89ba7b5` |
 | `src/controller/etcd`, the election, the transaction queue | etcd's issues 18089 and 21100, the gateway's migration guide, and runs against etcd 3.4.23 and 3.4.16 |
+| `src/cli`, `bench/`, `tools/`, the C API, TLS, the controller's services, the client's write path, and the store's start-up | The architecture and the manual. The rest of `src/` and `tests/` was only scanned: for unused symbols, duplicates, file sizes and names |
 | README, `docs/`, `deploy/` | The code, and a script that checks links, anchors, file names, flags and identifiers |
 
 ## Data loss and wrong answers
@@ -64,11 +65,20 @@ The manual admitted that in the sentence after the promise of order. Leaving out
 cover would need no waiting, but a read could then miss an acknowledged write. So a request now waits for an
 overlapping write of over 256 KiB. Test: `test_nbd_keeps_the_order_of_a_write_that_is_repeated_in_halves`.
 
+### A `Result` of `std::nullopt` had no value
+
+`Result<std::optional<T>>(std::nullopt)` passed its argument to the optional that holds the value, which left it
+empty while the status was success. The file system's journal reader returns that for a damaged or recycled entry,
+and then read uninitialized memory as the entry's kind. Had that been "end", a reader would have stopped at an old
+state. No wrong answer was observed; UBSan reported an invalid `bool`. The value is now constructed in place.
+Test: `NulloptIsAValueOfAnOptionalType`.
+
 ## Smaller findings
 
 | Finding | Fix |
 | --- | --- |
 | NBD allowed TLS without `NBD_FLAG_C_FIXED_NEWSTYLE`, and ended the TLS session only after `NBD_CMD_DISC` | Both follow the specification |
+| NBD says that a write to a range that is not a hole never lacks space. Every write needs log space | Not fixed; the manual states it |
 | etcd 3.6 has another JSON format for errors, which read as "unavailable" | Both are decoded. No 3.5 or 3.6 server was run |
 | `credentials create --etcd HOST:PORT` issued a certificate for the name "HOST:PORT" | Refused, as is a chunkserver listed twice |
 | `status --timeout 0` reported a healthy cluster as unhealthy; `nbd` ignored a lone `--tls-private-key` | Refused |
@@ -86,7 +96,8 @@ overlapping write of over 256 KiB. Test: `test_nbd_keeps_the_order_of_a_write_th
 - io_uring: short transfers, `EINTR` and `EAGAIN` are repeated; a multishot poll is armed again after an overflow;
   buffers, names and descriptors live until the last completion; a cancellation precedes any reuse of its
   `user_data`; no sync is queued behind writes that it must cover.
-- NBD: option errors, forced TLS, block sizes, error codes, FUA on every command, and `FAST_ZERO` with `NO_HOLE`.
+- NBD: option errors, forced TLS, block sizes, error codes, FUA on every command, `FAST_ZERO` with `NO_HOLE`,
+  structured replies and block status.
 - etcd: 128 operations and 1.5 MiB a transaction; a transaction is never sent twice by libcurl; an unknown outcome
   is resolved by its comparisons; safety does not rest on the session's time to live.
 - 102 variants of four configuration and workload files, as editors and Windows save them: 74 were accepted, and
@@ -95,3 +106,8 @@ overlapping write of over 256 KiB. Test: `test_nbd_keeps_the_order_of_a_write_th
   **Grafana itself was not available, so the dashboard has still not been imported or rendered.**
 - No unused protocol buffer field or Python name. Of 85 pairs of similar code, one was a copy, and
   those not listed above only share their shape.
+- At `4437a85`, the TSan and ASan suites reported no race and no other memory error. The access-control test
+  lacked one new method in every build, which was added.
+- At `30dd2b4`, a clone of a local git URL was built, and its Debian package was installed with `apt-get`. Each ran
+  NBD writes and reads across a killed primary, `volume verify`, both examples and verified load; the package did so
+  as the user `cleat`, with the checkout deleted. The machine already had the dependencies.
