@@ -126,8 +126,10 @@ On 176d6bd, two seeds left a chunk unavailable for the 60 s of the progress chec
 
 `recovery_test.cc` has a scenario for each, seen to fail without its fix.
 
-After these fixes, seeds 1 to 100,000 passed, in 20 runs on successive commits. So did 4,500 seeds with a heavier
-workload than any seed draws (1 MiB logs, three to six chunks, up to 20% bulk writes), and 12,500 with combinations
+After these fixes, seeds 1 to 100,000 ran in 20 parts on successive commits, and one failed. In 92131 a leader crashed
+during a restore, and its successor told an opening client that the volume did not exist: only queries checked for a
+half-written restore. Every look-up by name now does. No seed failed among 4,500 with a heavier
+workload than any seed draws (1 MiB logs, three to six chunks, up to 20% bulk writes), nor among 12,500 with combinations
 of restore, damage, full drives and interrupted recoveries.
 
 In three of the 100,000, the simulator had to empty the drive of a damaged node that would not start. In the one

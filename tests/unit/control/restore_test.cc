@@ -377,6 +377,24 @@ TEST_F(RestoreTest, InterruptedRestoreCanBeRepeated) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+TEST_F(RestoreTest, UnfinishedRestoreDoesNotReportVolumeAsAbsent) {
+  StartWithVolume(3, 3);
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  backup.set_request_token(1);
+  TestController& leader = GetLeader();
+  etcds_.back().SetCommitObserver([this, &leader](const Transaction&) {
+    simulation_.Schedule(0s, [&leader] { leader.machine->CrashProcesses(); });
+  });
+  TestCaller& caller = ConnectAs({.role = Role::kAdministrator});
+  const auto restore = caller.controllers.Call(kRestoreMetadata, backup, 200ms, 200ms);
+  simulation_.RunFor(10s);
+  ASSERT_FALSE(leader.process->IsRunning());
+  proto::OpenVolumeRequest open;
+  open.set_name("v");
+  EXPECT_THAT(Call(kOpenVolume, open).status().message(), HasSubstr("restore"));
+}
+
 TEST_F(RestoreTest, RolledBackEtcdIsFrozenUntilARestore) {
   StartWithVolume(3, 3);
   proto::RestoreRequest backup = BackUp();
