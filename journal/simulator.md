@@ -135,3 +135,6 @@ of restore, damage, full drives and interrupted recoveries.
 In three of the 100,000, the simulator had to empty the drive of a damaged node that would not start. In the one
 examined, an image was created while the directory was wiped. The chunkserver now removes such a file, unless it
 crashes first. The other two came after that fix, and were not examined.
+
+On 075d203, which has that fix for 92131, all of seeds 1 to 100,000 passed in one run: 351 s on 20 cores. 4,184 of them wrote an
+overflow file, 1,122 forced a recovery, 134 cancelled a write, and 2 had a drive emptied as above.
