@@ -43,13 +43,15 @@ newer version into the old contents, so no chunkserver could reveal the rollback
 
 Every controller already reads the leader key linearizably, at least once a second. It now compares the
 response's revision with the highest that it knows, and reloads if etcd went back. A transaction waits until the
-leadership is confirmed. Two windows remain:
+leadership is confirmed.
 
-- A snapshot restore that completes within 7 s of etcd's stop (2 s of confirmation and 5 s of one request).
-- A standby that cannot reach etcd until the new history has passed the old revision.
+That still missed a standby which cannot reach etcd until the new history has passed the old revision. A copy now also
+belongs to one cluster ID and restore floor, and is loaded again if the watch, or a read at the election, shows others.
 
-A guard in every transaction would close the first, at the cost of another key and another kind of comparison.
-Tests: `RestoreTest.Running*`.
+One window remains, outside the stated assumption that only `cleat metadata restore` restores etcd: a snapshot restore keeps
+both values, and is missed if it completes within 7 s of etcd's stop (2 s of confirmation and 5 s of one request), or by such
+a standby. A guard in every transaction would close the first case, at the cost of another key and another kind of comparison.
+Tests: `RestoreTest.Running*` and `RestoreTest.Standby*`.
 
 ### A watch omitted deletions
 

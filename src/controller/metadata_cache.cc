@@ -34,6 +34,19 @@ std::vector<std::string> ComputeChunkBoundaries(const MetadataSnapshot& entries)
   return boundaries;
 }
 
+// A new cluster, and each restore, begins another history of the store.
+bool IsSameHistory(const std::string& first_cluster_value,
+                   const std::string& second_cluster_value) {
+  proto::ClusterRecord first;
+  proto::ClusterRecord second;
+  if (!first.ParseFromString(first_cluster_value) ||
+      !second.ParseFromString(second_cluster_value)) {
+    return first_cluster_value == second_cluster_value;
+  }
+  return first.cluster_id() == second.cluster_id() &&
+         first.restore_floor() == second.restore_floor();
+}
+
 }  // namespace
 
 MetadataCache::MetadataCache(Runtime& runtime, MetadataStore& store)
@@ -51,6 +64,26 @@ Task<> MetadataCache::WaitForLeaderChange() {
 }
 
 Task<MetadataSnapshot> MetadataCache::TakeSnapshot(Revision revision) {
+  for (;;) {
+    const Result<KeyValue> cluster = co_await ReadKey(store_, std::string(kClusterKey));
+    if (!cluster.ok()) {
+      co_await Sleep(runtime_.clock, kWatchRetryDelay);
+      continue;
+    }
+    co_await WaitForRevision(revision);
+    if (!IsFromOtherHistory(cluster->value)) break;
+    Reload();
+  }
+  follower_ = {};
+  co_return std::move(entries_);
+}
+
+bool MetadataCache::IsFromOtherHistory(const std::string& cluster_value) const {
+  const auto cached = entries_.find(std::string(kClusterKey));
+  return cached != entries_.end() && !IsSameHistory(cached->second.value, cluster_value);
+}
+
+Task<> MetadataCache::WaitForRevision(Revision revision) {
   for (Duration timeout = kSilentWatchTimeout; revision_ < revision;) {
     const Task<> advance = advanced_.Wait();
     if (!co_await WaitWithTimeout(runtime_.clock, advance, timeout) && IsLoaded()) {
@@ -61,8 +94,6 @@ Task<MetadataSnapshot> MetadataCache::TakeSnapshot(Revision revision) {
       timeout += kSilentWatchTimeout;
     }
   }
-  follower_ = {};
-  co_return std::move(entries_);
 }
 
 Task<> MetadataCache::FollowChanges() {
@@ -121,6 +152,10 @@ Task<Status> MetadataCache::ApplyChanges() {
   for (;;) {
     CLEAT_CO_ASSIGN_OR_RETURN(std::vector<KeyChange> changes, co_await stream->ReadChanges());
     for (KeyChange& change : changes) {
+      // A watch that resumed on a replaced store has missed the start of the new history.
+      if (change.key == kClusterKey && change.value && IsFromOtherHistory(*change.value)) {
+        co_return Status(StatusCode::kOutOfRange, "the metadata was restored or replaced");
+      }
       if (change.key == kLeaderKey && !leader_changed_.IsSet()) leader_changed_.Set();
       if (change.value) {
         entries_[std::move(change.key)] = {*std::move(change.value), change.revision};

@@ -103,6 +103,33 @@ TEST_F(RestoreTest, RunningStandbysReloadAReplacedEtcd) {
   }
 }
 
+TEST_F(RestoreTest, StandbyThatMissedTheReplacementOfEtcdReloads) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(CreateVolume(fmt::format("a{}", index), 1).ok());
+  }
+  const TestController& standby = controllers_[&GetLeader() == &controllers_[0] ? 1 : 0];
+  SimulatedEtcd& etcd = etcds_.back();
+  const Revision old_revision = etcd.GetContents().GetRevision();
+  etcd.SetReachable(standby.machine->GetName(), false);
+  etcd.ReplaceContents({});
+  simulation_.RunFor(10s);
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  // Each creation writes the cluster key, so the standby's comparison of its revision holds.
+  for (int index = 0; etcd.GetContents().GetRevision() < old_revision + 10; ++index) {
+    ASSERT_TRUE(CreateVolume(fmt::format("b{}", index), 1).ok());
+  }
+  const std::string expected = Call(kListVolumes, {})->DebugString();
+  simulation_.RunFor(10s);
+  etcd.SetReachable(standby.machine->GetName(), true);
+  for (const TestController& other : controllers_) {
+    if (&other != &standby) other.machine->CrashProcesses();
+  }
+  EXPECT_EQ(Call(kListVolumes, {})->DebugString(), expected);
+}
+
 TEST_F(RestoreTest, RunningLeaderDoesNotWriteToAnEtcdSnapshot) {
   StartWithVolume(3, 3);
   ASSERT_TRUE(CreateVolume("other", 1).ok());
