@@ -116,7 +116,69 @@ No wrong data. Of availability:
    of the copy rate, which is the suspected cause; 96c5d36 changes that, but the case was not run again.
    With the default log it converged.
 
-## Runs
+## Runs of the release
+
+Commit 85e2e4a differs from 19767fc only in when a standby controller reloads its metadata. Every local run was on a
+machine that was otherwise busy, and every run also had the NBD and mount clients.
+
+| Run | Scenarios | Faults | Acknowledged writes | Reads | Longest unexcused write stall |
+| --- | --- | --- | --- | --- | --- |
+| 19767fc, 25 minutes, seed 1548, 12 cores | 234, of all 45 kinds | 790 | 3,144,422 | 3,859,180 | 12.6 s |
+| 19767fc, 5 minutes with `--power-loss`, seed 1614, 8 cores | 22, of all 6 kinds | 47 | 87,977 | 286,606 | 1.0 s |
+| 19767fc, 3 minutes with `--pages` and 2 MiB logs, seed 1615, 4 cores | 27 floods with a lagging backup | 231 | 246,792 | 142,753 | 5.3 s |
+| 19767fc, 8.6 minutes on ten machines | | 19 | 700,521 | 799,629 | 4.4 s |
+| 85e2e4a, 10 minutes, seed 1625, 8 cores | 92, of 45 kinds | 311 | 1,177,947 | 1,474,118 | 10.4 s |
+
+All passed, and all but the power-loss run at the first attempt. Its first attempt ended after 6 s, because a paused
+chunkserver received `SIGHUP` and exited cleanly. The shell that had started the check in the background had just ended,
+and two Python processes without Cleat reproduced the signal. That history had no violation. The second attempt had
+the same command and seed, in the foreground.
+
+**The 25-minute run** had these faults:
+
+| Kind | Count |
+| --- | --- |
+| Processes | 284 kills, 93 pauses, 4 terminations |
+| Network and clocks | 76 partitions, 4 periods of packet loss, 23 false clocks |
+| Disks | 39 full, 23 wiped, 14 rolled back, 8 corrupted, 7 with truncated files, 3 failing, 3 slow |
+| Administration | 28 drains, 12 metadata restores, 4 forced recoveries, 3 removals, 9 changes of limits |
+| Writers | 130 replaced, 8 killed, 3 paused, 12 floods |
+
+After a fence, writers issued 1,155,690 writes and 116,175 reads, and none succeeded. The run also had 101,943 retries,
+1,472 requests from isolated sites, 383,943 ranges found on two disks, and 2,092 epochs with one primary each. NBD and the
+mount had 37,000 acknowledged writes and 142,000 reads each. The longest stall followed a restore with a rollback, and
+is only 2.4 s below the limit. The likely cause is the rule that verification waits for a whole lease if a member lacks its
+replica; it was not traced.
+
+**The power-loss run** cut one chunkserver 7 times, two 4 times, and all that were running 17 times. After each of those 17,
+every acknowledged byte was on two disks. No log, image or identity file was found damaged. **The run with small logs**
+created at least 50 overflow files.
+
+**The separate machines** were five chunkservers on ext4 with two cores each, three machines with a controller and an etcd
+member, and two client machines, whose writers were replaced every 23 s.
+
+| Fault | Count |
+| --- | --- |
+| Power loss of one chunkserver; of two | 4; 2 |
+| Of a controller, an etcd member and a chunkserver | 3, two with the leader |
+| Of all chunkservers | 3: one with a lagging replica, and one 2 s after a restart |
+| Of all servers; of all machines, with the clients | 1; 1 |
+| Partitions | 4: one of them one-way, and one of all controllers for longer than a lease |
+| Wall clocks of the eight servers stepped by +1 hour or -2 minutes, and back | 1 |
+
+After each of the five total losses, and once at the end, every acknowledged byte was on two disks. As
+[shown above](#power-loss), that power loss keeps unflushed direct overwrites.
+
+**Not covered:**
+
+- Real drives and their caches. etcd never lost an unflushed direct write or a torn sector, and no power loss met an overflow file.
+- On a mount, everything but whole pages of one file. On NBD, concurrent requests, trims and TLS.
+- Overload beyond two flooding writers, and more than five chunkservers or twelve chunks.
+- Chunks with more than 64 MiB of data, so the limit of the stall bound was not measured again.
+- A failed save of `chunk-records`, and a standby that misses a restore. Only simulated tests have those.
+- Steps of the monotonic clock on separate machines, and the rate of the bandwidth limit.
+
+## Earlier runs
 
 | Run | Scenarios | Faults | Acknowledged writes | Reads | Longest unexcused stall |
 | --- | --- | --- | --- | --- | --- |
@@ -178,7 +240,7 @@ completed 77% and 91% of the limit; a request that crosses chunks counts twice, 
 ## Review of the changes after eb051b7
 
 A reading of the changes to recovery, restores, the store, the client, NBD and the mount found no lost write or wrong
-byte. It found these:
+byte, but see the end of this section. It found these:
 
 1. **The congestion window could deadlock a client, without any fault** (fixed in 5739bad). A connection's two lanes each
    have a FIFO limit, which was safe only because writes asked for it in issue order. A write that waited in its chunk's
@@ -188,6 +250,15 @@ byte. It found these:
 2. **A chunkserver that starts against an empty etcd exits**, although the manual said to start it before a restore.
    systemd starts it again within 2 s. The first version of `restore_after_promotion_and_rollback` followed the manual
    without a supervisor, and failed; it now starts the chunkservers after the restore.
+
+No existing fault test or simulator check was reseeded or weakened in order to pass. Two had become less strict, and are
+strict again: the simulator excused an exit for corrupt data after any damage instead of only after a truncation, and
+the rewritten isolation test had lost its 10 ms bound on the neighbor's writes. New fault types change what every seed
+executes, so `failed_seeds.txt` no longer replays the original failures.
+
+The reading missed three wrong answers that were found otherwise: an unconstructed value in the mount's journal reader
+(30dd2b4, by UBSan), a volume reported as absent during a restore (19767fc, by a seed), and a standby's mixed metadata
+(85e2e4a).
 
 ## A restart that found its port in use
 
