@@ -1,6 +1,7 @@
 """Bad disks, rebuilds, drains and metadata backups on a real cluster."""
 
 import concurrent.futures
+import errno
 import contextlib
 import os
 import shutil
@@ -145,9 +146,20 @@ def move_to_small_disk(cluster, node):
 
 
 def fill_disk(path):
-    space = os.statvfs(path.parent)
+    """Leave at most 1 MiB. A checkpoint may take some of the space after it was measured."""
+    def allocate_free_space():
+        space = os.statvfs(path.parent)
+        try:
+            os.posix_fallocate(file.fileno(), 0, space.f_bavail * space.f_frsize - MIB)
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+            file.truncate(0)
+            return False
+        return True
+
     with path.open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, space.f_bavail * space.f_frsize - MIB)
+        wait_until(allocate_free_space, "the filler's allocation")
 
 
 def test_full_disks_refuse_writes_until_space_returns(cluster):
