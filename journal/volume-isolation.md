@@ -130,3 +130,13 @@ and the median latency was about 50 µs higher. In the sixth, the first, pages t
 - **No gain: log writes of 480 KiB instead of 160 on a slow disk.** First runs had 25 and 21 ms, against 12 and 26. It was not kept.
 
 This is not fixed. A heap that is touched at start would avoid it, at the cost of that memory in every idle server.
+
+## On idle machines
+
+T11's p99 in ms, alternating, from cf11e49 to e32317b. Beside the flood: 233, 231 and 135 before, and 0.79, 0.92 and 0.70 after.
+With one slow disk: 22.8, 7.3 and 0.77 before, and 0.93, 0.84 and 0.69 after.
+
+That looked like the end of it. Six later runs, on hosts that withheld the vCPUs for 4 to 108 s a run, gave 3,670, 3,200, 1.07, 3,825,
+0.99 and 156 ms with the slow disk, where the baseline had at most 23. **This is open, and was not traced.** A p99 near the whole
+length of the run suggests that a volume falls behind once and is then held there, as the first design did to busy volumes. The
+suspects are the pacing, which would take that backlog for a flood, and the client's congestion window.
