@@ -1,8 +1,8 @@
 """Bad disks, rebuilds, drains and metadata backups on a real cluster."""
 
 import concurrent.futures
-import errno
 import contextlib
+import errno
 import os
 import shutil
 from pathlib import Path
@@ -146,7 +146,7 @@ def move_to_small_disk(cluster, node):
 
 
 def fill_disk(path):
-    """Leave at most 1 MiB. A checkpoint may take some of the space after it was measured."""
+    """Allocate all free space but 1 MiB to `path`. A server may allocate some meanwhile."""
     def allocate_free_space():
         space = os.statvfs(path.parent)
         try:
