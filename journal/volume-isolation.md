@@ -137,6 +137,9 @@ T11's p99 in ms, alternating, from cf11e49 to e32317b. Beside the flood: 233, 23
 With one slow disk: 22.8, 7.3 and 0.77 before, and 0.93, 0.84 and 0.69 after.
 
 That looked like the end of it. Six later runs, on hosts that withheld the vCPUs for 4 to 108 s a run, gave 3,670, 3,200, 1.07, 3,825,
-0.99 and 156 ms with the slow disk, where the baseline had at most 23. **This is open, and was not traced.** A p99 near the whole
-length of the run suggests that a volume falls behind once and is then held there, as the first design did to busy volumes. The
-suspects are the pacing, which would take that backlog for a flood, and the client's congestion window.
+0.99 and 156 ms with the slow disk, where the baseline had at most 23. **This is open.**
+
+It is the first design's trap again. Three runs beside a CPU-bound build, with a count of pauses added, gave 4,194, 4,228 and 8.8 ms,
+with 11,208, 10,992 and 56 requests paced as a flood's, and at most two pauses for log space. A volume that falls behind by 32 MiB counts as a flood.
+If its ordinary rate on one shard is above the paced rate, it cannot drain before its next burst, 30 s later. Its commits and
+reads wait too. An untried fix is to pace no queue below twice the rate that it had while it still drained.
