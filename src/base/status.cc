@@ -12,7 +12,8 @@ constexpr auto kCodeNames = std::to_array<std::string_view>(
      "out of range", "too large",        "read-only",           "fenced",
      "timeout",      "no space",         "permission denied",   "corrupt data",
      "I/O error",    "unavailable",      "not primary",         "not leader",
-     "stale epoch",  "conflict",         "unsupported version", "cancelled"});
+     "stale epoch",  "conflict",         "unsupported version", "cancelled",
+     "peer rejected"});
 
 StatusCode GetCodeForErrno(int error_number) {
   switch (error_number) {

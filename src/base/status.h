@@ -35,6 +35,9 @@ enum class StatusCode : uint8_t {
   kConflict = 17,  // A compare-and-swap or another precondition failed.
   kUnsupportedVersion = 18,
   kCancelled = 19,
+  // One side of a connection did not accept the other's certificate. Another server may work, and
+  // this one may after a renewal.
+  kPeerRejected = 20,
 };
 
 std::string_view GetStatusCodeName(StatusCode code);

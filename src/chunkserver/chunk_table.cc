@@ -45,7 +45,7 @@ Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
   applied_version_ = update.version;
   context_.lease_expiry = update.lease_expiry;
   context_.extra_copy_rate_percent = update.extra_copy_rate_percent;
-  if (update.revoked_credentials) context_.rpc.SetRevokedCredentials(*update.revoked_credentials);
+  context_.rpc.AddRevocations(update.revoked_credentials);
   return {};
 }
 

@@ -71,7 +71,7 @@ struct AssignmentUpdate {
   std::vector<ReplicaDeletion> deletions;  // Obeyed only for unassigned replicas.
   Instant lease_expiry;                    // Of every grant, with the drift margin taken off (L2).
   uint32_t extra_copy_rate_percent = 0;    // Of ShardOptions::copy_bytes_per_second.
-  std::optional<std::vector<uint64_t>> revoked_credentials;  // The whole list, if it changed.
+  std::vector<uint64_t> revoked_credentials;  // Those that no earlier update had.
 };
 
 enum class PrimaryPhase : uint8_t {

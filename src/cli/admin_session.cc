@@ -12,6 +12,7 @@ Result<std::unique_ptr<AdminSession>> AdminSession::Open(const std::filesystem::
   session->thread_ = std::move(thread);
   session->thread_->RunAndWait(
       [&] { session->context_.emplace(session->thread_->GetRuntime(), config.controllers); });
+  session->Run([](Context& context) { return context.revocations.WaitForFirstLists(); });
   return session;
 }
 

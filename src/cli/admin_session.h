@@ -7,6 +7,7 @@
 #include "client/client_config.h"
 #include "io/run_task.h"
 #include "rpc/controller_client.h"
+#include "rpc/revocation_exchange.h"
 
 namespace cleat {
 
@@ -28,6 +29,7 @@ class AdminSession {
     const std::vector<std::string> controller_addresses;
     Rpc rpc;
     ControllerClient controllers;
+    RevocationPoller revocations{runtime.clock, rpc, controllers.GetChannels()};
   };
 
   static Result<std::unique_ptr<AdminSession>> Open(const std::filesystem::path& config_path);

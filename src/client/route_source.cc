@@ -17,9 +17,10 @@ constexpr Duration kMaxAttemptTimeout = 3s;
 }  // namespace
 
 struct RouteSource::LeaderCall {
+  CallKind kind = CallKind::kOpen;
   Sender send;
+  std::vector<Status> failures;  // The latest of each controller.
   Condition fan_out;
-  Status last_error{StatusCode::kTimeout, "no response"};
   Promise<Result<proto::VolumeRoutes>> result;
 
   void Finish(Result<proto::VolumeRoutes> routes) const {
@@ -28,66 +29,74 @@ struct RouteSource::LeaderCall {
 };
 
 RouteSource::RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::string>& addresses)
-    : clock_(runtime.clock), rpc_(rpc) {
+    : clock_(runtime.clock), rpc_(rpc), addresses_(addresses) {
   CLEAT_CHECK(!addresses.empty());
   for (const std::string& address : addresses) {
-    controllers_.push_back({address, runtime.network.Connect({address}, Role::kController)});
+    channels_.push_back(runtime.network.Connect({address}, Role::kController));
   }
 }
 
-// Each execution increments the writer epoch, so the first attempt has the longest timeout.
 Task<Result<proto::VolumeRoutes>> RouteSource::OpenVolume(proto::OpenVolumeRequest request,
                                                           Duration timeout) {
+  if (!revocations_) revocations_.emplace(clock_, rpc_, channels_);
   return CallLeader(
+      CallKind::kOpen,
       [this, request = std::move(request)](const auto& channel, Duration attempt_timeout) {
         return rpc_.Call(channel, kOpenVolume, {request}, attempt_timeout);
       },
-      kMaxAttemptTimeout, timeout);
+      timeout);
 }
 
 Task<Result<proto::VolumeRoutes>> RouteSource::GetRoutes(proto::GetRoutesRequest request,
                                                          Duration timeout) {
   return CallLeader(
+      CallKind::kRefresh,
       [this, request = std::move(request)](const auto& channel, Duration attempt_timeout) {
         return rpc_.Call(channel, kGetRoutes, {request}, attempt_timeout);
       },
-      kFirstRoutesTimeout, timeout);
+      timeout);
 }
 
-Task<Result<proto::VolumeRoutes>> RouteSource::CallLeader(Sender send,
-                                                          Duration first_attempt_timeout,
+Task<Result<proto::VolumeRoutes>> RouteSource::CallLeader(CallKind kind, Sender send,
                                                           Duration timeout) {
-  LeaderCall call{.send = std::move(send)};
-  Timer fan_out_timer(clock_);
-  fan_out_timer.Start(kFanOutDelay, [&call] { call.fan_out.NotifyAll(); });
+  LeaderCall call{kind, std::move(send), std::vector<Status>(channels_.size())};
   Timer deadline_timer(clock_);
   deadline_timer.Start(timeout, [&call, timeout] {
-    call.Finish(Status(StatusCode::kTimeout, "no controller leader answered within {} ms; {}",
-                       timeout / 1ms, call.last_error));
+    call.Finish(ControllerClient::MakeTimeoutError(timeout, call.failures));
   });
+  if (kind == CallKind::kOpen) co_await revocations_->WaitForFirstLists(timeout / 2);
+  Timer fan_out_timer(clock_);
+  fan_out_timer.Start(kFanOutDelay, [&call] { call.fan_out.NotifyAll(); });
   // The presumed leader starts last, so that the others are waiting if it fails inline.
   std::vector<Task<>> callers;
-  for (size_t distance = 1; distance <= controllers_.size(); ++distance) {
-    const size_t index = (leader_index_ + distance) % controllers_.size();
-    callers.push_back(CallRepeatedly(call, index, first_attempt_timeout));
+  for (size_t distance = 1; distance <= channels_.size(); ++distance) {
+    const size_t index = (leader_index_ + distance) % channels_.size();
+    callers.push_back(CallRepeatedly(call, index));
   }
   co_return co_await call.result.GetTask();
 }
 
-Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index,
-                                   Duration attempt_timeout) {
-  const Controller& controller = controllers_[controller_index];
+Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index) {
+  // Each execution of an open increments the writer epoch, so it starts with the longest timeout.
+  Duration attempt_timeout =
+      call.kind == CallKind::kOpen ? kMaxAttemptTimeout : kFirstRoutesTimeout;
   const Instant start_time = clock_.Now();
   if (controller_index != leader_index_) co_await call.fan_out.Wait();
   while (!call.result.IsSet()) {
-    auto response = co_await call.send(controller.channel, attempt_timeout);
+    auto response = co_await call.send(channels_[controller_index], attempt_timeout);
     if (response.ok()) {
       leader_index_ = controller_index;
       call.Finish(std::move(response->body));
     } else if (!ControllerClient::IsRetryable(response.status())) {
       call.Finish(response.status());
     } else {
-      call.last_error = response.status().WithContext("controller " + controller.address);
+      call.failures[controller_index] =
+          ControllerClient::AddAddress(addresses_[controller_index], response.status());
+      // The configuration of an open volume has worked, so a refresh waits for a renewal.
+      if (const Status status = ControllerClient::CheckNotAllRejected(call.failures);
+          !status.ok() && call.kind == CallKind::kOpen) {
+        call.Finish(status);
+      }
       call.fan_out.NotifyAll();
       if (response.status().code() == StatusCode::kTimeout) {
         attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "rpc/revocation_exchange.h"
 #include "rpc/routing.pb.h"
 #include "rpc/rpc.h"
 
@@ -16,26 +18,27 @@ class RouteSource {
  public:
   RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::string>& addresses);
 
+  // Fails with kPermissionDenied if every controller's handshake is rejected. From the first call
+  // on, the revocation list is kept current.
   Task<Result<proto::VolumeRoutes>> OpenVolume(proto::OpenVolumeRequest request, Duration timeout);
   Task<Result<proto::VolumeRoutes>> GetRoutes(proto::GetRoutesRequest request, Duration timeout);
 
  private:
-  struct Controller {
-    std::string address;
-    std::shared_ptr<Channel> channel;
-  };
   struct LeaderCall;
   using Sender = Callback<Task<Result<Packet<proto::VolumeRoutes>>>(const std::shared_ptr<Channel>&,
                                                                     Duration)>;
 
-  Task<Result<proto::VolumeRoutes>> CallLeader(Sender send, Duration first_attempt_timeout,
-                                               Duration timeout);
-  Task<> CallRepeatedly(LeaderCall& call, size_t controller_index, Duration attempt_timeout);
+  enum class CallKind : uint8_t { kOpen, kRefresh };
+
+  Task<Result<proto::VolumeRoutes>> CallLeader(CallKind kind, Sender send, Duration timeout);
+  Task<> CallRepeatedly(LeaderCall& call, size_t controller_index);
 
   Clock& clock_;
   Rpc& rpc_;
-  std::vector<Controller> controllers_;
+  const std::vector<std::string> addresses_;
+  std::vector<std::shared_ptr<Channel>> channels_;
   size_t leader_index_ = 0;
+  std::optional<RevocationPoller> revocations_;
 };
 
 }  // namespace cleat

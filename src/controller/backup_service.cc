@@ -6,6 +6,7 @@
 
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
+#include "controller/revocation_service.h"
 
 namespace cleat {
 namespace {
@@ -47,17 +48,6 @@ proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t floor
   cluster.set_restore_token(token);
   cluster.set_needs_restore(false);
   return cluster;
-}
-
-// A credential that either list has stays revoked.
-std::string MergeRevocations(const proto::RevocationRecord& first,
-                             const proto::RevocationRecord& second, uint64_t version) {
-  absl::btree_set<uint64_t> ids(first.credential_ids().begin(), first.credential_ids().end());
-  ids.insert(second.credential_ids().begin(), second.credential_ids().end());
-  proto::RevocationRecord merged;
-  merged.set_version(version);
-  merged.mutable_credential_ids()->Add(ids.begin(), ids.end());
-  return merged.SerializeAsString();
 }
 
 }  // namespace
@@ -163,8 +153,10 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
   const Revision marker_revision = transactions.GetRevision();
 
   entries.erase(std::string(kClusterKey));
-  entries[std::string(kRevocationKey)].value =
-      MergeRevocations(backup.revocations.record, state.revocations.record, floor);
+  proto::RevocationRecord& revocations = backup.revocations.record;
+  MergeRevocations(context_.rpc.GetRevocations(), revocations);
+  revocations.set_version(floor);
+  entries[std::string(kRevocationKey)].value = revocations.SerializeAsString();
   for (auto& [key, stored] : entries) {
     std::ignore = WriteEntry(key, 0, ConvertValue(key, std::move(stored.value), floor));
     if (transactions.GetWaitingCount() >= kMaxWaitingWrites) co_await transactions.WaitForCommit();

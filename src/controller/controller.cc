@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kVacancyPollInterval = 1s;
 constexpr Duration kMetadataContactLifetime = 3 * kVacancyPollInterval;
 constexpr Duration kElectionRetryDelay = 200ms;
+constexpr Duration kCredentialCheckInterval = 600ms;
 // Longer than a session lives, so that another controller gets its turn.
 constexpr Duration kStepDownDelay = 5s;
 // etcd may be stopping too. A standby then takes over when the session expires.
@@ -70,6 +71,8 @@ class ElectedController final : public Controller {
     if (!metadata_error_.ok()) {
       state.set_election_error(
           fmt::format("{}; run the release that wrote the metadata", metadata_error_));
+    } else if (const Status status = CheckOwnCredential(); !status.ok()) {
+      state.set_election_error(std::string(status.message()));
     } else if (!IsLeader() &&
                runtime_.clock.Now() >= metadata_contact_at_ + kMetadataContactLifetime) {
       state.set_election_error(
@@ -78,13 +81,49 @@ class ElectedController final : public Controller {
     return state;
   }
 
+  // A leader that no peer accepts would keep the other controllers from leading.
+  Status CheckOwnCredential() const {
+    const std::optional<OwnCredential> own = runtime_.network.PollOwnCredential();
+    if (own && rpc_.GetRevocations().Contains(own->credential_id)) {
+      return {StatusCode::kPermissionDenied, "its credential {:016x} is revoked; replace it",
+              own->credential_id};
+    }
+    if (own && GetTimeUntilExpired(own->expiration.GetEarliestTime()) <= 0s) {
+      return {StatusCode::kPermissionDenied,
+              "its credential or its authority has expired; renew it"};
+    }
+    return {};
+  }
+
+  Task<> EndLeadershipIfCredentialIsInvalid() {
+    for (bool has_failed = false;;) {
+      co_await Sleep(runtime_.clock, kCredentialCheckInterval);
+      // One failure may be about the previous file, if a revocation closely follows a rotation.
+      const Status status = CheckOwnCredential();
+      if (std::exchange(has_failed, !status.ok()) && !status.ok())
+        co_return leadership_->End(status);
+    }
+  }
+
+  // A standby refuses revoked peers too, and its list must not depend on the leader.
+  void AddCachedRevocations(const MetadataCache& cache) {
+    const StoredValue* stored = cache.FindValue(kRevocationKey);
+    if (stored == nullptr ||
+        std::exchange(revocation_revision_, stored->mod_revision) == stored->mod_revision)
+      return;
+    proto::RevocationRecord record;
+    if (record.ParseFromString(stored->value)) rpc_.AddRevocations(record.credential_ids());
+  }
+
   Task<> Run() {
     for (;;) {
       MetadataCache cache(runtime_, store_);
       co_await Campaign(cache);
       const Task<> term = RunTerm(cache);
+      const Task<> credential_checks = EndLeadershipIfCredentialIsInvalid();
       co_await leadership_->WaitUntilEnded();
-      const bool should_step_down = !leader_ ? !metadata_error_.ok() : leader_->HasWrongClock();
+      const bool should_step_down = credential_checks.IsDone() ||
+                                    (!leader_ ? !metadata_error_.ok() : leader_->HasWrongClock());
       leader_.reset();
       if (should_step_down) {
         co_await EndSession();
@@ -96,8 +135,10 @@ class ElectedController final : public Controller {
   Task<> Campaign(MetadataCache& cache) {
     for (bool has_warned = false;;) {
       const Task<> change = cache.WaitForLeaderChange();
+      AddCachedRevocations(cache);
+      const bool is_candidate = cache.IsLoaded() && CheckOwnCredential().ok();
       const Result<bool> is_elected =
-          cache.IsLoaded() ? co_await TryToLead(cache.GetRevision()) : false;
+          is_candidate ? co_await TryToLead(cache.GetRevision()) : false;
       if (is_elected.status().code() == StatusCode::kOutOfRange) {
         spdlog::warn("reloading the metadata: {}", is_elected.status());
         cache.Reload();
@@ -156,6 +197,7 @@ class ElectedController final : public Controller {
   const ControllerOptions options_;
   proto::LeaderRecord own_record_;
   std::optional<Revision> first_seen_revision_;
+  Revision revocation_revision_ = 0;  // Of the last cached list that was added.
   Instant metadata_contact_at_ = Instant::min();
   Status metadata_error_;  // Why the last term could not load the metadata.
   Rpc rpc_;

@@ -5,7 +5,6 @@
 #include "controller/heartbeat_service.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
-#include "controller/node_service.h"
 #include "controller/status_report.h"
 #include "replication/lease.h"
 
@@ -62,7 +61,7 @@ Task<> Leader::BeginTerm() {
       ComputeGrantorExpiry(context_.Now(), Leadership::kConfirmationWindow + lease_duration);
   context_.is_frozen = state_->cluster.record.needs_restore();
   state_->AdvanceAllAssignments(context_.term);
-  EnforceRevocations(context_);
+  context_.rpc.AddRevocations(state_->revocations.record.credential_ids());
   monitor_.emplace(context_);
   reconciler_.emplace(context_, verifier_);
   balancer_.emplace(context_);
@@ -83,6 +82,7 @@ Task<Result<proto::ClusterStatus>> Leader::GetClusterStatus() {
 proto::ClusterStatus Leader::BuildStatus() const { return BuildClusterStatus(context_, verifier_); }
 
 void Leader::ServeHeartbeat(proto::HeartbeatRequest request, const Responder& responder) {
+  revocations_.CollectList(responder.GetChannel(), request.revocation_digest());
   if (request.assignment_version() != 0) {
     AnswerHeartbeat(request, responder);
   } else if (!assignment_answers_.Add([this, request = std::move(request), responder] {
@@ -107,6 +107,7 @@ Task<> Leader::RunTicks() {
     co_await Sleep(context_.runtime.clock, NodeMonitor::kTickInterval);
     monitor_->Tick();
     reconciler_->ResumeDeferredChunks();
+    revocations_.StoreCollectedIds();
     CheckOwnClock();
   }
 }

@@ -6,6 +6,7 @@
 #include "controller/balancer.h"
 #include "controller/node_monitor.h"
 #include "controller/reconciler.h"
+#include "controller/revocation_service.h"
 #include "controller/sliced_queue.h"
 
 namespace cleat {
@@ -22,6 +23,7 @@ class Leader {
 
   LeaderContext& GetContext() { return context_; }
   BackupService& GetBackupService() { return backups_; }
+  RevocationService& GetRevocationService() { return revocations_; }
   // Lets pending reviews of chunks finish first.
   Task<Result<proto::ClusterStatus>> GetClusterStatus();
   proto::ClusterStatus BuildStatus() const;
@@ -51,6 +53,7 @@ class Leader {
   LeaderContext context_;
   RestoreVerifier verifier_;
   BackupService backups_;
+  RevocationService revocations_{context_};
   bool has_wrong_clock_ = false;
   // These start with the term.
   std::optional<NodeMonitor> monitor_;

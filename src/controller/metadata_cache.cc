@@ -52,6 +52,11 @@ bool IsSameHistory(const std::string& first_cluster_value,
 MetadataCache::MetadataCache(Runtime& runtime, MetadataStore& store)
     : runtime_(runtime), store_(store), follower_(FollowChanges()) {}
 
+const StoredValue* MetadataCache::FindValue(std::string_view key) const {
+  const auto entry = entries_.find(std::string(key));
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
 void MetadataCache::Reload() {
   follower_ = {};
   revision_ = 0;

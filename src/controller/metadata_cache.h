@@ -24,6 +24,8 @@ class MetadataCache {
 
   bool IsLoaded() const { return revision_ != 0; }
   Revision GetRevision() const { return revision_; }
+  // Returns null if the copy lacks `key`.
+  const StoredValue* FindValue(std::string_view key) const;
   // Discards the copy. A watch on a store that went back in time reports nothing.
   void Reload();
   // Completes when the leader key next changes.

@@ -8,7 +8,6 @@ namespace cleat {
 namespace {
 
 // The list is one value in the metadata store.
-constexpr int kMaxRevokedCredentials = 65'536;
 
 std::string_view GetStateName(const NodeState& node) {
   if (node.IsBeingRemoved()) return "removing";
@@ -139,36 +138,6 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
     co_return Status(StatusCode::kCancelled, "node {} has returned to service", request.name());
   }
   co_return GetProgress(*node, node->IsRemoved());
-}
-
-Task<Result<Empty>> RevokeCredential(LeaderContext& context, uint64_t credential_id,
-                                     PeerIdentity peer) {
-  if (credential_id == 0 || credential_id == peer.credential_id) {
-    co_return Status(StatusCode::kInvalidArgument,
-                     "credential {:016x} is zero or is the caller's own; use another administrator "
-                     "credential to revoke that one",
-                     credential_id);
-  }
-  const Semaphore::Permit lock = co_await context.state.revocations.write_lock.Acquire();
-  CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
-  proto::RevocationRecord record = context.state.revocations.record;
-  const auto& ids = record.credential_ids();
-  if (std::ranges::find(ids, credential_id) != ids.end()) co_return Empty{};
-  if (ids.size() >= kMaxRevokedCredentials) {
-    co_return Status(StatusCode::kTooLarge,
-                     "{} credentials are revoked, which is the limit; replace the authority",
-                     ids.size());
-  }
-  record.add_credential_ids(credential_id);
-  co_await context.writer.WriteRevocations(std::move(record));
-  spdlog::info("revoked credential {:016x}", credential_id);
-  EnforceRevocations(context);
-  co_return Empty{};
-}
-
-void EnforceRevocations(LeaderContext& context) {
-  const auto& ids = context.state.revocations.record.credential_ids();
-  context.rpc.SetRevokedCredentials({ids.begin(), ids.end()});
 }
 
 }  // namespace cleat

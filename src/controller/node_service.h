@@ -1,6 +1,6 @@
 #pragma once
 
-// The leader's handlers for administrative requests about nodes and credentials.
+// The leader's handlers for administrative requests about nodes.
 
 #include "controller/leader_context.h"
 #include "rpc/admin.pb.h"
@@ -12,10 +12,5 @@ Task<Result<proto::NodeProgress>> DrainNode(LeaderContext& context,
                                             proto::DrainNodeRequest request);
 Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
                                              proto::RemoveNodeRequest request);
-
-Task<Result<Empty>> RevokeCredential(LeaderContext& context, uint64_t credential_id,
-                                     PeerIdentity peer);
-// Makes this process refuse the stored list.
-void EnforceRevocations(LeaderContext& context);
 
 }  // namespace cleat

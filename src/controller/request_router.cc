@@ -6,6 +6,7 @@
 #include "controller/volume_service.h"
 #include "rpc/admin_methods.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/revocation_exchange.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
@@ -86,6 +87,10 @@ class Router {
   void ServeTask(Method<Request, Response> method, Handler handler) {
     ServeOnLeader(method, [handler, slot = pending_slot_](Leader& leader, Request&& request,
                                                           const Responder& responder) {
+      if constexpr (std::is_same_v<Request, proto::RegisterRequest>) {
+        leader.GetRevocationService().CollectList(responder.GetChannel(),
+                                                  request.revocation_digest());
+      }
       if (static_cast<size_t>(slot.use_count()) > kMaxPendingRequests) {
         responder.SendStatus({StatusCode::kUnavailable, "too many requests are pending"});
         return;
@@ -145,7 +150,7 @@ void ServeClusterMethods(Router& router) {
   router.ServeTask(kGetClusterStatus,
                    [](Leader& leader, Empty, const auto&) { return leader.GetClusterStatus(); });
   router.ServeTask(kRevokeCredential, [](Leader& leader, const auto& request, const auto& peer) {
-    return RevokeCredential(leader.GetContext(), request.credential_id(), peer);
+    return leader.GetRevocationService().RevokeCredential(request.credential_id(), peer);
   });
   router.ServeQuery(kListRevokedCredentials, [](ClusterState& state, Empty, const auto&) {
     proto::RevokedCredentials revoked;
@@ -168,6 +173,7 @@ void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader
   ServeNodeMethods(router);
   ServeVolumeMethods(router);
   ServeClusterMethods(router);
+  ServeRevocations(rpc, kGetRevocations);
   rpc.SetDisconnectHandler([&leader](const Channel& channel) {
     if (leader && kChunkservers.Contains(channel.GetPeer().role)) leader->HandleDisconnect(channel);
   });

@@ -76,11 +76,16 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
 
 bool RestoreVerifier::IsFinal(const ChunkRecord& record, const ReplicaRecord* learner) {
   size_t holder_count = 0;
+  bool is_member_awaited = false;
   for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
     const ReplicaReport report = CheckReport(record.chunk, member);
-    if (report == ReplicaReport::kAwaited) return false;
     holder_count += report == ReplicaReport::kHeld ? 1 : 0;
+    if (report != ReplicaReport::kAwaited) continue;
+    is_member_awaited = true;
+    // The status report should name a known node rather than a placeholder.
+    if (awaited_node_ != nullptr && awaited_node_->record.boot_count() != 0) break;
   }
+  if (is_member_awaited) return false;
   const ReplicaReport learner_report =
       learner == nullptr ? ReplicaReport::kHeld : CheckReport(record.chunk, *learner);
   if (holder_count < kQuorumSize || learner_report == ReplicaReport::kAwaited) return false;

@@ -14,13 +14,6 @@ constexpr int kMaxYieldCount = 8;
 constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
 // A bulk frame lets other bulk work run after this many bytes.
 constexpr size_t kBulkTurnBytes = 2 * kMiB;
-constexpr std::chrono::seconds kMaxExpirationDelay = std::chrono::days(36500);
-
-// A certificate is valid during the whole second of its notAfter time.
-Duration GetTimeUntilExpired(std::chrono::sys_seconds time) {
-  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  return std::min(time + 1s - now, kMaxExpirationDelay);
-}
 
 }  // namespace
 

@@ -31,6 +31,11 @@ void Connector::Connect(Endpoint endpoint, Role expected_role, ResultHandler han
   });
 }
 
+void Connector::ReadOwnCredential(Callback<void(OwnCredential)> handler) {
+  loop_->Post(
+      [this, handler = std::move(handler)]() mutable { handler(tls_->ReadOwnCredential()); });
+}
+
 Task<> Connector::RunAttempt(Endpoint endpoint, Role expected_role, ResultHandler handler) {
   {
     // One attempt starts in each iteration. A burst that shared the CPU would time out as a whole.

@@ -24,6 +24,8 @@ class Connector {
 
   // Makes one attempt. `handler` runs on the connector's thread. Thread-safe.
   void Connect(Endpoint endpoint, Role expected_role, ResultHandler handler);
+  // Requires TLS. `handler` runs on the connector's thread. Thread-safe.
+  void ReadOwnCredential(Callback<void(OwnCredential)> handler);
 
  private:
   using Addresses = Result<std::vector<SocketAddress>>;

@@ -2,8 +2,6 @@
 
 #include <openssl/err.h>
 
-#include <algorithm>
-
 #include "io/identity_uri.h"
 
 namespace cleat {
@@ -77,16 +75,14 @@ Result<CertificateInfo> GetPeerInfo(const SSL& ssl) {
   const STACK_OF(X509)* chain = SSL_get0_verified_chain(&ssl);
   CLEAT_CHECK(sk_X509_num(chain) > 0);
   CLEAT_ASSIGN_OR_RETURN(CertificateInfo info, GetCertificateInfo(*sk_X509_value(chain, 0)));
-  for (int index = 1; index < sk_X509_num(chain); ++index) {
-    CLEAT_ASSIGN_OR_RETURN(const auto time, GetExpirationTime(*sk_X509_value(chain, index)));
-    info.expiration_time = std::min(info.expiration_time, time);
-  }
+  info.expiration_time = GetPeerExpiration(ssl).GetEarliestTime();
   return info;
 }
 
-// `set_side` is SSL_set_connect_state or SSL_set_accept_state.
+// `set_side` is SSL_set_connect_state or SSL_set_accept_state. `own_credential` may be null.
 Task<Result<EstablishedSocket>> EstablishSocket(AsyncSocket& socket, TlsContext* tls,
-                                                void (*set_side)(SSL*), uint32_t thread_index) {
+                                                void (*set_side)(SSL*), uint32_t thread_index,
+                                                OwnCredential* own_credential = nullptr) {
   if (tls == nullptr) {
     co_return EstablishedSocket{.fd = socket.ReleaseFd(), .thread_index = thread_index};
   }
@@ -96,6 +92,7 @@ Task<Result<EstablishedSocket>> EstablishSocket(AsyncSocket& socket, TlsContext*
   CLEAT_CO_RETURN_IF_ERROR(co_await ExchangeTlsMessages(socket, *ssl));
   const Result<CertificateInfo> peer = GetPeerInfo(*ssl);
   if (!peer.ok()) co_return MakeCertificateError(peer.status().message());
+  if (own_credential != nullptr) *own_credential = DescribeOwnCredential(*ssl);
   CLEAT_CHECK(secrets.client && secrets.server);
   auto stream = SSL_is_server(ssl.get()) == 1
                     ? std::make_unique<TlsStream>(*secrets.server, *secrets.client)
@@ -136,8 +133,9 @@ Task<Result<EstablishedSocket>> RunClientHandshake(AsyncSocket& socket, TlsConte
   co_return established;
 }
 
-Task<Result<EstablishedSocket>> AcceptTls(AsyncSocket& socket, TlsContext& tls) {
-  return EstablishSocket(socket, &tls, SSL_set_accept_state, /*thread_index=*/0);
+Task<Result<EstablishedSocket>> AcceptTls(AsyncSocket& socket, TlsContext& tls,
+                                          OwnCredential& own_credential) {
+  return EstablishSocket(socket, &tls, SSL_set_accept_state, /*thread_index=*/0, &own_credential);
 }
 
 Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble client,

@@ -47,7 +47,9 @@ Task<Result<EstablishedSocket>> RunClientHandshake(AsyncSocket& socket, TlsConte
 Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble client,
                                                    std::span<TlsContext* const> tls_by_thread);
 
-// The server's TLS handshake alone, for a protocol that has its own preamble.
-Task<Result<EstablishedSocket>> AcceptTls(AsyncSocket& socket, TlsContext& tls);
+// The server's TLS handshake alone, for a protocol that has its own preamble. On success,
+// `own_credential` is the certificate that the server presented.
+Task<Result<EstablishedSocket>> AcceptTls(AsyncSocket& socket, TlsContext& tls,
+                                          OwnCredential& own_credential);
 
 }  // namespace cleat

@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/buffer.h"
 #include "base/product_limits.h"
 #include "base/status.h"
+#include "io/certificate_expiration.h"
 #include "io/peer_identity.h"
 
 namespace cleat {
@@ -56,8 +58,10 @@ class MessageReceiver {
 
   virtual void HandleMessage(const std::shared_ptr<Channel>& channel, Message message) = 0;
   // A hint that messages of `channel` may have been lost. Loss can also occur without it.
-  // `reason` is kPermissionDenied or kUnsupportedVersion if retrying cannot help.
+  // `reason` is kPermissionDenied or kUnsupportedVersion if either side rejected the handshake.
   virtual void HandleDisconnect(Channel& channel, const Status& reason) = 0;
+  // An error closes a new outbound connection to `server` before any message is sent on it.
+  virtual Status CheckServer(const PeerIdentity& /*server*/) const { return {}; }
 };
 
 // The network as one event loop sees it. Not thread-safe.
@@ -73,6 +77,9 @@ class Network {
   // Ends the current connections whose peer presented this credential, so that a peer which has
   // since rotated it reconnects with the new one. A network without TLS has none.
   virtual void DisconnectCredential(uint64_t /*credential_id*/) {}
+  // Absent without TLS. Never blocks: it returns what the files held at an earlier call, and has
+  // them read again in the background.
+  virtual std::optional<OwnCredential> PollOwnCredential() { return std::nullopt; }
 };
 
 }  // namespace cleat

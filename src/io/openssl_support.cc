@@ -42,6 +42,32 @@ Result<PeerIdentity> GetIdentity(const X509& certificate) {
   return ParseIdentityUri(uris[0]);
 }
 
+uint64_t GetCredentialId(const X509& certificate) {
+  uint64_t credential_id = 0;
+  for (const char byte : ViewString(X509_get0_serialNumber(&certificate))) {
+    credential_id = credential_id << 8 | static_cast<uint8_t>(byte);
+  }
+  return credential_id;
+}
+
+// A malformed notAfter, which no peer accepts, counts as expired.
+std::chrono::sys_seconds GetExpirationTime(const X509& certificate) {
+  std::tm time = {};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) return {};
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&time)));
+}
+
+ChainExpiration GetChainExpiration(const STACK_OF(X509) * chain) {
+  const int certificate_count = sk_X509_num(chain);
+  CLEAT_CHECK(certificate_count > 0);
+  const auto get_time = [&](int index) { return GetExpirationTime(*sk_X509_value(chain, index)); };
+  ChainExpiration expiration{get_time(0), get_time(certificate_count - 1)};
+  for (int index = 1; index < certificate_count; ++index) {
+    expiration.authority_time = std::min(expiration.authority_time, get_time(index));
+  }
+  return expiration;
+}
+
 }  // namespace
 
 Status TakeOpenSslError(StatusCode code, std::string_view operation) {
@@ -77,22 +103,30 @@ Result<OpenSslPtr<EVP_PKEY>> LoadPrivateKey(const std::filesystem::path& path) {
                           "read an unencrypted PEM private key from " + path.string());
 }
 
-Result<std::chrono::sys_seconds> GetExpirationTime(const X509& certificate) {
-  std::tm time = {};
-  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) {
-    return TakeOpenSslError(StatusCode::kInvalidArgument, "parse the certificate's notAfter");
-  }
-  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&time)));
+Result<CertificateInfo> GetCertificateInfo(const X509& certificate) {
+  CertificateInfo info{.expiration_time = GetExpirationTime(certificate)};
+  CLEAT_ASSIGN_OR_RETURN(info.identity, GetIdentity(certificate));
+  info.identity.credential_id = GetCredentialId(certificate);
+  return info;
 }
 
-Result<CertificateInfo> GetCertificateInfo(const X509& certificate) {
-  CertificateInfo info;
-  CLEAT_ASSIGN_OR_RETURN(info.identity, GetIdentity(certificate));
-  CLEAT_ASSIGN_OR_RETURN(info.expiration_time, GetExpirationTime(certificate));
-  for (const char byte : ViewString(X509_get0_serialNumber(&certificate))) {
-    info.identity.credential_id = info.identity.credential_id << 8 | static_cast<uint8_t>(byte);
-  }
-  return info;
+ChainExpiration GetPeerExpiration(const SSL& ssl) {
+  return GetChainExpiration(SSL_get0_verified_chain(&ssl));
+}
+
+OwnCredential DescribeOwnCredential(SSL& ssl) {
+  X509* certificate = SSL_get_certificate(&ssl);
+  STACK_OF(X509)* intermediates = nullptr;
+  const OpenSslPtr<X509_STORE_CTX> context(X509_STORE_CTX_new());
+  CLEAT_CHECK(certificate != nullptr && context != nullptr &&
+              SSL_get0_chain_certs(&ssl, static_cast<void*>(&intermediates)) == 1 &&
+              X509_STORE_CTX_init(context.get(), SSL_CTX_get_cert_store(SSL_get_SSL_CTX(&ssl)),
+                                  certificate, intermediates) == 1);
+  X509_STORE_CTX_set_flags(context.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  X509_verify_cert(context.get());  // After a failure, the chain has the issuers that were found.
+  ERR_clear_error();
+  return {GetCredentialId(*certificate),
+          GetChainExpiration(X509_STORE_CTX_get0_chain(context.get()))};
 }
 
 }  // namespace cleat

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "io/certificate_expiration.h"
 #include "io/credentials.h"
 
 namespace cleat {
@@ -25,6 +26,7 @@ struct OpenSslDeleter {
   void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
   void operator()(X509* object) const { X509_free(object); }
   void operator()(X509_REQ* object) const { X509_REQ_free(object); }
+  void operator()(X509_STORE_CTX* object) const { X509_STORE_CTX_free(object); }
 };
 
 template <typename T>
@@ -39,6 +41,9 @@ Result<OpenSslPtr<EVP_PKEY>> LoadPrivateKey(const std::filesystem::path& path);
 
 // Fails unless the certificate has exactly one valid identity URI.
 Result<CertificateInfo> GetCertificateInfo(const X509& certificate);
-Result<std::chrono::sys_seconds> GetExpirationTime(const X509& certificate);
+// Call after a successful handshake.
+ChainExpiration GetPeerExpiration(const SSL& ssl);
+// `ssl` has a certificate, which may have expired. This verifies its chain's signatures.
+OwnCredential DescribeOwnCredential(SSL& ssl);
 
 }  // namespace cleat

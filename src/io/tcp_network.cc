@@ -12,6 +12,7 @@ constexpr size_t kMaxProbeBytes = 64;
 // The least time between the starts of two connection attempts of one channel.
 constexpr Duration kReconnectInterval = 20ms;
 constexpr Duration kRejectedReconnectInterval = 200ms;
+constexpr Duration kCredentialReadInterval = 500ms;
 constexpr size_t kMaxQueuedMessages = 256 * 1024;
 // An inbound channel that has queued more than this is not read until its peer reads.
 constexpr uint64_t kInboundPauseBytes = 4 * kMiB;
@@ -163,6 +164,10 @@ class TcpNetwork::OutboundChannel final : public TcpChannel {
   void FinishAttempt(Result<EstablishedSocket> socket) {
     attempt_.reset();
     if (!socket.ok()) return HandleFailure(socket.status());
+    if (const MessageReceiver* receiver = GetNetwork().receiver_; receiver != nullptr) {
+      if (const Status status = receiver->CheckServer(socket->peer); !status.ok())
+        return HandleFailure(status);
+    }
     // This side always reads, so the two sides cannot both wait for the other.
     AttachSocket(*std::move(socket), std::numeric_limits<uint64_t>::max());
   }
@@ -188,9 +193,10 @@ TcpNetwork::TcpNetwork(EventLoop& loop, TlsContext* tls, const IoOptions& option
     : tls_(tls),
       limits_(options.limits),
       injected_latency_(options.network_latency),
-      resources_{
-          loop, ReceiveBudget(loop, limits_.max_receive_bytes, limits_.receive_progress_interval)} {
-}
+      resources_{loop,
+                 ReceiveBudget(loop, limits_.max_receive_bytes, limits_.receive_progress_interval)},
+      own_credential_(tls == nullptr ? nullptr
+                                     : std::make_shared<OwnCredential>(tls->ReadOwnCredential())) {}
 
 TcpNetwork::~TcpNetwork() {
   inbound_channels_.clear();
@@ -208,6 +214,19 @@ void TcpNetwork::DisconnectCredential(uint64_t credential_id) {
     matches.push_back(channel->shared_from_this());
   }
   for (const std::shared_ptr<Channel>& channel : matches) channel->Disconnect();
+}
+
+std::optional<OwnCredential> TcpNetwork::PollOwnCredential() {
+  if (!own_credential_) return std::nullopt;
+  EventLoop& loop = resources_.loop;
+  if (loop.Now() < next_credential_read_time_) return *own_credential_;
+  next_credential_read_time_ = loop.Now() + kCredentialReadInterval;
+  if (const Result<Connector*> connector = GetConnector(); connector.ok()) {
+    (*connector)->ReadOwnCredential([&loop, cached = own_credential_](OwnCredential current) {
+      loop.Post([cached, current] { *cached = current; });
+    });
+  }
+  return *own_credential_;
 }
 
 void TcpNetwork::AdoptSocket(EstablishedSocket socket) {

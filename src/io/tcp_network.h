@@ -21,6 +21,7 @@ class TcpNetwork final : public Network {
   std::shared_ptr<Channel> Connect(const Endpoint& endpoint, Role expected_role) override;
   void SetReceiver(MessageReceiver* receiver) override { receiver_ = receiver; }
   void DisconnectCredential(uint64_t credential_id) override;
+  std::optional<OwnCredential> PollOwnCredential() override;
 
   // Creates an inbound channel, or closes the socket if the connection limit is reached.
   void AdoptSocket(EstablishedSocket socket);
@@ -44,6 +45,8 @@ class TcpNetwork final : public Network {
   uint64_t outbound_queued_bytes_ = 0;
   absl::flat_hash_set<std::shared_ptr<Channel>> inbound_channels_;  // The open ones.
   Instant next_limit_warning_time_;
+  const std::shared_ptr<OwnCredential> own_credential_;  // Null in plaintext mode.
+  Instant next_credential_read_time_;
 };
 
 }  // namespace cleat

@@ -82,13 +82,19 @@ Result<std::shared_ptr<TlsContext>> TlsContext::Load(const TlsFiles& files) {
 
 OpenSslPtr<SSL> TlsContext::CreateSsl(TrafficSecrets& secrets) {
   const std::lock_guard lock(mutex_);
-  if (const Status status = ReloadIfChanged(); !status.ok()) {
+  const Status status = ReloadIfChanged();
+  if (std::exchange(reload_error_, status.message()) != status.message() && !status.ok()) {
     // Not spdlog: in libcleat its default logger would write to the application's stdout.
     fmt::print(stderr, "cleat: keeping the previous TLS credentials: {}\n", status);
   }
   OpenSslPtr<SSL> ssl(SSL_new(context_.get()));
   CLEAT_CHECK(ssl != nullptr && SSL_set_app_data(ssl.get(), &secrets) == 1);
   return ssl;
+}
+
+OwnCredential TlsContext::ReadOwnCredential() {
+  TrafficSecrets secrets;
+  return DescribeOwnCredential(*CreateSsl(secrets));
 }
 
 Status TlsContext::ReloadIfChanged() {

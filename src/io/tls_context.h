@@ -27,6 +27,8 @@ class TlsContext {
   // Reloads the files first if any has changed, which blocks. If the new files are unusable, it
   // logs the cause and keeps the previous configuration. The handshake fills in `secrets`.
   OpenSslPtr<SSL> CreateSsl(TrafficSecrets& secrets);
+  // Reloads the files as CreateSsl does.
+  OwnCredential ReadOwnCredential();
 
  private:
   // Inode, size, and change time in nanoseconds.
@@ -38,6 +40,7 @@ class TlsContext {
   const TlsFiles files_;
   std::mutex mutex_;
   std::array<FileVersion, 3> versions_ = {};
+  std::string reload_error_;  // Of the last attempt.
   OpenSslPtr<SSL_CTX> context_;
 };
 

@@ -81,7 +81,7 @@ Task<> Server::Serve(Session& session) {
   if (session.is_negotiated || status.code() == StatusCode::kCancelled) {
     co_await session.stream->ShutDownTls();
   }
-  session.revocation_monitor = {};
+  session.credential_monitor = {};
   session.stream.reset();
   // Clients routinely disconnect without NBD_CMD_DISC, which is kUnavailable.
   if (!status.ok() && status.code() != StatusCode::kCancelled &&
@@ -103,24 +103,42 @@ Task<Result<ExportInfo>> Server::Negotiate(Session& session) {
     if (step.action == Negotiation::Action::kStartTransmission) co_return negotiation.GetExport();
     if (step.action == Negotiation::Action::kClose) co_return Status(StatusCode::kCancelled);
     if (step.action == Negotiation::Action::kStartTls) {
-      CLEAT_CO_ASSIGN_OR_RETURN(PeerIdentity peer, co_await stream.StartTls(*options_.tls));
-      CLEAT_CO_ASSIGN_OR_RETURN(ExportInfo export_info, co_await GetExportFor(peer));
-      CLEAT_CO_RETURN_IF_ERROR(
-          co_await options_.check_credential(peer.credential_id, options_.handshake_timeout));
-      session.revocation_monitor = DisconnectWhenRevoked(stream, peer.credential_id);
+      CLEAT_CO_ASSIGN_OR_RETURN(const SessionCredentials credentials,
+                                co_await stream.StartTls(*options_.tls));
+      CLEAT_CO_ASSIGN_OR_RETURN(ExportInfo export_info, co_await GetExportFor(credentials.client));
+      CLEAT_CO_RETURN_IF_ERROR(co_await CheckRevocations(credentials, options_.handshake_timeout));
+      session.credential_monitor = DisconnectWhenInvalid(stream, credentials);
       negotiation.SetExport(std::move(export_info));
     }
   }
 }
 
+Task<Status> Server::CheckRevocations(SessionCredentials credentials, Duration timeout) {
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await options_.check_credential(credentials.client.credential_id, timeout));
+  co_return co_await options_.check_credential(credentials.server_credential_id, timeout);
+}
+
 // An established connection outlasts a controller outage.
-Task<> Server::DisconnectWhenRevoked(SocketStream& stream, uint64_t credential_id) {
+Task<Status> Server::WaitForRevocation(SessionCredentials credentials) {
   Status status;
   while (status.code() != StatusCode::kPermissionDenied) {
     co_await Sleep(clock_, kRevocationCheckInterval);
-    status = co_await options_.check_credential(credential_id, kRevocationCheckInterval);
+    status = co_await CheckRevocations(credentials, kRevocationCheckInterval);
   }
-  LogWarning(status.WithContext("closed a connection"));
+  co_return status;
+}
+
+// An NBD client verifies the server's certificate only in the handshake, so this covers both.
+Task<> Server::DisconnectWhenInvalid(SocketStream& stream, SessionCredentials credentials) {
+  Task<Status> revocation = WaitForRevocation(credentials);
+  const bool is_revoked = co_await WaitWithTimeout(
+      clock_, revocation, GetTimeUntilExpired(credentials.expiration_time));
+  const Status cause =
+      is_revoked ? revocation.TakeResult()
+                 : Status(StatusCode::kPermissionDenied,
+                          "a certificate of the client, the server or an authority has expired");
+  LogWarning(cause.WithContext("closed a connection"));
   stream.Disconnect();
 }
 

@@ -39,7 +39,7 @@ class Server {
   struct Session {
     std::optional<SocketStream> stream;  // Empty once `task` is done.
     bool is_negotiated = false;
-    Task<> revocation_monitor;
+    Task<> credential_monitor;
     Task<> task;
   };
 
@@ -48,7 +48,9 @@ class Server {
   Task<> Serve(Session& session);
   // Returns kCancelled if the client ends the handshake.
   Task<Result<ExportInfo>> Negotiate(Session& session);
-  Task<> DisconnectWhenRevoked(SocketStream& stream, uint64_t credential_id);
+  Task<Status> CheckRevocations(SessionCredentials credentials, Duration timeout);
+  Task<Status> WaitForRevocation(SessionCredentials credentials);
+  Task<> DisconnectWhenInvalid(SocketStream& stream, SessionCredentials credentials);
   Task<Result<ExportInfo>> GetExportFor(PeerIdentity peer);
   void LogWarning(const Status& status);
 

@@ -79,7 +79,7 @@ Task<Status> SocketStream::SendBytes(std::string bytes) {
   co_return bytes.empty() ? Status() : co_await Send({&part, 1});
 }
 
-Task<Result<PeerIdentity>> SocketStream::StartTls(TlsContext& context) {
+Task<Result<SessionCredentials>> SocketStream::StartTls(TlsContext& context) {
   // Otherwise unauthenticated bytes would be taken as sent within the TLS session.
   if (!unconsumed_.empty()) {
     co_return Status(StatusCode::kInvalidArgument, "{} plaintext bytes follow NBD_OPT_STARTTLS",
@@ -88,9 +88,13 @@ Task<Result<PeerIdentity>> SocketStream::StartTls(TlsContext& context) {
   UniqueFd duplicate(fcntl(fd_.get(), F_DUPFD_CLOEXEC, 0));
   if (!duplicate) co_return MakeSocketError(errno, "duplicate the socket");
   AsyncSocket socket(dynamic_cast<EventLoop&>(thread_.GetRuntime().executor), std::move(duplicate));
-  CLEAT_CO_ASSIGN_OR_RETURN(EstablishedSocket established, co_await AcceptTls(socket, context));
+  OwnCredential own;
+  CLEAT_CO_ASSIGN_OR_RETURN(EstablishedSocket established,
+                            co_await AcceptTls(socket, context, own));
   tls_ = std::move(established.tls);
-  co_return std::move(established.peer);
+  co_return SessionCredentials{
+      std::move(established.peer), own.credential_id,
+      std::min(*established.expiration_time, own.expiration.GetEarliestTime())};
 }
 
 Task<> SocketStream::ShutDownTls() {

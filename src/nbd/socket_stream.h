@@ -13,6 +13,13 @@
 
 namespace cleat::nbd {
 
+// The certificates that a TLS session rests on.
+struct SessionCredentials {
+  PeerIdentity client;
+  uint64_t server_credential_id = 0;
+  std::chrono::sys_seconds expiration_time;  // The earliest of both chains.
+};
+
 // A byte stream on a non-blocking socket, optionally with TLS. One receive and one send may be in
 // progress at a time. A large transfer lets the event loop run between slices. Loop thread only.
 class SocketStream {
@@ -25,8 +32,8 @@ class SocketStream {
   Task<Status> Send(std::span<std::string_view> parts);
   Task<Status> SendBytes(std::string bytes);
 
-  // Runs the server side of a TLS handshake, and returns what the client proved.
-  Task<Result<PeerIdentity>> StartTls(TlsContext& context);
+  // Runs the server side of a TLS handshake.
+  Task<Result<SessionCredentials>> StartTls(TlsContext& context);
   // Ends the TLS session, if there is one. The peer may already have left.
   Task<> ShutDownTls();
   // Receive fails once it has consumed what has already arrived.

@@ -1,6 +1,19 @@
 #include "rpc/controller_client.h"
 
+#include <algorithm>
+
 namespace cleat {
+namespace {
+
+std::string ListCauses(const std::vector<Status>& failures) {
+  std::string causes;
+  for (const Status& failure : failures) {
+    if (!failure.ok()) causes += fmt::format("; {}", failure);
+  }
+  return causes;
+}
+
+}  // namespace
 
 ControllerClient::ControllerClient(Runtime& runtime, Rpc& rpc, std::vector<std::string> addresses)
     : runtime_(runtime), rpc_(rpc), addresses_(std::move(addresses)) {
@@ -12,24 +25,30 @@ ControllerClient::ControllerClient(Runtime& runtime, Rpc& rpc, std::vector<std::
 
 bool ControllerClient::IsRetryable(const Status& status) {
   return status.code() == StatusCode::kNotLeader || status.code() == StatusCode::kTimeout ||
-         status.code() == StatusCode::kUnavailable;
+         status.code() == StatusCode::kUnavailable || status.code() == StatusCode::kPeerRejected;
+}
+
+Status ControllerClient::AddAddress(const std::string& address, const Status& status) {
+  if (status.message().starts_with(address)) return {status.code(), "controller {}", status};
+  return status.WithContext(fmt::format("controller {}", address));
+}
+
+Status ControllerClient::CheckNotAllRejected(const std::vector<Status>& failures) {
+  if (std::ranges::count(failures, StatusCode::kPeerRejected, &Status::code) < std::ssize(failures))
+    return {};
+  return {StatusCode::kPermissionDenied, "authentication failed with every controller{}",
+          ListCauses(failures)};
 }
 
 Status ControllerClient::MakeTimeoutError(Duration timeout, const std::vector<Status>& failures) {
-  std::string causes;
-  for (const Status& failure : failures) {
-    if (!failure.ok()) causes += fmt::format("; {}", failure);
-  }
   return {StatusCode::kTimeout, "no controller leader accepted the request within {} ms{}",
-          timeout / 1ms, causes};
+          timeout / 1ms, ListCauses(failures)};
 }
 
 Status ControllerClient::HandleFailure(size_t index, const Status& status) {
   if (!IsRetryable(status)) return status;
   if (leader_index_ == index) leader_index_ = (index + 1) % channels_.size();
-  if (status.message().starts_with(addresses_[index]))
-    return {status.code(), "controller {}", status};
-  return status.WithContext(fmt::format("controller {}", addresses_[index]));
+  return AddAddress(addresses_[index], status);
 }
 
 }  // namespace cleat

@@ -24,8 +24,9 @@ class ControllerClient {
     co_return std::move(response->body);
   }
 
-  // Repeats CallOnce until a leader answers or `total_timeout` elapses (kTimeout). The request may
-  // be executed more than once.
+  // Repeats CallOnce until a leader answers, `total_timeout` elapses (kTimeout), or every
+  // controller's handshake is rejected (kPermissionDenied). The request may be executed more than
+  // once.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(Method<Request, Response> method,
                               std::type_identity_t<Request> request, Duration total_timeout,
@@ -42,18 +43,26 @@ class ControllerClient {
       // The deadline cuts the last attempt short, and that timeout explains nothing.
       if (failures[index].ok() || runtime_.clock.Now() < deadline)
         failures[index] = response.status();
+      CLEAT_CO_RETURN_IF_ERROR(CheckNotAllRejected(failures));
       if (attempt % channels_.size() == 0) co_await Sleep(runtime_.clock, kRoundDelay);
       if (runtime_.clock.Now() >= deadline) co_return MakeTimeoutError(total_timeout, failures);
     }
   }
 
   size_t GetControllerCount() const { return channels_.size(); }
+  const std::vector<std::shared_ptr<Channel>>& GetChannels() const { return channels_; }
+
   static bool IsRetryable(const Status& status);
+  // Returns `status` with the controller's address.
+  static Status AddAddress(const std::string& address, const Status& status);
+  // In both, `failures` has the latest of each controller. That all are kPeerRejected suggests a
+  // wrong configuration, and gives kPermissionDenied.
+  static Status CheckNotAllRejected(const std::vector<Status>& failures);
+  static Status MakeTimeoutError(Duration timeout, const std::vector<Status>& failures);
 
  private:
   static constexpr Duration kRoundDelay = 50ms;
 
-  static Status MakeTimeoutError(Duration timeout, const std::vector<Status>& failures);
   Status HandleFailure(size_t index, const Status& status);
 
   Runtime& runtime_;

@@ -64,13 +64,6 @@ void Rpc::SetDisconnectHandler(Callback<void(Channel&)> handler) {
   disconnect_handler_ = std::move(handler);
 }
 
-void Rpc::SetRevokedCredentials(const std::vector<uint64_t>& credential_ids) {
-  for (const uint64_t id : credential_ids) {
-    if (!revoked_credentials_.contains(id)) runtime_.network.DisconnectCredential(id);
-  }
-  revoked_credentials_ = {credential_ids.begin(), credential_ids.end()};
-}
-
 void Rpc::HandleMessage(const std::shared_ptr<Channel>& channel, Message message) {
   std::string_view bytes = message.header.view();
   const std::optional<Envelope> envelope = ConsumeStruct<Envelope>(bytes);
@@ -84,8 +77,11 @@ void Rpc::HandleMessage(const std::shared_ptr<Channel>& channel, Message message
 }
 
 void Rpc::HandleDisconnect(Channel& channel, const Status& reason) {
+  const Status failure = reason.code() == StatusCode::kPermissionDenied
+                             ? Status(StatusCode::kPeerRejected, "{}", reason)
+                             : reason;
   for (const auto& [id, call] : calls_) {
-    if (call->UsesChannel(channel)) call->Finish(reason);
+    if (call->UsesChannel(channel)) call->Finish(failure);
   }
   if (disconnect_handler_) disconnect_handler_(channel);
 }
@@ -100,7 +96,7 @@ void Rpc::Register(uint8_t method_id, MessageKind kind, RoleSet senders, Dispatc
 }
 
 Status Rpc::CheckNotRevoked(const PeerIdentity& peer) const {
-  if (!revoked_credentials_.contains(peer.credential_id)) return {};
+  if (!revocations_.Contains(peer.credential_id)) return {};
   return {StatusCode::kPermissionDenied, "credential {:016x} is revoked", peer.credential_id};
 }
 
@@ -125,8 +121,8 @@ void Rpc::HandleResponse(const Channel& channel, const Envelope& envelope, Messa
   const auto entry = calls_.find(envelope.call_id);
   if (entry == calls_.end() || !entry->second->UsesChannel(channel)) return;
   PendingCall& call = *entry->second;
-  if (!CheckNotRevoked(channel.GetPeer()).ok()) {
-    call.Finish(Status(StatusCode::kUnavailable, "the server's credential is revoked"));
+  if (const Status status = CheckNotRevoked(channel.GetPeer()); !status.ok()) {
+    call.Finish(Status(StatusCode::kPeerRejected, "the server's {}", status));
   } else if (const auto code = static_cast<StatusCode>(envelope.status_code);
              code != StatusCode::kOk) {
     call.Finish(Status(code, "{}", message.header.view().substr(sizeof(Envelope))));

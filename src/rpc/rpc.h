@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <type_traits>
@@ -10,6 +9,7 @@
 #include "base/callback.h"
 #include "base/task_group.h"
 #include "io/runtime.h"
+#include "rpc/revocation_list.h"
 #include "rpc/wire.h"
 
 namespace cleat {
@@ -51,8 +51,9 @@ class Rpc final : public MessageReceiver {
   Rpc(const Rpc&) = delete;
   ~Rpc() override;
 
-  // Sends the request once. Fails with the server's error, with kTimeout, or with the reason for a
-  // lost connection (usually kUnavailable). The Task must not outlive this object.
+  // Sends the request once. Fails with the server's error, with kTimeout, with kPeerRejected, or
+  // with the reason for a lost connection (usually kUnavailable). The Task must not outlive this
+  // object.
   template <typename Request, typename Response>
   Task<Result<Packet<Response>>> Call(std::shared_ptr<Channel> channel,
                                       Method<Request, Response> method,
@@ -93,10 +94,19 @@ class Rpc final : public MessageReceiver {
 
   // `handler` is told of each HandleDisconnect, after the channel's pending calls have failed.
   void SetDisconnectHandler(Callback<void(Channel&)> handler);
-  void SetRevokedCredentials(const std::vector<uint64_t>& credential_ids);
+  // Ends the connections of these credentials, and refuses them from then on, as clients and as
+  // servers. `credential_ids` is a range of uint64_t.
+  template <typename Range>
+  void AddRevocations(const Range& credential_ids) {
+    for (const uint64_t id : credential_ids) {
+      if (revocations_.Add(id)) runtime_.network.DisconnectCredential(id);
+    }
+  }
+  const RevocationList& GetRevocations() const { return revocations_; }
 
   void HandleMessage(const std::shared_ptr<Channel>& channel, Message message) override;
   void HandleDisconnect(Channel& channel, const Status& reason) override;
+  Status CheckServer(const PeerIdentity& server) const override { return CheckNotRevoked(server); }
 
  private:
   // Returns false if the message is malformed.
@@ -139,7 +149,7 @@ class Rpc final : public MessageReceiver {
   std::vector<Route> routes_;
   uint64_t next_call_id_;
   absl::btree_map<uint64_t, PendingCall*> calls_;
-  absl::flat_hash_set<uint64_t> revoked_credentials_;
+  RevocationList revocations_;
   Callback<void(Channel&)> disconnect_handler_;
 };
 

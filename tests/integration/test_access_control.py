@@ -22,6 +22,7 @@ METHODS = {
     },
     "control_thread": {
         **dict.fromkeys([52, 53], {"controller"}),  # Request a heartbeat, peer positions.
+        103: {"controller"},  # Revocation list.
         54: CHUNKSERVERS,  # Lease support.
         120: ADMINISTRATORS,  # Node load.
     },
@@ -30,6 +31,7 @@ METHODS = {
         **dict.fromkeys([70, 71, 84], READERS),  # Open, routes, volume info.
         **dict.fromkeys([80, 81, 82, 83, 85, 86], ADMINISTRATORS),  # Other volume commands.
         **dict.fromkeys([90, 91, 92, 93, 100, 101, 110, 111, 121], ADMINISTRATORS),
+        102: READERS | CHUNKSERVERS,  # Revocation list.
     },
 }
 

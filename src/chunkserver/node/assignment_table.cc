@@ -19,11 +19,11 @@ Result<std::vector<AssignmentUpdate>> AssignmentTable::Apply(
   AssignmentUpdate common{.version = response.assignment_version(),
                           .is_complete = response.is_complete()};
   common.extra_copy_rate_percent = response.extra_copy_rate_percent();
-  if (response.has_revoked()) {
-    const auto& ids = response.revoked().credential_ids();
-    common.revoked_credentials.emplace(ids.begin(), ids.end());
-    context_.rpc.SetRevokedCredentials(*common.revoked_credentials);
-  }
+  context_.rpc.AddRevocations(response.revoked().credential_ids());
+  const RevocationList& revocations = context_.rpc.GetRevocations();
+  const auto new_ids =
+      revocations.GetIdsSince(std::exchange(shard_revocation_digest_, revocations.GetDigest()));
+  common.revoked_credentials.assign(new_ids.begin(), new_ids.end());
   std::vector<AssignmentUpdate> updates(context_.shards.size(), common);
   const auto get_update = [&](ChunkId chunk) -> AssignmentUpdate& {
     return updates[GetShardIndex(chunk, updates.size())];

@@ -44,7 +44,7 @@ class RunningChunkserver final : public Chunkserver {
           ShardEvents{[this] { heartbeats_->RequestHeartbeat(); },
                       [this](const Status& status) { HandleDiskFault(status); }});
     }
-    heartbeats_.emplace(context_);
+    heartbeats_.emplace(context_, revocations_);
     runner_ = Run();
   }
 
@@ -77,6 +77,7 @@ class RunningChunkserver final : public Chunkserver {
   Task<> Run() {
     co_await context_.runtime.executor.Yield();  // Create returns before any event.
     Status status = co_await disk_monitor_.TrackExistingFiles();
+    if (status.ok()) co_await revocations_.Load();
     if (status.ok()) status = co_await StartNode(context_);
     if (status.ok()) {
       disk_checks_ = MonitorDisk();
@@ -134,6 +135,7 @@ class RunningChunkserver final : public Chunkserver {
   DiskMonitor disk_monitor_;
   NodeContext context_;
   MetricsService metrics_{context_};
+  RevocationArchive revocations_{context_};
   std::optional<HeartbeatLoop> heartbeats_;
   Task<> runner_;
   Task<> failure_handler_;

@@ -20,8 +20,9 @@ constexpr Duration kMinSpacingPerChunk = 2us;
 
 }  // namespace
 
-HeartbeatLoop::HeartbeatLoop(NodeContext& context)
+HeartbeatLoop::HeartbeatLoop(NodeContext& context, RevocationArchive& revocations)
     : context_(context),
+      revocations_(revocations),
       peers_(context, [this] { RequestHeartbeat(); }),
       archive_(context, [this] { RequestHeartbeat(); }),
       assignment_(context, peers_, archive_),
@@ -56,6 +57,7 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
     CLEAT_CO_RETURN_IF_ERROR(co_await (response.ok() ? HandleResponse(*std::move(response), sent_at)
                                                      : HandleFailure(response.status())));
     if (context_.applied_version != 0 && on_ready) std::exchange(on_ready, nullptr)();
+    revocations_.SaveIfChanged();
     heartbeat_finished_.NotifyAll();
     if (failure_count_ == 0) co_await WaitForNextHeartbeat(sent_at);
   }
@@ -90,6 +92,7 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.set_term(context_.term);
   request.set_known_version(context_.known_version);
   request.set_assignment_version(needs_whole_assignment_ ? 0 : context_.applied_version);
+  request.set_revocation_digest(context_.rpc.GetRevocations().GetDigest());
   request.set_report_kind(next_report_kind_);
   *request.mutable_stats() = conditions_;
   reports_.AddStats(*request.mutable_stats());

@@ -2,6 +2,7 @@
 
 #include "chunkserver/node/assignment_table.h"
 #include "chunkserver/node/report_builder.h"
+#include "chunkserver/node/revocation_archive.h"
 #include "replication/lease.h"
 
 namespace cleat {
@@ -10,7 +11,7 @@ namespace cleat {
 // It waits for the shards, so the leases of a node with a stuck shard expire. Not thread-safe.
 class HeartbeatLoop {
  public:
-  explicit HeartbeatLoop(NodeContext& context);
+  HeartbeatLoop(NodeContext& context, RevocationArchive& revocations);
 
   // For a node that has registered. Returns only a fatal error. `on_ready` runs once the shards
   // have their first assignment.
@@ -33,6 +34,7 @@ class HeartbeatLoop {
   bool IsControllerUnreachable() const;
 
   NodeContext& context_;
+  RevocationArchive& revocations_;
   PeerTable peers_;
   RecordArchive archive_;
   AssignmentTable assignment_;

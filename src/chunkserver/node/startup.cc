@@ -6,6 +6,7 @@
 #include "chunkserver/node/checked_file.h"
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/record_archive.h"
+#include "chunkserver/node/revocation_archive.h"
 #include "rpc/heartbeat_methods.h"
 #include "store/log_file.h"
 
@@ -23,6 +24,7 @@ proto::RegisterRequest MakeRequest(const NodeContext& context) {
   request.set_address(context.options.advertised_address);
   request.set_process_token(context.process_token);
   request.set_known_version(context.known_version);
+  request.set_revocation_digest(context.rpc.GetRevocations().GetDigest());
   for (const uint64_t position : context.GetPositions()) request.add_positions(position);
   return request;
 }
@@ -106,6 +108,7 @@ class Startup {
       if (name == kLockFileName || name == kIdentityFileName) continue;
       // The previous process may have saved it after the directory was wiped.
       if (name.starts_with(kRecordArchiveFileName)) continue;
+      if (name.starts_with(kRevocationArchiveFileName)) continue;
       co_return Status(StatusCode::kConflict,
                        "the data directory has no identity file but is not empty (it has \"{}\"); "
                        "empty it to use it as a new disk",

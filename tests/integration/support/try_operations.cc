@@ -24,6 +24,13 @@ struct Targets {
   Endpoint shard;
 };
 
+// A refusal counts the same in the handshake and in the response.
+std::string GetOutcomeName(const Status& status) {
+  const bool is_rejected = status.code() == StatusCode::kPeerRejected;
+  return std::string(
+      GetStatusCodeName(is_rejected ? StatusCode::kPermissionDenied : status.code()));
+}
+
 template <typename Request, typename Response>
 Task<std::string> TryCall(Rpc& rpc, std::shared_ptr<Channel> channel,
                           Method<Request, Response> method,
@@ -31,7 +38,7 @@ Task<std::string> TryCall(Rpc& rpc, std::shared_ptr<Channel> channel,
   const auto response = co_await rpc.Call(channel, method, std::move(request), kTimeout);
   const Status& status = response.status();
   if (status.message().starts_with("unknown method")) co_return "unknown method";
-  co_return std::string(GetStatusCodeName(status.code()));
+  co_return GetOutcomeName(status);
 }
 
 // The body is too short for any struct and is no protocol buffer, so only a method without a body
@@ -70,7 +77,7 @@ Task<nlohmann::json> TryOperations(AdminSession::Context& context, Targets targe
   codes["open_as_reader"] = co_await TryCall(rpc, controller, kOpenVolume, {open});
   open.set_as_writer(true);
   const auto opened = co_await rpc.Call(controller, kOpenVolume, {open}, kTimeout);
-  codes["open_as_writer"] = GetStatusCodeName(opened.status().code());
+  codes["open_as_writer"] = GetOutcomeName(opened.status());
 
   const WriterEpoch epoch = opened.ok() ? opened->body.writer_epoch() : 1;
   const Buffer payload = Buffer::CopyFrom("payload");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/revocation_exchange.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
@@ -55,8 +56,12 @@ void FakeClusterTest::ChangePrimary(size_t server_index) {
 void FakeClusterTest::StartController(size_t index) {
   const std::string name = fmt::format("controller{}", index);
   controllers[index] = &simulation.AddMachine(name).StartProcess(
-      {.address = name + ":1", .identity = {.role = Role::kUnrestricted}});
+      {.address = name + ":1",
+       .identity = {.role = Role::kUnrestricted,
+                    .credential_id = kFirstControllerCredentialId + index}});
   Rpc& rpc = controllers[index]->Emplace<Rpc>(controllers[index]->GetRuntime());
+  controller_rpcs[index] = &rpc;
+  ServeRevocations(rpc, kGetRevocations);
   rpc.Serve(kOpenVolume, [=, this](const auto& packet, const Responder& responder) {
     if (index != leader_index) return responder.SendStatus(Status(StatusCode::kNotLeader));
     if (packet.body.as_writer()) ++writer_epoch_;
@@ -71,8 +76,11 @@ void FakeClusterTest::StartController(size_t index) {
 
 void FakeClusterTest::StartServer(size_t index) {
   const std::string name = fmt::format("server{}", index);
-  servers[index] =
-      &simulation.AddMachine(name).StartProcess({.address = name + ":1", .thread_count = 2});
+  servers[index] = &simulation.AddMachine(name).StartProcess(
+      {.address = name + ":1",
+       .thread_count = 2,
+       .identity = {.role = Role::kUnrestricted,
+                    .credential_id = kFirstServerCredentialId + index}});
   Rpc& rpc = servers[index]->Emplace<Rpc>(servers[index]->GetRuntime(GetShardThreadIndex(0)));
   const auto record_write = [=, this](const Packet<WriteRequest>& packet,
                                       const Responder& responder) {

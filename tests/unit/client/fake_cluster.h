@@ -29,6 +29,8 @@ struct ReceivedWrite {
 class FakeClusterTest : public testing::Test {
  protected:
   static constexpr uint64_t kVolumeId = 7;
+  static constexpr uint64_t kFirstControllerCredentialId = 10;
+  static constexpr uint64_t kFirstServerCredentialId = 20;
 
   explicit FakeClusterTest(uint64_t seed = 1);
 
@@ -46,6 +48,7 @@ class FakeClusterTest : public testing::Test {
 
   Simulation simulation;
   std::array<SimulatedProcess*, 3> controllers{};
+  std::array<Rpc*, 3> controller_rpcs{};
   std::array<SimulatedProcess*, 2> servers{};
 
   // What the controllers report.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/crc32c.h"
+#include "rpc/revocation_exchange.h"
 #include "unit/client/fake_cluster.h"
 
 namespace cleat {
@@ -138,11 +139,16 @@ TEST_F(RoutingTest, AcceptsAnswerToEarlierCopy) {
   EXPECT_LT(MeasureUntilSuccess(std::move(write)), 1ms);
 }
 
-TEST_F(RoutingTest, IdleVolumeSchedulesNothing) {
+TEST_F(RoutingTest, IdleVolumeSchedulesOnlyTheRevocationPoll) {
   AcceptWritesAtPrimary();
   MeasureUntilSuccess(Write({0, 10}, 30s));
   simulation.RunFor(100ms);
-  EXPECT_FALSE(simulation.RunNextEvent());
+  route_requests.clear();
+  TakeReceivedIds();
+  while (simulation.RunNextEvent() && simulation.GetTime() < 60s) {
+    ASSERT_LT(simulation.GetTime() % RevocationPoller::kPollInterval, 20ms);
+  }
+  EXPECT_EQ(route_requests.size() + TakeReceivedIds().size(), 0);
 }
 
 TEST_F(RoutingTest, FencingFailsEverythingPermanently) {

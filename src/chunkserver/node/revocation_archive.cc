@@ -1,0 +1,64 @@
+#include "chunkserver/node/revocation_archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include "chunkserver/node/checked_file.h"
+
+namespace cleat {
+namespace {
+
+constexpr size_t kRevocationFileCount = 2;
+constexpr Duration kRevocationSaveRetryDelay = 10s;
+
+std::string GetRevocationFileName(size_t index) {
+  return fmt::format("{}{}", kRevocationArchiveFileName, index == 0 ? "" : ".copy");
+}
+
+}  // namespace
+
+RevocationArchive::RevocationArchive(NodeContext& context) : context_(context) {
+  ServeRevocations(context.rpc, kGetNodeRevocations);
+}
+
+Task<> RevocationArchive::Load() {
+  saved_count_ = SIZE_MAX;
+  for (size_t index = 0; index < kRevocationFileCount; ++index) {
+    const Result<std::string> contents =
+        co_await ReadCheckedFile(context_.disk, GetRevocationFileName(index));
+    if (!contents.ok() && contents.status().code() != StatusCode::kNotFound) {
+      spdlog::warn("a copy of the revocation list will be replaced: {}", contents.status());
+    }
+    std::vector<uint64_t> ids;
+    std::string_view bytes = contents.ok() ? *contents : std::string_view();
+    while (const std::optional<uint64_t> id = ConsumeStruct<uint64_t>(bytes)) ids.push_back(*id);
+    context_.rpc.AddRevocations(ids);
+    if (ids.size() < saved_count_) {
+      saved_count_ = ids.size();
+      next_file_index_ = index;
+    }
+  }
+  poller_.emplace(context_.runtime.clock, context_.rpc, context_.controllers.GetChannels());
+}
+
+void RevocationArchive::SaveIfChanged() {
+  if (saved_count_ < context_.rpc.GetRevocations().GetIds().size() && !saver_.IsRunning()) {
+    saver_ = Save();
+  }
+}
+
+Task<> RevocationArchive::Save() {
+  std::string contents;
+  for (const uint64_t id : context_.rpc.GetRevocations().GetIds()) contents.append(ViewBytes(id));
+  for (size_t count = 0; count < kRevocationFileCount; ++count) {
+    const Status status = co_await OverwriteCheckedFile(
+        context_.disk, GetRevocationFileName(next_file_index_), contents);
+    if (!status.ok()) {
+      spdlog::warn("saving the revocation list: {}", status);
+      co_return co_await Sleep(context_.runtime.clock, kRevocationSaveRetryDelay);
+    }
+    next_file_index_ = (next_file_index_ + 1) % kRevocationFileCount;
+  }
+  saved_count_ = contents.size() / sizeof(uint64_t);
+}
+
+}  // namespace cleat
