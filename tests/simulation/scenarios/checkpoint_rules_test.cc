@@ -32,11 +32,13 @@ class CheckpointRulesTest : public ScriptedShardTest {
     return {.body = {MakeAddress(1), image->body}, .payload = image->payload};
   }
 
-  // The backup begins a copy towards `target_seq`, from a source that sends no block.
+  // The backup begins a copy towards `target_seq`, whose record is that of request `target_seq`.
   void BeginCopy(Seq target_seq) {
+    RequestTable requests(1);
+    requests.Apply(MakeAppend(1, target_seq).body.record);
     first_peer.fetch_response = Status(StatusCode::kNotFound);
     first_peer.begin_copy_response = Packet<BeginCopyResponse>{
-        .body = {target_seq}, .payload = Buffer::CopyFrom(RequestTable(1).Encode())};
+        .body = {target_seq}, .payload = Buffer::CopyFrom(requests.Encode())};
     SendProbe(1, {}, target_seq);
     ASSERT_THAT(first_peer.image_requests, testing::Not(testing::IsEmpty()));
   }
@@ -87,6 +89,19 @@ TEST_F(CheckpointRulesTest, PrimaryRetainsRecordsForALaggingFollower) {
   ASSERT_EQ(PollCode(write), StatusCode::kOk);
   simulation.RunFor(60s);
   EXPECT_EQ(Fetch(1, {1, 1, 1}), StatusCode::kOk);
+}
+
+TEST_F(CheckpointRulesTest, PrefixOfAnEarlierEpochEndsNoRetention) {
+  Follow(first_peer, 2);
+  Follow(second_peer, 2);
+  second_peer.status->started_epoch = 1;
+  second_peer.status->contiguous_seq = 1;
+  AssignPrimary(2, MakeGrant());
+  auto write = StartWrite(1);
+  Acknowledge(first_peer, 1);
+  ASSERT_EQ(PollCode(write), StatusCode::kOk);
+  simulation.RunFor(60s);
+  EXPECT_EQ(Fetch(2, {1, 1, 2}), StatusCode::kOk);
 }
 
 TEST_F(CheckpointRulesTest, SealedReplicaRetainsTheRecordsThatItListed) {
@@ -162,6 +177,37 @@ TEST_F(CheckpointRulesTest, StartEndsACopyOfAnEarlierEpoch) {
   EXPECT_EQ(ForceCheckpoint(2), 2);
 }
 
+TEST_F(CheckpointRulesTest, CopyInstallsTheRequestTableOfItsSource) {
+  StartBackup();
+  // The backup's own empty image serves as that of the source.
+  auto image = simulation.RunUntilDone(second_peer.Call(
+      kReadImage,
+      {{.address = MakeAddress(1), .range = {0, kChunkBytes}, .max_read_bytes = kMiB}}));
+  image->body.checkpoint_seq = image->body.valid_at = 5;
+  first_peer.read_image_response = image;
+  BeginCopy(/*target_seq=*/5);
+  const auto checkpoint = simulation.RunUntilDone(second_peer.Call(kBeginCopy, {{MakeAddress(1)}}));
+  EXPECT_EQ(checkpoint->body.checkpoint_seq, 5);
+  EXPECT_TRUE(RequestTable::Decode(checkpoint->payload.view())->Contains(5));
+  EXPECT_EQ(first_peer.image_requests.front().min_checkpoint_seq, 5);
+}
+
+TEST_F(CheckpointRulesTest, StartAccountsForBlocksThatStillWaitForTheImage) {
+  Packet<RepairRequest> repair = StartBackupWithImage();
+  Packet<AppendMessage> append = MakeAppend(1, 2);
+  append.body.limits.stable_seq = 2;
+  ASSERT_TRUE(IsAcknowledged(append));
+  machine.GetDrive().SetFilter(
+      [](const DiskOperation& operation) { return operation.file_name.ends_with(".image"); });
+  ASSERT_EQ(PollCode(second_peer.Call(kBeginCopy, {{MakeAddress(1)}})), StatusCode::kTimeout);
+  repair.body.image.checkpoint_seq = repair.body.image.valid_at = 3;
+  ASSERT_EQ(PollCode(second_peer.Call(kRepair, repair)), StatusCode::kTimeout);
+  SendStart(2, {{1, 2, 1}});
+  ReleaseDiskOperations();
+  EXPECT_FALSE(HasStarted(2));
+  EXPECT_THAT(first_peer.fetches, testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(CheckpointRulesTest, ReplicaAcknowledgesNoRecordUntilItsLogReachesItsImage) {
   Packet<RepairRequest> repair = StartBackupWithImage();
   repair.body.image.checkpoint_seq = repair.body.image.valid_at = 2;
@@ -192,6 +238,31 @@ TEST_F(CheckpointRulesTest, VerificationHoldsCheckpointsAtItsSeq) {
   Acknowledge(first_peer, 1);
   ASSERT_EQ(PollCode(write), StatusCode::kOk);
   EXPECT_EQ(ForceCheckpoint(1), 0);
+}
+
+// The source must reach any checkpoint of the target, and takes the seq that it is given as stable.
+TEST_F(CheckpointRulesTest, RepairAsksItsSourceForExactlyTheStableSeq) {
+  StartPrimary();
+  const auto first_write = StartWrite(1);
+  for (ScriptedPeer* peer : {&first_peer, &second_peer}) Acknowledge(*peer, 1);
+  const auto second_write = StartWrite(2);
+  Packet<DigestResponse> digest = {{.range = kFirstMiB}};
+  second_peer.digest_response = digest;
+  digest.trailer = Buffer::CopyFrom(ViewBytes(kFirstMiB));
+  first_peer.digest_response = digest;
+  const auto verification = client.Call(kVerify, {{.chunk = kChunkId}});
+  RunUntilQuiet();
+  ASSERT_THAT(second_peer.image_requests, testing::SizeIs(1));
+  EXPECT_EQ(second_peer.image_requests.front().min_checkpoint_seq, 1);
+}
+
+TEST_F(CheckpointRulesTest, ThreeDifferentReplicasAreNotRepaired) {
+  StartPrimary();
+  first_peer.digest_response = Packet<DigestResponse>{{.range = kFirstMiB, .digest = 1}};
+  second_peer.digest_response = Packet<DigestResponse>{{.range = kFirstMiB, .digest = 2}};
+  EXPECT_EQ(PollCode(client.Call(kVerify, {{.chunk = kChunkId}})), StatusCode::kCorruptData);
+  EXPECT_THAT(first_peer.image_requests, testing::IsEmpty());
+  EXPECT_THAT(second_peer.image_requests, testing::IsEmpty());
 }
 
 }  // namespace

@@ -139,11 +139,12 @@ TEST_F(MergeRulesTest, MergeIncludesDamagedReplicaOfAQuorumOfTwo) {
 }
 
 TEST_F(MergeRulesTest, MergeIncludesDamagedReplicaWhoseSealIsRequired) {
-  AnswerSealWithDamagedImage();
   second_peer.seal_response = MakeSealResponse(1);
+  second_peer.fetch_response = Status(StatusCode::kNotFound);
   Grant grant = MakeGrant();
   grant.required_seals = {first_peer.GetId()};
   AssignPrimary(2, grant);
+  AnswerSealWithDamagedImage();
   ExpectMergeThrough(1);
 }
 
@@ -208,10 +209,15 @@ TEST_F(MergeRulesTest, FollowerStartsOnlyWhenItsFetchedRecordsAreDurable) {
   EXPECT_TRUE(HasStarted(2));
 }
 
-TEST_F(MergeRulesTest, RepeatedStartVoidsNoRecordOfItsEpoch) {
-  ASSERT_TRUE(IsAcknowledged(MakeAppend(1, 1)));
-  SendStart(1);
-  EXPECT_EQ(Fetch(1, {1, 1, 1}), StatusCode::kOk);
+TEST_F(MergeRulesTest, FollowerStartsOnlyWhenItsPendingAppendsAreDurable) {
+  HoldDiskOperations();
+  ASSERT_FALSE(IsAcknowledged(MakeAppend(1, 1)));
+  machine.GetDrive().SetFilter(nullptr);
+  SendStart(2, {{1, 1, 1}});
+  EXPECT_FALSE(HasStarted(2));
+  ReleaseDiskOperations();
+  SendStart(2, {{1, 1, 1}});
+  EXPECT_TRUE(HasStarted(2));
 }
 
 TEST_F(MergeRulesTest, SourceServesRecordsByIdentity) {

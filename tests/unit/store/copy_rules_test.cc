@@ -1,0 +1,74 @@
+// The guards of the rules C3, C4 and R3 in a store that receives blocks.
+
+#include "unit/store/test_store.h"
+
+namespace cleat {
+namespace {
+
+// `replica_` is the source. It has checkpointed record 1.
+class CopyRulesTest : public StoreFixture {
+ protected:
+  void SetUp() override { WriteAndCheckpoint("first"); }
+
+  void WriteAndCheckpoint(std::string_view bytes) {
+    Write(0, bytes);
+    RunCheckpoint();
+  }
+
+  ImageBlocks ReadBlocks(ByteRange range = kWholeChunk) {
+    return *Await(replica_->ReadImage(range, /*changed_after=*/0, kMiB));
+  }
+
+  void BeginCopy() { EXPECT_OK(Await(target_->BeginCopy(*Await(replica_->CheckpointNow())))); }
+
+  TestStore target_store_{simulation_, store_.GetOptions()};
+  std::shared_ptr<StoredReplica> target_ = target_store_.StartReplica(kChunk);
+};
+
+TEST_F(CopyRulesTest, BlocksFromBeforeTheTargetOfTheCopyAreRefused) {
+  const ImageBlocks old_blocks = ReadBlocks();
+  WriteAndCheckpoint("later");
+  BeginCopy();
+  EXPECT_EQ(Await(target_->WriteImage(old_blocks)).code(), StatusCode::kConflict);
+  EXPECT_OK(Await(target_->WriteImage(ReadBlocks())));
+}
+
+TEST_F(CopyRulesTest, RepairFromBeforeTheCheckpointIsRefused) {
+  const ImageBlocks old_blocks = ReadBlocks();
+  WriteAndCheckpoint("later");
+  EXPECT_EQ(Await(replica_->WriteImage(old_blocks)).code(), StatusCode::kConflict);
+  EXPECT_EQ(Read({0, 5}), "later");
+}
+
+TEST_F(CopyRulesTest, CopyResumesAtTheFirstRangeThatItLacks) {
+  BeginCopy();
+  EXPECT_OK(Await(target_->WriteImage(ReadBlocks({kGiB, kGiB}))));
+  EXPECT_EQ(target_->GetState().copy->next_offset, 0);
+  EXPECT_OK(Await(target_->WriteImage(ReadBlocks({0, kGiB}))));
+  EXPECT_EQ(target_->GetState().copy->next_offset, kGiB);
+}
+
+// Otherwise a replica of epoch 1 would trust its own records below the copied checkpoint.
+TEST_F(CopyRulesTest, CopiedCheckpointCountsAsStableInTheSealedEpoch) {
+  EXPECT_OK(Await(target_->Seal(3)));
+  BeginCopy();
+  EXPECT_OK(Await(target_->WriteImage(ReadBlocks())));
+  EXPECT_OK(Await(target_->FinishCopy()));
+  EXPECT_EQ(target_->GetState().stable_epoch, 3);
+}
+
+TEST_F(CopyRulesTest, ReadWaitsUntilTheCheckpointReachesTheCopiedBlocks) {
+  WriteAndCheckpoint("later");
+  EXPECT_OK(Await(target_->WriteImage(ReadBlocks())));
+  EXPECT_OK(Await(target_->Append(MakeWrite(1, 0, "first"))));
+  target_->Publish(1);
+  Task<Result<Buffer>> read = target_->Read({0, 5});
+  simulation_.RunFor(1s);
+  ASSERT_FALSE(read.IsDone());
+  EXPECT_OK(Await(target_->Append(MakeWrite(2, 0, "later"))));
+  target_->SetStableSeq(2);
+  EXPECT_EQ(Await(std::move(read))->view(), "later");
+}
+
+}  // namespace
+}  // namespace cleat
