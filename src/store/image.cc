@@ -54,39 +54,43 @@ bool Image::IsMapped(uint64_t page_index) const {
   return page_index / 64 < words.size() && (words[page_index / 64] >> page_index % 64 & 1) != 0;
 }
 
-Task<Result<std::shared_ptr<File>>> Image::OpenExistingFile() {
-  auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
-  // A lack of descriptors (kUnavailable) is no damage, and DiskMonitor handles a deleted file.
-  const StatusCode code = file.status().code();
-  if (code != StatusCode::kIoError && code != StatusCode::kPermissionDenied) {
-    first_open_failure_time_.reset();
-  } else if (!first_open_failure_time_) {
-    first_open_failure_time_ = context_.clock.Now();
+void Image::RecordOpenResult(const Status& status) {
+  // A lack of space or descriptors is no damage, and DiskMonitor handles a deleted file.
+  if (status.code() != StatusCode::kIoError && status.code() != StatusCode::kPermissionDenied) {
+    open_failure_.reset();
+  } else if (!open_failure_) {
+    open_failure_ = {status, context_.clock.Now()};
   }
-  co_return file;
 }
 
 Task<Result<std::shared_ptr<File>>> Image::OpenFile(OpenMode mode) {
   if (std::shared_ptr<File> cached = context_.files.Find(id_)) co_return cached;
-  auto file = co_await OpenExistingFile();
+  auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
   if (file.status().code() == StatusCode::kNotFound && mode == OpenMode::kCreate) {
     is_directory_synced_ = false;
     file = co_await context_.disk.Open(file_name_, mode);
   }
+  RecordOpenResult(file.status());
   if (file.ok()) context_.files.Insert(id_, *file);
   co_return file;
 }
 
+Status Image::CheckOpenFailure() const {
+  if (!open_failure_ || context_.clock.Now() - open_failure_->since < kOpenFailureTimeout)
+    return {};
+  CLEAT_COVER("store_could_not_open_image");
+  return open_failure_->status;
+}
+
 Task<Status> Image::CheckFile() {
-  if (!HasContents()) co_return Status();
+  // A checkpoint that cannot create the file keeps retrying, which keeps the result current.
+  if (!HasContents()) co_return CheckOpenFailure();
   Result<std::shared_ptr<File>> file = context_.files.Find(id_);
-  if (!*file) file = co_await OpenExistingFile();
-  if (!file.ok()) {
-    const Instant now = context_.clock.Now();
-    if (now - first_open_failure_time_.value_or(now) < kOpenFailureTimeout) co_return Status();
-    CLEAT_COVER("store_could_not_open_image");
-    co_return file.status();
+  if (!*file) {
+    file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
+    RecordOpenResult(file.status());
   }
+  if (!file.ok()) co_return CheckOpenFailure();
   const Result<uint64_t> file_bytes = co_await (*file)->GetSize();
   if (!file_bytes.ok() || *file_bytes >= kImageFileBytes) co_return Status();
   CLEAT_COVER("store_found_truncated_image");

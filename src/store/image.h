@@ -85,8 +85,8 @@ class Image {
   // Returns whether the block at `offset` has a table page, and makes the next access to that page
   // read it from disk.
   bool EvictTablePage(uint64_t offset);
-  // Fails if the file is needed, and is truncated or persistently cannot be opened. The Task may be
-  // dropped.
+  // Fails if the file is needed, and is truncated or persistently cannot be opened or created. The
+  // Task may be dropped.
   Task<Status> CheckFile();
 
   // No read or update is in progress.
@@ -95,8 +95,14 @@ class Image {
  private:
   friend class ImageUpdate;
 
-  // Bypasses the cache of open files.
-  Task<Result<std::shared_ptr<File>>> OpenExistingFile();
+  struct OpenFailure {
+    Status status;
+    Instant since;
+  };
+
+  void RecordOpenResult(const Status& status);
+  // Fails if every attempt to open or create the file has failed for some seconds.
+  Status CheckOpenFailure() const;
   Task<Result<std::shared_ptr<File>>> OpenFile(OpenMode mode);
   // A missing file reads as zeros, which fail their checksums.
   Task<Result<Buffer>> ReadFile(ByteRange file_range);
@@ -112,7 +118,7 @@ class Image {
   // The file may hold unsynced changes, which `summary_` does not count.
   bool was_interrupted_;
   bool is_directory_synced_ = true;
-  std::optional<Instant> first_open_failure_time_;  // Since the last successful open.
+  std::optional<OpenFailure> open_failure_;  // The first since the last successful open.
 };
 
 }  // namespace cleat

@@ -10,8 +10,6 @@
 namespace cleat {
 namespace {
 
-constexpr size_t kMaxSmallWrites = 8;
-constexpr size_t kMaxBulkWrites = 4;
 // One write holds a 512 KiB record. A larger one is encoded and written in several.
 constexpr uint64_t kMaxBlocksPerWrite = 130;
 constexpr size_t kMaxWritesPerBatch = 2;

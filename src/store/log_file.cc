@@ -22,6 +22,18 @@ Task<Status> WriteZeros(File& file, uint64_t file_bytes) {
   co_return co_await file.Sync();
 }
 
+// An unreadable copy is returned as zeros, which fail its checksum.
+Task<Result<Buffer>> ReadSuperblockCopies(File& file) {
+  Result<Buffer> both = co_await file.Read({0, kSuperblockBytes});
+  if (both.status().code() != StatusCode::kIoError) co_return both;
+  const Buffer copies = AllocateZeros(kSuperblockBytes);
+  for (uint64_t offset = 0; offset < kSuperblockBytes; offset += kBlockBytes) {
+    const Result<Buffer> copy = co_await file.Read({offset, kBlockBytes});
+    if (copy.ok()) std::ranges::copy(copy->view(), copies.data() + offset);
+  }
+  co_return copies;
+}
+
 Status CheckFileBytes(const Superblock& superblock, uint64_t file_bytes) {
   const uint64_t expected_bytes = superblock.log_bytes + superblock.guard_bytes;
   if (file_bytes == expected_bytes) return {};
@@ -78,7 +90,7 @@ Task<Result<LogFile>> LogFile::Open(Disk& disk, uint32_t shard_index) {
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, std::move(opened));
   CLEAT_CO_RETURN_IF_ERROR(co_await file->Sync());
   CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t file_bytes, co_await file->GetSize());
-  CLEAT_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->Read({0, kSuperblockBytes}));
+  CLEAT_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await ReadSuperblockCopies(*file));
   CLEAT_CO_ASSIGN_OR_RETURN(const Superblock superblock, DecodeSuperblock(bytes.view()));
   CLEAT_CO_RETURN_IF_ERROR(ValidateSuperblock(superblock, shard_index, file_bytes));
   co_return LogFile(file, superblock);

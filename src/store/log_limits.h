@@ -8,6 +8,11 @@
 
 namespace cleat {
 
+// Batches in progress, for each lane. Metadata and copy-forward have one each. Recovery relies on
+// these limits, so it needs the highest values that any release has written with.
+inline constexpr size_t kMaxSmallWrites = 8;
+inline constexpr size_t kMaxBulkWrites = 4;
+
 // How a log's capacity is divided. From the top down: space that only copy-forward may use, space
 // that metadata may use too, space for appends that skip admission, and space for admitted records.
 struct LogLimits {
@@ -28,6 +33,12 @@ struct LogLimits {
   uint64_t GetCharge(uint64_t entry_bytes) const {
     const uint64_t padding_bytes = std::min(entry_bytes / 4, kBlockBytes);
     return std::max(entry_bytes + entry_bytes / 128 + padding_bytes, capacity_bytes / (256 * kKiB));
+  }
+
+  // An upper bound on the total size of the batches that have a position and are not durable.
+  uint64_t GetMaxUnfinishedBytes() const {
+    return (kMaxBulkWrites + 2) * max_batch_bytes +
+           kMaxSmallWrites * GetBatchBytes(group_commit_bytes + kMaxSmallPayloadBytes);
   }
 
   Status CheckPayloadBytes(uint64_t payload_bytes) const {

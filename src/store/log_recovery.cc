@@ -1,11 +1,14 @@
 #include "store/log_recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <deque>
 #include <optional>
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "store/log_limits.h"
 
 namespace cleat {
 namespace {
@@ -38,7 +41,9 @@ struct ScannedBatch {
 class LogScanner {
  public:
   explicit LogScanner(const Superblock& superblock)
-      : superblock_(superblock), durable_position_(superblock.durable_position) {}
+      : superblock_(superblock),
+        limits_(superblock.log_bytes - kSuperblockBytes),
+        durable_position_(superblock.durable_position) {}
 
   Status AddBlock(uint64_t position, std::string_view block) {
     const LogBlockHeader header = ParseLogBlockHeader(block);
@@ -52,6 +57,7 @@ class LogScanner {
       CLEAT_COVER("store_ignored_block_of_earlier_generation");
       return {};
     }
+    intact_end_position_ = position + kBlockBytes;
     std::string_view data = block.substr(sizeof(header));
     if (header.index_in_batch == 0 && header.batch_block_count > 0) {
       const BatchHeader batch = *ConsumeStruct<BatchHeader>(data);
@@ -60,6 +66,18 @@ class LogScanner {
     }
     if (ContinuesLastBatch(header)) ExtendLastBatch(header.index_in_batch, data);
     return {};
+  }
+
+  // Unlike a torn block, an unreadable one may belong to an acknowledged batch. So it counts as
+  // durable, and thus as damage, unless no append can have reached it.
+  void AddUnreadableBlock(uint64_t position) {
+    // Only unfinished batches leave no intact block. The ring's last part takes only copies, whose
+    // originals stay until a superblock declares the copies durable.
+    const uint64_t append_limit_position = std::min(
+        std::max(intact_end_position_, durable_position_) + limits_.GetMaxUnfinishedBytes(),
+        superblock_.tail_position + limits_.metadata_limit_bytes);
+    if (position >= append_limit_position) return;
+    durable_position_ = std::max(durable_position_, position + kBlockBytes);
   }
 
   uint64_t GetDurablePosition() const { return durable_position_; }
@@ -87,9 +105,26 @@ class LogScanner {
   }
 
   Superblock superblock_;
+  LogLimits limits_;
   uint64_t durable_position_;
+  uint64_t intact_end_position_ = 0;  // After the last intact block.
   std::deque<ScannedBatch> batches_;
 };
+
+// One bad sector fails a whole read, so this reads each block of `range` alone.
+Task<Status> ScanSingleBlocks(LogFile& file, ByteRange range, LogScanner& scanner) {
+  for (uint64_t position = range.offset; position < range.end(); position += kBlockBytes) {
+    const Result<Buffer> block = co_await file.Read(position, kBlockBytes);
+    if (block.status().code() == StatusCode::kIoError) {
+      spdlog::warn("the log block at position {} is unreadable: {}", position, block.status());
+      scanner.AddUnreadableBlock(position);
+      continue;
+    }
+    CLEAT_CO_RETURN_IF_ERROR(block.status());
+    CLEAT_CO_RETURN_IF_ERROR(scanner.AddBlock(position, block->view()));
+  }
+  co_return Status();
+}
 
 Task<Status> ScanRing(LogFile& file, LogScanner& scanner) {
   uint64_t position = file.GetSuperblock().tail_position;
@@ -102,8 +137,15 @@ Task<Status> ScanRing(LogFile& file, LogScanner& scanner) {
       reads.push_back(file.Read(read_position, length));
       read_position += length;
     }
-    CLEAT_CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await reads.front());
+    Result<Buffer> result = co_await reads.front();
     reads.pop_front();
+    if (result.status().code() == StatusCode::kIoError) {
+      const ByteRange range{position, std::min(kScanBytes, end_position - position)};
+      CLEAT_CO_RETURN_IF_ERROR(co_await ScanSingleBlocks(file, range, scanner));
+      position = range.end();
+      continue;
+    }
+    CLEAT_CO_ASSIGN_OR_RETURN(const Buffer blocks, std::move(result));
     for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
       CLEAT_CO_RETURN_IF_ERROR(
           scanner.AddBlock(position + offset, blocks.view().substr(offset, kBlockBytes)));

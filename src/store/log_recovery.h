@@ -26,7 +26,8 @@ struct RecoveredBatch {
 //
 // An incomplete batch at or above every declared durable position was never acknowledged, and is
 // dropped. Below one it is damage: its entries are marked if only payloads are affected, and
-// otherwise recovery fails with kCorruptData and changes nothing.
+// otherwise recovery fails with kCorruptData and changes nothing. An unreadable block is damage
+// wherever an acknowledged batch may be.
 Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file);
 
 }  // namespace cleat

@@ -79,7 +79,10 @@ Task<Result<std::shared_ptr<OverflowFile>>> OverflowFile::Open(Disk& disk, std::
   CLEAT_CO_RETURN_IF_ERROR(co_await file->Sync());
   CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t file_bytes, co_await file->GetSize());
   const uint64_t length = AlignUp(std::clamp<uint64_t>(file_bytes, 1, kMaxFileBytes), kBlockBytes);
-  CLEAT_CO_ASSIGN_OR_RETURN(const Buffer contents, co_await file->Read({0, length}));
+  Result<Buffer> read = co_await file->Read({0, length});
+  // An unreadable file is damaged. Zeros fail its checksum.
+  if (read.status().code() == StatusCode::kIoError) read = AllocateZeros(kBlockBytes);
+  CLEAT_CO_ASSIGN_OR_RETURN(const Buffer contents, std::move(read));
   auto opened = std::make_shared<OverflowFile>(disk, name, contents.view());
   if (opened->entries_.empty()) CLEAT_CO_RETURN_IF_ERROR(co_await disk.Remove(name));
   co_return opened;

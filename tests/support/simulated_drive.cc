@@ -69,9 +69,10 @@ class SimulatedDrive::SimulatedFile final : public File {
     for (const uint64_t index : ListBlockIndices(range)) blocks.push_back(file_->GetBlock(index));
     return drive_.Submit<Result<Buffer>>(
         loop_, file_, {DiskOperationType::kRead, name_, range},
-        [&drive = drive_, &file = *file_, range,
+        [&drive = drive_, &file = *file_, name = name_, range,
          blocks = std::move(blocks)]() mutable -> Result<Buffer> {
           if (drive.DrawError(drive.options_.read_error_probability)) return MakeIoError("read");
+          if (!drive.IsReadable(name, range)) return MakeIoError("read");
           return drive.FinishRead(file, range, std::move(blocks));
         });
   }
@@ -83,6 +84,10 @@ class SimulatedDrive::SimulatedFile final : public File {
       range.length += buffer.size();
     }
     CheckAligned(range);
+    if (const auto found = drive_.unreadable_blocks_.find(name_);
+        found != drive_.unreadable_blocks_.end()) {
+      for (const uint64_t index : ListBlockIndices(range)) found->second.erase(index);
+    }
     const bool durable = durability == Durability::kDurable;
     return drive_.Submit<Status>(
         loop_, file_, {DiskOperationType::kWrite, name_, range, buffers},
@@ -162,6 +167,10 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
           if (drive.DrawError(drive.options_.open_error_probability)) return MakeIoError("open");
           if (!drive.directory_.contains(name)) {
             if (mode == OpenMode::kExisting) return MakeNotFoundError(name);
+            if (drive.options_.fails_creations) return MakeIoError("create");
+            if (drive.directory_.size() >= drive.options_.max_file_count) {
+              return Status(StatusCode::kNoSpace, "no inode left on the simulated drive");
+            }
             drive.ChangeDirectory({.name = name, .file = std::make_shared<FileContents>()});
           }
           return std::make_shared<SimulatedFile>(drive, loop, name, drive.directory_[name]);
@@ -343,6 +352,13 @@ Status SimulatedDrive::CheckSpace(const FileContents& file, ByteRange range) con
   return {StatusCode::kNoSpace, "no space left on the simulated drive"};
 }
 
+bool SimulatedDrive::IsReadable(const std::string& name, ByteRange range) const {
+  const auto found = unreadable_blocks_.find(name);
+  return found == unreadable_blocks_.end() ||
+         std::ranges::none_of(ListBlockIndices(range),
+                              [&](uint64_t index) { return found->second.contains(index); });
+}
+
 void SimulatedDrive::WriteInPart(FileContents& file, uint64_t offset,
                                  const std::vector<Buffer>& buffers) {
   Random& random = scheduler_.GetRandom();
@@ -381,6 +397,7 @@ Buffer SimulatedDrive::FinishRead(const FileContents& file, ByteRange range,
 }
 
 void SimulatedDrive::ChangeDirectory(DirectoryChange change) {
+  unreadable_blocks_.erase(change.name);
   change.ApplyTo(directory_);
   directory_changes_.push_back(std::move(change));
 }

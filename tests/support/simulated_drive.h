@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct DriveOptions {
   LatencyModel latency = {.usual = {20us, 200us}};
   Duration transfer_time_per_kib = 400ns;
   uint64_t capacity_bytes = 1 * kTiB;  // Beyond it, writes to holes fail with kNoSpace.
+  size_t max_file_count = SIZE_MAX;    // Beyond it, creations fail with kNoSpace.
+  bool fails_creations = false;        // With kIoError.
   double open_error_probability = 0;
   double read_error_probability = 0;
   double write_error_probability = 0;  // A failed write is applied in part.
@@ -70,6 +73,10 @@ class SimulatedDrive {
 
   // Inverts one bit of the byte at `offset`, durably.
   void CorruptByte(const std::string& name, uint64_t offset);
+  // Reads that overlap the block at `offset` fail until it is written or its file is removed.
+  void MakeBlockUnreadable(const std::string& name, uint64_t offset) {
+    unreadable_blocks_[name].insert(offset / kBlockBytes);
+  }
   // Durably unlinks each file whose name ends with `name_suffix`, and returns their number. Open
   // files stay usable.
   size_t DeleteFiles(std::string_view name_suffix);
@@ -115,6 +122,7 @@ class SimulatedDrive {
                  DiskOperation description, Function execute);
   void ScheduleCompletion(uint64_t id);
   Status CheckSpace(const FileContents& file, ByteRange range) const;
+  bool IsReadable(const std::string& name, ByteRange range) const;
   bool DrawError(double probability) { return scheduler_.GetRandom().DrawBool(probability); }
   void WriteInPart(FileContents& file, uint64_t offset, const std::vector<Buffer>& buffers);
   Buffer FinishRead(const FileContents& file, ByteRange range, std::vector<FileBlock> blocks);
@@ -126,6 +134,7 @@ class SimulatedDrive {
   DiskFilter filter_;
   Directory directory_;
   Directory durable_directory_;
+  std::map<std::string, std::set<uint64_t>> unreadable_blocks_;  // Indices, by file name.
   std::vector<DirectoryChange> directory_changes_;
   size_t synced_change_count_ = 0;
   uint64_t next_operation_id_ = 0;

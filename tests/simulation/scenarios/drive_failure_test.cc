@@ -164,6 +164,18 @@ TEST_F(DriveFailureTest, BriefOpenFailuresLoseNoReplica) {
   CheckContents();
 }
 
+TEST_F(DriveFailureTest, NodeWithUnreadableLogBlocksStartsAsNewMember) {
+  StartWithCheckpointedWrite();
+  Node& node = *FindBackups()[0];
+  node.machine.CrashProcesses();
+  for (uint64_t offset = 2 * kBlockBytes; offset < kMiB; offset += kBlockBytes) {
+    node.machine.GetDrive().MakeBlockUnreadable(FindFileName(node, ".log"), offset);
+  }
+  cluster->StartNode(node);
+  ASSERT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 60s));
+  CheckContents();
+}
+
 TEST_F(DriveFailureTest, IdleNodeDetectsTruncationOfItsLog) {
   StartWithCheckpointedWrite();
   Node& node = *FindBackups()[0];

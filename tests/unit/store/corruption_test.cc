@@ -237,6 +237,72 @@ TEST_F(CorruptionTest, OneSuperblockCopySuffices) {
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
 }
 
+TEST_F(CorruptionTest, OneReadableSuperblockCopySuffices) {
+  WriteImageContents();
+  GetDrive().MakeBlockUnreadable(log_name_, 0);
+  ASSERT_TRUE(store_.Restart().ok());
+  GetDrive().MakeBlockUnreadable(log_name_, 0);
+  GetDrive().MakeBlockUnreadable(log_name_, kBlockBytes);
+  EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
+}
+
+TEST_F(CorruptionTest, UnreadableBlockInCopyReserveIsHarmless) {
+  WriteImageContents();
+  GetDrive().MakeBlockUnreadable(log_name_, kMiB - kBlockBytes);
+  ASSERT_TRUE(store_.Restart().ok());
+  EXPECT_EQ(store_->ListReplicas(), std::vector{kChunk});
+}
+
+TEST_F(CorruptionTest, UnreadableLastBatchIsNotTakenForTornWrite) {
+  EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, "acknowledged"))));
+  GetDrive().MakeBlockUnreadable(log_name_, FindInLog("acknowledged"));
+  EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
+}
+
+TEST_F(CorruptionTest, UnreadableBatchAfterHoleIsNotTakenForUnused) {
+  GetDrive().SetFilter([](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kWrite && operation.range.length > 128 * kKiB;
+  });
+  const Task<Status> held_append = replica_->Append(MakeWrite(1, kMiB, MakeBytes(2, 200 * kKiB)));
+  simulation_.RunFor(1ms);
+  EXPECT_OK(Await(replica_->Append(MakeWrite(2, 0, "acknowledged"))));
+  GetDrive().MakeBlockUnreadable(log_name_, FindInLog("acknowledged"));
+  GetDrive().SetFilter(nullptr);
+  EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
+}
+
+TEST_F(CorruptionTest, UnreadablePayloadOfLastBatchDropsOnlyItsReplica) {
+  store_.StartReplica(kOtherChunk);
+  GetDrive().MakeBlockUnreadable(log_name_, AppendLongRecord());
+  ASSERT_TRUE(store_.Restart().ok());
+  EXPECT_EQ(store_->ListReplicas(), std::vector{kOtherChunk});
+}
+
+TEST(UnreadableLogTest, BlockBeyondAllUnfinishedBatchesIsHarmless) {
+  Simulation simulation;
+  TestStore store(simulation, {});
+  store.StartReplica(kChunk);
+  store.GetDrive().MakeBlockUnreadable(GetLogFileName(0), store.GetOptions().log_bytes / 2);
+  ASSERT_TRUE(store.Restart().ok());
+  EXPECT_EQ(store->ListReplicas(), std::vector{kChunk});
+}
+
+TEST_F(CorruptionTest, ImageThatCannotBeCreatedDamagesItsReplica) {
+  GetDrive().GetOptions().fails_creations = true;
+  Write(0, contents_);
+  simulation_.RunFor(5s);
+  EXPECT_OK(Await(store_->CheckFiles()));
+  EXPECT_TRUE(replica_->GetState().is_damaged);
+}
+
+TEST_F(CorruptionTest, LackOfInodesIsNoDamage) {
+  GetDrive().GetOptions().max_file_count = 0;
+  Write(0, contents_);
+  simulation_.RunFor(5s);
+  EXPECT_OK(Await(store_->CheckFiles()));
+  EXPECT_FALSE(replica_->GetState().is_damaged);
+}
+
 TEST_F(CorruptionTest, StaleSuperblockFailsRecovery) {
   const FileBlock stale = GetLog().GetBlock(0);
   for (int index = 0; index < 200; ++index) Write(0, contents_);
