@@ -1,5 +1,8 @@
 // The guards of the rules M1 to M3 in a shard.
 
+#include "chunkserver/node/record_archive.h"
+#include "simulation/harness/message_decoding.h"
+#include "simulation/scenarios/scenario_test.h"
 #include "simulation/scenarios/scripted_shard_test.h"
 
 namespace cleat {
@@ -85,6 +88,31 @@ TEST_F(MembershipRulesTest, DelayedStatusOfEarlierProcessIsIgnored) {
   RunUntilQuiet();
   EXPECT_THAT(shard->BuildReport().primaries.at(0).in_sync,
               testing::Contains(InSyncReplica{first_peer.GetId(), 2}));
+}
+
+using LearnerRulesTest = ScenarioTest;
+
+TEST_F(LearnerRulesTest, LearnerThatHasNotSavedItsRecordReportsThatItCannotVote) {
+  StartCluster({}, /*cell_count=*/1);
+  Node& learner = cluster->AddChunkserver(/*rack_index=*/3);
+  simulation.RunFor(1s);
+  learner.machine.GetDrive().SetFilter([](const DiskOperation& operation) {
+    return operation.file_name.starts_with(kRecordArchiveFileName);
+  });
+  std::vector<bool> can_vote_values;
+  cluster->SetMessageFilter(
+      [&](const NetworkPort& from, const NetworkPort&, const Message& message) {
+        const auto status = MatchMessage(message, kStatus);
+        if (status && from.machine == learner.GetName()) {
+          can_vote_values.push_back(status->body.can_vote != 0);
+        }
+        return FilterAction::kDeliver;
+      });
+  const std::string member_name = FindBackups()[0]->GetName();
+  EXPECT_TRUE(cluster->RunTask(GetAdministrator().SetDraining(member_name, true)).ok());
+  simulation.RunFor(2s);
+  cluster->SetMessageFilter(nullptr);
+  EXPECT_THAT(can_vote_values, testing::AllOf(testing::Contains(false), testing::Each(false)));
 }
 
 class AssignmentRulesTest : public ScriptedShardTest {

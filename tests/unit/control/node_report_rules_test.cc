@@ -44,8 +44,9 @@ class NodeReportRulesTest : public ClusterTest {
     return DecodeChunkRecords(node.response.assigned())->at(0);
   }
 
-  // The primary reports the present epoch. Returns after the controller has reacted.
-  void Report(proto::PrimaryReport::Phase phase, const std::vector<ScriptedNode*>& in_sync = {}) {
+  // The primary reports the present epoch. Returns after `duration`.
+  void Report(proto::PrimaryReport::Phase phase, const std::vector<ScriptedNode*>& in_sync = {},
+              Duration duration = 2s) {
     const ChunkRecord record = GetRecord();
     primary->heartbeat.clear_primaries();
     proto::PrimaryReport& report = *primary->heartbeat.add_primaries();
@@ -59,7 +60,7 @@ class NodeReportRulesTest : public ClusterTest {
           std::ranges::find(record.replicas, id, &ReplicaRecord::node)->id.value);
       replica.set_boot_count(node->heartbeat.boot_count());
     }
-    simulation_.RunFor(2s);
+    simulation_.RunFor(duration);
   }
   void ReportServing(const std::vector<ScriptedNode*>& in_sync) {
     Report(proto::PrimaryReport::SERVING, in_sync);
@@ -303,6 +304,17 @@ TEST_F(NodeReportRulesTest, StaleReportOfAMemberDeletesNoAssignedReplica) {
   replica.set_volume_id(GetRecord().chunk.volume.value);
   simulation_.RunFor(500ms);
   EXPECT_EQ(backups[0]->response.deletions_size(), 0);
+}
+
+TEST_F(NodeReportRulesTest, ReplicaIsNotDeletedWhileItsNodeIsBeingAddedAsLearner) {
+  ReportServing({primary, backups[0]});
+  DrainFirstBackup();
+  etcds_.back().SetAvailable(false);
+  Report(proto::PrimaryReport::SERVING, {primary, backups[0], backups[1]}, 300ms);
+  proto::IrregularReplica& replica = *spare->heartbeat.mutable_irregular()->add_replicas();
+  replica.set_volume_id(GetRecord().chunk.volume.value);
+  simulation_.RunFor(300ms);
+  EXPECT_EQ(spare->response.deletions_size(), 0);
 }
 
 using DataDirectoryRulesTest = ClusterTest;

@@ -1,4 +1,4 @@
-// Guards of the rules D1, R3, M2 and M4 in a store that starts an epoch or recovers.
+// Guards of the rules D1, C2, R1, R3, M2 and M4 in a store that starts an epoch or recovers.
 
 #include "store/log_file.h"
 #include "store/overflow_file.h"
@@ -7,7 +7,31 @@
 namespace cleat {
 namespace {
 
-using RecoveryRulesTest = StoreFixture;
+class RecoveryRulesTest : public StoreFixture {
+ protected:
+  // Starts a checkpoint, and kills the process at the first operation that `filter` holds.
+  void RestartDuringCheckpoint(DiskFilter filter) {
+    store_.GetDrive().SetFilter(std::move(filter));
+    const Task<Result<Checkpoint>> checkpoint = replica_->CheckpointNow();
+    simulation_.RunFor(1s);
+    ASSERT_FALSE(checkpoint.IsDone());
+    store_.GetDrive().SetFilter(nullptr);
+    RestartProcess();
+  }
+
+  void RestartProcess() {
+    store_.Crash(/*loses_power=*/false);
+    store_.BeginOpen();
+    EXPECT_OK(store_.FinishOpen());
+    replica_ = store_->FindReplica(kChunk);
+  }
+
+  void RestartWithoutUnsyncedChanges() {
+    store_.Crash(/*loses_power=*/false);
+    store_.GetDrive().RestoreSnapshot(store_.GetDrive().TakeDurableSnapshot());
+    Restart();
+  }
+};
 
 TEST_F(RecoveryRulesTest, ReadDoesNotReturnAPublishedRecordThatAStartVoided) {
   EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, "void"))));
@@ -19,14 +43,65 @@ TEST_F(RecoveryRulesTest, ReadDoesNotReturnAPublishedRecordThatAStartVoided) {
 
 TEST_F(RecoveryRulesTest, BlockStatusIncludesTheRecordsOfAnInterruptedCheckpoint) {
   Write(0, "data");
-  store_.GetDrive().SetFilter(
+  RestartDuringCheckpoint(
       [](const DiskOperation& operation) { return operation.file_name.ends_with(".image"); });
-  const Task<Result<Checkpoint>> checkpoint = replica_->CheckpointNow();
-  simulation_.RunFor(1s);
-  ASSERT_FALSE(checkpoint.IsDone());
-  EXPECT_OK(store_.Restart());
-  replica_ = store_->FindReplica(kChunk);
   EXPECT_FALSE(replica_->FindLeadingRun({0, 4})->is_hole);
+}
+
+TEST_F(RecoveryRulesTest, ImageFileThatRecoveryFindsIsMadeDurable) {
+  Write(0, "data");
+  RestartDuringCheckpoint([](const DiskOperation& operation) {
+    return operation.file_name.ends_with(".image") && operation.type == DiskOperationType::kWrite;
+  });
+  RunCheckpoint();
+  RestartWithoutUnsyncedChanges();
+  ASSERT_NE(replica_, nullptr);
+  EXPECT_EQ(Read({0, 4}), "data");
+}
+
+TEST_F(RecoveryRulesTest, InterruptedCheckpointIsRepeatedWholeWithASmallerCache) {
+  const std::string block = MakeBytes(1, kBlockBytes);
+  Write(0, MakeBytes(0, kBlockBytes));
+  RunCheckpoint();
+  Write(0, block.substr(0, 1000));
+  Write(kMiB, MakeBytes(2, 128 * kKiB));  // More than one checkpoint takes without a cache.
+  Write(1000, block.substr(1000));
+  store_.GetOptions().cache_bytes = 0;
+  // Block 0 is then new and its checksum old, so its first part alone cannot be applied.
+  RestartDuringCheckpoint([](const DiskOperation& operation) {
+    return operation.file_name.ends_with(".image") && operation.type == DiskOperationType::kWrite &&
+           operation.range.offset == 0;
+  });
+  RunCheckpoint();
+  EXPECT_TRUE(Read({0, kBlockBytes}) == block);
+}
+
+// Recovery takes a replica's last snapshot in the log as the current one.
+TEST_F(RecoveryRulesTest, SnapshotThatIsBeingCopiedForwardDoesNotUndoASeal) {
+  store_.GetOptions().cache_bytes = 0;
+  Restart();
+  const std::shared_ptr<StoredReplica> idle = store_.StartReplica(kOtherChunk);
+  EXPECT_OK(Await(idle->Append(MakeWrite(2, 0, "above a gap"))));
+  SimulatedDrive& drive = store_.GetDrive();
+  drive.SetFilter([](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kRead && operation.range.length == kBlockBytes &&
+           operation.file_name == GetLogFileName(0);
+  });
+  while (drive.GetHeldOperationCount() == 0) {
+    ASSERT_LT(last_seq_, 1000);
+    Write(0, MakeBytes(last_seq_, 16 * kKiB));
+    RunCheckpoint();
+  }
+  // The seal's write is still in progress when copy-forward has read the record.
+  const LatencyModel latency = std::exchange(drive.GetOptions().latency, {.usual = {1s, 1s}});
+  Task<Status> seal = idle->Seal(2);
+  simulation_.RunFor(1ms);
+  drive.GetOptions().latency = latency;
+  drive.SetFilter(nullptr);
+  drive.ReleaseHeldOperations();
+  EXPECT_OK(Await(std::move(seal)));
+  Restart();
+  EXPECT_EQ(store_->FindReplica(kOtherChunk)->GetState().sealed_epoch, 2);
 }
 
 // The log's blocks are of the same lap, so only their generation shows the rollback.
@@ -59,11 +134,8 @@ TEST_F(RecoveryRulesTest, OverflowFileThatRecoveryFindsIsMadeDurable) {
     file.SetBlock(0, {}, /*durable=*/true);
     file.SetBlock(0, block, /*durable=*/false);
   }
-  store_.BeginOpen();
-  EXPECT_OK(store_.FinishOpen());
-  store_.Crash(/*loses_power=*/false);
-  drive.RestoreSnapshot(drive.TakeDurableSnapshot());
-  Restart();
+  RestartProcess();
+  RestartWithoutUnsyncedChanges();
   ASSERT_NE(replica_, nullptr);
   EXPECT_EQ(Read({0, 4}), "data");
 }
