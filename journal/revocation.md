@@ -47,3 +47,13 @@ Treating only "the server's certificate expired" as transient would leave the sa
 authority file or a wrong clock, which rejects the *client's* certificate. So every rejected handshake is now
 `kPeerRejected` and is retried. A wrong configuration is told apart by its extent: if the handshake with every controller is
 rejected before a volume is open, the call fails at once with each cause. A server's own answer, such as "revoked", stays final.
+
+## etcd's connections, and warnings
+
+The controller's connections to etcd are persistent, so they too outlived both certificates. The expiration then struck at the
+next reconnection, at any later time. libcurl's `CURLOPT_MAXLIFETIME_CONN` would not end a watch. The client now reads the times
+from the connection before each request, and moves the request to a new connection if one has passed.
+
+A warning that is taken from an established connection would remain after the renewal. So each process reports its own files, which
+it reads on the connector's thread, and a controller opens a new connection to each etcd member every 5 s. `cleat status` groups the
+warnings by kind, because the credentials of `credentials create` all expire in the same second.

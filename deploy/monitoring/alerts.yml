@@ -103,3 +103,10 @@ groups:
         annotations:
           summary: "The credential of {{ $labels.instance }} expires within 30 days"
           action: "Renew it with `cleat credentials rotate`."
+      - alert: CleatCertificateExpiring
+        expr: min without (instance) (cleat_certificate_expiration_timestamp_seconds) - time() < 30 * 86400
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of kind {{ $labels.kind }} expires within 30 days"
+          action: "The metric's instances and `cleat status` name it. Renew it as the runbook says."

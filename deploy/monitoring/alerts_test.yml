@@ -187,6 +187,21 @@ tests:
               action: "Renew it with `cleat credentials rotate`."
   - interval: 1m
     input_series:
+      - series: cleat_certificate_expiration_timestamp_seconds{instance="c1",kind="etcd_member"}
+        values: 2592600x109
+      - series: cleat_certificate_expiration_timestamp_seconds{instance="c2",kind="etcd_member"}
+        values: 9000000x109
+    alert_rule_test:
+      - {alertname: CleatCertificateExpiring, eval_time: 9m, exp_alerts: []}
+      - alertname: CleatCertificateExpiring
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: etcd_member}
+            exp_annotations:
+              summary: "A certificate of kind etcd_member expires within 30 days"
+              action: "The metric's instances and `cleat status` name it. Renew it as the runbook says."
+  - interval: 1m
+    input_series:
       - series: cleat_etcd_members_unavailable{instance="c1"}
         values: 0x9 1x99
       - series: cleat_etcd_members_unavailable{instance="c2"}

@@ -74,7 +74,8 @@ Status RunNbd(const GlobalOptions& global, NbdOptions options) {
   CLEAT_ASSIGN_OR_RETURN(options.server.tls, LoadTls(options));
   CLEAT_ASSIGN_OR_RETURN(const auto socket, PrepareSocket(options));
   CLEAT_ASSIGN_OR_RETURN(const auto client, ClientThread::Start(config));
-  VolumeMonitor monitor(client->GetIoThread(), {"nbd", options.volume_name, config.io.tls});
+  VolumeMonitor monitor(client->GetIoThread(),
+                        {"nbd", options.volume_name, config.io.tls, options.server.tls});
   CLEAT_RETURN_IF_ERROR(monitor.Start(options.metrics_address));
   const AccessMode mode = options.read_only ? AccessMode::kReader : AccessMode::kWriter;
   CLEAT_ASSIGN_OR_RETURN(auto volume,

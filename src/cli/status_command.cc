@@ -2,6 +2,7 @@
 #include "cli/admin_session.h"
 #include "cli/report.h"
 #include "rpc/admin_methods.h"
+#include "rpc/expiration_report.h"
 
 namespace cleat {
 namespace {
@@ -55,8 +56,10 @@ std::vector<std::string> DescribeControlPlane(const std::vector<ControllerProbe>
     if (!response.ok()) {
       std::string_view cause = response.status().message();
       if (cause.starts_with(address + ": ")) cause.remove_prefix(address.size() + 2);
+      const bool is_rejected = response.status().code() == StatusCode::kPeerRejected;
       messages.push_back(fmt::format(
-          "controller {} does not answer ({}); start it, or check the network", address, cause));
+          "controller {} does not answer ({}); {}", address, cause,
+          is_rejected ? "check both sides' credentials" : "start it, or check the network"));
       continue;
     }
     const proto::ControllerState& state = response->body;
@@ -73,6 +76,23 @@ std::vector<std::string> DescribeControlPlane(const std::vector<ControllerProbe>
   return messages;
 }
 
+// Adds the expirations of the certificates of the controllers, etcd and this command.
+std::vector<std::string> InspectControlPlane(AdminSession& session) {
+  const std::vector<ControllerProbe> probes = session.Run(ProbeControllers);
+  CertificateList certificates;
+  for (const auto& [address, response] : probes) {
+    if (response.ok())
+      std::ranges::copy(response->body.certificates(), std::back_inserter(certificates));
+  }
+  const std::optional<OwnCredential> own = session.Run([](AdminSession::Context& context) {
+    return MakeCompletedTask(context.runtime.network.PollOwnCredential());
+  });
+  if (own) AddCredential(certificates, "this administrator", own->expiration);
+  std::vector<std::string> messages = DescribeControlPlane(probes);
+  std::ranges::move(DescribeExpirations(certificates), std::back_inserter(messages));
+  return messages;
+}
+
 void PrintOutage(const GlobalOptions& global, std::vector<std::string> reasons) {
   reasons.insert(reasons.begin(),
                  "no controller leads; reads and writes wait once the leases have expired");
@@ -85,10 +105,10 @@ void PrintOutage(const GlobalOptions& global, std::vector<std::string> reasons) 
 Status ShowStatus(const GlobalOptions& global, bool check, Duration timeout) {
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
   // The probes come first, so that the cluster's status is as recent as possible when printed.
-  std::vector<std::string> warnings = DescribeControlPlane(session->Run(ProbeControllers));
+  std::vector<std::string> warnings = InspectControlPlane(*session);
   const Result<proto::ClusterStatus> response = session->Call(kGetClusterStatus, {}, timeout);
   if (response.status().code() == StatusCode::kTimeout) {
-    PrintOutage(global, DescribeControlPlane(session->Run(ProbeControllers)));
+    PrintOutage(global, InspectControlPlane(*session));
   }
   CLEAT_ASSIGN_OR_RETURN(proto::ClusterStatus status, response);
   for (std::string& warning : warnings) status.add_warnings(std::move(warning));

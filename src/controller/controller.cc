@@ -68,6 +68,12 @@ class ElectedController final : public Controller {
     state.set_is_leader(IsLeader());
     for (std::string& problem : store_.ListProblems())
       state.add_metadata_problems(std::move(problem));
+    const std::string holder = "controller " + options_.name;
+    CertificateList certificates = store_.ListCertificates(holder);
+    if (const std::optional<OwnCredential> own = runtime_.network.PollOwnCredential()) {
+      AddCredential(certificates, holder, own->expiration);
+    }
+    state.mutable_certificates()->Add(certificates.begin(), certificates.end());
     if (!metadata_error_.ok()) {
       state.set_election_error(
           fmt::format("{}; run the release that wrote the metadata", metadata_error_));

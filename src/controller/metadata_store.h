@@ -16,6 +16,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "rpc/expiration_report.h"
 
 namespace cleat {
 
@@ -112,6 +113,9 @@ class MetadataStore {
 
   // For operators: one message for each server of the store that is unusable.
   virtual std::vector<std::string> ListProblems() const { return {}; }
+  // The certificates of the latest connection to each server. `client_name` is the holder of this
+  // process's.
+  virtual CertificateList ListCertificates(const std::string& /*client_name*/) const { return {}; }
 };
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "controller/placement.h"
+#include "rpc/expiration_report.h"
 
 namespace cleat {
 namespace {
@@ -174,6 +175,20 @@ void AddNodes(const LeaderContext& context, proto::ClusterStatus& status) {
   }
 }
 
+void AddExpirations(const ClusterState& state, proto::ClusterStatus& status) {
+  CertificateList certificates;
+  for (const NodeState* node : state.GetNodes()) {
+    const proto::NodeStats& stats = node->session.stats;
+    if (node->IsRemoved() || stats.credential_expiration_seconds() == 0) continue;
+    using Time = std::chrono::sys_seconds;
+    AddCredential(certificates, "node " + node->record.name(),
+                  {Time(1s * stats.credential_expiration_seconds()),
+                   Time(1s * stats.authority_expiration_seconds())});
+  }
+  for (std::string& warning : DescribeExpirations(certificates))
+    status.add_warnings(std::move(warning));
+}
+
 }  // namespace
 
 proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
@@ -196,6 +211,7 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
         "{} racks can take replicas, but a new chunk needs {}; start or add chunkservers",
         status.live_rack_count(), kReplicaCount));
   }
+  AddExpirations(state, status);
   status.set_heartbeat_count(context.heartbeat_count);
   status.set_transaction_count(context.transactions.GetTransactionCount());
   status.set_grant_count(context.grant_count);

@@ -29,7 +29,7 @@ struct OwnCredential {
 inline Duration GetTimeUntilExpired(std::chrono::sys_seconds time) {
   constexpr std::chrono::seconds kMaxDelay = std::chrono::days(36500);  // Fits in a Duration.
   const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  return std::min(time + 1s - now, kMaxDelay);
+  return std::clamp(time + 1s - now, -kMaxDelay, kMaxDelay);
 }
 
 }  // namespace cleat

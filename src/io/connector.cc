@@ -7,11 +7,6 @@ namespace {
 constexpr Duration kConnectTimeout = 500ms;
 constexpr Duration kLookupPollInterval = 1ms;
 
-template <typename T>
-bool IsReady(const std::shared_future<T>& future) {
-  return future.wait_for(0s) == std::future_status::ready;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Connector>> Connector::Start(TlsContext* tls,
@@ -65,16 +60,11 @@ Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, R
 }
 
 Task<Connector::Addresses> Connector::Resolve(const std::string& address) {
-  Addresses numeric = ResolveAddress(address, NameLookup::kNumericOnly);
-  if (numeric.status().code() != StatusCode::kNotFound) co_return numeric;
-  std::erase_if(lookups_, [](const auto& entry) { return IsReady(entry.second); });
-  if (!lookups_.contains(address)) {
-    lookups_[address] =
-        std::async(std::launch::async, ResolveAddress, address, NameLookup::kBlocking);
+  for (;;) {
+    if (std::optional<Addresses> addresses = resolver_.PollAddresses(address))
+      co_return *std::move(addresses);
+    co_await Sleep(*loop_, kLookupPollInterval);
   }
-  const std::shared_future<Addresses> lookup = lookups_[address];
-  while (!IsReady(lookup)) co_await Sleep(*loop_, kLookupPollInterval);
-  co_return lookup.get();
 }
 
 }  // namespace cleat

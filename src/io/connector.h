@@ -1,13 +1,12 @@
 #pragma once
 
-#include <future>
-#include <map>
 #include <memory>
 #include <string>
 
 #include "base/task_group.h"
 #include "io/handshake.h"
 #include "io/io_thread.h"
+#include "io/name_resolver.h"
 
 namespace cleat {
 
@@ -28,7 +27,7 @@ class Connector {
   void ReadOwnCredential(Callback<void(OwnCredential)> handler);
 
  private:
-  using Addresses = Result<std::vector<SocketAddress>>;
+  using Addresses = NameResolver::Addresses;
 
   Connector(std::unique_ptr<EventLoop> loop, TlsContext* tls, const TransportLimits& limits)
       : loop_(std::move(loop)), tls_(tls), limits_(limits) {}
@@ -40,8 +39,7 @@ class Connector {
   const std::unique_ptr<EventLoop> loop_;
   TlsContext* const tls_;
   const TransportLimits limits_;
-  // getaddrinfo blocks, so each address with a lookup in progress has a thread.
-  std::map<std::string, std::shared_future<Addresses>> lookups_;
+  NameResolver resolver_;
   Semaphore start_semaphore_{1};
   TaskGroup attempts_;
 };

@@ -50,13 +50,6 @@ uint64_t GetCredentialId(const X509& certificate) {
   return credential_id;
 }
 
-// A malformed notAfter, which no peer accepts, counts as expired.
-std::chrono::sys_seconds GetExpirationTime(const X509& certificate) {
-  std::tm time = {};
-  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) return {};
-  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&time)));
-}
-
 ChainExpiration GetChainExpiration(const STACK_OF(X509) * chain) {
   const int certificate_count = sk_X509_num(chain);
   CLEAT_CHECK(certificate_count > 0);
@@ -108,6 +101,12 @@ Result<CertificateInfo> GetCertificateInfo(const X509& certificate) {
   CLEAT_ASSIGN_OR_RETURN(info.identity, GetIdentity(certificate));
   info.identity.credential_id = GetCredentialId(certificate);
   return info;
+}
+
+std::chrono::sys_seconds GetExpirationTime(const X509& certificate) {
+  std::tm time = {};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) return {};
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&time)));
 }
 
 ChainExpiration GetPeerExpiration(const SSL& ssl) {

@@ -41,6 +41,8 @@ Result<OpenSslPtr<EVP_PKEY>> LoadPrivateKey(const std::filesystem::path& path);
 
 // Fails unless the certificate has exactly one valid identity URI.
 Result<CertificateInfo> GetCertificateInfo(const X509& certificate);
+// A malformed notAfter, which no peer accepts, counts as expired.
+std::chrono::sys_seconds GetExpirationTime(const X509& certificate);
 // Call after a successful handshake.
 ChainExpiration GetPeerExpiration(const SSL& ssl);
 // `ssl` has a certificate, which may have expired. This verifies its chain's signatures.

@@ -7,22 +7,23 @@
 #include <openssl/ssl.h>
 
 #include <string>
+#include <utility>
 
 #include "base/check.h"
 
 namespace cleat {
 namespace {
 
-// The table of AES-GCM functions for this CPU. They keep no state in it, so threads share it.
-// OpenSSL 3.0's AES-GCM does not use VAES, and takes five times as long (journal/tls-cost.md).
+// The table of AES-GCM functions for this CPU, or null if it lacks the instructions. They keep no
+// state in it, so threads share it. OpenSSL 3.0's AES-GCM does not use VAES, and takes five times
+// as long (journal/tls-cost.md).
 IMB_MGR* GetCipherManager() {
   static IMB_MGR* const manager = [] {
     IMB_MGR* created = alloc_mb_mgr(0);
     CLEAT_CHECK(created != nullptr);
     IMB_ARCH architecture = IMB_ARCH_NONE;
     init_mb_mgr_auto(created, &architecture);
-    const bool cpu_has_aes_instructions = architecture > IMB_ARCH_NOAESNI;
-    CLEAT_CHECK(cpu_has_aes_instructions);
+    if (architecture <= IMB_ARCH_NOAESNI) free_mb_mgr(std::exchange(created, nullptr));
     return created;
   }();
   return manager;
@@ -49,6 +50,13 @@ std::array<uint8_t, kSize> ExpandLabel(const TrafficSecret& secret, const std::s
 }
 
 }  // namespace
+
+Status RecordCipher::CheckCpuSupport() {
+  if (GetCipherManager() != nullptr) return {};
+  return {StatusCode::kIoError,
+          "TLS needs a CPU with the AES-NI, PCLMULQDQ and SSE4.2 instructions; in a virtual "
+          "machine, select a CPU model that has them"};
+}
 
 RecordCipher::RecordCipher(const TrafficSecret& secret)
     : secret_(secret), expanded_key_(std::make_unique<gcm_key_data>()) {

@@ -5,6 +5,8 @@
 #include <memory>
 #include <string_view>
 
+#include "base/status.h"
+
 struct gcm_key_data;  // NOLINT(readability-identifier-naming): intel-ipsec-mb's name.
 
 namespace cleat {
@@ -19,6 +21,9 @@ class RecordCipher {
   static constexpr size_t kHeaderBytes = 5;
   static constexpr size_t kTagBytes = 16;
   static constexpr size_t kOverheadBytes = kHeaderBytes + 1 + kTagBytes;
+
+  // Must succeed before an object is created.
+  static Status CheckCpuSupport();
 
   explicit RecordCipher(const TrafficSecret& secret);
   RecordCipher(const RecordCipher&) = delete;

@@ -75,6 +75,7 @@ Result<OpenSslPtr<SSL_CTX>> CreateContext(const TlsFiles& files) {
 }  // namespace
 
 Result<std::shared_ptr<TlsContext>> TlsContext::Load(const TlsFiles& files) {
+  CLEAT_RETURN_IF_ERROR(RecordCipher::CheckCpuSupport());
   std::shared_ptr<TlsContext> context(new TlsContext(files));
   CLEAT_RETURN_IF_ERROR(context->ReloadIfChanged());
   return context;

@@ -49,6 +49,13 @@ def test_example(shared_cluster: Cluster, volume_name: str) -> None:
     assert result.stdout == "read back: hello, volume\n"
 
 
+def test_cpu_without_aes_gives_an_error(shared_cluster: Cluster) -> None:
+    result = run_program(
+        "env", f"LD_PRELOAD={BUILD_DIRECTORY}/lib/libcpu_without_aes.so",
+        f"CLEAT_CONFIG={shared_cluster.config}", PROGRAMS / "write_and_read", "data", check=False)
+    assert result.returncode == 1 and re.match("system error: .*AES-NI", result.stderr)
+
+
 def test_example_builds_with_pkg_config(directory: Path) -> None:
     flags = run_program("pkg-config", f"--with-path={BUILD_DIRECTORY}/lib/pkgconfig", "--cflags",
                         "--libs", "cleat").stdout

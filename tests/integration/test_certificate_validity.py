@@ -2,14 +2,16 @@
 
 import concurrent.futures
 import os
+import re
 import time
 
 import nbd
 import pytest
 
-from harness.command import get_error, wait_until
+from harness.command import get_error, run_program, wait_until
 from harness.mount import CAN_MOUNT, mount_volume
 from harness.nbd_server import serve_nbd
+from harness.prometheus import find_free_address, get_samples
 from harness.volume_data import assert_pattern, write_pattern
 
 # Long enough to connect on a loaded machine.
@@ -59,9 +61,13 @@ def test_nbd_connection_ends_with_either_certificate(shared_cluster, volume_name
         rotate_credential(cluster, bundle)
         return handle, credential_id
 
+    metrics_address = find_free_address()
     with serve_nbd(cluster.config, volume_name, "--listen", "127.0.0.1:0",
+                   "--metrics-listen", metrics_address,
                    "--tls-authority", server / "authority.pem",
                    "--tls-certificate", server / "credential.pem") as tcp:
+        series = 'cleat_certificate_expiration_timestamp_seconds{kind="nbd_server"}'
+        assert round((get_samples(metrics_address)[series] - time.time()) / 86400) == 825
         valid, _ = connect_after_rotation(client)
         client_expires, _ = connect_after_rotation(client, "--lifetime", SHORT_LIFETIME)
         server_expires, _ = connect_after_rotation(server, "--lifetime", SHORT_LIFETIME)
@@ -105,6 +111,48 @@ def test_requests_wait_for_the_renewal_of_expired_servers(cluster):
             assert (is_done, write.result()) == (False, 4)
         os.close(descriptor)
     cluster.wait_until_healthy()
+
+
+def test_status_and_metrics_warn_before_each_expiration(cluster):
+    def shorten_authority(name):
+        """Certify the authority's key for 10 days, and give the nodes that certificate."""
+        authority = cluster.directory / "credentials" / name
+        pem = run_program("openssl", "x509", "-in", authority, "-days", "10",
+                          "-signkey", authority.with_suffix(".key")).stdout
+        for path in cluster.directory.glob(f"c*-?/{name}"):
+            path.with_suffix(".new").write_text(pem)
+            path.with_suffix(".new").replace(path)
+
+    def has_warnings(*subjects):
+        warnings = get_warnings(cluster)
+        return all(re.search(f"the {subject}.* expires at ", warnings) for subject in subjects)
+
+    assert get_warnings(cluster) == ""
+    bundles = [get_bundle(cluster, name) for name in ("chunkserver-2", "controller-3", "etcd-1")]
+    bundles.append(cluster.directory / "credentials/administrator")
+    for bundle in bundles:
+        rotate_credential(cluster, bundle, "--lifetime", "480h")
+    shorten_authority("authority.pem")
+    shorten_authority("etcd-authority.pem")
+    wait_until(lambda: has_warnings(
+        "credential certificate of node chunkserver-2",
+        "credential certificate of controller controller-3, this administrator",
+        "authority certificate of node chunkserver-1, node chunkserver-2, node chunkserver-3",
+        "authority certificate of controller controller-1",
+        "etcd_client certificate of controller controller-3",
+        f"etcd_member certificate of {cluster.get_node('etcd-1').address}",
+        "etcd_authority certificate"), "a warning for each kind of certificate")
+
+    def get_remaining_days():
+        samples = get_samples(cluster.get_node("controller-3").metrics_address)
+        return {match[1]: round((value - time.time()) / 86400) for series, value in samples.items()
+                if (match := re.match(r'cleat_certificate_expiration\w+{kind="(\w+)"', series))}
+
+    expected_days = {"authority": 10, "etcd_authority": 10, "etcd_client": 20, "etcd_member": 20}
+    wait_until(lambda: get_remaining_days() == expected_days, "the metrics")
+    for bundle in bundles:
+        rotate_credential(cluster, bundle)
+    wait_until(lambda: "Renew a credential" not in get_warnings(cluster), "the renewals to count")
 
 
 def test_wrong_authority_is_named(shared_cluster, volume_name, directory):

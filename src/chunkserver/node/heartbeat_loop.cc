@@ -96,6 +96,12 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.set_report_kind(next_report_kind_);
   *request.mutable_stats() = conditions_;
   reports_.AddStats(*request.mutable_stats());
+  if (const std::optional<OwnCredential> own = context_.runtime.network.PollOwnCredential()) {
+    proto::NodeStats& stats = *request.mutable_stats();
+    stats.set_credential_expiration_seconds(own->expiration.certificate_time.time_since_epoch() /
+                                            1s);
+    stats.set_authority_expiration_seconds(own->expiration.authority_time.time_since_epoch() / 1s);
+  }
   reports_.AddReport(request);
   peers_.AddWithdrawals(request);
   return request;

@@ -1,4 +1,8 @@
+#include <algorithm>
+#include <map>
+
 #include "cli/monitoring/daemon_metrics.h"
+#include "cli/monitoring/metrics_endpoint.h"
 
 namespace cleat {
 namespace {
@@ -38,6 +42,18 @@ void AddNodeMetrics(const proto::NodeInfo& node, MetricSet& set) {
   }
 }
 
+// The endpoint exports the process's other certificates.
+void AddEtcdCertificateMetrics(const proto::ControllerState& state, MetricSet& set) {
+  std::map<std::string, int64_t> earliest_times;
+  for (const proto::CertificateExpiration& certificate : state.certificates()) {
+    if (!certificate.kind().starts_with("etcd_")) continue;
+    int64_t& time = earliest_times.try_emplace(certificate.kind(), INT64_MAX).first->second;
+    time = std::min(time, certificate.unix_time_seconds());
+  }
+  for (const auto& [kind, time] : earliest_times)
+    AddExpirationMetric(kind, std::chrono::sys_seconds(1s * time), set);
+}
+
 }  // namespace
 
 ProcessSnapshot DescribeController(const ControllerMetrics& metrics) {
@@ -49,6 +65,7 @@ ProcessSnapshot DescribeController(const ControllerMetrics& metrics) {
                             metrics.state.is_leader());
   snapshot.metrics.AddGauge("etcd_members_unavailable", "Members that this controller cannot use",
                             metrics.state.metadata_problems_size());
+  AddEtcdCertificateMetrics(metrics.state, snapshot.metrics);
   if (metrics.status) AddClusterMetrics(*metrics.status, snapshot.metrics);
   for (const proto::NodeInfo& node : metrics.nodes.nodes()) AddNodeMetrics(node, snapshot.metrics);
   return snapshot;

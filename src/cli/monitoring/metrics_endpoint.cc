@@ -23,7 +23,16 @@ void AddProcessMetrics(const MetricsEndpoint::Identity& identity, MetricSet& set
                {{"role", identity.role},
                 {"name", identity.name},
                 {"version", std::string(GetProgramVersion())}});
+  if (identity.nbd_tls) {
+    const ChainExpiration expiration = identity.nbd_tls->ReadOwnCredential().expiration;
+    AddExpirationMetric("nbd_server", expiration.certificate_time, set);
+    AddExpirationMetric("nbd_authority", expiration.authority_time, set);
+  }
   if (!identity.tls) return;
+  if (const auto context = TlsContext::Load(*identity.tls); context.ok()) {
+    AddExpirationMetric("authority", (*context)->ReadOwnCredential().expiration.authority_time,
+                        set);
+  }
   if (const auto certificate = ReadCertificate(identity.tls->certificate); certificate.ok()) {
     set.AddGauge("credential_expiration_timestamp_seconds", "When the credential file expires",
                  certificate->expiration_time.time_since_epoch() / 1s);
@@ -31,6 +40,12 @@ void AddProcessMetrics(const MetricsEndpoint::Identity& identity, MetricSet& set
 }
 
 }  // namespace
+
+void AddExpirationMetric(const std::string& kind, std::chrono::sys_seconds time, MetricSet& set) {
+  set.AddGauge("certificate_expiration_timestamp_seconds",
+               "When the first certificate of this kind expires", time.time_since_epoch() / 1s,
+               {{"kind", kind}});
+}
 
 Status MetricsEndpoint::Start(const Options& options, IoThread& thread,
                               std::function<Task<ProcessSnapshot>()> collect) {

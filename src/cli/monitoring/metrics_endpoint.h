@@ -5,9 +5,12 @@
 #include <string>
 
 #include "io/io_thread.h"
+#include "io/tls_context.h"
 #include "metrics/metrics_server.h"
 
 namespace cleat {
+
+void AddExpirationMetric(const std::string& kind, std::chrono::sys_seconds time, MetricSet& set);
 
 // The HTTP endpoints of one daemon, with the metrics that every daemon has.
 class MetricsEndpoint {
@@ -25,7 +28,8 @@ class MetricsEndpoint {
   struct Identity {
     std::string role;
     std::string name;
-    std::optional<TlsFiles> tls;  // The credential's expiration time is exported.
+    std::optional<TlsFiles> tls;  // The expiration times of both chains are exported.
+    std::shared_ptr<TlsContext> nbd_tls;
   };
 
   explicit MetricsEndpoint(Identity identity) : identity_(std::move(identity)) {}

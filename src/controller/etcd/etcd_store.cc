@@ -84,9 +84,13 @@ class EtcdStore final : public MetadataStore {
   EtcdStore(Runtime& runtime, EtcdOptions options)
       : clock_(runtime.clock),
         codec_(std::move(options.prefix)),
-        router_(runtime, options.addresses, std::move(options.tls)) {}
+        router_(runtime, options.addresses, options.tls) {}
 
   std::vector<std::string> ListProblems() const override { return router_.ListProblems(); }
+
+  CertificateList ListCertificates(const std::string& client_name) const override {
+    return router_.ListCertificates(client_name);
+  }
 
   Task<Result<RangePage>> ReadRange(RangeRequest request) override {
     if (request.limit > 1) {

@@ -12,6 +12,9 @@
 #include <thread>
 #include <vector>
 
+#include "io/name_resolver.h"
+#include "io/openssl_support.h"
+
 namespace cleat {
 namespace {
 
@@ -19,15 +22,23 @@ namespace {
 constexpr size_t kMaxBufferedBytes = 256 * kMiB;
 constexpr long kMaxIdleConnectionCount = 64;
 constexpr long kGrpcReceiveBufferBytes = 512 * kKiB;
-constexpr int kIdlePollTimeoutMs = 60'000;
+constexpr int kIdlePollTimeoutMs = 1000;  // Also the precision of an expiration.
+constexpr int kLookupPollTimeoutMs = 2;
 
 struct Transfer {
+  ~Transfer() { curl_slist_free_all(resolved_addresses); }
+
+  std::string address;
   std::string url;
   std::string request_body;
   bool is_grpc = false;
   std::atomic<bool> is_cancelled = false;
 
   // Worker thread only.
+  CURL* handle = nullptr;
+  curl_slist* resolved_addresses = nullptr;
+  ConnectionReuse reuse = ConnectionReuse::kAllowed;
+  std::optional<HttpCertificates> certificates;
   std::array<char, CURL_ERROR_SIZE> error_message{};
   bool has_progress = false;
   int grpc_code = 0;
@@ -58,18 +69,58 @@ size_t ReadGrpcHeader(char* data, size_t /*item_size*/, size_t size, void* conte
   return size;
 }
 
-// libcurl repeats a request if a reused connection closes before the response. The server may have
-// executed the first one, so the second is refused here.
-int AllowFirstAttemptOnly(void* context, char* /*server_ip*/, char* /*local_ip*/,
-                          int /*server_port*/, int /*local_port*/) {
+// Returns nothing for a plaintext connection.
+std::optional<HttpCertificates> GetCertificates(CURL* handle) {
+  const curl_tlssessioninfo* session = nullptr;
+  CLEAT_CHECK(curl_easy_getinfo(handle, CURLINFO_TLS_SSL_PTR, &session) == CURLE_OK);
+  if (session->internals == nullptr) return std::nullopt;
+  CLEAT_CHECK(session->backend == CURLSSLBACKEND_OPENSSL);
+  const auto& ssl = *static_cast<const SSL*>(session->internals);
+  return HttpCertificates{GetPeerExpiration(ssl), GetExpirationTime(*SSL_get_certificate(&ssl))};
+}
+
+bool HasExpiredCertificate(const Transfer& transfer) {
+  const std::optional<HttpCertificates>& certificates = transfer.certificates;
+  return certificates &&
+         GetTimeUntilExpired(std::min(certificates->server_expiration.GetEarliestTime(),
+                                      certificates->client_expiration_time)) <= 0s;
+}
+
+// Whether an ended transfer was refused an old connection, and a new one may succeed.
+bool CanUseRenewedCertificate(Transfer& transfer) {
+  const std::lock_guard lock(transfer.mutex);
+  return !transfer.progress.was_sent && transfer.reuse == ConnectionReuse::kAllowed &&
+         HasExpiredCertificate(transfer);
+}
+
+// Returns an entry of CURLOPT_RESOLVE, which is HOST:PORT:IP[,IP]...
+std::string FormatResolution(std::string address, const std::vector<SocketAddress>& resolved) {
+  for (char separator = ':'; const SocketAddress& element : resolved) {
+    const std::string text = FormatAddress(element);
+    address += std::exchange(separator, ',') + text.substr(0, text.rfind(':'));
+  }
+  return address;
+}
+
+// A refusal closes the connection. libcurl repeats a request if a reused connection closes before
+// the response. The server may have executed the first one, so the second is refused here.
+int CheckBeforeRequest(void* context, char* /*server_ip*/, char* /*local_ip*/, int /*server_port*/,
+                       int /*local_port*/) {
   auto& transfer = *static_cast<Transfer*>(context);
   const std::lock_guard lock(transfer.mutex);
-  return std::exchange(transfer.progress.was_sent, true) ? CURL_PREREQFUNC_ABORT
-                                                         : CURL_PREREQFUNC_OK;
+  if (transfer.progress.was_sent) return CURL_PREREQFUNC_ABORT;
+  transfer.certificates = GetCertificates(transfer.handle);
+  if (HasExpiredCertificate(transfer)) return CURL_PREREQFUNC_ABORT;
+  transfer.progress.was_sent = true;
+  transfer.progress.certificates = transfer.certificates;
+  return CURL_PREREQFUNC_OK;
 }
 
 Status GetTransferResult(const Transfer& transfer, CURLcode code) {
   if (code == CURLE_OK) return {};
+  if (HasExpiredCertificate(transfer)) {
+    return {StatusCode::kUnavailable, "a certificate of the connection to etcd has expired"};
+  }
   if (code == CURLE_ABORTED_BY_CALLBACK) {
     return {StatusCode::kUnavailable, "the connection closed before the response"};
   }
@@ -99,9 +150,6 @@ void ConfigureGrpc(CURL* handle, Transfer& transfer, curl_slist* headers) {
   SetOption(handle, CURLOPT_HEADERFUNCTION, ReadGrpcHeader);
   SetOption(handle, CURLOPT_HEADERDATA, &transfer);
   SetOption(handle, CURLOPT_BUFFERSIZE, kGrpcReceiveBufferBytes);
-  // libcurl would otherwise send the call on an idle HTTP/1.1 connection.
-  SetOption(handle, CURLOPT_FRESH_CONNECT, 1L);
-  SetOption(handle, CURLOPT_FORBID_REUSE, 1L);
 }
 
 class CurlExchange final : public HttpExchange {
@@ -116,7 +164,8 @@ class CurlExchange final : public HttpExchange {
   HttpProgress TakeProgress() final {
     const std::lock_guard lock(transfer_->mutex);
     HttpProgress& progress = transfer_->progress;
-    return {std::exchange(progress.body, {}), progress.result, progress.was_sent};
+    return {std::exchange(progress.body, {}), progress.result, progress.was_sent,
+            progress.certificates};
   }
 
  private:
@@ -159,11 +208,14 @@ class CurlClient final : public HttpClient {
   }
 
   std::unique_ptr<HttpExchange> Post(const std::string& address, std::string_view path,
-                                     std::string body) override {
+                                     std::string body, ConnectionReuse reuse) override {
     auto transfer = std::make_shared<Transfer>();
+    transfer->address = address;
     transfer->url = fmt::format("{}://{}{}", tls_ ? "https" : "http", address, path);
     transfer->request_body = std::move(body);
     transfer->is_grpc = path.starts_with(kGrpcPathPrefix);
+    // libcurl would otherwise send a gRPC call on an idle HTTP/1.1 connection.
+    transfer->reuse = transfer->is_grpc ? ConnectionReuse::kForbidden : reuse;
     {
       const std::lock_guard lock(mutex_);
       submitted_.push_back(transfer);
@@ -176,18 +228,21 @@ class CurlClient final : public HttpClient {
   void RunWorker() {
     pthread_setname_np(pthread_self(), "etcd-http");
     while (!is_stopping_) {
-      for (auto& transfer : TakeSubmitted()) StartTransfer(std::move(transfer));
-      std::erase_if(active_, [this](const auto& entry) {
-        return entry.second->is_cancelled && (CloseHandle(entry.first), true);
+      for (auto& transfer : TakeSubmitted()) waiting_.push_back(std::move(transfer));
+      std::erase_if(waiting_, [this](const auto& transfer) {
+        return transfer->is_cancelled || StartIfResolved(transfer);
       });
+      std::erase_if(active_, [this](const auto& entry) { return CloseIfObsolete(*entry.second); });
       int running_count = 0;
       CLEAT_CHECK(curl_multi_perform(multi_, &running_count) == CURLM_OK);
-      if (PublishProgress()) {
+      CollectProgress();
+      if (std::exchange(has_progress_, false)) {
         executor_.Post([weak = weak_on_progress_] {
           if (const auto callback = weak.lock()) (*callback)();
         });
       }
-      CLEAT_CHECK(curl_multi_poll(multi_, nullptr, 0, kIdlePollTimeoutMs, nullptr) == CURLM_OK);
+      const int timeout_ms = waiting_.empty() ? kIdlePollTimeoutMs : kLookupPollTimeoutMs;
+      CLEAT_CHECK(curl_multi_poll(multi_, nullptr, 0, timeout_ms, nullptr) == CURLM_OK);
     }
   }
 
@@ -196,9 +251,32 @@ class CurlClient final : public HttpClient {
     return std::exchange(submitted_, {});
   }
 
+  // libcurl must resolve no name itself: removing a handle waits for its lookup, and a new
+  // connection would wait for one whenever libcurl's cache entry has expired.
+  bool StartIfResolved(const std::shared_ptr<Transfer>& transfer) {
+    const auto resolved = resolver_.PollAddresses(transfer->address);
+    if (!resolved) return false;
+    if (!resolved->ok()) {
+      PublishResult(*transfer, {StatusCode::kUnavailable, "{}", resolved->status()});
+      return true;
+    }
+    // CURLOPT_RESOLVE has no syntax for an IPv6 literal as the host, which needs no lookup.
+    if (!transfer->address.starts_with('[') && transfer->resolved_addresses == nullptr) {
+      transfer->resolved_addresses =
+          curl_slist_append(nullptr, FormatResolution(transfer->address, **resolved).c_str());
+    }
+    StartTransfer(transfer);
+    return true;
+  }
+
   void StartTransfer(std::shared_ptr<Transfer> transfer) {
-    CURL* handle = curl_easy_init();
+    CURL* handle = transfer->handle = curl_easy_init();
     CLEAT_CHECK(handle != nullptr);
+    SetOption(handle, CURLOPT_RESOLVE, transfer->resolved_addresses);
+    if (transfer->reuse == ConnectionReuse::kForbidden) {
+      SetOption(handle, CURLOPT_FRESH_CONNECT, 1L);
+      SetOption(handle, CURLOPT_FORBID_REUSE, 1L);
+    }
     SetOption(handle, CURLOPT_URL, transfer->url.c_str());
     SetOption(handle, CURLOPT_PROXY, "");  // Ignore https_proxy and related variables.
     SetOption(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
@@ -210,7 +288,7 @@ class CurlClient final : public HttpClient {
     SetOption(handle, CURLOPT_ERRORBUFFER, transfer->error_message.data());
     SetOption(handle, CURLOPT_WRITEFUNCTION, AppendResponseBytes);
     SetOption(handle, CURLOPT_WRITEDATA, transfer.get());
-    SetOption(handle, CURLOPT_PREREQFUNCTION, AllowFirstAttemptOnly);
+    SetOption(handle, CURLOPT_PREREQFUNCTION, CheckBeforeRequest);
     SetOption(handle, CURLOPT_PREREQDATA, transfer.get());
     if (tls_) ConfigureTls(handle, *tls_);
     if (transfer->is_grpc) ConfigureGrpc(handle, *transfer, grpc_headers_);
@@ -218,29 +296,43 @@ class CurlClient final : public HttpClient {
     active_[handle] = std::move(transfer);
   }
 
-  // Publishes the results of ended transfers. Returns whether any transfer made progress.
-  bool PublishProgress() {
-    bool has_progress = false;
+  bool CloseIfObsolete(Transfer& transfer) {
+    if (!transfer.is_cancelled && !HasExpiredCertificate(transfer)) return false;
+    CloseHandle(transfer.handle);
+    if (!transfer.is_cancelled)
+      PublishResult(transfer, GetTransferResult(transfer, CURLE_ABORTED_BY_CALLBACK));
+    return true;
+  }
+
+  void CollectProgress() {
     int remaining_count = 0;
     while (const CURLMsg* message = curl_multi_info_read(multi_, &remaining_count)) {
       const auto entry = active_.extract(message->easy_handle);
       Transfer& transfer = *entry.mapped();
       const Status result = GetTransferResult(transfer, message->data.result);
       CloseHandle(entry.key());
-      const std::lock_guard lock(transfer.mutex);
-      transfer.progress.result = result;
-      if (transfer.grpc_code != 0) {
-        const nlohmann::json error = {{"code", transfer.grpc_code},
-                                      {"message", transfer.grpc_message}};
-        transfer.progress.body =
-            error.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+      if (CanUseRenewedCertificate(transfer)) {
+        transfer.reuse = ConnectionReuse::kForbidden;
+        transfer.certificates.reset();
+        waiting_.push_back(entry.mapped());
+      } else {
+        PublishResult(transfer, result);
       }
-      has_progress = true;
     }
     for (const auto& [handle, transfer] : active_) {
-      has_progress |= std::exchange(transfer->has_progress, false);
+      has_progress_ |= std::exchange(transfer->has_progress, false);
     }
-    return has_progress;
+  }
+
+  void PublishResult(Transfer& transfer, const Status& result) {
+    const std::lock_guard lock(transfer.mutex);
+    transfer.progress.result = result;
+    if (transfer.grpc_code != 0) {
+      const nlohmann::json error = {{"code", transfer.grpc_code},
+                                    {"message", transfer.grpc_message}};
+      transfer.progress.body = error.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+    }
+    has_progress_ = true;
   }
 
   void CloseHandle(CURL* handle) {
@@ -255,7 +347,13 @@ class CurlClient final : public HttpClient {
   CURLM* multi_ = nullptr;
   curl_slist* headers_ = nullptr;
   curl_slist* grpc_headers_ = nullptr;
-  std::map<CURL*, std::shared_ptr<Transfer>> active_;  // Worker thread only.
+
+  // Worker thread only.
+  NameResolver resolver_;
+  std::vector<std::shared_ptr<Transfer>> waiting_;  // For the first lookup of their host names.
+  std::map<CURL*, std::shared_ptr<Transfer>> active_;
+  bool has_progress_ = false;  // Since the last notification.
+
   std::mutex mutex_;
   std::vector<std::shared_ptr<Transfer>> submitted_;  // Guarded by `mutex_`.
   std::atomic<bool> is_stopping_ = false;

@@ -13,6 +13,8 @@ constexpr Duration kOutageProbeInterval = 50ms;
 // A member whose probe has been outstanding this long gets no new requests.
 constexpr Duration kUnresponsiveDelay = 500ms;
 constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kCertificateProbeInterval = 5s;
+constexpr std::string_view kStatusPath = "/v3/maintenance/status";
 // After the leader fails, its followers forward requests to it, which loses them, until they elect
 // another. If they still follow it after this long, the fault is probably on the path from here.
 constexpr Duration kElectionDelay = 1500ms;
@@ -23,12 +25,15 @@ constexpr Duration kWarningInterval = 30s;
 }  // namespace
 
 MemberRouter::MemberRouter(Runtime& runtime, const std::vector<std::string>& addresses,
-                           std::optional<TlsFiles> tls)
+                           const std::optional<TlsFiles>& tls)
     : clock_(runtime.clock),
-      http_(HttpClient::Start(runtime.executor, std::move(tls), [this] { event_.NotifyAll(); })) {
+      http_(HttpClient::Start(runtime.executor, tls, [this] { event_.NotifyAll(); })) {
   for (const std::string& address : addresses) members_.push_back({address});
   tasks_.Add(NotifyPeriodically());
-  for (size_t index = 0; index < members_.size(); ++index) tasks_.Add(ProbeMember(index));
+  for (size_t index = 0; index < members_.size(); ++index) {
+    tasks_.Add(ProbeMember(index));
+    if (tls) tasks_.Add(ProbeCertificates(index));
+  }
 }
 
 MemberRouter::Route MemberRouter::SelectReadRoute() {
@@ -64,9 +69,23 @@ std::vector<std::string> MemberRouter::ListProblems() const {
   return problems;
 }
 
+CertificateList MemberRouter::ListCertificates(const std::string& client_name) const {
+  CertificateList list;
+  for (const Member& member : members_) {
+    if (!member.certificates) continue;
+    const ChainExpiration& expiration = member.certificates->server_expiration;
+    AddCertificate(list, "etcd_member", member.address, expiration.certificate_time);
+    AddCertificate(list, "etcd_authority", member.address, expiration.authority_time);
+  }
+  if (client_expiration_time_)
+    AddCertificate(list, "etcd_client", client_name, *client_expiration_time_);
+  return list;
+}
+
 std::unique_ptr<HttpExchange> MemberRouter::Post(const Route& route, std::string_view path,
                                                  std::string body) {
-  return http_->Post(members_[route.member_index].address, path, std::move(body));
+  return http_->Post(members_[route.member_index].address, path, std::move(body),
+                     ConnectionReuse::kAllowed);
 }
 
 void MemberRouter::ReportFailure(const Route& route, const Status& status) {
@@ -76,7 +95,8 @@ void MemberRouter::ReportFailure(const Route& route, const Status& status) {
 Task<> MemberRouter::ProbeMember(size_t index) {
   for (Instant warning_time = clock_.Now() + kWarningDelay;;) {
     const Instant start = clock_.Now();
-    auto exchange = http_->Post(members_[index].address, "/v3/maintenance/status", "{}");
+    auto exchange =
+        http_->Post(members_[index].address, kStatusPath, "{}", ConnectionReuse::kAllowed);
     std::string response;
     std::optional<Status> result;
     while (!result && clock_.Now() - start < kProbeTimeout) {
@@ -100,6 +120,27 @@ Task<> MemberRouter::ProbeMember(size_t index) {
       warning_time = clock_.Now() + kWarningInterval;
     }
     co_await Sleep(clock_, route_ ? kProbeInterval : kOutageProbeInterval);
+  }
+}
+
+// Only a new connection shows a renewed certificate. After a failure the previous times remain.
+Task<> MemberRouter::ProbeCertificates(size_t index) {
+  for (;;) {
+    const auto exchange =
+        http_->Post(members_[index].address, kStatusPath, "{}", ConnectionReuse::kForbidden);
+    const Instant next_probe_time = clock_.Now() + kCertificateProbeInterval;
+    HttpProgress progress;
+    while (!progress.result && clock_.Now() < next_probe_time) {
+      co_await WaitForEvent();
+      progress = exchange->TakeProgress();
+    }
+    if (progress.certificates) {
+      members_[index].certificates = progress.certificates;
+      client_expiration_time_ = progress.certificates->client_expiration_time;
+    }
+    co_await Sleep(clock_, members_[index].certificates
+                               ? std::max(next_probe_time - clock_.Now(), 0ns)
+                               : kProbeInterval);
   }
 }
 

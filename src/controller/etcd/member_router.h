@@ -26,7 +26,7 @@ class MemberRouter {
   };
 
   MemberRouter(Runtime& runtime, const std::vector<std::string>& addresses,
-               std::optional<TlsFiles> tls);
+               const std::optional<TlsFiles>& tls);
 
   // Absent while no member responds and has a leader.
   const std::optional<Route>& GetRoute() const { return route_; }
@@ -37,6 +37,7 @@ class MemberRouter {
   Status DescribeOutage() const;
   // See MetadataStore.
   std::vector<std::string> ListProblems() const;
+  CertificateList ListCertificates(const std::string& client_name) const;
 
   std::unique_ptr<HttpExchange> Post(const Route& route, std::string_view path, std::string body);
   // Excludes the route's member until its next successful probe.
@@ -48,9 +49,11 @@ class MemberRouter {
   struct Member {
     std::string address;
     Result<EtcdMemberStatus> status = Status(StatusCode::kUnavailable, "no response yet");
+    std::optional<HttpCertificates> certificates;
   };
 
   Task<> ProbeMember(size_t index);
+  Task<> ProbeCertificates(size_t index);
   Task<> NotifyPeriodically();
   void UpdateMember(size_t index, Result<EtcdMemberStatus> status);
   bool IsUsable(const Member& member) const;
@@ -62,6 +65,7 @@ class MemberRouter {
   size_t read_member_index_ = 0;
   uint64_t failed_term_ = 0;  // The last term whose leader failed a probe or a request.
   Instant leader_failure_time_;
+  std::optional<std::chrono::sys_seconds> client_expiration_time_;  // Of the latest probe.
   Condition event_;
   std::unique_ptr<HttpClient> http_;
   TaskGroup tasks_;

@@ -232,6 +232,53 @@ TEST_F(EtcdStoreTest, ReportsAnOutageAndRecovers) {
   ExpectEveryRevision(watched, PutValue("key", "1"));
 }
 
+class EtcdExpirationTest : public EtcdStoreTest {
+ protected:
+  static constexpr std::chrono::seconds kShortLifetime = 6s;
+
+  // Replaces the files of `node`. An etcd member presents them without a restart.
+  std::chrono::sys_seconds IssueBundle(const DevNode& node, std::chrono::seconds lifetime) {
+    return CredentialDirectory(cluster_.directory / "credentials")
+        .IssueEtcdBundle({"127.0.0.1"}, lifetime, cluster_.GetNodeDirectory(node))
+        ->expiration_time;
+  }
+};
+
+TEST_F(EtcdExpirationTest, ConnectionsEndWithTheControllersCertificate) {
+  const auto expiration_time = IssueBundle(cluster_.nodes.back(), kShortLifetime);
+  OpenStore(GetControllerFiles());
+  Revision watched = PutValue("key", "0");
+  StartWatch(watched);
+  ExpectEveryRevision(watched, PutValue("key", "1"));
+  Task<Result<std::vector<KeyChange>>> changes;
+  thread_->RunAndWait([&] { changes = stream_->ReadChanges(); });
+  std::this_thread::sleep_until(expiration_time + 2s);
+
+  // Through another client, so that only the watch's old connection could deliver the change.
+  const std::filesystem::path valid =
+      cluster_.GetNodeDirectory(members_[0]) / kEtcdFiles.credential;
+  std::unique_ptr<MetadataStore> expired_store = std::move(store_);
+  OpenStore({GetControllerFiles().authority, valid, valid});
+  const Revision revision = PutValue("key", "2");
+  thread_->RunAndWait([&] { store_ = std::move(expired_store); });
+  EXPECT_FALSE(ReadRange({"", "z", 1}).ok());
+  thread_->RunAndWait([&] {
+    EXPECT_FALSE(changes.IsDone());
+    changes = {};
+  });
+  IssueBundle(cluster_.nodes.back(), 1h);
+  if (!HasFailure()) ExpectEveryRevision(watched, revision);
+}
+
+TEST_F(EtcdExpirationTest, RenewalOfAMemberCausesNoFailure) {
+  const auto expiration_time = IssueBundle(members_[0], kShortLifetime);
+  OpenStore(GetControllerFiles());
+  PutValue("key", "0");
+  IssueBundle(members_[0], 1h);
+  std::this_thread::sleep_until(expiration_time + 1s);
+  EXPECT_TRUE(Commit({.puts = {{"key", "1"}}}).ok());
+}
+
 TEST_F(EtcdStoreTest, RefusesAMemberOfAnotherAuthority) {
   TlsFiles files = GetControllerFiles();
   files.authority.replace_filename(kClusterFiles.authority);

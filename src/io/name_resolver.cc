@@ -1,0 +1,52 @@
+#include "io/name_resolver.h"
+
+#include <chrono>
+#include <mutex>
+#include <system_error>
+#include <thread>
+
+namespace cleat {
+namespace {
+
+using LookupClock = std::chrono::steady_clock;
+
+// From the end of one lookup of a name to the start of the next.
+constexpr Duration kIntervalAfterResolution = 1s;
+constexpr Duration kIntervalAfterLookupFailure = 100ms;
+
+}  // namespace
+
+struct NameResolver::Entry {
+  // Requires `mutex`.
+  void StoreResult(Addresses result) {
+    next_lookup_time =
+        LookupClock::now() + (result.ok() ? kIntervalAfterResolution : kIntervalAfterLookupFailure);
+    if (result.ok() || !addresses || !addresses->ok()) addresses = std::move(result);
+  }
+
+  std::mutex mutex;
+  std::optional<Addresses> addresses;
+  LookupClock::time_point next_lookup_time;  // The maximum while a lookup is in progress.
+};
+
+std::optional<NameResolver::Addresses> NameResolver::PollAddresses(const std::string& address) {
+  Addresses numeric = ResolveAddress(address, NameLookup::kNumericOnly);
+  if (numeric.status().code() != StatusCode::kNotFound) return numeric;
+  std::shared_ptr<Entry>& entry = entries_[address];
+  if (!entry) entry = std::make_shared<Entry>();
+  const std::lock_guard lock(entry->mutex);
+  if (LookupClock::now() < entry->next_lookup_time) return entry->addresses;
+  entry->next_lookup_time = LookupClock::time_point::max();
+  try {
+    std::thread([entry, address] {
+      Addresses result = ResolveAddress(address, NameLookup::kBlocking);
+      const std::lock_guard result_lock(entry->mutex);
+      entry->StoreResult(std::move(result));
+    }).detach();
+  } catch (const std::system_error& error) {
+    entry->StoreResult(Status::FromErrno(error.code().value(), "start a thread for a name lookup"));
+  }
+  return entry->addresses;
+}
+
+}  // namespace cleat
