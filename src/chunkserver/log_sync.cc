@@ -94,7 +94,7 @@ Task<Result<Packet<Body>>> LogSync::CallSource(const SyncSource& source,
   co_return response;
 }
 
-Task<Status> LogSync::StartEpoch(MergedLog log) {
+Task<Status> LogSync::StartEpoch(MergedLog log, bool ignores_image_valid_at) {
   StoredReplica& stored = replica_.GetStored();
   is_starting_ = true;
   // The seal also waits for the appends of any cancelled attempt.
@@ -103,7 +103,8 @@ Task<Status> LogSync::StartEpoch(MergedLog log) {
       co_await replica_.ChangeImage([](StoredReplica&) { return MakeCompletedTask(Status()); }));
   // Only a step that succeeds counts as progress, so that a dead source ends the epoch.
   for (; stored.GetState().started_epoch < epoch_; ++step_count_) {
-    StartPlan plan = PlanStart(log, replica_.SummarizeLog(), stored.GetState().image_valid_at);
+    const Seq image_valid_at = ignores_image_valid_at ? 0 : stored.GetState().image_valid_at;
+    StartPlan plan = PlanStart(log, replica_.SummarizeLog(), image_valid_at);
     const LogRuns absent = ListAbsent(stored, plan.missing);
     if (plan.needs_copy) {
       CLEAT_CO_RETURN_IF_ERROR(co_await CopyImage());

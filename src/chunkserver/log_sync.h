@@ -34,8 +34,9 @@ class LogSync {
   bool IsStarting() const { return is_starting_; }
   bool IsCopying() const { return is_copying_; }
 
-  // Makes `log` durable and starts its epoch.
-  Task<Status> StartEpoch(MergedLog log);
+  // Makes `log` durable and starts its epoch. Unless `ignores_image_valid_at`, it also obtains the
+  // records that the image needs (C4).
+  Task<Status> StartEpoch(MergedLog log, bool ignores_image_valid_at = false);
   // For a replica that has started: obtains at least the first absent record through `last_seq`.
   Task<Status> FetchNext(Seq first_seq, Seq last_seq);
 

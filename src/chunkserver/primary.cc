@@ -23,6 +23,7 @@ Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
     : replica_(replica),
       context_(replica.GetContext()),
       epoch_(epoch),
+      min_writer_epoch_(grant.min_writer_epoch),
       group_(replica, epoch, grant),
       progress_time_(context_.Now()),
       request_time_(progress_time_ - kIdleDelay),
@@ -192,7 +193,8 @@ void Primary::AdvancePhase() {
     CLEAT_COVER("serving_awaited_saved_membership");
     return;
   }
-  serving_ = std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq);
+  serving_ =
+      std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq, min_writer_epoch_);
   replica_.ResetSyncTimeouts();
   SetPhase(PrimaryPhase::kServing);
   for (HeldRequest& held : std::exchange(held_requests_, {})) {

@@ -58,6 +58,7 @@ class Primary {
   Replica& replica_;
   ShardContext& context_;
   Epoch epoch_;
+  WriterEpoch min_writer_epoch_;
   PrimaryPhase phase_ = PrimaryPhase::kRecovering;
   ReplicaGroup group_;
   bool is_membership_stored_ = false;

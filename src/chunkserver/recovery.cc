@@ -111,9 +111,48 @@ std::vector<SyncSource> ListSources(std::vector<SealReply> replies, const Merged
   return sources;
 }
 
+// Whether the image holds copied blocks whose records no member may have any more.
+bool HasOrphanedBlocks(const Replica& replica, const std::vector<SealReply>& replies) {
+  return replica.GetState().image_valid_at > replica.GetState().checkpoint_seq &&
+         std::ranges::all_of(replies, [](const SealReply& reply) {
+           return !reply.lanes || reply.log.started_epoch == 0;
+         });
+}
+
+// F3. Applies all of `log` to the image and moves the checkpoint above the copied blocks, so that
+// the new members copy this image and never replay a log that does not explain it.
+Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& sync) {
+  CLEAT_COVER("forced_recovery_adopted_image");
+  spdlog::warn(
+      "chunk {}: the last replica was copying blocks, so lost writes may be partly present",
+      replica.GetChunk());
+  CLEAT_CO_RETURN_IF_ERROR(co_await sync.StartEpoch(log, /*ignores_image_valid_at=*/true));
+  replica.RaiseStableSeq(log.last_seq);
+  CLEAT_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await replica.GetStored().CheckpointNow());
+  if (checkpoint.seq < log.last_seq) {
+    co_return Status(StatusCode::kUnavailable, "checkpoint {} has not reached seq {}",
+                     checkpoint.seq, log.last_seq);
+  }
+  if (checkpoint.seq < replica.GetState().image_valid_at) {
+    checkpoint.seq = replica.GetState().image_valid_at;
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(
+        [&](StoredReplica& stored) { return stored.BeginCopy(checkpoint); }));
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::FinishCopy));
+  }
+  co_return MergedLog{.epoch = log.epoch,
+                      .merged_epoch = log.merged_epoch,
+                      .checkpoint_seq = checkpoint.seq,
+                      .last_seq = checkpoint.seq,
+                      .stable_epoch = log.epoch};
+}
+
 }  // namespace
 
 Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync) {
+  // F2. Otherwise a metadata restore could merge the forked log with those of the old members.
+  while (grant.is_forced_recovery && !replica.CanVote()) {
+    co_await Sleep(replica.GetContext().runtime.clock, kRetryDelay);
+  }
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
                             co_await SealQuorum(replica, epoch, grant));
   std::vector<LogSummary> summaries;
@@ -122,6 +161,9 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   MergedLog log = MergeLogs(summaries, epoch);
   if (log.merged_epoch >= epoch) {
     co_return Status(StatusCode::kStaleEpoch, "epoch {} has already been started", epoch);
+  }
+  if (grant.is_forced_recovery && HasOrphanedBlocks(replica, replies)) {
+    co_return co_await AdoptImage(replica, std::move(log), sync);
   }
 
   const std::vector<SyncSource> sources = ListSources(replies, log);

@@ -52,9 +52,7 @@ void Replica::SetCheckpointLimits(CheckpointLimits limits) {
 }
 
 void Replica::RaiseStableSeq(Seq seq) {
-  if (seq <= stable_seq_) return;
-  stable_seq_ = seq;
-  stored_->SetStableSeq(seq);
+  if (seq > GetStableSeq()) stored_->SetStableSeq(seq);
 }
 
 Task<Status> Replica::ChangeImage(Callback<Task<Status>(StoredReplica&)> operation) {

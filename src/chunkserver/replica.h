@@ -45,7 +45,7 @@ class Replica {
   // Only for limits that come from the log which this replica holds (C1).
   void SetCheckpointLimits(CheckpointLimits limits);
   void RaiseStableSeq(Seq seq);
-  Seq GetStableSeq() const { return stable_seq_; }
+  Seq GetStableSeq() const { return stored_->GetStableSeq(); }
 
   // See ChunkAssignment::can_vote.
   bool CanVote() const { return can_vote_; }
@@ -75,7 +75,6 @@ class Replica {
   std::shared_ptr<StoredReplica> stored_;
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
-  Seq stable_seq_ = 0;
   bool can_vote_ = false;
   bool has_damaged_image_ = false;
   int sync_timeout_factor_ = 1;

@@ -15,6 +15,12 @@ constexpr uint64_t kVerifyStepBytes = 2 * kMiB;
 // A client with this much unread gets no more data until it has read some.
 constexpr uint64_t kMaxUnsentBytes = kMaxRequestBytes;
 
+RequestTable BuildFencedRequestTable(const Replica& replica, WriterEpoch min_writer_epoch) {
+  RequestTable table = replica.GetStored().BuildRequestTable();
+  table.Apply({.writer_epoch = min_writer_epoch, .type = RecordType::kFence});
+  return table;
+}
+
 }  // namespace
 
 bool ServingPrimary::StallDetector::IsStalled(bool expects_change, uint64_t value, Instant now) {
@@ -24,12 +30,12 @@ bool ServingPrimary::StallDetector::IsStalled(bool expects_change, uint64_t valu
 }
 
 ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup& group,
-                               Seq last_seq)
+                               Seq last_seq, WriterEpoch min_writer_epoch)
     : replica_(replica),
       context_(replica.GetContext()),
       group_(group),
       sequencer_(*this, context_.waiting_requests, epoch, last_seq,
-                 replica.GetStored().BuildRequestTable()),
+                 BuildFencedRequestTable(replica, min_writer_epoch)),
       confirmer_(context_.runtime.executor, group),
       verifier_(replica, epoch, group, sequencer_),
       next_expiry_time_(context_.Now() + kWaitingExpiryInterval),

@@ -15,7 +15,8 @@ namespace cleat {
 class ServingPrimary final : private Sequencer::Host {
  public:
   // The local replica durably holds the whole log, through `last_seq`.
-  ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup& group, Seq last_seq);
+  ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup& group, Seq last_seq,
+                 WriterEpoch min_writer_epoch);
 
   // Replaces `submission.on_done`.
   void Submit(Submission submission, ClientReply reply);

@@ -39,7 +39,10 @@ struct Grant {
   // `members`, and no `next_members`.
   std::vector<Member> next_members;
   std::vector<ReplicaId> required_seals;  // Members that recovery's quorum must include (R1).
-  bool release_requested = false;  // Planned handover: finish writes in flight, then release.
+  // The other members are new, and no recovery can succeed without this replica's log (F1).
+  bool is_forced_recovery = false;
+  WriterEpoch min_writer_epoch = 0;  // Lower ones are fenced, whatever the log holds (F4).
+  bool release_requested = false;    // Planned handover: finish writes in flight, then release.
   VolumeLimits limits;
 };
 
@@ -49,10 +52,10 @@ struct ChunkAssignment {
   // The assignment version that first listed `replica_id`. A shard that has durably applied that
   // version and lacks the replica has lost it, and must not create it again (M2).
   uint64_t added_version = 0;
-  WriterEpoch initial_writer_epoch = 0;  // The volume's when the chunk was created.
+  WriterEpoch initial_writer_epoch = 0;  // See ChunkRecord.
   Epoch epoch = 0;
-  // False for a learner, and for a promoted one until its node has saved the new membership. So a
-  // write never depends on a member whose promotion a metadata restore could miss.
+  // False for a learner, and for a promoted one or a member of a forced recovery until its node has
+  // saved the new membership. So a write never depends on one that a metadata restore could miss.
   bool can_vote = true;
   std::optional<Grant> grant;
 };

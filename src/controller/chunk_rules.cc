@@ -75,10 +75,13 @@ bool IsMemberLost(const ChunkState& chunk, uint8_t index) {
 }
 
 uint8_t GetRequiredMemberMask(const ChunkState& chunk) {
-  if (chunk.record.IsForcedRecovery()) return chunk.record.required_member_mask;
+  const ChunkRecord& record = chunk.record;
   uint8_t mask = 0;
-  for (uint8_t index = 0; chunk.record.required_member_mask != 0 && index < kReplicaCount;
-       ++index) {
+  if (record.IsForcedRecovery()) {
+    mask = ChunkRecord::kForcedRecoveryBit | 1U << record.GetSurvivorIndex();
+  }
+  if (record.required_member_mask == mask) return mask;  // No restore requires further members.
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
     if (!IsMemberLost(chunk, index)) mask |= 1U << index;
   }
   return mask;
@@ -141,6 +144,7 @@ std::optional<uint8_t> SelectPrimary(const ChunkState& chunk, Instant now, uint8
   const bool is_deposing = GetGrantStatus(chunk) == GrantStatus::kRevocable;
   return SelectMember(
       [&](uint8_t index) {
+        if (record.IsForcedRecovery() && index != record.GetSurvivorIndex()) return false;  // F1
         return index != excluded_index && !(is_deposing && index == record.primary_index) &&
                IsReplicaIntact(chunk, index) && CanHoldGrant(*chunk.nodes[index]) &&
                HasQuorum(chunk, index, now);

@@ -71,6 +71,9 @@ void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, uint8_t survi
         MakeReplica(context, *copyset[offset]);
   }
   record.required_member_mask = ChunkRecord::kForcedRecoveryBit | 1U << survivor_index;
+  // F4. The survivor may lack the last fence, and the requests that order the writer's retries.
+  record.initial_writer_epoch =
+      context.state.FindVolume(record.chunk.volume)->record.writer_epoch() + 1;
   SetGrant(context, record, survivor_index, *copyset[0]);
   NodeState* deposed = chunk.GetPrimary() == copyset[0] ? nullptr : chunk.GetPrimary();
   context.writer.WriteChunk(chunk, record, deposed);

@@ -21,7 +21,7 @@ std::optional<uint8_t> FindSoleSurvivor(const ChunkState& chunk) {
     survivor = index;
   }
   // A new replica of an unfinished forced recovery has no data.
-  if (survivor && chunk.record.IsForcedRecovery() && !chunk.record.IsRequiredMember(*survivor)) {
+  if (survivor && chunk.record.IsForcedRecovery() && *survivor != chunk.record.GetSurvivorIndex()) {
     return std::nullopt;
   }
   return survivor;

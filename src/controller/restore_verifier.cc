@@ -66,8 +66,10 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   if (has_evidence) latest_records_.erase(latest);
   record.RemoveLearner();
   record.is_unverified = 0;
-  record.required_member_mask =
-      CLEAT_MUTATION("trust_quorum_after_restore") ? 0 : (1U << kReplicaCount) - 1;
+  record.required_member_mask &= ChunkRecord::kForcedRecoveryBit;
+  if (!CLEAT_MUTATION("trust_quorum_after_restore")) {
+    record.required_member_mask |= (1U << kReplicaCount) - 1;
+  }
   record.primary_index = record.successor_index = kNoIndex;
   record.epoch = context_.state.cluster.record.restore_floor();
   context_.writer.WriteChunk(chunk, record);

@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <span>
 #include <string>
 
 namespace cleat {
@@ -28,6 +29,16 @@ bool IsConsistent(const ChunkRecord& record) {
 }
 
 }  // namespace
+
+uint8_t ChunkRecord::GetSurvivorIndex() const {
+  const auto members = std::span(replicas).first(kReplicaCount);
+  const auto survivor = std::ranges::min_element(members, {}, &ReplicaRecord::added_version);
+  return static_cast<uint8_t>(survivor - members.begin());
+}
+
+uint64_t ChunkRecord::GetForcedVersion() const {
+  return replicas[(GetSurvivorIndex() + 1) % kReplicaCount].added_version;
+}
 
 bool ChunkRecord::HasSameMembers(const ChunkRecord& other) const {
   return std::equal(replicas.begin(), replicas.begin() + kReplicaCount, other.replicas.begin());

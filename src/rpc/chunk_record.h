@@ -39,7 +39,7 @@ enum class LearnerPhase : uint8_t {
 
 struct ChunkRecord {
   static constexpr uint8_t kFormatVersion = 1;
-  // In `required_member_mask`: the one required member is the last to have data.
+  // In `required_member_mask`: only the member at GetSurvivorIndex() is known to have data.
   static constexpr uint8_t kForcedRecoveryBit = 0x80;
 
   uint8_t format_version = kFormatVersion;
@@ -56,12 +56,16 @@ struct ChunkRecord {
   uint64_t version = 0;  // Of the transaction that wrote the record.
   Epoch epoch = 0;
   uint64_t primary_boot_count = 0;  // Identifies the process that holds the grant.
+  // Lower writer epochs are fenced. Set when the chunk is created, and by a forced recovery.
   WriterEpoch initial_writer_epoch = 0;
   std::array<ReplicaRecord, kReplicaSlotCount> replicas;
 
   bool HasLearner() const { return learner_phase != LearnerPhase::kNone; }
   bool IsRequiredMember(size_t index) const { return (required_member_mask >> index & 1) != 0; }
   bool IsForcedRecovery() const { return (required_member_mask & kForcedRecoveryBit) != 0; }
+  // These two describe a forced recovery, whose survivor is older than the other members.
+  uint8_t GetSurvivorIndex() const;
+  uint64_t GetForcedVersion() const;
   bool HasSameMembers(const ChunkRecord& other) const;
   void RemoveLearner();
   // Returns the index of the replica that is assigned to `disk` of `node`.

@@ -63,6 +63,7 @@ class LocalReplica final : public StoredReplica,
   Task<Result<Record>> ReadRecord(Epoch epoch, Seq seq) override;
   RequestTable BuildRequestTable() const override;
   void SetStableSeq(Seq seq) override;
+  Seq GetStableSeq() const override { return records_.GetStableSeq(); }
   void SetRetainedSeq(Seq seq) override;
   Task<Result<Checkpoint>> CheckpointNow() override;
   void Publish(Seq seq) override;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -24,6 +25,7 @@ class RecordIndex {
   RecordIndex(Log& log, const ReplicaSnapshot& snapshot, uint64_t& unstable_bytes);
 
   Seq GetContiguousSeq() const { return contiguous_seq_; }
+  Seq GetStableSeq() const { return stable_seq_; }
   // The highest seq that may be checkpointed.
   Seq GetFinalSeq() const { return final_seq_; }
   uint64_t GetBytesPastPrefix() const { return bytes_past_prefix_; }
@@ -43,6 +45,8 @@ class RecordIndex {
   // `record` is above the checkpoint, and its identity is new.
   void Add(RecordPointer record);
   void SetStableSeq(Seq seq);
+  // Lowers the stable seq to the final seq, so that it covers no record that is still absent.
+  void ClampStableSeq() { stable_seq_ = std::min(stable_seq_, final_seq_); }
   // Call after a record has become durable, and after the snapshot's checkpoint has risen.
   void AdvancePrefix();
   // Call after the snapshot's started epoch has changed.

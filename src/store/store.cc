@@ -202,8 +202,10 @@ std::shared_ptr<StoredReplica> LocalStore::FindReplica(ChunkId chunk) {
 
 Task<Status> LocalStore::CreateReplica(ChunkId chunk, ReplicaId replica_id, Epoch sealed_epoch,
                                        WriterEpoch writer_epoch) {
-  if (const auto existing = FindReplica(chunk); existing && existing->GetState().is_damaged) {
-    std::ignore = DeleteReplica(chunk);
+  if (const auto existing = FindReplica(chunk)) {
+    const ReplicaState& state = existing->GetState();
+    // A forced recovery may have given the seq values of another replica to other records.
+    if (state.replica_id != replica_id || state.is_damaged) std::ignore = DeleteReplica(chunk);
   }
   if (!replicas_.contains(chunk)) {
     // Snapshots live in the log, and must leave room for records.

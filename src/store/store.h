@@ -52,8 +52,8 @@ class Store {
   // The next three take effect in the order of the calls, and complete when durable. Thousands may
   // be in progress, and they share disk writes. An empty replica needs no file and no descriptor.
 
-  // Creates an empty replica. If the chunk has one, keeps its data, and only sets its `replica_id`
-  // and raises its `sealed_epoch`.
+  // Creates an empty replica, and deletes any of the chunk that is damaged or has another ID (M2).
+  // If the replica exists, only raises its `sealed_epoch`.
   virtual Task<Status> CreateReplica(ChunkId chunk, ReplicaId replica_id, Epoch sealed_epoch,
                                      WriterEpoch writer_epoch) = 0;
   // Frees the replica's space. FindReplica returns null from the call on.

@@ -103,8 +103,10 @@ class StoredReplica {
 
   // ---- Checkpoints. They run in the background, and cover at most min(stable, contiguous) seq.
 
-  // Records through `seq` are final (C1). Only rises, and is not durable.
+  // Records through `seq` are final (C1). It never lowers the value, which is not durable. Start
+  // lowers it to the gap-free prefix: the new log may give the seq values above to other records.
   virtual void SetStableSeq(Seq seq) = 0;
+  virtual Seq GetStableSeq() const = 0;
   // A peer still needs the records after `seq`: checkpoint them only when log space or memory runs
   // short, or on CheckpointNow. UINT64_MAX, the initial value, retains nothing.
   virtual void SetRetainedSeq(Seq seq) = 0;

@@ -134,6 +134,7 @@ bool AssignmentTable::HoldsGrant(const ChunkRecord& record) const {
 }
 
 bool AssignmentTable::CanVote(const ChunkRecord& record) const {
+  if (record.IsForcedRecovery()) return archive_.GetSavedVersion() >= record.GetForcedVersion();
   const uint8_t index = *FindOwnIndex(record);
   return index != kLearnerIndex && !archive_.IsSavedAsLearner(record.replicas[index].id);
 }
@@ -150,7 +151,10 @@ ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const
 }
 
 Grant AssignmentTable::MakeGrant(const ChunkRecord& record) const {
-  Grant grant{.release_requested = record.successor_index != kNoIndex};
+  Grant grant{.is_forced_recovery =
+                  record.IsForcedRecovery() && record.primary_index == record.GetSurvivorIndex(),
+              .min_writer_epoch = record.initial_writer_epoch,
+              .release_requested = record.successor_index != kNoIndex};
   if (limits_.contains(record.chunk)) grant.limits = limits_.at(record.chunk);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     grant.members.push_back(peers_.MakeMember(record.chunk, record.replicas[index]));

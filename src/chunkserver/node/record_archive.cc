@@ -15,7 +15,7 @@ std::string GetFileName(size_t index) {
 }
 
 bool HasSameReplicas(const ChunkRecord& first, const ChunkRecord& second) {
-  return first.HasSameMembers(second) &&
+  return first.HasSameMembers(second) && first.IsForcedRecovery() == second.IsForcedRecovery() &&
          first.replicas[kLearnerIndex].id == second.replicas[kLearnerIndex].id;
 }
 
@@ -45,7 +45,8 @@ void RecordArchive::Update(uint64_t version, const std::vector<ChunkRecord>& rec
   bool is_urgent = urgent_version_ == 0 && !records.empty();
   for (const ChunkRecord& record : records) {
     const auto [entry, is_new] = records_.try_emplace(record.chunk, record);
-    is_urgent |= is_new ? record.HasLearner() : !HasSameReplicas(entry->second, record);
+    is_urgent |= is_new ? record.HasLearner() || record.IsForcedRecovery()
+                        : !HasSameReplicas(entry->second, record);
     entry->second = record;
     if (is_new) ScheduleSave();
   }

@@ -21,8 +21,8 @@ class RecordArchive {
       : context_(context), on_saved_(std::move(on_saved)) {}
 
   Task<> Load();
-  // `records` are the changes in assignment `version`. A change of a chunk's members or learner is
-  // saved at once, and a failed save is repeated.
+  // `records` are the changes in assignment `version`. A change of a chunk's members or learner,
+  // and the end of a forced recovery, are saved at once. A failed save is repeated.
   void Update(uint64_t version, const std::vector<ChunkRecord>& records);
   // Returns null if there is none.
   const ChunkRecord* Find(ChunkId chunk) const;

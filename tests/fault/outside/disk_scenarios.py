@@ -244,6 +244,13 @@ def rebuild_dead_chunkserver(nemesis: Nemesis) -> None:
         wipe_removed_node(nemesis, name)
 
 
+def reopen_writers(nemesis: Nemesis) -> None:
+    for load in nemesis.loads:
+        load.start_writer(load.writer.site)
+    for load in nemesis.loads:
+        load.wait_for_open_writer()
+
+
 @register_scenario(min_chunkserver_count=5)
 def force_recovery(nemesis: Nemesis) -> None:
     """Two replicas are destroyed. The third is in sync, so no acknowledged write may be lost."""
@@ -255,6 +262,9 @@ def force_recovery(nemesis: Nemesis) -> None:
             nemesis.count_fault("force_recovery", (first, second))
             for name in (first, second):
                 nemesis.cluster.run_command("node", "remove", name, "--no-wait")
+
+            for load in nemesis.loads:
+                load.record_outside_fence()
 
             def force_volumes() -> bool:
                 for load in nemesis.loads:
@@ -268,4 +278,5 @@ def force_recovery(nemesis: Nemesis) -> None:
             nemesis.restart_node(nemesis.pick_node(CHUNKSERVER, [first, second]))
             for name in (first, second):
                 wipe_removed_node(nemesis, name)
+            reopen_writers(nemesis)
     nemesis.cluster.deployment.wait_for_all_chunkservers()  # It is healthy before both join.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from harness.command import wait_until
 from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD
-from outside.disk_scenarios import copy_running_disk, drain_node, reset_disk
+from outside.disk_scenarios import copy_running_disk, drain_node, reopen_writers, reset_disk
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -29,13 +29,6 @@ def restore_metadata(nemesis: Nemesis, backup: Path) -> None:
     nemesis.sleep_between(0, 5)
     wait_until(lambda: nemesis.cluster.run_command("metadata", "restore", backup, "--overwrite",
                                                    check=False).returncode == 0, "the restore")
-
-
-def reopen_writers(nemesis: Nemesis) -> None:
-    for load in nemesis.loads:
-        load.start_writer(load.writer.site)
-    for load in nemesis.loads:
-        load.wait_for_open_writer()
 
 
 @register_scenario(min_chunkserver_count=4)

@@ -57,6 +57,7 @@ Task<> ForceRecoveries(FaultContext& context) {
     if (!plan.ok() || plan->chunks().empty()) continue;
     request.set_volume_id(plan->volume_id());
     for (const auto& chunk : plan->chunks()) request.add_chunk_indexes(chunk.index());
+    ++context.volume.writer_count;  // The recovery fences the writer.
     const Status status = (co_await administrator.Call(kForceRecovery, request)).status();
     spdlog::info("forcing the recovery of {} chunks: {}", plan->chunks_size(), status);
     if (status.ok()) CLEAT_COVER("operator_forced_recovery");

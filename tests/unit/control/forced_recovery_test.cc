@@ -36,7 +36,12 @@ class ForcedRecoveryTest : public ClusterTest {
     return Call(kForceRecovery, request).status();
   }
 
-  bool IsReadable() { return simulation_.RunUntilDone(volume_->Read({0, 3}, 20s)).ok(); }
+  // Through a new reader, because a forced recovery fences `volume_`.
+  bool IsReadable() {
+    const auto reader =
+        simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kReader, 20s));
+    return simulation_.RunUntilDone((*reader)->Read({0, 3}, 20s)).ok();
+  }
 };
 
 TEST_F(ForcedRecoveryTest, ChunksAreRebuiltFromTheLastReplica) {
@@ -49,6 +54,8 @@ TEST_F(ForcedRecoveryTest, ChunksAreRebuiltFromTheLastReplica) {
   ASSERT_TRUE(ForceChunks(6).ok());
   ASSERT_TRUE(WaitUntilHealthy());
   nodes_[0].machine->LosePower();
+  EXPECT_EQ(WriteToEachChunk("new").code(), StatusCode::kFenced);
+  OpenWriter();
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
@@ -88,6 +95,7 @@ TEST_F(ForcedRecoveryTest, StoppedNodesCountAsLostOnlyAfterRemoval) {
     ASSERT_TRUE(Call(kRemoveNode, removal).ok());
   }
   ASSERT_TRUE(ForceChunks().ok());
+  OpenWriter();
   EXPECT_TRUE(EachChunkContains("old"));
   EXPECT_THAT(ListReplicaNodes(), testing::ElementsAre("node0", "sparenode1", "sparenode2"));
 }
