@@ -1,4 +1,4 @@
-#include "chunkserver/image_prefetcher.h"
+#include "chunkserver/catch_up/image_prefetcher.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "chunkserver/volume_window.h"
+#include "chunkserver/shard/volume_window.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,175 @@
+#include "chunkserver/catch_up/peer_service.h"
+
+#include "base/crc32c.h"
+#include "base/test_hooks.h"
+
+namespace cleat {
+namespace {
+
+constexpr size_t kMaxFetchRecords = 512;
+constexpr uint64_t kMaxFetchBytes = 512 * kKiB;  // Exceeded only by a single record.
+constexpr uint32_t kMaxImageStepBytes = 8 * kMiB;
+constexpr uint64_t kMaxDigestStepBytes = 64 * kMiB;
+constexpr Duration kDigestWaitTimeout = 1s;
+
+Status CheckBlockRange(ByteRange range) {
+  if (!range.empty() && range.FitsWithin(kChunkBytes) && range.offset % kBlockBytes == 0 &&
+      range.length % kBlockBytes == 0) {
+    return {};
+  }
+  return {StatusCode::kInvalidArgument, "offset {} and length {} are not whole blocks of a chunk",
+          range.offset, range.length};
+}
+
+// Starts reading the first records of `runs`, up to the first that is not logged.
+std::vector<Task<Result<Record>>> StartRecordReads(StoredReplica& stored, const LogRuns& runs) {
+  std::vector<Task<Result<Record>>> reads;
+  uint64_t total_bytes = 0;
+  for (const LogRun& run : runs) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      const std::optional<RecordHeader> header = stored.FindHeader(run.epoch, seq);
+      if (!header || reads.size() == kMaxFetchRecords) return reads;
+      total_bytes += header->GetPayloadBytes();
+      if (total_bytes > kMaxFetchBytes && !reads.empty()) return reads;
+      reads.push_back(stored.ReadRecord(run.epoch, seq));
+    }
+  }
+  return reads;
+}
+
+Packet<Empty> EncodeRecords(const std::vector<Record>& records) {
+  std::string headers;
+  size_t payload_bytes = 0;
+  for (const Record& record : records) {
+    headers += ViewBytes(record.header);
+    payload_bytes += record.payload.size();
+  }
+  Packet<Empty> packet{.payload = records.front().payload, .trailer = Buffer::CopyFrom(headers)};
+  if (records.size() > 1) {
+    packet.payload = Buffer::Allocate(payload_bytes);
+    char* output = packet.payload.data();
+    for (const Record& record : records) {
+      output = std::ranges::copy(record.payload.view(), output).out;
+    }
+  }
+  return packet;
+}
+
+}  // namespace
+
+Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> request) {
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(request.body.epoch));
+  const LogSummary log = replica.SummarizeLog();
+  co_return Packet<SealResponse>{
+      .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage(), log.stable_epoch},
+      .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log.records))};
+}
+
+Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
+  const std::optional<LogRuns> runs = DecodeRuns(request.trailer.view());
+  if (!runs) co_return Status(StatusCode::kInvalidArgument, "malformed list of records");
+  Status failure(StatusCode::kNotFound);
+  std::vector<Record> records;
+  for (const Task<Result<Record>>& read : StartRecordReads(replica.GetStored(), *runs)) {
+    Result<Record> record = co_await read;
+    if (!record.ok()) {
+      failure = record.status();
+      break;
+    }
+    records.push_back(*std::move(record));
+  }
+  if (records.empty()) co_return failure;
+  co_return EncodeRecords(records);
+}
+
+Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Packet<BeginCopyRequest> /*request*/) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
+                            co_await replica.GetStored().CheckpointNow());
+  co_return Packet<BeginCopyResponse>{{checkpoint.seq},
+                                      Buffer::CopyFrom(checkpoint.request_table.Encode())};
+}
+
+Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> packet) {
+  const ReadImageRequest request = packet.body;
+  CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.range));
+  if (replica.GetState().checkpoint_seq < request.min_checkpoint_seq) {
+    // A source always holds the latest log, so a seq that is stable anywhere is stable here.
+    replica.RaiseStableSeq(request.min_checkpoint_seq);
+    CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
+                              co_await replica.GetStored().CheckpointNow());
+    if (checkpoint.seq < request.min_checkpoint_seq) {
+      co_return Status(StatusCode::kConflict, "the source's checkpoint {} is below {}",
+                       checkpoint.seq, request.min_checkpoint_seq);
+    }
+  }
+  const auto changed_after =
+      request.includes_unchanged != 0 ? std::nullopt : std::optional(request.changed_after);
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      ImageBlocks blocks,
+      co_await replica.GetStored().ReadImage(request.range, changed_after,
+                                             std::min(request.max_read_bytes, kMaxImageStepBytes)));
+  const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
+  co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
+                                std::move(blocks.encoded)};
+}
+
+Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {
+  CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
+                            DecodeImage(request.body.image, std::move(request.payload)));
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage([&](StoredReplica& stored) -> Task<Status> {
+    if (!replica.IsFollowing(request.body.address.epoch) || stored.GetState().copy) {
+      return MakeCompletedTask(Status(StatusCode::kConflict, "the replica is catching up"));
+    }
+    return stored.WriteImage(std::move(blocks));
+  }));
+  replica.SetDamagedImage(false);
+  co_return Packet<Empty>{};
+}
+
+Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> packet) {
+  const DigestRequest request = packet.body;
+  CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.range));
+  Clock& clock = replica.GetContext().runtime.clock;
+  const Instant deadline = clock.Now() + kDigestWaitTimeout;
+  while (!replica.IsFollowing(request.address.epoch) || replica.GetState().copy ||
+         replica.GetState().contiguous_seq < request.seq) {
+    if (clock.Now() >= deadline) {
+      co_return Status(StatusCode::kUnavailable, "the replica is catching up");
+    }
+    co_await Sleep(clock, 1ms);
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const RangeDigest digest,
+      co_await replica.GetStored().ComputeDigest(
+          request.range, request.seq, std::min(request.max_read_bytes, kMaxDigestStepBytes)));
+  co_return Packet<DigestResponse>{
+      .body = {digest.range, digest.digest},
+      .trailer = Buffer::CopyFrom(ViewArrayBytes<ByteRange>(digest.corrupt_ranges))};
+}
+
+Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response) {
+  std::vector<Record> records;
+  std::string_view headers = response.trailer.view();
+  size_t offset = 0;
+  while (const std::optional<RecordHeader> header = ConsumeStruct<RecordHeader>(headers)) {
+    const size_t size = std::min(header->GetPayloadBytes(), response.payload.size() - offset);
+    Record& record = records.emplace_back(*header, response.payload.Slice(offset, size));
+    CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(record));
+    CLEAT_RETURN_IF_ERROR(CheckPayloadCrc(
+        ComputeBlockCrcs(record.payload.view(), record.block_crcs), header->payload_crc));
+    offset += size;
+  }
+  if (records.empty()) return Status(StatusCode::kInvalidArgument, "the response has no record");
+  return records;
+}
+
+Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload) {
+  CLEAT_RETURN_IF_ERROR(CheckBlockRange(header.range));
+  if (ComputeCrc32c(payload.view()) != header.payload_crc) {
+    return Status(StatusCode::kUnavailable, "image blocks were damaged in transit");
+  }
+  const Seq valid_at = CLEAT_MUTATION("no_image_valid_at") ? 0 : header.valid_at;
+  return ImageBlocks{header.range, header.checkpoint_seq, valid_at, std::move(payload)};
+}
+
+}  // namespace cleat

@@ -1,0 +1,24 @@
+#pragma once
+
+// What a replica does for the other replicas of its chunk: the server side of the methods in
+// peer_messages.h. The caller has checked the address, and cancels these when the epoch changes.
+
+#include "chunkserver/shard/replica.h"
+
+namespace cleat {
+
+template <typename Body>
+using Response = Task<Result<Packet<Body>>>;
+
+Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> request);
+Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request);
+Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Packet<BeginCopyRequest> request);
+Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request);
+Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request);
+Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> request);
+
+// The client side of kFetch and kReadImage: validates what the source sent.
+Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response);
+Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload);
+
+}  // namespace cleat

@@ -1,0 +1,192 @@
+#include "chunkserver/follower/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hooks.h"
+#include "replication/commit_tracker.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kBacklogPollInterval = 500us;
+constexpr Duration kSyncRetryDelay = 20ms;
+
+}  // namespace
+
+StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
+  const ShardContext& context = replica.GetContext();
+  return {.address = {replica.GetChunk(), replica.GetId(), epoch},
+          .sealed_epoch = replica.GetSealedEpoch(),
+          .started_epoch = replica.GetState().started_epoch,
+          .contiguous_seq = replica.GetState().contiguous_seq,
+          .stable_seq = replica.GetStableSeq(),
+          .boot_count = context.options.boot_count,
+          .max_payload_bytes = context.max_payload_bytes,
+          .can_vote = replica.CanVote(),
+          .is_low_on_space = context.store.IsLowOnSpace()};
+}
+
+void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
+                            BlockCrcs block_crcs) {
+  Record record{.header = message.body.record,
+                .payload = std::move(message.payload),
+                .block_crcs = std::move(block_crcs)};
+  if (!replica_.IsFollowing(epoch_) || record.header.epoch != epoch_ ||
+      record.header.chunk != replica_.GetChunk()) {
+    SendStatus(*channel, 0);
+    return;
+  }
+  replica_.SetCheckpointLimits(message.body.limits);
+  const Instant now = replica_.GetContext().Now();
+  if (message.body.has_backlog != 0) replica_.GetVolume().window.ReportBacklog(now);
+  replica_.RecordRequest(record.payload.size(), now);
+  if (!IsWithinDistance(record.header) || !ValidateRecordFormat(record).ok()) {
+    CLEAT_COVER("append_beyond_distance");
+    return;
+  }
+  const Status capacity = CheckCapacity(record.header);
+  if (capacity.ok()) {
+    if (record.header.seq <= received_seq_ + 1) ++ordered_append_count_;
+    appends_.Add(AppendRecord(channel, std::move(record)));
+  } else if (capacity.code() != StatusCode::kUnavailable) {
+    SendStatus(*channel, 0);
+  } else if (auto reservation =
+                 replica_.GetContext().append_backlog.TryReserve(record.payload.size())) {
+    CLEAT_COVER("append_backlogged");
+    backlog_.push_back({channel, std::move(record), std::move(reservation)});
+    if (!drain_task_.IsRunning()) drain_task_ = DrainBacklog();
+  }
+}
+
+void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
+                           const Packet<StartMessage>& message) {
+  const StartMessage& start = message.body;
+  SetPrimary(channel, start.primary_id, start.is_urgent != 0);
+  std::optional<LogRuns> records = DecodeRuns(message.trailer.view());
+  if (records && !replica_.IsFollowing(epoch_) && !sync_task_.IsRunning()) {
+    sync_task_ = StartEpoch({epoch_, start.merged_epoch, start.checkpoint_seq, start.last_seq,
+                             *std::move(records), start.stable_epoch});
+  }
+  SendStatus(*channel, 0);
+}
+
+void Follower::HandleProbe(const std::shared_ptr<Channel>& channel, const ProbeMessage& message) {
+  if (replica_.IsFollowing(epoch_)) {
+    SetPrimary(channel, message.primary_id, message.is_urgent != 0);
+    replica_.SetCheckpointLimits(message.limits);
+    expected_seq_ = std::max(expected_seq_, message.expected_seq);
+    const Seq received_seq = AdvanceReceivedSeq();
+    const uint64_t progress = received_seq + ordered_append_count_;
+    const bool is_stuck = std::exchange(progress_at_probe_, progress) == progress;
+    const bool is_in_backlog = std::ranges::any_of(backlog_, [&](const BacklogEntry& entry) {
+      return entry.record.header.seq == received_seq + 1;
+    });
+    const bool has_gap = received_seq < expected_seq_ && is_stuck && !is_in_backlog;
+    if ((has_gap || replica_.GetState().copy) && !sync_task_.IsRunning()) sync_task_ = CatchUp();
+  } else if (CLEAT_MUTATION("stable_seq_from_other_epoch")) {
+    replica_.SetCheckpointLimits({message.limits.stable_seq, UINT64_MAX});
+  }
+  SendStatus(*channel, 0);
+}
+
+Seq Follower::AdvanceReceivedSeq() {
+  const StoredReplica& stored = replica_.GetStored();
+  received_seq_ = std::max(received_seq_, stored.GetState().contiguous_seq);
+  while (stored.FindRecord(epoch_, received_seq_ + 1) != RecordPresence::kAbsent) ++received_seq_;
+  return received_seq_;
+}
+
+bool Follower::IsWithinDistance(const RecordHeader& header) const {
+  const Seq contiguous_seq = replica_.GetState().contiguous_seq;
+  return header.seq <= contiguous_seq + 1 ||
+         (header.seq - contiguous_seq <= kMaxRecordsPastPrefix &&
+          replica_.GetStored().GetBytesPastPrefix() + header.GetPayloadBytes() <=
+              kMaxBytesPastPrefix);
+}
+
+Status Follower::CheckCapacity(const RecordHeader& header) {
+  // Checkpoints are suspended during a copy.
+  const bool extends_prefix = header.seq <= AdvanceReceivedSeq() + 1 && !replica_.GetState().copy;
+  return replica_.GetContext().store.CheckCapacity(header.GetPayloadBytes(), extends_prefix);
+}
+
+Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
+  const Seq seq = record.header.seq;
+  const Instant start_time = replica_.GetContext().Now();
+  if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
+  const ReplicaState& state = replica_.GetState();
+  const bool is_whole = state.contiguous_seq >= state.image_valid_at;  // C4
+  // The first record of a log batch usually acknowledges the others too, through the prefix.
+  if (seq > acknowledged_prefix_ || state.contiguous_seq > acknowledged_prefix_) {
+    acknowledged_prefix_ = state.contiguous_seq;
+    SendStatus(*channel, is_whole ? seq : 0);
+  }
+  ShardContext& context = replica_.GetContext();
+  context.metrics.log_latency.Record(context.Now() - start_time);
+}
+
+Task<> Follower::DrainBacklog() {
+  while (!backlog_.empty()) {
+    co_await Sleep(replica_.GetContext().runtime.clock, kBacklogPollInterval);
+    while (!backlog_.empty()) {
+      BacklogEntry& entry = backlog_.front();
+      const Status capacity = CheckCapacity(entry.record.header);
+      // A record behind a gap is dropped rather than waited for: it can be fetched later.
+      if (capacity.code() == StatusCode::kUnavailable &&
+          entry.record.header.seq == received_seq_ + 1) {
+        break;
+      }
+      if (capacity.ok()) appends_.Add(AppendRecord(entry.channel, std::move(entry.record)));
+      backlog_.pop_front();
+    }
+  }
+}
+
+Task<> Follower::StartEpoch(MergedLog log) {
+  const Status status = co_await sync_.StartEpoch(std::move(log));
+  SendStatus(*primary_channel_, 0);
+  if (status.ok()) co_return replica_.ResetSyncTimeouts();
+  spdlog::debug("chunk {}: starting epoch {} failed: {}", replica_.GetChunk(), epoch_, status);
+  co_await Sleep(replica_.GetContext().runtime.clock, kSyncRetryDelay);
+}
+
+Task<> Follower::CatchUp() {
+  // Fetching late records too would double the work of a shard that is already behind.
+  const uint64_t append_count = ordered_append_count_;
+  while ((AdvanceReceivedSeq() < expected_seq_ && ordered_append_count_ == append_count) ||
+         replica_.GetState().copy) {
+    const Seq last_seq = std::min(expected_seq_, received_seq_ + kMaxRecordsPastPrefix);
+    const Status status = co_await sync_.FetchNext(received_seq_ + 1, last_seq);
+    SendStatus(*primary_channel_, 0);
+    if (!status.ok()) {
+      spdlog::debug("chunk {}: catch-up failed: {}", replica_.GetChunk(), status);
+      co_await Sleep(replica_.GetContext().runtime.clock, kSyncRetryDelay);
+      // If appends close the gap, no probe follows, and an open copy would suspend checkpoints.
+      if (!replica_.GetState().copy) co_return;
+    }
+  }
+  replica_.ResetSyncTimeouts();
+}
+
+void Follower::SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId primary_id,
+                          bool is_urgent) {
+  sync_.SetUrgent(is_urgent);
+  if (primary_channel_ == channel) return;
+  primary_channel_ = channel;
+  sync_.SetSources({{channel, primary_id}});
+}
+
+void Follower::SendStatus(Channel& channel, Seq durable_seq) {
+  StatusMessage status = BuildStatus(replica_, epoch_);
+  status.durable_seq = durable_seq;
+  status.sync_step_count = sync_.GetStepCount();
+  status.is_copying = sync_.IsCopying();
+  // A slow follower must not hold back an ordinary load, which the other two replicas can commit.
+  const Instant now = replica_.GetContext().Now();
+  if (replica_.GetVolume().window.HasBacklog(now)) {
+    status.contention = replica_.DetectContention(now);
+  }
+  SendNotification(channel, kStatus, {status});
+}
+
+}  // namespace cleat

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "chunkserver/catch_up/log_sync.h"
+
+namespace cleat {
+
+// The role of a backup or a learner in one epoch. It logs what the primary sends (W3), and fetches
+// what a probe shows to be missing; the primary never retransmits. It exists only while its epoch
+// is the replica's sealed epoch.
+class Follower {
+ public:
+  Follower(Replica& replica, Epoch epoch)
+      : replica_(replica), epoch_(epoch), sync_(replica, epoch) {}
+
+  // The caller has verified the payload's checksum.
+  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
+                    BlockCrcs block_crcs);
+  void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
+  void HandleProbe(const std::shared_ptr<Channel>& channel, const ProbeMessage& message);
+
+ private:
+  struct BacklogEntry {
+    std::shared_ptr<Channel> channel;
+    Record record;
+    ByteBudget::Reservation reservation;
+  };
+
+  // Every record through the result is logged or on its way to the disk.
+  Seq AdvanceReceivedSeq();
+  bool IsWithinDistance(const RecordHeader& header) const;
+  Status CheckCapacity(const RecordHeader& header);
+  Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record);
+  Task<> DrainBacklog();
+  Task<> StartEpoch(MergedLog log);
+  Task<> CatchUp();
+  void SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId primary_id, bool is_urgent);
+  void SendStatus(Channel& channel, Seq durable_seq);
+
+  Replica& replica_;
+  Epoch epoch_;
+  std::shared_ptr<Channel> primary_channel_;
+  Seq received_seq_ = 0;
+  // Appends that left no gap. While it rises, the missing records are late, not lost.
+  uint64_t ordered_append_count_ = 0;
+  uint64_t progress_at_probe_ = UINT64_MAX;
+  Seq expected_seq_ = 0;
+  Seq acknowledged_prefix_ = 0;  // The last `contiguous_seq` that an append reported.
+  std::deque<BacklogEntry> backlog_;
+  LogSync sync_;
+  Task<> sync_task_;
+  Task<> drain_task_;
+  TaskGroup appends_;
+};
+
+// Returns the state of `replica`, in answer to a message of `epoch`.
+StatusMessage BuildStatus(const Replica& replica, Epoch epoch);
+
+}  // namespace cleat

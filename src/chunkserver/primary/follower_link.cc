@@ -1,0 +1,165 @@
+#include "chunkserver/primary/follower_link.h"
+
+#include <algorithm>
+
+#include "replication/commit_tracker.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kSilenceTimeout = 1s;
+constexpr Duration kMaxLag = 1s;
+constexpr Duration kMaxProbeInterval = 250ms;
+// A record that is unacknowledged for this long may be lost.
+constexpr Duration kBarrierDelay = 15ms;
+// Above the queue delay that clients aim for, and below the one at which pings are too late.
+constexpr Duration kCongestedLaneDelay = 120ms;
+// Appends carry the checkpoint limits. After this long without one, a probe does.
+constexpr Duration kLimitsDelay = 100ms;
+// Bounds the memory that a paused follower holds on the primary.
+constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
+
+}  // namespace
+
+FollowerLink::FollowerLink(ShardContext& context, ChunkId chunk, Epoch epoch, Member member,
+                           bool is_voter, Seq checkpoint_seq)
+    : context_(context),
+      member_(std::move(member)),
+      is_voter_(is_voter),
+      address_{chunk, member_.replica_id, epoch},
+      lanes_(context.lanes.GetLanes(member_.endpoint)),
+      needed_seq_(checkpoint_seq),
+      candidate_time_(context.Now()),
+      append_time_(candidate_time_) {}
+
+void FollowerLink::UpdateMember(Member member) {
+  if (member.endpoint != member_.endpoint) lanes_ = context_.lanes.GetLanes(member.endpoint);
+  if (member.boot_count != member_.boot_count) next_probe_time_ = Instant::min();
+  member_ = std::move(member);
+  UpdateInSync(context_.Now());
+}
+
+bool FollowerLink::IsResponsive(Instant now) const {
+  return !silent_since_ || now - *silent_since_ < kSilenceTimeout;
+}
+
+bool FollowerLink::IsCongested(uint64_t payload_bytes, Instant now) {
+  LaneMonitor& monitor = lanes_->GetMonitor(SelectLane(payload_bytes));
+  if (monitor.GetDelay(now) <= kCongestedLaneDelay) return false;
+  monitor.RequestBarrier(now);  // The earlier ones may be lost.
+  return true;
+}
+
+bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
+  if (status.boot_count < status_.boot_count) return false;
+  const StatusMessage previous = std::exchange(status_, status);
+  if (status.boot_count == previous.boot_count) {
+    // Messages of one process may be reordered.
+    status_.started_epoch = std::max(status.started_epoch, previous.started_epoch);
+    status_.can_vote = std::max(status.can_vote, previous.can_vote);
+    status_.stable_seq = std::max(status.stable_seq, previous.stable_seq);
+    status_.contiguous_seq =
+        std::max(status.started_epoch == address_.epoch ? status.contiguous_seq : 0,
+                 previous.contiguous_seq);
+  } else if (!HasStarted()) {
+    status_.contiguous_seq = 0;
+  }
+  if (is_in_sync_ && status.boot_count != previous.boot_count) context_.events.on_report_changed();
+  if (!IsResponsive(now)) next_probe_time_ = now;
+  silent_since_.reset();
+  if (timed_seq_ != 0 &&
+      (status.durable_seq == timed_seq_ || status_.contiguous_seq >= timed_seq_)) {
+    context_.metrics.follower_latency.Record(now - timed_since_);
+    timed_seq_ = 0;
+  }
+  RaiseNeededSeq(status_.contiguous_seq);
+  UpdateInSync(now);
+  return status_.sync_step_count != previous.sync_step_count;
+}
+
+void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, bool has_backlog,
+                              Instant now) {
+  const Lane lane = SelectLane(record.payload.size());
+  Channel& channel = *GetChannel(lane);
+  // The status may be somewhat out of date, so the follower has the last word on the distance.
+  if (!HasStarted() || !IsResponsive(now) || channel.GetQueuedBytes() > kMaxQueuedBytes ||
+      record.header.seq > status_.contiguous_seq + 2 * kMaxRecordsPastPrefix) {
+    return;
+  }
+  SendNotification(channel, kAppend,
+                   {{address_, limits, record.header, has_backlog}, record.payload});
+  last_sent_seqs_[static_cast<size_t>(lane)] = record.header.seq;
+  append_time_ = now;
+  if (timed_seq_ == 0) std::tie(timed_seq_, timed_since_) = std::pair(record.header.seq, now);
+  sent_retained_seq_ = limits.retained_seq;
+  ExpectAnswer(now);
+}
+
+bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
+  last_seq_at_poll_ = last_seq;
+  AdvanceExpectedSeq(last_seq, now);
+  UpdateInSync(now);
+  const bool has_new_limits = !KnowsLimits(limits) && now - append_time_ >= kLimitsDelay;
+  const bool is_silent = silent_since_ && now - *silent_since_ >= kMaxProbeInterval;
+  const bool is_due = !IsConfirmed() || status_.contiguous_seq < expected_seq_ || has_new_limits ||
+                      status_.is_low_on_space != 0 || !is_in_sync_ || is_silent;
+  if (!is_due || now < next_probe_time_) return false;
+  ExpectAnswer(now);
+  const bool is_waiting = status_.is_copying != 0 || status_.is_low_on_space != 0;
+  const Duration interval = is_waiting ? 50ms : (now - *silent_since_) / 4;
+  const Duration round_trip = lanes_->GetMonitor(Lane::kSmall).GetRoundTrip(now);
+  next_probe_time_ = now + std::min(std::max(interval, round_trip / 2), kMaxProbeInterval);
+  return true;
+}
+
+void FollowerLink::SendProbe(ReplicaId primary_id, CheckpointLimits limits, bool is_urgent) {
+  SendNotification(*GetChannel(Lane::kBackground), kProbe,
+                   {{address_, primary_id, limits, expected_seq_, is_urgent}});
+  sent_retained_seq_ = limits.retained_seq;
+}
+
+bool FollowerLink::IsSettled(Seq last_seq, CheckpointLimits limits) const {
+  return is_in_sync_ && status_.contiguous_seq >= last_seq && KnowsLimits(limits) &&
+         status_.is_low_on_space == 0;
+}
+
+bool FollowerLink::KnowsLimits(CheckpointLimits limits) const {
+  return status_.stable_seq >= limits.stable_seq && sent_retained_seq_ >= limits.retained_seq;
+}
+
+// A follower that fetched records which are only queued would double the load on its slow path.
+void FollowerLink::AdvanceExpectedSeq(Seq last_seq, Instant now) {
+  bool is_queued = false;
+  for (const Lane lane : MonitoredLanes::kAppendLanes) {
+    const Seq sent_seq = std::min(last_sent_seqs_[static_cast<size_t>(lane)], candidate_seq_);
+    LaneMonitor& monitor = lanes_->GetMonitor(lane);
+    if (sent_seq <= std::max(expected_seq_, status_.contiguous_seq) ||
+        monitor.IsDrainedThrough(candidate_time_)) {
+      continue;
+    }
+    is_queued = true;
+    if (now - candidate_time_ >= kBarrierDelay) monitor.RequestBarrier(now);
+  }
+  if (is_queued) return;
+  expected_seq_ = std::exchange(candidate_seq_, last_seq);
+  candidate_time_ = now;
+}
+
+void FollowerLink::UpdateInSync(Instant now) {
+  const bool was_in_sync = is_in_sync_;
+  const bool is_in_time = now < deadline_;
+  if (IsConfirmed() && status_.contiguous_seq >= deadline_seq_) {
+    is_in_sync_ = is_in_sync_ || is_in_time || status_.contiguous_seq >= last_seq_at_poll_;
+    deadline_seq_ = last_seq_at_poll_;
+    deadline_ = now + kMaxLag;
+  } else {
+    is_in_sync_ = is_in_sync_ && IsConfirmed() && is_in_time;
+  }
+  if (is_in_sync_ != was_in_sync) context_.events.on_report_changed();
+}
+
+void FollowerLink::ExpectAnswer(Instant now) {
+  if (!silent_since_) silent_since_ = now;
+}
+
+}  // namespace cleat

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "chunkserver/peer_messages.h"
+#include "chunkserver/shard/shard_context.h"
+
+namespace cleat {
+
+// A primary's view of one follower in one epoch, and its connections to it.
+class FollowerLink {
+ public:
+  // The primary has the records after `checkpoint_seq`. A voter is in sync only if it can vote.
+  FollowerLink(ShardContext& context, ChunkId chunk, Epoch epoch, Member member, bool is_voter,
+               Seq checkpoint_seq);
+
+  // Takes a new address or boot count of the same replica.
+  void UpdateMember(Member member);
+
+  const Member& GetMember() const { return member_; }
+  const ReplicaAddress& GetAddress() const { return address_; }
+  const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_->GetChannel(lane); }
+  // The latest status, or zeros.
+  const StatusMessage& GetStatus() const { return status_; }
+  bool HasStarted() const { return status_.started_epoch == address_.epoch; }
+  // Whether its acknowledgments count towards a quorum, if it is a voter.
+  bool CanVote() const { return HasStarted() && status_.can_vote != 0; }
+  // Whether it has answered recently, or has been asked nothing.
+  bool IsResponsive(Instant now) const;
+  // Whether its current process has started the epoch, and is at most briefly behind.
+  bool IsInSync() const { return is_in_sync_; }
+  // Whether the lane for `payload_bytes` has a long queue.
+  bool IsCongested(uint64_t payload_bytes, Instant now);
+  // It needs the records after this seq.
+  Seq GetNeededSeq() const { return needed_seq_; }
+  void RaiseNeededSeq(Seq seq) { needed_seq_ = std::max(needed_seq_, seq); }
+
+  // `status` is for this epoch, and the follower has sealed no higher one. Returns whether it shows
+  // that catch-up has made progress.
+  bool HandleStatus(const StatusMessage& status, Instant now);
+  // Sends nothing to a follower that would drop the record.
+  void SendAppend(const Record& record, CheckpointLimits limits, bool has_backlog, Instant now);
+
+  // Call periodically with the primary's last seq. Returns whether a message is due: kStart if the
+  // follower has not started, otherwise kProbe.
+  bool Poll(Seq last_seq, CheckpointLimits limits, Instant now);
+  void SendProbe(ReplicaId primary_id, CheckpointLimits limits, bool is_urgent);
+  // Whether polling can stop until the next write.
+  bool IsSettled(Seq last_seq, CheckpointLimits limits) const;
+
+ private:
+  bool IsConfirmed() const {
+    return (is_voter_ ? CanVote() : HasStarted()) && status_.boot_count >= member_.boot_count;
+  }
+  bool KnowsLimits(CheckpointLimits limits) const;
+  void AdvanceExpectedSeq(Seq last_seq, Instant now);
+  void UpdateInSync(Instant now);
+  void ExpectAnswer(Instant now);
+
+  ShardContext& context_;
+  Member member_;
+  bool is_voter_;
+  ReplicaAddress address_;
+  std::shared_ptr<MonitoredLanes> lanes_;
+  StatusMessage status_;
+  Seq needed_seq_;
+  // The records through `expected_seq_` are no longer on their way. `candidate_seq_`, which was the
+  // last at `candidate_time_`, is its next value.
+  Seq expected_seq_ = 0;
+  Seq candidate_seq_ = 0;
+  Instant candidate_time_;
+  std::array<Seq, MonitoredLanes::kAppendLanes.size()> last_sent_seqs_{};
+  Seq last_seq_at_poll_ = 0;
+  Instant append_time_;
+  Seq sent_retained_seq_ = 0;
+  std::optional<Instant> silent_since_;
+  Instant next_probe_time_ = Instant::min();
+  // The follower falls out of sync if it has not reached `deadline_seq_` by `deadline_`.
+  Seq deadline_seq_ = 0;
+  Instant deadline_ = Instant::min();
+  bool is_in_sync_ = false;
+  // One record at a time is timed, for metrics. Zero if none is.
+  Seq timed_seq_ = 0;
+  Instant timed_since_;
+};
+
+}  // namespace cleat

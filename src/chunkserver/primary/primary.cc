@@ -1,0 +1,279 @@
+#include "chunkserver/primary/primary.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hooks.h"
+#include "chunkserver/primary/recovery.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kBusyPollInterval = 10ms;
+constexpr Duration kIdlePollInterval = 200ms;
+constexpr Duration kIdleDelay = 100ms;
+constexpr Duration kRecoveryStallTimeout = 1s;
+// One step of a copy can include a whole checkpoint at its source.
+constexpr Duration kCopyStallTimeout = 3s;
+constexpr Duration kHandoverDrainTimeout = 20ms;
+constexpr Duration kMaxHandoverTurn = 250ms;
+
+}  // namespace
+
+Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
+    : replica_(replica),
+      context_(replica.GetContext()),
+      epoch_(epoch),
+      min_writer_epoch_(grant.min_writer_epoch),
+      group_(replica, epoch, grant),
+      progress_time_(context_.Now()),
+      request_time_(progress_time_ - kIdleDelay),
+      sync_(replica, epoch),
+      timer_(context_.runtime.clock),
+      recovery_(Recover(grant)) {
+  UpdateGrant(grant);
+}
+
+void Primary::UpdateGrant(const Grant& grant) {
+  if (phase_ == PrimaryPhase::kReleased) return;
+  group_.Update(grant);
+  replica_.GetVolume().limiter.SetLimits(grant.limits);
+  if (phase_ == PrimaryPhase::kAwaitingMembers && !is_membership_stored_) {
+    progress_time_ = context_.Now();
+  }
+  is_membership_stored_ = group_.IsStoredIn(grant);
+  SchedulePoll(kBusyPollInterval);
+  if (grant.release_requested && !handover_deadline_ && !handover_.IsRunning())
+    handover_ = HandOver();
+  if (phase_ != PrimaryPhase::kReleased) AdvancePhase();
+}
+
+Task<> Primary::HandOver() {
+  Semaphore::Permit turn;
+  if (serving_) turn = co_await context_.handovers.Acquire();
+  if (phase_ == PrimaryPhase::kReleased) co_return;
+  handover_deadline_ = context_.Now() + kHandoverDrainTimeout;
+  if (serving_) serving_->StopAdmitting();
+  SchedulePoll(kBusyPollInterval);
+  AdvancePhase();
+  // The next epoch's assignment ends the turn sooner, by destroying this object.
+  co_await Sleep(context_.runtime.clock, kMaxHandoverTurn);
+}
+
+void Primary::Release(const Status& reason) {
+  if (phase_ == PrimaryPhase::kReleased) return;
+  spdlog::log(
+      reason.code() == StatusCode::kUnavailable ? spdlog::level::info : spdlog::level::debug,
+      "chunk {}: released epoch {}: {}", replica_.GetChunk(), epoch_, reason);
+  recovery_ = {};
+  timer_.Cancel();
+  serving_.reset();
+  held_requests_.clear();
+  log_.reset();
+  SetPhase(PrimaryPhase::kReleased);
+}
+
+ServingPrimary* Primary::AcceptRequest(uint64_t payload_bytes) {
+  if (phase_ == PrimaryPhase::kReleased) return nullptr;
+  ++request_count_;
+  request_bytes_ += payload_bytes;
+  request_time_ = context_.Now();
+  SchedulePoll(kBusyPollInterval);
+  return serving_.get();
+}
+
+void Primary::HoldRequest(uint64_t payload_bytes, Request request) {
+  if (phase_ == PrimaryPhase::kReleased) return;
+  if (auto reservation = context_.waiting_requests.TryReserve(payload_bytes)) {
+    held_requests_.push_back({std::move(request), std::move(reservation)});
+  }
+}
+
+void Primary::HandleStatus(const StatusMessage& status) {
+  const std::optional<size_t> index = group_.FindLink(status.address.replica_id);
+  if (!index || !log_) return;
+  if (status.sealed_epoch > epoch_ && !CLEAT_MUTATION("append_without_seal_check")) {
+    CLEAT_COVER("primary_deposed_by_status");
+    Release(Status(StatusCode::kStaleEpoch, "a replica has sealed epoch {}", status.sealed_epoch));
+    return;
+  }
+  const Instant now = context_.Now();
+  const bool is_voter = *index < group_.GetVoters().size();
+  if (group_.GetLinks()[*index]->HandleStatus(status, now) && is_voter) progress_time_ = now;
+  // A follower that lags far behind slows down nothing: the other two commit.
+  if (group_.GetLinks()[*index]->IsInSync()) {
+    replica_.GetVolume().window.ReportContention(status.contention, now);
+  }
+  if (serving_ && is_voter && status.started_epoch == epoch_ && status.can_vote != 0) {
+    serving_->HandleVoterStatus(*index, status.durable_seq, status.contiguous_seq);
+  }
+  AdvancePhase();
+}
+
+void Primary::HandleConfirmed(const ConfirmMessage& message) {
+  if (serving_) serving_->HandleConfirmed(message);
+}
+
+void Primary::HandleBeginCopy(ReplicaId follower) {
+  const std::optional<size_t> index = group_.FindLink(follower);
+  if (!index || !serving_) return;
+  const Seq stable_seq = serving_->UpdateCheckpointLimits().stable_seq;
+  group_.GetLinks()[*index]->RaiseNeededSeq(
+      std::min(stable_seq, replica_.GetState().contiguous_seq));
+  replica_.SetCheckpointLimits({stable_seq, group_.GetRetainedSeq()});
+}
+
+void Primary::HandleDamagedImage(uint64_t offset) {
+  if (serving_) {
+    serving_->RepairInBackground(offset);
+  } else if (phase_ == PrimaryPhase::kRecovering &&
+             context_.Now() - progress_time_ >= kRecoveryStallTimeout) {
+    // Only a serving primary repairs, and no follower has started without the image.
+    recovery_failure_ = {StatusCode::kUnavailable, "the image is damaged after offset {}", offset};
+  }
+}
+
+PrimaryReport Primary::BuildReport() const {
+  return {.chunk = replica_.GetChunk(),
+          .epoch = epoch_,
+          .phase = phase_,
+          .in_sync = log_ ? group_.ListInSync() : std::vector<InSyncReplica>(),
+          .has_unrepairable_data = serving_ && serving_->HasUnrepairableData(),
+          .request_count = request_count_,
+          .request_bytes = request_bytes_};
+}
+
+void Primary::AddMetrics(ShardMetrics& metrics) const {
+  if (!serving_) return;
+  ++metrics.serving_primary_count;
+  const Seq last_seq = serving_->GetLastSeq();
+  for (const ReplicaGroup::Link& voter : group_.GetVoters()) {
+    const Seq lag = last_seq - std::min(last_seq, voter->GetNeededSeq());
+    metrics.max_follower_lag = std::max(metrics.max_follower_lag, lag);
+  }
+  if (request_count_ == 0) return;
+  metrics.loads.push_back({replica_.GetChunk(), epoch_, request_count_, request_bytes_});
+}
+
+Task<> Primary::Recover(Grant grant) {
+  Result<MergedLog> log = co_await RecoverLog(replica_, epoch_, std::move(grant), sync_);
+  sync_.SetSources({});
+  if (!log.ok()) {
+    recovery_failure_ = log.status();
+    co_return;
+  }
+  log_ = *std::move(log);
+  progress_time_ = context_.Now();
+  if (CLEAT_MUTATION("stable_before_serving")) {
+    replica_.SetCheckpointLimits({log_->last_seq, UINT64_MAX});
+  }
+  PollFollowers(progress_time_);
+}
+
+void Primary::AdvancePhase() {
+  if (handover_deadline_) {
+    if (!serving_ || !serving_->HasUncommitted() || context_.Now() >= *handover_deadline_) {
+      Release(Status(StatusCode::kCancelled, "planned handover"));
+    }
+    return;
+  }
+  if (serving_ || !log_) return;
+  if (std::ranges::none_of(group_.GetVoters(), &FollowerLink::HasStarted) &&
+      !CLEAT_MUTATION("serve_after_one_start")) {
+    return;
+  }
+  if (!is_membership_stored_) {
+    if (CLEAT_MUTATION("stable_before_members_stored")) {
+      replica_.SetCheckpointLimits({log_->last_seq, UINT64_MAX});
+    }
+    SetPhase(PrimaryPhase::kAwaitingMembers);
+    return;
+  }
+  if ((!replica_.CanVote() || std::ranges::none_of(group_.GetVoters(), &FollowerLink::CanVote)) &&
+      !CLEAT_MUTATION("serve_after_one_start")) {
+    CLEAT_COVER("serving_awaited_saved_membership");
+    return;
+  }
+  serving_ =
+      std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq, min_writer_epoch_);
+  replica_.ResetSyncTimeouts();
+  SetPhase(PrimaryPhase::kServing);
+  for (HeldRequest& held : std::exchange(held_requests_, {})) {
+    held.reservation.reset();
+    held.request(*serving_);
+  }
+}
+
+void Primary::SetPhase(PrimaryPhase phase) {
+  if (std::exchange(phase_, phase) != phase) context_.events.on_report_changed();
+}
+
+void Primary::SchedulePoll(Duration interval) {
+  if (timer_.IsPending() && poll_interval_ <= interval) return;
+  poll_interval_ = interval;
+  // Aligned, so that one wake-up serves all the chunks of the shard.
+  const Duration phase = (context_.Now().time_since_epoch() % interval + interval) % interval;
+  timer_.Start(interval - phase, [this] { Poll(); });
+}
+
+void Primary::Poll() {
+  const Instant now = context_.Now();
+  const Status status = serving_ ? serving_->Poll(now) : PollRecovery(now);
+  if (!status.ok()) {
+    CLEAT_COVER("primary_released_after_stall");
+    Release(status);
+    return;
+  }
+  AdvancePhase();
+  if (phase_ == PrimaryPhase::kReleased) return;
+  const bool is_settled = log_ && PollFollowers(now);
+  if (!serving_ || serving_->IsBusy() || now - request_time_ < kIdleDelay ||
+      now - progress_time_ < kIdleDelay) {
+    SchedulePoll(kBusyPollInterval);
+  } else if (!is_settled) {
+    SchedulePoll(kIdlePollInterval);
+  }
+}
+
+Status Primary::PollRecovery(Instant now) {
+  CLEAT_RETURN_IF_ERROR(recovery_failure_);
+  if (std::exchange(sync_step_count_, sync_.GetStepCount()) != sync_.GetStepCount()) {
+    progress_time_ = now;
+  }
+  // The wait is the controller's, and a new epoch would only add to its work.
+  if (phase_ == PrimaryPhase::kAwaitingMembers && !is_membership_stored_) return {};
+  const bool is_copying =
+      sync_.IsCopying() || std::ranges::any_of(group_.GetVoters(), [&](const auto& voter) {
+        return voter->GetStatus().is_copying != 0 && voter->IsResponsive(now);
+      });
+  const Duration timeout = is_copying ? kCopyStallTimeout : kRecoveryStallTimeout;
+  const bool is_merged = log_ || sync_.IsStarting();
+  if (now - progress_time_ < (is_merged ? replica_.ScaleSyncTimeout(timeout) : timeout)) return {};
+  if (is_merged) replica_.DoubleSyncTimeouts();
+  return {StatusCode::kUnavailable, "recovery makes no progress"};
+}
+
+bool Primary::PollFollowers(Instant now) {
+  const Seq last_seq = serving_ ? serving_->GetLastSeq() : log_->last_seq;
+  const CheckpointLimits limits =
+      serving_ ? serving_->UpdateCheckpointLimits() : CheckpointLimits();
+  bool is_settled = true;
+  for (const ReplicaGroup::Link& link : group_.GetLinks()) {
+    is_settled = is_settled && link->IsSettled(last_seq, limits);
+    if (!link->Poll(last_seq, limits, now)) continue;
+    if (!link->HasStarted()) SendStart(*link, now);
+    if (link->HasStarted() || CLEAT_MUTATION("stable_seq_from_other_epoch")) {
+      link->SendProbe(replica_.GetId(), limits, group_.IsUrgent(*link, now));
+    }
+  }
+  return is_settled && (!serving_ || limits.stable_seq >= last_seq);
+}
+
+void Primary::SendStart(const FollowerLink& link, Instant now) {
+  SendNotification(
+      *link.GetChannel(Lane::kBackground), kStart,
+      {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch, log_->checkpoint_seq,
+                log_->last_seq, group_.IsUrgent(link, now), log_->stable_epoch},
+       .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log_->records))});
+}
+
+}  // namespace cleat

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "chunkserver/catch_up/log_sync.h"
+#include "chunkserver/primary/serving_primary.h"
+
+namespace cleat {
+
+// The life of one grant: recovery, starting the followers, serving, and release (R1 to R4, M1).
+class Primary {
+ public:
+  using Request = Callback<void(ServingPrimary&)>;
+
+  Primary(Replica& replica, Epoch epoch, const Grant& grant);
+
+  Epoch GetEpoch() const { return epoch_; }
+  void UpdateGrant(const Grant& grant);
+  // Final. Answers every open request with kNotPrimary. Not from one of this object's tasks.
+  void Release(const Status& reason);
+
+  // Counts a client request, and returns the object that serves it, or null if there is none yet.
+  ServingPrimary* AcceptRequest(uint64_t payload_bytes);
+  // Runs `request` once the primary serves. Destroys it instead if that will not happen, or if too
+  // many requests are waiting.
+  void HoldRequest(uint64_t payload_bytes, Request request);
+
+  void HandleStatus(const StatusMessage& status);
+  void HandleConfirmed(const ConfirmMessage& message);
+  // Keeps the log from the checkpoint that `follower` is about to copy (C3).
+  void HandleBeginCopy(ReplicaId follower);
+  void HandleDamagedImage(uint64_t offset);
+
+  PrimaryReport BuildReport() const;
+  void AddMetrics(ShardMetrics& metrics) const;
+
+ private:
+  struct HeldRequest {
+    Request request;
+    ByteBudget::Reservation reservation;
+  };
+
+  Task<> Recover(Grant grant);
+  // Keeps serving until few enough of the shard's other chunks are being handed over.
+  Task<> HandOver();
+  // Moves to the next phase if its condition holds.
+  void AdvancePhase();
+  void SetPhase(PrimaryPhase phase);
+  void SchedulePoll(Duration interval);
+  void Poll();
+  Status PollRecovery(Instant now);
+  // Returns whether every follower is settled.
+  bool PollFollowers(Instant now);
+  void SendStart(const FollowerLink& link, Instant now);
+
+  Replica& replica_;
+  ShardContext& context_;
+  Epoch epoch_;
+  WriterEpoch min_writer_epoch_;
+  PrimaryPhase phase_ = PrimaryPhase::kRecovering;
+  ReplicaGroup group_;
+  bool is_membership_stored_ = false;
+  std::optional<Instant> handover_deadline_;
+  Instant progress_time_;
+  Instant request_time_;
+  uint32_t sync_step_count_ = 0;
+  uint64_t request_count_ = 0;
+  uint64_t request_bytes_ = 0;
+  Status recovery_failure_;
+  std::optional<MergedLog> log_;  // Set once the local replica has started.
+  std::vector<HeldRequest> held_requests_;
+  LogSync sync_;
+  std::unique_ptr<ServingPrimary> serving_;
+  Duration poll_interval_{};
+  Timer timer_;
+  Task<> recovery_;
+  Task<> handover_;
+};
+
+}  // namespace cleat

@@ -1,0 +1,54 @@
+#include "chunkserver/primary/read_confirmer.h"
+
+#include <bit>
+
+#include "base/test_hooks.h"
+
+namespace cleat {
+namespace {
+
+constexpr uint64_t kMaxPollsPerRepeat = 16;
+
+}  // namespace
+
+Task<> ReadConfirmer::Confirm() {
+  Task<> confirmed = pending_.emplace_back().GetTask();
+  if (!sender_.IsRunning()) sender_ = SendAfterYield();
+  return confirmed;
+}
+
+Task<> ReadConfirmer::SendAfterYield() {
+  co_await executor_.Yield();
+  const auto voters = group_.GetVoters();
+  if (!voters[preferred_voter_]->HasStarted()) {
+    preferred_voter_ = (preferred_voter_ + 1) % voters.size();
+  }
+  SendRound(*voters[preferred_voter_]);
+}
+
+void ReadConfirmer::HandleConfirmed(const ConfirmMessage& message) {
+  const std::optional<size_t> index = group_.FindLink(message.address.replica_id);
+  if (!index || *index >= group_.GetVoters().size() || message.round > GetLastRound()) return;
+  for (; confirmed_round_ < message.round; ++confirmed_round_) {
+    pending_.front().Set();
+    pending_.pop_front();
+    preferred_voter_ = *index;
+    late_poll_count_ = 0;
+  }
+}
+
+void ReadConfirmer::Poll() {
+  if (confirmed_round_ >= std::exchange(last_round_at_poll_, GetLastRound())) return;
+  ++late_poll_count_;
+  if (std::has_single_bit(late_poll_count_) || late_poll_count_ % kMaxPollsPerRepeat == 0) {
+    CLEAT_COVER("confirmation_repeated");
+    for (const ReplicaGroup::Link& voter : group_.GetVoters()) SendRound(*voter);
+  }
+}
+
+void ReadConfirmer::SendRound(const FollowerLink& voter) const {
+  SendNotification(*voter.GetChannel(Lane::kSmall), kConfirm,
+                   {{voter.GetAddress(), GetLastRound()}});
+}
+
+}  // namespace cleat

@@ -1,0 +1,196 @@
+#include "chunkserver/primary/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hooks.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kFirstSealTimeout = 50ms;
+constexpr Duration kRetryDelay = 10ms;
+// How long a quorum that has a damaged image waits for the third reply.
+constexpr Duration kThirdReplyTimeout = 300ms;
+
+struct SealReply {
+  std::shared_ptr<MonitoredLanes> lanes;  // Null for the local replica.
+  ReplicaId replica_id;
+  LogSummary log;
+  bool has_damaged_image = false;
+  std::shared_ptr<const SupportExpiry> support_expiry;
+};
+
+struct SealRound {
+  std::vector<SealReply> replies;
+  Status failure;
+  Condition changed;
+};
+
+Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, SealRound& round) {
+  const std::shared_ptr<MonitoredLanes> lanes = context.lanes.GetLanes(member.endpoint);
+  for (Duration timeout = kFirstSealTimeout;;) {
+    const auto response =
+        co_await context.rpc.Call(lanes->GetChannel(Lane::kSmall), kSeal, {address}, timeout);
+    if (auto runs = response.ok() ? DecodeRuns(response->trailer.view()) : std::nullopt) {
+      round.replies.push_back({lanes,
+                               address.replica_id,
+                               {response->body.started_epoch, response->body.checkpoint_seq,
+                                *std::move(runs), response->body.stable_epoch},
+                               response->body.has_damaged_image != 0,
+                               member.support_expiry});
+      break;
+    }
+    if (response.status().code() == StatusCode::kStaleEpoch) {
+      round.failure = response.status();
+      break;
+    }
+    if (response.status().code() == StatusCode::kTimeout) timeout *= 2;
+    co_await Sleep(context.runtime.clock, kRetryDelay);
+  }
+  round.changed.NotifyAll();
+}
+
+bool HasEnoughReplies(const SealRound& round, const Grant& grant) {
+  const size_t quorum_size = CLEAT_MUTATION("one_seal") ? 1 : kQuorumSize;
+  return round.replies.size() >= quorum_size &&
+         std::ranges::all_of(grant.required_seals, [&](ReplicaId id) {
+           return std::ranges::count(round.replies, id, &SealReply::replica_id) > 0;
+         });
+}
+
+// Any two replies are a quorum, if they include the required ones. A merge that includes a replica
+// with a damaged image can make a lagging replica copy that image, which can never succeed.
+Task<> ExcludeDamagedReplica(Clock& clock, const Grant& grant, SealRound& round) {
+  if (std::ranges::count(round.replies, true, &SealReply::has_damaged_image) != 1) co_return;
+  const ReplicaId id =
+      std::ranges::find(round.replies, true, &SealReply::has_damaged_image)->replica_id;
+  if (std::ranges::count(grant.required_seals, id) > 0) co_return;
+  if (round.replies.size() < kReplicaCount) {
+    const Task<> change = round.changed.Wait();
+    co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
+  }
+  if (round.replies.size() < kReplicaCount) co_return;
+  CLEAT_COVER("merge_excluded_damaged_replica");
+  round.replies.erase(std::ranges::find(round.replies, id, &SealReply::replica_id));
+}
+
+Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant) {
+  // First, so that this process cannot be the primary of a lower epoch after a restart.
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
+  SealRound round;
+  TaskGroup calls;
+  for (const Member& member : grant.members) {
+    if (member.replica_id == replica.GetId()) {
+      round.replies.push_back(
+          {nullptr, member.replica_id, replica.SummarizeLog(), replica.HasDamagedImage()});
+    } else {
+      calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
+                           member, round));
+    }
+  }
+  while (!HasEnoughReplies(round, grant) && round.failure.ok()) co_await round.changed.Wait();
+  if (round.failure.ok()) {
+    co_await ExcludeDamagedReplica(replica.GetContext().runtime.clock, grant, round);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(round.failure);
+  co_return std::move(round.replies);
+}
+
+// The remote replicas that hold the merged epoch's log, highest checkpoint first.
+std::vector<SyncSource> ListSources(std::vector<SealReply> replies, const MergedLog& log) {
+  std::ranges::sort(replies, std::greater(),
+                    [](const SealReply& reply) { return reply.log.checkpoint_seq; });
+  std::vector<SyncSource> sources;
+  for (const SealReply& reply : replies) {
+    if (reply.lanes && (reply.log.started_epoch == log.merged_epoch ||
+                        CLEAT_MUTATION("merge_without_epoch_filter"))) {
+      sources.push_back(
+          {reply.lanes->GetChannel(Lane::kBackground), reply.replica_id, reply.support_expiry});
+    }
+  }
+  return sources;
+}
+
+// Whether the image holds copied blocks whose records no member may have any more.
+bool HasOrphanedBlocks(const Replica& replica, const std::vector<SealReply>& replies) {
+  return replica.GetState().image_valid_at > replica.GetState().checkpoint_seq &&
+         std::ranges::all_of(replies, [](const SealReply& reply) {
+           return !reply.lanes || reply.log.started_epoch == 0;
+         });
+}
+
+// F3. Applies all of `log` to the image and moves the checkpoint above the copied blocks, so that
+// the new members copy this image and never replay a log that does not explain it.
+Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& sync) {
+  CLEAT_COVER("forced_recovery_adopted_image");
+  spdlog::warn(
+      "chunk {}: the last replica was copying blocks, so lost writes may be partly present",
+      replica.GetChunk());
+  CLEAT_CO_RETURN_IF_ERROR(co_await sync.StartEpoch(log, /*ignores_image_valid_at=*/true));
+  replica.RaiseStableSeq(log.last_seq);
+  CLEAT_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await replica.GetStored().CheckpointNow());
+  if (checkpoint.seq < log.last_seq) {
+    co_return Status(StatusCode::kUnavailable, "checkpoint {} has not reached seq {}",
+                     checkpoint.seq, log.last_seq);
+  }
+  if (checkpoint.seq < replica.GetState().image_valid_at) {
+    checkpoint.seq = replica.GetState().image_valid_at;
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(
+        [&](StoredReplica& stored) { return stored.BeginCopy(checkpoint); }));
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::FinishCopy));
+  }
+  co_return MergedLog{.epoch = log.epoch,
+                      .merged_epoch = log.merged_epoch,
+                      .checkpoint_seq = checkpoint.seq,
+                      .last_seq = checkpoint.seq,
+                      .stable_epoch = log.epoch};
+}
+
+}  // namespace
+
+Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync) {
+  // F2. Otherwise a metadata restore could merge the forked log with those of the old members.
+  while (grant.is_forced_recovery && !replica.CanVote()) {
+    co_await Sleep(replica.GetContext().runtime.clock, kRetryDelay);
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
+                            co_await SealQuorum(replica, epoch, grant));
+  std::vector<LogSummary> summaries;
+  summaries.reserve(replies.size());
+  for (const SealReply& reply : replies) summaries.push_back(reply.log);
+  MergedLog log = MergeLogs(summaries, epoch);
+  if (log.merged_epoch >= epoch) {
+    co_return Status(StatusCode::kStaleEpoch, "epoch {} has already been started", epoch);
+  }
+  if (grant.is_forced_recovery && HasOrphanedBlocks(replica, replies)) {
+    co_return co_await AdoptImage(replica, std::move(log), sync);
+  }
+
+  const std::vector<SyncSource> sources = ListSources(replies, log);
+  sync.SetSources(sources);
+  sync.SetUrgent(true);
+  while (true) {
+    const Status status = co_await sync.StartEpoch(log);
+    if (status.ok()) {
+      // Followers have no other source, and the local checkpoint may be below the merged one.
+      log.records = UniteRuns(log.records,
+                              ClipRuns(replica.GetStored().ListRecords(), 1, log.checkpoint_seq));
+      co_return log;
+    }
+    if (status.code() == StatusCode::kStaleEpoch || status.code() == StatusCode::kIoError ||
+        status.code() == StatusCode::kCorruptData) {
+      co_return status;
+    }
+    // The stall timeout grows for slow sources, and would hold the epoch long after a death.
+    const Instant now = replica.GetContext().Now();
+    if (std::ranges::any_of(sources, [now](const auto& source) { return source.IsSilent(now); })) {
+      CLEAT_COVER("recovery_lost_its_source");
+      co_return Status(StatusCode::kUnavailable, "a source has stopped answering: {}", status);
+    }
+    CLEAT_COVER("recovery_retried_sync");
+    spdlog::debug("chunk {}: recovery in epoch {} failed: {}", replica.GetChunk(), epoch, status);
+    co_await Sleep(replica.GetContext().runtime.clock, kRetryDelay);
+  }
+}
+
+}  // namespace cleat

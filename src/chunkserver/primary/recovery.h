@@ -1,0 +1,13 @@
+#pragma once
+
+#include "chunkserver/catch_up/log_sync.h"
+
+namespace cleat {
+
+// The new primary's own part of a primary change: seals the members of `grant` (R1), merges their
+// logs once (R2), and starts the epoch on the local replica through `sync` (R3). Retries until it
+// is cancelled, unless a replica has sealed a higher epoch, the local disk fails or the sources are
+// damaged or dead.
+Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync);
+
+}  // namespace cleat

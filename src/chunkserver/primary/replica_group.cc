@@ -1,0 +1,139 @@
+#include "chunkserver/primary/replica_group.h"
+
+#include <algorithm>
+
+namespace cleat {
+namespace {
+
+const Member* FindMember(const std::vector<Member>& members, ReplicaId replica_id) {
+  const auto member = std::ranges::find(members, replica_id, &Member::replica_id);
+  return member == members.end() ? nullptr : &*member;
+}
+
+}  // namespace
+
+ReplicaGroup::ReplicaGroup(Replica& replica, Epoch epoch, const Grant& grant)
+    : replica_(replica), epoch_(epoch) {
+  for (const Member& member : grant.next_members.empty() ? grant.members : grant.next_members) {
+    AddLink(member);
+  }
+  CLEAT_CHECK(links_.size() == kReplicaCount - 1);
+  Update(grant);
+}
+
+void ReplicaGroup::Update(const Grant& grant) {
+  for (size_t index = links_.size(); index-- > 0;) {
+    const ReplicaId id = links_[index]->GetMember().replica_id;
+    const Member* member = FindMember(grant.members, id);
+    if (member == nullptr) member = FindMember(grant.next_members, id);
+    if (member == nullptr) member = FindMember(grant.learners, id);
+    if (member != nullptr) {
+      links_[index]->UpdateMember(*member);
+    } else if (index >= GetVoters().size()) {
+      links_.erase(links_.begin() + static_cast<ptrdiff_t>(index));
+    }
+  }
+  for (const Member& learner : grant.learners) AddLink(learner);
+}
+
+bool ReplicaGroup::IsStoredIn(const Grant& grant) const {
+  return grant.next_members.empty() && FindMember(grant.members, replica_.GetId()) != nullptr &&
+         std::ranges::all_of(GetVoters(), [&](const Link& voter) {
+           return FindMember(grant.members, voter->GetMember().replica_id) != nullptr;
+         });
+}
+
+std::optional<size_t> ReplicaGroup::FindLink(ReplicaId replica_id) const {
+  for (size_t index = 0; index < links_.size(); ++index) {
+    if (links_[index]->GetMember().replica_id == replica_id) return index;
+  }
+  return std::nullopt;
+}
+
+bool ReplicaGroup::IsSupported(Instant now) const {
+  return std::ranges::any_of(GetVoters(), [&](const Link& voter) {
+    return now < voter->GetMember().support_expiry->load();
+  });
+}
+
+bool ReplicaGroup::HasResponsiveVoter(Instant now) const {
+  return std::ranges::any_of(GetVoters(),
+                             [&](const Link& voter) { return voter->IsResponsive(now); });
+}
+
+bool ReplicaGroup::HasSpace(Instant now) const {
+  size_t low_count = replica_.GetContext().store.IsLowOnSpace() ? 1 : 0;
+  size_t absent_count = 0;
+  for (const Link& voter : GetVoters()) {
+    if (!voter->IsResponsive(now)) {
+      ++absent_count;
+    } else if (voter->GetStatus().is_low_on_space != 0) {
+      ++low_count;
+    }
+  }
+  return low_count == 0 || kReplicaCount - low_count - absent_count >= kQuorumSize;
+}
+
+Status ReplicaGroup::CheckPayloadBytes(uint64_t payload_bytes) const {
+  for (const Link& voter : GetVoters()) {
+    const uint64_t limit_bytes = voter->GetStatus().max_payload_bytes;
+    if (limit_bytes != 0 && payload_bytes > limit_bytes) {
+      return {StatusCode::kTooLarge, "length {} exceeds {}, the limit for the log of {}",
+              payload_bytes, limit_bytes, voter->GetMember().endpoint.address};
+    }
+  }
+  return {};
+}
+
+bool ReplicaGroup::IsUrgent(const FollowerLink& link, Instant now) const {
+  bool is_voter = false;
+  bool has_other_voter = false;
+  for (const Link& voter : GetVoters()) {
+    if (voter.get() == &link) {
+      is_voter = true;
+    } else {
+      has_other_voter = voter->IsInSync() && voter->IsResponsive(now);
+    }
+  }
+  return is_voter && !has_other_voter;
+}
+
+bool ReplicaGroup::ShouldDeferAppend(FollowerLink& link, uint64_t payload_bytes,
+                                     Instant now) const {
+  return link.IsCongested(payload_bytes, now) &&
+         std::ranges::any_of(GetVoters(), [&](const Link& voter) {
+           return voter->IsInSync() && voter->IsResponsive(now) &&
+                  !voter->IsCongested(payload_bytes, now);
+         });
+}
+
+Seq ReplicaGroup::GetRetainedSeq() const {
+  Seq retained_seq = UINT64_MAX;
+  for (const Link& link : links_) {
+    if (link->GetNeededSeq() >= replica_.GetState().checkpoint_seq) {
+      retained_seq = std::min(retained_seq, link->GetNeededSeq());
+    }
+  }
+  return retained_seq;
+}
+
+std::vector<InSyncReplica> ReplicaGroup::ListInSync() const {
+  std::vector<InSyncReplica> replicas = {
+      {replica_.GetId(), replica_.GetContext().options.boot_count}};
+  for (const Link& link : links_) {
+    if (link->IsInSync()) {
+      replicas.push_back({link->GetMember().replica_id, link->GetStatus().boot_count});
+    }
+  }
+  return replicas;
+}
+
+void ReplicaGroup::AddLink(const Member& member) {
+  if (member.replica_id == replica_.GetId() || FindLink(member.replica_id)) return;
+  const bool is_voter = links_.size() < kReplicaCount - 1;
+  links_.push_back(std::make_shared<FollowerLink>(replica_.GetContext(), replica_.GetChunk(),
+                                                  epoch_, member, is_voter,
+                                                  replica_.GetState().checkpoint_seq));
+}
+
+}  // namespace cleat

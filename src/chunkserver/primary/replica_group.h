@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "chunkserver/primary/follower_link.h"
+#include "chunkserver/shard/replica.h"
+
+namespace cleat {
+
+// The followers of one primary: the other members, whose votes count, and the learners.
+class ReplicaGroup {
+ public:
+  using Link = std::shared_ptr<FollowerLink>;
+
+  // The voters are fixed for the epoch: `next_members` if the grant has any, otherwise `members`.
+  ReplicaGroup(Replica& replica, Epoch epoch, const Grant& grant);
+
+  // Takes new addresses, boot counts and learners.
+  void Update(const Grant& grant);
+  // Whether `grant` shows that the controller has stored the voters as the chunk's members.
+  bool IsStoredIn(const Grant& grant) const;
+
+  // The voters come first. As CommitTracker members they have indexes 1 and 2.
+  const std::vector<Link>& GetLinks() const { return links_; }
+  std::span<const Link> GetVoters() const { return std::span(links_).first(kReplicaCount - 1); }
+  std::optional<size_t> FindLink(ReplicaId replica_id) const;
+
+  // Whether a voter supports the lease (L4).
+  bool IsSupported(Instant now) const;
+  bool HasResponsiveVoter(Instant now) const;
+  // Whether a quorum, counting this replica, has disk space for more writes.
+  bool HasSpace(Instant now) const;
+  // Fails with kTooLarge if a voter has reported a log that is too small for `payload_bytes`. Such
+  // a record could neither commit nor be recovered.
+  Status CheckPayloadBytes(uint64_t payload_bytes) const;
+  // Whether the chunk has no write quorum without `link`.
+  bool IsUrgent(const FollowerLink& link, Instant now) const;
+  // Whether a record of `payload_bytes` should not be sent to `link`, because its lane is congested
+  // and the record can commit without it. The follower fetches it later, at its own pace.
+  bool ShouldDeferAppend(FollowerLink& link, uint64_t payload_bytes, Instant now) const;
+  // The lowest seq after which a follower needs records that the local log still has.
+  Seq GetRetainedSeq() const;
+  std::vector<InSyncReplica> ListInSync() const;
+
+ private:
+  void AddLink(const Member& member);
+
+  Replica& replica_;
+  Epoch epoch_;
+  std::vector<Link> links_;
+};
+
+}  // namespace cleat

@@ -1,0 +1,123 @@
+#include "chunkserver/shard/chunk.h"
+
+#include "base/test_hooks.h"
+
+namespace cleat {
+
+Chunk::Chunk(ShardContext& context, ChunkId id, std::shared_ptr<StoredReplica> stored)
+    : replica_(context, id, std::move(stored), [this] { StopLowerEpochs(); }) {}
+
+void Chunk::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
+                         BlockCrcs block_crcs) {
+  if (CLEAT_MUTATION("append_without_seal_check") &&
+      message.body.address.epoch < replica_.GetSealedEpoch()) {
+    const Epoch epoch = message.body.address.epoch;
+    SendNotification(*channel, kStatus,
+                     {{message.body.address, epoch, epoch, message.body.record.seq}});
+  } else if (Follower* follower = FindFollower(*channel, message.body.address.epoch)) {
+    follower->HandleAppend(channel, std::move(message), std::move(block_crcs));
+  }
+}
+
+void Chunk::HandleStart(const std::shared_ptr<Channel>& channel,
+                        const Packet<StartMessage>& message) {
+  const Epoch epoch = message.body.address.epoch;
+  // The merge did not wait for this replica's seal.
+  if (epoch > replica_.GetSealedEpoch()) implicit_seal_ = replica_.Seal(epoch);
+  if (Follower* follower = FindFollower(*channel, epoch)) follower->HandleStart(channel, message);
+}
+
+void Chunk::HandleProbe(const std::shared_ptr<Channel>& channel,
+                        const Packet<ProbeMessage>& message) {
+  if (Follower* follower = FindFollower(*channel, message.body.address.epoch)) {
+    follower->HandleProbe(channel, message.body);
+  }
+}
+
+void Chunk::HandleConfirm(const std::shared_ptr<Channel>& channel, Packet<ConfirmMessage> message) {
+  if (FindFollower(*channel, message.body.address.epoch) != nullptr) {
+    SendNotification(*channel, kConfirmed, std::move(message));
+  }
+}
+
+void Chunk::HandleSeal(Packet<ReplicaAddress> request, Responder responder) {
+  // Evaluated first: it may cancel the tasks of `peer_requests_`.
+  Response<SealResponse> response = ServeSeal(replica_, std::move(request));
+  peer_requests_.Add(RespondWhenDone(std::move(responder), std::move(response)));
+}
+
+void Chunk::HandleFetch(Packet<ReplicaAddress> request, Responder responder) {
+  const Epoch epoch = request.body.epoch;
+  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeFetch);
+}
+
+void Chunk::HandleBeginCopy(Packet<BeginCopyRequest> request, Responder responder) {
+  const Epoch epoch = request.body.address.epoch;
+  if (primary_ && primary_->GetEpoch() == epoch) {
+    primary_->HandleBeginCopy(request.body.requester_id);
+  }
+  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeBeginCopy);
+}
+
+void Chunk::HandleReadImage(Packet<ReadImageRequest> request, Responder responder) {
+  const Epoch epoch = request.body.address.epoch;
+  ServeInEpoch(
+      epoch, std::move(request), std::move(responder),
+      [this](Replica&, Packet<ReadImageRequest> packet) { return ReadImage(std::move(packet)); });
+}
+
+void Chunk::HandleRepair(Packet<RepairRequest> request, Responder responder) {
+  const Epoch epoch = request.body.address.epoch;
+  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeRepair);
+}
+
+void Chunk::HandleDigest(Packet<DigestRequest> request, Responder responder) {
+  const Epoch epoch = request.body.address.epoch;
+  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeDigest);
+}
+
+void Chunk::StopLowerEpochs() {
+  follower_.reset();
+  peer_requests_.CancelAll();
+  if (primary_ && primary_->GetEpoch() < replica_.GetSealedEpoch()) {
+    CLEAT_COVER("primary_deposed_by_seal");
+    primary_->Release(replica_.CheckEpoch(primary_->GetEpoch()));
+  }
+}
+
+Follower* Chunk::FindFollower(Channel& channel, Epoch epoch) {
+  if (epoch != replica_.GetSealedEpoch() || (primary_ && primary_->GetEpoch() == epoch)) {
+    CLEAT_COVER("stale_epoch_rejected");
+    SendNotification(channel, kStatus, {BuildStatus(replica_, epoch)});
+    return nullptr;
+  }
+  if (!follower_) follower_ = std::make_unique<Follower>(replica_, epoch);
+  return follower_.get();
+}
+
+// A source that has sealed a later epoch may hold that epoch's blocks, which the requester's older
+// log would then be replayed over.
+template <typename Request, typename Handler>
+void Chunk::ServeInEpoch(Epoch epoch, Packet<Request> request, Responder responder,
+                         Handler handler) {
+  if (const Status status = replica_.CheckEpoch(epoch); !status.ok()) {
+    responder.SendStatus(status);
+    return;
+  }
+  peer_requests_.Add(RespondWhenDone(std::move(responder), handler(replica_, std::move(request))));
+}
+
+Response<ImageHeader> Chunk::ReadImage(Packet<ReadImageRequest> request) {
+  const uint64_t offset = request.body.range.offset;
+  Result<Packet<ImageHeader>> response = co_await ServeReadImage(replica_, std::move(request));
+  if (response.status().code() != StatusCode::kCorruptData) co_return response;
+  replica_.SetDamagedImage(true);
+  if (primary_) {
+    primary_->HandleDamagedImage(offset);
+    // The repair does not see a damaged block that a retained record replaces.
+    std::ignore = replica_.GetStored().CheckpointNow();
+  }
+  co_return response;
+}
+
+}  // namespace cleat

@@ -1,0 +1,217 @@
+#include "chunkserver/shard/chunk_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "base/test_hooks.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kFileCheckInterval = 1s;
+
+}  // namespace
+
+Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
+  if (update.version < applied_version_) {
+    return {StatusCode::kConflict, "assignment version {} is below the applied version {}",
+            update.version, applied_version_};
+  }
+  if (is_stopped_) return {};
+  if (update.is_complete) {
+    std::set<ChunkId> assigned;
+    for (const ChunkAssignment& assignment : update.assigned) assigned.insert(assignment.chunk);
+    for (const auto& [id, entry] : entries_) {
+      if (!assigned.contains(id)) update.unassigned.push_back(id);
+    }
+  }
+  for (const ChunkId id : update.unassigned) Unassign(id);
+  bool has_created = false;
+  for (ChunkAssignment& assignment : update.assigned) has_created |= Assign(std::move(assignment));
+  std::erase_if(update.deletions, [&](const auto& deletion) { return !IsDeletable(deletion); });
+
+  // The version becomes durable after the creations and before the deletions, so a replica that it
+  // covers and that is absent has been lost or deleted, and no older assignment can bring it back.
+  if (has_created || !update.deletions.empty()) {
+    version_writes_.Add(StoreVersion(update.version));
+  }
+  for (const ReplicaDeletion& deletion : update.deletions) {
+    if (!IsDeletable(deletion)) continue;  // Listed twice.
+    CLEAT_COVER("replica_deleted");
+    last_granted_epochs_.erase(deletion.chunk);
+    std::ignore = context_.store.DeleteReplica(deletion.chunk);
+  }
+  applied_version_ = update.version;
+  context_.lease_expiry = update.lease_expiry;
+  context_.extra_copy_rate_percent = update.extra_copy_rate_percent;
+  context_.rpc.AddRevocations(update.revoked_credentials);
+  return {};
+}
+
+ShardReport ChunkTable::BuildReport() {
+  ShardReport report{.store = context_.store.GetStats(),
+                     .is_low_on_space = context_.store.IsLowOnSpace()};
+  // The replicas are not lost: they serve again if the disk works after a restart.
+  if (is_stopped_) return report;
+  const auto add_replica = [&](ChunkId id, const ReplicaState& state, ReplicaCondition condition) {
+    report.replicas.push_back({id, state.replica_id, condition, state.sealed_epoch,
+                               state.allocated_bytes,
+                               state.copy ? std::optional(state.copy->next_offset) : std::nullopt});
+  };
+  for (auto& [id, entry] : entries_) {
+    if (entry.creation.IsRunning()) continue;
+    if (entry.chunk && entry.chunk->GetReplica().GetState().is_damaged) {
+      spdlog::error("the replica of chunk {} is damaged beyond repair", id);
+      Deactivate(entry);
+    }
+    if (entry.chunk) {
+      add_replica(id, entry.chunk->GetReplica().GetState(), ReplicaCondition::kAssigned);
+    } else {
+      add_replica(id, {.replica_id = entry.assignment.replica_id}, ReplicaCondition::kLost);
+    }
+    if (const Primary* primary = entry.chunk ? entry.chunk->GetPrimary() : nullptr) {
+      report.primaries.push_back(primary->BuildReport());
+    } else if (entry.assignment.grant) {
+      report.primaries.push_back({id, entry.assignment.epoch, PrimaryPhase::kReleased});
+    }
+  }
+  for (const ChunkId id : context_.store.ListReplicas()) {
+    const std::shared_ptr<StoredReplica> stored =
+        entries_.contains(id) ? nullptr : context_.store.FindReplica(id);
+    if (stored) add_replica(id, stored->GetState(), ReplicaCondition::kUnassigned);
+  }
+  return report;
+}
+
+ShardMetrics ChunkTable::CollectMetrics() const {
+  ShardMetrics metrics{.counters = context_.metrics,
+                       .store = context_.store.GetStats(),
+                       .has_lease = context_.Now() < context_.lease_expiry,
+                       .is_low_on_space = context_.store.IsLowOnSpace(),
+                       .replica_count = active_chunks_.size()};
+  for (const auto& [id, entry] : entries_) {
+    const Primary* primary = entry.chunk ? entry.chunk->GetPrimary() : nullptr;
+    if (primary != nullptr) primary->AddMetrics(metrics);
+  }
+  return metrics;
+}
+
+void ChunkTable::HandleDiskFailure(const Status& status) {
+  is_stopped_ = true;
+  for (auto& [id, entry] : entries_) {
+    entry.creation = {};
+    Deactivate(entry);
+  }
+  context_.events.on_disk_failure(status);
+}
+
+// The next report lists a replica with a damaged image as lost.
+Task<> ChunkTable::RunFileChecks() {
+  Status status;
+  while (status.ok()) {
+    co_await Sleep(context_.runtime.clock, kFileCheckInterval);
+    status = co_await context_.store.CheckFiles();
+  }
+  HandleDiskFailure(status);
+}
+
+Chunk* ChunkTable::FindChunk(ChunkId id) const {
+  const auto entry = active_chunks_.find(id);
+  return entry == active_chunks_.end() ? nullptr : entry->second;
+}
+
+bool ChunkTable::IsAboutToServe(ChunkId id) const {
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && entry->second.assignment.grant &&
+         entry->second.creation.IsRunning();
+}
+
+bool ChunkTable::Assign(ChunkAssignment assignment) {
+  const ChunkId id = assignment.chunk;
+  if (const auto existing = entries_.find(id); existing != entries_.end()) {
+    Entry& entry = existing->second;
+    if (entry.assignment.replica_id == assignment.replica_id) {
+      entry.assignment = std::move(assignment);
+      if (entry.chunk) ApplyGrant(entry);
+      return false;
+    }
+    Unassign(id);
+  }
+  Entry& entry = entries_[id];
+  entry.assignment = std::move(assignment);
+  if (entry.assignment.added_version > durable_version_) {
+    // Repeating it for a replica that a crash left behind changes nothing.
+    entry.creation = CreateReplica(entry);
+    return true;
+  }
+  Activate(entry);
+  return false;
+}
+
+void ChunkTable::Unassign(ChunkId id) {
+  active_chunks_.erase(id);
+  entries_.erase(id);
+}
+
+bool ChunkTable::IsDeletable(const ReplicaDeletion& deletion) const {
+  if (entries_.contains(deletion.chunk)) return false;
+  const std::shared_ptr<StoredReplica> stored = context_.store.FindReplica(deletion.chunk);
+  return stored && stored->GetState().replica_id == deletion.replica_id;
+}
+
+Task<> ChunkTable::CreateReplica(Entry& entry) {
+  const ChunkAssignment& assignment = entry.assignment;
+  // Sealed from birth, so that no primary of an earlier membership can count on it.
+  const Status status = co_await context_.store.CreateReplica(
+      assignment.chunk, assignment.replica_id, assignment.epoch, assignment.initial_writer_epoch);
+  if (!status.ok()) co_return;
+  // Until then a restart would create it again, so it must not vote.
+  while (durable_version_ < assignment.added_version) co_await version_became_durable_.Wait();
+  Activate(entry);
+}
+
+Task<> ChunkTable::StoreVersion(uint64_t version) {
+  if (!(co_await context_.store.SetAssignmentVersion(version)).ok()) co_return;
+  durable_version_ = std::max(durable_version_, version);
+  version_became_durable_.NotifyAll();
+}
+
+void ChunkTable::Activate(Entry& entry) {
+  const ChunkId id = entry.assignment.chunk;
+  std::shared_ptr<StoredReplica> stored = context_.store.FindReplica(id);
+  if (!stored || stored->GetState().replica_id != entry.assignment.replica_id) {
+    CLEAT_COVER("replica_lost");
+    spdlog::error("the replica of chunk {} is missing from the disk", id);
+    context_.events.on_report_changed();
+    return;
+  }
+  entry.chunk = std::make_unique<Chunk>(context_, id, std::move(stored));
+  active_chunks_[id] = entry.chunk.get();
+  ApplyGrant(entry);
+}
+
+void ChunkTable::Deactivate(Entry& entry) {
+  active_chunks_.erase(entry.assignment.chunk);
+  entry.chunk.reset();
+}
+
+void ChunkTable::ApplyGrant(Entry& entry) {
+  const ChunkAssignment& assignment = entry.assignment;
+  Chunk& chunk = *entry.chunk;
+  chunk.GetReplica().SetCanVote(assignment.can_vote);
+  if (assignment.grant && chunk.GetPrimary() != nullptr &&
+      chunk.GetPrimary()->GetEpoch() == assignment.epoch) {
+    chunk.GetPrimary()->UpdateGrant(*assignment.grant);
+    return;
+  }
+  chunk.SetPrimary(nullptr);
+  if (!assignment.grant) return;
+  Epoch& last_granted_epoch = last_granted_epochs_[assignment.chunk];
+  if (assignment.epoch <= last_granted_epoch) return;  // Reported as released.
+  last_granted_epoch = assignment.epoch;
+  chunk.SetPrimary(
+      std::make_unique<Primary>(chunk.GetReplica(), assignment.epoch, *assignment.grant));
+}
+
+}  // namespace cleat

@@ -1,0 +1,52 @@
+#include "chunkserver/shard/lane_monitor.h"
+
+#include <algorithm>
+
+#include "chunkserver/peer_messages.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kMinBarrierInterval = 20ms;
+constexpr Duration kMaxBarrierInterval = 250ms;
+constexpr Duration kBarrierTimeout = 5s;
+constexpr Duration kRoundTripLifetime = 1s;
+
+}  // namespace
+
+void LaneMonitor::RequestBarrier(Instant now) {
+  if (now < next_send_time_) return;
+  next_send_time_ = now + std::clamp(GetDelay(now) / 2, kMinBarrierInterval, kMaxBarrierInterval);
+  unanswered_send_times_.push_back(now);
+  barriers_.Add(ExchangeBarrier(now));
+}
+
+Duration LaneMonitor::GetDelay(Instant now) const {
+  return unanswered_send_times_.empty() ? 0ns : now - unanswered_send_times_.front();
+}
+
+Duration LaneMonitor::GetRoundTrip(Instant now) const {
+  return IsDrainedThrough(now - kRoundTripLifetime) ? round_trip_ : 0ns;
+}
+
+Task<> LaneMonitor::ExchangeBarrier(Instant send_time) {
+  // After a failure the earlier messages count as lost too.
+  const bool is_answered = (co_await rpc_.Call(channel_, kBarrier, {}, kBarrierTimeout)).ok();
+  if (is_answered) round_trip_ = clock_.Now() - send_time;
+  drained_time_ = std::max(drained_time_, send_time);
+  while (!unanswered_send_times_.empty() && unanswered_send_times_.front() <= send_time) {
+    unanswered_send_times_.pop_front();
+  }
+}
+
+std::shared_ptr<MonitoredLanes> LanePool::GetLanes(const Endpoint& endpoint) {
+  std::weak_ptr<MonitoredLanes>& entry = entries_[endpoint];
+  std::shared_ptr<MonitoredLanes> lanes = entry.lock();
+  if (!lanes) {
+    entry = lanes = std::make_shared<MonitoredLanes>(rpc_, runtime_, endpoint);
+    std::erase_if(entries_, [](const auto& other) { return other.second.expired(); });
+  }
+  return lanes;
+}
+
+}  // namespace cleat

@@ -1,0 +1,71 @@
+#include "chunkserver/shard/replica.h"
+
+namespace cleat {
+
+Replica::Replica(ShardContext& context, ChunkId chunk, std::shared_ptr<StoredReplica> stored,
+                 Callback<> on_sealed)
+    : context_(context),
+      chunk_(chunk),
+      stored_(std::move(stored)),
+      on_sealed_(std::move(on_sealed)),
+      sealed_epoch_(GetState().sealed_epoch) {}
+
+Status Replica::CheckEpoch(Epoch epoch) const {
+  if (epoch == sealed_epoch_) return {};
+  return {StatusCode::kStaleEpoch, "chunk {} has sealed epoch {}, not {}", chunk_, sealed_epoch_,
+          epoch};
+}
+
+Task<Status> Replica::Seal(Epoch epoch) {
+  if (epoch > sealed_epoch_) {
+    sealed_epoch_ = epoch;
+    on_sealed_();
+    // Peers may need these records. The new primary lifts the limit.
+    stored_->SetRetainedSeq(GetState().checkpoint_seq);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(CheckEpoch(epoch));
+  CLEAT_CO_RETURN_IF_ERROR(co_await stored_->Seal(epoch));
+  co_return CheckEpoch(epoch);
+}
+
+LogSummary Replica::SummarizeLog() const {
+  return {GetState().started_epoch, GetState().checkpoint_seq, stored_->ListRecords(),
+          GetState().stable_epoch};
+}
+
+void Replica::RecordRequest(uint64_t payload_bytes, Instant now) {
+  if (volume_->window.HasBacklog(now)) return;
+  context_.contention.RecordRequest(chunk_.volume, payload_bytes, now);
+}
+
+Contention Replica::DetectContention(Instant now) const {
+  // Reported before the log is full, so that it still has room for the other volumes.
+  const Status capacity =
+      context_.store.CheckCapacity(context_.max_payload_bytes / 2, /*extends_prefix=*/true);
+  if (capacity.code() == StatusCode::kUnavailable) return Contention::kLogSpace;
+  return context_.contention.DetectNeighbors(chunk_.volume, now);
+}
+
+void Replica::SetCheckpointLimits(CheckpointLimits limits) {
+  stored_->SetRetainedSeq(limits.retained_seq);
+  RaiseStableSeq(limits.stable_seq);
+}
+
+void Replica::RaiseStableSeq(Seq seq) {
+  if (seq > GetStableSeq()) stored_->SetStableSeq(seq);
+}
+
+Task<Status> Replica::ChangeImage(Callback<Task<Status>(StoredReplica&)> operation) {
+  Semaphore::Permit permit = co_await image_lock_.Acquire();
+  const Promise<Status> result;
+  image_change_ = FinishImageChange(std::move(permit), operation(*stored_), result);
+  co_return co_await result.GetTask();
+}
+
+Task<> Replica::FinishImageChange(Semaphore::Permit permit, Task<Status> operation,
+                                  Promise<Status> result) {
+  result.Set(co_await operation);
+  permit.reset();
+}
+
+}  // namespace cleat

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "chunkserver/peer_messages.h"
+#include "chunkserver/shard/shard_context.h"
+#include "replication/log_merge.h"
+
+namespace cleat {
+
+// One assigned replica: its storage, and the epoch that it has promised to follow. The primary and
+// follower roles, and the service of peers' requests, are built on it.
+class Replica {
+ public:
+  // `on_sealed` runs whenever the sealed epoch rises. It must stop all work of lower epochs.
+  Replica(ShardContext& context, ChunkId chunk, std::shared_ptr<StoredReplica> stored,
+          Callback<> on_sealed);
+
+  ShardContext& GetContext() const { return context_; }
+  ChunkId GetChunk() const { return chunk_; }
+  ShardVolume& GetVolume() const { return *volume_; }
+  ReplicaId GetId() const { return GetState().replica_id; }
+  StoredReplica& GetStored() const { return *stored_; }
+  const ReplicaState& GetState() const { return stored_->GetState(); }
+
+  // Rises as soon as a seal is requested, before it is durable.
+  Epoch GetSealedEpoch() const { return sealed_epoch_; }
+  // Whether records of `epoch` may be logged (W3).
+  bool IsFollowing(Epoch epoch) const {
+    return epoch == sealed_epoch_ && epoch == GetState().started_epoch;
+  }
+  // Fails with kStaleEpoch unless exactly `epoch` is sealed.
+  Status CheckEpoch(Epoch epoch) const;
+  // R1. Completes when the seal and all earlier appends are durable, and fails if a higher epoch
+  // has been sealed by then.
+  Task<Status> Seal(Epoch epoch);
+  LogSummary SummarizeLog() const;
+
+  // Accounts for a request that this replica is about to work on, as a primary or as a follower.
+  void RecordRequest(uint64_t payload_bytes, Instant now);
+  // Whether the volume's primaries should send less to this shard. See VolumeWindow.
+  Contention DetectContention(Instant now) const;
+
+  // Only for limits that come from the log which this replica holds (C1).
+  void SetCheckpointLimits(CheckpointLimits limits);
+  void RaiseStableSeq(Seq seq);
+  Seq GetStableSeq() const { return stored_->GetStableSeq(); }
+
+  // See ChunkAssignment::can_vote.
+  bool CanVote() const { return can_vote_; }
+  void SetCanVote(bool can_vote) { can_vote_ = can_vote; }
+
+  // Whether a copy from this replica has met a damaged block, and no repair has followed.
+  bool HasDamagedImage() const { return has_damaged_image_; }
+  void SetDamagedImage(bool is_damaged) { has_damaged_image_ = is_damaged; }
+
+  // A step of recovery or catch-up that outlasts its timeout is repeated from its beginning. So the
+  // timeouts double after each such attempt, across epochs, until the replica has caught up.
+  Duration ScaleSyncTimeout(Duration timeout) const { return timeout * sync_timeout_factor_; }
+  void DoubleSyncTimeouts() { sync_timeout_factor_ = std::min(2 * sync_timeout_factor_, 16); }
+  void ResetSyncTimeouts() { sync_timeout_factor_ = 1; }
+
+  // Runs one store operation that changes the image or the copy state, after all earlier ones. Once
+  // begun, it holds back later ones until it completes, even if its caller is cancelled.
+  Task<Status> ChangeImage(Callback<Task<Status>(StoredReplica&)> operation);
+
+ private:
+  static Task<> FinishImageChange(Semaphore::Permit permit, Task<Status> operation,
+                                  Promise<Status> result);
+
+  ShardContext& context_;
+  ChunkId chunk_;
+  std::shared_ptr<ShardVolume> volume_ = context_.volumes.GetVolume(chunk_.volume);
+  std::shared_ptr<StoredReplica> stored_;
+  Callback<> on_sealed_;
+  Epoch sealed_epoch_;
+  bool can_vote_ = false;
+  bool has_damaged_image_ = false;
+  int sync_timeout_factor_ = 1;
+  Semaphore image_lock_{1};
+  Task<> image_change_;
+};
+
+}  // namespace cleat

@@ -1,0 +1,269 @@
+// Routes the messages of one shard to its chunks, after checking what clients sent.
+
+#include "base/test_hooks.h"
+#include "chunkserver/shard/chunk_table.h"
+#include "chunkserver/shard/payload_verifier.h"
+
+namespace cleat {
+namespace {
+
+const ReplicaAddress& GetAddress(const ReplicaAddress& address) { return address; }
+template <typename Body>
+const ReplicaAddress& GetAddress(const Body& body) {
+  return body.address;
+}
+
+Result<Submission> DecodeWrite(RecordType type, Packet<WriteRequest> packet) {
+  const WriteRequest& request = packet.body;
+  Submission submission{.record = {{.chunk = request.chunk,
+                                    .range = request.range,
+                                    .writer_epoch = request.writer_epoch,
+                                    .request_id = request.request_id,
+                                    .completed_below = request.completed_below,
+                                    .payload_crc = request.payload_crc,
+                                    .type = type},
+                                   std::move(packet.payload)}};
+  CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(submission.record));
+  std::string_view trailer = packet.trailer.view();
+  while (submission.depends_on.size() < kMaxDependencies) {
+    const std::optional<RequestId> id = ConsumeStruct<RequestId>(trailer);
+    if (!id) break;
+    submission.depends_on.push_back(*id);
+  }
+  const auto is_earlier = [&](RequestId id) { return id < request.request_id; };
+  if (request.writer_epoch == 0 || request.request_id == 0 || !trailer.empty() ||
+      request.completed_below > request.request_id ||
+      !std::ranges::all_of(submission.depends_on, is_earlier)) {
+    return Status(StatusCode::kInvalidArgument,
+                  "request {} has an invalid writer_epoch, completed_below or depends_on",
+                  request.request_id);
+  }
+  return submission;
+}
+
+Status CheckChunkRange(ByteRange range) {
+  if (!range.empty() && range.FitsWithin(kChunkBytes)) return {};
+  return {StatusCode::kOutOfRange, "offset {} and length {} are not a range of a chunk",
+          range.offset, range.length};
+}
+
+Status CheckReadRange(ByteRange range) {
+  CLEAT_RETURN_IF_ERROR(CheckChunkRange(range));
+  if (range.length <= kMaxRequestBytes) return {};
+  return {StatusCode::kTooLarge, "length {} exceeds the request limit {}", range.length,
+          kMaxRequestBytes};
+}
+
+class Shard final : public ShardControl {
+ public:
+  Shard(Runtime& runtime, Store& store, ShardOptions options, ShardEvents events)
+      : context_(runtime, store, options, std::move(events)), chunks_(context_) {
+    ServeClients();
+    ServePeers();
+    store.SetFailureHandler([this](const Status& status) {
+      // Not inline: one of the chunks' tasks may have called the store.
+      failure_timer_.Start({}, [this, status] { chunks_.HandleDiskFailure(status); });
+    });
+  }
+
+  ~Shard() override {
+    context_.store.SetFailureHandler([](const Status&) {});
+  }
+
+  Status ApplyAssignment(AssignmentUpdate update) override {
+    return chunks_.ApplyAssignment(std::move(update));
+  }
+
+  ShardReport BuildReport() override { return chunks_.BuildReport(); }
+  ShardMetrics CollectMetrics() const override { return chunks_.CollectMetrics(); }
+
+ private:
+  void ServeClients() {
+    Rpc& rpc = context_.rpc;
+    for (const auto& [method, type] :
+         {std::pair(kWrite, RecordType::kWrite), std::pair(kDiscard, RecordType::kDiscard)}) {
+      rpc.Serve(method, [this, type](Packet<WriteRequest> request, Responder responder) {
+        const Buffer payload = request.payload;
+        const uint32_t crc = request.body.payload_crc;
+        const uint64_t backlog_bytes = request.body.backlog_bytes;
+        payloads_.Verify(
+            payload, crc,
+            [this, backlog_bytes, decoded = DecodeWrite(type, std::move(request)),
+             responder = std::move(responder)](const Status& status, BlockCrcs block_crcs) mutable {
+              if (decoded.ok() && !status.ok()) decoded = status;
+              if (decoded.ok()) decoded->record.block_crcs = std::move(block_crcs);
+              Submit(std::move(decoded), std::move(responder), backlog_bytes);
+            });
+      });
+    }
+    rpc.Serve(kFence, [this](const Packet<FenceRequest>& request, Responder responder) {
+      Submit(Submission{.record = {{.chunk = request.body.chunk,
+                                    .writer_epoch = request.body.writer_epoch,
+                                    .type = RecordType::kFence}}},
+             std::move(responder), /*backlog_bytes=*/0);
+    });
+    rpc.Serve(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {
+      const ByteRange range = request.body.range;
+      RunOnPrimary(request.body.chunk, CheckReadRange(range), range.length,
+                   {std::move(responder), context_, &context_.metrics.read_latency,
+                    request.body.backlog_bytes},
+                   [range](ServingPrimary& primary, ClientReply reply) {
+                     primary.Read(range, std::move(reply));
+                   });
+    });
+    rpc.Serve(kFindLeadingRun, [this](const Packet<ReadRequest>& request, Responder responder) {
+      const ByteRange range = request.body.range;
+      RunOnPrimary(request.body.chunk, CheckChunkRange(range), 0,
+                   {std::move(responder), context_, nullptr},
+                   [range](ServingPrimary& primary, ClientReply reply) {
+                     primary.FindLeadingRun(range, std::move(reply));
+                   });
+    });
+    rpc.Serve(kVerify, [this](const Packet<VerifyRequest>& request, Responder responder) {
+      const uint64_t offset = AlignDown(request.body.offset, kBlockBytes);
+      RunOnPrimary(request.body.chunk, CheckChunkRange({offset, 1}), 0,
+                   {std::move(responder), context_, nullptr},
+                   [offset](ServingPrimary& primary, ClientReply reply) {
+                     primary.Verify(offset, std::move(reply));
+                   });
+    });
+    rpc.Serve(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {
+      RunOnPrimary({request.body.volume, 0}, {}, 0, {std::move(responder), context_, nullptr},
+                   [charge = request.body](ServingPrimary& primary, ClientReply reply) {
+                     primary.Charge(charge, std::move(reply));
+                   });
+    });
+  }
+
+  void Submit(Result<Submission> decoded, Responder responder, uint64_t backlog_bytes) {
+    if (!decoded.ok()) {
+      responder.SendStatus(decoded.status());
+      return;
+    }
+    const RecordHeader header = decoded->record.header;
+    BucketCounts& latency = SelectLane(header.GetPayloadBytes()) == Lane::kBulk
+                                ? context_.metrics.bulk_write_latency
+                                : context_.metrics.small_write_latency;
+    RunOnPrimary(
+        header.chunk, {}, header.GetPayloadBytes(),
+        {std::move(responder), context_, &latency, backlog_bytes},
+        [submission = *std::move(decoded)](ServingPrimary& primary, ClientReply reply) mutable {
+          primary.Submit(std::move(submission), std::move(reply));
+        });
+  }
+
+  // Calls `handler(ServingPrimary&, ClientReply)`, now or when recovery has finished.
+  template <typename Handler>
+  void RunOnPrimary(ChunkId id, Status validity, uint64_t payload_bytes, ClientReply reply,
+                    Handler handler) {
+    if (validity.ok()) validity = CheckVolumeAccess(reply.GetChannel().GetPeer(), id.volume);
+    const Chunk* chunk = chunks_.FindChunk(id);
+    Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
+    if (!validity.ok()) {
+      reply.SendStatus(validity);
+    } else if (primary == nullptr) {
+      reply.SendStatus(
+          Status(chunks_.IsAboutToServe(id) ? StatusCode::kUnavailable : StatusCode::kNotPrimary));
+    } else if (ServingPrimary* serving = primary->AcceptRequest(payload_bytes)) {
+      handler(*serving, std::move(reply));
+    } else {
+      primary->HoldRequest(
+          payload_bytes, [handler = std::move(handler), reply = std::move(reply)](
+                             ServingPrimary& ready) mutable { handler(ready, std::move(reply)); });
+    }
+  }
+
+  void ServePeers() {
+    context_.rpc.Listen(kAppend, [this](const auto& channel, Packet<AppendMessage> message) {
+      RouteAppend(channel, std::move(message));
+    });
+    context_.rpc.Serve(kBarrier, [](const Packet<Empty>&, const Responder& responder) {
+      responder.SendStatus({});
+    });
+    RouteToReplica(kStart, &Chunk::HandleStart);
+    RouteToReplica(kProbe, &Chunk::HandleProbe);
+    RouteToReplica(kConfirm, &Chunk::HandleConfirm);
+    RouteToPrimary(kStatus, &Primary::HandleStatus);
+    RouteToPrimary(kConfirmed, &Primary::HandleConfirmed);
+    RouteToReplica(kSeal, &Chunk::HandleSeal);
+    RouteToReplica(kFetch, &Chunk::HandleFetch);
+    RouteToReplica(kBeginCopy, &Chunk::HandleBeginCopy);
+    RouteToReplica(kReadImage, &Chunk::HandleReadImage);
+    RouteToReplica(kRepair, &Chunk::HandleRepair);
+    RouteToReplica(kDigest, &Chunk::HandleDigest);
+  }
+
+  void RouteAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message) {
+    const Buffer payload = message.payload;
+    const uint32_t crc = message.body.record.payload_crc;
+    payloads_.Verify(payload, crc,
+                     [this, channel, message = std::move(message)](const Status& status,
+                                                                   BlockCrcs block_crcs) mutable {
+                       Chunk* chunk = FindReplica(message.body.address);
+                       if (status.ok() && chunk != nullptr) {
+                         chunk->HandleAppend(channel, std::move(message), std::move(block_crcs));
+                       }
+                     });
+  }
+
+  // The absence of a replica never means an empty one (M2).
+  Chunk* FindReplica(const ReplicaAddress& address) const {
+    Chunk* chunk = chunks_.FindChunk(address.chunk);
+    return chunk != nullptr && chunk->GetReplica().GetId() == address.replica_id ? chunk : nullptr;
+  }
+
+  template <typename Body, typename Handler>
+  void RouteToReplica(Notification<Body> notification, Handler handler) {
+    // NOLINTBEGIN(performance-unnecessary-value-param): some handlers take the message by value.
+    context_.rpc.Listen(notification, [this, handler](const std::shared_ptr<Channel>& channel,
+                                                      Packet<Body> message) {
+      if (Chunk* chunk = FindReplica(message.body.address)) {
+        (chunk->*handler)(channel, std::move(message));
+      } else if constexpr (std::is_same_v<Body, ConfirmMessage>) {
+        if (CLEAT_MUTATION("deleted_replica_confirms")) {
+          SendNotification(*channel, kConfirmed, std::move(message));
+        }
+      }
+    });
+    // NOLINTEND(performance-unnecessary-value-param)
+  }
+
+  template <typename Request, typename Body, typename Handler>
+  void RouteToReplica(Method<Request, Body> method, Handler handler) {
+    context_.rpc.Serve(method, [this, handler](Packet<Request> request, Responder responder) {
+      const ReplicaAddress address = GetAddress(request.body);
+      if (Chunk* chunk = FindReplica(address)) {
+        (chunk->*handler)(std::move(request), std::move(responder));
+      } else {
+        responder.SendStatus(Status(StatusCode::kUnavailable, "replica {} of chunk {} is not here",
+                                    address.replica_id, address.chunk));
+      }
+    });
+  }
+
+  template <typename Body, typename Handler>
+  void RouteToPrimary(Notification<Body> notification, Handler handler) {
+    context_.rpc.Listen(notification, [this, handler](const std::shared_ptr<Channel>&,
+                                                      const Packet<Body>& message) {
+      const Chunk* chunk = chunks_.FindChunk(message.body.address.chunk);
+      Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
+      if (primary != nullptr && primary->GetEpoch() == message.body.address.epoch) {
+        (primary->*handler)(message.body);
+      }
+    });
+  }
+
+  ShardContext context_;
+  ChunkTable chunks_;
+  PayloadVerifier payloads_{context_.runtime.clock};
+  Timer failure_timer_{context_.runtime.clock};
+};
+
+}  // namespace
+
+std::unique_ptr<ShardControl> ShardControl::Create(Runtime& runtime, Store& store,
+                                                   ShardOptions options, ShardEvents events) {
+  return std::make_unique<Shard>(runtime, store, options, std::move(events));
+}
+
+}  // namespace cleat

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/byte_budget.h"
+#include "base/synchronization.h"
+#include "chunkserver/shard/lane_monitor.h"
+#include "chunkserver/shard/rate_limiter.h"
+#include "chunkserver/shard/volume_table.h"
+#include "chunkserver/shard_control.h"
+#include "replication/contention_monitor.h"
+#include "rpc/rpc.h"
+
+namespace cleat {
+
+// What the chunks of one shard share. The budgets bound the shard's memory under overload.
+struct ShardContext {
+  ShardContext(Runtime& shard_runtime, Store& shard_store, ShardOptions shard_options,
+               ShardEvents shard_events)
+      : runtime(shard_runtime),
+        store(shard_store),
+        options(shard_options),
+        events(std::move(shard_events)),
+        rpc(runtime),
+        lanes(rpc, runtime),
+        copy_rate(runtime.clock, options.copy_bytes_per_second),
+        scrub_rate(runtime.clock, options.scrub_bytes_per_second) {}
+
+  Instant Now() const { return runtime.clock.Now(); }
+
+  Runtime& runtime;
+  Store& store;
+  const uint64_t max_payload_bytes = store.GetStats().max_payload_bytes;
+  ShardOptions options;
+  ShardEvents events;
+  Rpc rpc;
+  LanePool lanes;
+  ContentionMonitor contention;
+  VolumeTable volumes{runtime.clock, contention};
+  Instant lease_expiry = Instant::min();
+  uint64_t extra_copy_rate_percent = 0;
+  ShardCounters metrics;
+
+  ByteBudget waiting_requests{128 * kMiB};  // Held by a primary, not yet admitted.
+  ByteBudget queued_requests{96 * kMiB};    // Waiting for a VolumeWindow.
+  ByteBudget append_backlog{64 * kMiB};     // Received by a follower whose log is full.
+  ByteBudget reads{64 * kMiB};
+  ByteBudget verify_requests{kMiB};
+  Semaphore bulk_read_bytes{2 * kMaxRequestBytes};
+  Semaphore background_transfers{4};  // Fetches and copy steps, other than urgent ones.
+  Semaphore urgent_transfers{32};
+  Semaphore verify_steps{4};
+  Semaphore scrubs{1};
+  Semaphore handovers{8};  // More at once would stall each for longer (journal/rolling-restart.md).
+  RateLimiter copy_rate;
+  RateLimiter scrub_rate;
+};
+
+}  // namespace cleat
