@@ -65,7 +65,7 @@ void ApplyWithdrawals(LeaderContext& context, NodeState& node,
   for (const proto::Withdrawal& withdrawal : request.withdrawals()) {
     const NodeState* peer = state.FindNode({withdrawal.node_id()});
     if (peer == nullptr || peer == &node) continue;
-    if (!withdrawal.is_heard()) {
+    if (!withdrawal.is_reachable()) {
       withdrawn_from.insert(peer->id);
     } else if (peer->pending_takeover_count == 0) {
       proto::WithdrawalRelease& release = *response.add_releases();

@@ -40,14 +40,14 @@ bool PeerSupport::HandlePing(const SupportPing& ping, Instant now) {
   const bool is_new_process = renewing_ping_ && renewing_ping_->boot_count != ping.boot_count;
   if (ping.hears_receiver == 0) return follows_gap;
   heard_until_ = now + kSupportDuration;
-  is_heard_ = true;
+  is_reachable_ = true;
   renewing_ping_ = ping;
   return follows_gap || (IsSupporting() && (!has_sent_support_ || is_new_process));
 }
 
 bool PeerSupport::DetectExpiry(Instant now) {
-  if (!is_heard_ || now < heard_until_) return false;
-  is_heard_ = false;
+  if (!is_reachable_ || now < heard_until_) return false;
+  is_reachable_ = false;
   is_withdrawn_ = true;
   own_request_ = {};
   return true;
@@ -60,14 +60,15 @@ void PeerSupport::SkipStall(Duration stall, Instant now) {
 
 void PeerSupport::Release(uint64_t required_version) {
   // The peer fell silent after the request: the next heartbeat reports the withdrawal again.
-  if (!is_heard_) return;
+  if (!is_reachable_) return;
   is_withdrawn_ = false;
   own_request_ = {};
   required_version_ = std::max(required_version_, required_version);
 }
 
 void PeerSupport::NoteHeartbeat(uint64_t sequence) {
-  if (is_heard_ && own_request_.heartbeat_sequence == 0) own_request_ = {own_boot_count_, sequence};
+  if (is_reachable_ && own_request_.heartbeat_sequence == 0)
+    own_request_ = {own_boot_count_, sequence};
 }
 
 void PeerSupport::AcceptRelease(const RelayedRelease& release, uint64_t term) {
@@ -81,7 +82,7 @@ void PeerSupport::AcceptRelease(const RelayedRelease& release, uint64_t term) {
 }
 
 std::optional<ReleaseRequest> PeerSupport::GetRequestToRelay() const {
-  if (!is_heard_ || peer_request_.heartbeat_sequence == 0 ||
+  if (!is_reachable_ || peer_request_.heartbeat_sequence == 0 ||
       peer_request_ == relayed_release_.request) {
     return std::nullopt;
   }

@@ -56,7 +56,7 @@ class PeerSupport {
 
   // Withdraws if the support for the peer has expired. Returns true once for each expiry.
   bool DetectExpiry(Instant now);
-  // When DetectExpiry must next be called. Only if IsHeard().
+  // When DetectExpiry must next be called. Only if IsReachable().
   Instant GetWithdrawalDeadline() const { return heard_until_; }
   // Discounts a time in which this process did not run, and so could not hear the peer.
   void SkipStall(Duration stall, Instant now);
@@ -73,7 +73,7 @@ class PeerSupport {
 
   bool IsWithdrawn() const { return is_withdrawn_; }
   // If false, no support that this machine gave to the peer is still valid.
-  bool IsHeard() const { return is_heard_; }
+  bool IsReachable() const { return is_reachable_; }
 
  private:
   bool IsSupporting() const;
@@ -87,7 +87,7 @@ class PeerSupport {
   ReleaseRequest own_request_;
   ReleaseRequest peer_request_;
   RelayedRelease relayed_release_;
-  bool is_heard_ = true;
+  bool is_reachable_ = true;
   bool is_withdrawn_ = true;
   bool has_sent_support_ = false;
 };

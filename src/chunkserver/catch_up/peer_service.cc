@@ -6,7 +6,6 @@
 namespace cleat {
 namespace {
 
-constexpr size_t kMaxFetchRecords = 512;
 constexpr uint64_t kMaxFetchBytes = 512 * kKiB;  // Exceeded only by a single record.
 constexpr uint32_t kMaxImageStepBytes = 8 * kMiB;
 constexpr uint64_t kMaxDigestStepBytes = 64 * kMiB;

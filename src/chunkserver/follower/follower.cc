@@ -115,11 +115,11 @@ Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
   const Instant start_time = replica_.GetContext().Now();
   if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
   const ReplicaState& state = replica_.GetState();
-  const bool is_whole = state.contiguous_seq >= state.image_valid_at;  // C4
+  const bool is_image_consistent = state.contiguous_seq >= state.image_valid_at;  // C4
   // The first record of a log batch usually acknowledges the others too, through the prefix.
   if (seq > acknowledged_prefix_ || state.contiguous_seq > acknowledged_prefix_) {
     acknowledged_prefix_ = state.contiguous_seq;
-    SendStatus(*channel, is_whole ? seq : 0);
+    SendStatus(*channel, is_image_consistent ? seq : 0);
   }
   ShardContext& context = replica_.GetContext();
   context.metrics.log_latency.Record(context.Now() - start_time);

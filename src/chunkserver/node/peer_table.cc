@@ -97,7 +97,7 @@ void PeerTable::AddWithdrawals(proto::HeartbeatRequest& request) {
     peer.support.NoteHeartbeat(request.sequence());
     proto::Withdrawal& withdrawal = *request.add_withdrawals();
     withdrawal.set_node_id(id.value);
-    withdrawal.set_is_heard(peer.support.IsHeard());
+    withdrawal.set_is_reachable(peer.support.IsReachable());
   }
 }
 
@@ -134,14 +134,14 @@ void PeerTable::ApplyReleases(const proto::HeartbeatResponse& response) {
 bool PeerTable::IsAwaitingRelease() const {
   return std::ranges::any_of(peers_, [](const auto& entry) {
     const PeerSupport& support = entry.second.support;
-    return (support.IsWithdrawn() && support.IsHeard()) || support.GetRequestToRelay();
+    return (support.IsWithdrawn() && support.IsReachable()) || support.GetRequestToRelay();
   });
 }
 
 void PeerTable::PingUnsupportivePeers() {
   const Instant threshold = context_.Now() + kPingInterval;
   for (auto& [id, peer] : peers_) {
-    if (peer.support.IsHeard() && peer.support.GetSupportExpiry() < threshold) SendPing(peer);
+    if (peer.support.IsReachable() && peer.support.GetSupportExpiry() < threshold) SendPing(peer);
   }
 }
 
@@ -171,7 +171,7 @@ void PeerTable::Tick() {
 void PeerTable::ScheduleTick() {
   tick_due_at_ = next_ping_at_;
   for (const auto& [id, peer] : peers_) {
-    if (peer.support.IsHeard()) {
+    if (peer.support.IsReachable()) {
       tick_due_at_ = std::min(tick_due_at_, peer.support.GetWithdrawalDeadline());
     }
   }
@@ -201,11 +201,11 @@ void PeerTable::HandlePing(const PeerIdentity& sender, const Packet<Ping>& ping)
     seen = std::max(seen, *ConsumeStruct<uint64_t>(trailer));
 
   peer.support.AcceptRelease(ping.body.support.release, context_.term);
-  const bool was_heard = peer.support.IsHeard();
+  const bool was_reachable = peer.support.IsReachable();
   const bool needs_ping = peer.support.HandlePing(ping.body.support, context_.Now());
   *peer.support_expiry = peer.support.GetSupportExpiry();
   if (needs_ping) SendPing(peer);
-  if (!was_heard && peer.support.IsHeard()) request_heartbeat_();
+  if (!was_reachable && peer.support.IsReachable()) request_heartbeat_();
 }
 
 proto::PeerPositions PeerTable::GetPositions(const proto::PeerPositionsRequest& request) const {

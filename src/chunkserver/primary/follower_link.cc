@@ -7,8 +7,6 @@
 namespace cleat {
 namespace {
 
-constexpr Duration kSilenceTimeout = 1s;
-constexpr Duration kMaxLag = 1s;
 constexpr Duration kMaxProbeInterval = 250ms;
 // A record that is unacknowledged for this long may be lost.
 constexpr Duration kBarrierDelay = 15ms;
@@ -39,10 +37,6 @@ void FollowerLink::UpdateMember(Member member) {
   UpdateInSync(context_.Now());
 }
 
-bool FollowerLink::IsResponsive(Instant now) const {
-  return !silent_since_ || now - *silent_since_ < kSilenceTimeout;
-}
-
 bool FollowerLink::IsCongested(uint64_t payload_bytes, Instant now) {
   LaneMonitor& monitor = lanes_->GetMonitor(SelectLane(payload_bytes));
   if (monitor.GetDelay(now) <= kCongestedLaneDelay) return false;
@@ -64,9 +58,9 @@ bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
   } else if (!HasStarted()) {
     status_.contiguous_seq = 0;
   }
-  if (is_in_sync_ && status.boot_count != previous.boot_count) context_.events.on_report_changed();
+  if (IsInSync() && status.boot_count != previous.boot_count) context_.events.on_report_changed();
   if (!IsResponsive(now)) next_probe_time_ = now;
-  silent_since_.reset();
+  progress_.RecordAnswer();
   if (timed_seq_ != 0 &&
       (status.durable_seq == timed_seq_ || status_.contiguous_seq >= timed_seq_)) {
     context_.metrics.follower_latency.Record(now - timed_since_);
@@ -92,7 +86,7 @@ void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, boo
   append_time_ = now;
   if (timed_seq_ == 0) std::tie(timed_seq_, timed_since_) = std::pair(record.header.seq, now);
   sent_retained_seq_ = limits.retained_seq;
-  ExpectAnswer(now);
+  progress_.ExpectAnswer(now);
 }
 
 bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
@@ -100,13 +94,13 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   AdvanceExpectedSeq(last_seq, now);
   UpdateInSync(now);
   const bool has_new_limits = !KnowsLimits(limits) && now - append_time_ >= kLimitsDelay;
-  const bool is_silent = silent_since_ && now - *silent_since_ >= kMaxProbeInterval;
+  const bool is_silent = progress_.GetSilence(now) >= kMaxProbeInterval;
   const bool is_due = !IsConfirmed() || status_.contiguous_seq < expected_seq_ || has_new_limits ||
-                      status_.is_low_on_space != 0 || !is_in_sync_ || is_silent;
+                      status_.is_low_on_space != 0 || !IsInSync() || is_silent;
   if (!is_due || now < next_probe_time_) return false;
-  ExpectAnswer(now);
+  progress_.ExpectAnswer(now);
   const bool is_waiting = status_.is_copying != 0 || status_.is_low_on_space != 0;
-  const Duration interval = is_waiting ? 50ms : (now - *silent_since_) / 4;
+  const Duration interval = is_waiting ? 50ms : progress_.GetSilence(now) / 4;
   const Duration round_trip = lanes_->GetMonitor(Lane::kSmall).GetRoundTrip(now);
   next_probe_time_ = now + std::min(std::max(interval, round_trip / 2), kMaxProbeInterval);
   return true;
@@ -119,7 +113,7 @@ void FollowerLink::SendProbe(ReplicaId primary_id, CheckpointLimits limits, bool
 }
 
 bool FollowerLink::IsSettled(Seq last_seq, CheckpointLimits limits) const {
-  return is_in_sync_ && status_.contiguous_seq >= last_seq && KnowsLimits(limits) &&
+  return IsInSync() && status_.contiguous_seq >= last_seq && KnowsLimits(limits) &&
          status_.is_low_on_space == 0;
 }
 
@@ -146,20 +140,9 @@ void FollowerLink::AdvanceExpectedSeq(Seq last_seq, Instant now) {
 }
 
 void FollowerLink::UpdateInSync(Instant now) {
-  const bool was_in_sync = is_in_sync_;
-  const bool is_in_time = now < deadline_;
-  if (IsConfirmed() && status_.contiguous_seq >= deadline_seq_) {
-    is_in_sync_ = is_in_sync_ || is_in_time || status_.contiguous_seq >= last_seq_at_poll_;
-    deadline_seq_ = last_seq_at_poll_;
-    deadline_ = now + kMaxLag;
-  } else {
-    is_in_sync_ = is_in_sync_ && IsConfirmed() && is_in_time;
-  }
-  if (is_in_sync_ != was_in_sync) context_.events.on_report_changed();
-}
-
-void FollowerLink::ExpectAnswer(Instant now) {
-  if (!silent_since_) silent_since_ = now;
+  const bool was_in_sync = IsInSync();
+  progress_.UpdateState(IsConfirmed(), status_.contiguous_seq, last_seq_at_poll_, now);
+  if (IsInSync() != was_in_sync) context_.events.on_report_changed();
 }
 
 }  // namespace cleat

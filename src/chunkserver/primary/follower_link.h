@@ -2,10 +2,10 @@
 
 #include <array>
 #include <memory>
-#include <optional>
 
 #include "chunkserver/peer_messages.h"
 #include "chunkserver/shard/shard_context.h"
+#include "replication/follower_progress.h"
 
 namespace cleat {
 
@@ -28,9 +28,9 @@ class FollowerLink {
   // Whether its acknowledgments count towards a quorum, if it is a voter.
   bool CanVote() const { return HasStarted() && status_.can_vote != 0; }
   // Whether it has answered recently, or has been asked nothing.
-  bool IsResponsive(Instant now) const;
+  bool IsResponsive(Instant now) const { return progress_.IsResponsive(now); }
   // Whether its current process has started the epoch, and is at most briefly behind.
-  bool IsInSync() const { return is_in_sync_; }
+  bool IsInSync() const { return progress_.GetState() == FollowerProgress::State::kInSync; }
   // Whether the lane for `payload_bytes` has a long queue.
   bool IsCongested(uint64_t payload_bytes, Instant now);
   // It needs the records after this seq.
@@ -57,7 +57,6 @@ class FollowerLink {
   bool KnowsLimits(CheckpointLimits limits) const;
   void AdvanceExpectedSeq(Seq last_seq, Instant now);
   void UpdateInSync(Instant now);
-  void ExpectAnswer(Instant now);
 
   ShardContext& context_;
   Member member_;
@@ -65,6 +64,7 @@ class FollowerLink {
   ReplicaAddress address_;
   std::shared_ptr<MonitoredLanes> lanes_;
   StatusMessage status_;
+  FollowerProgress progress_;
   Seq needed_seq_;
   // The records through `expected_seq_` are no longer on their way. `candidate_seq_`, which was the
   // last at `candidate_time_`, is its next value.
@@ -75,12 +75,7 @@ class FollowerLink {
   Seq last_seq_at_poll_ = 0;
   Instant append_time_;
   Seq sent_retained_seq_ = 0;
-  std::optional<Instant> silent_since_;
   Instant next_probe_time_ = Instant::min();
-  // The follower falls out of sync if it has not reached `deadline_seq_` by `deadline_`.
-  Seq deadline_seq_ = 0;
-  Instant deadline_ = Instant::min();
-  bool is_in_sync_ = false;
   // One record at a time is timed, for metrics. Zero if none is.
   Seq timed_seq_ = 0;
   Instant timed_since_;

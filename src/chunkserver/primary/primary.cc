@@ -11,9 +11,6 @@ namespace {
 constexpr Duration kBusyPollInterval = 10ms;
 constexpr Duration kIdlePollInterval = 200ms;
 constexpr Duration kIdleDelay = 100ms;
-constexpr Duration kRecoveryStallTimeout = 1s;
-// One step of a copy can include a whole checkpoint at its source.
-constexpr Duration kCopyStallTimeout = 3s;
 constexpr Duration kHandoverDrainTimeout = 20ms;
 constexpr Duration kMaxHandoverTurn = 250ms;
 
@@ -126,7 +123,7 @@ void Primary::HandleDamagedImage(uint64_t offset) {
   if (serving_) {
     serving_->RepairInBackground(offset);
   } else if (phase_ == PrimaryPhase::kRecovering &&
-             context_.Now() - progress_time_ >= kRecoveryStallTimeout) {
+             context_.Now() - progress_time_ >= kStallTimeout) {
     // Only a serving primary repairs, and no follower has started without the image.
     recovery_failure_ = {StatusCode::kUnavailable, "the image is damaged after offset {}", offset};
   }
@@ -245,7 +242,8 @@ Status Primary::PollRecovery(Instant now) {
       sync_.IsCopying() || std::ranges::any_of(group_.GetVoters(), [&](const auto& voter) {
         return voter->GetStatus().is_copying != 0 && voter->IsResponsive(now);
       });
-  const Duration timeout = is_copying ? kCopyStallTimeout : kRecoveryStallTimeout;
+  // One step of a copy can include a whole checkpoint at its source.
+  const Duration timeout = is_copying ? kCheckpointStallTimeout : kStallTimeout;
   const bool is_merged = log_ || sync_.IsStarting();
   if (now - progress_time_ < (is_merged ? replica_.ScaleSyncTimeout(timeout) : timeout)) return {};
   if (is_merged) replica_.DoubleSyncTimeouts();

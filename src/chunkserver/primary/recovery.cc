@@ -183,7 +183,8 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     }
     // The stall timeout grows for slow sources, and would hold the epoch long after a death.
     const Instant now = replica.GetContext().Now();
-    if (std::ranges::any_of(sources, [now](const auto& source) { return source.IsSilent(now); })) {
+    if (std::ranges::any_of(sources,
+                            [now](const auto& source) { return !source.IsReachable(now); })) {
       CLEAT_COVER("recovery_lost_its_source");
       co_return Status(StatusCode::kUnavailable, "a source has stopped answering: {}", status);
     }

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <array>
+#include <optional>
 
 #include "chunkserver/primary/client_reply.h"
-#include "chunkserver/primary/read_confirmer.h"
+#include "chunkserver/primary/read_service.h"
 #include "chunkserver/primary/request_gate.h"
 #include "chunkserver/scrub/verifier.h"
+#include "replication/primary_health.h"
 #include "rpc/client_messages.h"
 
 namespace cleat {
@@ -26,7 +27,9 @@ class ServingPrimary final : private Sequencer::Host {
   void Charge(const ChargeRequest& request, ClientReply reply);
   // `voter_index` is into ReplicaGroup::GetVoters.
   void HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq);
-  void HandleConfirmed(const ConfirmMessage& message) { confirmer_.HandleConfirmed(message); }
+  void HandleConfirmed(const ConfirmMessage& message) {
+    reads_.GetConfirmer().HandleConfirmed(message);
+  }
   // Looks for damage in the local image from `offset` on, after a copy from it has failed.
   void RepairInBackground(uint64_t offset);
 
@@ -45,61 +48,33 @@ class ServingPrimary final : private Sequencer::Host {
   CheckpointLimits UpdateCheckpointLimits();
 
  private:
-  // Detects a value that has stayed the same while it was expected to change.
-  class StallDetector {
-   public:
-    explicit StallDetector(Duration timeout = 1s) : timeout_(timeout) {}
-    bool IsStalled(bool expects_change, uint64_t value, Instant now);
-
-   private:
-    Duration timeout_;
-    uint64_t value_ = 0;
-    std::optional<Instant> since_;
-  };
-
   Status CheckAdmission(const RecordHeader& header) override;
   void Replicate(const Record& record) override;
   void Publish(Seq seq) override;
 
   void StartWrite(Submission submission, ClientReply reply);
-  // Answers `reply` and returns null if the read is refused.
-  ByteBudget::Reservation ReserveRead(uint64_t payload_bytes, ClientReply& reply);
-  bool NeedsConfirmation() const;
+  // Answers `reply` and returns false if the lease is not usable.
+  bool CheckLeaseForRead(ClientReply& reply);
   bool IsLeaseUsable(Instant now) const;
   Status CheckCapacity(uint64_t payload_bytes) const;
-  // Whether the disk may hang although no log write shows it: checkpoints or reads do not finish.
-  bool IsDiskSuspect(Instant now);
+  PrimaryHealth::Sample SampleHealth(Instant now);
   Task<> AppendLocally(Record record, Instant admitted_at);
-  Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
-  Task<> ServeLeadingRun(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
-  Task<Result<Buffer>> ReadWithRepair(ByteRange range);
   Task<> ServeVerify(uint64_t offset, ClientReply reply, ByteBudget::Reservation reservation);
 
   Replica& replica_;
   ShardContext& context_;
   const ReplicaGroup& group_;
   Sequencer sequencer_;
-  ReadConfirmer confirmer_;
   Verifier verifier_;
+  PrimaryHealth health_;
   bool is_admitting_ = true;
   bool lacked_support_ = false;            // A request has been delayed for lack of it.
   std::optional<uint64_t> refused_bytes_;  // Of a request that the log has no room for.
-  Status read_failure_;  // Of a local read that another replica may be able to serve.
-  Instant start_time_ = context_.Now();
   uint64_t commit_count_ = 0;
-  // Disk reads in progress, by the parity of the period in which they began.
-  std::array<uint32_t, 2> read_counts_{};
-  size_t read_period_ = 0;
-  Instant next_read_period_time_ = Instant::min();
   Instant next_expiry_time_;
-  StallDetector commit_stall_;
-  StallDetector local_stall_;
-  StallDetector write_stall_{3s};
-  StallDetector checkpoint_stall_{3s};
-  StallDetector confirm_stall_;
-  StallDetector support_stall_;
   Task<Status> background_repair_;
   Task<> scrubs_;
+  ReadService reads_;
   RequestGate gate_{replica_};
   TaskGroup tasks_;
 };

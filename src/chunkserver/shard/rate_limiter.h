@@ -16,8 +16,8 @@ class RateLimiter {
   Task<> Consume(uint64_t bytes) {
     const Instant now = clock_.Now();
     const Duration cost(bytes * std::nano::den / bytes_per_second_);
-    paid_until_ = std::max(paid_until_, now - kBurst) + cost;
-    if (paid_until_ > now) co_await Sleep(clock_, paid_until_ - now);
+    next_admission_time_ = std::max(next_admission_time_, now - kBurst) + cost;
+    if (next_admission_time_ > now) co_await Sleep(clock_, next_admission_time_ - now);
   }
 
  private:
@@ -25,7 +25,7 @@ class RateLimiter {
 
   Clock& clock_;
   uint64_t bytes_per_second_;
-  Instant paid_until_ = Instant::min();
+  Instant next_admission_time_ = Instant::min();
 };
 
 }  // namespace cleat

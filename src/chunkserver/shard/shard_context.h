@@ -2,6 +2,7 @@
 
 #include "base/byte_budget.h"
 #include "base/synchronization.h"
+#include "base/tuning.h"
 #include "chunkserver/shard/lane_monitor.h"
 #include "chunkserver/shard/rate_limiter.h"
 #include "chunkserver/shard/volume_table.h"

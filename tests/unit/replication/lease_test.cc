@@ -82,7 +82,7 @@ TEST_F(PeerSupportTest, NoSupportRemainsWhileThePeerIsReportedUnheard) {
   std::mt19937 random(1);
   std::array<std::deque<SupportPing>, 2> in_flight;
   int supported_count = 0;
-  int unheard_count = 0;
+  int unreachable_count = 0;
   for (Duration time{}; time < 600s; time += 1ms) {
     const std::array<Instant, 2> now = {At(time * 95 / 100), At(time * 105 / 100)};
     const std::array<PeerSupport*, 2> sides = {&holder_, &supporter_};
@@ -98,12 +98,12 @@ TEST_F(PeerSupportTest, NoSupportRemainsWhileThePeerIsReportedUnheard) {
     if (random() % 20 == 0) supporter_.Release(0);
     supporter_.DetectExpiry(now[1]);
     const bool is_supported = now[0] < holder_.GetSupportExpiry();
-    ASSERT_FALSE(is_supported && !supporter_.IsHeard()) << time / 1ms;
+    ASSERT_FALSE(is_supported && !supporter_.IsReachable()) << time / 1ms;
     supported_count += is_supported ? 1 : 0;
-    unheard_count += supporter_.IsHeard() ? 0 : 1;
+    unreachable_count += supporter_.IsReachable() ? 0 : 1;
   }
   EXPECT_GT(supported_count, 10'000);
-  EXPECT_GT(unheard_count, 10'000);
+  EXPECT_GT(unreachable_count, 10'000);
 }
 
 }  // namespace

@@ -1,0 +1,37 @@
+#pragma once
+
+// The tuning constants of the data path, and the relationships that it relies on. No answer's
+// correctness depends on their values.
+
+#include "base/product_limits.h"
+#include "base/units.h"
+
+namespace cleat {
+
+// ---- Failure detection
+
+// A primary gives up on a peer, a disk write or a recovery that makes no progress for this long.
+inline constexpr Duration kStallTimeout = 1s;
+// The timeout for progress that can depend on a whole checkpoint.
+inline constexpr Duration kCheckpointStallTimeout = 3s;
+// A disk read that spans one whole period has stalled.
+inline constexpr Duration kReadStallPeriod = 2s;
+// A primary serves for this long after a failed read, which limits the rate of new epochs if reads
+// fail on every replica.
+inline constexpr Duration kMinServingTime = 500ms;
+// A follower that stays behind for longer than this is not in sync.
+inline constexpr Duration kMaxFollowerLag = 1s;
+
+static_assert(kStallTimeout < kCheckpointStallTimeout && kMinServingTime < kStallTimeout);
+
+// ---- Catch-up
+
+inline constexpr Duration kTransferTimeout = 2s;
+// A source whose machine has not answered pings for this long is unreachable.
+inline constexpr Duration kSourceSilenceTimeout = 2s;
+inline constexpr size_t kMaxFetchRecords = 512;
+
+// A timed-out step of a copy is repeated before its epoch is given up.
+static_assert(kTransferTimeout < kCheckpointStallTimeout);
+
+}  // namespace cleat

@@ -1,0 +1,94 @@
+#include "chunkserver/catch_up/record_fetcher.h"
+
+#include "base/test_hooks.h"
+#include "chunkserver/catch_up/peer_service.h"
+
+namespace cleat {
+namespace {
+
+bool HasRoomFor(const Store& store, const Record& record, bool uses_reserve) {
+  return uses_reserve ? store.HasReserveFor(record.payload.size())
+                      : store.CheckCapacity(record.payload.size(), /*extends_prefix=*/false).ok();
+}
+
+// Appends the first records, as many as the log has room for, with or without its reserve.
+Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool uses_reserve) {
+  std::vector<Task<Status>> appends;
+  appends.reserve(records.size());
+  for (Record& record : records) {
+    if (!HasRoomFor(replica.GetContext().store, record, uses_reserve)) break;
+    appends.push_back(replica.GetStored().Append(std::move(record)));
+  }
+  if (appends.empty()) co_return Status(StatusCode::kUnavailable, "the log's reserve is full");
+  if (CLEAT_MUTATION("start_before_durable")) co_return Status();
+  for (const Task<Status>& append : appends) CLEAT_CO_RETURN_IF_ERROR(co_await append);
+  co_return Status();
+}
+
+Task<Status> WaitForLogSpace(ShardContext& context, uint64_t payload_bytes) {
+  const Instant deadline = context.Now() + kTransferTimeout;
+  while (true) {
+    const Status capacity = context.store.CheckCapacity(payload_bytes, /*extends_prefix=*/true);
+    if (capacity.code() != StatusCode::kUnavailable || context.Now() >= deadline) {
+      co_return capacity;
+    }
+    co_await Sleep(context.runtime.clock, 1ms);
+  }
+}
+
+}  // namespace
+
+LogRuns ListAbsentRecords(const StoredReplica& stored, const LogRuns& runs) {
+  LogRuns absent;
+  size_t count = 0;
+  for (const LogRun& run : runs) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      if (stored.FindRecord(run.epoch, seq) != RecordPresence::kAbsent) continue;
+      AppendRun(absent, {seq, seq, run.epoch});
+      if (++count == kMaxFetchRecords) return absent;
+    }
+  }
+  return absent;
+}
+
+Task<Result<std::vector<Record>>> FetchRecords(SyncSession& session, LogRuns runs) {
+  Status failure(StatusCode::kNotFound);
+  for (const SyncSource& source : session.ListSources()) {
+    const auto response =
+        co_await session.CallSource(source, kFetch,
+                                    {.body = session.GetAddress(source),
+                                     .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(runs))});
+    if (!response.ok()) {
+      if (response.status().code() != StatusCode::kNotFound) failure = response.status();
+      continue;
+    }
+    CLEAT_CO_ASSIGN_OR_RETURN(std::vector<Record> records, DecodeRecords(*response));
+    for (const Record& record : records) {
+      if (record.header.chunk != session.GetReplica().GetChunk() ||
+          FindEpoch(runs, record.header.seq) != record.header.epoch) {
+        co_return Status(StatusCode::kInvalidArgument, "the source sent another record");
+      }
+    }
+    co_return records;
+  }
+  co_return failure;
+}
+
+// Records that wait for a start cannot be checkpointed. If they filled the log, two replicas could
+// each wait for the space that the other's start would free.
+Task<Status> StageRecords(Replica& replica, std::vector<Record> records) {
+  const bool fits = HasRoomFor(replica.GetContext().store, records.front(), /*uses_reserve=*/false);
+  if (!fits) {
+    const Status status = co_await replica.GetStored().StageOutsideLog(records);
+    if (status.code() != StatusCode::kNoSpace) co_return status;
+  }
+  co_return co_await AppendRecords(replica, std::move(records), /*uses_reserve=*/!fits);
+}
+
+Task<Status> LogFetchedRecords(Replica& replica, std::vector<Record> records) {
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await WaitForLogSpace(replica.GetContext(), records.front().payload.size()));
+  co_return co_await AppendRecords(replica, std::move(records), /*uses_reserve=*/true);
+}
+
+}  // namespace cleat

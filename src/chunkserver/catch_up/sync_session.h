@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "chunkserver/shard/replica.h"
+
+namespace cleat {
+
+// A peer replica that holds the latest log, or part of it.
+struct SyncSource {
+  // Whether its machine still answers pings, as a slow source does.
+  bool IsReachable(Instant now) const;
+
+  std::shared_ptr<Channel> channel;
+  ReplicaId replica_id;
+  // Null for a follower's source: the death of a primary ends the epoch.
+  std::shared_ptr<const SupportExpiry> support_expiry;
+};
+
+// The sources from which one replica catches up within one sealed epoch, and the calls to them.
+class SyncSession {
+ public:
+  SyncSession(Replica& replica, Epoch epoch) : replica_(replica), epoch_(epoch) {}
+
+  Replica& GetReplica() const { return replica_; }
+  Epoch GetEpoch() const { return epoch_; }
+
+  // In order of preference as a source of blocks. A change applies to the task in progress.
+  void SetSources(std::vector<SyncSource> sources) { sources_ = std::move(sources); }
+  // Returns a copy, which stays valid while its caller is suspended.
+  std::vector<SyncSource> ListSources() const { return sources_; }
+  // An urgent session restores a write quorum, and ignores the copy budget (C5).
+  void SetUrgent(bool is_urgent) { is_urgent_ = is_urgent; }
+  bool IsUrgent() const { return is_urgent_; }
+  // Only a step that succeeds counts as progress, so that a dead source ends the epoch.
+  void RecordStep() { ++step_count_; }
+  uint32_t GetStepCount() const { return step_count_; }
+
+  ReplicaAddress GetAddress(const SyncSource& source) const {
+    return {replica_.GetChunk(), source.replica_id, epoch_};
+  }
+  // Bounds the transfers of the shard. `urgent_units` is the weight of an urgent one.
+  Task<Semaphore::Permit> AcquireTransfer(uint64_t urgent_units);
+
+  // Fails with kUnavailable as soon as the source's machine is unreachable.
+  template <typename Request, typename Body>
+  Task<Result<Packet<Body>>> CallSource(const SyncSource& source, Method<Request, Body> method,
+                                        std::type_identity_t<Packet<Request>> request) {
+    ShardContext& context = replica_.GetContext();
+    Task<Result<Packet<Body>>> call = context.rpc.Call(source.channel, method, std::move(request),
+                                                       replica_.ScaleSyncTimeout(kTransferTimeout));
+    while (source.support_expiry && !call.IsDone()) {
+      co_await WaitWithTimeout(context.runtime.clock, call, kSourceSilenceTimeout / 4);
+      if (call.IsDone() || source.IsReachable(context.Now())) continue;
+      co_return Status(StatusCode::kUnavailable, "the source's machine does not answer pings");
+    }
+    Result<Packet<Body>> response = co_await call;
+    if (response.status().code() == StatusCode::kTimeout) replica_.DoubleSyncTimeouts();
+    co_return response;
+  }
+
+ private:
+  Replica& replica_;
+  Epoch epoch_;
+  std::vector<SyncSource> sources_;
+  bool is_urgent_ = false;
+  uint32_t step_count_ = 0;
+};
+
+}  // namespace cleat

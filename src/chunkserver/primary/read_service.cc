@@ -1,0 +1,104 @@
+#include "chunkserver/primary/read_service.h"
+
+#include "base/test_hooks.h"
+#include "chunkserver/shard/payload_verifier.h"
+#include "rpc/client_messages.h"
+
+namespace cleat {
+namespace {
+
+// A client with this much unread gets no more data until it has read some.
+constexpr uint64_t kMaxUnsentBytes = kMaxRequestBytes;
+
+bool NeedsConfirmation(const ShardContext& context) {
+  return !context.options.read_on_lease_alone && !CLEAT_MUTATION("no_read_confirmation");
+}
+
+}  // namespace
+
+void ReadService::Read(ByteRange range, ClientReply reply) {
+  if (auto reservation = ReserveMemory(range.length, reply)) {
+    tasks_.Add(ServeRead(range, std::move(reply), std::move(reservation)));
+  }
+}
+
+void ReadService::FindLeadingRun(ByteRange range, ClientReply reply) {
+  if (auto reservation = ReserveMemory(0, reply)) {
+    tasks_.Add(ServeLeadingRun(range, std::move(reply), std::move(reservation)));
+  }
+}
+
+bool ReadService::DetectStall(Instant now) {
+  if (now < next_read_period_time_) return false;
+  next_read_period_time_ = now + kReadStallPeriod;
+  read_period_ ^= 1;
+  return read_counts_[read_period_] > 0;
+}
+
+bool ReadService::IsBusy() const {
+  return confirmer_.HasPending() || !failure_.ok() || read_counts_[0] + read_counts_[1] > 0;
+}
+
+ByteBudget::Reservation ReadService::ReserveMemory(uint64_t payload_bytes, ClientReply& reply) {
+  auto reservation = context_.reads.TryReserve(std::min(payload_bytes, kMaxSmallPayloadBytes));
+  if (!reservation) {
+    reply.SendStatus(Status(StatusCode::kUnavailable, "too many reads are in progress"));
+  }
+  return reservation;
+}
+
+Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
+                              ByteBudget::Reservation /*reservation*/) {
+  const Task<> confirmed = NeedsConfirmation(context_) ? confirmer_.Confirm() : Task<>();
+  Semaphore::Permit permit;
+  if (SelectLane(range.length) == Lane::kBulk) {
+    permit = co_await context_.bulk_read_bytes.Acquire(range.length);
+  }
+  if (reply.GetChannel().GetQueuedBytes() > kMaxUnsentBytes) {
+    reply.SendStatus(Status(StatusCode::kUnavailable, "earlier responses are still unread"));
+    co_return;
+  }
+  Result<Buffer> data = co_await ReadWithRepair(range);
+  if (!data.ok()) {
+    reply.SendStatus(data.status());
+    co_return;
+  }
+  const uint32_t crc = co_await ComputeCrc32cInSlices(context_.runtime.clock, *data);
+  if (NeedsConfirmation(context_)) co_await confirmed;
+  context_.metrics.read_bytes += range.length;
+  reply.SendResponse(Packet<ReadResponse>{
+      {.payload_crc = crc, .writer_epoch = sequencer_.GetWriterEpoch()}, *std::move(data)});
+}
+
+Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,
+                                    ByteBudget::Reservation /*reservation*/) {
+  if (NeedsConfirmation(context_)) co_await confirmer_.Confirm();
+  const Result<LeadingRun> run = replica_.GetStored().FindLeadingRun(range);
+  if (!run.ok()) co_return reply.SendStatus(Status(StatusCode::kUnavailable, "{}", run.status()));
+  reply.SendResponse(
+      Packet<LeadingRunResponse>{{run->length, run->is_hole, sequencer_.GetWriterEpoch()}});
+}
+
+Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range) {
+  // Each repair covers the first damaged step, so a large range may need several.
+  for (uint64_t attempts_left = 3 + range.length / kMiB;; --attempts_left) {
+    uint32_t& read_count = read_counts_[read_period_];
+    ++read_count;
+    Result<Buffer> data = co_await replica_.GetStored().Read(range);
+    --read_count;
+    if (data.ok()) co_return data;
+    Status status = data.status();
+    if (status.code() == StatusCode::kCorruptData && !replica_.GetState().is_damaged &&
+        attempts_left > 0) {
+      CLEAT_COVER("read_found_damage");
+      status = co_await verifier_.RepairLocal(range);
+      if (status.ok()) continue;
+      if (status.code() == StatusCode::kCorruptData) co_return status;
+    }
+    // Another replica, or a later attempt, can serve it.
+    if (std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsInSync)) failure_ = status;
+    co_return Status(StatusCode::kUnavailable, "{}", status);
+  }
+}
+
+}  // namespace cleat

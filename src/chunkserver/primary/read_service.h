@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+
+#include "chunkserver/primary/client_reply.h"
+#include "chunkserver/primary/read_confirmer.h"
+#include "chunkserver/scrub/verifier.h"
+
+namespace cleat {
+
+// Answers the reads of a serving primary from the local replica, once a backup has confirmed the
+// epoch (D1, D2). Damaged blocks are repaired first. Destroying it answers every open read.
+class ReadService {
+ public:
+  ReadService(Replica& replica, const ReplicaGroup& group, const Sequencer& sequencer,
+              Verifier& verifier)
+      : replica_(replica),
+        context_(replica.GetContext()),
+        group_(group),
+        sequencer_(sequencer),
+        verifier_(verifier),
+        confirmer_(context_.runtime.executor, group) {}
+
+  // The caller has checked the lease.
+  void Read(ByteRange range, ClientReply reply);
+  void FindLeadingRun(ByteRange range, ClientReply reply);
+
+  ReadConfirmer& GetConfirmer() { return confirmer_; }
+  // The error of a local read that another replica may be able to serve.
+  const Status& GetFailure() const { return failure_; }
+  // Call periodically. Returns whether a disk read has outlasted a whole kReadStallPeriod.
+  bool DetectStall(Instant now);
+  bool IsBusy() const;
+
+ private:
+  // Answers `reply` and returns null if the shard has no memory for the read.
+  ByteBudget::Reservation ReserveMemory(uint64_t payload_bytes, ClientReply& reply);
+  Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
+  Task<> ServeLeadingRun(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
+  Task<Result<Buffer>> ReadWithRepair(ByteRange range);
+
+  Replica& replica_;
+  ShardContext& context_;
+  const ReplicaGroup& group_;
+  const Sequencer& sequencer_;
+  Verifier& verifier_;
+  ReadConfirmer confirmer_;
+  Status failure_;
+  // Disk reads in progress, by the parity of the period in which they began.
+  std::array<uint32_t, 2> read_counts_{};
+  size_t read_period_ = 0;
+  Instant next_read_period_time_ = Instant::min();
+  TaskGroup tasks_;
+};
+
+}  // namespace cleat
