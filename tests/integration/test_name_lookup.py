@@ -25,6 +25,7 @@ def replace_addresses(config, key, addresses):
     return re.sub(rf"^{key} = .*", line, config.read_text(), flags=re.MULTILINE)
 
 
+@pytest.mark.sanitizers
 def test_lookups_do_not_block_etcd_traffic(start_cluster):
     cluster = start_cluster("--plaintext")
     members = cluster.list_nodes("etcd")
@@ -39,7 +40,7 @@ def test_lookups_do_not_block_etcd_traffic(start_cluster):
     cluster.create_volume("before")
     for member in members:  # Every connection is replaced, without a successful lookup.
         cluster.kill_node(member.name)
-    run_with_resolver_stub("dev", "up", "--dir", cluster.directory)
+        cluster.start_node(member.name)
     cluster.create_volume("after")
     assert "etcd member absent.test:1 is unavailable" in cluster.run("status").stdout
     cluster.kill_node("controller-1", signal.SIGTERM)
