@@ -42,7 +42,8 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
     PrintPlan(global, plan, /*is_forced=*/false);
     return {StatusCode::kInvalidArgument,
             "nothing was changed: the last replicas may lack acknowledged writes, and the recovery "
-            "cannot be undone; pass --accept-data-loss to proceed"};
+            "cannot be undone; if a lost disk still exists, start its node on it instead, and "
+            "otherwise pass --accept-data-loss to proceed"};
   }
   request.set_volume_id(plan.volume_id());
   for (const auto& chunk : plan.chunks()) request.add_chunk_indexes(chunk.index());

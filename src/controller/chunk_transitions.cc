@@ -96,8 +96,13 @@ void AddLearner(LeaderContext& context, ChunkState& chunk, uint8_t replaced_inde
                 const NodeState& target, bool is_balancing) {
   CLEAT_COVER("learner_added");
   ChunkRecord record = chunk.record;
-  // A lost replica stays lost, and its node can then take the learner.
-  if (!IsReplicaIntact(chunk, replaced_index)) record.replicas[replaced_index].disk = {};
+  // A replica that its disk has lost stays lost, and that disk can then take the learner. One on a
+  // former disk remains a member until the promotion, and counts again if that disk returns.
+  ReplicaRecord& replaced = record.replicas[replaced_index];
+  if (replaced.disk == chunk.nodes[replaced_index]->GetDisk() &&
+      !IsReplicaIntact(chunk, replaced_index)) {
+    replaced.disk = {};
+  }
   record.replicas[kLearnerIndex] = MakeReplica(context, target);
   record.learner_phase = LearnerPhase::kCopying;
   record.replaced_index = replaced_index;

@@ -11,15 +11,23 @@
 namespace cleat {
 namespace {
 
+// A stopped node may be about to start on the disk that has the replica.
+bool IsMemberLostForGood(const ChunkState& chunk, uint8_t index) {
+  const NodeState& node = *chunk.nodes[index];
+  return IsDeclaredLost(node) ||
+         (node.is_up && !node.is_being_replaced && !IsReplicaIntact(chunk, index));
+}
+
 // Returns the index of the chunk's only member that is not lost for good.
 std::optional<uint8_t> FindSoleSurvivor(const ChunkState& chunk) {
   if (!chunk.IsStored() || chunk.record.is_unverified) return std::nullopt;
   std::optional<uint8_t> survivor;
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
-    if (IsMemberLost(chunk, index)) continue;
+    if (IsMemberLostForGood(chunk, index)) continue;
     if (survivor) return std::nullopt;
     survivor = index;
   }
+  if (survivor && !IsReplicaIntact(chunk, *survivor)) return std::nullopt;
   // A new replica of an unfinished forced recovery has no data.
   if (survivor && chunk.record.IsForcedRecovery() && *survivor != chunk.record.GetSurvivorIndex()) {
     return std::nullopt;

@@ -54,7 +54,7 @@ void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats)
   if (std::exchange(node.has_wrong_clock, has_wrong_clock) != has_wrong_clock) {
     context.state.QueueForReview(node);
   }
-  RaisePositions(node, stats.positions());
+  RaisePositions(node.positions, stats.positions());
   node.session.stats = std::move(stats);
 }
 

@@ -9,38 +9,49 @@ constexpr Duration kQueryTimeout = 300ms;
 
 Task<Result<Packet<proto::PeerPositions>>> QueryPositions(LeaderContext& context,
                                                           const NodeState& witness,
-                                                          const NodeState& subject) {
+                                                          const NodeState& subject, DiskId disk) {
   proto::PeerPositionsRequest request;
   request.set_node_id(subject.id.value);
-  request.set_disk_id(subject.record.disk_id());
+  request.set_disk_id(disk.value);
   return context.rpc.Call(witness.session.channel, kGetPeerPositions, {request}, kQueryTimeout);
 }
 
 }  // namespace
 
-void RaisePositions(NodeState& node, const google::protobuf::RepeatedField<uint64_t>& positions) {
-  if (static_cast<size_t>(positions.size()) != node.positions.size()) return;
-  for (int index = 0; index < positions.size(); ++index) {
-    node.positions[index] = std::max(node.positions[index], positions[index]);
+void RaisePositions(std::vector<uint64_t>& positions,
+                    const google::protobuf::RepeatedField<uint64_t>& seen_positions) {
+  if (static_cast<size_t>(seen_positions.size()) != positions.size()) return;
+  for (int index = 0; index < seen_positions.size(); ++index) {
+    positions[index] = std::max(positions[index], seen_positions[index]);
   }
+}
+
+Task<std::vector<uint64_t>> QueryPeerPositions(LeaderContext& context, const NodeState& node,
+                                               DiskId disk) {
+  std::vector<Task<Result<Packet<proto::PeerPositions>>>> queries;
+  for (const auto& [id, set_count] : node.peers) {
+    const NodeState& peer = *context.state.FindNode(id);
+    if (peer.is_up) queries.push_back(QueryPositions(context, peer, node, disk));
+  }
+  std::vector<uint64_t> positions;
+  for (const auto& query : queries) {
+    const auto response = co_await query;
+    if (!response.ok()) continue;
+    if (positions.empty()) positions.resize(response->body.positions_size());
+    RaisePositions(positions, response->body.positions());
+  }
+  co_return positions;
 }
 
 Task<> CollectPeerPositions(LeaderContext& context, NodeState& node) {
   const DiskId disk = node.GetDisk();
-  std::vector<Task<Result<Packet<proto::PeerPositions>>>> queries;
-  for (const auto& [id, set_count] : node.peers) {
-    const NodeState& peer = *context.state.FindNode(id);
-    if (peer.is_up) queries.push_back(QueryPositions(context, peer, node));
-  }
-  for (const auto& query : queries) {
-    const auto response = co_await query;
-    if (response.ok() && node.GetDisk() == disk) RaisePositions(node, response->body.positions());
-  }
+  const std::vector<uint64_t> positions = co_await QueryPeerPositions(context, node, disk);
+  if (node.GetDisk() == disk) RaisePositions(node.positions, {positions.begin(), positions.end()});
 }
 
 Task<bool> IsProcessAnswering(LeaderContext& context, NodeState& node) {
   if (!node.is_up) co_return false;
-  const auto response = co_await QueryPositions(context, node, node);
+  const auto response = co_await QueryPositions(context, node, node, node.GetDisk());
   co_return response.ok() && response->body.process_token() == node.record.process_token();
 }
 

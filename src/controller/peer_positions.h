@@ -1,11 +1,19 @@
 #pragma once
 
+#include <vector>
+
 #include "controller/leader_context.h"
 
 namespace cleat {
 
-// Raises each of `node.positions` to the corresponding value of `positions`.
-void RaisePositions(NodeState& node, const google::protobuf::RepeatedField<uint64_t>& positions);
+// Raises each of `positions` to the corresponding value of `seen_positions`.
+void RaisePositions(std::vector<uint64_t>& positions,
+                    const google::protobuf::RepeatedField<uint64_t>& seen_positions);
+
+// Returns the highest log positions that the node's live peers saw in pings from `disk`, or an
+// empty vector. A peer remembers only the disk that it last heard from.
+Task<std::vector<uint64_t>> QueryPeerPositions(LeaderContext& context, const NodeState& node,
+                                               DiskId disk);
 
 // Raises `node.positions` to those that its live peers last saw in its pings (M3).
 Task<> CollectPeerPositions(LeaderContext& context, NodeState& node);

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
+#include "controller/disk_history.h"
 #include "controller/heartbeat_service.h"
 #include "controller/peer_positions.h"
 #include "rpc/heartbeat_methods.h"
@@ -57,21 +58,6 @@ Status CheckSameNode(const NodeState& node, const proto::RegisterRequest& reques
   return {};
 }
 
-bool IsDiskCurrent(const NodeState& node, const proto::RegisterRequest& request) {
-  const proto::DiskIdentity& identity = request.identity();
-  const proto::NodeRecord& record = node.record;
-  if (identity.boot_count() <= record.boot_count()) return false;
-  // The second case is a record that was restored from an earlier backup.
-  if (request.is_new_disk() || identity.registered_boot_count() > record.boot_count()) return true;
-  if (identity.disk_id() != record.disk_id() ||
-      (identity.registered_boot_count() < record.boot_count() &&
-       identity.boot_token() != record.boot_token())) {
-    return false;
-  }
-  return std::ranges::equal(request.positions(), node.positions, std::greater_equal()) ||
-         CLEAT_MUTATION("ignore_log_position");
-}
-
 // A damaged store may be erased once every chunk on the disk has its two other copies.
 Status CheckDiskIsRedundant(const NodeState* node) {
   if (node == nullptr) {
@@ -95,6 +81,7 @@ Status CheckDiskIsRedundant(const NodeState* node) {
 proto::NodeRecord MakeRecord(const NodeState* node, const proto::RegisterRequest& request) {
   const proto::DiskIdentity& identity = request.identity();
   proto::NodeRecord record = node == nullptr ? proto::NodeRecord() : node->record;
+  if (node != nullptr) *record.mutable_former_disks() = ListFormerDisks(*node, request);
   record.set_node_id(ComputeNodeId(identity.node_name()).value);
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
@@ -123,21 +110,41 @@ Task<Status> InspectEarlierProcess(LeaderContext& context, NodeState& node) {
                    node.record.name(), node.record.address());
 }
 
-// Returns the boot count for a reset, or zero to admit the disk as it is.
-Result<uint64_t> ComputeResetBootCount(NodeState* node, const proto::RegisterRequest& request,
-                                       Instant now) {
+// Returns a response without boot counts if the disk is admitted as it is.
+Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, NodeState* node,
+                                          const proto::RegisterRequest& request,
+                                          std::span<const uint64_t> peer_positions) {
+  const proto::DiskIdentity& identity = request.identity();
+  proto::RegisterResponse response;
   const bool has_history = node != nullptr && node->record.boot_count() != 0;
-  if (has_history) CLEAT_RETURN_IF_ERROR(CheckSameNode(*node, request, now));
+  if (has_history) CLEAT_RETURN_IF_ERROR(CheckSameNode(*node, request, context.Now()));
   if (request.is_damaged()) {
     if (node != nullptr) node->has_damaged_store = true;
     CLEAT_RETURN_IF_ERROR(CheckDiskIsRedundant(node));
-  } else if (!has_history || IsDiskCurrent(*node, request)) {
-    return uint64_t{0};
+  } else if (!has_history) {
+    return response;
   }
-  CLEAT_COVER("disk_reset");
-  spdlog::warn("the disk of node {} is empty, rolled back or damaged: its replicas will be rebuilt",
-               request.identity().node_name());
-  return std::max(node->record.boot_count(), request.identity().boot_count()) + 1;
+  const uint64_t boot_count = node->record.boot_count();
+  if (request.is_damaged() || !IsDiskCurrent(context.state, *node, request, peer_positions)) {
+    CLEAT_COVER("disk_reset");
+    spdlog::warn(
+        "the disk of node {} is empty, rolled back or damaged: its replicas will be rebuilt",
+        identity.node_name());
+    response.set_reset_boot_count(std::max(boot_count, identity.boot_count()) + 1);
+  } else if (identity.boot_count() <= boot_count) {
+    // A boot count identifies one process of the node, whichever disk it uses.
+    if (!request.can_raise_boot_count()) {
+      return Status(StatusCode::kConflict,
+                    "node {} has run on another disk, and this disk's boot count {} must exceed "
+                    "{}; keep the disk, and start the node again: each start adds 1",
+                    identity.node_name(), identity.boot_count(), boot_count);
+    }
+    CLEAT_COVER("former_disk_returned");
+    spdlog::info("node {} is back on its former disk {:016x}", identity.node_name(),
+                 identity.disk_id());
+    response.set_next_boot_count(boot_count + 1);
+  }
+  return response;
 }
 
 }  // namespace
@@ -154,8 +161,12 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
 
   NodeState* node = context.state.FindNode(id);
   Status earlier_process;
+  std::vector<uint64_t> peer_positions;
   if (node != nullptr && node->record.process_token() != request.process_token()) {
     earlier_process = co_await InspectEarlierProcess(context, *node);
+    if (const DiskId disk{request.identity().disk_id()}; FindFormerDisk(*node, disk) != nullptr) {
+      peer_positions = co_await QueryPeerPositions(context, *node, disk);
+    }
   }
   while (context.writer.HasPendingWrite(id)) co_await context.transactions.WaitForCommit();
   node = context.state.FindNode(id);
@@ -163,10 +174,10 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   CLEAT_CO_RETURN_IF_ERROR(earlier_process);
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
 
-  CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t reset_boot_count,
-                            ComputeResetBootCount(node, request, context.Now()));
-  response.set_reset_boot_count(reset_boot_count);
-  if (reset_boot_count != 0) co_return response;
+  CLEAT_CO_ASSIGN_OR_RETURN(const proto::RegisterResponse verdict,
+                            CheckDisk(context, node, request, peer_positions));
+  response.MergeFrom(verdict);
+  if (verdict.reset_boot_count() != 0 || verdict.next_boot_count() != 0) co_return response;
   if (node != nullptr) node->is_being_replaced = true;
   co_await context.writer.WriteNode(MakeRecord(node, request));
   node = context.state.FindNode(id);

@@ -5,7 +5,8 @@
 namespace cleat {
 
 // Admits a chunkserver's new process, which releases the grants of the one before, or tells it to
-// become a new disk if its directory was rolled back or is damaged (M2, M3).
+// become a new disk if its directory was rolled back or is damaged (M2, M3). A disk that the node
+// has had before keeps its ID if it passes the rollback checks.
 Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
                                                    proto::RegisterRequest request,
                                                    PeerIdentity peer);

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/disk_history.h"
 #include "controller/placement.h"
 #include "rpc/expiration_report.h"
 
@@ -61,7 +62,15 @@ void AddChunkHealth(const ClusterState& state, const RestoreVerifier& verifier,
   uint64_t unavailable_count =
       report(ChunkHealth::kQuorumLost,
              "have lost two of their three replicas, and the third may lack acknowledged writes; "
-             "restore the volume from the database's backup, or see `cleat volume force-recover`");
+             "bring back one of the disks, restore the volume from the database's backup, or see "
+             "`cleat volume force-recover`");
+  for (const NodeState* node : state.GetNodes()) {
+    if (unavailable_count == 0 || !IsFormerDiskNeeded(*node)) continue;
+    AddMessage(*status.mutable_reasons(),
+               fmt::format("node {} has started on another disk than the one with its replicas; "
+                           "if that one still exists, stop the node, mount it and start the node",
+                           node->record.name()));
+  }
   unavailable_count += report(ChunkHealth::kUnverified, DescribeVerification(verifier));
   unavailable_count += report(ChunkHealth::kUnavailable,
                               "have no serving primary; each needs two of its nodes to be up, so "

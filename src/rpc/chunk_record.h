@@ -23,7 +23,7 @@ inline constexpr uint8_t kNoIndex = UINT8_MAX;
 struct ReplicaRecord {
   ReplicaId id;  // Zero in an unused slot.
   NodeId node;
-  DiskId disk;  // The replica exists only while this is the node's disk.
+  DiskId disk;  // The replica counts only while this is the node's disk.
   uint64_t added_version = 0;
 
   bool operator==(const ReplicaRecord&) const = default;

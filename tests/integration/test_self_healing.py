@@ -82,6 +82,24 @@ def test_each_disk_is_wiped_in_turn(cluster):
     assert_replicas_have_pattern(cluster, "v", chunk_count=2)
 
 
+def test_disks_count_again_after_a_start_on_empty_directories(cluster, directory):
+    write_pattern(cluster.config, cluster.create_volume("v"))
+    nodes = cluster.list_nodes("chunkserver")
+    for node in nodes:
+        cluster.kill_node(node.name)
+    for node in nodes:
+        node.data_directory.rename(directory / node.name)
+        cluster.start_node(node.name)
+    wait_until(lambda: cluster.run("status", check=False).stdout.count("on another disk") == 3,
+               "the status to name the nodes without their disks")
+    for node in nodes:
+        cluster.kill_node(node.name)
+        shutil.rmtree(node.data_directory)
+        (directory / node.name).rename(node.data_directory)
+        cluster.start_node(node.name)
+    assert_replicas_have_pattern(cluster, "v")
+
+
 def test_rolled_back_disk_does_not_vote(cluster, directory):
     write_pattern(cluster.config, cluster.create_volume("v"), seed=1)
     rolled_back, lagging, current = cluster.list_nodes("chunkserver")

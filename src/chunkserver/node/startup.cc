@@ -158,6 +158,8 @@ class Startup {
       proto::RegisterRequest request = MakeRequest(context_);
       request.set_is_new_disk(is_new_disk_);
       request.set_is_damaged(!damaged_shards_.empty());
+      request.set_can_raise_boot_count(true);
+      request.set_erased_disk_id(erased_disk_id_);
       const auto response = co_await context_.controllers.Call(
           kRegister, request, kRegistrationTimeout, kAttemptTimeout);
       if (response.status().code() == StatusCode::kTimeout) {
@@ -166,8 +168,14 @@ class Startup {
       }
       CLEAT_CO_RETURN_IF_ERROR(response.status().WithContext("registering with the controller"));
       identity_.set_cluster_id(response->cluster_id());
-      if (response->reset_boot_count() == 0) break;
-      CLEAT_CO_RETURN_IF_ERROR(co_await ResetDisk(response->reset_boot_count()));
+      if (response->reset_boot_count() != 0) {
+        CLEAT_CO_RETURN_IF_ERROR(co_await ResetDisk(response->reset_boot_count()));
+      } else if (response->next_boot_count() != 0) {
+        identity_.set_boot_count(response->next_boot_count());
+        CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
+      } else {
+        break;
+      }
     }
     identity_.set_registered_boot_count(identity_.boot_count());
     co_return co_await StoreIdentity();
@@ -177,6 +185,7 @@ class Startup {
   Task<Status> ResetDisk(uint64_t boot_count) {
     CLEAT_COVER("disk_identity_replaced");
     spdlog::warn("the controller treats this disk as new: its replicas will be rebuilt");
+    if (!damaged_shards_.empty()) erased_disk_id_ = identity_.disk_id();
     GenerateDiskId();
     identity_.set_boot_count(boot_count);
     identity_.set_registered_boot_count(0);
@@ -193,6 +202,7 @@ class Startup {
   NodeContext& context_;
   proto::DiskIdentity& identity_;
   bool is_new_disk_ = false;
+  uint64_t erased_disk_id_ = 0;
   ShardList damaged_shards_;
 };
 

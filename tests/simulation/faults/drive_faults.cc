@@ -10,30 +10,8 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kHealTimeout = 1h;
 
-Node& DrawDamageTarget(FaultContext& context) {
-  return context.damaged_node ? *context.damaged_node : context.DrawChunkserver();
-}
-
-// Returns whether the caller may damage the node's drive now.
-bool ClaimDamage(FaultContext& context, Node& node) {
-  if (context.damaged_node != nullptr && context.damaged_node != &node) return false;
-  context.damaged_node = &node;
-  ++context.damage_count;
-  return true;
-}
-
 Task<> WaitUntilReady(FaultContext& context, const Node& node) {
   while (!node.IsRunning() || !node.is_ready) co_await context.simulation.Sleep(kPollInterval);
-}
-
-// Once the restarted node has registered, `healthy` covers its replicas.
-Task<> ReleaseDamagedNode(FaultContext& context, Node& node, uint64_t damage_count) {
-  co_await WaitUntilReady(context, node);
-  const Status status = co_await context.cluster.GetAdministrator().WaitUntilHealthy(kHealTimeout);
-  if (status.ok() && context.damage_count == damage_count && !context.damage_is_latent) {
-    spdlog::info("the damage on {} is repaired", node.GetName());
-    context.damaged_node = nullptr;
-  }
 }
 
 Task<> ReplaceContents(FaultContext& context, Node& node, DriveSnapshot contents) {
@@ -49,23 +27,6 @@ Task<> Reboot(FaultContext& context, Node& node) {
   KillNode(context, node);
   context.RestartNode(node);
   return WaitUntilReady(context, node);
-}
-
-// Returns the contents of the drive in an earlier boot, if the node may be rolled back to them now.
-Task<std::optional<DriveSnapshot>> PrepareRollback(FaultContext& context, Node& node) {
-  // Otherwise its drive already belongs to the boot that registers next.
-  if (!node.is_ready) co_return std::nullopt;
-  if (!context.ClaimRemovalOrRollback(node)) co_return std::nullopt;
-  DriveSnapshot snapshot = node.machine.GetDrive().TakeSnapshot();
-  const uint64_t damage_count = context.damage_count;
-  spdlog::info("fault: taking a snapshot of the drive of {}", node.GetName());
-  co_await Reboot(context, node);
-  co_await context.simulation.Sleep(context.DrawDuration() / 2);
-  co_await context.WaitForLoad();
-  if (context.damage_count != damage_count || !ClaimDamage(context, node)) co_return std::nullopt;
-  spdlog::info("fault: rolling back the drive of {}", node.GetName());
-  context.cluster.GetReplicaMonitor().ObserveRollback(ComputeNodeId(node.GetName()));
-  co_return snapshot;
 }
 
 // Inverts a bit in a block that is the same as in `earlier`.
@@ -102,6 +63,43 @@ uint64_t DrawTruncatedSize(Random& random, const FileContents& file) {
 }
 
 }  // namespace
+
+Node& DrawDamageTarget(FaultContext& context) {
+  return context.damaged_node ? *context.damaged_node : context.DrawChunkserver();
+}
+
+bool ClaimDamage(FaultContext& context, Node& node) {
+  if (context.has_unmounted_disks) return false;
+  if (context.damaged_node != nullptr && context.damaged_node != &node) return false;
+  context.damaged_node = &node;
+  ++context.damage_count;
+  return true;
+}
+
+Task<> ReleaseDamagedNode(FaultContext& context, Node& node, uint64_t damage_count) {
+  co_await WaitUntilReady(context, node);
+  const Status status = co_await context.cluster.GetAdministrator().WaitUntilHealthy(kHealTimeout);
+  if (status.ok() && context.damage_count == damage_count && !context.damage_is_latent) {
+    spdlog::info("the damage on {} is repaired", node.GetName());
+    context.damaged_node = nullptr;
+  }
+}
+
+Task<std::optional<DriveSnapshot>> PrepareRollback(FaultContext& context, Node& node) {
+  // Otherwise its drive already belongs to the boot that registers next.
+  if (!node.is_ready) co_return std::nullopt;
+  if (!context.ClaimRemovalOrRollback(node)) co_return std::nullopt;
+  DriveSnapshot snapshot = node.machine.GetDrive().TakeSnapshot();
+  const uint64_t damage_count = context.damage_count;
+  spdlog::info("fault: taking a snapshot of the drive of {}", node.GetName());
+  co_await Reboot(context, node);
+  co_await context.simulation.Sleep(context.DrawDuration() / 2);
+  co_await context.WaitForLoad();
+  if (context.damage_count != damage_count || !ClaimDamage(context, node)) co_return std::nullopt;
+  spdlog::info("fault: rolling back the drive of {}", node.GetName());
+  context.cluster.GetReplicaMonitor().ObserveRollback(ComputeNodeId(node.GetName()));
+  co_return snapshot;
+}
 
 Task<> SlowDrive(FaultContext& context) {
   Node& node = context.DrawChunkserver();

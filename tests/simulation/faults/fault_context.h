@@ -71,6 +71,7 @@ class FaultContext {
   // The original sizes of the truncated logs and images of `damaged_node`, by file name.
   std::map<std::string, uint64_t> truncated_file_sizes;
   bool has_truncated_file = false;
+  bool has_unmounted_disks = false;  // No drive may be damaged or audited meanwhile.
   bool has_failed_drive = false;
   bool has_removed_node = false;
   bool combines_removal_rollback_and_restore = false;

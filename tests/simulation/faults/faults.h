@@ -54,6 +54,13 @@ Task<> DisturbEtcd(FaultContext& context);
 
 // ---- Drives (drive_faults.cc)
 
+Node& DrawDamageTarget(FaultContext& context);
+// Returns whether the caller may damage the node's drive now.
+bool ClaimDamage(FaultContext& context, Node& node);
+// Ends the claim once the restarted node has registered and the cluster is healthy.
+Task<> ReleaseDamagedNode(FaultContext& context, Node& node, uint64_t damage_count);
+// Returns the contents of the drive in an earlier boot, if the node may be rolled back to them now.
+Task<std::optional<DriveSnapshot>> PrepareRollback(FaultContext& context, Node& node);
 Task<> SlowDrive(FaultContext& context);
 Task<> HoldDriveOperations(FaultContext& context);
 Task<> KillDuringDriveOperation(FaultContext& context);
@@ -76,6 +83,15 @@ Task<> CorruptDrive(FaultContext& context);
 // The rollback stays within one boot, so only the log position reveals it (M3). The other machines
 // must be healthy throughout.
 Task<> RollBackWithinBoot(FaultContext& context);
+
+// ---- Mounts (mount_faults.cc)
+
+// Starts one node on an empty directory and on its own disk in turn.
+Task<> AlternateDisks(FaultContext& context);
+// Starts one node on an empty directory, and then on an old copy of its disk.
+Task<> ReturnRolledBackDisk(FaultContext& context);
+// Starts all chunkservers, or all but one, on empty directories, and then on their disks again.
+Task<> StartWithoutDisks(FaultContext& context);
 
 // ---- Administration (membership_faults.cc)
 

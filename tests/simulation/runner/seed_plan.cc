@@ -80,9 +80,18 @@ WorkloadOptions DrawWorkloadOptions(Random& random) {
 }
 
 bool MayLoseReplica(const WeightedFault& fault) {
-  const auto runs = {
-      FailDrive,    WipeDrive,  DeleteFiles,          TruncateFile,         RollBackDrive,
-      CorruptDrive, RemoveNode, RestoreStaleMetadata, RollBackBeforeRestore};
+  const auto runs = {FailDrive,
+                     WipeDrive,
+                     DeleteFiles,
+                     TruncateFile,
+                     RollBackDrive,
+                     CorruptDrive,
+                     RemoveNode,
+                     RestoreStaleMetadata,
+                     RollBackBeforeRestore,
+                     AlternateDisks,
+                     ReturnRolledBackDisk,
+                     StartWithoutDisks};
   return std::ranges::count(runs, fault.type->run) > 0;
 }
 
@@ -122,10 +131,12 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   }
   if (plan.faults.empty()) plan.faults.push_back({&ListFaultTypes().front(), 1});
   // A restore brings back the record of a deleted volume, whose chunks then stay unverified.
-  const auto restores = [](const WeightedFault& fault) {
-    return fault.type->run == RestoreStaleMetadata || fault.type->run == RollBackBeforeRestore;
+  // A chunk that is created on empty directories is lost with them.
+  const auto needs_fixed_chunks = [](const WeightedFault& fault) {
+    return fault.type->run == StartWithoutDisks || fault.type->run == RestoreStaleMetadata ||
+           fault.type->run == RollBackBeforeRestore;
   };
-  if (std::ranges::any_of(plan.faults, restores)) {
+  if (std::ranges::any_of(plan.faults, needs_fixed_chunks)) {
     plan.initial_chunk_count = plan.chunk_count;
     std::erase_if(plan.faults, [](const WeightedFault& fault) {
       return fault.type->run == CreateAndDeleteVolume;

@@ -84,7 +84,8 @@ class SeedRun {
     faults_.emplace(cluster_, *workload_, *volume_, plan_.max_fault_duration);
     faults_->combines_removal_rollback_and_restore =
         HasFault(RemoveNode) && (HasFault(RollBackBeforeRestore) ||
-                                 (HasFault(RollBackDrive) && HasFault(RestoreStaleMetadata)));
+                                 ((HasFault(RollBackDrive) || HasFault(ReturnRolledBackDisk)) &&
+                                  HasFault(RestoreStaleMetadata)));
     // Some seeds have faults while the first primaries start.
     return random_.DrawBool(0.1) ? Status() : WaitUntilHealthy();
   }
@@ -164,7 +165,7 @@ class SeedRun {
     const uint64_t count = volume_->history.GetAcknowledgmentCount() + random_.DrawInteger(1, 8);
     std::ignore =
         cluster_.RunUntil([&] { return volume_->history.GetAcknowledgmentCount() >= count; }, 2s);
-    AuditDurability(cluster_, *volume_, faults_->damaged_node);
+    if (!faults_->has_unmounted_disks) AuditDurability(cluster_, *volume_, faults_->damaged_node);
   }
 
   Status RunSingleFaults() {

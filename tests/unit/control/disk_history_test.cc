@@ -1,0 +1,216 @@
+// Nodes that start on an empty directory, and later on an earlier disk again (M2, M3).
+
+#include <gmock/gmock.h>
+
+#include "rpc/heartbeat_methods.h"
+#include "unit/control/test_cluster.h"
+
+namespace cleat {
+namespace {
+
+using testing::HasSubstr;
+
+class DiskHistoryTest : public ClusterTest {
+ protected:
+  // Restarts `node` on `disk`, and returns the disk that it had.
+  DriveSnapshot MountDisk(TestNode& node, const DriveSnapshot& disk) {
+    node.machine->LosePower();
+    DriveSnapshot previous = node.machine->GetDrive().TakeSnapshot();
+    node.machine->GetDrive().RestoreSnapshot(disk);
+    StartNode(node);
+    return previous;
+  }
+
+  // Exchanges the disks of the first nodes with `disks`, all at the same time.
+  void ExchangeDisks(std::vector<DriveSnapshot>& disks) {
+    for (size_t index = 0; index < disks.size(); ++index) {
+      disks[index] = MountDisk(nodes_[index], disks[index]);
+    }
+    simulation_.RunFor(5s);
+  }
+
+  // Leaves "new" on node0 and node1 only. Returns node0's disk from before that write.
+  DriveSnapshot WriteWithoutNode2() {
+    nodes_[2].machine->LosePower();
+    simulation_.RunFor(2s);
+    DriveSnapshot snapshot = nodes_[0].machine->GetDrive().TakeSnapshot();
+    EXPECT_TRUE(WriteToEachChunk("new").ok());
+    simulation_.RunFor(250ms);
+    return snapshot;
+  }
+
+  void ReplaceLeader() {
+    TestController& leader = GetLeader();
+    leader.machine->CrashProcesses();
+    StartController(&leader - controllers_.data());
+    simulation_.RunFor(15s);
+  }
+
+  int CountRecoverableChunks() {
+    proto::ForceRecoveryRequest request;
+    request.set_name("v");
+    return Call(kForceRecovery, request)->chunks_size();
+  }
+
+  bool IsReadable() { return simulation_.RunUntilDone(volume_->Read({0, 3}, 20s)).ok(); }
+};
+
+TEST_F(DiskHistoryTest, AllDisksReturnSeveralTimesUnderChangingLeaders) {
+  StartWithVolume(3, 3, 4);
+  std::vector<DriveSnapshot> disks(3);
+  for (const char* text : {"one", "two", "six"}) {
+    ASSERT_TRUE(WriteToEachChunk(text).ok());
+    ExchangeDisks(disks);
+    ReplaceLeader();
+    EXPECT_THAT(GetStatusText(), HasSubstr("node1 has started on another disk"));
+    ExchangeDisks(disks);
+    ASSERT_TRUE(WaitUntilHealthy());
+    EXPECT_TRUE(EachChunkContains(text));
+  }
+}
+
+TEST_F(DiskHistoryTest, DisksReturnAfterManyEmptyDirectories) {
+  StartWithVolume(3, 3);
+  std::vector<DriveSnapshot> disks(3);
+  ExchangeDisks(disks);
+  for (int count = 0; count < 12; ++count) {
+    std::vector<DriveSnapshot> empty_disks(3);
+    ExchangeDisks(empty_disks);
+  }
+  ExchangeDisks(disks);
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
+TEST_F(DiskHistoryTest, WriteOnTwoReturningDisksNeedsNoForcedRecovery) {
+  StartWithVolume(3, 3);
+  WriteWithoutNode2();
+  std::vector<DriveSnapshot> disks(2);
+  ExchangeDisks(disks);
+  StartNode(nodes_[2]);
+  simulation_.RunFor(5s);
+  EXPECT_EQ(CountRecoverableChunks(), 1);
+
+  // The administrator has stopped the nodes to mount their disks.
+  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+  simulation_.RunFor(5s);
+  EXPECT_EQ(CountRecoverableChunks(), 0);
+
+  ExchangeDisks(disks);
+  EXPECT_EQ(CountRecoverableChunks(), 0);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(DiskHistoryTest, RolledBackFormerDiskDoesNotVoteAndTheWholeOneDoes) {
+  StartWithVolume(3, 3);
+  const DriveSnapshot rolled_back = WriteWithoutNode2();
+  nodes_[1].machine->LosePower();
+  const DriveSnapshot whole = MountDisk(nodes_[0], {});
+  simulation_.RunFor(5s);
+  ReplaceLeader();
+  StartNode(nodes_[2]);
+  MountDisk(nodes_[0], rolled_back);
+  EXPECT_FALSE(IsReadable());
+  MountDisk(nodes_[0], whole);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(DiskHistoryTest, FormerDiskFromAnEarlierBootDoesNotVote) {
+  StartWithVolume(3, 3);
+  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+  const DriveSnapshot earlier = nodes_[0].machine->GetDrive().TakeSnapshot();
+  StartNode(nodes_[0]);
+  Isolate("node0", /*from_controllers=*/false, /*from_nodes=*/true);
+  simulation_.RunFor(5s);
+  MountDisk(nodes_[0], {});
+  simulation_.RunFor(5s);
+  simulation_.GetNetwork().HealAllPartitions();
+  MountDisk(nodes_[0], earlier);
+  EXPECT_FALSE(IsReadable());
+}
+
+TEST_F(DiskHistoryTest, DiskReturnsWhileTheEmptyDirectoryIsALearner) {
+  StartWithVolume(3, 3);
+  Isolate("node0", /*from_controllers=*/false, /*from_nodes=*/true);
+  simulation_.RunFor(2s);
+  const DriveSnapshot disk = MountDisk(nodes_[0], {});
+  ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().moving_chunk_count() == 1; }));
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  nodes_[1].machine->LosePower();
+  MountDisk(nodes_[0], disk);
+  simulation_.GetNetwork().HealAllPartitions();
+  EXPECT_TRUE(EachChunkContains("new"));
+  StartNode(nodes_[1]);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(DiskHistoryTest, OnlyTheDiskThatIsAMemberVotes) {
+  StartWithVolume(3, 3);
+  const DriveSnapshot first = MountDisk(nodes_[0], {});
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(WaitUntilHealthy());
+  WriteWithoutNode2();
+  nodes_[1].machine->LosePower();
+  const DriveSnapshot second = MountDisk(nodes_[0], first);
+  StartNode(nodes_[2]);
+  EXPECT_FALSE(IsReadable());
+  MountDisk(nodes_[0], second);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(DiskHistoryTest, DisksThatTheBackupDoesNotKnowReturnAfterARestore) {
+  StartWithVolume(3, 3);
+  const proto::BackupPage backup = *Call(kBackUpMetadata, {});
+  for (TestNode& node : nodes_) {
+    MountDisk(node, {});
+    simulation_.RunFor(2s);
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  proto::RestoreRequest request;
+  *request.mutable_entries() = backup.entries();
+  request.set_request_token(1);
+  request.set_unix_time_seconds(1'000'000);
+  request.set_overwrite(true);
+  request.set_is_last_page(true);
+  ASSERT_TRUE(Call(kRestoreMetadata, request).ok());
+  std::vector<DriveSnapshot> disks(3);
+  ExchangeDisks(disks);
+  ExchangeDisks(disks);
+  ASSERT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+// Release 0.1.0 takes any response without `reset_boot_count` as an admission.
+TEST_F(DiskHistoryTest, EarlierReleaseKeepsItsFormerDiskAndErasedDiskIsForgotten) {
+  StartControllers();
+  TestCaller& caller = ConnectAs({.role = Role::kChunkserver, .name = "n", .credential_id = 9});
+  uint64_t process_token = 0;
+  const auto register_disk = [&](uint64_t disk_id, uint64_t boot_count,
+                                 uint64_t registered_boot_count, uint64_t erased_disk_id = 0) {
+    proto::RegisterRequest request;
+    proto::DiskIdentity& identity = *request.mutable_identity();
+    identity.set_node_name("n");
+    identity.set_disk_id(disk_id);
+    identity.set_shard_count(1);
+    identity.set_boot_count(boot_count);
+    identity.set_registered_boot_count(registered_boot_count);
+    request.set_rack("r");
+    request.set_address("n:1");
+    request.set_process_token(++process_token);
+    request.set_is_new_disk(registered_boot_count == 0);
+    request.set_erased_disk_id(erased_disk_id);
+    request.add_positions(0);
+    return Call(kRegister, request, &caller);
+  };
+  ASSERT_EQ(register_disk(1, 1, 0)->reset_boot_count(), 0);
+  ASSERT_EQ(register_disk(2, 2, 0)->reset_boot_count(), 0);
+  EXPECT_THAT(register_disk(1, 2, 1).status().message(), HasSubstr("keep the disk"));
+  EXPECT_EQ(register_disk(1, 3, 1)->reset_boot_count(), 0);
+  ASSERT_EQ(register_disk(3, 4, 0, /*erased_disk_id=*/1)->reset_boot_count(), 0);
+  EXPECT_NE(register_disk(1, 5, 3)->reset_boot_count(), 0);
+}
+
+}  // namespace
+}  // namespace cleat
