@@ -103,15 +103,31 @@ TEST_F(DiskHistoryTest, WriteOnTwoReturningDisksNeedsNoForcedRecovery) {
 TEST_F(DiskHistoryTest, RolledBackFormerDiskDoesNotVoteAndTheWholeOneDoes) {
   StartWithVolume(3, 3);
   const DriveSnapshot rolled_back = WriteWithoutNode2();
-  nodes_[1].machine->LosePower();
   const DriveSnapshot whole = MountDisk(nodes_[0], {});
   simulation_.RunFor(5s);
+  nodes_[1].machine->LosePower();
   ReplaceLeader();
   StartNode(nodes_[2]);
   MountDisk(nodes_[0], rolled_back);
   EXPECT_FALSE(IsReadable());
   MountDisk(nodes_[0], whole);
   EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(DiskHistoryTest, PeerThatWasUnreachableRevealsTheRollbackOfAFormerDisk) {
+  StartWithVolume(3, 3);
+  const DriveSnapshot rolled_back = WriteWithoutNode2();
+  Isolate("node1", /*from_controllers=*/true, /*from_nodes=*/true);
+  MountDisk(nodes_[0], {});
+  simulation_.RunFor(5s);
+  nodes_[0].machine->LosePower();
+  simulation_.GetNetwork().HealAllPartitions();
+  simulation_.RunFor(5s);
+  MountDisk(nodes_[0], rolled_back);
+  simulation_.RunFor(5s);
+  nodes_[1].machine->LosePower();
+  StartNode(nodes_[2]);
+  EXPECT_FALSE(IsReadable());
 }
 
 TEST_F(DiskHistoryTest, FormerDiskFromAnEarlierBootDoesNotVote) {
