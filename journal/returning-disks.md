@@ -34,6 +34,9 @@ quorum. A disk that was away and passes the checks is then the same as a node th
   recovery merges all logs, as for any other disk after a restore.
 - **Forced recovery counted a stopped node as lost** if it had last run on another disk. That is the state
   while the administrator mounts the right one. It now needs the node running or removed.
+- **A dead process's registration could displace its successor**, since two disks count their boots separately.
+  The new faults found it in 1 of 900 seeds: both requests waited for the same inspection of an earlier process.
+  A request is now repeated if another process registered during its inspection.
 
 ## Limits
 

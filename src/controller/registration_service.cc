@@ -160,6 +160,7 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   response.set_cluster_id(context.state.cluster.record.cluster_id());
 
   NodeState* node = context.state.FindNode(id);
+  const uint64_t inspected_boot_count = node == nullptr ? 0 : node->record.boot_count();
   Status earlier_process;
   std::vector<uint64_t> peer_positions;
   if (node != nullptr && node->record.process_token() != request.process_token()) {
@@ -172,6 +173,11 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   node = context.state.FindNode(id);
   if (IsRegistered(node, request)) co_return response;
   CLEAT_CO_RETURN_IF_ERROR(earlier_process);
+  // The sender may be dead, and the process that has registered meanwhile its successor.
+  if (node != nullptr && node->record.boot_count() != inspected_boot_count) {
+    co_return Status(StatusCode::kUnavailable, "another process has just registered as node {}",
+                     node->record.name());
+  }
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
 
   CLEAT_CO_ASSIGN_OR_RETURN(const proto::RegisterResponse verdict,
