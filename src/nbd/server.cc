@@ -73,9 +73,10 @@ Task<> Server::Serve(Session& session) {
   Status status = export_info.status();
   if (status.ok()) {
     session.is_negotiated = true;
-    Transmission transmission(
-        thread_.GetRuntime().executor, *session.stream, volume_, write_order_, *export_info,
-        [this](const Status& failure) { LogWarning(failure.WithContext("a request failed")); });
+    Transmission transmission(thread_.GetRuntime().executor, *session.stream, volume_, write_order_,
+                              connection_order_, *export_info, [this](const Status& failure) {
+                                LogWarning(failure.WithContext("a request failed"));
+                              });
     status = co_await transmission.Run();
   }
   if (session.is_negotiated || status.code() == StatusCode::kCancelled) {

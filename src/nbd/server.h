@@ -7,6 +7,7 @@
 #include <string>
 
 #include "client/volume.h"
+#include "nbd/connection_order.h"
 #include "nbd/negotiation.h"
 #include "nbd/socket_stream.h"
 #include "nbd/write_order.h"
@@ -59,6 +60,7 @@ class Server {
   Volume& volume_;
   const ServerOptions options_;
   WriteOrder write_order_;
+  ConnectionOrder connection_order_{clock_};
   Instant next_warning_time_;
   std::list<Session> sessions_;  // Oldest first.
   Task<> acceptor_;

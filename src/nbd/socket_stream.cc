@@ -2,7 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -17,6 +19,13 @@ constexpr size_t kReceiveBufferBytes = 128 * kKiB;
 // The most that one system call transfers.
 constexpr size_t kSliceBytes = 256 * kKiB;
 constexpr size_t kMaxSliceParts = 256;
+constexpr Duration kAcknowledgmentPollInterval = 1ms;
+
+// POLLHUP and POLLERR count too.
+bool HasPollEvent(int fd, int16_t events) {
+  pollfd entry{.fd = fd, .events = events};
+  return poll(&entry, 1, 0) > 0;
+}
 
 absl::InlinedVector<iovec, 8> GetSlice(std::span<std::string_view> parts) {
   absl::InlinedVector<iovec, 8> slice;
@@ -107,6 +116,22 @@ Task<> SocketStream::ShutDownTls() {
 void SocketStream::StopReceiving() { shutdown(fd_.get(), SHUT_RD); }
 
 void SocketStream::Disconnect() { shutdown(fd_.get(), SHUT_RDWR); }
+
+bool SocketStream::HasInputEnded() const { return HasPollEvent(fd_.get(), POLLRDHUP); }
+
+Task<Status> SocketStream::WaitForAcknowledgment() {
+  int domain = 0;
+  socklen_t size = sizeof(domain);
+  CLEAT_CHECK(getsockopt(fd_.get(), SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0);
+  if (domain == AF_UNIX) co_return Status();
+  while (!HasPollEvent(fd_.get(), 0)) {
+    int unacknowledged_bytes = 0;
+    CLEAT_CHECK(ioctl(fd_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0);
+    if (unacknowledged_bytes == 0) co_return Status();
+    co_await Sleep(thread_.GetRuntime().clock, kAcknowledgmentPollInterval);
+  }
+  co_return MakeEndOfStreamError();
+}
 
 // Waiting first saves a failing system call, and lets the loop send what was received before.
 Task<Result<size_t>> SocketStream::ReceiveSome(std::span<char> output) {

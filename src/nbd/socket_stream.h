@@ -41,6 +41,13 @@ class SocketStream {
   // Ends both directions, so the peer cannot go on sending.
   void Disconnect();
 
+  // Whether the peer has closed its side or reset the connection, even if input is still unread.
+  // Over TCP this shows only once all of the peer's data has arrived.
+  bool HasInputEnded() const;
+  // Completes once the peer's TCP has acknowledged all that was sent, and fails if it resets the
+  // connection instead, as it does for a closed socket. A Unix socket succeeds at once.
+  Task<Status> WaitForAcknowledgment();
+
  private:
   // Returns a count of at least 1.
   Task<Result<size_t>> ReceiveSome(std::span<char> output);

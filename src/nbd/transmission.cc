@@ -14,6 +14,11 @@ bool WritesZeroData(const Request& request) {
   return request.type == CommandType::kWriteZeroes && (request.flags & kCommandFlagNoHole) != 0;
 }
 
+bool ModifiesVolume(const Request& request) {
+  return request.type == CommandType::kWrite || request.type == CommandType::kWriteZeroes ||
+         request.type == CommandType::kTrim;
+}
+
 uint64_t GetBufferBytes(const Request& request) {
   const bool has_buffer = request.type == CommandType::kRead ||
                           request.type == CommandType::kWrite || WritesZeroData(request);
@@ -23,12 +28,13 @@ uint64_t GetBufferBytes(const Request& request) {
 }  // namespace
 
 Transmission::Transmission(Executor& executor, SocketStream& stream, Volume& volume,
-                           WriteOrder& write_order, ExportInfo export_info,
-                           Callback<void(const Status&)> log_failure)
+                           WriteOrder& write_order, ConnectionOrder& connection_order,
+                           ExportInfo export_info, Callback<void(const Status&)> log_failure)
     : executor_(executor),
       stream_(stream),
       volume_(volume),
       write_order_(write_order),
+      connection_order_(connection_order),
       export_(std::move(export_info)),
       log_failure_(std::move(log_failure)) {}
 
@@ -39,6 +45,8 @@ Task<Status> Transmission::Run() {
 }
 
 Task<Status> Transmission::ReceiveRequests() {
+  const auto registration = connection_order_.Register({stream_, sender_});
+  bool has_waited_for_memory = false;
   while (true) {
     std::array<char, kRequestHeaderBytes> header;
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive(header));
@@ -46,8 +54,10 @@ Task<Status> Transmission::ReceiveRequests() {
     if (request.type == CommandType::kDisconnect) co_return Status();
     const ErrorCode error = ValidateRequest(request, export_);
     const uint64_t payload_bytes = request.type == CommandType::kWrite ? request.range.length : 0;
-    Semaphore::Permit permit =
-        co_await memory_.Acquire(kRequestOverheadBytes + GetBufferBytes(request));
+    const Task<Semaphore::Permit> acquisition =
+        memory_.Acquire(kRequestOverheadBytes + GetBufferBytes(request));
+    has_waited_for_memory |= !acquisition.IsDone();
+    Semaphore::Permit permit = co_await acquisition;
     if (error != ErrorCode::kNone) {
       CLEAT_CO_RETURN_IF_ERROR(co_await SkipPayload(payload_bytes));
       QueueReply({EncodeReplyHeader(request, error, export_), {}, std::move(permit)});
@@ -56,6 +66,14 @@ Task<Status> Transmission::ReceiveRequests() {
     Buffer payload = Buffer::Allocate(payload_bytes);
     uint32_t crc = 0;
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive({payload.data(), payload.size()}, &crc));
+    if (ModifiesVolume(request)) {
+      co_await connection_order_.WaitForClosedConnections(stream_);
+      // While a TCP connection is not read, its FIN stays behind unread data, and other connections
+      // may write. The reply that freed the memory shows whether the client still exists.
+      if (std::exchange(has_waited_for_memory, false)) {
+        CLEAT_CO_RETURN_IF_ERROR(co_await stream_.WaitForAcknowledgment());
+      }
+    }
     requests_.Add(Execute(request, std::move(payload), crc, std::move(permit)));
   }
 }
@@ -84,7 +102,7 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
     if (run.ok())
       co_return QueueReply({EncodeBlockStatusReply(request, *run), {}, std::move(permit)});
     status = run.status();
-  } else if (request.type != CommandType::kFlush) {
+  } else if (ModifiesVolume(request)) {
     const auto repetition = GetBufferBytes(request) > kMaxUnrepeatedBytes
                                 ? WriteOrder::Repetition::kPossible
                                 : WriteOrder::Repetition::kNever;

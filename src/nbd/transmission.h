@@ -6,6 +6,7 @@
 #include "base/synchronization.h"
 #include "base/task_group.h"
 #include "client/volume.h"
+#include "nbd/connection_order.h"
 #include "nbd/request.h"
 #include "nbd/socket_stream.h"
 #include "nbd/write_order.h"
@@ -21,9 +22,11 @@ class Transmission {
   static constexpr uint64_t kMaxBufferedBytes = 65 * kMiB;
   static constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
 
-  // All connections share `write_order`. `log_failure` receives the cause of each failed request.
+  // All connections share `write_order` and `connection_order`. `log_failure` receives the cause of
+  // each failed request.
   Transmission(Executor& executor, SocketStream& stream, Volume& volume, WriteOrder& write_order,
-               ExportInfo export_info, Callback<void(const Status&)> log_failure);
+               ConnectionOrder& connection_order, ExportInfo export_info,
+               Callback<void(const Status&)> log_failure);
 
   // Completes after NBD_CMD_DISC or a connection error, once every request has completed. So a
   // client cannot exceed the memory limit by reconnecting during an outage.
@@ -49,6 +52,7 @@ class Transmission {
   SocketStream& stream_;
   Volume& volume_;
   WriteOrder& write_order_;
+  ConnectionOrder& connection_order_;
   const ExportInfo export_;
   Callback<void(const Status&)> log_failure_;
   Semaphore memory_{kMaxBufferedBytes};

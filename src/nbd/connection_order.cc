@@ -1,0 +1,38 @@
+#include "nbd/connection_order.h"
+
+namespace cleat::nbd {
+namespace {
+
+constexpr Duration kPredecessorPollInterval = 1ms;
+// A half-closed client that reads no replies would otherwise block all writers forever.
+constexpr Duration kBlockedSenderTimeout = 5s;
+
+}  // namespace
+
+Task<> ConnectionOrder::WaitForClosedConnections(const SocketStream& stream) {
+  Instant blocked_since = clock_.Now();
+  while (const Connection* predecessor = FindPredecessor(stream)) {
+    if (!predecessor->sender.IsRunning()) blocked_since = clock_.Now();
+    if (clock_.Now() - blocked_since >= kBlockedSenderTimeout) {
+      predecessor->stream.Disconnect();
+      blocked_since = clock_.Now();
+    }
+    co_await Sleep(clock_, kPredecessorPollInterval);
+  }
+}
+
+// Of two closed connections the older one goes first, so they never wait for each other.
+const ConnectionOrder::Connection* ConnectionOrder::FindPredecessor(
+    const SocketStream& stream) const {
+  bool is_older = true;
+  for (const Connection& connection : connections_) {
+    if (&connection.stream == &stream) {
+      is_older = false;
+    } else if (connection.stream.HasInputEnded()) {
+      return is_older || !stream.HasInputEnded() ? &connection : nullptr;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace cleat::nbd
