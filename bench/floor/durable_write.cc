@@ -38,8 +38,9 @@ class LogWriter final : public Workload {
   Task<Status> PrewriteFile(IoThread& thread, std::filesystem::path directory, std::string name) {
     CLEAT_CO_ASSIGN_OR_RETURN(const auto disk, thread.OpenDisk(directory));
     CLEAT_CO_ASSIGN_OR_RETURN(file_, co_await disk->Open(std::move(name), OpenMode::kCreate));
-    co_return co_await file_->Write(0, std::vector(kFileBytes / kBulkPayloadBytes, bulk_payload_),
-                                    Durability::kDurable);
+    CLEAT_CO_RETURN_IF_ERROR(co_await file_->Write(
+        0, std::vector(kFileBytes / kBulkPayloadBytes, bulk_payload_), Durability::kUnsynced));
+    co_return co_await file_->Sync();
   }
 
   Task<Status> StartOperation(bool is_bulk) override {

@@ -58,7 +58,8 @@ Task<Status> WriteFile(Disk& disk, std::string name, Buffer contents) {
   const auto file = co_await disk.Open(std::move(name), OpenMode::kCreate);
   if (file.status().code() == StatusCode::kNoSpace) co_return file.status();
   if (!file.ok()) co_return Status(StatusCode::kUnavailable, "{}", file.status());
-  CLEAT_CO_RETURN_IF_ERROR(co_await (*file)->Write(0, {contents}, Durability::kDurable));
+  CLEAT_CO_RETURN_IF_ERROR(co_await (*file)->Write(0, {contents}, Durability::kUnsynced));
+  CLEAT_CO_RETURN_IF_ERROR(co_await (*file)->Sync());
   co_return co_await disk.SyncDirectory();
 }
 

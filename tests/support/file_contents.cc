@@ -42,6 +42,12 @@ FileBlock FileContents::GetBlock(uint64_t index) const {
   return entry == blocks_.end() ? FileBlock{} : FileBlock{entry->second, true};
 }
 
+bool FileContents::IsDurablyAllocated(uint64_t index) const {
+  const auto unsynced = unsynced_blocks_.find(index);
+  return unsynced == unsynced_blocks_.end() ? blocks_.contains(index)
+                                            : unsynced->second.front().previous.allocated;
+}
+
 std::vector<uint64_t> FileContents::ListNonzeroBlocks() const {
   std::vector<uint64_t> indices;
   for (const auto& [index, data] : blocks_) {
@@ -59,11 +65,10 @@ void FileContents::SetBlock(uint64_t index, FileBlock block, bool durable) {
   StoreBlock(index, std::move(block));
 }
 
-void FileContents::Extend(uint64_t size_bytes, bool durable) {
-  if (durable) durable_size_bytes_ = std::max(durable_size_bytes_, size_bytes);
+void FileContents::Extend(uint64_t size_bytes) {
   if (size_bytes <= size_bytes_) return;
   size_bytes_ = size_bytes;
-  if (!durable) unsynced_sizes_.push_back({++change_count_, size_bytes});
+  unsynced_sizes_.push_back({++change_count_, size_bytes});
 }
 
 void FileContents::PunchHole(ByteRange range) {

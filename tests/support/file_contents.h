@@ -31,11 +31,12 @@ class FileContents {
   uint64_t GetSize() const { return size_bytes_; }
   uint64_t GetAllocatedBytes() const { return blocks_.size() * kBlockBytes; }
   FileBlock GetBlock(uint64_t index) const;
+  bool IsDurablyAllocated(uint64_t index) const;
   // Returns the indices of the blocks that hold a byte other than zero.
   std::vector<uint64_t> ListNonzeroBlocks() const;
 
   void SetBlock(uint64_t index, FileBlock block, bool durable);
-  void Extend(uint64_t size_bytes, bool durable);
+  void Extend(uint64_t size_bytes);
   void PunchHole(ByteRange range);
   // Shrinks the file, and makes all of it durable.
   void Truncate(uint64_t size_bytes);

@@ -97,9 +97,11 @@ class SimulatedDrive::SimulatedFile final : public File {
             drive.WriteInPart(file, range.offset, buffers);
             return MakeIoError("write");
           }
-          file.Extend(range.end(), durable);
+          // RWF_DSYNC syncs neither a new size nor an allocation; see Durability::kDurable.
+          file.Extend(range.end());
           VisitBlocks(range.offset, buffers, [&](uint64_t index, const char* bytes) {
-            file.SetBlock(index, FileBlock::CopyFrom(bytes), durable);
+            file.SetBlock(index, FileBlock::CopyFrom(bytes),
+                          durable && file.IsDurablyAllocated(index));
           });
           return {};
         });
@@ -123,7 +125,7 @@ class SimulatedDrive::SimulatedFile final : public File {
     return drive_.Submit<Status>(loop_, file_, {DiskOperationType::kAllocate, name_, range},
                                  [&drive = drive_, &file = *file_, range]() -> Status {
                                    CLEAT_RETURN_IF_ERROR(drive.CheckSpace(file, range));
-                                   file.Extend(range.end(), /*durable=*/false);
+                                   file.Extend(range.end());
                                    for (const uint64_t index : ListBlockIndices(range)) {
                                      if (file.GetBlock(index).allocated) continue;
                                      file.SetBlock(index, {.allocated = true}, /*durable=*/false);
@@ -366,7 +368,7 @@ void SimulatedDrive::WriteInPart(FileContents& file, uint64_t offset,
   VisitBlocks(offset, buffers, [&](uint64_t index, const char* bytes) {
     FileBlock block = FileBlock::CopyFrom(bytes);
     if (!is_whole) block = MixSectors(file.GetBlock(index), block, random);
-    file.Extend((index + 1) * kBlockBytes, /*durable=*/false);
+    file.Extend((index + 1) * kBlockBytes);
     file.SetBlock(index, std::move(block), /*durable=*/false);
   });
 }

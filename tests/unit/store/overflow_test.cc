@@ -54,6 +54,15 @@ TEST_F(OverflowTest, StartedRecordsSurviveRestartAndCheckpointRemovesTheirFiles)
   EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
 }
 
+TEST_F(OverflowTest, StagedFilesAreDurable) {
+  StageRecords();
+  const DriveSnapshot snapshot = store_.GetDrive().TakeDurableSnapshot();
+  ASSERT_FALSE(ListOverflowFiles().empty());
+  for (const std::string& name : ListOverflowFiles()) {
+    EXPECT_GT(snapshot.at(name).GetAllocatedBytes(), 2 * kRecordBytes) << name;
+  }
+}
+
 TEST_F(OverflowTest, SealRestartAndDeletionRemoveFiles) {
   StageRecords();
   EXPECT_EQ(ListOverflowFiles().size(), kLastSeq / 2);

@@ -39,6 +39,8 @@ TEST(SimulatedDriveTest, UnsyncedWriteSurvivesCrashAndIsDroppedOrTornByPowerLoss
   std::set<std::set<char>> outcomes;
   for (uint64_t seed = 0; seed < 100; ++seed) {
     DriveFixture fixture(seed);
+    ASSERT_TRUE(fixture.WriteBlock('0', Durability::kUnsynced).ok());
+    ASSERT_TRUE(fixture.simulation.RunUntilDone(fixture.file->Sync()).ok());
     ASSERT_TRUE(fixture.WriteBlock('a', Durability::kDurable).ok());
     ASSERT_TRUE(fixture.WriteBlock('b', Durability::kUnsynced).ok());
     fixture.process->Crash();
@@ -49,6 +51,18 @@ TEST(SimulatedDriveTest, UnsyncedWriteSurvivesCrashAndIsDroppedOrTornByPowerLoss
     outcomes.insert(fixture.ReadDistinctBytes());
   }
   EXPECT_EQ(outcomes, (std::set<std::set<char>>{{'a'}, {'b'}, {'a', 'b'}}));
+}
+
+TEST(SimulatedDriveTest, DurableWriteThatExtendsOrAllocatesNeedsSync) {
+  DriveFixture fixture;
+  const auto get_durable_file = [&] {
+    return fixture.machine.GetDrive().TakeDurableSnapshot().at("file");
+  };
+  ASSERT_TRUE(fixture.WriteBlock('a', Durability::kDurable, kBlockBytes).ok());
+  EXPECT_EQ(get_durable_file().GetSize(), 0);
+  ASSERT_TRUE(fixture.simulation.RunUntilDone(fixture.file->Sync()).ok());
+  ASSERT_TRUE(fixture.WriteBlock('b', Durability::kDurable).ok());
+  EXPECT_EQ(get_durable_file().ListNonzeroBlocks(), std::vector<uint64_t>{1});
 }
 
 TEST(SimulatedDriveTest, SyncCoversOnlyWritesThatCompletedBeforeIt) {
