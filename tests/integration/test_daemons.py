@@ -5,6 +5,7 @@ import re
 import socket
 import ssl
 import subprocess
+import tempfile
 import time
 
 import pytest
@@ -20,6 +21,7 @@ listen = "127.0.0.1:{port}"
 data_directory = "data"
 controllers = ["127.0.0.1:{port}"]
 plaintext = true
+allow_volatile_storage = true
 """
 
 
@@ -47,6 +49,17 @@ def test_invalid_chunkserver_config(directory, occupied_port, old, new, cause):
     config = directory / "config.toml"
     config.write_text(CHUNKSERVER_CONFIG.format(port=occupied_port).replace(old, new))
     assert cause in get_error("chunkserver", "--config", config)
+
+
+def test_chunkserver_refuses_tmpfs_by_default(directory, occupied_port):
+    config = directory / "config.toml"
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as data_directory:
+        text = CHUNKSERVER_CONFIG.format(port=occupied_port).replace(
+            '"data"', f'"{data_directory}"')
+        config.write_text(text.replace("allow_volatile_storage = true", ""))
+        assert f"{data_directory} is on tmpfs" in get_error("chunkserver", "--config", config)
+        config.write_text(text)
+        assert "Address already in use" in get_error("chunkserver", "--config", config)
 
 
 def test_chunkserver_waits_for_the_port_of_its_killed_predecessor(directory):

@@ -93,7 +93,8 @@ class Deployment:
                                "127.0.0.1": f"10.0.0.{index}"})
             self.start_daemon("chunkserver", f"chunkservers/s{index}", {
                 '"s1"': f'"s{index}"', "rack-1": f"rack-{index}", "10.0.1.1": f"10.0.1.{index}",
-                "127.0.0.1": f"10.0.1.{index}", "512MiB": "16MiB"})
+                "127.0.0.1": f"10.0.1.{index}", "512MiB": "16MiB",
+                "allow_volatile_storage = false": "allow_volatile_storage = true"})
 
 
 def test_installed_cluster_runs_the_examples(prefix, directory, monkeypatch):

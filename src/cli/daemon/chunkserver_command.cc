@@ -1,4 +1,6 @@
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/vfs.h>
 
 #include "base/files.h"
 #include "cli/allocator.h"
@@ -79,12 +81,27 @@ Task<ProcessSnapshot> TakeSnapshot(Chunkserver& chunkserver) {
   co_return DescribeChunkserver(co_await chunkserver.CollectMetrics());
 }
 
+Status CheckPersistentStorage(const std::filesystem::path& directory) {
+  struct statfs file_system = {};
+  if (statfs(directory.c_str(), &file_system) != 0) {
+    return Status::FromErrno(errno, "statfs " + directory.string());
+  }
+  if (file_system.f_type != TMPFS_MAGIC && file_system.f_type != RAMFS_MAGIC) return {};
+  return {StatusCode::kInvalidArgument,
+          "data_directory {} is on {}, so a reboot would lose acknowledged writes; use a disk, or "
+          "set allow_volatile_storage = true for disposable data",
+          directory.string(), file_system.f_type == TMPFS_MAGIC ? "tmpfs" : "ramfs"};
+}
+
 Status RunChunkserver(const GlobalOptions& global) {
   UseHugePagesForHeap();
   DaemonProcess process;
   CLEAT_ASSIGN_OR_RETURN(const ChunkserverConfig config, LoadChunkserverConfig(global.config));
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kChunkserver, config.options.name));
   CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(config.data_directory));
+  if (!config.allow_volatile_storage) {
+    CLEAT_RETURN_IF_ERROR(CheckPersistentStorage(config.data_directory));
+  }
   const Result<UniqueFd> lock = LockFile(config.data_directory / "lock", kLockTimeout);
   CLEAT_RETURN_IF_ERROR(lock.status().WithContext("data_directory"));
 

@@ -112,6 +112,7 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   file.ReadRequired("name", options.name);
   file.ReadRequired("rack", options.rack);
   file.ReadRequired("data_directory", config.data_directory);
+  file.Read("allow_volatile_storage", config.allow_volatile_storage);
   config.listen_address = ReadAddress(file, "listen");
   options.advertised_address =
       file.Contains("advertise") ? ReadAddress(file, "advertise") : config.listen_address;

@@ -28,6 +28,9 @@ struct ControllerConfig {
 struct ChunkserverConfig {
   std::string listen_address;
   std::filesystem::path data_directory;
+  // Accepts tmpfs or ramfs, which takes the disk out of a measurement (journal/unsafe-defaults.md).
+  // Off, because a reboot then loses acknowledged writes. Turn it on only for disposable data.
+  bool allow_volatile_storage = false;
   uint32_t shard_count = 0;
   IoOptions io;
   MetricsEndpoint::Options metrics;

@@ -77,8 +77,8 @@ std::string FormatDaemonConfig(const DevCluster& cluster, const DevNode& node) {
         settings.plaintext ? "etcd.plaintext = true\n" : FormatTlsKeys("etcd.tls", "", kEtcdFiles),
         FormatSettings(ListSettings(settings.controller)));
   } else {
-    text += fmt::format("rack = {}\ndata_directory = \"data\"\n{}{}", QuoteTomlString(node.rack),
-                        FormatControllersKey(cluster),
+    text += fmt::format("rack = {}\ndata_directory = \"data\"\nallow_volatile_storage = true\n{}{}",
+                        QuoteTomlString(node.rack), FormatControllersKey(cluster),
                         FormatSettings(ListSettings(settings.chunkserver)));
   }
   return text + FormatNetworkKeys(settings, "");

@@ -94,6 +94,7 @@ class Deployment:
         return config | {
             "rack": node.rack or f"rack-of-{node.name}",
             "data_directory": str(self.get_data_directory(node)),
+            "allow_volatile_storage": True,
             "controllers": [controller.address for controller in self.list_nodes(CONTROLLER)]}
 
     def _build_etcd_config(self, node: Node) -> dict[str, object]:
