@@ -55,7 +55,7 @@ class CleatCluster:
 
     def delete_volumes(self, names: Sequence[str]) -> None:
         for name in names:
-            run_command(*self.client_command, "volume", "delete", name)
+            run_command(*self.client_command, "volume", "delete", name, "--force")
             self._volume_names.discard(name)
 
     def find_primary(self, volume_name: str) -> str:

@@ -18,6 +18,7 @@ constexpr Duration kChangeAttemptTimeout = 5s;
 struct VolumeOptions {
   std::string name;
   uint64_t size_bytes = 0;
+  bool force = false;
   VolumeLimits limits;
   VerifyOptions verify;
 };
@@ -81,7 +82,12 @@ Status LimitVolume(const GlobalOptions& global, const proto::LimitVolumeRequest&
 }
 
 Status DeleteVolume(const GlobalOptions& global, const VolumeOptions& options) {
+  proto::GetVolumeRequest query;
+  query.set_name(options.name);
+  CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info, CallController(global, kGetVolume, query));
   proto::DeleteVolumeRequest request;
+  request.set_volume_id(info.volume().volume_id());
+  request.set_force(options.force);
   request.set_name(options.name);
   request.set_request_token(GenerateRequestToken());
   CLEAT_RETURN_IF_ERROR(ChangeVolume(global, kDeleteVolume, request));
@@ -188,7 +194,8 @@ void DefineVolume(Command cleat) {
       .AddSizeOption("--size", options.size_bytes, "At least the current size")
       .Require();
   DefineLimit(volume, options);
-  add_command("delete", "Delete a volume and its data", DeleteVolume);
+  add_command("delete", "Delete a volume and its data", DeleteVolume)
+      .AddOption("--force", options.force, "Also if the volume is in use");
   DefineForceRecover(volume);
   const Command verify = add_command(
       "verify", "Succeed only if every chunk's three replicas are identical", CompareReplicas);

@@ -10,8 +10,10 @@
 
 namespace cleat {
 
-Client::Client(Runtime& runtime, const std::vector<std::string>& controller_addresses)
-    : connections_(std::make_unique<ClusterConnections>(runtime, controller_addresses)) {}
+Client::Client(Runtime& runtime, const std::vector<std::string>& controller_addresses,
+               std::string description)
+    : description_(std::move(description)),
+      connections_(std::make_unique<ClusterConnections>(runtime, controller_addresses)) {}
 
 Client::~Client() = default;
 
@@ -27,16 +29,26 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolume(std::string name, Acces
   proto::OpenVolumeRequest request;
   request.set_name(std::move(name));
   request.set_as_writer(mode == AccessMode::kWriter);
+  proto::ReportUseRequest use;
+  use.mutable_user()->set_handle_id(connections_->GenerateId());
+  use.mutable_user()->set_description(
+      fmt::format("a {} in {}", request.as_writer() ? "writer" : "reader", description_));
+  *request.mutable_user() = use.user();
   CLEAT_CO_ASSIGN_OR_RETURN(
       const proto::VolumeRoutes routes,
       co_await connections_->GetRouteSource().OpenVolume(std::move(request), timeout));
-  if (mode == AccessMode::kReader)
-    co_return std::make_unique<RemoteVolume>(*connections_, routes, 0);
-
-  auto volume = std::make_unique<RemoteVolume>(*connections_, routes, routes.writer_epoch());
+  use.set_volume_id(routes.volume_id());
+  auto volume = std::make_unique<RemoteVolume>(
+      *connections_, routes, mode == AccessMode::kWriter ? routes.writer_epoch() : 0,
+      connections_->GetUseReporter().ReportUntilClosed(std::move(use)));
+  if (mode == AccessMode::kReader) co_return std::move(volume);
   CLEAT_CO_RETURN_IF_ERROR(
       co_await volume->FenceEarlierWriters(std::max(deadline - clock.Now(), Duration())));
   co_return std::move(volume);
+}
+
+Task<> Client::WaitForCloseReports() {
+  return connections_->GetUseReporter().WaitForCloseReports();
 }
 
 Task<Status> Client::CheckCredential(VolumeId volume, uint64_t credential_id, Duration timeout) {

@@ -17,8 +17,10 @@ enum class AccessMode : uint8_t { kReader, kWriter };
 // the runtime's network, so a loop has at most one. Not thread-safe.
 class Client {
  public:
-  // `controller_addresses` (HOST:PORT) is not empty. Connects on first use.
-  Client(Runtime& runtime, const std::vector<std::string>& controller_addresses);
+  // `controller_addresses` (HOST:PORT) is not empty. Connects on first use. `description` names
+  // this process to an administrator who tries to delete one of its open volumes.
+  Client(Runtime& runtime, const std::vector<std::string>& controller_addresses,
+         std::string description = "an unnamed process");
   Client(const Client&) = delete;
   ~Client();
 
@@ -29,8 +31,11 @@ class Client {
   // For a gateway with clients of its own. Fails with kPermissionDenied if the credential is
   // revoked.
   Task<Status> CheckCredential(VolumeId volume, uint64_t credential_id, Duration timeout);
+  // Completes once the controller knows of the volumes destroyed so far, or after a timeout.
+  Task<> WaitForCloseReports();
 
  private:
+  std::string description_;
   std::unique_ptr<ClusterConnections> connections_;
 };
 

@@ -1,8 +1,25 @@
 #include "client/client_thread.h"
 
+#include <absl/strings/escaping.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <cerrno>
+
 #include "io/run_task.h"
 
 namespace cleat {
+namespace {
+
+std::string DescribeOwnProcess() {
+  utsname system{};
+  CLEAT_CHECK(uname(&system) == 0);
+  // Protocol Buffers cannot carry a string that is not UTF-8.
+  return absl::CHexEscape(fmt::format("process {} ({}) on host {}", getpid(),
+                                      program_invocation_short_name, &system.nodename[0]));
+}
+
+}  // namespace
 
 Result<std::unique_ptr<ClientThread>> ClientThread::Start(const ClientConfig& config) {
   CLEAT_ASSIGN_OR_RETURN(auto thread, IoThread::Start("cleat-client", config.io));
@@ -12,11 +29,17 @@ Result<std::unique_ptr<ClientThread>> ClientThread::Start(const ClientConfig& co
 ClientThread::ClientThread(std::unique_ptr<IoThread> thread,
                            const std::vector<std::string>& controllers)
     : thread_(std::move(thread)) {
-  thread_->RunAndWait(
-      [&] { client_ = std::make_unique<Client>(thread_->GetRuntime(), controllers); });
+  thread_->RunAndWait([&] {
+    client_ = std::make_unique<Client>(thread_->GetRuntime(), controllers, DescribeOwnProcess());
+  });
+}
+
+void ClientThread::WaitForCloseReports() {
+  RunTaskAndWait(*thread_, [this] { return client_->WaitForCloseReports(); });
 }
 
 ClientThread::~ClientThread() {
+  WaitForCloseReports();
   thread_->RunAndWait([this] { client_.reset(); });
 }
 

@@ -23,6 +23,8 @@ class ClientThread {
   // Thread-safe, and blocks. Not for the I/O thread.
   Result<std::unique_ptr<Volume>> OpenVolume(const std::string& name, AccessMode mode,
                                              Duration timeout);
+  // As Client::WaitForCloseReports. Thread-safe, and blocks. Not for the I/O thread.
+  void WaitForCloseReports();
 
  private:
   std::unique_ptr<IoThread> thread_;

@@ -7,6 +7,7 @@
 
 #include "base/synchronization.h"
 #include "client/route_source.h"
+#include "client/use_reporter.h"
 #include "rpc/lanes.h"
 
 namespace cleat {
@@ -45,6 +46,8 @@ class ClusterConnections {
 
   Clock& GetClock() { return runtime_.clock; }
   Executor& GetExecutor() { return runtime_.executor; }
+  uint64_t GenerateId() { return runtime_.random(); }
+  UseReporter& GetUseReporter() { return use_reporter_; }
   Rpc& GetRpc() { return rpc_; }
   RouteSource& GetRouteSource() { return route_source_; }
 
@@ -61,6 +64,7 @@ class ClusterConnections {
   Runtime& runtime_;
   Rpc rpc_;
   RouteSource route_source_;
+  UseReporter use_reporter_{runtime_, rpc_, route_source_};
   std::map<Endpoint, std::weak_ptr<ShardConnection>> shards_;
 };
 

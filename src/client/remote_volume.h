@@ -11,13 +11,14 @@ namespace cleat {
 // The Volume that Client::OpenVolume returns.
 class RemoteVolume final : public Volume {
  public:
-  // `writer_epoch` is zero for a reader.
+  // `writer_epoch` is zero for a reader. `use_reports` lives as long as the volume.
   RemoteVolume(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
-               WriterEpoch writer_epoch)
+               WriterEpoch writer_epoch, Task<> use_reports)
       : executor_(cluster.GetExecutor()),
         writer_epoch_(writer_epoch),
         router_(cluster, routes),
-        writer_(router_, writer_epoch) {}
+        writer_(router_, writer_epoch),
+        use_reports_(std::move(use_reports)) {}
 
   // W7. Must succeed before the first write.
   Task<Status> FenceEarlierWriters(Duration timeout);
@@ -56,6 +57,7 @@ class RemoteVolume final : public Volume {
   WriterEpoch writer_epoch_;
   Router router_;
   VolumeWriter writer_;
+  Task<> use_reports_;
 };
 
 }  // namespace cleat

@@ -23,6 +23,11 @@ class RouteSource {
   Task<Result<proto::VolumeRoutes>> OpenVolume(proto::OpenVolumeRequest request, Duration timeout);
   Task<Result<proto::VolumeRoutes>> GetRoutes(proto::GetRoutesRequest request, Duration timeout);
 
+  size_t GetControllerCount() const { return channels_.size(); }
+  // The controller that last answered as the leader.
+  size_t GetLeaderIndex() const { return leader_index_; }
+  const std::shared_ptr<Channel>& GetChannel(size_t index) const { return channels_[index]; }
+
  private:
   struct LeaderCall;
   using Sender = Callback<Task<Result<Packet<proto::VolumeRoutes>>>(const std::shared_ptr<Channel>&,

@@ -64,6 +64,7 @@ struct VolumeState {
   uint64_t pending_chunk_write_count = 0;
   bool has_pending_write = false;
   bool is_being_deleted = false;
+  bool is_created_in_term = false;  // No earlier leader can have opened it.
 
   VolumeId GetId() const { return {record.volume_id()}; }
 };

@@ -3,6 +3,7 @@
 #include "controller/controller_options.h"
 #include "controller/metadata_writer.h"
 #include "controller/report_scheduler.h"
+#include "controller/volume_users.h"
 #include "rpc/rpc.h"
 
 namespace cleat {
@@ -23,6 +24,7 @@ struct LeaderContext {
   MetadataWriter& writer;
 
   ReportScheduler reports{state};
+  VolumeUsers volume_users{};
   uint64_t term = 0;  // The version of this leader's first transaction.
   Instant elected_at;
   // Every lease that an earlier leader renewed has expired by then (L3).

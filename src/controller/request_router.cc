@@ -134,6 +134,10 @@ void ServeNodeMethods(Router& router) {
 void ServeVolumeMethods(Router& router) {
   router.ServeChange(kOpenVolume, OpenVolume);
   router.ServeQuery(kGetRoutes, GetRoutes);
+  router.ServeOnLeader(
+      kReportUse, [](Leader& leader, const auto& request, const Responder& responder) {
+        responder.SendStatus(ReportUse(leader.GetContext(), request, responder.GetPeer()));
+      });
   router.ServeChange(kForceRecovery, ForceRecovery);
   router.ServeChange(kCreateVolume, CreateVolume);
   router.ServeChange(kResizeVolume, ResizeVolume);

@@ -1,5 +1,6 @@
 #include "controller/volume_service.h"
 
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -14,6 +15,7 @@ namespace cleat {
 namespace {
 
 constexpr int kMaxDeletionTokens = 256;
+constexpr size_t kMaxListedUsers = 8;
 // A new leader has heard from every running node by then.
 constexpr Duration kNodeDiscoveryDelay = 2500ms;
 constexpr Duration kChunkCreationTimeout = 30s;
@@ -128,8 +130,29 @@ Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolum
   volume.set_creation_token(request.request_token());
   EncodeLimits(DecodeLimits(request), volume);
   co_await context.writer.CreateVolume(std::move(cluster), std::move(volume));
+  state.FindVolume(id)->is_created_in_term = true;
   spdlog::info("created volume {} with ID {}", request.name(), id);
   co_return id;
+}
+
+Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
+  std::vector<std::string> users = context.volume_users.List(volume.GetId(), context.Now());
+  if (const size_t user_count = users.size(); user_count > 0) {
+    users.resize(std::min(user_count, kMaxListedUsers));
+    return {StatusCode::kConflict,
+            "volume {} is in use by {} open handles: {}. Close them, wait up to {} s for a client "
+            "that has died, or pass --force",
+            volume.record.name(),
+            user_count,
+            absl::StrJoin(users, "; "),
+            VolumeUsers::kExpiry / 1s};
+  }
+  if (volume.is_created_in_term ||
+      context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay) {
+    return {};
+  }
+  return {StatusCode::kUnavailable, "the new leader does not yet know whether volume {} is in use",
+          volume.record.name()};
 }
 
 bool HasUnverifiedChunks(const ClusterState& state) {
@@ -257,6 +280,11 @@ Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequ
   auto& tokens = *cluster.mutable_deletion_tokens();
   if (std::ranges::find(tokens, request.request_token()) != tokens.end()) co_return Empty{};
   CLEAT_CO_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(state, request.name()));
+  if (request.volume_id() != 0 && request.volume_id() != volume->GetId().value) {
+    co_return Status(StatusCode::kNotFound, "volume {} with ID {} no longer exists", request.name(),
+                     request.volume_id());
+  }
+  if (!request.force()) CLEAT_CO_RETURN_IF_ERROR(CheckNotInUse(context, *volume));
   volume->is_being_deleted = true;
   while (volume->has_pending_write || volume->pending_chunk_write_count > 0) {
     co_await context.transactions.WaitForCommit();
@@ -295,6 +323,12 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
                             FindPermittedVolume(context.state, request.name(), peer));
+  if (volume->is_being_deleted) {
+    co_return Status(StatusCode::kUnavailable, "volume {} is being deleted", request.name());
+  }
+  if (request.has_user()) {
+    context.volume_users.Record(volume->GetId(), request.user(), peer, context.Now());
+  }
   if (!request.as_writer()) co_return BuildRoutes(*volume, {});
   CLEAT_CO_RETURN_IF_ERROR(FindWritableVolume(context, request.name()));
   const VolumeId id = volume->GetId();
@@ -307,6 +341,18 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
   proto::VolumeRoutes routes = BuildRoutes(*volume, {});
   routes.set_writer_epoch(writer_epoch);
   co_return routes;
+}
+
+Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
+                 const PeerIdentity& peer) {
+  const VolumeId id{request.volume_id()};
+  CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, id));
+  if (request.is_closed()) {
+    context.volume_users.Remove(id, request.user().handle_id());
+  } else {
+    context.volume_users.Record(id, request.user(), peer, context.Now());
+  }
+  return {};
 }
 
 Result<proto::VolumeRoutes> GetRoutes(ClusterState& state, const proto::GetRoutesRequest& request,

@@ -25,6 +25,8 @@ Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view n
 
 Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
                                              proto::OpenVolumeRequest request, PeerIdentity peer);
+Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
+                 const PeerIdentity& peer);
 Result<proto::VolumeRoutes> GetRoutes(ClusterState& state, const proto::GetRoutesRequest& request,
                                       const PeerIdentity& peer);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/units.h"
 #include "rpc/routing.pb.h"
 #include "rpc/wire.h"
 
@@ -9,5 +10,9 @@ namespace cleat {
 // kNotFound.
 inline constexpr Method<proto::OpenVolumeRequest, proto::VolumeRoutes> kOpenVolume{70, kReaders};
 inline constexpr Method<proto::GetRoutesRequest, proto::VolumeRoutes> kGetRoutes{71, kReaders};
+
+// An open handle reports at this interval. The leader keeps the reports in memory only.
+inline constexpr Duration kUseReportInterval = 10s;
+inline constexpr Method<proto::ReportUseRequest, Empty> kReportUse{75, kReaders};
 
 }  // namespace cleat

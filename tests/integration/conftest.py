@@ -99,7 +99,7 @@ def volume(shared_cluster: Cluster, volume_name: str) -> Iterator[str]:
     shared_cluster.run("mkfs", shared_cluster.create_volume(volume_name))
     yield volume_name
     shared_cluster.run("fsck", volume_name)
-    shared_cluster.run("volume", "delete", volume_name)
+    shared_cluster.run("volume", "delete", volume_name, "--force")  # Tests kill mounts.
 
 
 @pytest.fixture

@@ -261,6 +261,13 @@ def test_new_connection_sees_growth(shared_cluster: Cluster, volume: str,
     server.connect().pwrite(b"x", 3 * CHUNK_BYTES - 1)
 
 
+def test_served_volume_cannot_be_deleted(shared_cluster: Cluster, volume: str) -> None:
+    with serve_nbd(shared_cluster.config, volume) as server:
+        error = shared_cluster.get_error("volume", "delete", volume)
+        assert f"a writer in process {server.process.pid} (cleat) on host" in error
+    shared_cluster.run("volume", "delete", volume)
+
+
 def test_plaintext_tcp(shared_cluster: Cluster, volume: str) -> None:
     with serve_nbd(shared_cluster.config, volume, "--listen", "127.0.0.1:0", "--plaintext") as tcp:
         assert tcp.connect().pread(1, 0) == b"\0"

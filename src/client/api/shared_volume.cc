@@ -33,6 +33,7 @@ SharedVolume::~SharedVolume() {
     tasks_.CancelAll();
     volume_.reset();
   });
+  thread_->WaitForCloseReports();
 }
 
 Result<uint64_t> SharedVolume::FetchSizeBytes() {

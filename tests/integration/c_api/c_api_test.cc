@@ -195,7 +195,7 @@ TEST_F(CApiTest, FollowsGrowthAndDeletion) {
   EXPECT_EQ(ReadBytes(reader, 2 * kChunkBytes - 2, 5), "grown");
   EXPECT_EQ(reader.GetSizeBytes(), 3 * kChunkBytes);
 
-  RunCleat({"volume", "delete", name});
+  RunCleat({"volume", "delete", name, "--force"});
   RunCleat({"volume", "create", name, "--size", "10GiB"});
   cleat_status status = CLEAT_OK;
   while (status == CLEAT_OK) status = WriteBytes(writer, 0, "x");  // Until its primary knows.

@@ -1,0 +1,54 @@
+#include "client/use_reporter.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "rpc/controller_client.h"
+#include "rpc/routing_methods.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kUseReportTimeout = 2s;
+// Every idle client retries during an election, so each calls one controller at a time, slowly.
+constexpr Duration kUseReportRetryDelay = 1s;
+constexpr Duration kCloseReportPollInterval = 200us;
+
+}  // namespace
+
+Task<> UseReporter::ReportUntilClosed(proto::ReportUseRequest request) {
+  size_t controller_index = route_source_.GetLeaderIndex();
+  const absl::Cleanup report_close = [&] { ReportClose(controller_index, request); };
+  for (Duration delay = kUseReportInterval;;) {
+    co_await Sleep(runtime_.clock, delay);
+    const bool should_retry =
+        ControllerClient::IsRetryable(co_await SendReport(controller_index, request));
+    if (should_retry)
+      controller_index = (controller_index + 1) % route_source_.GetControllerCount();
+    delay = should_retry ? kUseReportRetryDelay : kUseReportInterval;
+  }
+}
+
+Task<> UseReporter::WaitForCloseReports() {
+  const Instant deadline = runtime_.clock.Now() + kUseReportTimeout;
+  while (std::ranges::any_of(close_reports_, &Task<Status>::IsRunning) &&
+         runtime_.clock.Now() < deadline) {
+    co_await Sleep(runtime_.clock, kCloseReportPollInterval);
+  }
+}
+
+Task<Status> UseReporter::SendReport(size_t controller_index, proto::ReportUseRequest request) {
+  co_return (co_await rpc_.Call(route_source_.GetChannel(controller_index), kReportUse,
+                                {std::move(request)}, kUseReportTimeout))
+      .status();
+}
+
+// If this report is lost, the leader's entry expires.
+void UseReporter::ReportClose(size_t controller_index, proto::ReportUseRequest request) {
+  request.set_is_closed(true);
+  close_reports_.remove_if([](const Task<Status>& report) { return report.IsDone(); });
+  close_reports_.push_back(SendReport(controller_index, std::move(request)));
+}
+
+}  // namespace cleat

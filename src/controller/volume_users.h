@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <vector>
+
+#include "rpc/routing_methods.h"
+
+namespace cleat {
+
+// The open handles that this leader has heard from. Not thread-safe.
+class VolumeUsers {
+ public:
+  // A handle that has not reported for this long no longer counts.
+  static constexpr Duration kExpiry = 3 * kUseReportInterval;
+  // Every handle has found a new leader by then.
+  static constexpr Duration kDiscoveryDelay = 2 * kUseReportInterval;
+
+  void Record(VolumeId volume, const proto::VolumeUser& user, const PeerIdentity& peer,
+              Instant now);
+  void Remove(VolumeId volume, uint64_t handle_id) { users_.erase({volume.value, handle_id}); }
+  // Returns a printable description of each user of `volume`.
+  std::vector<std::string> List(VolumeId volume, Instant now) const;
+
+ private:
+  struct User {
+    std::string description;
+    Instant reported_at;
+  };
+
+  absl::btree_map<std::pair<uint64_t, uint64_t>, User> users_;  // By volume ID and handle ID.
+  Instant next_sweep_time_ = Instant::min();
+};
+
+}  // namespace cleat

@@ -1,0 +1,58 @@
+// Deletion of a volume that is in use.
+
+#include <gmock/gmock.h>
+
+#include "controller/volume_users.h"
+#include "unit/control/test_cluster.h"
+
+namespace cleat {
+namespace {
+
+class VolumeUseTest : public ClusterTest {
+ protected:
+  VolumeUseTest() {
+    StartWithVolume(3, 3);
+    deletion_.set_name("v");
+  }
+  Status DeleteVolume() { return Call(kDeleteVolume, deletion_).status(); }
+
+  proto::DeleteVolumeRequest deletion_;
+};
+
+TEST_F(VolumeUseTest, IdleHandleBlocksDeletionAcrossFailoverUntilItCloses) {
+  EXPECT_THAT(DeleteVolume().message(), testing::HasSubstr("a writer in"));
+  volume_ = *simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kReader));
+  simulation_.RunFor(3 * VolumeUsers::kExpiry);
+  EXPECT_THAT(DeleteVolume().message(), testing::HasSubstr("1 open handles: a reader in"));
+  GetLeader().machine->LosePower();
+  EXPECT_EQ(DeleteVolume().code(), StatusCode::kConflict);
+  simulation_.RunFor(VolumeUsers::kDiscoveryDelay);
+  volume_.reset();
+  simulation_.RunUntilDone(client_->WaitForCloseReports());
+  EXPECT_TRUE(DeleteVolume().ok());
+}
+
+TEST_F(VolumeUseTest, HandleOfDeadClientExpires) {
+  volume_.reset();
+  SimulatedMachine& machine = simulation_.AddMachine("dying");
+  SimulatedProcess& process = machine.StartProcess();
+  auto& client = process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+  process.Emplace<std::unique_ptr<Volume>>(
+      *simulation_.RunUntilDone(client.OpenVolume("v", AccessMode::kReader)));
+  machine.LosePower();
+  EXPECT_EQ(DeleteVolume().code(), StatusCode::kConflict);
+  simulation_.RunFor(VolumeUsers::kExpiry);
+  EXPECT_TRUE(DeleteVolume().ok());
+}
+
+TEST_F(VolumeUseTest, ForceDeletesOnlyTheVolumeWithTheGivenId) {
+  deletion_.set_force(true);
+  deletion_.set_volume_id(volume_->GetId().value);
+  EXPECT_TRUE(DeleteVolume().ok());
+  ASSERT_TRUE(CreateVolume("v", 1).ok());
+  EXPECT_EQ(DeleteVolume().code(), StatusCode::kNotFound);
+  EXPECT_EQ(GetClusterStatus().volume_count(), 1);
+}
+
+}  // namespace
+}  // namespace cleat
