@@ -44,6 +44,8 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolume(std::string name, Acces
   if (mode == AccessMode::kReader) co_return std::move(volume);
   CLEAT_CO_RETURN_IF_ERROR(
       co_await volume->FenceEarlierWriters(std::max(deadline - clock.Now(), Duration())));
+  const bool has_predecessor = routes.writer_epoch() > 1;
+  if (has_predecessor) co_await Sleep(connections_->GetClock(), kCacheLeaseDuration);
   co_return std::move(volume);
 }
 

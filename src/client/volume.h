@@ -14,6 +14,10 @@ namespace cleat {
 
 inline constexpr Duration kDefaultRequestTimeout = 30s;
 
+// A writer may answer from a cache for this long after it started a read that succeeded, less the
+// error of clock rates. Each later writer's open waits as long after it has fenced every chunk.
+inline constexpr Duration kCacheLeaseDuration = 250ms;
+
 // Limits on the incomplete writes of one volume. Further writes wait, in order.
 inline constexpr uint64_t kMaxOutstandingBytes = 256 * kMiB;
 inline constexpr size_t kMaxOutstandingRequests = 16384;

@@ -35,7 +35,11 @@ Task<Result<Buffer>> Writer::ReadVolume(ByteRange range) {
 
 // A new writer has fenced every chunk before it changes any, so one byte of any chunk will do.
 Task<Status> Writer::CheckNotFenced() {
-  co_return (co_await ReadVolume({kSuperblockRange.offset, 1})).status();
+  CLEAT_CO_RETURN_IF_ERROR(queue_.GetFailure());
+  const Status status =
+      (co_await GetVolume().Read({kSuperblockRange.offset, 1}, kNoTimeout)).status();
+  if (status.code() == StatusCode::kFenced) queue_.RecordFailure(status);
+  co_return status;
 }
 
 const Inode& Writer::GetInode(InodeNumber number) const {

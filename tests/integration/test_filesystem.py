@@ -154,11 +154,11 @@ def test_reader_sees_synced_changes_at_once(writer: Mount, reader: Mount) -> Non
     assert get_errno((reader.path / "new").touch) == errno.EROFS
 
 
-def test_program_runs_from_both_mounts(writer: Mount, reader: Mount) -> None:
+def test_program_runs_only_from_writer(writer: Mount, reader: Mount) -> None:
     run_program("cp", "--archive", "/bin/echo", writer.path)
     sync_path(writer.path / "echo")
-    for mount in (writer, reader):
-        assert run_program(mount.path / "echo", "text").stdout == "text\n"
+    assert run_program(writer.path / "echo", "text").stdout == "text\n"
+    assert get_errno(run_program, reader.path / "echo") is not None
 
 
 def test_reader_does_not_see_reused_space(shared_cluster: Cluster, volume: str, writer: Mount,

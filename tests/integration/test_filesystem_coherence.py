@@ -1,6 +1,7 @@
 """Calls that the kernel could answer without the mount: each is right, or fails."""
 
 import concurrent.futures
+import contextlib
 import errno
 import mmap
 import os
@@ -17,6 +18,7 @@ from harness.cluster import Cluster
 from harness.command import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, run_program, wait_until
 from harness.files import get_errno, open_descriptor, sync_path, write_durably
 from harness.mount import CAN_MOUNT, Mount, mount_volume
+from harness.nbd_server import serve_nbd
 
 pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse")
 
@@ -179,32 +181,87 @@ def test_seek_to_end_is_current_during_size_notifications(writer: Mount, reader:
             assert os.lseek(follower, 0, os.SEEK_END) == size
 
 
-@pytest.mark.sanitizers
-def test_mapped_pages_expire_on_reader(writer: Mount, reader: Mount) -> None:
-    write_durably(writer.path / "file", b"o" * MIB)
+@pytest.mark.parametrize("size", [1, PAGE_BYTES + 1, MIB])
+def test_reader_caches_no_pages(writer: Mount, reader: Mount, size: int) -> None:
+    """Neither a mapping nor a size notification may leave a page for sendfile."""
+    script = ("import mmap, sys; "
+              "print(mmap.mmap(int(sys.argv[1]), 0, access=mmap.ACCESS_COPY)[-1])")
+    write_durably(writer.path / "file", b"")
     with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS) as output, \
-            open_descriptor(reader.path / "file", os.O_RDONLY) as follower, \
-            mmap.mmap(follower, 0, access=mmap.ACCESS_COPY) as mapping:
-        mapping[-1:] = b"p"
-        assert mapping[:1] == b"o"
-        os.write(output, b"n" * MIB)
-        wait_until(lambda: read_through_pipe(send_page, follower) in (b"n" * PAGE_BYTES,
-                                                                      errno.EINVAL),
-                   "the pages to be dropped", STALENESS_TIMEOUT_S)
-        assert (mapping[:1], mapping[-1:]) == (b"n", b"p")
+            open_descriptor(reader.path / "file", os.O_RDONLY) as follower:
+        os.write(output, b"o" * size)
+        assert os.lseek(follower, 0, os.SEEK_END) == size
+        os.pwrite(output, b"n", size - 1)
+        assert read_through_pipe(lambda source, target: os.sendfile(target, source, size - 1, 1),
+                                 follower) in (b"n", errno.EINVAL)
+        mapper = subprocess.run([sys.executable, "-c", script, str(follower)], pass_fds=[follower],
+                                timeout=COMMAND_TIMEOUT_S, check=False)
+        assert mapper.returncode == -signal.SIGBUS
 
 
-def test_mapped_pages_expire_on_fenced_writer(shared_cluster: Cluster, volume: str,
-                                              writer: Mount) -> None:
-    write_durably(writer.path / "file", b"o" * MIB)
-    with open_descriptor(writer.path / "file") as descriptor, \
+def test_writer_transfers_no_overwritten_bytes(writer: Mount) -> None:
+    with open_descriptor(writer.path / "file") as descriptor:
+        for _ in range(3):
+            page = os.urandom(PAGE_BYTES)
+            os.pwrite(descriptor, page, 0)
+            assert read_through_pipe(send_page, descriptor) == page
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("name", ["file", "file-shm"])
+def test_fenced_writer_keeps_no_pages(shared_cluster: Cluster, volume: str, writer: Mount,
+                                      name: str) -> None:
+    write_durably(writer.path / name, b"o" * MIB)
+    with open_descriptor(writer.path / name) as descriptor, \
             mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
         assert mapping[:1] == b"o"
         with mount_volume(shared_cluster.config, volume):
-            wait_until(
-                lambda: read_through_pipe(send_page, descriptor) in (errno.EIO, errno.EINVAL),
-                "the pages to be dropped", STALENESS_TIMEOUT_S)
+            assert read_through_pipe(send_page, descriptor) == errno.EIO
             assert get_errno(os.pread, descriptor, 1, 0) == errno.EIO
+    assert writer.terminate() == 1
+
+
+@pytest.mark.parametrize("successor", ["mount", "nbd"])
+def test_fenced_writer_answers_no_names_or_attributes(shared_cluster: Cluster, volume: str,
+                                                      writer: Mount, successor: str) -> None:
+    path = writer.path / "file"
+    write_durably(path, b"old")
+    os.symlink("file", writer.path / "link")
+    sync_path(writer.path)
+    with open_descriptor(path) as descriptor, contextlib.ExitStack() as stack, \
+            concurrent.futures.ThreadPoolExecutor(1) as executor:
+        calls: list[Callable[[], object]] = [
+            path.stat, lambda: os.fstat(descriptor), lambda: os.lseek(descriptor, 0, os.SEEK_END),
+            lambda: os.listdir(writer.path), lambda: os.readlink(writer.path / "link"),
+            lambda: os.statvfs(writer.path), path.read_bytes, (writer.path / "absent").stat]
+        if successor == "mount":
+            opening = executor.submit(
+                lambda: stack.enter_context(mount_volume(shared_cluster.config, volume)))
+        else:
+            opening = executor.submit(
+                lambda: stack.enter_context(serve_nbd(shared_cluster.config, volume)).connect())
+        while not opening.done():  # Keeps the lease and the kernel's caches in use.
+            with contextlib.suppress(OSError):
+                path.stat()
+        opening.result()
+        assert [get_errno(call) for call in calls] == [errno.EIO] * len(calls)
+    assert writer.terminate() == 1
+
+
+def test_paused_writer_leaves_no_attributes_in_kernel(shared_cluster: Cluster, volume: str,
+                                                      writer: Mount) -> None:
+    path = writer.path / "file"
+    write_durably(path, b"old")
+    path.stat()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        pause_process(writer.process.pid)
+        try:
+            with mount_volume(shared_cluster.config, volume):
+                result = executor.submit(get_errno, path.stat)
+                concurrent.futures.wait([result], timeout=0.1)
+        finally:
+            writer.process.send_signal(signal.SIGCONT)
+        assert result.result(COMMAND_TIMEOUT_S) == errno.EIO
     assert writer.terminate() == 1
 
 
@@ -218,15 +275,13 @@ def test_direct_read_sees_truncation(writer: Mount, reader: Mount) -> None:
             assert os.pread(descriptor, PAGE_BYTES // 2, offset) == data[offset:size]
 
 
-def test_private_mapping_starts_with_current_bytes(writer: Mount, reader: Mount) -> None:
+def test_private_mapping_starts_with_current_bytes(writer: Mount) -> None:
     write_durably(writer.path / "file", b"")
-    with open_descriptor(writer.path / "file", os.O_RDWR | os.O_DSYNC) as output, \
-            open_descriptor(reader.path / "file", os.O_RDONLY) as follower:
+    with open_descriptor(writer.path / "file", os.O_RDWR | os.O_DSYNC) as output:
         for data in (os.urandom(MIB), os.urandom(MIB), os.urandom(2 * MIB)):
             os.pwrite(output, data, 0)
-            for descriptor in (output, follower):
-                with mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
-                    assert mapping[:] == data
+            with mmap.mmap(output, 0, access=mmap.ACCESS_COPY) as mapping:
+                assert mapping[:] == data
 
 
 def test_shared_mapping_is_refused(writer: Mount, reader: Mount) -> None:
@@ -238,7 +293,7 @@ def test_shared_mapping_is_refused(writer: Mount, reader: Mount) -> None:
     script = ("import mmap, os, sys; descriptor = os.open(sys.argv[1], os.O_DIRECT); "
               "print(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)[0])")
     result = run_program(sys.executable, "-c", script, reader.path / "file", check=False)
-    assert result.returncode == -signal.SIGBUS and "O_DIRECT" in reader.log.read_text()
+    assert result.returncode == -signal.SIGBUS
 
 
 def test_fsync_publishes_modification_time(writer: Mount, reader: Mount) -> None:
@@ -284,6 +339,7 @@ def test_ignore_syncfs_writes_behind(cluster: Cluster) -> None:
     cluster.run("mkfs", cluster.create_volume("data"))
     with concurrent.futures.ThreadPoolExecutor() as executor, \
             mount_volume(cluster.config, "data", "--ignore-syncfs") as mount:
-        cluster.kill_all_nodes()
-        executor.submit((mount.path / "directory").mkdir).result(COMMAND_TIMEOUT_S)
+        with open_descriptor(mount.path / "file") as descriptor:
+            cluster.kill_all_nodes()
+            executor.submit(os.write, descriptor, b"data").result(COMMAND_TIMEOUT_S)
         mount.kill()

@@ -2,14 +2,22 @@
 
 #include "fs/fuse/kernel_notifier.h"
 
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <array>
+
 namespace cleat::cleatfs {
 
-// FUSE has no notification for a size, but storing a byte in the page cache extends the file.
-Task<Errno> KernelNotifier::RaiseSize(InodeNumber number, uint64_t size_bytes, char last_byte) {
-  return RunInThread([=, this]() mutable {
-    fuse_bufvec data = {.count = 1, .buf = {{.size = 1, .mem = &last_byte}}};
-    fuse_lowlevel_notify_store(session_, number, static_cast<off_t>(size_bytes - 1), &data,
-                               FUSE_BUF_NO_SPLICE);
+// FUSE has no notification for a size, but storing a byte in the page cache extends the file. The
+// kernel does that before it copies the byte. The copy fails by design, so no page becomes valid.
+Task<Errno> KernelNotifier::RaiseSize(InodeNumber number, uint64_t size_bytes) {
+  return RunInThread([=, this] {
+    fuse_notify_store_out store = {.nodeid = number, .offset = size_bytes - 1, .size = 1};
+    fuse_out_header header = {.len = sizeof(header) + sizeof(store) + 1, .error = FUSE_NOTIFY_STORE};
+    const std::array<iovec, 3> parts = {
+        {{&header, sizeof(header)}, {&store, sizeof(store)}, {nullptr, 1}}};
+    std::ignore = writev(fuse_session_fd(session_), parts.data(), parts.size());
   });
 }
 

@@ -18,8 +18,8 @@ class KernelNotifier {
   KernelNotifier(fuse_session* session, Executor& executor)
       : session_(session), executor_(executor) {}
 
-  // Does not lower the size. `last_byte` is the file's byte at `size_bytes - 1`.
-  Task<Errno> RaiseSize(InodeNumber number, uint64_t size_bytes, char last_byte);
+  // Does not lower the size.
+  Task<Errno> RaiseSize(InodeNumber number, uint64_t size_bytes);
   Task<Errno> DropPages(InodeNumber number, std::vector<ByteRange> ranges);
   // Waits for the notification in progress, which may need replies. Later ones fail with EIO.
   Task<> StopNotifications();

@@ -1,5 +1,7 @@
 // Converts libfuse's callbacks into calls of RequestHandler's handlers.
 
+#include <sys/file.h>
+
 #include <limits>
 
 #include "fs/fuse/request_handler.h"
@@ -39,12 +41,26 @@ AttributeChanges ConvertToChanges(const struct stat& values, int fields) {
   return changes;
 }
 
-void ConfigureConnection(void* /*handler*/, fuse_conn_info* connection) {
-  // The kernel then truncates and clears set-user-ID bits through setattr, and keeps cached pages
-  // when the modification time changes.
-  connection->want &= ~static_cast<unsigned>(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV |
-                                             FUSE_CAP_AUTO_INVAL_DATA);
-  // A thread then waits for every page that it makes the kernel read, as CacheFillGate requires.
+FileLock ConvertToLock(fuse_ino_t inode, const fuse_file_info& file, const struct flock& lock) {
+  const ByteRange range = MakeRange(lock.l_start, lock.l_len);
+  FileLock result = {
+      .inode = inode,
+      .range = range.empty() ? ByteRange::FromBounds(range.offset, kWholeFileLockRange.end()) : range,
+      .owner = file.lock_owner,
+      .handle = file.fh,
+      .process_id = lock.l_pid};
+  if (lock.l_type == F_RDLCK) result.mode = LockMode::kShared;
+  if (lock.l_type == F_WRLCK) result.mode = LockMode::kExclusive;
+  return result;
+}
+
+void ConfigureConnection(fuse_conn_info* connection, bool is_writer) {
+  // The kernel then truncates and clears set-user-ID bits through setattr.
+  connection->want &= ~static_cast<unsigned>(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV);
+  // A writer keeps cached pages when the modification time changes. A reader needs the other effect
+  // of this flag: the kernel asks for the size before each read with O_DIRECT.
+  if (is_writer) connection->want &= ~static_cast<unsigned>(FUSE_CAP_AUTO_INVAL_DATA);
+  // A thread then locks pages only for the one fill that it waits for, which PageInvalidator knows.
   connection->want &= ~static_cast<unsigned>(FUSE_CAP_ASYNC_READ);
   connection->max_background = kMaxBackgroundRequests;
 }
@@ -63,10 +79,13 @@ void RequestHandler::Dispatch(fuse_req_t request, Arguments&&... arguments) {
 }
 
 fuse_lowlevel_ops RequestHandler::MakeOperations() {
-  fuse_lowlevel_ops operations{.init = ConfigureConnection};
+  fuse_lowlevel_ops operations{.init = [](void* handler, fuse_conn_info* connection) {
+    ConfigureConnection(connection, (*static_cast<RequestHandler**>(handler))->writer_ != nullptr);
+  }};
   AddReadOperations(operations);
   AddNameOperations(operations);
   AddDataOperations(operations);
+  AddLockOperations(operations);
   return operations;
 }
 
@@ -181,6 +200,29 @@ void RequestHandler::AddDataOperations(fuse_lowlevel_ops& operations) {
   operations.fallocate = [](fuse_req_t request, fuse_ino_t inode, int mode, off_t offset,
                             off_t length, fuse_file_info*) {
     Dispatch<&RequestHandler::Allocate, kWrite>(request, inode, mode, MakeRange(offset, length));
+  };
+}
+
+void RequestHandler::AddLockOperations(fuse_lowlevel_ops& operations) {
+  using enum Access;
+  operations.getlk = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                        struct flock* lock) {
+    Dispatch<&RequestHandler::TestLock, kRead>(request, ConvertToLock(inode, *file, *lock));
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                        struct flock* lock, int may_wait) {
+    Dispatch<&RequestHandler::SetLock, kRead>(request, ConvertToLock(inode, *file, *lock),
+                                              may_wait != 0);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file, int operation) {
+    FileLock lock = ConvertToLock(inode, *file, {.l_type = F_UNLCK});
+    lock.is_flock = true;
+    if (operation & LOCK_SH) lock.mode = LockMode::kShared;
+    if (operation & LOCK_EX) lock.mode = LockMode::kExclusive;
+    Dispatch<&RequestHandler::SetLock, kRead>(request, lock, (operation & LOCK_NB) == 0);
+  };
+  operations.flush = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    Dispatch<&RequestHandler::Flush, kRead>(request, inode, file->lock_owner);
   };
 }
 

@@ -8,10 +8,14 @@
 namespace cleat::cleatfs {
 namespace {
 
-// Only this mount changes names and attributes. The timeout bounds how long it shows them after it
-// has found that it is fenced.
-constexpr double kWriterCacheTimeoutSeconds = 1;
+// The kernel rounds a timeout up by as much as two ticks of 10 ms, and starts it only when the
+// caller's thread runs.
+constexpr Duration kKernelTimeoutMargin = 50ms;
+// A reply may be sent this long after its timeout was computed.
+constexpr Duration kMaxReplyDelay = 10ms;
 constexpr std::string_view kSharedMemorySuffix = "-shm";
+
+double ConvertToFuseTimeout(Duration timeout) { return std::chrono::duration<double>(timeout).count(); }
 
 timespec ConvertToTimespec(int64_t time_ns) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
@@ -45,8 +49,10 @@ RequestHandler::RequestHandler(fuse_session* session, Runtime& runtime, FileSyst
       executor_(runtime.executor),
       file_system_(file_system),
       writer_(writer),
-      fill_gate_(runtime.clock),
-      cache_refresher_(session, runtime, file_system, /*is_reader=*/writer == nullptr) {}
+      notifier_(session, runtime.executor),
+      size_notifier_(notifier_, runtime.clock, file_system),
+      lease_(file_system, runtime.clock),
+      page_invalidator_(notifier_, runtime.clock, lease_) {}
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
 void RequestHandler::StartRequest(const fuse_buf& request) {
@@ -82,12 +88,25 @@ Task<> RequestHandler::ReplyWithResult(fuse_req_t request, Task<Errno> result) {
   if (const Errno error = co_await result; error != kReplied) fuse_reply_err(request, error);
 }
 
-double RequestHandler::GetCacheTimeoutSeconds() const {
-  return writer_ == nullptr ? 0 : kWriterCacheTimeoutSeconds;
+Duration RequestHandler::GetCacheTimeout() const {
+  if (writer_ == nullptr) return {};
+  return std::max(Duration(), lease_.GetRemainingTime() - kKernelTimeoutMargin - kMaxReplyDelay);
+}
+
+void RequestHandler::RevokeIfLate(InodeNumber number, Duration timeout) {
+  if (timeout == Duration() || timeout + kKernelTimeoutMargin <= lease_.GetRemainingTime()) return;
+  fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);  // Only the attributes.
+}
+
+Task<Errno> RequestHandler::Refresh() {
+  if (writer_ != nullptr) {
+    if (const Errno error = co_await lease_.Confirm()) co_return error;
+  }
+  co_return co_await file_system_.Refresh();
 }
 
 Task<Errno> RequestHandler::RefreshInode(InodeNumber number) {
-  if (const Errno error = co_await file_system_.Refresh()) co_return error;
+  if (const Errno error = co_await Refresh()) co_return error;
   co_return GetMetadata().FindInode(number) == nullptr ? ESTALE : 0;
 }
 
@@ -103,16 +122,19 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   if (directory == nullptr) return ESTALE;
   const InodeNumber number = directory->FindEntry(entry.name);
   if (number == 0) return ENOENT;
+  const Duration timeout = GetCacheTimeout();
   const fuse_entry_param reply{.ino = number,
                                .attr = MakeStat(GetMetadata(), number),
-                               .attr_timeout = GetCacheTimeoutSeconds(),
-                               .entry_timeout = GetCacheTimeoutSeconds()};
+                               .attr_timeout = ConvertToFuseTimeout(timeout),
+                               .entry_timeout = ConvertToFuseTimeout(timeout)};
   if (writer_ != nullptr && entry.name.ends_with(kSharedMemorySuffix)) {
     cached_inodes_.insert(number);
   }
   if (file) PrepareOpenFile(number, *file);
   const int result =
       file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
+  RevokeIfLate(entry.directory, timeout);
+  RevokeIfLate(number, timeout);
   if (result != 0 && file) ReleaseHandle(number, file->fh);
   if (result == 0 && writer_ != nullptr) writer_->AddReference(number);
   return kReplied;
@@ -120,7 +142,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
 
 Task<Errno> RequestHandler::LookUp(fuse_req_t request, EntryName entry) {
   if (entry.name.size() > kMaxNameBytes) co_return ENAMETOOLONG;
-  if (const Errno error = co_await file_system_.Refresh()) co_return error;
+  if (const Errno error = co_await Refresh()) co_return error;
   co_return ReplyWithEntry(request, entry);
 }
 
@@ -134,11 +156,13 @@ Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number
                                           bool is_for_open_file) {
   if (const Errno error = co_await RefreshInode(number)) co_return error;
   if (is_for_open_file) {
-    if (const Errno error = co_await cache_refresher_.PrepareSizeReply(number)) co_return error;
+    if (const Errno error = co_await size_notifier_.PrepareSizeReply(number)) co_return error;
     if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
   }
   const struct stat attributes = MakeStat(GetMetadata(), number);
-  fuse_reply_attr(request, &attributes, GetCacheTimeoutSeconds());
+  const Duration timeout = GetCacheTimeout();
+  fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(timeout));
+  RevokeIfLate(number, timeout);
   co_return kReplied;
 }
 
@@ -157,8 +181,11 @@ Task<Errno> RequestHandler::OpenDirectory(fuse_req_t request, fuse_file_info fil
 // A handle lists the directory as of its first read, so concurrent changes skip no entry.
 Task<Errno> RequestHandler::ReadDirectory(fuse_req_t request, InodeNumber number, FileHandle handle,
                                           size_t first_index, size_t max_bytes) {
-  if (first_index == 0 || !listings_.contains(handle)) {
+  const bool needs_listing = first_index == 0 || !listings_.contains(handle);
+  if (needs_listing || writer_ != nullptr) {
     if (const Errno error = co_await RefreshInode(number)) co_return error;
+  }
+  if (needs_listing) {
     const Inode& directory = *GetMetadata().FindInode(number);
     std::vector<ListedEntry>& listing = listings_[handle];
     listing = {{".", number, S_IFDIR}, {"..", directory.parent, S_IFDIR}};
@@ -188,7 +215,7 @@ Task<Errno> RequestHandler::ReleaseDirectory(fuse_req_t /*request*/, FileHandle 
 }
 
 Task<Errno> RequestHandler::GetUsage(fuse_req_t request) {
-  if (const Errno error = co_await file_system_.Refresh()) co_return error;
+  if (const Errno error = co_await Refresh()) co_return error;
   const Usage usage = co_await file_system_.GetUsage();
   const struct statvfs reply = {.f_bsize = kBlockBytes,
                                 .f_frsize = kBlockBytes,

@@ -5,15 +5,17 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "fs/fuse/cache_fill_gate.h"
-#include "fs/fuse/cache_refresher.h"
+#include "fs/fuse/page_invalidator.h"
+#include "fs/fuse/size_notifier.h"
+#include "fs/lock_table.h"
 #include "fs/writer.h"
 #include "io/runtime.h"
 
 namespace cleat::cleatfs {
 
-// Answers the kernel's requests from a FileSystem, asynchronously. Locks are left to the kernel.
-// Loop thread only.
+inline constexpr ByteRange kWholeFileLockRange = {0, uint64_t{1} << 63};
+
+// Answers the kernel's requests from a FileSystem, asynchronously. Loop thread only.
 class RequestHandler {
  public:
   // The session's user data is a RequestHandler**.
@@ -26,7 +28,7 @@ class RequestHandler {
   void StartRequest(const fuse_buf& request);
   Task<> WaitForActiveCountAtMost(size_t count);
   // Must complete before the last StartRequest.
-  Task<> StopNotifications() { return cache_refresher_.StopNotifications(); }
+  Task<> StopNotifications() { return notifier_.StopNotifications(); }
 
   // Lets a change return before it is durable. Unless the kernel passes syncfs(2) on, that call
   // then succeeds without effect. The first such request proves that it does, and calls this.
@@ -58,6 +60,7 @@ class RequestHandler {
   static void AddReadOperations(fuse_lowlevel_ops& operations);
   static void AddNameOperations(fuse_lowlevel_ops& operations);
   static void AddDataOperations(fuse_lowlevel_ops& operations);
+  static void AddLockOperations(fuse_lowlevel_ops& operations);
 
   Task<Errno> LookUp(fuse_req_t request, EntryName entry);
   void Forget(InodeNumber number, uint64_t count);
@@ -98,13 +101,26 @@ class RequestHandler {
   void ReleaseHandle(InodeNumber number, FileHandle handle);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
-  // As FileSystem::Refresh, and fails with ESTALE if the inode has been deleted.
+  // Locks (request_handler_locks.cc).
+  Task<Errno> TestLock(fuse_req_t request, FileLock lock);
+  Task<Errno> SetLock(fuse_req_t request, FileLock lock, bool may_wait);
+  Task<Errno> WaitForLock(fuse_req_t request, FileLock lock);
+  // Each close(2) sends this, which releases the process's fcntl(2) locks.
+  Task<Errno> Flush(fuse_req_t request, InodeNumber number, uint64_t lock_owner);
+
+  // Must precede every answer from the metadata in memory.
+  Task<Errno> Refresh();
+  // As Refresh, and fails with ESTALE if the inode has been deleted.
   Task<Errno> RefreshInode(InodeNumber number);
   // Returns the result of `change`. Without write-behind, first syncs the inode that it changed.
   Task<Errno> FinishChange(InodeNumber number, Task<Errno> change);
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
-  double GetCacheTimeoutSeconds() const;
+  // How long the kernel may keep a name or attributes that are sent now.
+  Duration GetCacheTimeout() const;
+  // Call after a reply with `timeout`, which the kernel counts from its arrival. If the reply was
+  // delayed, makes the next use of the inode, and of the names in it, a request.
+  void RevokeIfLate(InodeNumber number, Duration timeout);
   const Metadata& GetMetadata() const { return file_system_.GetMetadata(); }
 
   fuse_session* const session_;
@@ -117,8 +133,13 @@ class RequestHandler {
   std::unordered_map<FileHandle, int> open_flags_;  // As of open(2).
   std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
   FileHandle next_handle_ = 1;
-  CacheFillGate fill_gate_;
-  CacheRefresher cache_refresher_;
+  KernelNotifier notifier_;
+  SizeNotifier size_notifier_;  // For a reader. The next five are for a writer.
+  CacheLease lease_;
+  PageInvalidator page_invalidator_;
+  LockTable locks_;
+  std::list<FileLock> waiting_locks_;
+  Condition locks_changed_;
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

@@ -18,18 +18,26 @@ constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
 void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   file.fh = next_handle_++;
   open_flags_[file.fh] = file.flags;
-  cache_refresher_.RecordOpen(number);
   file.keep_cache = cached_inodes_.contains(number);
   file.direct_io = !file.keep_cache && !IsSizeCheckedByKernel(file.flags);
+  if (writer_ == nullptr) {
+    size_notifier_.RecordOpen(number);
+  } else {
+    page_invalidator_.RecordOpen(number);
+    if (file.keep_cache) page_invalidator_.RecordPages(number);
+  }
 }
 
 void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   open_flags_.erase(handle);
-  cache_refresher_.RecordRelease(number);
+  size_notifier_.RecordRelease(number);
+  page_invalidator_.RecordRelease(number);
+  locks_.ReleaseHandle(number, handle);
+  locks_changed_.NotifyAll();
 }
 
 // O_DIRECT bypasses the page cache by itself. Without `direct_io`, the kernel then asks for the
-// size before a read at the end of the file. With it, an asynchronous read trusts the cached size.
+// size before a read. With it, an asynchronous read trusts the cached size.
 bool RequestHandler::IsSizeCheckedByKernel(int open_flags) const {
   return writer_ == nullptr && (open_flags & O_DIRECT) != 0;
 }
@@ -50,20 +58,14 @@ Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, 
 Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRange range,
                                  fuse_file_info file) {
   // Only a read for the page cache has no lock owner.
-  const bool is_fill = file.lock_owner == 0 && !cached_inodes_.contains(number);
-  if (is_fill) {
-    cache_refresher_.RecordFillRequest(number, range);
-    const int open_flags = open_flags_[file.fh];
-    const CacheFill fill = {.thread_id = fuse_req_ctx(request)->pid,
-                            .open_flags = open_flags,
-                            .current_flags = file.flags,
-                            .allows_shared_mapping = IsSizeCheckedByKernel(open_flags)};
-    if (const Errno error = co_await fill_gate_.AdmitFill(fill)) co_return error;
-  }
-  const ReadResult result = co_await file_system_.Read(number, range);
+  const bool is_fill = file.lock_owner == 0;
+  // A reader does not learn of overwrites, and the kernel splices cached pages without a request.
+  if (is_fill && writer_ == nullptr) co_return EINVAL;
+  Task<ReadResult> read = file_system_.Read(number, range);
+  if (is_fill) read = page_invalidator_.TrackFill(number, range, std::move(read));
+  const ReadResult result = co_await read;
   if (result.error != 0) co_return result.error;
   fuse_reply_buf(request, result.data.data(), result.data.size());
-  if (is_fill) cache_refresher_.RecordFill(number, range);
   co_return kReplied;
 }
 
@@ -71,8 +73,8 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
 Task<Errno> RequestHandler::Poll(fuse_req_t request, InodeNumber number, FileHandle handle) {
   if (writer_ != nullptr) co_return ENOSYS;  // The kernel stops asking.
   if (!IsSizeCheckedByKernel(open_flags_[handle])) {
-    if (const Errno error = co_await file_system_.Refresh()) co_return error;
-    if (const Errno error = co_await cache_refresher_.RaiseSize(number)) co_return error;
+    if (const Errno error = co_await Refresh()) co_return error;
+    if (const Errno error = co_await size_notifier_.RaiseSize(number)) co_return error;
   }
   fuse_reply_poll(request, POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
   co_return kReplied;
@@ -117,6 +119,12 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
   }
   if (const Errno error =
           co_await FinishChange(number, writer_->Write(number, offset, std::move(data)))) {
+    co_return error;
+  }
+  if (cached_inodes_.contains(number)) {
+    page_invalidator_.RecordPages(number);
+  } else if (const Errno error =
+                 co_await page_invalidator_.DropOverwrittenPages(number, {offset, data_bytes})) {
     co_return error;
   }
   // Without the page cache, the kernel sends no fsync for O_DSYNC. O_SYNC includes that bit.
