@@ -1,5 +1,7 @@
 # The file system and the kernel's page cache
 
+[filesystem-lease.md](filesystem-lease.md) replaced the check of a thread's system call and the expiry of pages below.
+
 ## Problem
 
 A database can turn off double writing only if a page's `pwrite` reaches the mount as one request.

@@ -158,7 +158,7 @@ def test_program_runs_only_from_writer(writer: Mount, reader: Mount) -> None:
     run_program("cp", "--archive", "/bin/echo", writer.path)
     sync_path(writer.path / "echo")
     assert run_program(writer.path / "echo", "text").stdout == "text\n"
-    assert get_errno(run_program, reader.path / "echo") is not None
+    assert run_program("env", reader.path / "echo", check=False).returncode != 0
 
 
 def test_reader_does_not_see_reused_space(shared_cluster: Cluster, volume: str, writer: Mount,

@@ -330,7 +330,7 @@ def test_syncfs_waits_for_changes(cluster: Cluster, launcher: tuple[Argument, ..
                     os.kill(node.pid, signal.SIGCONT)
                 assert not finished, "syncfs returned while no replica could store the change"
                 sync.result(COMMAND_TIMEOUT_S)
-            mount.kill()
+        mount.kill()
     with mount_volume(cluster.config, "data") as mount:
         assert (mount.path / "file").read_bytes() == b"new" and (mount.path / "directory").is_dir()
 
