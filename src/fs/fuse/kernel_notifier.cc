@@ -14,7 +14,8 @@ namespace cleat::cleatfs {
 Task<Errno> KernelNotifier::RaiseSize(InodeNumber number, uint64_t size_bytes) {
   return RunInThread([=, this] {
     fuse_notify_store_out store = {.nodeid = number, .offset = size_bytes - 1, .size = 1};
-    fuse_out_header header = {.len = sizeof(header) + sizeof(store) + 1, .error = FUSE_NOTIFY_STORE};
+    fuse_out_header header = {.len = sizeof(header) + sizeof(store) + 1,
+                              .error = FUSE_NOTIFY_STORE};
     const std::array<iovec, 3> parts = {
         {{&header, sizeof(header)}, {&store, sizeof(store)}, {nullptr, 1}}};
     std::ignore = writev(fuse_session_fd(session_), parts.data(), parts.size());

@@ -43,12 +43,13 @@ AttributeChanges ConvertToChanges(const struct stat& values, int fields) {
 
 FileLock ConvertToLock(fuse_ino_t inode, const fuse_file_info& file, const struct flock& lock) {
   const ByteRange range = MakeRange(lock.l_start, lock.l_len);
-  FileLock result = {
-      .inode = inode,
-      .range = range.empty() ? ByteRange::FromBounds(range.offset, kWholeFileLockRange.end()) : range,
-      .owner = file.lock_owner,
-      .handle = file.fh,
-      .process_id = lock.l_pid};
+  FileLock result = {.inode = inode,
+                     .range = range.empty()
+                                  ? ByteRange::FromBounds(range.offset, kWholeFileLockRange.end())
+                                  : range,
+                     .owner = file.lock_owner,
+                     .handle = file.fh,
+                     .process_id = lock.l_pid};
   if (lock.l_type == F_RDLCK) result.mode = LockMode::kShared;
   if (lock.l_type == F_WRLCK) result.mode = LockMode::kExclusive;
   return result;

@@ -15,7 +15,9 @@ constexpr Duration kKernelTimeoutMargin = 50ms;
 constexpr Duration kMaxReplyDelay = 10ms;
 constexpr std::string_view kSharedMemorySuffix = "-shm";
 
-double ConvertToFuseTimeout(Duration timeout) { return std::chrono::duration<double>(timeout).count(); }
+double ConvertToFuseTimeout(Duration timeout) {
+  return std::chrono::duration<double>(timeout).count();
+}
 
 timespec ConvertToTimespec(int64_t time_ns) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));

@@ -33,7 +33,8 @@ Task<Errno> RequestHandler::SetLock(fuse_req_t request, FileLock lock, bool may_
     co_return kReplyWithSuccess;
   }
   if (lock.is_flock) {  // A conversion first releases the old lock, so two cannot deadlock.
-    locks_.SetLock({.inode = lock.inode, .range = lock.range, .is_flock = true, .owner = lock.owner});
+    locks_.SetLock(
+        {.inode = lock.inode, .range = lock.range, .is_flock = true, .owner = lock.owner});
     locks_changed_.NotifyAll();
   }
   if (!may_wait) co_return EAGAIN;
