@@ -84,20 +84,25 @@ void ChunkWriter::SendCandidates() {
 Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
   Status status;
   for (Duration no_space_duration{};;) {
-    status = co_await router_.CallPrimary(chunk_.index, {entry.write.payload.size()},
-                                          [this, &entry](const std::shared_ptr<Channel>& channel) {
-                                            return SendOnce(entry, channel);
-                                          });
+    status = co_await CallPrimary(entry, /*may_use_reserve=*/false);
     if (!status.ok() && !router_.GetFailure().ok()) co_return;  // The owner fails every write.
+    if (status.ok() && !entry.write.payload.empty()) needs_reserve_ = false;
     if (status.code() != StatusCode::kNoSpace) break;
 
     CLEAT_COVER("client_write_found_no_space");
     if (std::exchange(entry.state, State::kNoSpace) == State::kSent) HoldDependents(entry);
-    if (no_space_duration >= kNoSpaceTimeout) {
+    if (no_space_duration >= kNoSpaceTimeout || needs_reserve_) {
       const std::optional<WriteIndex> discard_index = FindLastHeldDiscardAfter(index);
       ReportNoSpace(entry, status, /*includes_discards=*/!discard_index);
       if (discard_index) {
         status = CancelDependentWrites(entry, *discard_index);
+        break;
+      }
+      needs_reserve_ = !listener_.MayCancelWrites();
+      // After any failure, the next attempt without the reserve decides the result.
+      if (needs_reserve_ && !entry.write.payload.empty() &&
+          (co_await CallPrimary(entry, /*may_use_reserve=*/true)).ok()) {
+        status = Status();
         break;
       }
     }
@@ -110,7 +115,15 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
   Finish(index, std::move(status));
 }
 
-Task<Status> ChunkWriter::SendOnce(const Entry& entry, const std::shared_ptr<Channel>& channel) {
+Task<Status> ChunkWriter::CallPrimary(const Entry& entry, bool may_use_reserve) {
+  return router_.CallPrimary(chunk_.index, {entry.write.payload.size()},
+                             [this, &entry, may_use_reserve](const auto& channel) {
+                               return SendOnce(entry, may_use_reserve, channel);
+                             });
+}
+
+Task<Status> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,
+                                   const std::shared_ptr<Channel>& channel) {
   const ChunkWrite& write = entry.write;
   absl::InlinedVector<RequestId, 2> depends_on;
   for (const WriteIndex index : entry.dependencies) {
@@ -128,7 +141,8 @@ Task<Status> ChunkWriter::SendOnce(const Entry& entry, const std::shared_ptr<Cha
                                         .backlog_bytes = router_.GetBacklogBytes()},
                                .payload = write.payload,
                                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))};
-  const auto method = write.payload.empty() ? kDiscard : kWrite;
+  const auto write_method = may_use_reserve ? kWriteFromReserve : kWrite;
+  const auto method = write.payload.empty() ? kDiscard : write_method;
   co_return (co_await router_.GetRpc().Call(channel, method, std::move(request), kNoTimeout))
       .status();
 }

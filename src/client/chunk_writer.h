@@ -75,7 +75,9 @@ class ChunkWriter {
   bool IsSendable(WriteIndex index) const;
   void SendCandidates();
   Task<> SendUntilAnswered(WriteIndex index, Entry& entry);
-  Task<Status> SendOnce(const Entry& entry, const std::shared_ptr<Channel>& channel);
+  Task<Status> CallPrimary(const Entry& entry, bool may_use_reserve);
+  Task<Status> SendOnce(const Entry& entry, bool may_use_reserve,
+                        const std::shared_ptr<Channel>& channel);
   // Returns the incomplete writes that depend on `entry`, directly or not.
   absl::btree_set<WriteIndex> CollectDependents(const Entry& entry) const;
   void HoldDependents(const Entry& entry);
@@ -96,6 +98,7 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> candidates_;  // Writes that may have become sendable.
   absl::btree_set<WriteIndex> discards_;    // The incomplete ones.
   WriteIndex first_index_ = 0;
+  bool needs_reserve_ = false;  // From a report of kNoSpace until a write succeeds without it.
   // From the oldest incomplete write on. Complete writes are null.
   std::deque<std::unique_ptr<Entry>> entries_;
   Task<> finished_task_;  // A task cannot destroy itself.

@@ -37,6 +37,18 @@ Task<Status> RemoteVolume::SendFence(uint64_t chunk_index,
   co_return (co_await router_.GetRpc().Call(channel, kFence, {request}, kNoTimeout)).status();
 }
 
+Task<bool> RemoteVolume::IsChunkFull(uint64_t chunk_index) {
+  const Status status = co_await router_.CallPrimaryUnthrottled(
+      chunk_index, {}, [&](const auto& channel) { return SendSpaceCheck(chunk_index, channel); });
+  co_return status.code() == StatusCode::kNoSpace;
+}
+
+Task<Status> RemoteVolume::SendSpaceCheck(uint64_t chunk_index,
+                                          const std::shared_ptr<Channel>& channel) {
+  const ChunkId chunk{GetId(), chunk_index};
+  co_return (co_await router_.GetRpc().Call(channel, kCheckSpace, {chunk}, kNoTimeout)).status();
+}
+
 Task<Result<Buffer>> RemoteVolume::Read(ByteRange range, Duration timeout) {
   CLEAT_CO_RETURN_IF_ERROR(router_.GetFailure());
   CLEAT_CO_RETURN_IF_ERROR(CheckPayloadSize(range.length));

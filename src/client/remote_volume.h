@@ -41,12 +41,14 @@ class RemoteVolume final : public Volume {
     return writer_.Retry(request_id, timeout);
   }
   void DisableWriteCancellation() override { writer_.DisableWriteCancellation(); }
+  Task<bool> IsChunkFull(uint64_t chunk_index) override;
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override;
 
  private:
   Task<Status> FenceChunks();
   Task<Status> SendFence(uint64_t chunk_index, const std::shared_ptr<Channel>& channel);
+  Task<Status> SendSpaceCheck(uint64_t chunk_index, const std::shared_ptr<Channel>& channel);
   Task<Result<Buffer>> ReadParts(ByteRange range);
   Task<Result<Buffer>> ReadPart(ChunkPart part);
   template <typename Response>

@@ -54,8 +54,12 @@ class Volume {
   // Returns the result of an earlier write or discard, waiting for it again if it is incomplete.
   // The request is applied at most once (W5).
   virtual Task<Status> Retry(RequestId request_id, Duration timeout = kDefaultRequestTimeout) = 0;
-  // For a caller that cannot lose a write. Its discards wait until the earlier writes have space.
+  // For a caller that cannot lose a write. One that has reported kNoSpace is not cancelled, but
+  // uses the disks' reserve. The caller then issues only writes that free space, until IsChunkFull
+  // is false.
   virtual void DisableWriteCancellation() {}
+  // Whether the disks of the chunk have only their reserve left. Has no timeout.
+  virtual Task<bool> IsChunkFull(uint64_t chunk_index) = 0;
 
   // Is not ordered with incomplete writes. Destroying the Task cancels the read. A writer gets
   // kFenced, never a later writer's data.

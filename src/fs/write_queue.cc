@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/product_limits.h"
+
 namespace cleat::cleatfs {
 namespace {
 
@@ -9,7 +11,7 @@ namespace {
 constexpr size_t kMaxQueuedRequests = 128;
 constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr uint64_t kReserveFactor = 2;
-constexpr Duration kNoSpaceRetryDelay = 1s;
+constexpr Duration kNoSpaceWarningInterval = 10s;
 // PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
 constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
 
@@ -55,10 +57,11 @@ Task<> WriteQueue::RunRequest(ByteRange range, Buffer data, Dependents dependent
   Status status = co_await first_attempt;
   while (status.code() == StatusCode::kNoSpace) {
     if (clock_.Now() >= next_warning_time_) {
-      spdlog::warn("writes wait until the cluster has space: {}", status);
-      next_warning_time_ = clock_.Now() + kNoSpaceRetryDelay;
+      spdlog::warn("new writes fail until the cluster has space: {}", status);
+      next_warning_time_ = clock_.Now() + kNoSpaceWarningInterval;
     }
-    co_await Sleep(clock_, kNoSpaceRetryDelay);
+    // The status does not say which part lacked space.
+    full_chunk_indexes_.insert({range.offset / kChunkBytes, (range.end() - 1) / kChunkBytes});
     status = co_await volume_.Retry(request_id, kNoTimeout);
   }
   RecordFailure(status);
@@ -66,6 +69,15 @@ Task<> WriteQueue::RunRequest(ByteRange range, Buffer data, Dependents dependent
   request->completed.NotifyAll();
   requests_.erase(request);
   capacity_freed_.NotifyAll();
+}
+
+Task<bool> WriteQueue::IsFull(ByteRange range) {
+  for (const uint64_t index : std::set(full_chunk_indexes_)) {
+    if (!range.Overlaps({index * kChunkBytes, kChunkBytes})) continue;
+    if (co_await volume_.IsChunkFull(index)) co_return true;
+    full_chunk_indexes_.erase(index);
+  }
+  co_return false;
 }
 
 template <typename Predicate>

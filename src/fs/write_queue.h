@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "base/synchronization.h"
 #include "base/task_group.h"
@@ -11,9 +12,9 @@
 
 namespace cleat::cleatfs {
 
-// The incomplete writes and discards of a writer. Each is sent at once, and waits out failovers and
-// full disks. After the first failure nothing more is sent, because the metadata in memory no
-// longer matches the volume. Not thread-safe.
+// The incomplete writes and discards of a writer. Each is sent at once, waits out failovers, and
+// uses the reserve of full disks. After the first failure nothing more is sent, because the
+// metadata in memory no longer matches the volume. Not thread-safe.
 class WriteQueue {
  public:
   // Who waits for a request, besides reads that overlap it.
@@ -40,6 +41,10 @@ class WriteQueue {
   // files' bursts.
   Task<> WaitForCapacity(InodeNumber inode);
 
+  // Whether a write to a chunk that overlaps `range` has lacked space, and the chunk is still full.
+  Task<bool> IsFull(ByteRange range);
+  bool HasLackedSpace() const { return !full_chunk_indexes_.empty(); }
+
   const Status& GetFailure() const { return failure_; }
   void RecordFailure(const Status& status);
 
@@ -60,6 +65,7 @@ class WriteQueue {
   Clock& clock_;
   Status failure_;
   std::list<Request> requests_;
+  std::set<uint64_t> full_chunk_indexes_;
   RecentWrites recent_writes_;
   uint64_t payload_bytes_ = 0;
   Condition capacity_freed_;

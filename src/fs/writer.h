@@ -59,7 +59,9 @@ class Writer final : public FileSystem {
   void DropReferences(InodeNumber number, uint64_t count);
 
   // Contents and attributes (writer_data.cc).
-  // Does not wait for the volume. `data` holds at most kMaxRequestBytes.
+  // Does not wait for the volume. Fails with ENOSPC while the cluster is full, so that its reserve
+  // lasts for the earlier writes and for the journal, which frees space. `data` holds at most
+  // kMaxRequestBytes.
   Task<Errno> Write(InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size);
   // Zeroes the range and returns its space to the cluster. It stays allocated to the file.
@@ -113,6 +115,8 @@ class Writer final : public FileSystem {
   Task<Errno> AdmitDataChange(InodeNumber number);
   // Admits `change`. After ENOSPC, looks for more space and runs it once more.
   Task<Errno> RunAllocatingChange(InodeNumber number, std::function<Errno()> change);
+  // Whether a write of `range` would go to a chunk that is known to be full.
+  Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
   Errno StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
   Errno StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
   // Takes free space for the holes of `range`. Returns nothing if there is too little.

@@ -79,9 +79,20 @@ Task<Errno> Writer::RunAllocatingChange(InodeNumber number, std::function<Errno(
 }
 
 Task<Errno> Writer::Write(InodeNumber number, uint64_t offset, Buffer data) {
-  return RunAllocatingChange(number, [this, number, offset, data = std::move(data)] {
-    return StartWrite(number, offset, data);
-  });
+  if (queue_.HasLackedSpace() && co_await LacksClusterSpace(number, {offset, data.size()})) {
+    co_return ENOSPC;
+  }
+  co_return co_await RunAllocatingChange(number, [&] { return StartWrite(number, offset, data); });
+}
+
+Task<bool> Writer::LacksClusterSpace(InodeNumber number, ByteRange range) {
+  if (CheckFileRange(number, range) != 0) co_return false;
+  const ExtentMap& extents = GetInode(number).extents;
+  if (!extents.FindHoles(range).empty()) co_return co_await queue_.IsFull({0, kMaxVolumeBytes});
+  for (const Extent& extent : extents.FindExtents(range)) {
+    if (co_await queue_.IsFull(extent.volume_range)) co_return true;
+  }
+  co_return false;
 }
 
 Errno Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data) {

@@ -37,6 +37,7 @@ struct Record {
   // Of `payload`, from the pass that verified `header.payload_crc`. Not sent. If it is
   // empty, the store computes it.
   BlockCrcs block_crcs;
+  bool may_use_reserve = false;  // For admission (kWriteFromReserve). Neither stored nor sent.
 };
 
 // Checks the type, the range and the payload's length.

@@ -143,7 +143,7 @@ bool Sequencer::TryAdvance(Request& request) {
   std::optional<Status> result = FindResult(request.record.header);
   if (!result) {
     if (IsBlocked(request)) return false;
-    result = host_.CheckAdmission(request.record.header);
+    result = host_.CheckAdmission(request.record);
     if (result->code() == StatusCode::kUnavailable) return false;
     if (result->ok()) {
       Admit(request);

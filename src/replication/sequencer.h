@@ -33,7 +33,7 @@ class Sequencer {
    public:
     virtual ~Host() = default;
     // Returns kUnavailable to hold the request until RetryWaiting, or another error to refuse it.
-    virtual Status CheckAdmission(const RecordHeader& header) = 0;
+    virtual Status CheckAdmission(const Record& record) = 0;
     // Sends the record to every log. The host reports durability through MarkDurable.
     virtual void Replicate(const Record& record) = 0;
     // Makes a committed record visible to reads. It is acknowledged next.

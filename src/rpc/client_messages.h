@@ -83,5 +83,10 @@ inline constexpr Method<VerifyRequest, VerifyResponse> kVerify{5, kAdministrator
 inline constexpr Method<ChargeRequest, ChargeResponse> kCharge{6, kReaders};
 // As current as kRead. The range may exceed the request limit.
 inline constexpr Method<ReadRequest, LeadingRunResponse> kFindLeadingRun{7, kReaders};
+// As kWrite, but may use the free space that the disks keep back. Version 0.1.0 fails this method
+// and the next with kInvalidArgument.
+inline constexpr Method<WriteRequest, Empty> kWriteFromReserve{8, kWriters};
+// Fails with kNoSpace if kWrite would need the reserve.
+inline constexpr Method<ChunkId, Empty> kCheckSpace{9, kWriters};
 
 }  // namespace cleat

@@ -11,7 +11,9 @@ import nbd
 import pytest
 
 from harness.background_load import run_background_load
-from harness.command import CLEAT, run_program, wait_until
+from harness.command import CLEAT, COMMAND_TIMEOUT_S, run_program, wait_until
+from harness.files import get_errno, open_descriptor, sync_path, write_durably
+from harness.mount import CAN_MOUNT, mount_volume
 from harness.nbd_server import serve_nbd
 from harness.volume_data import MIB, assert_pattern, generate_block, write_pattern
 
@@ -203,6 +205,51 @@ def test_full_disks_refuse_writes_until_space_returns(cluster):
                     filler.unlink()
             writes.result()
     assert_replicas_have_pattern(cluster, "v", mib_per_chunk=132)
+
+
+@pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse")
+def test_mount_frees_full_disks(cluster):
+    cluster.run("mkfs", cluster.create_volume("v"))
+    disks = [move_to_small_disk(cluster, node) for node in cluster.list_nodes("chunkserver")]
+    cluster.wait_until_healthy()
+    file_bytes = 40 * MIB
+    releases = {
+        "removed": Path.unlink,
+        "truncated": lambda path: os.truncate(path, 0),
+        "punched": lambda path: run_program("fallocate", "-p", "-l", file_bytes, path)}
+
+    def get_free_bytes():
+        return min(shutil.disk_usage(disk).free for disk in disks)
+
+    def write_until_failure(descriptor):
+        for index in range(64):
+            os.pwrite(descriptor, generate_block(0, 0), index * MIB)
+
+    def try_write(path):
+        with contextlib.suppress(OSError):
+            return path.write_bytes(b"data")
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor, \
+            mount_volume(cluster.config, "v") as mount:
+        initial_bytes = get_free_bytes()
+        for name in releases:
+            write_durably(mount.path / name, os.urandom(file_bytes))
+        wait_until(lambda: all(shutil.disk_usage(disk).free <= initial_bytes - 3 * file_bytes
+                               for disk in disks), "the checkpoints")
+        for disk in disks:
+            fill_disk(disk / "filler")
+        wait_until(lambda: "full" in cluster.run("status").stdout, "a full disk in status")
+        with open_descriptor(mount.path / "new") as descriptor:
+            writes = executor.submit(get_errno, write_until_failure, descriptor)
+            assert writes.result(COMMAND_TIMEOUT_S) == errno.ENOSPC
+            executor.submit(os.fsync, descriptor).result(COMMAND_TIMEOUT_S)
+        (mount.path / "new").unlink()
+        for count, (name, release) in enumerate(releases.items(), 1):
+            release(mount.path / name)
+            wait_until(lambda: get_free_bytes() > (count - 0.1) * file_bytes, f"the {name} space")
+        wait_until(lambda: try_write(mount.path / "new"), "a write to succeed")
+        sync_path(mount.path / "new")
+    assert cluster.get_report("fsck", "v")["file_count"] == 3
 
 
 def test_absent_machine_is_rebuilt_on_its_rack(start_cluster):

@@ -151,7 +151,13 @@ CheckpointLimits ServingPrimary::UpdateCheckpointLimits() {
   return limits;
 }
 
-Status ServingPrimary::CheckAdmission(const RecordHeader& header) {
+Status ServingPrimary::CheckSpace(ChunkId chunk) const {
+  if (group_.HasSpace(context_.Now())) return {};
+  return {StatusCode::kNoSpace, "the disks that hold chunk {} are full", chunk};
+}
+
+Status ServingPrimary::CheckAdmission(const Record& record) {
+  const RecordHeader& header = record.header;
   const Instant now = context_.Now();
   if (!is_admitting_) return Status(StatusCode::kNotPrimary);
   if (!IsLeaseUsable(now)) {
@@ -159,8 +165,8 @@ Status ServingPrimary::CheckAdmission(const RecordHeader& header) {
     return Status(StatusCode::kUnavailable);
   }
   // Discards free space, and a fence is needed to open the volume for them.
-  if (header.type == RecordType::kWrite && !group_.HasSpace(now)) {
-    return {StatusCode::kNoSpace, "the disks that hold chunk {} are full", header.chunk};
+  if (header.type == RecordType::kWrite && !record.may_use_reserve) {
+    CLEAT_RETURN_IF_ERROR(CheckSpace(header.chunk));
   }
   Status capacity = CheckCapacity(header.GetPayloadBytes());
   if (capacity.ok()) capacity = group_.CheckPayloadBytes(header.GetPayloadBytes());

@@ -25,6 +25,8 @@ class ServingPrimary final : private Sequencer::Host {
   void FindLeadingRun(ByteRange range, ClientReply reply);
   void Verify(uint64_t offset, ClientReply reply);
   void Charge(const ChargeRequest& request, ClientReply reply);
+  // Fails with kNoSpace if the disks of `chunk`, which is this one, have only their reserve left.
+  Status CheckSpace(ChunkId chunk) const;
   // `voter_index` is into ReplicaGroup::GetVoters.
   void HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq);
   void HandleConfirmed(const ConfirmMessage& message) {
@@ -48,7 +50,7 @@ class ServingPrimary final : private Sequencer::Host {
   CheckpointLimits UpdateCheckpointLimits();
 
  private:
-  Status CheckAdmission(const RecordHeader& header) override;
+  Status CheckAdmission(const Record& record) override;
   void Replicate(const Record& record) override;
   void Publish(Seq seq) override;
 

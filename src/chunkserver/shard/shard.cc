@@ -13,7 +13,7 @@ const ReplicaAddress& GetAddress(const Body& body) {
   return body.address;
 }
 
-Result<Submission> DecodeWrite(RecordType type, Packet<WriteRequest> packet) {
+Result<Submission> DecodeWrite(RecordType type, bool may_use_reserve, Packet<WriteRequest> packet) {
   const WriteRequest& request = packet.body;
   Submission submission{.record = {{.chunk = request.chunk,
                                     .range = request.range,
@@ -23,6 +23,7 @@ Result<Submission> DecodeWrite(RecordType type, Packet<WriteRequest> packet) {
                                     .payload_crc = request.payload_crc,
                                     .type = type},
                                    std::move(packet.payload)}};
+  submission.record.may_use_reserve = may_use_reserve;
   CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(submission.record));
   std::string_view trailer = packet.trailer.view();
   while (submission.depends_on.size() < kMaxDependencies) {
@@ -81,14 +82,17 @@ class Shard final : public ShardControl {
   void ServeClients() {
     Rpc& rpc = context_.rpc;
     for (const auto& [method, type] :
-         {std::pair(kWrite, RecordType::kWrite), std::pair(kDiscard, RecordType::kDiscard)}) {
-      rpc.Serve(method, [this, type](Packet<WriteRequest> request, Responder responder) {
+         {std::pair(kWrite, RecordType::kWrite), std::pair(kWriteFromReserve, RecordType::kWrite),
+          std::pair(kDiscard, RecordType::kDiscard)}) {
+      const bool may_use_reserve = method.id == kWriteFromReserve.id;
+      rpc.Serve(method, [this, type, may_use_reserve](Packet<WriteRequest> request,
+                                                      Responder responder) {
         const Buffer payload = request.payload;
         const uint32_t crc = request.body.payload_crc;
         const uint64_t backlog_bytes = request.body.backlog_bytes;
         payloads_.Verify(
             payload, crc,
-            [this, backlog_bytes, decoded = DecodeWrite(type, std::move(request)),
+            [this, backlog_bytes, decoded = DecodeWrite(type, may_use_reserve, std::move(request)),
              responder = std::move(responder)](const Status& status, BlockCrcs block_crcs) mutable {
               if (decoded.ok() && !status.ok()) decoded = status;
               if (decoded.ok()) decoded->record.block_crcs = std::move(block_crcs);
@@ -125,6 +129,12 @@ class Shard final : public ShardControl {
                    {std::move(responder), context_, nullptr},
                    [offset](ServingPrimary& primary, ClientReply reply) {
                      primary.Verify(offset, std::move(reply));
+                   });
+    });
+    rpc.Serve(kCheckSpace, [this](const Packet<ChunkId>& request, Responder responder) {
+      RunOnPrimary(request.body, {}, 0, {std::move(responder), context_, nullptr},
+                   [chunk = request.body](ServingPrimary& primary, ClientReply reply) {
+                     reply.SendStatus(primary.CheckSpace(chunk));
                    });
     });
     rpc.Serve(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {

@@ -16,6 +16,9 @@ class MeasuredVolume final : public Volume {
   Task<Status> RefreshSize(Duration timeout) override { return volume_->RefreshSize(timeout); }
   RequestId GetNextRequestId() const override { return volume_->GetNextRequestId(); }
   void DisableWriteCancellation() override { volume_->DisableWriteCancellation(); }
+  Task<bool> IsChunkFull(uint64_t chunk_index) override {
+    return volume_->IsChunkFull(chunk_index);
+  }
 
   Task<Status> Write(uint64_t offset, Buffer data, Duration timeout,
                      std::optional<uint32_t> data_crc) override {

@@ -15,8 +15,9 @@ struct FakeStorage {
   WriterEpoch writer_epoch = 0;
   uint64_t payload_bytes = 0;  // Of writes.
   uint64_t read_count = 0;
-  uint64_t write_count = 0;  // With discards.
-  ByteRange full_range;      // Writes that overlap it report kNoSpace, and stay incomplete.
+  uint64_t write_count = 0;   // With discards.
+  ByteRange full_range;       // Writes that overlap it report kNoSpace, and stay incomplete.
+  bool reports_full = false;  // The result of IsChunkFull.
 };
 
 // Promises no more than Volume does: each request is atomic, and only overlapping writes are
@@ -35,6 +36,7 @@ class FakeVolume : public Volume {
                      std::optional<uint32_t> data_crc) override;
   Task<Status> Discard(ByteRange range, Duration timeout) override;
   Task<Status> Retry(RequestId request_id, Duration timeout) override;
+  Task<bool> IsChunkFull(uint64_t /*chunk_index*/) override { co_return storage_.reports_full; }
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override {
     co_return LeadingRun{range.length};

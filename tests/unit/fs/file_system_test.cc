@@ -171,6 +171,23 @@ TEST(FileSystemTest, SyncWaitsWhileClusterIsFull) {
   EXPECT_EQ(system.ReadFile(*system.reader, file), "newer");
 }
 
+TEST(FileSystemTest, NewWriteFailsOnlyWhileClusterIsFull) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", "old");
+  system.storage.full_range = {0, system.storage.bytes.size()};
+  system.storage.reports_full = true;
+  ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom("new"))), 0);
+  system.scheduler.RunFor(1s);
+  system.storage.full_range = {};  // As if the write had used the reserve.
+  for (const uint64_t offset : {uint64_t{0}, kMiB}) {
+    EXPECT_EQ(system.Run(system.writer->Write(file, offset, Buffer::CopyFrom("x"))), ENOSPC);
+  }
+  ASSERT_EQ(system.Run(system.writer->Sync(file)), 0);
+  system.storage.reports_full = false;
+  EXPECT_EQ(system.Run(system.writer->Write(file, 3, Buffer::CopyFrom("er"))), 0);
+  EXPECT_EQ(system.ReadFile(*system.writer, file), "newer");
+}
+
 TEST(FileSystemTest, FullQueueDelaysNeitherOtherFileNorNames) {
   TestFileSystem system;
   const InodeNumber table = system.CreateFile("table", "old");
