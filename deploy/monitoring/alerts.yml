@@ -59,6 +59,27 @@ groups:
         annotations:
           summary: "{{ $value }} etcd members are unavailable"
           action: "Start the members that `cleat status` names."
+      - alert: CleatEtcdAlarm
+        expr: max without (instance) (cleat_etcd_alarm) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "An alarm makes etcd refuse writes, so no failover is possible"
+          action: "Follow the remedy that `cleat status` states."
+      - alert: CleatEtcdAlmostFull
+        expr: max without (instance) (cleat_etcd_size_bytes / (cleat_etcd_quota_bytes > 0)) >= 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd uses {{ $value | humanizePercentage }} of its quota"
+          action: "Delete the keys of other programs, or raise ETCD_QUOTA_BACKEND_BYTES."
+      - alert: CleatResourceExhausted
+        expr: max without (instance) (cleat_node_resource_exhausted) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Chunkserver {{ $labels.node }} lacks {{ $labels.resource }}"
+          action: "Free the resource, or raise its limit."
       - alert: CleatDiskFault
         expr: max without (instance) (cleat_node_disk_fault) == 1
         for: 1m

@@ -215,3 +215,44 @@ tests:
             exp_annotations:
               summary: "1 etcd members are unavailable"
               action: "Start the members that `cleat status` names."
+  - interval: 1m
+    input_series:
+      - series: cleat_etcd_alarm{instance="c1"}
+        values: 0x9 1x99
+    alert_rule_test:
+      - {alertname: CleatEtcdAlarm, eval_time: 9m, exp_alerts: []}
+      - alertname: CleatEtcdAlarm
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "An alarm makes etcd refuse writes, so no failover is possible"
+              action: "Follow the remedy that `cleat status` states."
+  - interval: 1m
+    input_series:
+      - series: cleat_etcd_size_bytes{instance="c1"}
+        values: 10x9 90x99
+      - series: cleat_etcd_quota_bytes{instance="c1"}
+        values: 100x109
+    alert_rule_test:
+      - {alertname: CleatEtcdAlmostFull, eval_time: 9m, exp_alerts: []}
+      - alertname: CleatEtcdAlmostFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "etcd uses 90% of its quota"
+              action: "Delete the keys of other programs, or raise ETCD_QUOTA_BACKEND_BYTES."
+  - interval: 1m
+    input_series:
+      - series: cleat_node_resource_exhausted{instance="c1",node="s1",resource="inodes"}
+        values: 0x9 1x99
+    alert_rule_test:
+      - {alertname: CleatResourceExhausted, eval_time: 9m, exp_alerts: []}
+      - alertname: CleatResourceExhausted
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: s1, resource: inodes}
+            exp_annotations:
+              summary: "Chunkserver s1 lacks inodes"
+              action: "Free the resource, or raise its limit."

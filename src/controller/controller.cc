@@ -74,11 +74,17 @@ class ElectedController final : public Controller {
       AddCredential(certificates, holder, own->expiration);
     }
     state.mutable_certificates()->Add(certificates.begin(), certificates.end());
+    const MetadataSpace space = store_.GetSpace();
+    state.set_metadata_size_bytes(space.size_bytes);
+    state.set_metadata_quota_bytes(space.quota_bytes);
+    state.set_has_metadata_alarm(!space.alarm.empty());
     if (!metadata_error_.ok()) {
       state.set_election_error(
           fmt::format("{}; run the release that wrote the metadata", metadata_error_));
     } else if (const Status status = CheckOwnCredential(); !status.ok()) {
       state.set_election_error(std::string(status.message()));
+    } else if (!IsLeader() && !space.alarm.empty()) {
+      state.set_election_error(space.alarm);
     } else if (!IsLeader() &&
                runtime_.clock.Now() >= metadata_contact_at_ + kMetadataContactLifetime) {
       state.set_election_error(

@@ -89,6 +89,14 @@ class ChangeStream {
   virtual Task<Result<std::vector<KeyChange>>> ReadChanges() = 0;
 };
 
+struct MetadataSpace {
+  uint64_t size_bytes = 0;
+  uint64_t quota_bytes = 0;  // Zero if it is unknown, or if there is none.
+  // For operators, with the remedy. Each is empty if it does not apply.
+  std::string alarm;  // Why the store refuses writes.
+  std::string warning;
+};
+
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
@@ -116,6 +124,7 @@ class MetadataStore {
   // The certificates of the latest connection to each server. `client_name` is the holder of this
   // process's.
   virtual CertificateList ListCertificates(const std::string& /*client_name*/) const { return {}; }
+  virtual MetadataSpace GetSpace() const { return {}; }
 };
 
 }  // namespace cleat

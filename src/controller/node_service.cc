@@ -18,6 +18,7 @@ std::string_view GetStateName(const NodeState& node) {
 
 std::string_view GetDiskStateName(const NodeState& node) {
   if (node.HasFailedDisk() || node.has_damaged_store) return "failed";
+  if (!node.session.stats.exhausted_resource().empty()) return "exhausted";
   if (node.IsFull()) return "full";
   return node.is_slow ? "slow" : "ok";
 }
@@ -30,6 +31,7 @@ proto::NodeInfo DescribeNode(const NodeState& node) {
   info.set_address(node.record.address());
   info.set_state(std::string(GetStateName(node)));
   info.set_disk_state(std::string(GetDiskStateName(node)));
+  info.set_exhausted_resource(stats.exhausted_resource());
   info.set_boot_count(node.record.boot_count());
   info.set_shard_count(node.record.shard_count());
   info.set_replica_count(node.chunks.size());

@@ -116,6 +116,13 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
   }
   if (stats.is_clock_rate_wrong())
     return "gets no lease, as its clock rate is off by over 5%; check its clock source and NTP";
+  if (!stats.exhausted_resource().empty()) {
+    return fmt::format(
+        "cannot create files for lack of {}, so its replicas move to other nodes; free the "
+        "resource "
+        "or raise its limit",
+        stats.exhausted_resource());
+  }
   if (node.IsFull()) {
     return fmt::format("has a full disk ({} MiB available); free space or add nodes",
                        stats.available_bytes() / kMiB);
@@ -210,6 +217,9 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
     status.set_chunk_count(status.chunk_count() + volume->chunks.size());
   }
   if (context.is_frozen) status.add_reasons(std::string(kFrozenMessage));
+  const MetadataSpace space = context.store.GetSpace();
+  if (!space.alarm.empty()) status.add_reasons(space.alarm);
+  if (!space.warning.empty()) status.add_warnings(space.warning);
   AddForeignNodes(context, status);
   AddChunkHealth(state, verifier, status);
   status.set_healthy(status.reasons().empty());

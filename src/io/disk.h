@@ -68,6 +68,9 @@ class Disk {
   // Regular files only, sorted. May block: for start-up.
   virtual Task<Result<std::vector<std::string>>> ListFiles() = 0;
   virtual Result<DiskSpace> GetSpace() = 0;
+  // Creates a sparse file of `file_bytes` that leaves no trace, even after a crash. Returns the
+  // name of the resource whose lack prevents that, such as "inodes", or else an empty string.
+  virtual Task<std::string> FindExhaustedResource(uint64_t file_bytes) = 0;
 };
 
 }  // namespace cleat

@@ -1,5 +1,6 @@
 #include "io/event_loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
@@ -28,15 +29,22 @@ constexpr Duration kMaxSleepTime = 1h;
 constexpr size_t kMaxThreadNameBytes = 15;
 
 // Starts a thread that receives no asynchronous signals: those belong to the application.
-std::thread StartThread(Callback<> body) {
+Result<std::thread> StartThread(Callback<> body) {
   sigset_t blocked;
   sigset_t previous;
   sigfillset(&blocked);
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) sigdelset(&blocked, signal);
   pthread_sigmask(SIG_SETMASK, &blocked, &previous);
-  std::thread thread(std::move(body));
-  pthread_sigmask(SIG_SETMASK, &previous, nullptr);
-  return thread;
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous, nullptr); };
+  try {
+    return std::thread(std::move(body));
+  } catch (const std::system_error& error) {
+    return Status(
+        StatusCode::kIoError,
+        "cannot start a thread ({}); check RLIMIT_NPROC, the control group's pids.max and "
+        "free memory",
+        error.what());
+  }
 }
 
 // The tolerated errors leave entries in the submission queue, for the next iteration.
@@ -51,12 +59,14 @@ Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name, Dur
   std::unique_ptr<EventLoop> loop(new EventLoop(poll_time));
   std::promise<Status> created;
   std::future<Status> creation = created.get_future();
-  loop->thread_ = StartThread([self = loop.get(), name, created = std::move(created)]() mutable {
-    pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameBytes).c_str());
-    const Status status = self->CreateRing();  // A single-issuer ring belongs to its creator.
-    created.set_value(status);
-    if (status.ok()) self->Run();
-  });
+  Result<std::thread> thread =
+      StartThread([self = loop.get(), name, created = std::move(created)]() mutable {
+        pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameBytes).c_str());
+        const Status status = self->CreateRing();  // A single-issuer ring belongs to its creator.
+        created.set_value(status);
+        if (status.ok()) self->Run();
+      });
+  CLEAT_ASSIGN_OR_RETURN(loop->thread_, std::move(thread));
   CLEAT_RETURN_IF_ERROR(creation.get());
   return loop;
 }

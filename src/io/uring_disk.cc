@@ -6,6 +6,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <system_error>
 
 namespace cleat {
 namespace {
@@ -28,6 +29,33 @@ Status CreateDirectories(const fs::path& path) {
   CLEAT_ASSIGN_OR_RETURN(const UniqueFd parent, OpenDirectory(path.parent_path()));
   if (fsync(parent.get()) == 0) return {};
   return Status::FromErrno(errno, "sync directory " + path.parent_path().string());
+}
+
+// `error_number` is from creating a file or allocating its block.
+std::string GetResourceName(int error_number) {
+  switch (error_number) {
+    case 0:
+    case EINTR:
+    case EOPNOTSUPP:  // The file system has no O_TMPFILE, so the result shows nothing.
+      return {};
+    case ENOSPC:
+      return "disk space";
+    case EDQUOT:
+      return "disk quota";
+    case EMFILE:
+    case ENFILE:
+      return "file descriptors";
+    case ENOMEM:
+      return "memory";
+    case EAGAIN:
+    case ECANCELED:  // io_uring could not start a worker.
+      return "threads";
+    case EFBIG:
+      return "file size allowance";
+    default:
+      return fmt::format("a writable data directory ({})",
+                         std::generic_category().message(error_number));
+  }
 }
 
 class UringDisk final : public Disk {
@@ -93,6 +121,32 @@ class UringDisk final : public Disk {
     }
     const auto block_bytes = static_cast<uint64_t>(file_system.f_frsize);
     return DiskSpace{file_system.f_blocks * block_bytes, file_system.f_bavail * block_bytes};
+  }
+
+  Task<std::string> FindExhaustedResource(uint64_t file_bytes) override {
+    const Promise<int> promise;
+    // Handlers, not a coroutine: the descriptor must be closed even if the Task is dropped.
+    Submit(
+        ".",
+        [](io_uring_sqe* entry, int fd, const std::string& name) {
+          io_uring_prep_openat(entry, fd, name.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
+        },
+        [promise, &loop = loop_, file_bytes](int32_t fd) {
+          if (fd < 0) return promise.Set(-fd);
+          loop.Submit(
+              [&](io_uring_sqe* entry) {
+                io_uring_prep_fallocate(entry, fd, 0, static_cast<off_t>(file_bytes - kBlockBytes),
+                                        kBlockBytes);
+              },
+              // A File closes its descriptor on a worker thread.
+              [promise, file = MakeUringFile(loop, {}, UniqueFd(fd), {})](
+                  int32_t result, uint32_t) { promise.Set(-result); });
+        });
+    const int error_number = co_await promise.GetTask();
+    struct statfs file_system = {};
+    const bool lacks_inodes = error_number == ENOSPC && fstatfs(fd_->get(), &file_system) == 0 &&
+                              file_system.f_files != 0 && file_system.f_ffree == 0;
+    co_return lacks_inodes ? "inodes" : GetResourceName(error_number);
   }
 
  private:

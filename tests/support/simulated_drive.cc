@@ -208,6 +208,10 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
                      capacity_bytes - std::min(capacity_bytes, drive_.GetUsedBytes())};
   }
 
+  Task<std::string> FindExhaustedResource(uint64_t) override {
+    co_return drive_.directory_.size() >= drive_.options_.max_file_count ? "inodes" : "";
+  }
+
  private:
   SimulatedDrive& drive_;
   std::shared_ptr<SimulatedLoop> loop_;

@@ -44,6 +44,9 @@ class DiskMonitor::TrackedDisk final : public Disk {
   Task<Status> SyncDirectory() override { return disk_.SyncDirectory(); }
   Task<Result<std::vector<std::string>>> ListFiles() override { return disk_.ListFiles(); }
   Result<DiskSpace> GetSpace() override { return disk_.GetSpace(); }
+  Task<std::string> FindExhaustedResource(uint64_t file_bytes) override {
+    return disk_.FindExhaustedResource(file_bytes);
+  }
 
  private:
   Task<Result<std::shared_ptr<File>>> CreateFile(std::string name) {

@@ -62,6 +62,7 @@ Task<> ReportBuilder::Collect(bool is_periodic) {
   for (const auto& [index, report] : reports) Update(shards_[index], co_await report);
   if (!is_periodic) co_return;
   MeasureLoad();
+  resources_.StartProbe();
   if (const Result<DiskSpace> space = context_.disk.GetSpace(); space.ok()) {
     periodic_stats_.set_total_bytes(space->total_bytes);
     periodic_stats_.set_available_bytes(space->available_bytes);
@@ -195,6 +196,10 @@ void ReportBuilder::AddStats(proto::NodeStats& stats) const {
     if (was_paused) continue;
     stats.set_log_write_latency_us(
         std::max<uint64_t>(stats.log_write_latency_us(), shard.log_write_latency / 1us));
+  }
+  if (!stats.is_low_on_space() && !resources_.GetExhaustedResource().empty()) {
+    stats.set_is_low_on_space(true);
+    stats.set_exhausted_resource(resources_.GetExhaustedResource());
   }
   for (const uint64_t position : context_.GetPositions()) stats.add_positions(position);
 }

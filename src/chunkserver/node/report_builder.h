@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "chunkserver/node/record_archive.h"
+#include "chunkserver/node/resource_monitor.h"
 
 namespace cleat {
 
@@ -55,6 +56,7 @@ class ReportBuilder {
   std::vector<ShardState> shards_;
   bool has_irregular_changed_ = false;
   proto::NodeStats periodic_stats_;
+  ResourceMonitor resources_{context_.disk};
 };
 
 }  // namespace cleat

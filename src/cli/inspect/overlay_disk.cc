@@ -127,6 +127,7 @@ class OverlayDisk final : public Disk {
 
   // Recovery must not depend on the free space of a disk that it does not write.
   Result<DiskSpace> GetSpace() override { return DiskSpace{kTiB, kTiB}; }
+  Task<std::string> FindExhaustedResource(uint64_t) override { co_return std::string(); }
 
  private:
   Status CheckExists(const std::string& name) const {

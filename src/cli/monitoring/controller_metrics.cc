@@ -40,6 +40,10 @@ void AddNodeMetrics(const proto::NodeInfo& node, MetricSet& set) {
     set.AddGauge("node_disk_fault", "Whether the chunkserver's disk has this fault",
                  node.disk_state() == state, std::move(fault_labels));
   }
+  MetricSet::Labels resource_labels = labels;
+  resource_labels.push_back({"resource", node.exhausted_resource()});
+  set.AddGauge("node_resource_exhausted", "Whether the chunkserver lacks this resource",
+               !node.exhausted_resource().empty(), std::move(resource_labels));
 }
 
 // The endpoint exports the process's other certificates.
@@ -66,6 +70,12 @@ ProcessSnapshot DescribeController(const ControllerMetrics& metrics) {
   snapshot.metrics.AddGauge("etcd_members_unavailable", "Members that this controller cannot use",
                             metrics.state.metadata_problems_size());
   AddEtcdCertificateMetrics(metrics.state, snapshot.metrics);
+  snapshot.metrics.AddGauge("etcd_size_bytes", "The largest member's database",
+                            metrics.state.metadata_size_bytes());
+  snapshot.metrics.AddGauge("etcd_quota_bytes", "Its limit, or 0",
+                            metrics.state.metadata_quota_bytes());
+  snapshot.metrics.AddGauge("etcd_alarm", "Whether an alarm makes etcd refuse writes",
+                            metrics.state.has_metadata_alarm());
   if (metrics.status) AddClusterMetrics(*metrics.status, snapshot.metrics);
   for (const proto::NodeInfo& node : metrics.nodes.nodes()) AddNodeMetrics(node, snapshot.metrics);
   return snapshot;

@@ -3,6 +3,7 @@
 #include <iterator>
 
 #include "controller/etcd/member_router.h"
+#include "controller/etcd/space_keeper.h"
 
 namespace cleat {
 namespace {
@@ -87,6 +88,7 @@ class EtcdStore final : public MetadataStore {
         router_(runtime, options.addresses, options.tls) {}
 
   std::vector<std::string> ListProblems() const override { return router_.ListProblems(); }
+  MetadataSpace GetSpace() const override { return space_keeper_.GetSpace(); }
 
   CertificateList ListCertificates(const std::string& client_name) const override {
     return router_.ListCertificates(client_name);
@@ -111,10 +113,8 @@ class EtcdStore final : public MetadataStore {
   }
 
   Task<Status> Compact(Revision revision) override {
-    const Status status =
-        co_await Call("/v3/kv/compaction", GatewayCodec::EncodeInteger("revision", revision),
-                      Repetition::kAllowed, GatewayCodec::DecodeEmpty);
-    co_return status.message().ends_with("has been compacted") ? Status() : status;
+    return Call("/v3/kv/compaction", GatewayCodec::EncodeInteger("revision", revision),
+                Repetition::kAllowed, GatewayCodec::DecodeCompaction);
   }
 
   // A repeated grant leaves an unused session, which expires.
@@ -193,6 +193,7 @@ class EtcdStore final : public MetadataStore {
   Clock& clock_;
   GatewayCodec codec_;
   MemberRouter router_;
+  SpaceKeeper space_keeper_{clock_, router_};
 };
 
 }  // namespace

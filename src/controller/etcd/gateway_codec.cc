@@ -39,7 +39,7 @@ Status ConvertError(int grpc_code, const std::string& message) {
   }
   if (grpc_code == kGrpcResourceExhausted && message.ends_with("database space exceeded")) {
     // etcd applies a transaction that crosses its quota, and still reports this error.
-    return {code, "{}; defragment etcd and disarm its alarm", message};
+    return {code, "{}; see `cleat status`", message};
   }
   if (message.ends_with("request is too large") ||
       message.find("message larger than max") != std::string::npos) {
@@ -69,7 +69,8 @@ const Json& GetArray(const Json& object, const char* field) {
 
 // Calls `convert` with the message of a successful response. It may throw if that is malformed.
 template <typename Convert>
-std::invoke_result_t<Convert, Json> DecodeResponse(std::string_view response, Convert convert) {
+std::invoke_result_t<Convert, Json> DecodeResponse(std::string_view response, Convert convert,
+                                                   bool has_header = true) {
   try {
     const Json document = Json::parse(response);
     // Streaming methods nest the error. Before etcd 3.6, they name its code "grpc_code".
@@ -79,7 +80,7 @@ std::invoke_result_t<Convert, Json> DecodeResponse(std::string_view response, Co
       return ConvertError(error.value("grpc_code", error.value("code", 0)), error.at("message"));
     }
     const Json& message = document.contains("result") ? document.at("result") : document;
-    if (!message.contains("header")) throw std::invalid_argument("no header");
+    if (has_header && !message.contains("header")) throw std::invalid_argument("no header");
     return convert(message);
   } catch (const std::exception& exception) {
     return Status(
@@ -146,6 +147,16 @@ std::string GatewayCodec::EncodeWatch(Revision first) const {
 
 std::string GatewayCodec::EncodeInteger(std::string_view field, int64_t value) {
   return fmt::format(R"({{"{}":"{}"}})", field, value);
+}
+
+std::string GatewayCodec::EncodePhysicalCompaction(Revision revision) {
+  return Json{{"revision", std::to_string(revision)}, {"physical", true}}.dump();
+}
+
+std::string GatewayCodec::EncodeNoSpaceDisarm(uint64_t member_id) {
+  return Json{
+      {"action", "DEACTIVATE"}, {"memberID", std::to_string(member_id)}, {"alarm", "NOSPACE"}}
+      .dump();
 }
 
 Result<RangePage> GatewayCodec::DecodeRange(std::string_view response) const {
@@ -232,8 +243,46 @@ Result<EtcdMemberStatus> GatewayCodec::DecodeMemberStatus(std::string_view respo
     return EtcdMemberStatus{
         .raft_term = GetInteger<uint64_t>(message, "raftTerm"),
         .has_leader = leader_id != 0,
-        .is_leader = leader_id == GetInteger<uint64_t>(message.at("header"), "member_id")};
+        .is_leader = leader_id == GetInteger<uint64_t>(message.at("header"), "member_id"),
+        .revision = GetInteger(message.at("header"), "revision"),
+        .database_bytes = GetInteger<uint64_t>(message, "dbSize"),
+        .alarms = GetArray(message, "errors").dump()};
   });
+}
+
+Status GatewayCodec::DecodeCompaction(std::string_view response) {
+  const Status status = DecodeEmpty(response);
+  return status.message().ends_with("has been compacted") ? Status() : status;
+}
+
+Status GatewayCodec::DecodeMaintenance(std::string_view response) {
+  return DecodeResponse(response, [](const Json&) { return Status(); }, /*has_header=*/false);
+}
+
+Result<std::vector<uint64_t>> GatewayCodec::DecodeNoSpaceAlarms(std::string_view response) {
+  return DecodeResponse(
+      response,
+      [](const Json& message) -> Result<std::vector<uint64_t>> {
+        std::vector<uint64_t> member_ids;
+        for (const Json& alarm : GetArray(message, "alarms")) {
+          if (alarm.value("alarm", "") != "NOSPACE") continue;
+          member_ids.push_back(GetInteger<uint64_t>(alarm, "memberID"));
+        }
+        return member_ids;
+      },
+      /*has_header=*/false);
+}
+
+Result<uint64_t> GatewayCodec::DecodeQuotaMetric(std::string_view metrics) {
+  constexpr std::string_view kLinePrefix = "\netcd_server_quota_backend_bytes ";
+  if (const size_t start = metrics.find(kLinePrefix); start != std::string_view::npos) {
+    metrics.remove_prefix(start + kLinePrefix.size());
+    if (double quota_bytes = 0;
+        absl::SimpleAtod(std::string(metrics.substr(0, metrics.find('\n'))), &quota_bytes)) {
+      return static_cast<uint64_t>(std::max(quota_bytes, 0.0));
+    }
+  }
+  return Status(StatusCode::kUnavailable, "/metrics has no etcd_server_quota_backend_bytes");
 }
 
 }  // namespace cleat

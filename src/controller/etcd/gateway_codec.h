@@ -16,6 +16,9 @@ struct EtcdMemberStatus {
   uint64_t raft_term = 0;
   bool has_leader = false;
   bool is_leader = false;
+  Revision revision = 0;
+  uint64_t database_bytes = 0;
+  std::string alarms;  // Of the whole cluster. Text that has the type of each, such as "NOSPACE".
 };
 
 class GatewayCodec {
@@ -31,6 +34,9 @@ class GatewayCodec {
   std::string EncodeWatch(Revision first) const;
   // Returns {"`field`": `value`}.
   static std::string EncodeInteger(std::string_view field, int64_t value);
+  // Its response follows the removal of the history from the member's database.
+  static std::string EncodePhysicalCompaction(Revision revision);
+  static std::string EncodeNoSpaceDisarm(uint64_t member_id);
 
   Result<RangePage> DecodeRange(std::string_view response) const;
   Result<RangePage> DecodeGrpcRange(std::string_view response) const;
@@ -41,6 +47,14 @@ class GatewayCodec {
   static Status DecodeLeaseRenewal(std::string_view response);
   static Status DecodeEmpty(std::string_view response);
   static Result<EtcdMemberStatus> DecodeMemberStatus(std::string_view response);
+  // Succeeds if the revision was already compacted.
+  static Status DecodeCompaction(std::string_view response);
+  // For defragmentation and alarms, whose responses have no header in etcd 3.4.
+  static Status DecodeMaintenance(std::string_view response);
+  // Returns the IDs of the members that raised one.
+  static Result<std::vector<uint64_t>> DecodeNoSpaceAlarms(std::string_view response);
+  // `metrics` is a member's /metrics page. Returns zero if the quota is disabled.
+  static Result<uint64_t> DecodeQuotaMetric(std::string_view metrics);
 
  private:
   std::string EncodeKey(std::string_view key) const;

@@ -82,6 +82,14 @@ CertificateList MemberRouter::ListCertificates(const std::string& client_name) c
   return list;
 }
 
+std::vector<std::pair<size_t, EtcdMemberStatus>> MemberRouter::ListMemberStatuses() const {
+  std::vector<std::pair<size_t, EtcdMemberStatus>> statuses;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (members_[index].status.ok()) statuses.emplace_back(index, *members_[index].status);
+  }
+  return statuses;
+}
+
 std::unique_ptr<HttpExchange> MemberRouter::Post(const Route& route, std::string_view path,
                                                  std::string body) {
   return http_->Post(members_[route.member_index].address, path, std::move(body),

@@ -38,6 +38,8 @@ class MemberRouter {
   // See MetadataStore.
   std::vector<std::string> ListProblems() const;
   CertificateList ListCertificates(const std::string& client_name) const;
+  // The index and the latest status of each member that responds and has a leader.
+  std::vector<std::pair<size_t, EtcdMemberStatus>> ListMemberStatuses() const;
 
   std::unique_ptr<HttpExchange> Post(const Route& route, std::string_view path, std::string body);
   // Excludes the route's member until its next successful probe.

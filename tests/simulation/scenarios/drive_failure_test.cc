@@ -176,6 +176,15 @@ TEST_F(DriveFailureTest, NodeWithUnreadableLogBlocksStartsAsNewMember) {
   CheckContents();
 }
 
+TEST_F(DriveFailureTest, ReplicaLeavesPrimaryWithoutInodes) {
+  StartCluster({.chunkserver_count = 4, .rack_count = 4}, 1);
+  Node* node = &FindPrimary();
+  node->machine.GetDrive().GetOptions().max_file_count = 0;
+  EXPECT_TRUE(IsOk(cluster->RunTask(OpenClient(AccessMode::kWriter).Write({0, 1}))));
+  simulation.RunFor(20s);
+  EXPECT_EQ(std::ranges::count(FindMembers(), node), 0);
+}
+
 TEST_F(DriveFailureTest, IdleNodeDetectsTruncationOfItsLog) {
   StartWithCheckpointedWrite();
   Node& node = *FindBackups()[0];

@@ -189,5 +189,19 @@ TEST(PollingPolicyTest, LoopBesideCpuBoundThreadLosesLittleTimeAndRecovers) {
   EXPECT_GT(GetSpinTime(policy, now + 3s), 0ns);
 }
 
+TEST(EventLoopStartTest, FailureToStartThreadIsError) {
+  pthread_attr_t original;
+  pthread_attr_t oversized;
+  pthread_getattr_default_np(&original);
+  pthread_attr_init(&oversized);
+  pthread_attr_setstacksize(&oversized, size_t{1} << 60);
+  pthread_setattr_default_np(&oversized);
+  const Status status = EventLoop::Start("test", 0ns).status();
+  pthread_setattr_default_np(&original);
+  pthread_attr_destroy(&oversized);
+  pthread_attr_destroy(&original);
+  EXPECT_TRUE(status.message().starts_with("cannot start a thread")) << status.message();
+}
+
 }  // namespace
 }  // namespace cleat

@@ -1,0 +1,28 @@
+#include "chunkserver/node/resource_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "store/block_table.h"
+
+namespace cleat {
+
+void ResourceMonitor::StartProbe() {
+  if (!probe_.IsRunning()) probe_ = RunProbe();
+}
+
+Task<> ResourceMonitor::RunProbe() {
+  std::string resource = co_await disk_.FindExhaustedResource(kImageFileBytes);
+  failure_count_ = resource.empty() ? 0 : std::min(failure_count_ + 1, kMinFailureCount);
+  if (failure_count_ < kMinFailureCount) resource.clear();
+  if (resource == exhausted_resource_) co_return;
+  if (resource.empty()) {
+    spdlog::info("files can be created again");
+  } else {
+    spdlog::error("cannot create files for lack of {}", resource);
+  }
+  exhausted_resource_ = std::move(resource);
+}
+
+}  // namespace cleat
