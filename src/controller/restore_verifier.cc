@@ -72,6 +72,12 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   }
   record.primary_index = record.successor_index = kNoIndex;
   record.epoch = context_.state.cluster.record.restore_floor();
+  // A writer that opened since the restore has not fenced a chunk that the backup lacked (W7).
+  const WriterEpoch writer_epoch =
+      context_.state.FindVolume(record.chunk.volume)->record.writer_epoch();
+  if (writer_epoch > context_.state.cluster.record.restore_floor()) {
+    record.initial_writer_epoch = std::max(record.initial_writer_epoch, writer_epoch);
+  }
   context_.writer.WriteChunk(chunk, record);
   return true;
 }

@@ -56,7 +56,7 @@ struct ChunkRecord {
   uint64_t version = 0;  // Of the transaction that wrote the record.
   Epoch epoch = 0;
   uint64_t primary_boot_count = 0;  // Identifies the process that holds the grant.
-  // Lower writer epochs are fenced. Set when the chunk is created, and by a forced recovery.
+  // Lower writer epochs are fenced. Set by creation, forced recovery and a restore.
   WriterEpoch initial_writer_epoch = 0;
   std::array<ReplicaRecord, kReplicaSlotCount> replicas;
 

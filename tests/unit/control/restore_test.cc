@@ -206,6 +206,36 @@ TEST_F(RestoreTest, RunningLeaderDoesNotWriteToAnEtcdSnapshot) {
   EXPECT_THAT(GetStatusText(), HasSubstr("the metadata is older"));
 }
 
+TEST_F(RestoreTest, WriterThatOpensBeforeAGrownChunkReturnsFencesIt) {
+  StartWithVolume(6, 3);
+  const std::set<std::string> first_members = ListReplicaNodes();
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  ASSERT_TRUE(Call(kResizeVolume, resize).ok());
+  const auto write_second_chunk = [this](Volume& handle) {
+    return simulation_.RunUntilDone(handle.Write(kChunkBytes, Buffer::CopyFrom("x"), 30s)).code();
+  };
+  ASSERT_EQ(write_second_chunk(*volume_), StatusCode::kOk);
+  simulation_.RunFor(2s);
+  for (TestNode& node : nodes_) {
+    if (!first_members.contains(node.name)) node.machine->LosePower();
+  }
+  ASSERT_TRUE(Restore(backup).ok());
+  const std::unique_ptr<Volume> old_writer = std::move(volume_);
+  OpenWriter();
+  ASSERT_EQ(volume_->GetSizeBytes(), kChunkBytes);
+
+  for (TestNode& node : nodes_) {
+    if (!first_members.contains(node.name)) StartNode(node);
+  }
+  simulation_.RunFor(15s);
+  EXPECT_EQ(write_second_chunk(*old_writer), StatusCode::kFenced);
+  EXPECT_EQ(write_second_chunk(*volume_), StatusCode::kOk);
+}
+
 TEST_F(RestoreTest, StaleMembersDoNotServe) {
   StartWithVolume(3, 3);
   const proto::RestoreRequest backup = BackUp();
