@@ -230,7 +230,7 @@ Task<Status> LocalReplica::Start(Epoch epoch, LogRuns runs, Seq last_seq) {
     return MakeCompletedTask(Status(StatusCode::kConflict,
                                     "cannot start epoch {}: record {} is not durable", epoch, seq));
   }
-  records_.ClampStableSeq();
+  if (!CLEAT_MUTATION("keep_stable_seq_at_start")) records_.ClampStableSeq();
   next_.started_epoch = epoch;
   next_.started_runs = ClipRuns(runs, first_seq, last_seq);
   next_.started_last_seq = last_seq;

@@ -205,7 +205,9 @@ Task<Status> LocalStore::CreateReplica(ChunkId chunk, ReplicaId replica_id, Epoc
   if (const auto existing = FindReplica(chunk)) {
     const ReplicaState& state = existing->GetState();
     // A forced recovery may have given the seq values of another replica to other records.
-    if (state.replica_id != replica_id || state.is_damaged) std::ignore = DeleteReplica(chunk);
+    const bool is_other_replica =
+        state.replica_id != replica_id && !CLEAT_MUTATION("reuse_files_of_other_replica");
+    if (is_other_replica || state.is_damaged) std::ignore = DeleteReplica(chunk);
   }
   if (!replicas_.contains(chunk)) {
     // Snapshots live in the log, and must leave room for records.

@@ -1,7 +1,11 @@
 #include "simulation/checks/drive_audit.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
+
+#include "base/test_hooks.h"
 
 namespace cleat {
 namespace {
@@ -33,6 +37,10 @@ class OfflineDrive {
     return simulation_.RunUntilDone(replica->Read(range));
   }
 
+  RequestTable ReadCheckpointTable(StoredReplica& replica) {
+    return simulation_.RunUntilDone(replica.CheckpointNow())->request_table;
+  }
+
   // Returns false if the replica is unreadable.
   bool HasBlocksPastValidSeq(ChunkId chunk) {
     const auto replica = OpenReplica(chunk);
@@ -54,10 +62,40 @@ class OfflineDrive {
   std::map<uint32_t, std::unique_ptr<Store>> stores_;
 };
 
-// A later writer's fence replaces the table, and is admitted only after earlier writes commit.
-bool HoldsWrite(const RequestTable& table, WriteKey key) {
-  return table.GetWriterEpoch() > key.writer_epoch ||
-         (table.GetWriterEpoch() == key.writer_epoch && table.Contains(key.request_id));
+void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& record, Node& node) {
+  OfflineDrive drive(cluster.GetOptions(), node);
+  const auto opened = drive.OpenReplica(record.chunk);
+  if (!opened.ok()) {
+    cluster.GetVerdict().ReportViolation("the survivor {}: {}", node.GetName(), opened.status());
+    return;
+  }
+  StoredReplica& replica = **opened;
+  const ReplicaState state = replica.GetState();
+  SurvivorContents contents = {.has_copied_blocks = state.image_valid_at > state.checkpoint_seq};
+  Seq last_seq = state.image_valid_at;
+  for (const LogRun& run : replica.ListRecords()) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      const RecordHeader header = *replica.FindHeader(run.epoch, seq);
+      contents.logged_writes.insert({header.writer_epoch, header.request_id});
+    }
+    last_seq = std::max(last_seq, run.last_seq);
+  }
+  // An empty replica's table has a writer epoch, but stands for no write.
+  if (state.checkpoint_seq > 0) contents.checkpointed_writes = drive.ReadCheckpointTable(replica);
+
+  const size_t lost_count = volume.history.RecordForcedRecovery(
+      record.chunk.index, record.initial_writer_epoch, contents);
+  spdlog::info("chunk {}: the survivor {} lacks {} acknowledged writes", record.chunk,
+               node.GetName(), lost_count);
+  if (lost_count > 0) CLEAT_COVER("forced_recovery_lost_writes");
+  if (lost_count > 0 && !volume.may_lose_writes) {
+    cluster.GetVerdict().ReportViolation("the in-sync survivor {} lacks {} writes to chunk {}",
+                                         node.GetName(), lost_count, record.chunk);
+  }
+  ++volume.writer_count;  // The recovery fences like a writer.
+  cluster.GetMonitor().ObserveForcedRecovery(record.chunk, record.epoch);
+  cluster.GetReplicaMonitor().ObserveForcedRecovery(
+      record.chunk, record.epoch, contents.has_copied_blocks ? last_seq : state.contiguous_seq);
 }
 
 void AuditRegion(Cluster& cluster, const CheckedVolume& volume, const proto::VolumeInfo& info,
@@ -106,6 +144,12 @@ void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* 
           key.writer_epoch, key.request_id, index, copy_count, required_count);
     }
   }
+}
+
+void AuditForcedRecoveries(Cluster& cluster, CheckedVolume& volume) {
+  cluster.SetForcedRecoveryObserver([&cluster, &volume](const ChunkRecord& record, Node& survivor) {
+    if (record.chunk.volume == volume.id) AuditSurvivor(cluster, volume, record, survivor);
+  });
 }
 
 void AuditImages(Cluster& cluster, const CheckedVolume& volume, Node& node) {

@@ -14,6 +14,10 @@ namespace cleat {
 // `damaged_node` is not null. That node's drive is not examined.
 void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* damaged_node);
 
+// Makes every check accept, at each forced recovery of the volume, the loss of exactly the writes
+// that the survivor's drive lacks.
+void AuditForcedRecoveries(Cluster& cluster, CheckedVolume& volume);
+
 // Checks that no image on the node's drive has a block that is newer than the image admits (C4).
 void AuditImages(Cluster& cluster, const CheckedVolume& volume, Node& node);
 

@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "replication/request_table.h"
 #include "simulation/checks/cell_layout.h"
 #include "simulation/checks/verdict.h"
 
@@ -22,12 +24,25 @@ struct WriteKey {
   auto operator<=>(const WriteKey&) const = default;
 };
 
+// Whether `table` covers the write. A later writer's fence replaces the table, and is admitted only
+// after earlier writes commit.
+bool HoldsWrite(const RequestTable& table, WriteKey key);
+
+// What the last replica of a chunk has as a forced recovery begins.
+struct SurvivorContents {
+  RequestTable checkpointed_writes{0};
+  std::set<WriteKey> logged_writes;
+  bool has_copied_blocks = false;  // They may hold parts of any other write (F3).
+};
+
 // Checks each answer that the clients of one volume get, as it arrives:
 //
 // - A read returns, for every byte, the latest write that was acknowledged or read by anyone before
 //   the read began, or a later one. So a lost, reordered or repeated write is found.
 // - The part of a write in one chunk is visible wholly or not at all.
 // - Once a writer has opened the volume, no write of an earlier one takes effect.
+// - A forced recovery fences the writer, keeps each write that its survivor has, and brings back no
+//   other.
 //
 // Call each method at the moment of the event that it names.
 class HistoryChecker {
@@ -48,8 +63,14 @@ class HistoryChecker {
   void CheckRead(Tick issue_tick, CellSpan span, std::string_view data,
                  std::string_view reader_name);
 
+  // Two copies of the writes issued so far may be destroyed.
+  void RecordLossOfTwoNodes() { last_loss_tick_ = ++tick_; }
+  // Returns the number of acknowledged writes that the survivor lacks.
+  size_t RecordForcedRecovery(uint64_t chunk_index, WriterEpoch min_writer_epoch,
+                              const SurvivorContents& survivor);
+
   uint64_t GetAcknowledgmentCount() const { return acknowledgment_count_; }
-  // Returns the acknowledged writes to one chunk.
+  // Returns the acknowledged writes to one chunk that were issued after any loss of two nodes.
   std::vector<WriteKey> ListAcknowledgedWrites(uint64_t chunk_index) const;
 
  private:
@@ -60,6 +81,9 @@ class HistoryChecker {
     WriteKey key;
     CellSpan span;
     Buffer data;
+    Tick issue_tick = 0;
+    Tick lost_tick = kNever;     // When a forced recovery found it absent from the survivor.
+    bool may_be_torn = false;    // It is lost, but the survivor may have copied some of its blocks.
     Tick applied_tick = kNever;  // When it was first acknowledged or read.
     bool is_acknowledged = false;
     std::string_view absence_reason;  // If not empty, it must never take effect.
@@ -70,10 +94,14 @@ class HistoryChecker {
   struct Match {
     WritePart* lowest = nullptr;
     WritePart* highest = nullptr;
+    bool has_torn_write = false;
   };
 
   static std::string DescribeWrite(const WritePart* part);
-  bool IsMatch(const WritePart* part, size_t cell, std::string_view bytes) const;
+  bool IsMatch(const WritePart* part, uint64_t offset, std::string_view bytes) const;
+  // `bytes` are at `offset` of the volume, within `cell`.
+  std::optional<Match> MatchBytes(Tick issue_tick, size_t cell, uint64_t offset,
+                                  std::string_view bytes) const;
   std::optional<Match> MatchCell(Tick issue_tick, size_t cell, std::string_view bytes) const;
   std::string DescribeMismatch(Tick issue_tick, size_t cell, std::string_view bytes) const;
   void CheckAtomicity(const WritePart& part, CellSpan span, const std::vector<Match>& matches);
@@ -83,6 +111,9 @@ class HistoryChecker {
   const CellLayout& layout_;
   Verdict& verdict_;
   Tick tick_ = 0;
+  Tick last_loss_tick_ = 0;
+  Tick last_recovery_tick_ = 0;
+  std::map<uint64_t, WriterEpoch> min_writer_epochs_;  // By chunk index, from forced recoveries.
   uint64_t acknowledgment_count_ = 0;
   std::map<Tick, WriterEpoch> opened_epochs_ = {{0, 0}};
   std::multimap<WriteKey, WritePart> parts_;

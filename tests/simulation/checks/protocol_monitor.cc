@@ -127,7 +127,10 @@ void ProtocolMonitor::CheckStableRecordsKept(ChunkId chunk, Epoch epoch) {
 void ProtocolMonitor::CheckRecordsKept(ChunkId chunk, Epoch epoch, const LogRuns& records,
                                        std::string_view description) {
   const auto& epochs = chunks_[chunk].epochs;
-  for (auto later = epochs.upper_bound(epoch); later != epochs.end(); ++later) {
+  const auto forced_epoch = forced_epochs_[chunk].upper_bound(epoch);
+  const auto end = forced_epoch == forced_epochs_[chunk].end() ? epochs.end()
+                                                               : epochs.lower_bound(*forced_epoch);
+  for (auto later = epochs.upper_bound(epoch); later != end; ++later) {
     const std::optional<MergeResult>& merge = later->second.merge;
     if (!merge || records.empty() || records.back().last_seq <= merge->checkpoint_seq) continue;
     const LogRuns lost =

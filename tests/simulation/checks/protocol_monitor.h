@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "chunkserver/peer_messages.h"
 #include "replication/log_runs.h"
@@ -19,12 +20,14 @@ namespace cleat {
 // - An epoch has one primary process and one merge, and a record identity has one content.
 // - While clocks are within the drift margin, no primary admits a write after its successor began.
 // - A request gets no second record in one epoch, nor one after it was acknowledged.
-// - Every later merge keeps each record that was acknowledged or declared stable.
+// - Every later merge keeps each record that was acknowledged or declared stable, up to the next
+//   forced recovery.
 class ProtocolMonitor {
  public:
   explicit ProtocolMonitor(Verdict& verdict) : verdict_(verdict) {}
 
   void ObserveMessage(const NetworkPort& sender, const Message& message);
+  void ObserveForcedRecovery(ChunkId chunk, Epoch epoch) { forced_epochs_[chunk].insert(epoch); }
   // From now on leases may overlap (L5).
   void AllowLeaseOverlap() { lease_overlap_allowed_ = true; }
 
@@ -71,6 +74,7 @@ class ProtocolMonitor {
   Verdict& verdict_;
   bool lease_overlap_allowed_ = false;
   std::map<ChunkId, ChunkHistory> chunks_;
+  std::map<ChunkId, std::set<Epoch>> forced_epochs_;
   absl::flat_hash_map<uint64_t, WriteCall> write_calls_;
 };
 

@@ -13,14 +13,15 @@ void ReplicaMonitor::ObserveMessage(const Message& message) {
   } else if (const auto confirmed = MatchMessage(message, kConfirmed)) {
     CheckNotSealedLater(confirmed->body.address, "confirmed a read");
   } else if (const auto start = MatchMessage(message, kStart)) {
-    CheckStableSeq(start->body.address.chunk, start->body.checkpoint_seq);
+    CheckStableSeq(start->body.address.chunk, start->body.address.epoch,
+                   start->body.checkpoint_seq);
   } else if (const auto seal = MatchMessage(message, kSeal)) {
     seal_calls_[GetEnvelope(message).call_id] = seal->body;
   } else if (const auto sealed = MatchResponse(message, kSeal)) {
     const ReplicaAddress& address = seal_calls_.at(GetEnvelope(message).call_id);
     CheckNotSealedLater(address, "answered a seal");
     replicas_[address.replica_id].sealed_epoch = address.epoch;
-    CheckStableSeq(address.chunk, sealed->body.checkpoint_seq);
+    CheckStableSeq(address.chunk, sealed->body.started_epoch, sealed->body.checkpoint_seq);
   }
 }
 
@@ -40,10 +41,10 @@ void ReplicaMonitor::ObserveStatus(const StatusMessage& status) {
   replica = {std::max(replica.sealed_epoch, status.started_epoch), status.started_epoch,
              status.contiguous_seq};
   if (status.durable_seq != 0) CheckNotSealedLater(address, "acknowledged a record");
-  CheckStableSeq(address.chunk, status.stable_seq);
-  if (status.started_epoch != address.epoch) return;
-
+  CheckStableSeq(address.chunk, status.started_epoch, status.stable_seq);
   ChunkHistory& chunk = chunks_[address.chunk];
+  if (status.started_epoch != address.epoch || address.epoch < chunk.forced_epoch) return;
+
   if (const auto entry = chunk.promotions.find(address.epoch); entry != chunk.promotions.end()) {
     entry->second.replicated_seq = std::max(entry->second.replicated_seq, status.contiguous_seq);
     entry->second.started_followers.insert(address.replica_id);
@@ -87,6 +88,11 @@ void ReplicaMonitor::ObserveRollback(NodeId node) {
   }
 }
 
+void ReplicaMonitor::ObserveForcedRecovery(ChunkId chunk, Epoch epoch, Seq final_seq) {
+  chunks_[chunk].forced_epoch = epoch;
+  chunks_[chunk].replicated_seq = final_seq;
+}
+
 void ReplicaMonitor::CheckNotSealedLater(const ReplicaAddress& address, std::string_view action) {
   const Epoch sealed_epoch = replicas_[address.replica_id].sealed_epoch;
   if (address.epoch >= sealed_epoch) return;
@@ -94,9 +100,9 @@ void ReplicaMonitor::CheckNotSealedLater(const ReplicaAddress& address, std::str
                            address.replica_id, address.chunk, action, address.epoch, sealed_epoch);
 }
 
-void ReplicaMonitor::CheckStableSeq(ChunkId chunk, Seq seq) {
+void ReplicaMonitor::CheckStableSeq(ChunkId chunk, Epoch started_epoch, Seq seq) {
   const Seq replicated_seq = chunks_[chunk].replicated_seq;
-  if (seq <= replicated_seq) return;
+  if (seq <= replicated_seq || started_epoch < chunks_[chunk].forced_epoch) return;
   verdict_.ReportViolation(
       "a replica of chunk {} treats seq {} as stable, but two members have held only seq {}", chunk,
       seq, replicated_seq);

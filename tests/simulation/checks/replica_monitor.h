@@ -28,6 +28,8 @@ class ReplicaMonitor {
   // If a restore hides this rollback, the node's replicas keep their IDs. What each has reported so
   // far then ceases to bind it when its chunk is verified, and not before.
   void ObserveRollback(NodeId node);
+  // From `epoch` on, only the survivor's log through `final_seq` is known to be stable.
+  void ObserveForcedRecovery(ChunkId chunk, Epoch epoch, Seq final_seq);
 
  private:
   struct ReplicaHistory {
@@ -46,12 +48,13 @@ class ReplicaMonitor {
   struct ChunkHistory {
     std::optional<ChunkRecord> record;
     Seq replicated_seq = 0;  // The longest prefix that a primary and a follower have held.
+    Epoch forced_epoch = 0;  // The logs of lower epochs are of another history.
     std::map<Epoch, Promotion> promotions;
   };
 
   void ObserveStatus(const StatusMessage& status);
   void CheckNotSealedLater(const ReplicaAddress& address, std::string_view action);
-  void CheckStableSeq(ChunkId chunk, Seq seq);
+  void CheckStableSeq(ChunkId chunk, Epoch started_epoch, Seq seq);
 
   Verdict& verdict_;
   absl::flat_hash_map<ReplicaId, ReplicaHistory> replicas_;

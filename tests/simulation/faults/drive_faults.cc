@@ -10,10 +10,6 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kHealTimeout = 1h;
 
-Task<> WaitUntilReady(FaultContext& context, const Node& node) {
-  while (!node.IsRunning() || !node.is_ready) co_await context.simulation.Sleep(kPollInterval);
-}
-
 Task<> ReplaceContents(FaultContext& context, Node& node, DriveSnapshot contents) {
   const uint64_t damage_count = context.damage_count;
   KillNode(context, node);
@@ -23,22 +19,19 @@ Task<> ReplaceContents(FaultContext& context, Node& node, DriveSnapshot contents
   co_await ReleaseDamagedNode(context, node, damage_count);
 }
 
-Task<> Reboot(FaultContext& context, Node& node) {
-  KillNode(context, node);
-  context.RestartNode(node);
-  return WaitUntilReady(context, node);
-}
-
-// Inverts a bit in a block that is the same as in `earlier`.
-void CorruptOldBlock(FaultContext& context, Node& node, const DriveSnapshot& earlier) {
+// Inverts a bit in a block, and in a log only in one that is the same as in `earlier`.
+void CorruptBlock(FaultContext& context, Node& node, const DriveSnapshot& earlier) {
   SimulatedDrive& drive = node.machine.GetDrive();
-  const auto& [name, contents] = context.random.DrawElement(earlier);
-  const std::vector<uint64_t> indices = contents.ListNonzeroBlocks();
+  const auto& [name, earlier_contents] = context.random.DrawElement(earlier);
   const FileContents* file = drive.FindFile(name);
-  if (indices.empty() || file == nullptr) return;
+  if (file == nullptr) return;
+  const FileContents& contents = name.ends_with(".log") ? earlier_contents : *file;
+  const std::vector<uint64_t> indices = contents.ListNonzeroBlocks();
+  if (indices.empty()) return;
   const uint64_t index = context.random.DrawElement(indices);
   if (file->GetBlock(index).data.data() != contents.GetBlock(index).data.data()) return;
   const uint64_t offset = index * kBlockBytes + context.random.DrawLogUniform(1, kBlockBytes) - 1;
+  if (offset >= file->GetSize()) return;  // A truncated file ends within the block.
   spdlog::info("fault: corrupting byte {} of {} on {}", offset, name, node.GetName());
   drive.CorruptByte(name, offset);
 }
@@ -64,13 +57,25 @@ uint64_t DrawTruncatedSize(Random& random, const FileContents& file) {
 
 }  // namespace
 
+Task<> WaitUntilReady(FaultContext& context, const Node& node) {
+  while (!node.IsRunning() || !node.is_ready) co_await context.simulation.Sleep(kPollInterval);
+}
+
+Task<> Reboot(FaultContext& context, Node& node) {
+  KillNode(context, node);
+  context.RestartNode(node);
+  return WaitUntilReady(context, node);
+}
+
 Node& DrawDamageTarget(FaultContext& context) {
-  return context.damaged_node ? *context.damaged_node : context.DrawChunkserver();
+  const bool is_fixed = context.damaged_node && context.damage_limit == DamageLimit::kOneNode;
+  return is_fixed ? *context.damaged_node : context.DrawChunkserver();
 }
 
 bool ClaimDamage(FaultContext& context, Node& node) {
-  if (context.has_unmounted_disks) return false;
-  if (context.damaged_node != nullptr && context.damaged_node != &node) return false;
+  if (context.has_unmounted_disks || context.damage_limit == DamageLimit::kNoNode) return false;
+  const bool is_second_node = context.damaged_node != nullptr && context.damaged_node != &node;
+  if (is_second_node && context.damage_limit == DamageLimit::kOneNode) return false;
   context.damaged_node = &node;
   ++context.damage_count;
   return true;
@@ -307,8 +312,8 @@ Task<> RollBackWithinBoot(FaultContext& context) {
   co_await ReplaceContents(context, node, snapshot);
 }
 
-// Damage to the newest log batches looks like a torn write (M4), so only blocks that have outlived
-// a second of normal operation are corrupted.
+// Damage to the newest log batches looks like a torn write (M4), so only log blocks that have
+// outlived a second of normal operation are corrupted.
 Task<> CorruptDrive(FaultContext& context) {
   Node& node = DrawDamageTarget(context);
   if (!node.IsRunning() || !node.is_ready) co_return;
@@ -326,7 +331,7 @@ Task<> CorruptDrive(FaultContext& context) {
   if (earlier.empty() || !ClaimDamage(context, node)) co_return;
   context.damage_is_latent = context.volume.may_have_bit_rot = true;
   for (uint64_t count = context.random.DrawLogUniform(1, 16); count > 0; --count) {
-    CorruptOldBlock(context, node, earlier);
+    CorruptBlock(context, node, earlier);
   }
 }
 

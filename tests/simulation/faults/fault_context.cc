@@ -122,14 +122,11 @@ void FaultContext::RestartNode(Node& node) {
   const StatusCode code = node.fatal_error.code();
   const bool has_lost_file =
       code == StatusCode::kNotFound || (code == StatusCode::kCorruptData && has_truncated_file);
-  const bool is_expected = node.fatal_error.ok() || (has_lost_file && &node == damaged_node) ||
+  const bool is_damaged = &node == damaged_node || damage_limit == DamageLimit::kAllNodes;
+  const bool is_expected = node.fatal_error.ok() || (has_lost_file && is_damaged) ||
                            (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
                            (code == StatusCode::kIoError && has_failed_drive);
-  if (!is_expected && &node == damaged_node) {
-    spdlog::info("replacing the drive of {}", node.GetName());
-    CLEAT_COVER("operator_replaced_drive");
-    node.machine.GetDrive().Wipe();
-  } else if (!is_expected) {
+  if (!is_expected) {
     cluster.GetVerdict().ReportViolation("{} exited: {}", node.GetName(), node.fatal_error);
   }
   cluster.StartNode(node);

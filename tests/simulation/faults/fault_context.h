@@ -10,6 +10,9 @@
 
 namespace cleat {
 
+// On how many machines at a time the drive faults may destroy data.
+enum class DamageLimit : uint8_t { kNoNode, kOneNode, kAllNodes };
+
 // What the faults of one run share. A fault is a coroutine that injects, waits and repairs. Faults
 // overlap, also on one machine, and any of them may be cancelled by RepairAll.
 class FaultContext {
@@ -56,7 +59,7 @@ class FaultContext {
   void StartFault(Task<> fault) { faults_.Add(std::move(fault)); }
   // Cancels the faults and undoes their effects, other than damage to a drive. Starts no process.
   void RepairAll();
-  // Starts the node's process, after replacing its drive if damage keeps the process from running.
+  // Starts the node's process. It is a violation if the last one exited without a cause.
   void RestartNode(Node& node);
 
   Cluster& cluster;
@@ -64,7 +67,8 @@ class FaultContext {
   CheckedVolume& volume;
   Simulation& simulation;
   Random& random;
-  // The one machine that may have lost data. Three copies survive no second one.
+  DamageLimit damage_limit = DamageLimit::kOneNode;
+  // The last machine that may have lost data.
   Node* damaged_node = nullptr;
   bool damage_is_latent = false;  // The system may not have noticed it yet.
   uint64_t damage_count = 0;
@@ -72,6 +76,7 @@ class FaultContext {
   std::map<std::string, uint64_t> truncated_file_sizes;
   bool has_truncated_file = false;
   bool has_unmounted_disks = false;  // No drive may be damaged or audited meanwhile.
+  bool is_creating_chunks = false;   // Some may not have their replicas yet.
   bool has_failed_drive = false;
   bool has_removed_node = false;
   bool combines_removal_rollback_and_restore = false;

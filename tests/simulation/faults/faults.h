@@ -54,6 +54,9 @@ Task<> DisturbEtcd(FaultContext& context);
 
 // ---- Drives (drive_faults.cc)
 
+Task<> WaitUntilReady(FaultContext& context, const Node& node);
+// Completes when the new process has registered.
+Task<> Reboot(FaultContext& context, Node& node);
 Node& DrawDamageTarget(FaultContext& context);
 // Returns whether the caller may damage the node's drive now.
 bool ClaimDamage(FaultContext& context, Node& node);
@@ -103,13 +106,14 @@ Task<> AddChunkserver(FaultContext& context);
 Task<> CreateAndDeleteVolume(FaultContext& context);
 Task<> ChangeVolumeLimits(FaultContext& context);
 Task<> RestoreStaleMetadata(FaultContext& context);
-// Does nothing if the run has had its one restore.
+// Does nothing if the run has had its one restore, or while a resize creates chunks.
 void StartRestore(FaultContext& context, const proto::BackupPage& backup);
 
 // ---- Forced recovery (forced_recovery.cc)
 
-// Loses the replicas of two nodes, such that the third replica of each chunk has every committed
-// record. The cluster must be healthy, and no other fault may run until it completes.
+// Wipes, rolls back or removes two members of a chunk, whose third member is in sync or lags. It
+// may leave a fault that loses two nodes again, or restores older metadata, after the forced
+// recovery. The cluster must be healthy, and no other fault may run until it completes.
 Task<> LoseTwoNodes(FaultContext& context);
 // Forces the recovery of each chunk that has one replica left. Never completes.
 Task<> ForceRecoveries(FaultContext& context);

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "base/test_hooks.h"
+#include "chunkserver/peer_messages.h"
 #include "rpc/admin_methods.h"
 #include "simulation/faults/faults.h"
 
@@ -12,9 +15,29 @@ namespace {
 constexpr Duration kOperatorInterval = 300ms;
 // Exceeds a failover, and the catch-up of the few records that a healthy replica may lack.
 constexpr Duration kCatchUpTime = 3s;
+constexpr Duration kSequelTimeout = 1h;
 
-Task<> GiveUpNode(FaultContext& context, Node& node) {
-  if (context.random.DrawBool()) {
+struct LostNode {
+  Node* node = nullptr;
+  std::optional<DriveSnapshot> earlier_boot;  // What a rollback leaves on its drive.
+};
+
+using LostNodes = std::array<LostNode, 2>;
+
+Task<> RunBursts(FaultContext& context, uint64_t burst_count) {
+  for (; burst_count > 0; --burst_count) {
+    context.workload.StartBurst();
+    co_await context.simulation.Sleep(50ms);
+  }
+}
+
+Task<> GiveUpNode(FaultContext& context, LostNode lost) {
+  Node& node = *lost.node;
+  if (lost.earlier_boot) {
+    spdlog::info("fault: rolling back the drive of {}", node.GetName());
+    context.cluster.GetReplicaMonitor().ObserveRollback(ComputeNodeId(node.GetName()));
+    node.machine.GetDrive().RestoreSnapshot(*lost.earlier_boot);
+  } else if (context.random.DrawBool(0.3)) {
     // It returns with its old replicas, before or after the recovery.
     spdlog::info("fault: removing {}", node.GetName());
     context.has_removed_node = true;
@@ -27,24 +50,120 @@ Task<> GiveUpNode(FaultContext& context, Node& node) {
   context.RestartNode(node);
 }
 
-}  // namespace
+void DestroyNodes(FaultContext& context, const LostNodes& nodes) {
+  context.volume.history.RecordLossOfTwoNodes();
+  context.damaged_node = nodes[1].node;
+  ++context.damage_count;
+  for (const LostNode& lost : nodes) KillNode(context, *lost.node);
+  for (const LostNode& lost : nodes) context.StartFault(GiveUpNode(context, lost));
+}
 
-Task<> LoseTwoNodes(FaultContext& context) {
+// The snapshot is ahead of a survivor that lags.
+Task<> PrepareRollbackOf(FaultContext& context, LostNode& lost) {
+  if (!lost.node->IsRunning() || !lost.node->is_ready) co_return;
+  lost.earlier_boot = lost.node->machine.GetDrive().TakeSnapshot();
+  co_await Reboot(context, *lost.node);
+}
+
+// Completes when the survivor has been absent, has gaps in its log, or is copying blocks.
+Task<> MakeSurvivorLag(FaultContext& context, Node& survivor, LostNodes& lost_nodes) {
+  Random& random = context.random;
+  context.volume.may_lose_writes = true;
+  if (random.DrawBool(0.3)) {
+    const Duration duration = random.DrawDuration({100ms, 1s});
+    context.StartFault(context.ApplyMessageRule({kFetch.id, &survivor}, duration + 1ms));
+    context.StartFault(context.ApplyMessageRule(
+        {kAppend.id, &survivor, random.DrawChoice({0.1, 0.5, 1.0})}, duration + 1ms));
+    const Task<> bursts = RunBursts(context, UINT64_MAX);
+    co_return co_await context.simulation.Sleep(duration);
+  }
+  KillNode(context, survivor);
+  if (random.DrawBool(0.3)) context.workload.StartWriter();
+  if (random.DrawBool(0.2)) context.StartFault(DrainNode(context));
+  co_await RunBursts(context, random.DrawInteger(4, 60));
+  for (LostNode& lost : lost_nodes) {
+    if (random.DrawBool(0.4)) co_await PrepareRollbackOf(context, lost);
+  }
+  co_await RunBursts(context, random.DrawInteger(0, 20));
+  context.RestartNode(survivor);
+  if (random.DrawBool(0.3)) co_return;
+  const Task<> bursts = RunBursts(context, UINT64_MAX);
+  const Task<FaultContext::Ends> copy = context.WaitForMessage(kBeginCopy.id, 1);
+  const Duration deadline = context.simulation.GetTime() + 1s;
+  while (!copy.IsDone() && context.simulation.GetTime() < deadline) {
+    co_await context.simulation.Sleep(100us);
+  }
+  if (!copy.IsDone()) co_return;
+  // The source advances meanwhile, so the copied blocks are newer than the survivor's log.
+  const Duration duration = random.DrawDuration({50ms, 1s});
+  context.StartFault(context.ApplyMessageRule({kFetch.id, &survivor}, duration + 50ms));
+  co_await context.ApplyMessageRule({kReadImage.id, &survivor, 1, FilterAction::kHold}, duration);
+  co_await context.simulation.Sleep(random.DrawLogUniformDuration({100us, 40ms}));
+}
+
+// Returns the nodes. The cluster must be healthy.
+Task<LostNodes> LoseTwoMembers(FaultContext& context, bool survivor_lags) {
   const auto volume = co_await context.cluster.GetAdministrator().GetVolume(context.volume.name);
   CLEAT_CHECK(volume.ok());
   const auto& members = volume->chunks(0).replicas();
   const int index = static_cast<int>(context.random.DrawIndex(kReplicaCount));
-  Node& first = *context.cluster.FindNode(members[index]);
-  Node& second = *context.cluster.FindNode(members[(index + 1) % members.size()]);
+  const auto get_member = [&](int offset) {
+    return context.cluster.FindNode(members[(index + offset) % members.size()]);
+  };
+  LostNodes nodes = {{{get_member(0)}, {get_member(1)}}};
   co_await context.WaitForLoad();
-  KillNode(context, first);
-  // From then on, the other two members of its chunks both have each committed record.
-  co_await context.simulation.Sleep(kCatchUpTime);
-  co_await context.WaitForLoad();
-  KillNode(context, second);
-  context.damaged_node = &second;
-  ++context.damage_count;
-  for (Node* node : {&first, &second}) context.StartFault(GiveUpNode(context, *node));
+  if (survivor_lags) {
+    co_await MakeSurvivorLag(context, *get_member(2), nodes);
+  } else {
+    KillNode(context, *nodes[0].node);
+    // From then on, the other two members of its chunks both have each committed record.
+    co_await context.simulation.Sleep(kCatchUpTime);
+    co_await context.WaitForLoad();
+  }
+  DestroyNodes(context, nodes);
+  co_return nodes;
+}
+
+Task<> WaitForForcedRecord(FaultContext& context) {
+  while (!(co_await context.cluster.WaitForChunkRecord()).IsForcedRecovery()) continue;
+}
+
+// The two machines usually hold the new members.
+Task<> LoseSameNodesAgain(FaultContext& context, LostNodes nodes) {
+  co_await WaitForForcedRecord(context);
+  co_await context.simulation.Sleep(context.random.DrawLogUniformDuration({100us, 2s}));
+  context.volume.may_lose_writes = true;
+  DestroyNodes(context, {{{nodes[0].node}, {nodes[1].node}}});
+}
+
+Task<> LoseOtherNodes(FaultContext& context, LostNodes nodes) {
+  co_await WaitForForcedRecord(context);
+  for (const LostNode& lost : nodes) co_await WaitUntilReady(context, *lost.node);
+  std::ignore = co_await context.cluster.GetAdministrator().WaitUntilHealthy(kSequelTimeout);
+  co_await LoseTwoMembers(context, /*survivor_lags=*/true);
+}
+
+// A chunk that has only one replica during a restore stays unavailable, so each must serve first.
+Task<> RestoreOldMembers(FaultContext& context, proto::BackupPage backup) {
+  co_await WaitForForcedRecord(context);
+  while (true) {
+    const auto status = co_await context.cluster.GetAdministrator().Call(kGetClusterStatus, {});
+    if (status.ok() && status->unavailable_chunk_count() == 0) break;
+    co_await context.simulation.Sleep(10ms);
+  }
+  StartRestore(context, backup);
+}
+
+}  // namespace
+
+Task<> LoseTwoNodes(FaultContext& context) {
+  const auto backup = co_await context.cluster.GetAdministrator().Call(kBackUpMetadata, {});
+  CLEAT_CHECK(backup.ok());
+  const LostNodes nodes = co_await LoseTwoMembers(context, context.random.DrawBool(0.8));
+  const uint64_t sequel = context.random.DrawIndex(4);
+  if (sequel == 0) context.StartFault(LoseSameNodesAgain(context, nodes));
+  if (sequel == 1) context.StartFault(LoseOtherNodes(context, nodes));
+  if (sequel == 2) context.StartFault(RestoreOldMembers(context, *backup));
 }
 
 Task<> ForceRecoveries(FaultContext& context) {
@@ -57,10 +176,13 @@ Task<> ForceRecoveries(FaultContext& context) {
     if (!plan.ok() || plan->chunks().empty()) continue;
     request.set_volume_id(plan->volume_id());
     for (const auto& chunk : plan->chunks()) request.add_chunk_indexes(chunk.index());
-    ++context.volume.writer_count;  // The recovery fences the writer.
     const Status status = (co_await administrator.Call(kForceRecovery, request)).status();
     spdlog::info("forcing the recovery of {} chunks: {}", plan->chunks_size(), status);
-    if (status.ok()) CLEAT_COVER("operator_forced_recovery");
+    if (!status.ok()) continue;
+    CLEAT_COVER("operator_forced_recovery");
+    // The fenced writer has time to try.
+    co_await context.simulation.Sleep(context.random.DrawLogUniformDuration({1ms, 1s}));
+    if (!context.workload.IsStopped()) context.workload.StartWriter();
   }
 }
 

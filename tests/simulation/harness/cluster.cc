@@ -176,9 +176,24 @@ void Cluster::ObserveTransaction(const Transaction& transaction) {
     const ChunkRecord record = DecodeChunkRecords(put.value)->front();
     if (spdlog::should_log(spdlog::level::info)) spdlog::info("etcd: {}", DescribeRecord(record));
     replica_monitor_.ObserveRecord(record);
+    if (record.IsForcedRecovery() && record.version == record.GetForcedVersion() &&
+        record.is_unverified == 0) {
+      unsealed_forced_records_[record.chunk] = record;
+    }
     for (const Promise<ChunkRecord>& waiter : std::exchange(record_waiters_, {}))
       waiter.Set(record);
   }
+}
+
+void Cluster::ObserveSeal(const ReplicaAddress& address) {
+  const auto entry = unsealed_forced_records_.find(address.chunk);
+  if (entry == unsealed_forced_records_.end() || !forced_recovery_observer_) return;
+  const ChunkRecord record = entry->second;
+  const bool is_new_member =
+      std::ranges::count(record.replicas, address.replica_id, &ReplicaRecord::id) > 0;
+  if (address.epoch < record.epoch || !is_new_member) return;
+  unsealed_forced_records_.erase(entry);
+  forced_recovery_observer_(record, *FindNode(record.replicas[record.GetSurvivorIndex()].node));
 }
 
 std::string Cluster::DescribeRecord(const ChunkRecord& record) {
@@ -198,6 +213,7 @@ FilterAction Cluster::FilterMessage(const NetworkPort& from, const NetworkPort& 
   if (spdlog::should_log(spdlog::level::trace)) {
     spdlog::trace("{} -> {}: {}", from.machine, to.machine, DescribeMessage(message));
   }
+  if (const auto seal = MatchMessage(message, kSeal)) ObserveSeal(seal->body);
   monitor_.ObserveMessage(from, message);
   replica_monitor_.ObserveMessage(message);
   return filter_ ? filter_(from, to, message) : FilterAction::kDeliver;

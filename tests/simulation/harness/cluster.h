@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -79,6 +80,12 @@ class Cluster {
   // Applies after the monitor has seen the message. Null removes it.
   void SetMessageFilter(MessageFilter filter) { filter_ = std::move(filter); }
 
+  // `observer` runs once for each forced recovery, when the survivor has made its seal durable.
+  // Without one, the monitors accept no loss.
+  void SetForcedRecoveryObserver(Callback<void(const ChunkRecord&, Node& survivor)> observer) {
+    forced_recovery_observer_ = std::move(observer);
+  }
+
   // Completes when the next chunk record is written to etcd.
   Task<ChunkRecord> WaitForChunkRecord() { return record_waiters_.emplace_back().GetTask(); }
 
@@ -96,6 +103,7 @@ class Cluster {
   void StartChunkserver(Node& node);
   void StartController(Node& node);
   void ObserveTransaction(const Transaction& transaction);
+  void ObserveSeal(const ReplicaAddress& address);
   std::string DescribeRecord(const ChunkRecord& record);
   FilterAction FilterMessage(const NetworkPort& from, const NetworkPort& to,
                              const Message& message);
@@ -110,6 +118,8 @@ class Cluster {
   std::vector<std::string> controller_addresses_;
   Administrator* administrator_ = nullptr;
   MessageFilter filter_;
+  Callback<void(const ChunkRecord&, Node&)> forced_recovery_observer_;
+  std::map<ChunkId, ChunkRecord> unsealed_forced_records_;
   std::vector<Promise<ChunkRecord>> record_waiters_;
 };
 

@@ -33,6 +33,7 @@ class Workload {
   void StartBurst();
   // No further request is issued.
   void Stop() { is_stopped_ = true; }
+  bool IsStopped() const { return is_stopped_; }
 
   // Returns the latest writer that has opened the volume, unless it has crashed or is fenced.
   RecordedClient* FindWriter();

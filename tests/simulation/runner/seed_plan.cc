@@ -79,20 +79,12 @@ WorkloadOptions DrawWorkloadOptions(Random& random) {
           .retry_probability = random.DrawChoice({0.0, 0.7})};
 }
 
-bool MayLoseReplica(const WeightedFault& fault) {
-  const auto runs = {FailDrive,
-                     WipeDrive,
-                     DeleteFiles,
-                     TruncateFile,
-                     RollBackDrive,
-                     CorruptDrive,
-                     RemoveNode,
-                     RestoreStaleMetadata,
-                     RollBackBeforeRestore,
-                     AlternateDisks,
-                     ReturnRolledBackDisk,
-                     StartWithoutDisks};
-  return std::ranges::count(runs, fault.type->run) > 0;
+bool IsRestore(const WeightedFault& fault) {
+  return fault.type->run == RestoreStaleMetadata || fault.type->run == RollBackBeforeRestore;
+}
+
+void RemoveFault(SeedPlan& plan, Task<> (*run)(FaultContext&)) {
+  std::erase_if(plan.faults, [run](const WeightedFault& fault) { return fault.type->run == run; });
 }
 
 }  // namespace
@@ -113,8 +105,11 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
     plan.workload.short_timeout_probability = 0;
     return plan;
   }
-  plan.forces_recovery = fault_names.empty() ? random.DrawBool(0.04)
+  plan.forces_recovery = fault_names.empty() ? random.DrawBool(0.08)
                                              : std::erase(fault_names, kForcedRecoveryName) > 0;
+  plan.has_unlimited_damage = fault_names.empty()
+                                  ? !plan.forces_recovery && random.DrawBool(0.05)
+                                  : std::erase(fault_names, kUnlimitedDamageName) > 0;
   if (!plan.forces_recovery && random.DrawBool(0.15)) plan.initial_chunk_count = 1;
   while (plan.faults.empty()) {
     for (const FaultType& type : ListFaultTypes()) {
@@ -124,24 +119,28 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
       plan.faults.push_back({&type, type.weight * random.DrawChoice({0.3, 1.0, 3.0})});
     }
   }
+  // A restore hides rollbacks, and leaves a chunk with one replica unavailable for good.
+  if (plan.forces_recovery || plan.has_unlimited_damage) std::erase_if(plan.faults, IsRestore);
+  if (plan.has_unlimited_damage) {
+    for (const FaultType& type : ListFaultTypes()) {
+      const auto runs = {WipeDrive, TruncateFile, RollBackDrive, CorruptDrive};
+      if (std::ranges::count(runs, type.run) > 0) plan.faults.push_back({&type, type.weight});
+    }
+  }
   if (plan.forces_recovery) {
-    std::erase_if(plan.faults, MayLoseReplica);
+    RemoveFault(plan, RemoveNode);  // It could give up the survivor.
     // Otherwise the first node is rebuilt before the second is lost.
     plan.cluster.controller.rebuild_delay = plan.cluster.controller.rack_rebuild_delay = 5s;
   }
-  if (plan.faults.empty()) plan.faults.push_back({&ListFaultTypes().front(), 1});
-  // A restore brings back the record of a deleted volume, whose chunks then stay unverified.
   // A chunk that is created on empty directories is lost with them.
-  const auto needs_fixed_chunks = [](const WeightedFault& fault) {
-    return fault.type->run == StartWithoutDisks || fault.type->run == RestoreStaleMetadata ||
-           fault.type->run == RollBackBeforeRestore;
-  };
-  if (std::ranges::any_of(plan.faults, needs_fixed_chunks)) {
-    plan.initial_chunk_count = plan.chunk_count;
-    std::erase_if(plan.faults, [](const WeightedFault& fault) {
-      return fault.type->run == CreateAndDeleteVolume;
-    });
+  const bool unmounts_disks = std::ranges::any_of(
+      plan.faults, [](const WeightedFault& fault) { return fault.type->run == StartWithoutDisks; });
+  if (unmounts_disks) plan.initial_chunk_count = plan.chunk_count;
+  // A restore brings back the record of a deleted volume, whose chunks then stay unverified.
+  if (unmounts_disks || plan.forces_recovery || std::ranges::any_of(plan.faults, IsRestore)) {
+    RemoveFault(plan, CreateAndDeleteVolume);
   }
+  if (plan.faults.empty()) plan.faults.push_back({&ListFaultTypes().front(), 1});
   return plan;
 }
 
@@ -156,6 +155,7 @@ std::string DescribePlan(const SeedPlan& plan) {
       plan.layout.GetCellCount(), plan.fault_phase / 1ms);
   for (const WeightedFault& fault : plan.faults) text += fmt::format(" {}", fault.type->name);
   if (plan.forces_recovery) text += fmt::format(" {}", kForcedRecoveryName);
+  if (plan.has_unlimited_damage) text += fmt::format(" {}", kUnlimitedDamageName);
   return plan.checks_failover_bound ? fmt::format("{} {}", text, kSingleFaultsName) : text;
 }
 

@@ -11,6 +11,8 @@ namespace cleat {
 inline constexpr std::string_view kSingleFaultsName = "single_faults";
 // In a list of faults, selects SeedPlan::forces_recovery.
 inline constexpr std::string_view kForcedRecoveryName = "forced_recovery";
+// In a list of faults, selects SeedPlan::has_unlimited_damage.
+inline constexpr std::string_view kUnlimitedDamageName = "unlimited_damage";
 
 struct WeightedFault {
   const FaultType* type = nullptr;
@@ -30,6 +32,8 @@ struct SeedPlan {
   bool checks_failover_bound = false;
   // Two nodes are lost before `faults` begin, none of which then loses data.
   bool forces_recovery = false;
+  // Any number of drives lose data. Answers must be right, but chunks may stay unavailable.
+  bool has_unlimited_damage = false;
   std::vector<WeightedFault> faults;
   Duration fault_phase{};
   Duration mean_fault_interval{};

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kFailoverAllowance = 5s;
 constexpr Duration kProgressTimeout = 60s;
 constexpr Duration kHealthTimeout = 120s;
+constexpr Duration kRemainingDataTimeout = 15s;
 constexpr double kMaxClockDrift = 0.02;  // Any two clocks stay within the drift margin of 5%.
 constexpr int kMaxVerifyRepairs = 64;
 
@@ -47,6 +48,7 @@ class SeedRun {
     CLEAT_RETURN_IF_ERROR(plan_.checks_failover_bound ? RunSingleFaults() : RunFaults());
     faults_->RepairAll();
     workload_->Stop();
+    if (plan_.has_unlimited_damage) return CheckRemainingData();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
     // A restored chunk waits for all its members.
     if (faults_->damaged_node == nullptr && !has_restored && !growth_.IsRunning() &&
@@ -58,17 +60,22 @@ class SeedRun {
     }
     RestartServers();
     if (growth_.IsRunning() || plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
-    if (!cluster_.RunUntil([&] { return !faults_->restore.IsRunning() && !growth_.IsRunning(); },
-                           kProgressTimeout)) {
-      return {StatusCode::kTimeout, "a restore or a resize did not finish"};
-    }
+    CLEAT_RETURN_IF_ERROR(WaitForTask(faults_->restore, "the restore"));
     if (has_restored) CLEAT_RETURN_IF_ERROR(WaiveDamagedNode());
+    // A resize waits for the restored chunks, and for three racks.
+    if (growth_.IsRunning()) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
+    CLEAT_RETURN_IF_ERROR(WaitForTask(growth_, "the resize"));
     CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress after the faults"));
     CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitUntilTruncatedFilesAreReplaced());
     CLEAT_RETURN_IF_ERROR(CheckHealth());
     CLEAT_RETURN_IF_ERROR(CheckReplicas());
     return CheckRepairsHadCause();
+  }
+
+  Status WaitForTask(const Task<>& task, std::string_view description) {
+    if (cluster_.RunUntil([&] { return !task.IsRunning(); }, kProgressTimeout)) return {};
+    return {StatusCode::kTimeout, "{} did not finish", description};
   }
 
   Status StartUp() {
@@ -82,6 +89,7 @@ class SeedRun {
     if (plan_.initial_chunk_count < plan_.chunk_count) growth_ = GrowVolume();
     workload_.emplace(cluster_, *volume_, plan_.workload);
     faults_.emplace(cluster_, *workload_, *volume_, plan_.max_fault_duration);
+    if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
     faults_->combines_removal_rollback_and_restore =
         HasFault(RemoveNode) && (HasFault(RollBackBeforeRestore) ||
                                  ((HasFault(RollBackDrive) || HasFault(ReturnRolledBackDisk)) &&
@@ -92,6 +100,8 @@ class SeedRun {
 
   Status BeginForcedRecovery() {
     CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
+    faults_->damage_limit = DamageLimit::kNoNode;
+    AuditForcedRecoveries(cluster_, *volume_);
     const Task<> loss = LoseTwoNodes(*faults_);
     std::ignore = cluster_.RunUntil([&] { return loss.IsDone(); }, kProgressTimeout);
     forced_recoveries_ = ForceRecoveries(*faults_);
@@ -111,11 +121,20 @@ class SeedRun {
     proto::ResizeVolumeRequest request;
     request.set_name(volume_->name);
     request.set_size_bytes(plan_.chunk_count * kChunkBytes);
+    while (faults_->restore.IsRunning()) co_await simulation_.Sleep(200ms);
+    faults_->is_creating_chunks = true;
     // It is refused while fewer than three racks are up.
     while (!(co_await administrator_.Call(kResizeVolume, request)).ok()) {
       co_await simulation_.Sleep(200ms);
     }
+    faults_->StartFault(WaitForCreatedChunks());
+    // A restore brings back the old size, until the nodes have reported the later chunks.
+    if (HasFault(RestoreStaleMetadata) || HasFault(RollBackBeforeRestore)) co_return;
     volume_->acknowledged_size_bytes = request.size_bytes();
+  }
+
+  Task<> WaitForCreatedChunks() {
+    faults_->is_creating_chunks = !(co_await administrator_.WaitUntilHealthy(kHealthTimeout)).ok();
   }
 
   // Returns false after a violation.
@@ -125,7 +144,8 @@ class SeedRun {
                              end_time - simulation_.GetTime())) {
       Node* node = std::exchange(faults_->audited_node, nullptr);
       // The blocks of a damaged table sector count as newer than every seq.
-      if (node == faults_->damaged_node && faults_->damage_is_latent) continue;
+      const bool is_damaged = node == faults_->damaged_node || plan_.has_unlimited_damage;
+      if (is_damaged && faults_->damage_is_latent) continue;
       AuditImages(cluster_, *volume_, *node);
     }
     return !cluster_.GetVerdict().HasViolation();
@@ -151,7 +171,7 @@ class SeedRun {
       const FaultType& type = DrawFaultType();
       ++GetTestHooks().coverage_counts[type.name];
       faults_->StartFault(type.run(*faults_));
-      if (!is_audited && simulation_.GetTime() >= audit_time) {
+      if (!is_audited && !plan_.has_unlimited_damage && simulation_.GetTime() >= audit_time) {
         is_audited = true;
         AuditAfterAcknowledgment();
       }
@@ -200,6 +220,20 @@ class SeedRun {
       if (!node->chunkserver && !node->controller) node->machine.CrashProcesses();
       faults_->RestartNode(*node);
     }
+  }
+
+  // A read may fail, but the reader checks every answer that it gets.
+  Status CheckRemainingData() {
+    RestartServers();
+    RecordedClient& reader =
+        RecordedClient::Start(cluster_, cluster_.AddClientNode(), *volume_, AccessMode::kReader);
+    CLEAT_RETURN_IF_ERROR(cluster_.RunTask(reader.Open(kProgressTimeout)));
+    std::vector<Task<Status>> reads;
+    for (size_t cell = 0; cell < volume_->layout.GetCellCount(); ++cell) {
+      reads.push_back(reader.Read({cell, cell + 1}, kRemainingDataTimeout));
+    }
+    for (Task<Status>& read : reads) std::ignore = cluster_.RunTask(std::move(read));
+    return {};
   }
 
   // Restored chunks wait for a node that cannot register, until an operator removes it.

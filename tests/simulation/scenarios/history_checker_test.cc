@@ -58,6 +58,36 @@ TEST_F(HistoryCheckerTest, RejectsLostWrite) {
   EXPECT_THAT(CompleteRead("."), HasSubstr("holds zeros; expected write 1:1"));
 }
 
+class ForcedHistoryTest : public HistoryCheckerTest {
+ protected:
+  // The survivor has the first of two writes.
+  void RecordRecovery(bool has_copied_blocks) {
+    CompleteWrite({1, 1}, "aa");
+    CompleteWrite({1, 2}, "bb");
+    const SurvivorContents survivor = {.logged_writes = {{1, 1}},
+                                       .has_copied_blocks = has_copied_blocks};
+    EXPECT_EQ(checker.RecordForcedRecovery(0, /*min_writer_epoch=*/2, survivor), 1);
+  }
+};
+
+TEST_F(ForcedHistoryTest, RejectsReturnOfLostWrite) {
+  RecordRecovery(/*has_copied_blocks=*/false);
+  EXPECT_EQ(CompleteRead("aa"), "");
+  EXPECT_THAT(CompleteRead("bb"), HasSubstr("the survivor of a forced recovery lacked it"));
+}
+
+TEST_F(ForcedHistoryTest, AcceptsPartlyCopiedWriteButNoFurtherLoss) {
+  RecordRecovery(/*has_copied_blocks=*/true);
+  EXPECT_EQ(CompleteRead("ba"), "");
+  EXPECT_THAT(CompleteRead("b."), HasSubstr("holds zeros; expected write 1:1"));
+}
+
+TEST_F(ForcedHistoryTest, RejectsWriteOfEarlierWriter) {
+  RecordRecovery(/*has_copied_blocks=*/false);
+  CompleteWrite({1, 3}, "c");
+  EXPECT_THAT(verdict.GetViolation(), HasSubstr("before a forced recovery"));
+}
+
 TEST_F(HistoryCheckerTest, RejectsLostDiscard) {
   CompleteWrite({1, 1}, "a");
   checker.RecordWriteIssued({1, 2}, {0, 1}, {});

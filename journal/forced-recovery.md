@@ -1,0 +1,54 @@
+# Forced recovery forks the history
+
+## Problem
+
+The protocol assumes one history: a `seq` that is stable anywhere names the same record for ever. A forced recovery
+from a lagging replica gives those values to other records. The simulator had only used survivors in sync, because no
+check could accept a loss. A review scripted two lagging cases, and both gave wrong answers. We then listed everything
+that outlives the recovery, and found five more faults.
+
+| What crossed the fork | Effect | Rule |
+| --- | --- | --- |
+| The files of a rolled-back replica, under a new replica ID | Its checkpoint was ahead, so it acknowledged new records without logging them | M2 |
+| The survivor's `stable_seq`, in memory | It checkpointed uncommitted records | C1 |
+| The survivor's writer epoch | A fenced writer could write again, and the current one waited for ever | F4 |
+| The writer's retries | By reasoning only: a retry could overwrite a later write that had survived | F4 |
+| Blocks that the survivor had copied | The chunk stayed unavailable after its members were replaced. By reasoning: with a long enough log, new members would replay it and differ | F3 |
+| The old membership, in a backup | By reasoning: a restore before any node had saved the new one merges the forked log with the old members | F2 |
+| Nothing: a restore dropped the mark of an unfinished recovery | With the survivor lost, the two empty members served zeros | F1 |
+
+## Options
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Old files | Store the fork's epoch in the record, and reuse files that started a later one: a new field, which a restore must keep too | Never reuse files under another ID. A rolled-back disk, or a learner that is added again, copies everything. A node that merely restarts keeps its ID |
+| `stable_seq` | Reset it only in a forced recovery: the store would have to know of one | Every start lowers it to the gap-free prefix, which is less than a restart forgets |
+| The writer | Raise the chunk to the current writer epoch, and let that writer continue: its request table is gone, and it would never learn that writes were lost | Fence it, through a field that the record already had. The runbook always said to stop it |
+| A survivor in a copy | Refuse: the volume could never be opened for writing again. Fill the log with no-ops: there may be millions | Adopt the image as a checkpoint. Lost writes may be partly present, and the node logs that |
+
+## Checking an accepted loss
+
+Relaxing the checks after a recovery would hide exactly these faults. Instead they open a copy of the survivor's drive
+when it sends its first seal. Each write in its log or checkpoint must stay, and each other must be absent. The moment of
+the controller's transaction is too early, because delayed messages can still change that log.
+
+Wrong guess: that a copy ends between the checker's cells. Two of 2,500 seeds read a cell that was half copied, so cells
+are matched block by block, only where a partly copied write explains it.
+
+## The other exclusions
+
+| Exclusion | Outcome |
+| --- | --- |
+| One damaged machine at a time | Progress needs it, right answers do not. `unlimited_damage` seeds check them |
+| Bit rot spared every block of the last second | Now only log blocks. The guarantees name that case |
+| The drive of a damaged node that would not start was emptied | Removed: such an exit is a violation |
+| No resize with a restore | Included. Reading the code for its first failure showed that a writer which opens before the later chunks return never fences them. Verification now does |
+
+That combination also failed 4 of 20,000 seeds. In one, the simulated operator waited for the resize before it removed a
+damaged node. In three, the restore came before two nodes had created a new chunk, which then stays unverified: its
+absent replicas look like lost ones. No data exists there, but no writer can open the volume. This is open, and the
+simulator starts no restore at that moment. Verifying such a chunk once all nodes have reported would probably do.
+
+[Testing](../docs/testing.md#faults) lists what remains. One case has no design: if both old members return with their
+replicas, the survivor is rolled back to before the recovery, and a backup from before it is restored, then three
+consistent replicas hide the fork unless a new member reports first.
