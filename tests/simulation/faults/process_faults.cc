@@ -132,7 +132,12 @@ Task<> ReplaceWriter(FaultContext& context) {
         .method_id = context.random.DrawChoice({kAppend.id, kWrite.id}),
         .probability = 0.5,
         .action = FilterAction::kHold};
-    context.StartFault(context.ApplyMessageRule(rule, context.random.DrawDuration({1ms, 300ms})));
+    // Records may stay uncommitted beyond the wait for cache leases, with which an open ends.
+    const Duration duration = context.random.DrawDuration({1ms, 800ms});
+    context.StartFault(context.ApplyMessageRule(rule, duration));
+    if (context.random.DrawBool()) {
+      context.StartFault(context.ApplyMessageRule({kFetch.id}, duration));
+    }
   }
   co_await context.WaitForLoad();
   Node& node = context.workload.GetWriterNode();
