@@ -49,6 +49,9 @@ damaged node. In three, the restore came before two nodes had created a new chun
 absent replicas look like lost ones. No data exists there, but no writer can open the volume. This is open, and the
 simulator starts no restore at that moment. Verifying such a chunk once all nodes have reported would probably do.
 
+Seed 13908 then failed in the simulator itself: ten writers that an outage had held in their opens fenced the final
+writer more than the three times allowed. The bound is now the number of earlier writers.
+
 [Testing](../docs/testing.md#faults) lists what remains. One case has no design: if both old members return with their
 replicas, the survivor is rolled back to before the recovery, and a backup from before it is restored, then three
 consistent replicas hide the fork unless a new member reports first.

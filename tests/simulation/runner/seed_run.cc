@@ -260,7 +260,9 @@ class SeedRun {
   // Every write of the last writer completes, and every chunk takes a new write and is readable.
   Status CheckProgress() {
     RecordedClient* writer = final_writer_ ? final_writer_ : workload_->FindWriter();
-    for (int attempt_count = 0;; ++attempt_count) {
+    // Each earlier writer, forced recovery or restore can fence one attempt.
+    const size_t max_retry_count = volume_->writer_count;
+    for (size_t retry_count = 0;; ++retry_count) {
       Status status;
       if (writer == nullptr) {
         writer = &RecordedClient::Start(cluster_, cluster_.AddClientNode(), *volume_,
@@ -270,7 +272,7 @@ class SeedRun {
       if (status.ok()) status = ReadEveryRegion(*writer);
       if (status.ok()) status = WriteToEveryRegion(*writer);
       // A writer whose opening was delayed by a fault may still fence this one.
-      if (status.code() != StatusCode::kFenced || attempt_count == 3) {
+      if (status.code() != StatusCode::kFenced || retry_count == max_retry_count) {
         final_writer_ = writer;
         return status;
       }
