@@ -15,11 +15,19 @@ last write was still unread. A new client's write to the same block was acknowle
 | **A write waits for the unread requests of closed connections** | Chosen. It costs one `poll` for each other connection, and none with one connection. The cost was not measured |
 
 `POLLRDHUP` is not enough for TCP: the FIN of a closed socket waits behind the data that the server does not read.
-NBD has no ping, but a connection resumes from the memory limit only after it has sent a reply, and a closed socket
-answers data with a reset. So the next write waits until the reply is acknowledged (`SIOCOUTQ` is 0), and a reset
-drops the remaining input.
+A closed socket answers data with a reset, so a reply that is acknowledged (`SIOCOUTQ` is 0) shows that the client exists.
 
-A write that the network delays cannot be told from a new one, since NBD has no client identity or sequence number.
+The first fix waited for that only after the memory limit, where a reply has just been sent. A paused server and a paced
+sender both hid a hangup without it, and the old write won. In those cases no reply is outstanding, and NBD has no ping.
+
+| Option | Result |
+| --- | --- |
+| TCP keepalive | Rejected. The kernel acknowledges it for a closed socket too |
+| Check before every write that another connection has overtaken | Rejected. Each would wait for a delayed ACK, up to 40 ms, with any client that has several connections |
+| **Send the first byte of the next reply early, after a new connection or a stall of 50 ms** | Chosen. All replies share that byte, if the next one is structured whenever those were negotiated. The cost was not measured |
+
+`tcpi_last_data_recv` tells stalled input from an idle client, also after `SIGSTOP`. A write that the network delays still cannot be
+told from a new one if the successor's connection is older, since NBD has no client identity or sequence number.
 
 ## Other front ends
 

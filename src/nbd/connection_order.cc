@@ -12,7 +12,9 @@ constexpr Duration kBlockedSenderTimeout = 5s;
 Task<> ConnectionOrder::WaitForClosedConnections(const SocketStream& stream) {
   Instant blocked_since = clock_.Now();
   while (const Connection* predecessor = FindPredecessor(stream)) {
-    if (!predecessor->sender.IsRunning()) blocked_since = clock_.Now();
+    if (!predecessor->sender.IsRunning() && !predecessor->is_awaiting_acknowledgment) {
+      blocked_since = clock_.Now();
+    }
     if (clock_.Now() - blocked_since >= kBlockedSenderTimeout) {
       predecessor->stream.Disconnect();
       blocked_since = clock_.Now();
@@ -21,15 +23,22 @@ Task<> ConnectionOrder::WaitForClosedConnections(const SocketStream& stream) {
   }
 }
 
+void ConnectionOrder::MarkOvertakenConnections(const SocketStream& stream) {
+  for (Connection* other : connections_) {
+    if (&other->stream != &stream && other->stream.MayHaveHiddenHangup())
+      other->is_overtaken = true;
+  }
+}
+
 // Of two closed connections the older one goes first, so they never wait for each other.
 const ConnectionOrder::Connection* ConnectionOrder::FindPredecessor(
     const SocketStream& stream) const {
   bool is_older = true;
-  for (const Connection& connection : connections_) {
-    if (&connection.stream == &stream) {
+  for (const Connection* connection : connections_) {
+    if (&connection->stream == &stream) {
       is_older = false;
-    } else if (connection.stream.HasInputEnded()) {
-      return is_older || !stream.HasInputEnded() ? &connection : nullptr;
+    } else if (connection->stream.HasInputEnded()) {
+      return is_older || !stream.HasInputEnded() ? connection : nullptr;
     }
   }
   return nullptr;

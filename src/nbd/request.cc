@@ -69,19 +69,25 @@ ErrorCode ToErrorCode(StatusCode code) {
 }
 
 std::string EncodeReplyHeader(const Request& request, ErrorCode error,
-                              const ExportInfo& export_info) {
+                              const ExportInfo& export_info, bool has_fixed_prefix) {
   const bool has_result =
       request.type == CommandType::kRead || request.type == CommandType::kBlockStatus;
-  if (!has_result || !export_info.has_structured_replies) {
+  if (!(has_result || has_fixed_prefix) || !export_info.has_structured_replies) {
     return EncodeFields(kSimpleReplyMagic, error, request.cookie);
   }
   if (error != ErrorCode::kNone) {
     return EncodeChunk(request, ChunkType::kError,
                        EncodeFields(error, /*message length*/ uint16_t{0}));
   }
-  if (request.range.empty()) return EncodeChunk(request, ChunkType::kNone);
+  if (!has_result || request.range.empty()) return EncodeChunk(request, ChunkType::kNone);
   return EncodeChunk(request, ChunkType::kOffsetData, EncodeFields(request.range.offset),
                      request.range.length);
+}
+
+std::string GetReplyPrefix(const ExportInfo& export_info) {
+  return EncodeFields(export_info.has_structured_replies ? kStructuredReplyMagic
+                                                         : kSimpleReplyMagic)
+      .substr(0, 1);
 }
 
 // A reply may describe less than the requested range.

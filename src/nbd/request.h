@@ -29,8 +29,11 @@ ErrorCode ValidateRequest(const Request& request, const ExportInfo& export_info)
 ErrorCode ToErrorCode(StatusCode code);
 
 // Returns the reply to `request`, up to the data of a successful read.
+// If `has_fixed_prefix`, it begins with GetReplyPrefix whatever the request.
 std::string EncodeReplyHeader(const Request& request, ErrorCode error,
-                              const ExportInfo& export_info);
+                              const ExportInfo& export_info, bool has_fixed_prefix = false);
+// The first byte of a reply, which can be sent before the request is known.
+std::string GetReplyPrefix(const ExportInfo& export_info);
 std::string EncodeBlockStatusReply(const Request& request, LeadingRun run);
 
 }  // namespace cleat::nbd

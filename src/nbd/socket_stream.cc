@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <fcntl.h>
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -20,6 +22,15 @@ constexpr size_t kReceiveBufferBytes = 128 * kKiB;
 constexpr size_t kSliceBytes = 256 * kKiB;
 constexpr size_t kMaxSliceParts = 256;
 constexpr Duration kAcknowledgmentPollInterval = 1ms;
+// Shorter stalls are ordinary scheduling delays, and each one may cost a delayed TCP ACK.
+constexpr Duration kMinInputStall = 50ms;
+
+bool IsTcpSocket(int fd) {
+  int domain = 0;
+  socklen_t size = sizeof(domain);
+  CLEAT_CHECK(getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0);
+  return domain != AF_UNIX;
+}
 
 // POLLHUP and POLLERR count too.
 bool HasPollEvent(int fd, int16_t events) {
@@ -49,7 +60,10 @@ void RemovePrefix(std::span<std::string_view>& parts, size_t size) {
 }  // namespace
 
 SocketStream::SocketStream(IoThread& thread, UniqueFd fd)
-    : thread_(thread), fd_(std::move(fd)), receive_buffer_(kReceiveBufferBytes, '\0') {}
+    : thread_(thread),
+      fd_(std::move(fd)),
+      is_tcp_(IsTcpSocket(fd_.get())),
+      receive_buffer_(kReceiveBufferBytes, '\0') {}
 
 Task<Status> SocketStream::Receive(std::span<char> output, uint32_t* crc) {
   while (!output.empty()) {
@@ -119,15 +133,28 @@ void SocketStream::Disconnect() { shutdown(fd_.get(), SHUT_RDWR); }
 
 bool SocketStream::HasInputEnded() const { return HasPollEvent(fd_.get(), POLLRDHUP); }
 
+bool SocketStream::MayHaveHiddenHangup() const { return is_hangup_suspected_ || IsInputStalled(); }
+
+bool SocketStream::IsInputStalled() const {
+  if (!is_tcp_ || thread_.GetRuntime().clock.Now() - last_read_at_ < kMinInputStall ||
+      !HasPollEvent(fd_.get(), POLLIN)) {
+    return false;
+  }
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  CLEAT_CHECK(getsockopt(fd_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0);
+  return 1ms * info.tcpi_last_data_recv >= kMinInputStall;
+}
+
 Task<Status> SocketStream::WaitForAcknowledgment() {
-  int domain = 0;
-  socklen_t size = sizeof(domain);
-  CLEAT_CHECK(getsockopt(fd_.get(), SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0);
-  if (domain == AF_UNIX) co_return Status();
   while (!HasPollEvent(fd_.get(), 0)) {
     int unacknowledged_bytes = 0;
     CLEAT_CHECK(ioctl(fd_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0);
-    if (unacknowledged_bytes == 0) co_return Status();
+    if (unacknowledged_bytes == 0) {
+      is_hangup_suspected_ = false;
+      last_read_at_ = thread_.GetRuntime().clock.Now();
+      co_return Status();
+    }
     co_await Sleep(thread_.GetRuntime().clock, kAcknowledgmentPollInterval);
   }
   co_return MakeEndOfStreamError();
@@ -137,6 +164,8 @@ Task<Status> SocketStream::WaitForAcknowledgment() {
 Task<Result<size_t>> SocketStream::ReceiveSome(std::span<char> output) {
   while (true) {
     co_await thread_.WaitForDescriptor(fd_.get(), POLLIN);
+    is_hangup_suspected_ = MayHaveHiddenHangup();
+    last_read_at_ = thread_.GetRuntime().clock.Now();
     const ssize_t size = recv(fd_.get(), output.data(), std::min(output.size(), kSliceBytes), 0);
     if (size > 0) co_return static_cast<size_t>(size);
     if (size == 0) co_return MakeEndOfStreamError();

@@ -44,11 +44,17 @@ class SocketStream {
   // Whether the peer has closed its side or reset the connection, even if input is still unread.
   // Over TCP this shows only once all of the peer's data has arrived.
   bool HasInputEnded() const;
+  // Whether the TCP peer may have closed its socket, with the FIN behind data that is still unread:
+  // since the last WaitForAcknowledgment, input has stalled or SuspectHangup was called.
+  bool MayHaveHiddenHangup() const;
+  void SuspectHangup() { is_hangup_suspected_ = is_tcp_; }
   // Completes once the peer's TCP has acknowledged all that was sent, and fails if it resets the
-  // connection instead, as it does for a closed socket. A Unix socket succeeds at once.
+  // connection instead, as it does for a closed socket. TCP only.
   Task<Status> WaitForAcknowledgment();
 
  private:
+  // Whether received data has been waiting for this process to read it.
+  bool IsInputStalled() const;
   // Returns a count of at least 1.
   Task<Result<size_t>> ReceiveSome(std::span<char> output);
   Task<Status> RefillBuffer();
@@ -56,6 +62,9 @@ class SocketStream {
 
   IoThread& thread_;
   UniqueFd fd_;
+  const bool is_tcp_;
+  bool is_hangup_suspected_ = false;
+  Instant last_read_at_;
   std::unique_ptr<TlsStream> tls_;
   std::string receive_buffer_;
   std::string decrypted_;

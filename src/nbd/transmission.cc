@@ -45,8 +45,8 @@ Task<Status> Transmission::Run() {
 }
 
 Task<Status> Transmission::ReceiveRequests() {
-  const auto registration = connection_order_.Register({stream_, sender_});
-  bool has_waited_for_memory = false;
+  ConnectionOrder::Connection connection{stream_, sender_};
+  const auto registration = connection_order_.Register(connection);
   while (true) {
     std::array<char, kRequestHeaderBytes> header;
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive(header));
@@ -56,11 +56,11 @@ Task<Status> Transmission::ReceiveRequests() {
     const uint64_t payload_bytes = request.type == CommandType::kWrite ? request.range.length : 0;
     const Task<Semaphore::Permit> acquisition =
         memory_.Acquire(kRequestOverheadBytes + GetBufferBytes(request));
-    has_waited_for_memory |= !acquisition.IsDone();
+    if (!acquisition.IsDone()) stream_.SuspectHangup();
     Semaphore::Permit permit = co_await acquisition;
     if (error != ErrorCode::kNone) {
       CLEAT_CO_RETURN_IF_ERROR(co_await SkipPayload(payload_bytes));
-      QueueReply({EncodeReplyHeader(request, error, export_), {}, std::move(permit)});
+      QueueReply({EncodeHeader(request, error), {}, std::move(permit)});
       continue;
     }
     Buffer payload = Buffer::Allocate(payload_bytes);
@@ -68,14 +68,26 @@ Task<Status> Transmission::ReceiveRequests() {
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive({payload.data(), payload.size()}, &crc));
     if (ModifiesVolume(request)) {
       co_await connection_order_.WaitForClosedConnections(stream_);
-      // While a TCP connection is not read, its FIN stays behind unread data, and other connections
-      // may write. The reply that freed the memory shows whether the client still exists.
-      if (std::exchange(has_waited_for_memory, false)) {
-        CLEAT_CO_RETURN_IF_ERROR(co_await stream_.WaitForAcknowledgment());
-      }
+      if (connection.is_overtaken) CLEAT_CO_RETURN_IF_ERROR(co_await ProbeClient(connection));
+      connection_order_.MarkOvertakenConnections(stream_);
     }
     requests_.Add(Execute(request, std::move(payload), crc, std::move(permit)));
   }
+}
+
+// NBD has no ping, but a closed socket answers any data with a reset, and the first byte of the
+// next reply commits to nothing.
+Task<Status> Transmission::ProbeClient(ConnectionOrder::Connection& connection) {
+  // The request that followed the previous probe completes that reply.
+  while (is_reply_prefix_queued_) co_await replies_sent_.Wait();
+  QueueReply({GetReplyPrefix(export_), {}, {}});
+  is_reply_prefix_queued_ = true;
+  co_await replies_sent_.Wait();
+  CLEAT_CO_RETURN_IF_ERROR(send_status_);
+  connection.is_awaiting_acknowledgment = true;
+  CLEAT_CO_RETURN_IF_ERROR(co_await stream_.WaitForAcknowledgment());
+  connection.is_awaiting_acknowledgment = connection.is_overtaken = false;
+  co_return Status();
 }
 
 Task<Status> Transmission::SkipPayload(uint64_t length) {
@@ -111,8 +123,8 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
     });
   }
   if (!status.ok()) log_failure_(status);
-  QueueReply({EncodeReplyHeader(request, ToErrorCode(status.code()), export_),
-              std::move(reply_data), std::move(permit)});
+  QueueReply({EncodeHeader(request, ToErrorCode(status.code())), std::move(reply_data),
+              std::move(permit)});
 }
 
 Task<Status> Transmission::IssueModification(const Request& request, Buffer payload,
@@ -153,7 +165,12 @@ Task<Status> Transmission::WriteZeros(ByteRange range) {
   co_return first_error;
 }
 
+std::string Transmission::EncodeHeader(const Request& request, ErrorCode error) const {
+  return EncodeReplyHeader(request, error, export_, is_reply_prefix_queued_);
+}
+
 void Transmission::QueueReply(Reply reply) {
+  if (std::exchange(is_reply_prefix_queued_, false)) reply.header.erase(0, 1);
   replies_.push_back(std::move(reply));
   if (!sender_.IsRunning()) sender_ = SendReplies();
 }
@@ -171,6 +188,7 @@ Task<> Transmission::SendReplies() {
     send_status_ = co_await stream_.Send(parts);
     if (!send_status_.ok()) stream_.StopReceiving();
   }
+  replies_sent_.NotifyAll();
 }
 
 }  // namespace cleat::nbd

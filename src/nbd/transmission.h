@@ -40,11 +40,14 @@ class Transmission {
   };
 
   Task<Status> ReceiveRequests();
+  // Fails if the client has closed its TCP socket.
+  Task<Status> ProbeClient(ConnectionOrder::Connection& connection);
   Task<Status> SkipPayload(uint64_t length);
   Task<> Execute(Request request, Buffer payload, uint32_t payload_crc, Semaphore::Permit permit);
   Task<Status> IssueModification(const Request& request, Buffer payload, uint32_t payload_crc);
   Task<Status> WriteData(uint64_t offset, Buffer data, std::optional<uint32_t> crc = std::nullopt);
   Task<Status> WriteZeros(ByteRange range);
+  std::string EncodeHeader(const Request& request, ErrorCode error) const;
   void QueueReply(Reply reply);
   Task<> SendReplies();
 
@@ -57,7 +60,9 @@ class Transmission {
   Callback<void(const Status&)> log_failure_;
   Semaphore memory_{kMaxBufferedBytes};
   std::vector<Reply> replies_;
+  bool is_reply_prefix_queued_ = false;  // The next reply omits it.
   Status send_status_;
+  Condition replies_sent_;
   Task<> sender_;
   TaskGroup requests_;
 };

@@ -16,6 +16,7 @@ from harness.nbd_server import NbdServer, serve_nbd
 
 MIB = 1 << 20
 COMMAND_READ, COMMAND_WRITE, COMMAND_DISCONNECT = 0, 1, 2
+SO_MAX_PACING_RATE = 47
 
 
 def encode_request(command: int, offset: int = 0, length: int = 0) -> bytes:
@@ -85,6 +86,72 @@ def test_unread_write_never_overwrites_a_later_one(cluster: Cluster, transport: 
         assert new.pread(3, 0) == b"new"
         if ending in ("disconnect", "half-close"):
             assert new.pread(4, 3) == b"-old"
+
+
+@contextlib.contextmanager
+def pause_server(server: NbdServer) -> Iterator[None]:
+    server.process.send_signal(signal.SIGSTOP)
+    try:
+        os.waitid(os.P_PID, server.process.pid, os.WSTOPPED)
+        yield
+    finally:
+        server.process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("cause", ["paused server", "new connection"])
+def test_write_behind_a_hidden_hangup_never_overwrites_a_later_one(
+        shared_cluster: Cluster, volume_name: str, cause: str) -> None:
+    with serve_nbd(shared_cluster.config, shared_cluster.create_volume(volume_name),
+                   "--listen", "127.0.0.1:0", "--plaintext") as server:
+        stale_write = encode_write(0, b"old" + bytes(256 << 10))
+        if cause == "paused server":
+            new = start_transmission(server)
+            new.sendall(encode_write(0, b"one"))  # It has begun transmission before `old` does.
+            new.recv(16, socket.MSG_WAITALL)
+        old = start_transmission(server)
+        old.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * MIB)
+        if cause == "paused server":
+            with pause_server(server):
+                old.settimeout(10)
+                old.sendall(stale_write)
+                old.close()  # Its FIN waits behind the data that exceeds the receive window.
+                new.sendall(encode_write(0, b"new"))
+                time.sleep(0.2)
+        else:
+            # Pacing delays the data, and the FIN behind it. It exempts the first 10 segments.
+            for _ in range(10):
+                old.sendall(encode_request(COMMAND_READ))
+                old.recv(16, socket.MSG_WAITALL)
+            old.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 128 << 10)
+            old.sendall(stale_write)
+            old.close()
+            new = start_transmission(server)
+            new.sendall(encode_write(0, b"new"))
+        with new:
+            assert new.recv(16, socket.MSG_WAITALL)[4:8] == bytes(4)
+        time.sleep(3)  # For a stale write to take effect.
+        assert server.connect().pread(3, 0) == b"new"
+
+
+@pytest.mark.parametrize("has_structured_replies", [False, True])
+def test_probed_client_receives_valid_replies(shared_cluster: Cluster, volume_name: str,
+                                              has_structured_replies: bool) -> None:
+    with serve_nbd(shared_cluster.config, shared_cluster.create_volume(volume_name),
+                   "--listen", "127.0.0.1:0", "--plaintext") as server:
+        old = nbd.NBD()
+        old.set_request_structured_replies(has_structured_replies)
+        old.connect_uri(server.get_uri())
+        for index in range(5):
+            old.pread(1, 0)
+            server.connect().pwrite(b"new", 0)
+            data = bytes([index]) * 3
+            cookies = [old.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), 0)]
+            if index % 2 == 1:  # Either reply may complete the probe.
+                cookies.append(old.aio_pread(nbd.Buffer(MIB), MIB))
+            while old.aio_in_flight() > 0:
+                old.poll(-1)
+            assert all(old.aio_command_completed(cookie) for cookie in cookies)
+            assert old.pread(3, 0) == data
 
 
 def test_half_closed_client_that_reads_no_replies_does_not_block_writers(
