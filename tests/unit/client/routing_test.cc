@@ -141,6 +141,8 @@ TEST_F(RoutingTest, AcceptsAnswerToEarlierCopy) {
 
 TEST_F(RoutingTest, IdleVolumeSchedulesOnlyTheRevocationPoll) {
   AcceptWritesAtPrimary();
+  // So that no timer of the write, such as its timeout, can coincide with a poll.
+  simulation.RunFor(337ms);
   MeasureUntilSuccess(Write({0, 10}, 30s));
   simulation.RunFor(100ms);
   route_requests.clear();
