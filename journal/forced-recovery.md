@@ -26,6 +26,25 @@ that outlives the recovery, and found five more faults.
 | The writer | Raise the chunk to the current writer epoch, and let that writer continue: its request table is gone, and it would never learn that writes were lost | Fence it, through a field that the record already had. The runbook always said to stop it |
 | A survivor in a copy | Refuse: the volume could never be opened for writing again. Fill the log with no-ops: there may be millions | Adopt the image as a checkpoint. Lost writes may be partly present, and the node logs that |
 
+## The source
+
+The last member is not always the most recent replica on an attached disk. Tests lost an acknowledged write that a learner held,
+and one on a disk that was a single boot out of date.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse while any replica is ahead | The operator could only export those writes, and never get them back into the volume |
+| Merge all attached logs | Rejected for now: F1 to F3 assume one log, and a rolled-back replica may have forgotten a seal |
+| Take the highest `(started_epoch, seq)` | A log with a gap would win over one that has the missing record |
+| **Take the replica that has the records of all others, and otherwise refuse** | Chosen. The record names its existing replica ID, so the shard needs no new path |
+
+The controller asks every running node when the command runs, because heartbeats carry no log positions and truncate their
+lists. A process with a damaged store is not registered and cannot be asked, so it blocks the command. Stopping a node cannot be
+the way to accept its loss: with three racks, the recovery needs it for a new replica. Hence `--discard-replicas-on`.
+
+Blocks that a replica other than the source has copied beyond its log are not a consistent state, and are given up.
+A chunk with no member left is not recovered, although `cleat inspect --export` reads its former replicas.
+
 ## Checking an accepted loss
 
 Relaxing the checks after a recovery would hide exactly these faults. Instead they open a copy of the survivor's drive

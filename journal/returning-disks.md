@@ -38,11 +38,25 @@ quorum. A disk that was away and passes the checks is then the same as a node th
   The new faults found it in 1 of 900 seeds: both requests waited for the same inspection of an earlier process.
   A request is now repeated if another process registered during its inspection.
 
+## Empty directories during a restore
+
+Verification took an empty directory's "no such replica" as an answer. A test showed the loss: a primary and a promoted
+learner were the only two that knew the last membership, both started empty, and the two old members served the earlier data.
+
+| Option | Verdict |
+| --- | --- |
+| Compare each member's disk ID with the record | Kept for disks of 0.1.0, but not enough: after a forced recovery the later members are in no reported record |
+| Distrust every disk that the backup does not know | Two nodes that joined after the backup would stop every chunk with one lost member |
+| Mark the node's record | The restore erases the mark of a directory that registered before it |
+| **The disk stores the metadata version at which it replaced another** | Chosen. It counts only if that is after both the record and the backup |
+
+One such disk is still accepted, as two disks have saved each membership that served. Two disks that were really replaced
+look the same as two empty directories, so the operator must excuse them.
+
 ## Limits
 
-A disk that fails the checks, or that a controller of 0.1.0 has replaced, still has its files, and a forced
-recovery does not merge them. Doing so needs to know that each source's image is whole: a replica that was
-in a block copy holds blocks from beyond the merged log, and would differ from the others afterwards.
+A directory that the backup records as a node's current disk is trusted, even if the real disk was mounted in between.
+That is a rollback, and verification tolerates one.
 
-Verification after a restore takes an empty directory's "no such replica" as an answer. That is safe for one
-node, as for one wiped disk. Two may hide a later membership, so the manual says to mount the disks first.
+A disk that fails the checks, or that a controller of 0.1.0 has replaced, keeps its files and does not vote. A
+[forced recovery](forced-recovery.md#the-source) can start from it.

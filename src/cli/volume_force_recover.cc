@@ -13,15 +13,16 @@ constexpr Duration kRecoveryTimeout = 60s;
 struct ForceRecoverOptions {
   std::string name;
   bool accepts_data_loss = false;
+  std::vector<std::string> discarded_nodes;
 };
 
 void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& plan, bool is_forced) {
-  ReportRows rows = {{"CHUNK", "FIRST BYTE", "LAST REPLICA"}};
+  ReportRows rows = {{"CHUNK", "FIRST BYTE", "SOURCE"}};
   for (const proto::ForcedRecoveryPlan::Chunk& chunk : plan.chunks()) {
     rows.push_back({fmt::to_string(chunk.index()), fmt::to_string(chunk.index() * kChunkBytes),
                     chunk.source()});
   }
-  if (is_forced) rows.push_back({"These chunks are being rebuilt from their last replicas"});
+  if (is_forced) rows.push_back({"These chunks are being rebuilt from their most recent replicas"});
   ReportJson report = ConvertToJson(plan);
   report["forced"] = is_forced;
   PrintReport(global, report, rows);
@@ -31,12 +32,18 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
   proto::ForceRecoveryRequest request;
   request.set_name(options.name);
+  for (const std::string& node : options.discarded_nodes) request.add_discarded_nodes(node);
   CLEAT_ASSIGN_OR_RETURN(const auto plan, session->Call(kForceRecovery, request, kRecoveryTimeout));
   if (plan.chunks().empty()) {
     return {StatusCode::kConflict,
             "no chunk of volume {} has exactly one replica left; a replica on a stopped node "
             "counts as lost only after `cleat node remove`",
             options.name};
+  }
+  for (const auto& chunk : plan.chunks()) {
+    if (chunk.refusal().empty()) continue;
+    PrintPlan(global, plan, /*is_forced=*/false);
+    return {StatusCode::kConflict, "nothing was changed: {}", chunk.refusal()};
   }
   if (!options.accepts_data_loss) {
     PrintPlan(global, plan, /*is_forced=*/false);
@@ -62,6 +69,8 @@ void DefineForceRecover(const Command& volume) {
   command.AddOption("NAME", options.name, "Volume name").Require();
   command.AddOption("--accept-data-loss", options.accepts_data_loss,
                     "Proceed although acknowledged writes may be lost; otherwise only list");
+  command.AddOption("--discard-replicas-on", options.discarded_nodes,
+                    "Proceed although this node may have writes that the source lacks");
 }
 
 }  // namespace cleat

@@ -163,6 +163,7 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
   }
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
   proto::ClusterRecord cluster = ConvertCluster(backup.cluster.record, floor, token);
+  cluster.set_backup_version(backup_version);
   cluster.set_lease_duration_ns(std::max(cluster.lease_duration_ns(), marker.lease_duration_ns()));
   co_await WriteEntry(std::string(kClusterKey), marker_revision, cluster.SerializeAsString());
   co_return Status();

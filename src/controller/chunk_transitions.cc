@@ -62,9 +62,15 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
   return true;
 }
 
-void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, uint8_t survivor_index,
+void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId source,
                         const Copyset& copyset) {
   ChunkRecord record = chunk.record;
+  const auto listed = std::ranges::find(record.replicas, source, &ReplicaRecord::id);
+  const auto survivor_index =
+      static_cast<uint8_t>((listed - record.replicas.begin()) % kReplicaCount);
+  // The lowest version is one that its shard has stored, so the shard never creates it again (M2).
+  record.replicas[survivor_index] = {
+      .id = source, .node = copyset[0]->id, .disk = copyset[0]->GetDisk(), .added_version = 1};
   record.RemoveLearner();
   for (size_t offset = 1; offset < kReplicaCount; ++offset) {
     record.replicas[(survivor_index + offset) % kReplicaCount] =

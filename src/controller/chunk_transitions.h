@@ -13,9 +13,9 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
 // Grants the next epoch, which changes the membership if the learner is ready (M1). Returns false
 // if no member could serve it.
 bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk);
-// Gives up every member but `survivor_index` for new replicas on the last two nodes of `copyset`.
-// Acknowledged writes that the survivor lacks are lost.
-void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, uint8_t survivor_index,
+// Makes the members the existing replica `source`, on the first node of `copyset`, and new replicas
+// on the other two. Acknowledged writes that `source` lacks are lost.
+void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId source,
                         const Copyset& copyset);
 
 // For a chunk that serves: two members have now started from a merge of the required logs.

@@ -6,6 +6,7 @@
 
 #include "controller/chunk_rules.h"
 #include "controller/chunk_transitions.h"
+#include "controller/replica_survey.h"
 #include "controller/volume_service.h"
 
 namespace cleat {
@@ -35,45 +36,58 @@ std::optional<uint8_t> FindSoleSurvivor(const ChunkState& chunk) {
   return survivor;
 }
 
-Status RecoverChunk(LeaderContext& context, ChunkState& chunk, uint8_t survivor_index) {
-  NodeState& survivor = *chunk.nodes[survivor_index];
-  if (!survivor.HasRunningShards()) {
+Status RecoverChunk(LeaderContext& context, ChunkState& chunk, const RecoverySource& source) {
+  NodeState& node = *source.node;
+  if (!node.HasRunningShards()) {
     return {StatusCode::kConflict, "start node {}, which has the last replica of chunk {}",
-            survivor.record.name(), chunk.record.chunk.index};
+            node.record.name(), chunk.record.chunk.index};
   }
   if (chunk.has_pending_write ||
-      (GetGrantStatus(chunk) == GrantStatus::kHeld && chunk.GetPrimary() != &survivor)) {
+      (GetGrantStatus(chunk) == GrantStatus::kHeld && chunk.GetPrimary() != &node)) {
     return {StatusCode::kUnavailable, "waiting for the epoch of chunk {} to end",
             chunk.record.chunk.index};
   }
-  const std::optional<Copyset> copyset = SelectNewCopyset(context.state, survivor);
+  const std::optional<Copyset> copyset = SelectNewCopyset(context.state, node);
   if (!copyset) {
     return {StatusCode::kConflict,
             "chunk {} needs two nodes on racks other than {}; add them first",
-            chunk.record.chunk.index, survivor.record.rack()};
+            chunk.record.chunk.index, node.record.rack()};
   }
   spdlog::warn("forcing the recovery of chunk {} from node {}: acknowledged writes may be lost",
-               chunk.record.chunk, survivor.record.name());
-  ReplaceLostMembers(context, chunk, survivor_index, *copyset);
+               chunk.record.chunk, node.record.name());
+  ReplaceLostMembers(context, chunk, source.replica_id, *copyset);
   return {};
 }
 
 // With no `chunk_indexes`, only lists the chunks.
 Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, VolumeState& volume,
-                                                const proto::ForceRecoveryRequest& request) {
+                                                const proto::ForceRecoveryRequest& request,
+                                                const ReplicaSurvey& survey) {
   const absl::btree_set<uint64_t> accepted(request.chunk_indexes().begin(),
                                            request.chunk_indexes().end());
+  const absl::btree_set<std::string> discarded_nodes(request.discarded_nodes().begin(),
+                                                     request.discarded_nodes().end());
   proto::ForcedRecoveryPlan plan;
   plan.set_volume_id(volume.record.volume_id());
   for (ChunkState& chunk : volume.chunks) {
     const std::optional<uint8_t> survivor_index = FindSoleSurvivor(chunk);
     if (!survivor_index) continue;
-    if (accepted.contains(chunk.record.chunk.index)) {
-      CLEAT_RETURN_IF_ERROR(RecoverChunk(context, chunk, *survivor_index));
-    }
+    CLEAT_ASSIGN_OR_RETURN(const RecoverySource source,
+                           survey.SelectSource(chunk, *survivor_index, discarded_nodes));
     proto::ForcedRecoveryPlan::Chunk& entry = *plan.add_chunks();
     entry.set_index(chunk.record.chunk.index);
-    entry.set_source(chunk.nodes[*survivor_index]->record.name());
+    entry.set_source(source.node->record.name());
+    if (source.blocking_node != nullptr) {
+      entry.set_blocking_node(source.blocking_node->record.name());
+      entry.set_refusal(fmt::format(
+          "node {0} may have writes to chunk {1} that node {2} lacks, and cannot be the source "
+          "({3}); save its copy with `cleat inspect --export` while it is stopped, and then pass "
+          "--discard-replicas-on {0} to give them up",
+          entry.blocking_node(), entry.index(), entry.source(), source.obstacle));
+    }
+    if (!accepted.contains(entry.index())) continue;
+    if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
+    CLEAT_RETURN_IF_ERROR(RecoverChunk(context, chunk, source));
   }
   return plan;
 }
@@ -87,12 +101,19 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
     co_await Sleep(context.runtime.clock, context.inherited_lease_expiry - context.Now());
   }
   CLEAT_CO_ASSIGN_OR_RETURN(VolumeState * volume, FindWritableVolume(context, request.name()));
+  std::vector<const ChunkState*> chunks;
+  for (const ChunkState& chunk : volume->chunks) {
+    if (FindSoleSurvivor(chunk)) chunks.push_back(&chunk);
+  }
+  ReplicaSurvey survey(context);
+  co_await survey.QueryNodes(std::move(chunks));
+  CLEAT_CO_ASSIGN_OR_RETURN(volume, FindWritableVolume(context, request.name()));
   const VolumeId id = volume->GetId();
   if (!request.chunk_indexes().empty() && request.volume_id() != id.value) {
     co_return Status(StatusCode::kConflict, "volume {} has ID {}, not {}", request.name(), id,
                      request.volume_id());
   }
-  Result<proto::ForcedRecoveryPlan> plan = RecoverChunks(context, *volume, request);
+  Result<proto::ForcedRecoveryPlan> plan = RecoverChunks(context, *volume, request, survey);
   for (; volume != nullptr && volume->pending_chunk_write_count > 0;
        volume = context.state.FindVolume(id)) {
     co_await context.transactions.WaitForCommit();

@@ -90,6 +90,7 @@ struct NodeState {
   bool is_absent = false;                 // Down for longer than the rebuild delay.
   Instant rack_down_at = Instant::min();  // When its whole rack was last seen down.
   bool has_damaged_store = false;         // Its process waits for permission to erase the store.
+  Instant damaged_store_reported_at = Instant::min();
   // Copies to it that a partition ended, since its last successful one.
   uint32_t unreachable_learner_count = 0;
   // Set once `is_clock_rate_wrong` has lasted long enough to show that the leader is not at fault.

@@ -119,7 +119,10 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, NodeStat
   const bool has_history = node != nullptr && node->record.boot_count() != 0;
   if (has_history) CLEAT_RETURN_IF_ERROR(CheckSameNode(*node, request, context.Now()));
   if (request.is_damaged()) {
-    if (node != nullptr) node->has_damaged_store = true;
+    if (node != nullptr) {
+      node->has_damaged_store = true;
+      node->damaged_store_reported_at = context.Now();
+    }
     CLEAT_RETURN_IF_ERROR(CheckDiskIsRedundant(node));
   } else if (!has_history) {
     return response;
@@ -161,6 +164,10 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
 
   NodeState* node = context.state.FindNode(id);
   const uint64_t inspected_boot_count = node == nullptr ? 0 : node->record.boot_count();
+  // Restored metadata may lack the node's earlier disk.
+  if (node != nullptr || context.state.cluster.record.restore_floor() != 0) {
+    response.set_replacement_version(context.transactions.GetVersion());
+  }
   Status earlier_process;
   std::vector<uint64_t> peer_positions;
   if (node != nullptr && node->record.process_token() != request.process_token()) {

@@ -59,10 +59,9 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     return false;
   }
   const bool has_evidence = latest != latest_records_.end();
-  const ChunkRecord& evidence = has_evidence ? latest->second : record;
-  if (!IsFinal(record, evidence.HasLearner() ? &evidence.replicas[kLearnerIndex] : nullptr)) {
-    return false;
-  }
+  // A backup's record has no learner.
+  if (has_evidence) record.replicas[kLearnerIndex] = latest->second.replicas[kLearnerIndex];
+  if (!IsFinal(record)) return false;
   if (has_evidence) latest_records_.erase(latest);
   record.RemoveLearner();
   record.is_unverified = 0;
@@ -82,7 +81,7 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   return true;
 }
 
-bool RestoreVerifier::IsFinal(const ChunkRecord& record, const ReplicaRecord* learner) {
+bool RestoreVerifier::IsFinal(const ChunkRecord& record) {
   size_t holder_count = 0;
   bool is_member_awaited = false;
   for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
@@ -94,12 +93,39 @@ bool RestoreVerifier::IsFinal(const ChunkRecord& record, const ReplicaRecord* le
     if (awaited_node_ != nullptr && awaited_node_->record.boot_count() != 0) break;
   }
   if (is_member_awaited) return false;
+  const ReplicaRecord& learner = record.replicas[kLearnerIndex];
   const ReplicaReport learner_report =
-      learner == nullptr ? ReplicaReport::kHeld : CheckReport(record.chunk, *learner);
-  if (holder_count < kQuorumSize || learner_report == ReplicaReport::kAwaited) return false;
+      learner.node ? CheckReport(record.chunk, learner) : ReplicaReport::kHeld;
+  if (learner_report == ReplicaReport::kAwaited) return false;
   if (holder_count == kReplicaCount && learner_report == ReplicaReport::kHeld) return true;
   CLEAT_COVER("verification_awaited_all_nodes");
-  return HaveAllNodesReported(record.chunk);
+  return HaveAllNodesReported(record.chunk) && !MayOtherDisksHaveLaterRecord(record) &&
+         holder_count >= kQuorumSize;
+}
+
+// Two disks have saved each membership that has served. Removing a node excuses it, but a removed
+// member or learner may have been one of the two.
+bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
+  const uint64_t known_version =
+      std::max(record.version, context_.state.cluster.record.backup_version());
+  std::vector<const NodeState*> nodes;
+  size_t excused_count = 0;
+  for (const NodeState* node : context_.state.GetNodes()) {
+    const auto replica = std::ranges::find(record.replicas, node->id, &ReplicaRecord::node);
+    const bool is_named = replica != record.replicas.end();
+    if (is_named && CheckReport(record.chunk, *replica) == ReplicaReport::kHeld) continue;
+    if (node->IsBeingRemoved() || node->IsRemoved()) {
+      excused_count += is_named ? 1 : 0;
+    } else if (node->session.stats.disk_replacement_version() >= known_version ||
+               (is_named && replica->disk != node->GetDisk())) {
+      nodes.push_back(node);
+    }
+  }
+  if (nodes.empty() || nodes.size() + excused_count < kQuorumSize) return false;
+  CLEAT_COVER("verification_awaited_other_disks");
+  awaited_node_ = nullptr;
+  nodes_on_other_disks_ = std::move(nodes);
+  return true;
 }
 
 bool RestoreVerifier::HaveAllNodesReported(ChunkId chunk) {
@@ -114,7 +140,9 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
                                                             const ReplicaRecord& replica) {
   const NodeState* node = context_.state.FindNode(replica.node);
   if (node == nullptr) {
-    AddPlaceholderNode(replica.node);
+    if (!context_.writer.HasPendingWrite(replica.node)) {
+      placeholder_writes_[replica.node] = AddPlaceholderNode(replica.node);
+    }
     return ReplicaReport::kAwaited;
   }
   const NodeSession& session = node->session;
@@ -129,7 +157,7 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
   // No lease of the lost node may remain.
   const bool is_waived = IsDeclaredLost(*node) && context_.Now() >= context_.inherited_lease_expiry;
   if (!has_reported && !is_waived) {
-    awaited_node_ = node;
+    SetAwaitedNode(*node);
     return ReplicaReport::kAwaited;
   }
   return has_reported && is_listed && listed->second == replica.id ? ReplicaReport::kHeld
@@ -137,13 +165,14 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
 }
 
 // Gives a node that joined after the backup a name by which it can be listed and removed.
-void RestoreVerifier::AddPlaceholderNode(NodeId id) {
-  if (context_.writer.HasPendingWrite(id)) return;
+Task<> RestoreVerifier::AddPlaceholderNode(NodeId id) {
   proto::NodeRecord record;
   record.set_node_id(id.value);
   record.set_name(fmt::format("unknown-{:016x}", id.value));
   record.set_shard_count(1);
-  std::ignore = context_.writer.WriteNode(std::move(record));
+  co_await context_.writer.WriteNode(std::move(record));
+  // As for the nodes that the backup has.
+  context_.state.FindNode(id)->liveness_changed_at = context_.elected_at;
 }
 
 Task<> RestoreVerifier::RecoverVolumes() {

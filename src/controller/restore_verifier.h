@@ -13,6 +13,8 @@ namespace cleat {
 // name, and it votes only after it has saved its promotion. So even if one disk was rolled back,
 // the latest record is final once each of its members, and its learner, has reported the replica.
 // If one of them lacks the replica, a later record may be anywhere, and every node must report.
+// A disk that has replaced another since that record cannot report what the other held, so at most
+// one node may have done so.
 // Not thread-safe.
 class RestoreVerifier {
  public:
@@ -24,17 +26,22 @@ class RestoreVerifier {
   bool VerifyChunk(ChunkState& chunk);
   // The node that the last waiting chunk needed, for the status report. May be null.
   const NodeState* GetAwaitedNode() const { return awaited_node_; }
-  void SetAwaitedNode(const NodeState& node) { awaited_node_ = &node; }
+  void SetAwaitedNode(const NodeState& node) {
+    awaited_node_ = &node;
+    nodes_on_other_disks_.clear();
+  }
+  // The nodes whose earlier disks that chunk needed instead.
+  std::span<const NodeState* const> GetNodesOnOtherDisks() const { return nodes_on_other_disks_; }
 
  private:
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kHeld };
 
-  // `learner` may be null.
-  bool IsFinal(const ChunkRecord& record, const ReplicaRecord* learner);
+  bool IsFinal(const ChunkRecord& record);
   bool HaveAllNodesReported(ChunkId chunk);
+  bool MayOtherDisksHaveLaterRecord(const ChunkRecord& record);
   // A replica on a node that is declared lost is kAbsent.
   ReplicaReport CheckReport(ChunkId chunk, const ReplicaRecord& replica);
-  void AddPlaceholderNode(NodeId id);
+  Task<> AddPlaceholderNode(NodeId id);
   // Adds the volumes and chunks that were created after the backup.
   Task<> RecoverVolumes();
   Task<> RecoverVolume(VolumeId id, uint64_t chunk_count);
@@ -43,6 +50,8 @@ class RestoreVerifier {
   absl::btree_map<ChunkId, ChunkRecord> latest_records_;
   absl::btree_map<VolumeId, uint64_t> required_chunk_counts_;
   const NodeState* awaited_node_ = nullptr;
+  std::vector<const NodeState*> nodes_on_other_disks_;
+  absl::btree_map<NodeId, Task<>> placeholder_writes_;
   Task<> recovery_;
 };
 

@@ -46,6 +46,17 @@ std::string DescribeVerification(const RestoreVerifier& verifier) {
     return fmt::format("{0}; start node {1}, or run `cleat node remove {1}` if it is lost", text,
                        node->record.name());
   }
+  std::vector<std::string_view> names;
+  for (const NodeState* node : verifier.GetNodesOnOtherDisks()) {
+    names.push_back(node->record.name());
+  }
+  if (!names.empty()) {
+    return fmt::format(
+        "{}; these nodes run on new disks, and their earlier disks may have later writes: {}; "
+        "start "
+        "each on its earlier disk, or run `cleat node remove` for it if that disk is lost",
+        text, fmt::join(names, ", "));
+  }
   return text + "; if a volume was deleted after the backup, delete it again";
 }
 

@@ -16,10 +16,12 @@ inline constexpr Method<proto::RegisterRequest, proto::RegisterResponse> kRegist
 inline constexpr Method<proto::HeartbeatRequest, proto::HeartbeatResponse> kHeartbeat{
     51, kChunkservers};
 
-// The controller sends these two on the channel of the node's last heartbeat.
+// The controller sends these three on the channel of the node's last heartbeat.
 inline constexpr Notification<Empty> kRequestHeartbeat{52, kControllers};
 inline constexpr Method<proto::PeerPositionsRequest, proto::PeerPositions> kGetPeerPositions{
     53, kControllers};
+inline constexpr Method<proto::ReplicaLogsRequest, proto::ReplicaLogs> kGetReplicaLogs{
+    55, kControllers};
 
 // Between the control threads of two chunkservers.
 inline constexpr uint8_t kPingMethodId = 54;

@@ -15,20 +15,20 @@ CHUNKSERVERS = {"chunkserver"}
 # Who may send each method ID. A method that is served and is not listed here fails the test.
 METHODS = {
     "shard": {
-        **dict.fromkeys([1, 2, 3], WRITERS),  # Write, discard, fence.
+        **dict.fromkeys([1, 2, 3, 8, 9], WRITERS),  # Write, discard, fence, use the reserve.
         **dict.fromkeys([4, 6, 7], READERS),  # Read, charge, find a leading run.
         5: ADMINISTRATORS,  # Verify.
         **dict.fromkeys([*range(20, 27), *range(30, 36)], CHUNKSERVERS),  # Replication.
     },
     "control_thread": {
-        **dict.fromkeys([52, 53], {"controller"}),  # Request a heartbeat, peer positions.
+        **dict.fromkeys([52, 53, 55], {"controller"}),  # Heartbeat request, positions, logs.
         103: {"controller"},  # Revocation list.
         54: CHUNKSERVERS,  # Lease support.
         120: ADMINISTRATORS,  # Node load.
     },
     "controller": {
         **dict.fromkeys([50, 51], CHUNKSERVERS),  # Register, heartbeat.
-        **dict.fromkeys([70, 71, 84], READERS),  # Open, routes, volume info.
+        **dict.fromkeys([70, 71, 75, 84], READERS),  # Open, routes, use, volume info.
         **dict.fromkeys([80, 81, 82, 83, 85, 86], ADMINISTRATORS),  # Other volume commands.
         **dict.fromkeys([90, 91, 92, 93, 100, 101, 110, 111, 121], ADMINISTRATORS),
         102: READERS | CHUNKSERVERS,  # Revocation list.

@@ -379,3 +379,28 @@ def test_chunk_that_lost_two_replicas_is_recovered_only_by_force(cluster):
     assert cluster.get_report("status")["unavailable_chunk_count"] == 1
     assert cluster.get_report("volume", "force-recover", "v", "--accept-data-loss")["forced"]
     assert_replicas_have_pattern(cluster, "v")
+
+
+def test_forced_recovery_gives_up_a_damaged_store_only_by_name(start_cluster):
+    cluster = start_cluster("--chunkservers", 4, "--shards", 1)
+    write_pattern(cluster.config, cluster.create_volume("v"))
+    cluster.run("volume", "verify", "v")
+    racks = {node["name"]: node["rack"] for node in cluster.get_report("node", "list")["nodes"]}
+    # Only the member whose rack has a second node can be removed.
+    _, wiped, damaged = map(cluster.get_node, sorted(
+        list_replica_nodes(cluster, "v"), key=lambda name: list(racks.values()).count(racks[name])))
+    for node in (damaged, wiped):
+        cluster.kill_node(node.name)
+    with (damaged.data_directory / "identity").open("r+b") as identity:
+        identity.seek(20)
+        identity.write(b"damage")
+    shutil.rmtree(wiped.data_directory)
+    cluster.start_node(wiped.name)
+    cluster.start_node(damaged.name)
+    wait_until(lambda: "damaged store" in cluster.run("status").stdout, "the damage in status")
+    cluster.run("node", "remove", damaged.name, "--no-wait")
+
+    command = ("volume", "force-recover", "v", "--accept-data-loss")
+    wait_until(lambda: f"--discard-replicas-on {damaged.name}" in cluster.get_error(*command),
+               "the refusal")
+    assert cluster.get_report(*command, "--discard-replicas-on", damaged.name)["forced"]

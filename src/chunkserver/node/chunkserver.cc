@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/task_group.h"
 #include "base/test_hooks.h"
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/heartbeat_loop.h"
@@ -45,6 +46,9 @@ class RunningChunkserver final : public Chunkserver {
                       [this](const Status& status) { HandleDiskFault(status); }});
     }
     heartbeats_.emplace(context_, revocations_);
+    context_.rpc.Serve(kGetReplicaLogs, [this](auto request, const Responder& responder) {
+      log_queries_.Add(SendReplicaLogs(std::move(request.body), responder));
+    });
     runner_ = Run();
   }
 
@@ -85,6 +89,16 @@ class RunningChunkserver final : public Chunkserver {
     }
     co_await StopShards();
     ReportFatalError(status);
+  }
+
+  Task<> SendReplicaLogs(proto::ReplicaLogsRequest request, Responder responder) {
+    Packet<proto::ReplicaLogs> response;
+    for (ShardHost& shard : context_.shards) {
+      const Result<proto::ReplicaLogs> logs = co_await shard.ListReplicaLogs(request);
+      if (!logs.ok()) co_return responder.SendStatus(logs.status());
+      response.body.MergeFrom(*logs);
+    }
+    responder.SendResponse(std::move(response));
   }
 
   Task<> MonitorDisk() { HandleDiskFault(co_await disk_monitor_.WaitForFailure()); }
@@ -137,6 +151,7 @@ class RunningChunkserver final : public Chunkserver {
   MetricsService metrics_{context_};
   RevocationArchive revocations_{context_};
   std::optional<HeartbeatLoop> heartbeats_;
+  TaskGroup log_queries_;
   Task<> runner_;
   Task<> failure_handler_;
   Task<> disk_checks_;

@@ -190,6 +190,7 @@ void ReportBuilder::AddIrregularReplicas(proto::IrregularReplicas& list) const {
 void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   stats.MergeFrom(periodic_stats_);
   stats.set_saved_records_version(archive_.GetSavedVersion());
+  stats.set_disk_replacement_version(context_.identity.replacement_version());
   const bool was_paused = context_.Now() < context_.last_paused_at + kPausedLatencyLifetime;
   for (const ShardState& shard : shards_) {
     if (shard.is_low_on_space) stats.set_is_low_on_space(true);

@@ -73,6 +73,26 @@ struct ShardHost::Remote {
     return report;
   }
 
+  Result<proto::ReplicaLogs> ListReplicaLogs(const proto::ReplicaLogsRequest& request) const {
+    if (!store) return Status(StatusCode::kUnavailable, "the store is not open");
+    proto::ReplicaLogs logs;
+    for (const uint64_t index : request.chunk_indexes()) {
+      const auto replica = store->FindReplica({{request.volume_id()}, index});
+      if (!replica) continue;
+      const ReplicaState& state = replica->GetState();
+      const LogRuns runs = replica->ListRecords();
+      proto::ReplicaLog& log = *logs.add_replicas();
+      log.set_chunk_index(index);
+      log.set_replica_id(state.replica_id.value);
+      log.set_started_epoch(state.started_epoch);
+      log.set_stable_epoch(state.stable_epoch);
+      log.set_checkpoint_seq(state.checkpoint_seq);
+      for (const LogRun& run : runs) log.mutable_runs()->append(ViewBytes(run));
+      log.set_is_damaged(state.is_damaged);
+    }
+    return logs;
+  }
+
   void Stop() {
     tasks.CancelAll();
     shard.reset();
@@ -155,6 +175,12 @@ Task<ShardReport> ShardHost::BuildReport() {
 Task<ShardMetrics> ShardHost::CollectMetrics() {
   return Call<ShardMetrics>([](Remote& remote) {
     return MakeCompletedTask(remote.shard ? remote.shard->CollectMetrics() : ShardMetrics());
+  });
+}
+
+Task<Result<proto::ReplicaLogs>> ShardHost::ListReplicaLogs(proto::ReplicaLogsRequest request) {
+  return Call<Result<proto::ReplicaLogs>>([request = std::move(request)](Remote& remote) {
+    return MakeCompletedTask(remote.ListReplicaLogs(request));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "chunkserver/node/chunkserver.h"
+#include "rpc/heartbeat.pb.h"
 
 namespace cleat {
 
@@ -22,6 +23,8 @@ class ShardHost {
   Task<ShardReport> BuildReport();
   // All zero unless the shard is running.
   Task<ShardMetrics> CollectMetrics();
+  // Those of the requested replicas that the store has. Fails unless the store is open.
+  Task<Result<proto::ReplicaLogs>> ListReplicaLogs(proto::ReplicaLogsRequest request);
 
   // Whether the shard has signalled a change, or applied a new version, since the last report.
   bool HasReportChanged() const;

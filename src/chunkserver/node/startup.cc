@@ -174,6 +174,9 @@ class Startup {
         identity_.set_boot_count(response->next_boot_count());
         CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
       } else {
+        if (identity_.registered_boot_count() == 0) {
+          identity_.set_replacement_version(response->replacement_version());
+        }
         break;
       }
     }

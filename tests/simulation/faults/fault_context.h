@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <list>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/task_group.h"
@@ -75,8 +76,9 @@ class FaultContext {
   // The original sizes of the truncated logs and images of `damaged_node`, by file name.
   std::map<std::string, uint64_t> truncated_file_sizes;
   bool has_truncated_file = false;
-  bool has_unmounted_disks = false;  // No drive may be damaged or audited meanwhile.
-  bool is_creating_chunks = false;   // Some may not have their replicas yet.
+  bool has_unmounted_disks = false;        // No drive may be damaged or audited meanwhile.
+  bool is_creating_chunks = false;         // Some may not have their replicas yet.
+  std::set<std::string> recovery_sources;  // The nodes that a plan of a forced recovery has listed.
   bool has_failed_drive = false;
   bool has_removed_node = false;
   bool combines_removal_rollback_and_restore = false;

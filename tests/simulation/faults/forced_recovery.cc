@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <set>
 
 #include "base/test_hooks.h"
 #include "chunkserver/peer_messages.h"
@@ -132,6 +133,10 @@ Task<> WaitForForcedRecord(FaultContext& context) {
 Task<> LoseSameNodesAgain(FaultContext& context, LostNodes nodes) {
   co_await WaitForForcedRecord(context);
   co_await context.simulation.Sleep(context.random.DrawLogUniformDuration({100us, 2s}));
+  for (const LostNode& lost : nodes) {
+    // It has returned with the most recent replica, which is now the only one.
+    if (context.recovery_sources.contains(lost.node->GetName())) co_return;
+  }
   context.volume.may_lose_writes = true;
   DestroyNodes(context, {{{nodes[0].node}, {nodes[1].node}}});
 }
@@ -168,18 +173,26 @@ Task<> LoseTwoNodes(FaultContext& context) {
 
 Task<> ForceRecoveries(FaultContext& context) {
   Administrator& administrator = context.cluster.GetAdministrator();
+  std::set<std::string> discarded_nodes;  // Those that refusals have named since the last success.
   while (true) {
     co_await context.simulation.Sleep(kOperatorInterval);
     proto::ForceRecoveryRequest request;
     request.set_name(context.volume.name);
+    for (const std::string& name : discarded_nodes) request.add_discarded_nodes(name);
     const auto plan = co_await administrator.Call(kForceRecovery, request);
     if (!plan.ok() || plan->chunks().empty()) continue;
     request.set_volume_id(plan->volume_id());
-    for (const auto& chunk : plan->chunks()) request.add_chunk_indexes(chunk.index());
+    for (const auto& chunk : plan->chunks()) {
+      request.add_chunk_indexes(chunk.index());
+      context.recovery_sources.insert(chunk.source());
+      if (!chunk.blocking_node().empty()) discarded_nodes.insert(chunk.blocking_node());
+    }
     const Status status = (co_await administrator.Call(kForceRecovery, request)).status();
     spdlog::info("forcing the recovery of {} chunks: {}", plan->chunks_size(), status);
     if (!status.ok()) continue;
     CLEAT_COVER("operator_forced_recovery");
+    if (!discarded_nodes.empty()) CLEAT_COVER("operator_discarded_replicas");
+    discarded_nodes.clear();
     // The fenced writer has time to try.
     co_await context.simulation.Sleep(context.random.DrawLogUniformDuration({1ms, 1s}));
     if (!context.workload.IsStopped()) context.workload.StartWriter();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <regex>
+
 #include "base/test_hooks.h"
 #include "simulation/checks/drive_audit.h"
 #include "simulation/harness/simulation_log.h"
@@ -12,6 +14,7 @@ namespace {
 
 constexpr Duration kFailoverAllowance = 5s;
 constexpr Duration kProgressTimeout = 60s;
+constexpr Duration kVerificationTimeout = 20s;
 constexpr Duration kHealthTimeout = 120s;
 constexpr Duration kRemainingDataTimeout = 15s;
 constexpr double kMaxClockDrift = 0.02;  // Any two clocks stay within the drift margin of 5%.
@@ -62,6 +65,7 @@ class SeedRun {
     if (growth_.IsRunning() || plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitForTask(faults_->restore, "the restore"));
     if (has_restored) CLEAT_RETURN_IF_ERROR(WaiveDamagedNode());
+    if (has_restored) CLEAT_RETURN_IF_ERROR(WaiveReplacedDisks());
     // A resize waits for the restored chunks, and for three racks.
     if (growth_.IsRunning()) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitForTask(growth_, "the resize"));
@@ -233,6 +237,24 @@ class SeedRun {
       reads.push_back(reader.Read({cell, cell + 1}, kRemainingDataTimeout));
     }
     for (Task<Status>& read : reads) std::ignore = cluster_.RunTask(std::move(read));
+    return {};
+  }
+
+  // Restored chunks also wait if several nodes have new disks. Every real disk is mounted by now.
+  Status WaiveReplacedDisks() {
+    const std::regex advice("may have later writes: ([a-z0-9]+)");
+    const Duration deadline = simulation_.GetTime() + kVerificationTimeout;
+    while (simulation_.GetTime() < deadline) {
+      const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
+      if (status.ok() && status->unavailable_chunk_count() == 0) break;
+      const std::string text = status.ok() ? status->DebugString() : "";
+      if (std::smatch match; std::regex_search(text, match, advice)) {
+        CLEAT_COVER("operator_excused_replaced_disk");
+        faults_->has_removed_node = true;
+        CLEAT_RETURN_IF_ERROR(cluster_.RunTask(administrator_.RemoveNode(match[1])).status());
+      }
+      if (!RunFor(1s)) break;
+    }
     return {};
   }
 

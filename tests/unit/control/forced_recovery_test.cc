@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "chunkserver/node/record_archive.h"
+#include "controller/replica_survey.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {
@@ -22,14 +24,49 @@ class ForcedRecoveryTest : public ClusterTest {
     simulation_.RunFor(15s);
   }
 
+  // Leaves "new" on node1 and node2 only, and all nodes stopped.
+  void WriteWithoutNode0() {
+    simulation_.RunFor(1s);
+    nodes_[0].machine->LosePower();
+    ASSERT_TRUE(WriteToEachChunk("new").ok());
+    for (TestNode& node : nodes_) node.machine->LosePower();
+  }
+
+  // Leaves `node` stopped, with a disk that has all its data and fails the rollback checks.
+  void RollBackOneBoot(TestNode& node) {
+    const DriveSnapshot snapshot = node.machine->GetDrive().TakeSnapshot();
+    StartNode(node);
+    simulation_.RunFor(3s);
+    node.machine->LosePower();
+    node.machine->GetDrive().RestoreSnapshot(snapshot);
+  }
+
+  void StartAllNodes() {
+    for (TestNode& node : nodes_) StartNode(node);
+    simulation_.RunFor(15s);
+  }
+
+  void RemoveNode(const TestNode& node) {
+    proto::RemoveNodeRequest removal;
+    removal.set_name(node.name);
+    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  }
+
+  void ExpectRecoveryOf(std::string_view text) {
+    ASSERT_TRUE(ForceChunks().ok());
+    OpenWriter();
+    EXPECT_TRUE(EachChunkContains(text));
+  }
+
   proto::ForcedRecoveryPlan GetPlan() {
     proto::ForceRecoveryRequest request;
     request.set_name("v");
     return *Call(kForceRecovery, request);
   }
 
-  Status ForceChunks(uint64_t chunk_count = 1) {
+  Status ForceChunks(uint64_t chunk_count = 1, const std::string& discarded_node = {}) {
     proto::ForceRecoveryRequest request;
+    if (!discarded_node.empty()) request.add_discarded_nodes(discarded_node);
     request.set_name("v");
     request.set_volume_id(GetPlan().volume_id());
     for (uint64_t index = 0; index < chunk_count; ++index) request.add_chunk_indexes(index);
@@ -43,6 +80,29 @@ class ForcedRecoveryTest : public ClusterTest {
     return simulation_.RunUntilDone((*reader)->Read({0, 3}, 20s)).ok();
   }
 };
+
+TEST(CoversLogTest, LogsOfOneEpochAreComparedByTheirRecords) {
+  const LogSummary with_gap{3, 10, {{11, 12, 3}, {14, 15, 3}}, 3};
+  const LogSummary prefix{3, 5, {{6, 13, 3}}, 3};
+  EXPECT_FALSE(CoversLog(with_gap, prefix));
+  EXPECT_FALSE(CoversLog(prefix, with_gap));
+  EXPECT_TRUE(CoversLog(with_gap, with_gap));
+  EXPECT_TRUE(CoversLog({3, 15, {}, 3}, with_gap));
+  EXPECT_FALSE(CoversLog(prefix, {3, 15, {}, 3}));
+}
+
+TEST(CoversLogTest, LaterEpochCoversAllButALaterCopiedCheckpoint) {
+  const LogSummary member{4, 10, {{11, 12, 4}}, 3};
+  const LogSummary earlier{3, 20, {{21, 30, 3}}, 3};
+  EXPECT_TRUE(CoversLog(member, earlier));
+  EXPECT_FALSE(CoversLog(earlier, member));
+  const LogSummary copied{0, 20, {}, 5};
+  EXPECT_FALSE(CoversLog(member, copied));
+  EXPECT_TRUE(CoversLog(copied, member));
+  const LogSummary copied_earlier{0, 11, {}, 4};
+  EXPECT_TRUE(CoversLog(member, copied_earlier));
+  EXPECT_FALSE(CoversLog(copied_earlier, member));
+}
 
 TEST_F(ForcedRecoveryTest, ChunksAreRebuiltFromTheLastReplica) {
   StartWithVolume(3, 3, 6);
@@ -75,6 +135,73 @@ TEST_F(ForcedRecoveryTest, LaggingReplicaLosesOnlyTheWritesThatItMissed) {
   EXPECT_TRUE(EachChunkContains("old"));
   ASSERT_TRUE(WriteToEachChunk("now").ok());
   EXPECT_TRUE(EachChunkContains("now"));
+}
+
+TEST_F(ForcedRecoveryTest, DiskThatFailedTheRollbackChecksIsTheSourceIfItIsAhead) {
+  StartWithVolume(3, 3);
+  WriteWithoutNode0();
+  RollBackOneBoot(nodes_[1]);
+  WipeNode(nodes_[2]);
+  StartAllNodes();
+  simulation_.RunFor(1h);  // Nothing deletes the replica meanwhile.
+  ASSERT_EQ(GetPlan().chunks_size(), 1);
+  EXPECT_EQ(GetPlan().chunks(0).source(), "node1");
+  ExpectRecoveryOf("new");
+  ASSERT_TRUE(WaitUntilHealthy());
+  nodes_[1].machine->LosePower();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(ForcedRecoveryTest, DiskThatFailedTheRollbackChecksIsNotTheSourceIfItIsBehind) {
+  StartWithVolume(3, 3);
+  WriteWithoutNode0();
+  RollBackOneBoot(nodes_[0]);
+  WipeNode(nodes_[2]);
+  StartAllNodes();
+  ExpectRecoveryOf("new");
+}
+
+TEST_F(ForcedRecoveryTest, LearnerIsTheSourceIfItIsAhead) {
+  StartWithVolume(3, 3);
+  StartNode(AddNode("learner", nodes_[1].rack));
+  simulation_.RunFor(2s);
+  // The promotion waits for node0.
+  nodes_[0].machine->GetDrive().SetFilter([](const DiskOperation& operation) {
+    return operation.file_name.starts_with(kRecordArchiveFileName);
+  });
+  proto::DrainNodeRequest drain;
+  drain.set_name("node1");
+  ASSERT_TRUE(Call(kDrainNode, drain).ok());
+  simulation_.RunFor(5s);
+  nodes_[0].machine->LosePower();
+  nodes_[0].machine->GetDrive().SetFilter(nullptr);
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(1s);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  for (const size_t index : {1, 2}) WipeNode(nodes_[index]);
+  StartAllNodes();
+  ASSERT_EQ(GetPlan().chunks_size(), 1);
+  EXPECT_EQ(GetPlan().chunks(0).source(), "learner");
+  ExpectRecoveryOf("new");
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(ForcedRecoveryTest, RemovedNodeWithADamagedStoreMustBeDiscardedByName) {
+  StartWithVolume(3, 3);
+  WriteWithoutNode0();
+  nodes_[1].machine->GetDrive().CorruptByte("identity", 20);
+  WipeNode(nodes_[2]);
+  AddNode("spare", nodes_[1].rack);
+  StartAllNodes();
+  RemoveNode(nodes_[1]);
+  const Status refusal = ForceChunks();
+  EXPECT_EQ(refusal.code(), StatusCode::kConflict);
+  EXPECT_THAT(std::string(refusal.message()), testing::HasSubstr("--discard-replicas-on node1"));
+  EXPECT_FALSE(IsReadable());
+
+  ASSERT_TRUE(ForceChunks(1, "node1").ok());
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
 }
 
 TEST_F(ForcedRecoveryTest, StoppedNodesCountAsLostOnlyAfterRemoval) {

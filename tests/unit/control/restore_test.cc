@@ -341,6 +341,149 @@ TEST_F(PromotionRestoreTest, VerificationWaitsForALearnerWhosePromotionNoOldMemb
   CheckRestoreAfterRollback(*primary_);
 }
 
+// Only the primary and the promoted learner know the membership that has the last write.
+class EmptyDirectoryRestoreTest : public PromotionRestoreTest {
+ protected:
+  void SetUp() override {
+    PromotionRestoreTest::SetUp();
+    TakeBackupAndSnapshots();
+    StopBackupAtPromotion();
+    StartReplacingNode1();
+    simulation_.RunFor(10s);
+    ASSERT_THAT(ListReplicaNodes(), testing::ElementsAre("node0", "node1-next", "node2"));
+    ASSERT_TRUE(WriteToEachChunk("new").ok());
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    for (TestNode* node : {primary_, &nodes_[3]}) {
+      snapshots_[node] = node->machine->GetDrive().TakeSnapshot();
+      node->machine->GetDrive().Wipe();
+    }
+  }
+
+  void RestoreAndStartNodes() {
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup_).ok());
+    for (TestNode& node : nodes_) StartNode(node);
+  }
+
+  void ExpectUnverified(const std::string& node_name) {
+    simulation_.RunFor(30s);
+    EXPECT_EQ(DescribeFirstChunk().primary(), "");
+    EXPECT_THAT(GetStatusText(),
+                testing::ContainsRegex("may have later writes: [^;]*" + node_name));
+  }
+
+  void MountRealDisk(TestNode& node) {
+    node.machine->LosePower();
+    node.machine->GetDrive().RestoreSnapshot(snapshots_[&node]);
+    StartNode(node);
+  }
+
+  void ExpectRealDisksToSupplyTheWrite() {
+    ExpectUnverified("node1-next");
+    MountRealDisk(*primary_);
+    MountRealDisk(nodes_[3]);
+    OpenWriter();
+    EXPECT_TRUE(EachChunkContains("new"));
+  }
+
+  void RemoveNode(const std::string& name) {
+    proto::RemoveNodeRequest removal;
+    removal.set_name(name);
+    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  }
+};
+
+TEST_F(EmptyDirectoryRestoreTest, VerificationWaitsForTheRealDisks) {
+  RestoreAndStartNodes();
+  ExpectRealDisksToSupplyTheWrite();
+}
+
+TEST_F(EmptyDirectoryRestoreTest, DirectoriesThatRegisteredBeforeTheRestoreAreNoEvidence) {
+  for (TestNode* node : {primary_, &nodes_[3]}) StartNode(*node);
+  simulation_.RunFor(5s);
+  backup_.set_overwrite(true);
+  ASSERT_TRUE(Restore(backup_).ok());
+  for (size_t index = 0; index < 3; ++index) {
+    if (&nodes_[index] != primary_) StartNode(nodes_[index]);
+  }
+  ExpectRealDisksToSupplyTheWrite();
+}
+
+TEST_F(EmptyDirectoryRestoreTest, EachNodeMustBeExcused) {
+  RestoreAndStartNodes();
+  ExpectUnverified(primary_->name);
+  RemoveNode(primary_->name);
+  ExpectUnverified("node1-next");
+  RemoveNode("node1-next");
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
+TEST_F(RestoreTest, VerificationWaitsForTheDisksOfNodesThatNoRecordNames) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+  for (const size_t index : {0, 1}) {
+    StartNode(AddNode(nodes_[index].name + "-next", nodes_[index].rack));
+    proto::RemoveNodeRequest removal;
+    removal.set_name(nodes_[index].name);
+    simulation_.RunFor(5s);
+    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  }
+  proto::ForceRecoveryRequest recovery;
+  recovery.set_name("v");
+  recovery.set_volume_id(Call(kForceRecovery, recovery)->volume_id());
+  recovery.add_chunk_indexes(0);
+  ASSERT_TRUE(Call(kForceRecovery, recovery).ok());
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  std::map<size_t, DriveSnapshot> real_disks;
+  for (const size_t index : {2, 3, 4}) {
+    nodes_[index].machine->LosePower();
+    real_disks[index] = nodes_[index].machine->GetDrive().TakeSnapshot();
+    nodes_[index].machine->GetDrive().Wipe();
+  }
+
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  for (TestNode& node : nodes_) StartNode(node);
+  simulation_.RunFor(30s);
+  EXPECT_EQ(DescribeFirstChunk().primary(), "");
+  for (const auto& [index, disk] : real_disks) {
+    nodes_[index].machine->LosePower();
+    nodes_[index].machine->GetDrive().RestoreSnapshot(disk);
+    StartNode(nodes_[index]);
+  }
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RestoreTest, OneEmptyDirectoryAndLaterNodesDelayNoVerification) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  for (const char* name : {"later0", "later1"}) StartNode(AddNode(name, nodes_[0].rack));
+  simulation_.RunFor(2s);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  nodes_[1].machine->GetDrive().Wipe();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  for (TestNode& node : nodes_) StartNode(node);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(RestoreTest, DowntimeOfAnUnknownNodeCountsFromTheRestore) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  ReplaceNode("node0");
+  GetNode("node0-next").machine->LosePower();
+  simulation_.RunFor(200s);
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  simulation_.RunFor(10s);
+  EXPECT_THAT(GetStatusText(),
+              testing::ContainsRegex("unknown-[0-9a-f]+ has been down for 1?[0-9]s"));
+}
+
 TEST_F(PromotionRestoreTest, PromotionWaitsUntilTheMembersThatStayHaveSavedTheLearner) {
   simulation_.RunFor(2s);
   HoldRecordSaves(nodes_[2]);

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "controller/leader_context.h"
+#include "replication/log_merge.h"
+
+namespace cleat {
+
+// Whether `log` has every record of `other` that may have been committed.
+bool CoversLog(const LogSummary& log, const LogSummary& other);
+
+// The replica that a forced recovery starts from.
+struct RecoverySource {
+  NodeState* node = nullptr;
+  ReplicaId replica_id;
+  const NodeState* blocking_node = nullptr;  // If not null, it may have records that this lacks.
+  std::string obstacle;                      // Why `blocking_node` is not the source.
+};
+
+// The logs of the replicas that attached disks hold, members or not: a learner, a former member, or
+// one on a disk that failed the rollback checks (M3). Not thread-safe.
+class ReplicaSurvey {
+ public:
+  explicit ReplicaSurvey(LeaderContext& context) : context_(context) {}
+
+  // Asks every running node. `chunks` belong to one volume.
+  Task<> QueryNodes(std::vector<const ChunkState*> chunks);
+  // Returns the replica that has every record of the others, preferably the last member. Replicas
+  // on `discarded_nodes` block no recovery. Fails with kUnavailable if the survey is out of date.
+  Result<RecoverySource> SelectSource(const ChunkState& chunk, uint8_t survivor_index,
+                                      const absl::btree_set<std::string>& discarded_nodes) const;
+
+ private:
+  struct AttachedReplica {
+    NodeState* node = nullptr;
+    ReplicaId id;
+    LogSummary log;
+    bool is_damaged = false;
+  };
+
+  struct SurveyedChunk {
+    uint64_t version = 0;
+    std::vector<AttachedReplica> replicas;
+  };
+
+  struct NodeAnswer {
+    uint64_t boot_count = 0;
+    Status status;
+  };
+
+  Task<> QueryNode(NodeState& node, proto::ReplicaLogsRequest request);
+  // Returns why the replicas of a running node are unknown, or an empty string.
+  Result<std::string> DescribeUnknownReplicas(const NodeState& node) const;
+
+  LeaderContext& context_;
+  absl::btree_map<ChunkId, SurveyedChunk> chunks_;
+  absl::btree_map<NodeId, NodeAnswer> answers_;
+};
+
+}  // namespace cleat
