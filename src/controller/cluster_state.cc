@@ -311,6 +311,12 @@ void ClusterState::QueueForReview(NodeState& node) {
   work_added_.NotifyAll();
 }
 
+bool ClusterState::HasUnverifiedChunks() const {
+  return std::ranges::any_of(GetVolumesByName(), [](const auto& entry) {
+    return entry.second->health_counts[static_cast<size_t>(ChunkHealth::kUnverified)] > 0;
+  });
+}
+
 void ClusterState::RequestHeartbeat(NodeState& node) {
   if (std::exchange(node.session.is_notified, true)) return;
   heartbeat_requests_.push_back(&node);

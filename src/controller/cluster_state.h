@@ -37,6 +37,7 @@ class ClusterState {
     return volumes_by_name_;
   }
   size_t GetRackCount() const { return rack_indexes_.size(); }
+  bool HasUnverifiedChunks() const;
   // Whether the volume existed and was deleted, as opposed to being unknown after a restore.
   bool IsVolumeDeleted(VolumeId id) const;
   bool IsVolumeUnknown(VolumeId id) const;

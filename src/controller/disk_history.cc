@@ -43,12 +43,7 @@ bool PassesRollbackChecks(const proto::DiskRecord& disk, const proto::RegisterRe
 bool IsDiskFromBeforeRestore(const ClusterState& state, const proto::RegisterRequest& request) {
   return request.identity().registered_boot_count() != 0 &&
          request.known_version() < state.cluster.record.restore_floor() &&
-         std::ranges::any_of(
-             state.GetVolumesByName(),
-             [](const auto& entry) {
-               return entry.second->health_counts[static_cast<size_t>(ChunkHealth::kUnverified)] >
-                      0;
-             });
+         state.HasUnverifiedChunks();
 }
 
 bool HasReplicaOnDisk(const ChunkState& chunk, uint64_t disk_id) {

@@ -88,11 +88,13 @@ Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRec
     co_return Status(StatusCode::kNotFound, "node {} was removed", node.record.name());
   }
   if (node.record.state() == state) co_return Status();
-  // A restored chunk may be waiting for the node to be declared lost.
-  const bool is_blocking_restore = std::ranges::any_of(node.chunks, [](const auto& entry) {
-    return entry.second->record.is_unverified != 0 ||
-           entry.second->record.required_member_mask != 0;
-  });
+  // A restored chunk may be waiting for the node to be declared lost, even if it is no member.
+  const bool is_blocking_restore =
+      (state == proto::NodeRecord::REMOVING && context.state.HasUnverifiedChunks()) ||
+      std::ranges::any_of(node.chunks, [](const auto& entry) {
+        return entry.second->record.is_unverified != 0 ||
+               entry.second->record.required_member_mask != 0;
+      });
   if (state != proto::NodeRecord::ACTIVE && !is_blocking_restore) {
     CLEAT_CO_RETURN_IF_ERROR(CheckOtherRacks(context.state, node));
   }

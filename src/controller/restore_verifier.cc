@@ -81,6 +81,12 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   return true;
 }
 
+std::span<const NodeState* const> RestoreVerifier::GetNodesOnOtherDisks() const {
+  const ChunkState* chunk = context_.state.FindChunk(chunk_awaiting_disks_);
+  if (chunk == nullptr || !chunk->record.is_unverified) return {};
+  return nodes_on_other_disks_;
+}
+
 bool RestoreVerifier::IsFinal(const ChunkRecord& record) {
   size_t holder_count = 0;
   bool is_member_awaited = false;
@@ -125,6 +131,7 @@ bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
   CLEAT_COVER("verification_awaited_other_disks");
   awaited_node_ = nullptr;
   nodes_on_other_disks_ = std::move(nodes);
+  chunk_awaiting_disks_ = record.chunk;
   return true;
 }
 

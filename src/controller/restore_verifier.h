@@ -30,8 +30,8 @@ class RestoreVerifier {
     awaited_node_ = &node;
     nodes_on_other_disks_.clear();
   }
-  // The nodes whose earlier disks that chunk needed instead.
-  std::span<const NodeState* const> GetNodesOnOtherDisks() const { return nodes_on_other_disks_; }
+  // The nodes whose earlier disks that chunk needs instead. Empty once it is verified.
+  std::span<const NodeState* const> GetNodesOnOtherDisks() const;
 
  private:
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kHeld };
@@ -51,6 +51,7 @@ class RestoreVerifier {
   absl::btree_map<VolumeId, uint64_t> required_chunk_counts_;
   const NodeState* awaited_node_ = nullptr;
   std::vector<const NodeState*> nodes_on_other_disks_;
+  ChunkId chunk_awaiting_disks_;
   absl::btree_map<NodeId, Task<>> placeholder_writes_;
   Task<> recovery_;
 };

@@ -409,6 +409,18 @@ TEST_F(EmptyDirectoryRestoreTest, DirectoriesThatRegisteredBeforeTheRestoreAreNo
   ExpectRealDisksToSupplyTheWrite();
 }
 
+TEST_F(EmptyDirectoryRestoreTest, StatusStopsNamingTheNodesOnceTheChunkIsVerified) {
+  RestoreAndStartNodes();
+  ExpectUnverified("node1-next");
+  // The first recovery cannot finish, so the chunk still counts as restored.
+  nodes_[1].machine->GetDrive().SetFilter([](const DiskOperation&) { return true; });
+  RemoveNode(primary_->name);
+  RemoveNode("node1-next");
+  simulation_.RunFor(700ms);
+  EXPECT_THAT(GetStatusText(),
+              testing::AllOf(HasSubstr("were restored"), testing::Not(HasSubstr("later writes"))));
+}
+
 TEST_F(EmptyDirectoryRestoreTest, EachNodeMustBeExcused) {
   RestoreAndStartNodes();
   ExpectUnverified(primary_->name);
@@ -456,6 +468,35 @@ TEST_F(RestoreTest, VerificationWaitsForTheDisksOfNodesThatNoRecordNames) {
   }
   OpenWriter();
   EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RestoreTest, NodeThatIsNoMemberCanBeExcusedOnTheLastThreeRacks) {
+  options_.balance_interval = 1h;
+  StartWithVolume(3, 3);
+  StartNode(AddNode("node3", "fourth"));
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(CreateVolume("w", 1).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  const std::set<std::string> members = ListReplicaNodes("w");
+  ASSERT_TRUE(members.contains("node3"));
+  TestNode& other = *std::ranges::find_if(
+      nodes_, [&](const TestNode& node) { return !members.contains(node.name); });
+  const proto::RestoreRequest backup = BackUp();
+  simulation_.RunFor(2s);
+  for (TestNode* node : {&other, &nodes_[3]}) {
+    node->machine->LosePower();
+    node->machine->GetDrive().Wipe();
+  }
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  for (TestNode* node : {&other, &nodes_[3]}) StartNode(*node);
+  for (TestNode* node : {&other, &nodes_[3]}) {
+    simulation_.RunFor(20s);
+    proto::RemoveNodeRequest removal;
+    removal.set_name(node->name);
+    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  }
+  EXPECT_TRUE(EachChunkContains("old"));
 }
 
 TEST_F(RestoreTest, OneEmptyDirectoryAndLaterNodesDelayNoVerification) {
