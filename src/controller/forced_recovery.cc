@@ -69,6 +69,7 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, VolumeSt
                                                      request.discarded_nodes().end());
   proto::ForcedRecoveryPlan plan;
   plan.set_volume_id(volume.record.volume_id());
+  std::vector<std::pair<ChunkState*, RecoverySource>> recoveries;
   for (ChunkState& chunk : volume.chunks) {
     const std::optional<uint8_t> survivor_index = FindSoleSurvivor(chunk);
     if (!survivor_index) continue;
@@ -87,7 +88,11 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, VolumeSt
     }
     if (!accepted.contains(entry.index())) continue;
     if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
-    CLEAT_RETURN_IF_ERROR(RecoverChunk(context, chunk, source));
+    recoveries.emplace_back(&chunk, source);
+  }
+  // After the loop above, so that a refusal changes no chunk.
+  for (const auto& [chunk, source] : recoveries) {
+    CLEAT_RETURN_IF_ERROR(RecoverChunk(context, *chunk, source));
   }
   return plan;
 }
