@@ -49,8 +49,14 @@ MEMBERSHIP = configure_replication(
 )
 LEARNER = configure_replication("learner", "EPOCH_COUNT=2 SEQ_COUNT=1 MEMBERSHIP=1 EARLY_LEARNER=1")
 FOUR_EPOCHS = configure_replication("four_epochs", "EPOCH_COUNT=4 SEQ_COUNT=2 CHECKPOINTS=0")
+FLOORS = configure_replication("floors", "EPOCH_COUNT=3 SEQ_COUNT=2 FLOORS=1")
+FLOORS_LEARNER = configure_replication(
+    "floors_learner", "EPOCH_COUNT=2 SEQ_COUNT=1 MEMBERSHIP=1 EARLY_LEARNER=1 FLOORS=1"
+)
 
 CONFIGURATIONS = [
+    FLOORS,
+    FLOORS_LEARNER,
     MEMBERSHIP,
     FAILOVER,
     FOUR_EPOCHS,
@@ -59,6 +65,10 @@ CONFIGURATIONS = [
     LEARNER,
     REQUESTS,
     configure_replication("large_failover", "EPOCH_COUNT=4 SEQ_COUNT=2", is_large=True),
+    configure_replication("large_floors", "EPOCH_COUNT=4 SEQ_COUNT=2 FLOORS=1", is_large=True),
+    configure_replication(
+        "large_floors_membership", "EPOCH_COUNT=3 SEQ_COUNT=1 MEMBERSHIP=1 FLOORS=1", is_large=True
+    ),
     configure_replication(
         "large_membership", "EPOCH_COUNT=3 SEQ_COUNT=2 MEMBERSHIP=1 CHECKPOINTS=0", is_large=True
     ),
@@ -102,6 +112,14 @@ MUTATIONS = {
     "SERVE_AFTER_ONE_START": FAILOVER,
     "STORE_MEMBERS_EARLY": MEMBERSHIP,
     "COMPARE_ONLY_EPOCH": MEMBERSHIP,
+    "FLOOR_NOT_MERGED": FLOORS,
+    "FLOOR_AT_END": FLOORS,
+    "FLOOR_AT_STABLE": FLOORS,
+    "FLOOR_IN_PROMOTION": FLOORS_LEARNER,
+    "FLOOR_ON_HOLDER": FLOORS,
+    "FLOOR_WITHOUT_TRUST": FLOORS,
+    "FLOOR_SOURCE_OF_MERGED_EPOCH": FLOORS,
+    "ANY_COPY_CLEARS_FLOOR": FLOORS,
 }
 
 

@@ -4,6 +4,7 @@
 
 inline raise_checkpoint(seq) {
   SELF.checkpoint_seq = seq;
+  SELF.floor_seq = (SELF.floor_seq > seq && !MUTATED(ANY_COPY_CLEARS_FLOOR) -> SELF.floor_seq : 0);
   for (i : 1 .. seq) {
     SELF.fetched[i] = 0;
     SELF.unindexed[i] = 0
@@ -15,9 +16,15 @@ inline raise_checkpoint(seq) {
 #define STABLE_EPOCH \
   (MUTATED(STABLE_FROM_OTHER_EPOCH) -> SELF.sealed_epoch : SELF.started_epoch)
 
+/* P5. The source of a partial primary checkpoints through that floor on request. */
+#define IS_BELOW_PRIMARY_FLOOR(seq)                                        \
+  (SEALED.phase == MERGED && SEALED.started == 0 && SEALED.peer == self && \
+   seq <= replicas[SEALED.primary].floor_seq)
+
 /* Before EpochStart, a local record below image_valid_at may be one that a merge has dropped. */
 #define IS_STABLE(seq)                       \
   (seq <= epochs[STABLE_EPOCH].stable_seq || \
+   IS_BELOW_PRIMARY_FLOOR(seq) ||            \
    (seq <= SELF.image_valid_at && (IS_STARTED(self) || MUTATED(REPLAY_BEFORE_START))))
 
 /* C1. Applies the next record to the image. */
@@ -39,7 +46,8 @@ inline advance_checkpoint() {
 /* A source sealed in a later epoch may already hold blocks of that epoch's log. */
 #define IS_SOURCE_VALID                                                                \
   (SOURCE.exists &&                                                                    \
-   SOURCE.started_epoch == (IS_PRIMARY -> SEALED.merged_epoch : SELF.sealed_epoch) &&  \
+   (SOURCE.started_epoch == (IS_PRIMARY -> SEALED.merged_epoch : SELF.sealed_epoch) || \
+    (IS_PRIMARY && SELF.floor_seq != 0 && !MUTATED(FLOOR_SOURCE_OF_MERGED_EPOCH))) &&  \
    (SOURCE.sealed_epoch == SELF.sealed_epoch || MUTATED(COPY_FROM_LATER_EPOCH)))
 #define IS_IMAGE_SOURCE \
   (IS_SOURCE_VALID &&   \

@@ -9,13 +9,14 @@
 inline append_record(seq) {
   d_step {
     SELF.exists && CAN_ACKNOWLEDGE(self) && epochs[SELF.started_epoch].phase == SERVING &&
-    seq > epochs[SELF.started_epoch].end_seq && SELF.record[seq] == 0 ->
+    seq > epochs[SELF.started_epoch].end_seq && seq > SELF.floor_seq && SELF.record[seq] == 0 ->
     SELF.record[seq] = WRITE(SELF.started_epoch);
     SELF.unindexed[seq] = 0
   }
 }
 
-#define HOLDS_FOR_IMAGE(seq) (seq > replicas[j].image_valid_at || replicas[j].record[seq] != 0)
+#define IS_HELD(seq) (seq <= replicas[j].floor_seq || replicas[j].record[seq] != 0)
+#define HOLDS_FOR_IMAGE(seq) (seq > replicas[j].image_valid_at || IS_HELD(seq))
 
 inline collect_acknowledgments() {
   for (j : 0 .. REPLICA_COUNT - 1) {
@@ -23,8 +24,11 @@ inline collect_acknowledgments() {
     if
     :: replicas[j].exists && CAN_ACKNOWLEDGE(j) && CONTAINS(epochs[k].members, j) &&
        FOR_SEQS(HOLDS_FOR_IMAGE, &&) ->
+       mask = (FLOORS -> BIT(j) : 0);
        for (i : 1 .. SEQ_COUNT) {
-         epochs[k].holders[i] = epochs[k].holders[i] | (replicas[j].record[i] != 0 -> BIT(j) : 0)
+         epochs[k].holders[i] = epochs[k].holders[i] | (IS_HELD(i) -> BIT(j) : 0);
+         mask = (replicas[j].record[i] != 0 -> mask : 0);
+         epochs[k].complete_holders[i] = epochs[k].complete_holders[i] | mask
        }
     :: else
     fi
@@ -56,7 +60,8 @@ inline advance_stable_seq(e) {
   mask = epochs[e].members;
   for (i : 1 .. SEQ_COUNT) {
     mask = mask & epochs[e].holders[i];
-    epochs[e].stable_seq = (CHECKPOINTS && IS_QUORUM(mask) -> i : epochs[e].stable_seq)
+    epochs[e].stable_seq = (CHECKPOINTS && IS_QUORUM(mask) -> i : epochs[e].stable_seq);
+    complete_seq = (IS_QUORUM(epochs[e].complete_holders[i]) -> MAX(complete_seq, i) : complete_seq)
   }
 }
 

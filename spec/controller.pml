@@ -80,6 +80,7 @@ inline relabel_as_learner() {
     replicas[LEARNER].started_epoch = SELF.started_epoch;
     replicas[LEARNER].checkpoint_seq = SELF.checkpoint_seq;
     replicas[LEARNER].image_valid_at = SELF.image_valid_at;
+    replicas[LEARNER].floor_seq = SELF.floor_seq;
     replicas[LEARNER].request_table = SELF.request_table;
     for (i : 0 .. BLOCK_COUNT - 1) { replicas[LEARNER].block_seq[i] = SELF.block_seq[i] }
     for (i : 1 .. SEQ_COUNT) {

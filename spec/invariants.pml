@@ -85,7 +85,11 @@ inline check_reads() {
 /* A started source holds a valid log through image_valid_at, so it can make its image whole. */
 #define CAN_COPY(seq) \
   (seq <= SOURCE.checkpoint_seq && (IS_IMAGE_SOURCE || (IS_SOURCE_VALID && !IS_PRIMARY)))
-#define CAN_OBTAIN(seq) (!LACKS_FOR_START(seq) || CAN_FETCH(seq) || CAN_COPY(seq))
+/* A record through a floor has no known identity. The source must be able to checkpoint it. */
+#define CAN_COPY_FLOOR(seq) (IS_SOURCE_VALID && SOURCE.record[seq] == committed[seq])
+#define CAN_OBTAIN(seq)                         \
+  (seq <= SELF.floor_seq -> CAN_COPY_FLOOR(seq) \
+                          : !LACKS_FOR_START(seq) || CAN_FETCH(seq) || CAN_COPY(seq))
 
 /* In the latest epoch, a syncing replica can obtain all that it lacks from its one source. */
 inline check_progress(self) {

@@ -29,15 +29,20 @@ inline seal_replica(e) {
 #define IS_MERGED_REPLY(r) \
   (replicas[r].started_epoch == SEALED.merged_epoch || MUTATED(MERGE_WITHOUT_FILTER))
 
+/* P4. A floor counts as a checkpoint. */
+#define MERGED_FLOOR(r) (MUTATED(FLOOR_NOT_MERGED) -> 0 : replicas[r].floor_seq)
+
 inline add_reply(r) {
   if
   :: IS_MERGED_REPLY(r) ->
      for (i : SEALED.merged_checkpoint + 1 .. SEQ_COUNT) {
        SEALED.log[i] =
            (i <= replicas[r].checkpoint_seq -> replicas[r].record[i]
-                                             : MAX(SEALED.log[i], replicas[r].record[i]))
+            : (i <= MERGED_FLOOR(r) -> committed[i] /* History, for checks only. */
+                                     : MAX(SEALED.log[i], replicas[r].record[i])))
      }
-     SEALED.merged_checkpoint = MAX(SEALED.merged_checkpoint, replicas[r].checkpoint_seq)
+     SEALED.merged_checkpoint = MAX(SEALED.merged_checkpoint, replicas[r].checkpoint_seq);
+     SEALED.merged_checkpoint = MAX(SEALED.merged_checkpoint, MERGED_FLOOR(r))
   :: else
   fi
 }
@@ -65,6 +70,7 @@ inline merge_logs(other) {
     replicas[other].sealed_epoch <= SELF.sealed_epoch ->
     raise_sealed_epoch(other, SELF.sealed_epoch);
     SEALED.peer = other;
+    SEALED.peer_floor = (MUTATED(FLOOR_WITHOUT_TRUST) -> 0 : MERGED_FLOOR(other));
     SEALED.merged_epoch = MAX(SELF.started_epoch, replicas[other].started_epoch);
     SEALED.merged_checkpoint = 0;
     for (i : 1 .. SEQ_COUNT) {
@@ -83,12 +89,14 @@ inline merge_logs(other) {
   (!IS_STARTED(self) && SEALED.phase >= MERGED && (IS_PRIMARY || SEALED.started != 0))
 
 #define SYNC_END MAX(SEALED.end_seq, SELF.image_valid_at)
-#define IS_TRUSTED(seq)                                                     \
-  (SELF.record[seq] != 0 &&                                                 \
-   (SELF.started_epoch == SEALED.merged_epoch || MUTATED(TRUST_ANY_EPOCH)) && \
-   (seq <= SEALED.agreed_seq || MUTATED(TRUST_PAST_AGREED_SEQ)))
-#define LACKS_FOR_START(seq) \
-  (seq <= SYNC_END && seq > SELF.checkpoint_seq && SELF.fetched[seq] == 0 && !IS_TRUSTED(seq))
+#define IS_TRUSTED(seq)                                                         \
+  (SELF.record[seq] != 0 &&                                                     \
+   ((IS_PRIMARY && seq <= SEALED.peer_floor) ||                                 \
+    ((SELF.started_epoch == SEALED.merged_epoch || MUTATED(TRUST_ANY_EPOCH)) && \
+     (seq <= SEALED.agreed_seq || MUTATED(TRUST_PAST_AGREED_SEQ)))))
+#define LACKS_FOR_START(seq)                                               \
+  (seq <= SYNC_END && seq > SELF.checkpoint_seq && seq > SELF.floor_seq && \
+   SELF.fetched[seq] == 0 && !IS_TRUSTED(seq))
 
 #define NEW_RECORD(seq) EXPECTED_RECORD(SELF.sealed_epoch, seq)
 #define PRIMARY_HAS_LOCALLY(seq)                     \
@@ -101,7 +109,8 @@ inline merge_logs(other) {
 /* R3. Keeps the local record if its identity matches, and otherwise logs the source's. */
 inline fetch_record(seq) {
   d_step {
-    SELF.exists && IS_SYNCING && SELF.copy_seq == 0 && LACKS_FOR_START(seq) && CAN_FETCH(seq) ->
+    SELF.exists && IS_SYNCING && (SELF.copy_seq == 0 || SELF.floor_seq != 0) &&
+    LACKS_FOR_START(seq) && CAN_FETCH(seq) ->
     value = (MUTATED(FETCH_BY_SEQ) && SELF.record[seq] != 0 -> SELF.record[seq] : NEW_RECORD(seq));
     SELF.fetched[seq] = value;
     if
@@ -124,15 +133,23 @@ inline write_epoch_start(e) {
         (i > value -> 0 : (SELF.fetched[i] != 0 -> SELF.fetched[i] : SELF.record[i]));
     SELF.unindexed[i] = (SELF.record[i] != 0 -> 0 : SELF.unindexed[i] & BIT(e))
   }
-  cancel_sync(self);
+  for (i : 1 .. SEQ_COUNT) { SELF.fetched[i] = 0 }
+  if
+  :: SELF.floor_seq == 0 -> cancel_copy(self)
+  :: else
+  fi;
   SELF.started_epoch = e;
   epochs[e].started = epochs[e].started | BIT(self)
 }
 
-/* R3. One atomic record sets started_epoch and voids every record outside the new log. */
+/*
+ * R3. One atomic record sets started_epoch and voids every record outside the new log. Only a
+ * partial replica starts during a copy.
+ */
 inline start_epoch() {
   d_step {
-    SELF.exists && IS_SYNCING && SELF.copy_seq == 0 && !(FOR_SEQS(LACKS_FOR_START, ||)) ->
+    SELF.exists && IS_SYNCING && !(FOR_SEQS(LACKS_FOR_START, ||)) &&
+    (SELF.floor_seq == 0 -> SELF.copy_seq == 0 : ALLOWS_FLOOR) ->
     write_epoch_start(SELF.sealed_epoch)
   }
 }

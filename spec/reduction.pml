@@ -11,7 +11,8 @@ inline clear_merge(e) {
   epochs[e].started = 0;
   for (i : 1 .. SEQ_COUNT) {
     epochs[e].log[i] = 0;
-    epochs[e].holders[i] = 0
+    epochs[e].holders[i] = 0;
+    epochs[e].complete_holders[i] = 0
   }
 }
 
@@ -30,6 +31,7 @@ inline normalize_epochs() {
     fi
   }
   for (k : 1 .. current_epoch) {
+    for (i : 1 .. complete_seq) { epochs[k].complete_holders[i] = 0 }
     if
     :: k < value || (epochs[k].started == 0 && IS_SUPERSEDED(k)) -> clear_merge(k)
     :: else
@@ -37,6 +39,7 @@ inline normalize_epochs() {
     if
     :: epochs[k].phase == UNUSED || epochs[k].started != 0 ->
        epochs[k].peer = 0;
+       epochs[k].peer_floor = 0;
        epochs[k].merged_checkpoint = 0
     :: else
     fi;

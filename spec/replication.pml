@@ -7,6 +7,7 @@
 
 #include "common.pml"
 #include "state.pml"
+#include "floor.pml"
 #include "recovery.pml"
 #include "checkpoint.pml"
 #include "controller.pml"
@@ -30,6 +31,9 @@ inline take_step() {
   :: begin_copy()
   :: copy_next_block()
   :: install_checkpoint()
+#endif
+#if FLOORS
+  :: FOR_SEQS(raise_floor, ::)
 #endif
 #if EARLY_LEARNER
   :: create_empty_learner()

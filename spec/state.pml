@@ -18,6 +18,9 @@
 #ifndef EARLY_LEARNER
 #define EARLY_LEARNER 0 /* Creates the learner at any time, not only empty and with the grant. */
 #endif
+#ifndef FLOORS
+#define FLOORS 0 /* Enables partial replicas. */
+#endif
 
 #define REPLICA_COUNT (3 + MEMBERSHIP)
 #define LEARNER 3
@@ -46,6 +49,7 @@ typedef Replica {
   byte started_epoch;
   byte checkpoint_seq;
   byte image_valid_at;
+  byte floor_seq;                /* Nonzero: the replica lacks its records through this seq. */
   byte request_table;            /* Set of the seqs whose requests the checkpoint deduplicates. */
   byte block_seq[BLOCK_COUNT];   /* The image: the seq of the write that each block holds. */
   byte record[SEQ_COUNT + 1];    /* Live records. Up to checkpoint_seq: history, for checks only. */
@@ -68,10 +72,12 @@ typedef Epoch {
   byte merged_epoch;
   byte merged_checkpoint;
   byte agreed_seq;
+  byte peer_floor;
   byte end_seq;
   byte log[SEQ_COUNT + 1];
   byte started;                  /* Set of the replicas that have acknowledged EpochStart. */
   byte holders[SEQ_COUNT + 1];   /* Set of the replicas that have acknowledged each seq. */
+  byte complete_holders[SEQ_COUNT + 1]; /* As holders, for gap-free prefixes without a floor. */
   byte stable_seq
 }
 
@@ -81,6 +87,9 @@ Epoch epochs[EPOCH_COUNT + 1];
 /* The controller's metadata. */
 byte current_epoch;
 byte current_members;
+
+/* The highest value that any primary has computed (P1). A replica knows a lower bound. */
+byte complete_seq;
 
 /* History, for checks only. */
 byte committed[SEQ_COUNT + 1];
