@@ -29,9 +29,29 @@ static_assert(kStallTimeout < kCheckpointStallTimeout && kMinServingTime < kStal
 inline constexpr Duration kTransferTimeout = 2s;
 // A source whose machine has not answered pings for this long is unreachable.
 inline constexpr Duration kSourceSilenceTimeout = 2s;
+inline constexpr Duration kSyncRetryDelay = 20ms;
 inline constexpr size_t kMaxFetchRecords = 512;
 
 // A timed-out step of a copy is repeated before its epoch is given up.
 static_assert(kTransferTimeout < kCheckpointStallTimeout);
+
+// ---- Partial replicas
+
+// A primary offers a floor once its write quorum has made no progress for this long (P2).
+inline constexpr Duration kFloorDelay = 400ms;
+// A follower that the write quorum does not need keeps its log's queue this short, because a seal
+// and the first needed record wait behind that queue.
+inline constexpr Duration kMaxLaggingQueueDelay = 150ms;
+// A partial replica fetches about this much before it waits for its disk.
+inline constexpr uint64_t kPartialFetchBytes = 4 * kMiB;
+inline constexpr uint64_t kSpillFileBytes = 4 * kMiB;
+inline constexpr size_t kMaxConcurrentSpillFiles = 8;
+inline constexpr Duration kSpillRetryDelay = 500ms;
+// Of a shard's records in overflow files. The minimum for each bounds the memory of their index.
+inline constexpr uint64_t kMaxOverflowCharge = 16 * kGiB;
+inline constexpr uint64_t kMinOverflowRecordCharge = 16 * kKiB;
+
+// The offer comes before the primary gives up its epoch.
+static_assert(2 * kFloorDelay < kStallTimeout);
 
 }  // namespace cleat

@@ -6,6 +6,7 @@
 
 #include "base/byte_range.h"
 #include "replication/contention_monitor.h"
+#include "replication/floor.h"
 #include "replication/record.h"
 #include "rpc/wire.h"
 
@@ -28,8 +29,21 @@ struct AppendMessage {
   ReplicaAddress address;
   CheckpointLimits limits;
   RecordHeader record;
-  uint64_t has_backlog = 0;  // See VolumeWindow::HasBacklog.
+  uint64_t has_backlog : 1 = 0;  // See VolumeWindow::HasBacklog.
+  Seq complete_seq : 63 = 0;     // P1, as of this epoch. Zero for a follower that knows no floors.
 };
+
+// The payload of kStart and kProbe. A primary that knows no floors sends none.
+struct FloorTerms {
+  Seq complete_seq = 0;       // As in AppendMessage.
+  Floor offer;                // The write quorum waits for the recipient: it may take this floor.
+  uint64_t allows_floor = 0;  // The recipient may start the epoch with a floor.
+};
+
+inline FloorTerms DecodeFloorTerms(const Buffer& payload) {
+  std::string_view bytes = payload.view();
+  return ConsumeStruct<FloorTerms>(bytes).value_or(FloorTerms());
+}
 
 // R3. The trailer is MergedLog::records.
 struct StartMessage {
@@ -53,17 +67,23 @@ struct ProbeMessage {
 
 // The answer to kAppend, kStart and kProbe. `address` is that of the message it answers.
 struct StatusMessage {
+  // Release 0.1.0 sends 0 or 1, and only compares `can_vote` with zero.
+  static constexpr uint8_t kVoterWithFloors = 2;
+
+  bool SupportsFloors() const { return can_vote == kVoterWithFloors; }
+
   ReplicaAddress address;
   Epoch sealed_epoch = 0;
   Epoch started_epoch = 0;
-  Seq durable_seq = 0;  // The record that is acknowledged, or zero.
-  Seq contiguous_seq = 0;
+  Seq durable_seq = 0;     // The record that is acknowledged, or zero.
+  Seq contiguous_seq = 0;  // Counted from the floor, if there is one.
   Seq stable_seq = 0;
   uint64_t boot_count = 0;
   uint64_t max_payload_bytes = 0;  // Of a record in the follower's log.
   uint32_t sync_step_count = 0;    // Changes while catch-up makes progress.
-  uint8_t is_copying = 0;
-  uint8_t can_vote = 0;  // See ChunkAssignment::can_vote.
+  uint8_t is_copying : 1 = 0;
+  uint8_t is_partial : 7 = 0;  // Release 0.1.0 takes it for `is_copying`.
+  uint8_t can_vote = 0;        // See ChunkAssignment::can_vote.
   uint8_t is_low_on_space = 0;
   Contention contention = Contention::kNone;
 };
@@ -74,7 +94,8 @@ struct ConfirmMessage {
   uint64_t round = 0;
 };
 
-// The trailer is the replica's records, as LogRun values.
+// The trailer is the replica's records, as LogRun values. A floor is reported as the checkpoint
+// (P4).
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;

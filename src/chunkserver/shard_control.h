@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/tuning.h"
 #include "chunkserver/shard_metrics.h"
 #include "io/network.h"
 #include "rpc/volume_limits.h"
@@ -139,6 +140,9 @@ struct ShardOptions {
   // Each chunk is scrubbed about this often, at no more than this rate for each shard.
   Duration scrub_interval = 24h * 7;
   uint64_t scrub_bytes_per_second = 8 * kMiB;
+  // Only for the simulator, which shortens the delay, and runs members that are not upgraded yet.
+  Duration floor_delay = kFloorDelay;
+  bool supports_floors = true;
   // Skips the backup's confirmation of each read (D2), which saves up to one network round trip.
   // Off, because a primary whose clock stops or runs slow could then return stale data. Turn it on
   // only if that round trip dominates reads and the machines are never suspended or migrated.

@@ -15,7 +15,7 @@ LocalReplica::LocalReplica(ReplicaContext& context, ReplicaSnapshot snapshot,
       durable_(std::move(snapshot)),
       next_(durable_),
       snapshot_entry_(std::move(snapshot_entry)),
-      records_(context.log, durable_, context.unstable_bytes),
+      records_(context.log, durable_, context.totals),
       image_(context.images, durable_.image_id, std::move(file_name), durable_.image,
              durable_.is_updating_image),
       is_created_(snapshot_entry_ != nullptr) {}
@@ -41,8 +41,11 @@ Status LocalReplica::FinishRecovery(bool has_image_file) {
   if (image_.HasContents() && !has_image_file) {
     return {StatusCode::kCorruptData, "its image file {} is missing", image_.GetFileName()};
   }
-  if (records_.GetContiguousSeq() < std::max(durable_.started_last_seq, durable_.applying_seq)) {
+  if (records_.GetContiguousSeq() < std::max(durable_.started_last_seq, durable_.overflow_seq)) {
     return {StatusCode::kCorruptData, "record {} is missing", records_.GetContiguousSeq() + 1};
+  }
+  for (Seq seq = durable_.checkpoint.seq + 1; seq <= durable_.applying_seq; ++seq) {
+    if (!records_.GetLive(seq)) return {StatusCode::kCorruptData, "record {} is missing", seq};
   }
   Status status;
   ExtentMap applying;
@@ -81,11 +84,13 @@ void LocalReplica::RefreshState() {
             .checkpoint_seq = durable_.checkpoint.seq,
             .stable_epoch = durable_.stable_epoch,
             .image_valid_at = durable_.image_valid_at,
+            .floor = durable_.floor,
             .contiguous_seq = records_.GetContiguousSeq(),
             .allocated_bytes = durable_.image.allocated_bytes,
             .is_damaged = state_.is_damaged};
   if (durable_.copy_target) state_.copy = {durable_.copy_target->seq, durable_.copy_offset};
   context_.scheduler.Update(shared_from_this());
+  ScheduleSpill();
 }
 
 Task<Status> LocalReplica::SaveSnapshot(bool is_requested) {
@@ -105,12 +110,13 @@ Task<Status> LocalReplica::SaveSnapshot(bool is_requested) {
 }
 
 void LocalReplica::InstallSnapshot(ReplicaSnapshot snapshot) {
-  const bool has_started = snapshot.started_epoch != durable_.started_epoch ||
+  const bool has_new_log = snapshot.floor.seq > durable_.floor.seq ||
+                           snapshot.started_epoch != durable_.started_epoch ||
                            snapshot.started_last_seq != durable_.started_last_seq ||
                            snapshot.started_runs != durable_.started_runs;
   durable_ = std::move(snapshot);
   is_created_ = true;
-  if (has_started) {
+  if (has_new_log) {
     records_.Reclassify();
     records_.DropStaged([this](const LoggedRecord& record) { return !record.IsLive(next_); });
   }
@@ -153,7 +159,7 @@ Task<Status> LocalReplica::Append(Record record) {
   const RecordHeader& header = record.header;
   Status status = CheckUsable();
   if (status.ok()) status = context_.log.GetLimits().CheckPayloadBytes(record.payload.size());
-  if (!status.ok() || header.seq <= durable_.checkpoint.seq) return MakeCompletedTask(status);
+  if (!status.ok() || header.seq <= durable_.GetBaseSeq()) return MakeCompletedTask(status);
   CLEAT_CHECK(record.payload.size() == header.GetPayloadBytes());
   std::shared_ptr<LoggedRecord> logged = records_.Find(header.epoch, header.seq);
   if (logged && logged->is_durable) return MakeCompletedTask(status);
@@ -177,33 +183,6 @@ Task<Status> LocalReplica::Append(Record record) {
   return logged->waiters.emplace_back().GetTask();
 }
 
-Task<Status> LocalReplica::StageOutsideLog(std::vector<Record> records) {
-  return Detach(WriteOverflowFile(std::move(records)));
-}
-
-Task<Status> LocalReplica::WriteOverflowFile(std::vector<Record> records) {
-  CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
-  CLEAT_COVER("store_wrote_overflow_file");
-  const OperationBarrier::Token token = log_writes_.BeginOperation();
-  std::string name =
-      fmt::format("{}{:x}-{:x}{}", context_.file_prefix, context_.log.GetGeneration(),
-                  ++context_.overflow_file_count, kOverflowFileSuffix);
-  const auto file =
-      co_await OverflowFile::Create(context_.images.disk, std::move(name), std::move(records));
-  if (!file.ok() && !IsRetryable(file.status())) context_.log.Fail(file.status());
-  CLEAT_CO_RETURN_IF_ERROR(file);
-  for (LoggedRecord& record : ListOverflowRecords(*file)) {
-    const RecordHeader& header = record.header;
-    if (is_deleted_ || header.seq <= durable_.checkpoint.seq ||
-        records_.Find(header.epoch, header.seq)) {
-      record.Release(context_.log);
-    } else {
-      records_.Add(std::make_shared<LoggedRecord>(std::move(record)));
-    }
-  }
-  co_return CheckUsable();
-}
-
 Task<Status> LocalReplica::Seal(Epoch epoch) {
   if (CheckUsable().ok() && epoch > next_.sealed_epoch) {
     next_.sealed_epoch = epoch;
@@ -222,7 +201,7 @@ Task<Status> LocalReplica::WaitForEarlierWrites() {
 
 Task<Status> LocalReplica::Start(Epoch epoch, LogRuns runs, Seq last_seq) {
   if (Status status = CheckUsable(); !status.ok()) return MakeCompletedTask(std::move(status));
-  const Seq first_seq = next_.checkpoint.seq + 1;
+  const Seq first_seq = next_.GetBaseSeq() + 1;
   for (Seq seq = first_seq; seq <= last_seq; ++seq) {
     const std::optional<Epoch> record_epoch = FindEpoch(runs, seq);
     if (record_epoch && FindRecord(*record_epoch, seq) == RecordPresence::kDurable) continue;
@@ -233,8 +212,22 @@ Task<Status> LocalReplica::Start(Epoch epoch, LogRuns runs, Seq last_seq) {
   if (!CLEAT_MUTATION("keep_stable_seq_at_start")) records_.ClampStableSeq();
   next_.started_epoch = epoch;
   next_.started_runs = ClipRuns(runs, first_seq, last_seq);
+  if (next_.floor.seq != 0) {
+    const Seq kept_seq = std::min(next_.applying_seq, next_.floor.seq);
+    next_.started_runs = UniteRuns(ClipRuns(ListRecords(), 1, kept_seq), next_.started_runs);
+  }
   next_.started_last_seq = last_seq;
   return SaveSnapshot(/*is_requested=*/true);
+}
+
+Task<Status> LocalReplica::RaiseFloor(Floor floor) { return Detach(SaveFloor(floor)); }
+
+Task<Status> LocalReplica::SaveFloor(Floor floor) {
+  // A seal waits for it, so that its reply is the replica's final state in the earlier epochs.
+  const OperationBarrier::Token token = log_writes_.BeginOperation();
+  CLEAT_CO_RETURN_IF_ERROR(co_await context_.log.AllowFloors());
+  if (floor.seq > next_.GetBaseSeq()) next_.floor = floor;
+  co_return co_await SaveSnapshot(/*is_requested=*/true);
 }
 
 RecordPresence LocalReplica::FindRecord(Epoch epoch, Seq seq) const {

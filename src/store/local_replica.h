@@ -20,8 +20,9 @@ struct ReplicaContext {
   CheckpointScheduler& scheduler;
   TaskGroup& tasks;  // Destroyed before the rest.
   std::string file_prefix;
-  uint64_t unstable_bytes = 0;       // See RecordIndex.
+  RecordTotals totals;
   uint64_t overflow_file_count = 0;  // Created by this process.
+  Semaphore spill_files{kMaxConcurrentSpillFiles};
 };
 
 // StoredReplica on the shard's log and an image. It may outlive its store, but then only GetState
@@ -56,6 +57,7 @@ class LocalReplica final : public StoredReplica,
   Task<Status> StageOutsideLog(std::vector<Record> records) override;
   Task<Status> Seal(Epoch epoch) override;
   Task<Status> Start(Epoch epoch, LogRuns runs, Seq last_seq) override;
+  Task<Status> RaiseFloor(Floor floor) override;
   RecordPresence FindRecord(Epoch epoch, Seq seq) const override;
   std::optional<RecordHeader> FindHeader(Epoch epoch, Seq seq) const override;
   LogRuns ListRecords() const override;
@@ -117,10 +119,20 @@ class LocalReplica final : public StoredReplica,
   // Logs `next_`, which becomes `durable_` on completion.
   Task<Status> SaveSnapshot(bool is_requested);
   void InstallSnapshot(ReplicaSnapshot snapshot);
-  Task<Status> WriteOverflowFile(std::vector<Record> records);
+  Task<Status> SaveFloor(Floor floor);
   Task<Status> WaitForEarlierWrites();
   Task<Result<Record>> LoadRecord(std::shared_ptr<LoggedRecord> record);
   Task<Status> LogDeletion();
+
+  // In local_replica_overflow.cc.
+  Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(std::vector<Record> records);
+  Task<Status> StageInOverflowFile(std::vector<Record> records);
+  bool ShouldSpill() const;
+  void ScheduleSpill();
+  Task<Status> RunSpills();
+  Task<Status> SpillOldestRecords();
+  Task<Result<std::shared_ptr<OverflowFile>>> CopyToOverflowFile(
+      std::vector<RecordIndex::RecordPointer> logged_records);
 
   // In local_replica_reads.cc.
   // The image, overlaid with `applying_`, reflects every record through this seq.
@@ -155,7 +167,9 @@ class LocalReplica final : public StoredReplica,
   Epoch stable_epoch_ = 0;  // The sealed epoch at the last SetStableSeq.
   Seq retained_seq_ = UINT64_MAX;
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
+  Seq spilled_seq_ = 0;   // No record above the floor and through this seq takes log space.
   uint64_t failed_checkpoint_count_ = 0;
+  bool is_spilling_ = false;
   bool is_created_;
   bool is_deleted_ = false;
   bool is_image_locked_ = false;

@@ -25,6 +25,7 @@ void LocalReplica::SetStableSeq(Seq seq) {
   stable_epoch_ = next_.sealed_epoch;
   records_.SetStableSeq(seq);
   context_.scheduler.Update(shared_from_this());
+  ScheduleSpill();
 }
 
 void LocalReplica::SetRetainedSeq(Seq seq) {
@@ -37,17 +38,20 @@ void LocalReplica::OverrideRetention() {
 }
 
 Seq LocalReplica::GetCheckpointLimit() const {
-  return std::min(records_.GetFinalSeq(), std::max({retained_seq_, required_seq_,
-                                                    next_.applying_seq, next_.image_valid_at}));
+  return std::min(records_.GetFinalSeq(),
+                  std::max({retained_seq_, required_seq_, next_.applying_seq, next_.image_valid_at,
+                            next_.overflow_seq}));
 }
 
 CheckpointSource::Need LocalReplica::GetCheckpointNeed() const {
   const Seq checkpoint_seq = durable_.checkpoint.seq;
-  if (is_deleted_ || next_.copy_target || records_.GetFinalSeq() <= checkpoint_seq) {
+  if (is_deleted_ || next_.copy_target || next_.floor.seq > durable_.floor.seq ||
+      records_.GetFinalSeq() <= checkpoint_seq) {
     return Need::kNone;
   }
   if (GetCheckpointLimit() <= checkpoint_seq) return Need::kRetained;
-  const bool is_awaited = checkpoint_seq < std::max(required_seq_, next_.image_valid_at);
+  const bool is_awaited =
+      checkpoint_seq < std::max({required_seq_, next_.image_valid_at, next_.overflow_seq});
   return is_awaited ? Need::kUrgent : Need::kEventual;
 }
 
@@ -72,6 +76,8 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
   ImageUpdate update(image_, reads_, throttle);
   auto overlay = std::make_shared<ExtentMap>();
   Checkpoint checkpoint = co_await CollectRecords(max_charge, *overlay, update);
+  // A floor that was raised meanwhile releases the other records.
+  if (next_.floor.seq != 0 && checkpoint.seq > next_.applying_seq) co_return Status();
   next_.stable_epoch = std::max(next_.stable_epoch, stable_epoch_);
   Status status;
   if (!overlay->IsEmpty()) {
@@ -110,7 +116,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
     overlay.Insert({header.range, record});
     if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
     if (header.type == RecordType::kDiscard) update.MarkDiscarded(header.range);
-    charge += record->GetCharge(context_.log);
+    charge += record->GetCharge(context_.log) + record->GetOverflowCharge();
     if (checkpoint.seq % throttle.GetRecordsPerSlice() == 0) co_await throttle.WaitForSlice();
   }
   co_return checkpoint;
@@ -141,6 +147,8 @@ Task<Status> LocalReplica::FinishUpdate(ImageUpdate& update, Status status) {
 Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint, bool is_requested) {
   const Seq seq = checkpoint.seq;
   next_.checkpoint = std::move(checkpoint);
+  if (seq >= next_.floor.seq || CLEAT_MUTATION("any_copy_clears_floor")) next_.floor = {};
+  if (seq >= next_.overflow_seq) next_.overflow_seq = 0;
   CLEAT_CO_RETURN_IF_ERROR(co_await SaveSnapshot(is_requested));
   if (applying_) {
     // Only a copy's target can be below it.

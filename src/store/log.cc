@@ -137,6 +137,7 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count) {
   for (const LogAppend& append : appends) {
     LogEntry& entry = *append.entry;
     entry.is_submitted_ = true;
+    writing_bytes_ += entry.GetEncodedBytes();
     if (!entry.is_released_) submitted_bytes_ += GetCharge(entry);
     if (append.predecessor) append.predecessor->is_superseded_ = true;
     is_requested |= append.is_requested;
@@ -147,6 +148,7 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count) {
   --lane.write_count;
   for (LogAppend& append : appends) {
     queued_bytes_ -= append.entry->GetEncodedBytes();
+    writing_bytes_ -= append.entry->GetEncodedBytes();
     if (append.predecessor) Release(*append.predecessor);
     append.on_completion(failure_);
   }
@@ -225,6 +227,11 @@ Duration Log::GetWriteLatency() const {
   const bool is_recent = now - last_completion_time_ < kLatencySampleLifetime;
   const Duration typical = is_recent ? average_latency_ : Duration();
   return write_start_times_.empty() ? typical : std::max(typical, now - write_start_times_.front());
+}
+
+Duration Log::GetQueueDelay() const {
+  const uint64_t round_bytes = std::max(writing_bytes_, limits_.group_commit_bytes);
+  return GetWriteLatency() * static_cast<int64_t>((queued_bytes_ - writing_bytes_) / round_bytes);
 }
 
 void Log::Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t payload_offset) {
@@ -322,6 +329,7 @@ void Log::Fail(const Status& cause) {
   CLEAT_COVER("store_failed");
   failure_ = Status(StatusCode::kIoError, "the store is out of service: {}", cause);
   idle_timer_.Cancel();
+  superblock_written_.NotifyAll();
   ScheduleSubmission();
   on_failure_();
 }

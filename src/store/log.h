@@ -11,6 +11,7 @@
 
 #include "base/callback.h"
 #include "base/crc32c.h"
+#include "base/synchronization.h"
 #include "base/task_group.h"
 #include "io/runtime.h"
 #include "store/log_file.h"
@@ -95,6 +96,8 @@ class Log {
   // released before the call. The Task must be awaited.
   Task<Result<Buffer>> ReadPayload(const LogEntry& entry, ByteRange range);
 
+  // Durably sets Superblock::allows_floors.
+  Task<Status> AllowFloors();
   Task<Status> CheckFileSize() { return file_.CheckSize(); }
 
   // Takes the log out of service. Only the first cause is kept.
@@ -112,6 +115,8 @@ class Log {
   uint64_t GetAppendedBytes() const { return appended_bytes_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
   Duration GetWriteLatency() const;
+  // Estimates how long the entries that wait for a write will take to be submitted.
+  Duration GetQueueDelay() const;
 
  private:
   using Batch = LogEntry::Batch;
@@ -178,6 +183,7 @@ class Log {
   uint64_t live_bytes_ = 0;
   uint64_t submitted_bytes_ = 0;  // The part of `live_bytes_` that has a position.
   uint64_t queued_bytes_ = 0;
+  uint64_t writing_bytes_ = 0;  // The part of `queued_bytes_` that has a position.
   uint64_t cached_bytes_ = 0;
   uint64_t appended_bytes_ = 0;
   uint64_t written_bytes_ = 0;
@@ -187,6 +193,8 @@ class Log {
   bool is_reclaiming_ = false;
   bool is_waiting_for_space_ = false;
   bool needs_idle_marker_ = false;
+  bool needs_floors_ = false;
+  Condition superblock_written_;  // Or the log has failed.
 
   Timer idle_timer_;
   TaskGroup tasks_;

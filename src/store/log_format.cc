@@ -42,7 +42,8 @@ Buffer AllocateZeros(size_t size) {
 Buffer EncodeSuperblock(const Superblock& superblock) {
   Buffer buffer = AllocateZeros(kSuperblockBytes);
   char* copy = buffer.data();
-  const SuperblockPrefix prefix;
+  const SuperblockPrefix prefix{.version = superblock.allows_floors != 0 ? kFloorLogVersion
+                                                                         : kStoreFormatVersion};
   std::memcpy(copy, &prefix, sizeof(prefix));
   std::memcpy(copy + sizeof(prefix), &superblock, sizeof(superblock));
   const uint32_t crc = ComputeSuperblockCrc(copy);
@@ -58,10 +59,11 @@ Result<Superblock> DecodeSuperblock(std::string_view bytes) {
     const uint32_t crc = ComputeSuperblockCrc(copy.data());
     const SuperblockPrefix prefix = *ConsumeStruct<SuperblockPrefix>(copy);
     if (prefix.magic != kSuperblockMagic || prefix.crc != crc) continue;
-    if (prefix.version != kStoreFormatVersion) {
-      return Status(StatusCode::kUnsupportedVersion,
-                    "store format version {} is not supported; this program reads version {}",
-                    prefix.version, kStoreFormatVersion);
+    if (prefix.version != kStoreFormatVersion && prefix.version != kFloorLogVersion) {
+      return Status(
+          StatusCode::kUnsupportedVersion,
+          "store format version {} is not supported; this program reads version {} and version {}",
+          prefix.version, kStoreFormatVersion, kFloorLogVersion);
     }
     const Superblock superblock = *ConsumeStruct<Superblock>(copy);
     if (!newest || superblock.write_count > newest->write_count) newest = superblock;

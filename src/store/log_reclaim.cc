@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kIdleMarkerDelay = 20ms;
 // Bounds the time that one step takes on the event loop.
 constexpr size_t kMaxBatchesPerStep = 2048;
+// A step is up to three disk round trips in series. While appends wait for it, it moves this much.
+constexpr uint64_t kBlockedStepBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -30,7 +32,17 @@ uint64_t Log::FindOldestPosition() {
   return head_position_;
 }
 
+Task<Status> Log::AllowFloors() {
+  needs_floors_ = true;
+  ScheduleReclaim();
+  while (failure_.ok() && file_.GetSuperblock().allows_floors == 0) {
+    co_await superblock_written_.Wait();
+  }
+  co_return failure_;
+}
+
 bool Log::NeedsSuperblock() {
+  if (needs_floors_ && file_.GetSuperblock().allows_floors == 0) return true;
   const uint64_t unused_bytes = FindOldestPosition() - file_.GetSuperblock().tail_position;
   const bool is_short = is_waiting_for_space_ || GetUsedBytes() > limits_.record_limit_bytes;
   return needs_idle_marker_ || unused_bytes >= limits_.capacity_bytes / 16 ||
@@ -68,7 +80,9 @@ Task<> Log::Reclaim() {
       Superblock superblock = file_.GetSuperblock();
       superblock.tail_position = FindOldestPosition();
       superblock.durable_position = GetDurablePosition();
+      if (needs_floors_) superblock.allows_floors = 1;
       if (Status status = co_await file_.WriteSuperblock(superblock); !status.ok()) Fail(status);
+      superblock_written_.NotifyAll();
       // Submission sets it again if the space is still not enough.
       is_waiting_for_space_ = false;
       ScheduleSubmission();
@@ -82,6 +96,8 @@ Task<> Log::Reclaim() {
 std::vector<Log::BatchItem> Log::SelectOldestEntries() const {
   const uint64_t max_batch_bytes =
       std::min(limits_.max_batch_bytes, limits_.capacity_bytes - GetUsedBytes());
+  const uint64_t step_bytes =
+      is_waiting_for_space_ ? kBlockedStepBytes : limits_.group_commit_bytes;
   std::vector<BatchItem> items;
   uint64_t entry_bytes = 0;
   for (size_t index = 0; index < std::min(batches_.size(), kMaxBatchesPerStep); ++index) {
@@ -99,7 +115,7 @@ std::vector<Log::BatchItem> Log::SelectOldestEntries() const {
       items.resize(earlier_count);
       break;
     }
-    if (entry_bytes >= limits_.group_commit_bytes) break;
+    if (entry_bytes >= step_bytes) break;
   }
   return items;
 }

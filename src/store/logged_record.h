@@ -2,9 +2,11 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
+#include "base/tuning.h"
 #include "replication/record.h"
 #include "store/log.h"
 #include "store/overflow_file.h"
@@ -14,14 +16,17 @@ namespace cleat {
 
 // A record that is stored either in the log, as `entry`, or in `overflow_file`.
 struct LoggedRecord {
-  // A record in an overflow file is live only once a start lists it, so that recovery notices if
-  // the file of a live record is lost.
+  // A record in an overflow file is live only once a snapshot covers it, so that recovery notices
+  // if the file of a live record is lost.
   bool IsLive(const ReplicaSnapshot& snapshot) const {
-    return (entry || header.seq <= snapshot.started_last_seq) &&
+    return (entry || header.seq <= std::max(snapshot.started_last_seq, snapshot.overflow_seq)) &&
            snapshot.IsLive(header.epoch, header.seq);
   }
   bool IsDamaged() const { return entry && entry->IsDamaged(); }
   uint64_t GetCharge(const Log& log) const { return entry ? log.GetCharge(*entry) : 0; }
+  uint64_t GetOverflowCharge() const {
+    return entry ? 0 : std::max(header.GetPayloadBytes(), kMinOverflowRecordCharge);
+  }
   // As Log::ReadPayload. The caller keeps the record alive.
   Task<Result<Buffer>> ReadPayload(Log& log, ByteRange range) const {
     if (entry) return log.ReadPayload(*entry, range);

@@ -5,10 +5,10 @@
 
 namespace cleat {
 
-RecordIndex::RecordIndex(Log& log, const ReplicaSnapshot& snapshot, uint64_t& unstable_bytes)
+RecordIndex::RecordIndex(Log& log, const ReplicaSnapshot& snapshot, RecordTotals& totals)
     : log_(log),
       snapshot_(snapshot),
-      unstable_bytes_(unstable_bytes),
+      totals_(totals),
       contiguous_seq_(snapshot.checkpoint.seq),
       final_seq_(contiguous_seq_) {}
 
@@ -54,6 +54,7 @@ void RecordIndex::ForEachLive(absl::FunctionRef<void(const RecordPointer&)> visi
 
 void RecordIndex::Add(RecordPointer record) {
   charge_ += record->GetCharge(log_);
+  totals_.overflow_charge += record->GetOverflowCharge();
   Insert(std::move(record));
 }
 
@@ -72,7 +73,8 @@ void RecordIndex::Insert(RecordPointer record) {
 void RecordIndex::SetUnstable(LoggedRecord& record, bool is_unstable) {
   if (std::exchange(record.is_unstable, is_unstable) == is_unstable) return;
   const uint64_t charge = record.GetCharge(log_);
-  unstable_bytes_ = is_unstable ? unstable_bytes_ + charge : unstable_bytes_ - charge;
+  uint64_t& total = totals_.unstable_bytes;
+  total = is_unstable ? total + charge : total - charge;
 }
 
 void RecordIndex::SetStableSeq(Seq seq) {
@@ -84,13 +86,14 @@ void RecordIndex::SetStableSeq(Seq seq) {
 void RecordIndex::AdvancePrefix() {
   const Seq checkpoint_seq = snapshot_.checkpoint.seq;
   auto next = FindLiveAfter(contiguous_seq_);
-  contiguous_seq_ = std::max(contiguous_seq_, checkpoint_seq);
+  contiguous_seq_ = std::max(contiguous_seq_, snapshot_.GetBaseSeq());
   for (; next != live_.end(); ++next) {
     if (next->first == contiguous_seq_ + 1 && next->second->is_durable) ++contiguous_seq_;
     if (next->first > contiguous_seq_) break;
     bytes_past_prefix_ -= next->second->header.GetPayloadBytes();
   }
-  const Seq stable_seq = std::max({stable_seq_, checkpoint_seq, snapshot_.applying_seq});
+  const Seq stable_seq = std::max(
+      {snapshot_.floor.seq == 0 ? stable_seq_ : 0, checkpoint_seq, snapshot_.applying_seq});
   const Seq final_seq = std::min(stable_seq, contiguous_seq_);
   if (final_seq == final_seq_) return;
   for (next = FindLiveAfter(final_seq_); next != live_.end() && next->first <= final_seq; ++next) {
@@ -116,10 +119,24 @@ void RecordIndex::Publish(const RecordPointer& record) {
   published_.Insert({record->header.range, record});
 }
 
+bool RecordIndex::MoveToOverflowFile(const LoggedRecord& copy) {
+  const RecordPointer record = FindLive(copy.header.epoch, copy.header.seq);
+  if (!record) return false;
+  CLEAT_CHECK(record->entry != nullptr && record->is_durable);
+  SetUnstable(*record, false);
+  charge_ -= record->GetCharge(log_);
+  log_.Release(*std::exchange(record->entry, nullptr));
+  record->overflow_file = copy.overflow_file;
+  record->overflow_offset = copy.overflow_offset;
+  totals_.overflow_charge += record->GetOverflowCharge();
+  return true;
+}
+
 void RecordIndex::Release(LoggedRecord& record) {
   published_.Erase(record);
   SetUnstable(record, false);
   charge_ -= record.GetCharge(log_);
+  totals_.overflow_charge -= record.GetOverflowCharge();
   record.Release(log_);
 }
 

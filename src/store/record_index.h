@@ -12,6 +12,12 @@
 
 namespace cleat {
 
+// Sums over the replicas of a store.
+struct RecordTotals {
+  uint64_t unstable_bytes = 0;   // The charge of the records that may not be checkpointed yet.
+  uint64_t overflow_charge = 0;  // See LoggedRecord::GetOverflowCharge.
+};
+
 // One replica's logged records, live and staged (see StoredReplica). Releases the log entry of each
 // record that it drops. Records at or below the checkpoint stay until DropCheckpointed, for reads
 // that began earlier, and only GetLive returns them.
@@ -20,14 +26,15 @@ class RecordIndex {
   using RecordPointer = std::shared_ptr<LoggedRecord>;
   using Predicate = absl::FunctionRef<bool(const LoggedRecord&)>;
 
-  // `snapshot` is the durable one. `unstable_bytes` is a sum that the store's replicas share: the
-  // charge of the records that may not be checkpointed yet.
-  RecordIndex(Log& log, const ReplicaSnapshot& snapshot, uint64_t& unstable_bytes);
+  // `snapshot` is the durable one.
+  RecordIndex(Log& log, const ReplicaSnapshot& snapshot, RecordTotals& totals);
 
   Seq GetContiguousSeq() const { return contiguous_seq_; }
   Seq GetStableSeq() const { return stable_seq_; }
   // The highest seq that may be checkpointed.
   Seq GetFinalSeq() const { return final_seq_; }
+  // The end of the gap-free records that are stable. Above a floor they are not final yet.
+  Seq GetStablePrefixSeq() const { return std::min(stable_seq_, contiguous_seq_); }
   uint64_t GetBytesPastPrefix() const { return bytes_past_prefix_; }
   uint64_t GetCharge() const { return charge_; }
   const ExtentMap& GetPublished() const { return published_; }
@@ -49,9 +56,11 @@ class RecordIndex {
   void ClampStableSeq() { stable_seq_ = std::min(stable_seq_, final_seq_); }
   // Call after a record has become durable, and after the snapshot's checkpoint has risen.
   void AdvancePrefix();
-  // Call after the snapshot's started epoch has changed.
+  // Call after the snapshot's started epoch has changed, or its floor has risen.
   void Reclassify();
   void Publish(const RecordPointer& record);
+  // Replaces the log entry of a live record by `copy`. Returns false if the record is gone.
+  bool MoveToOverflowFile(const LoggedRecord& copy);
 
   void DropStaged(Predicate should_drop);
   // Drops up to `max_count` records at or below `seq`. Returns whether any is left.
@@ -69,7 +78,7 @@ class RecordIndex {
 
   Log& log_;
   const ReplicaSnapshot& snapshot_;
-  uint64_t& unstable_bytes_;
+  RecordTotals& totals_;
   LiveRecords live_;
   absl::btree_map<std::pair<Epoch, Seq>, RecordPointer> staged_;
   ExtentMap published_;

@@ -10,9 +10,15 @@ enum class DescriptorType : uint32_t { kRecord = 1, kSnapshot = 2, kDeletion = 3
 
 constexpr uint32_t kIsUpdatingImage = 1;
 constexpr uint32_t kHasStableEpoch = 2;
+constexpr uint32_t kHasFloorFields = 4;  // Only in a log whose superblock has `allows_floors`.
 
-// Followed by the stable epoch if its flag is set, the runs, the mapped-page bitmap, and the two
-// request tables.
+struct FloorFields {
+  Floor floor;
+  Seq overflow_seq = 0;
+};
+
+// Followed by the stable epoch and the FloorFields if their flags are set, the runs, the
+// mapped-page bitmap, and the two request tables.
 struct SnapshotHeader {
   uint64_t image_id = 0;
   ChunkId chunk;
@@ -83,6 +89,12 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
       (header->flags & kHasStableEpoch) != 0 ? ConsumeStruct<Epoch>(bytes) : header->sealed_epoch;
   if (!stable_epoch) return std::nullopt;
   snapshot.stable_epoch = *stable_epoch;
+  if ((header->flags & kHasFloorFields) != 0) {
+    const auto fields = ConsumeStruct<FloorFields>(bytes);
+    if (!fields || !IsValidSeq(fields->floor.seq)) return std::nullopt;
+    snapshot.floor = fields->floor;
+    snapshot.overflow_seq = fields->overflow_seq;
+  }
   if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
       !ConsumeArray(bytes, header->bitmap_word_count, snapshot.image.mapped_pages) ||
       header->request_table_bytes > bytes.size()) {
@@ -102,6 +114,8 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
 }  // namespace
 
 bool ReplicaSnapshot::IsLive(Epoch epoch, Seq seq) const {
+  // A checkpoint that has begun needs its records, even below the floor.
+  if (seq <= floor.seq && seq > applying_seq) return false;
   return seq <= started_last_seq ? FindEpoch(started_runs, seq) == epoch : epoch == started_epoch;
 }
 
@@ -111,6 +125,7 @@ std::string EncodeDescriptor(const RecordDescriptor& record) {
 
 std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   const std::string table = snapshot.checkpoint.request_table.Encode();
+  const bool has_floor_fields = snapshot.floor.seq != 0 || snapshot.overflow_seq != 0;
   const SnapshotHeader header{
       .image_id = snapshot.image_id,
       .chunk = snapshot.chunk,
@@ -124,12 +139,14 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
       .allocated_bytes = snapshot.image.allocated_bytes,
       .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
       .copy_offset = snapshot.copy_offset,
-      .flags = kHasStableEpoch | (snapshot.is_updating_image ? kIsUpdatingImage : 0),
+      .flags = kHasStableEpoch | (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
+               (has_floor_fields ? kHasFloorFields : 0),
       .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};
   std::string bytes = EncodeStruct(DescriptorType::kSnapshot, header);
   bytes += ViewBytes(snapshot.stable_epoch);
+  if (has_floor_fields) bytes += ViewBytes(FloorFields{snapshot.floor, snapshot.overflow_seq});
   bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
   bytes += ViewArrayBytes<uint64_t>(snapshot.image.mapped_pages);
   bytes += table;

@@ -2,6 +2,7 @@
 
 // The descriptors of log entries (docs/storage.md).
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,7 +33,12 @@ struct ReplicaSnapshot {
   ImageSummary image;
   std::optional<Checkpoint> copy_target;
   uint64_t copy_offset = 0;
+  Floor floor;  // Zero, or above the checkpoint.
+  // Zero, or above the checkpoint. Records through this seq may exist only in overflow files.
+  Seq overflow_seq = 0;
 
+  // The gap-free log begins after this seq.
+  Seq GetBaseSeq() const { return std::max(checkpoint.seq, floor.seq); }
   // Whether the record belongs to the log of the started epoch.
   bool IsLive(Epoch epoch, Seq seq) const;
 };

@@ -260,9 +260,10 @@ Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) co
     if (scheduler_.IsStalled()) return {StatusCode::kNoSpace, "the disk is full"};
     return {StatusCode::kUnavailable, "the log is full"};
   }
-  if (!extends_prefix && context_.unstable_bytes + charge > limits.gap_admission_limit_bytes) {
+  if (!extends_prefix &&
+      context_.totals.unstable_bytes + charge > limits.gap_admission_limit_bytes) {
     return {StatusCode::kUnavailable, "the log holds {} bytes that cannot be checkpointed yet",
-            context_.unstable_bytes};
+            context_.totals.unstable_bytes};
   }
   // Bulk records cannot take the whole queue from small ones.
   const uint64_t small_bytes =
@@ -295,6 +296,7 @@ StoreStats LocalStore::GetStats() const {
           .log_used_bytes = log_.GetLiveBytes(),
           .queued_bytes = log_.GetQueuedBytes(),
           .log_write_latency = log_.GetWriteLatency(),
+          .log_queue_delay = log_.GetQueueDelay(),
           .log_bytes_written = log_.GetWrittenBytes(),
           .image_bytes_written = images_.written_bytes,
           .cached_table_bytes = images_.pages.GetEntryCount() * kBlockBytes,

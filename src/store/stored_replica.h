@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "replication/floor.h"
 #include "replication/log_runs.h"
 #include "replication/record.h"
 #include "replication/request_table.h"
@@ -25,10 +26,14 @@ struct ReplicaState {
   Seq checkpoint_seq = 0;  // The image and its request table cover all records through this seq.
   Epoch stable_epoch = 0;  // `checkpoint_seq` became stable in this epoch or an earlier one.
   Seq image_valid_at = 0;  // The image may hold bytes of records through this seq (C4).
-  Seq contiguous_seq = 0;  // Every seq through this one is checkpointed, or live and durable.
+  Floor floor;             // Zero, or above `checkpoint_seq`.
+  // Every seq through this one is checkpointed, at or below the floor, or live and durable.
+  Seq contiguous_seq = 0;
   std::optional<CopyProgress> copy;
   uint64_t allocated_bytes = 0;
   bool is_damaged = false;  // Beyond what WriteImage can repair. Not durable.
+
+  bool IsPartial() const { return floor.seq != 0; }
 };
 
 enum class RecordPresence : uint8_t { kAbsent, kPending, kDurable };
@@ -87,6 +92,11 @@ class StoredReplica {
   // other record (R3). `runs` has no gap above the checkpoint, and its records are durable:
   // fails with kConflict otherwise.
   virtual Task<Status> Start(Epoch epoch, LogRuns runs, Seq last_seq) = 0;
+  // Gives up the records through `floor.seq`, without waiting for a checkpoint or a copy (P2). The
+  // log then continues from there as from a checkpoint, but no later record is checkpointed until a
+  // copy has reached the floor and so cleared it. Stable records move to overflow files when the
+  // log runs short (P6). Does nothing if the checkpoint or the floor is already that high.
+  virtual Task<Status> RaiseFloor(Floor floor) = 0;
 
   // Live or staged.
   virtual RecordPresence FindRecord(Epoch epoch, Seq seq) const = 0;

@@ -36,6 +36,8 @@ Task<Status> ImageCopier::CopyImage() {
 }
 
 Task<Status> ImageCopier::BeginCopy(SyncSource source) {
+  // The copy suspends checkpoints, and these records would hold log space until it ends.
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica_.GetStored().CheckpointNow());
   CLEAT_CO_ASSIGN_OR_RETURN(
       const Packet<BeginCopyResponse> response,
       co_await session_.CallSource(source, kBeginCopy,

@@ -18,18 +18,20 @@ std::vector<Record> MakeNoops(ChunkId chunk, const MergedLog& log, const LogRuns
 
 }  // namespace
 
-Task<Status> LogSync::StartEpoch(MergedLog log, bool ignores_image_valid_at) {
+Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
   StoredReplica& stored = replica_.GetStored();
   is_starting_ = true;
   // The seal also waits for the appends of any cancelled attempt.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica_.Seal(session_.GetEpoch()));
-  CLEAT_CO_RETURN_IF_ERROR(
-      co_await replica_.ChangeImage([](StoredReplica&) { return MakeCompletedTask(Status()); }));
+  if (!stored.GetState().IsPartial()) CLEAT_CO_RETURN_IF_ERROR(co_await WaitForImageChanges());
   for (; stored.GetState().started_epoch < session_.GetEpoch(); session_.RecordStep()) {
-    const Seq image_valid_at = ignores_image_valid_at ? 0 : stored.GetState().image_valid_at;
+    const Seq image_valid_at =
+        options.ignores_image_valid_at ? 0 : stored.GetState().image_valid_at;
     StartPlan plan = PlanStart(log, replica_.SummarizeLog(), image_valid_at);
     const LogRuns absent = ListAbsentRecords(stored, plan.missing);
-    if (plan.needs_copy) {
+    if (stored.GetState().IsPartial() && (plan.needs_copy || !options.allows_floor)) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await CopyTowardsFloor());
+    } else if (plan.needs_copy) {
       CLEAT_CO_RETURN_IF_ERROR(co_await copier_.CopyImage());
     } else if (std::vector<Record> noops = MakeNoops(replica_.GetChunk(), log, absent);
                !noops.empty()) {
@@ -37,13 +39,14 @@ Task<Status> LogSync::StartEpoch(MergedLog log, bool ignores_image_valid_at) {
     } else if (!absent.empty()) {
       CLEAT_COVER("start_fetched_records");
       CLEAT_CO_RETURN_IF_ERROR(co_await ObtainRecords(absent, /*is_staged=*/true));
-    } else if (stored.GetState().copy) {
+    } else if (HasOpenCopy()) {
       CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
     } else {
       CLEAT_CO_RETURN_IF_ERROR(
           co_await stored.Start(session_.GetEpoch(), std::move(plan.records), plan.last_seq));
     }
   }
+  replica_.SetDeclinedGrant(false);
   co_return Status();
 }
 
@@ -51,12 +54,15 @@ Task<Status> LogSync::FetchNext(Seq first_seq, Seq last_seq) {
   // Everything above the start of the epoch has the epoch's identity.
   const LogRuns absent =
       ListAbsentRecords(replica_.GetStored(), {{first_seq, last_seq, session_.GetEpoch()}});
-  if (absent.empty()) co_return replica_.GetState().copy ? co_await copier_.AbortCopy() : Status();
+  if (absent.empty()) co_return HasOpenCopy() ? co_await copier_.AbortCopy() : Status();
   CLEAT_COVER("follower_fetched_records");
   co_return co_await ObtainRecords(absent, /*is_staged=*/false);
 }
 
 Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
+  if (CopiesInBackground()) {
+    co_return co_await ObtainRecordsAboveFloor(std::move(missing), is_staged);
+  }
   Store& store = replica_.GetContext().store;
   if (replica_.GetState().copy) {
     CLEAT_COVER("copy_resumed");
@@ -90,6 +96,72 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
   CLEAT_CO_RETURN_IF_ERROR(co_await store_records(replica_, *std::move(records)));
   session_.RecordStep();
   co_return Status();
+}
+
+Task<Status> LogSync::ObtainRecordsAboveFloor(LogRuns missing, bool is_staged) {
+  ShardContext& context = replica_.GetContext();
+  Semaphore::Permit permit = co_await context.partial_fetches.Acquire();
+  Status status;
+  std::vector<Record> records;
+  for (uint64_t payload_bytes = 0;
+       status.ok() && !missing.empty() &&
+       payload_bytes < std::min(kPartialFetchBytes, context.max_payload_bytes);) {
+    Result<std::vector<Record>> fetched = co_await FetchRecords(session_, missing);
+    status = fetched.status();
+    if (!status.ok()) break;
+    missing = ClipRuns(missing, fetched->back().header.seq + 1, UINT64_MAX);
+    for (Record& record : *fetched) {
+      if (record.payload.size() > context.max_payload_bytes) status = Status(StatusCode::kNotFound);
+      if (!status.ok()) break;
+      payload_bytes += record.payload.size();
+      records.push_back(std::move(record));
+    }
+  }
+  permit.reset();
+  if (records.empty()) {
+    // After the start, the background copy covers the records that cannot be fetched.
+    const bool needs_copy = is_staged && status.code() == StatusCode::kNotFound;
+    co_return needs_copy ? co_await CopyTowardsFloor() : status;
+  }
+  const auto store_records = is_staged ? StageRecords : LogFetchedRecords;
+  CLEAT_CO_RETURN_IF_ERROR(co_await store_records(replica_, std::move(records)));
+  session_.RecordStep();
+  co_return Status();
+}
+
+void LogSync::CompleteImage() {
+  if (!background_copy_.IsRunning()) background_copy_ = CopyUntilComplete();
+}
+
+Task<> LogSync::CopyUntilComplete() {
+  while (replica_.GetState().IsPartial()) {
+    if ((co_await CopyTowardsFloor()).ok()) continue;
+    co_await Sleep(replica_.GetContext().runtime.clock, kSyncRetryDelay);
+  }
+  CLEAT_COVER("partial_replica_completed");
+}
+
+Task<Status> LogSync::CopyTowardsFloor() {
+  CLEAT_CO_RETURN_IF_ERROR(co_await WaitForImageChanges());
+  const Seq floor_seq = replica_.GetState().floor.seq;
+  if (floor_seq == 0) co_return Status();
+  if (!replica_.GetState().copy) {
+    // A source may not know that the floor is stable. This request makes it checkpoint that far.
+    for (const SyncSource& source : session_.ListSources()) {
+      const auto response = co_await session_.CallSource(source, kReadImage,
+                                                         {{.address = session_.GetAddress(source),
+                                                           .range = {0, kBlockBytes},
+                                                           .min_checkpoint_seq = floor_seq,
+                                                           .changed_after = UINT64_MAX}});
+      if (response.ok()) break;
+    }
+  }
+  co_return co_await copier_.CopyImage();
+}
+
+// A cancelled task may have left one in progress.
+Task<Status> LogSync::WaitForImageChanges() {
+  return replica_.ChangeImage([](StoredReplica&) { return MakeCompletedTask(Status()); });
 }
 
 }  // namespace cleat

@@ -5,6 +5,11 @@
 
 namespace cleat {
 
+struct StartOptions {
+  bool ignores_image_valid_at = false;  // Otherwise the log must reach that seq (C4).
+  bool allows_floor = false;            // Otherwise a partial replica completes its image first.
+};
+
 // Brings one replica up to date within one sealed epoch, by fetching records or, where a source
 // has checkpointed them, by copying changed blocks (R3, C3, C4). Its owner runs one task at a time,
 // and cancels it when a higher epoch is sealed.
@@ -16,25 +21,40 @@ class LogSync {
   // See SyncSession.
   void SetSources(std::vector<SyncSource> sources) { session_.SetSources(std::move(sources)); }
   void SetUrgent(bool is_urgent) { session_.SetUrgent(is_urgent); }
+  void RecordStep() { session_.RecordStep(); }
   uint32_t GetStepCount() const { return session_.GetStepCount(); }
   bool IsStarting() const { return is_starting_; }
   bool IsCopying() const { return copier_.IsCopying(); }
+  // Whether a copy has been interrupted, and FetchNext must finish or abort it.
+  bool HasOpenCopy() const { return replica_.GetState().copy && !CopiesInBackground(); }
 
-  // Makes `log` durable and starts its epoch. Unless `ignores_image_valid_at`, it also obtains the
-  // records that the image needs (C4).
-  Task<Status> StartEpoch(MergedLog log, bool ignores_image_valid_at = false);
+  // Makes `log` durable and starts its epoch.
+  Task<Status> StartEpoch(MergedLog log, StartOptions options);
+  // For a partial replica that has started: copies blocks in the background, beside the owner's
+  // task, until the floor is cleared (P3).
+  void CompleteImage();
   // For a replica that has started: obtains at least the first absent record through `last_seq`.
   Task<Status> FetchNext(Seq first_seq, Seq last_seq);
 
  private:
   // Makes progress on `missing`. Records that are `is_staged` cannot be checkpointed yet.
   Task<Status> ObtainRecords(LogRuns missing, bool is_staged);
+  // As ObtainRecords, but leaves the image alone if the source still has the records.
+  Task<Status> ObtainRecordsAboveFloor(LogRuns missing, bool is_staged);
+  bool CopiesInBackground() const {
+    return replica_.GetState().IsPartial() || background_copy_.IsRunning();
+  }
+  // Runs one round of a partial replica's copy.
+  Task<Status> CopyTowardsFloor();
+  Task<> CopyUntilComplete();
+  Task<Status> WaitForImageChanges();
 
   Replica& replica_;
   SyncSession session_;
   ImageCopier copier_;
   bool is_starting_ = false;  // StartEpoch has been called.
   bool has_copied_for_space_ = false;
+  Task<> background_copy_;
 };
 
 }  // namespace cleat

@@ -58,7 +58,8 @@ Packet<Empty> EncodeRecords(const std::vector<Record>& records) {
 
 Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> request) {
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(request.body.epoch));
-  const LogSummary log = replica.SummarizeLog();
+  LogSummary log = replica.SummarizeLog();
+  if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
   co_return Packet<SealResponse>{
       .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage(), log.stable_epoch},
       .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log.records))};
@@ -94,6 +95,13 @@ Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> 
   if (replica.GetState().checkpoint_seq < request.min_checkpoint_seq) {
     // A source always holds the latest log, so a seq that is stable anywhere is stable here.
     replica.RaiseStableSeq(request.min_checkpoint_seq);
+    // A copy that an earlier epoch left open suspends checkpoints (P5).
+    const ReplicaState& state = replica.GetState();
+    if (state.copy && !state.IsPartial() && !replica.IsFollowing(request.address.epoch) &&
+        state.contiguous_seq >= request.min_checkpoint_seq) {
+      CLEAT_COVER("source_aborted_its_own_copy");
+      CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::AbortCopy));
+    }
     CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                               co_await replica.GetStored().CheckpointNow());
     if (checkpoint.seq < request.min_checkpoint_seq) {
@@ -116,7 +124,8 @@ Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {
   CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
                             DecodeImage(request.body.image, std::move(request.payload)));
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage([&](StoredReplica& stored) -> Task<Status> {
-    if (!replica.IsFollowing(request.body.address.epoch) || stored.GetState().copy) {
+    if (!replica.IsFollowing(request.body.address.epoch) || stored.GetState().copy ||
+        stored.GetState().IsPartial()) {
       return MakeCompletedTask(Status(StatusCode::kConflict, "the replica is catching up"));
     }
     return stored.WriteImage(std::move(blocks));
@@ -131,7 +140,7 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
   Clock& clock = replica.GetContext().runtime.clock;
   const Instant deadline = clock.Now() + kDigestWaitTimeout;
   while (!replica.IsFollowing(request.address.epoch) || replica.GetState().copy ||
-         replica.GetState().contiguous_seq < request.seq) {
+         replica.GetState().IsPartial() || replica.GetState().contiguous_seq < request.seq) {
     if (clock.Now() >= deadline) {
       co_return Status(StatusCode::kUnavailable, "the replica is catching up");
     }

@@ -9,7 +9,11 @@ namespace cleat {
 namespace {
 
 constexpr Duration kBacklogPollInterval = 500us;
-constexpr Duration kSyncRetryDelay = 20ms;
+
+uint8_t EncodeVote(const Replica& replica) {
+  if (!replica.CanVote()) return 0;
+  return replica.GetContext().options.supports_floors ? StatusMessage::kVoterWithFloors : 1;
+}
 
 }  // namespace
 
@@ -22,7 +26,8 @@ StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
           .stable_seq = replica.GetStableSeq(),
           .boot_count = context.options.boot_count,
           .max_payload_bytes = context.max_payload_bytes,
-          .can_vote = replica.CanVote(),
+          .is_partial = replica.GetState().IsPartial(),
+          .can_vote = EncodeVote(replica),
           .is_low_on_space = context.store.IsLowOnSpace()};
 }
 
@@ -37,6 +42,7 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
     return;
   }
   replica_.SetCheckpointLimits(message.body.limits);
+  replica_.RaiseCompletePrefix({message.body.complete_seq, epoch_});
   const Instant now = replica_.GetContext().Now();
   if (message.body.has_backlog != 0) replica_.GetVolume().window.ReportBacklog(now);
   replica_.RecordRequest(record.payload.size(), now);
@@ -63,17 +69,24 @@ void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
   const StartMessage& start = message.body;
   SetPrimary(channel, start.primary_id, start.is_urgent != 0);
   std::optional<LogRuns> records = DecodeRuns(message.trailer.view());
-  if (records && !replica_.IsFollowing(epoch_) && !sync_task_.IsRunning()) {
+  const FloorTerms terms = DecodeFloorTerms(message.payload);
+  if (records && !replica_.IsFollowing(epoch_) && !ConsiderFloor(terms.offer) &&
+      !sync_task_.IsRunning()) {
     sync_task_ = StartEpoch({epoch_, start.merged_epoch, start.checkpoint_seq, start.last_seq,
-                             *std::move(records), start.stable_epoch});
+                             *std::move(records), start.stable_epoch},
+                            terms.allows_floor != 0);
   }
   SendStatus(*channel, 0);
 }
 
-void Follower::HandleProbe(const std::shared_ptr<Channel>& channel, const ProbeMessage& message) {
+void Follower::HandleProbe(const std::shared_ptr<Channel>& channel,
+                           const Packet<ProbeMessage>& packet) {
+  const ProbeMessage& message = packet.body;
   if (replica_.IsFollowing(epoch_)) {
     SetPrimary(channel, message.primary_id, message.is_urgent != 0);
     replica_.SetCheckpointLimits(message.limits);
+    const FloorTerms terms = DecodeFloorTerms(packet.payload);
+    replica_.RaiseCompletePrefix({terms.complete_seq, epoch_});
     expected_seq_ = std::max(expected_seq_, message.expected_seq);
     const Seq received_seq = AdvanceReceivedSeq();
     const uint64_t progress = received_seq + ordered_append_count_;
@@ -82,7 +95,10 @@ void Follower::HandleProbe(const std::shared_ptr<Channel>& channel, const ProbeM
       return entry.record.header.seq == received_seq + 1;
     });
     const bool has_gap = received_seq < expected_seq_ && is_stuck && !is_in_backlog;
-    if ((has_gap || replica_.GetState().copy) && !sync_task_.IsRunning()) sync_task_ = CatchUp();
+    if (!ConsiderFloor(terms.offer)) {
+      if (replica_.GetState().IsPartial()) sync_.CompleteImage();
+      if ((has_gap || sync_.HasOpenCopy()) && !sync_task_.IsRunning()) sync_task_ = CatchUp();
+    }
   } else if (CLEAT_MUTATION("stable_seq_from_other_epoch")) {
     replica_.SetCheckpointLimits({message.limits.stable_seq, UINT64_MAX});
   }
@@ -105,8 +121,14 @@ bool Follower::IsWithinDistance(const RecordHeader& header) const {
 }
 
 Status Follower::CheckCapacity(const RecordHeader& header) {
-  // Checkpoints are suspended during a copy.
-  const bool extends_prefix = header.seq <= AdvanceReceivedSeq() + 1 && !replica_.GetState().copy;
+  const ReplicaState& state = replica_.GetState();
+  if (replica_.GetStableSeq() > state.contiguous_seq &&
+      replica_.GetContext().store.GetStats().log_queue_delay > kMaxLaggingQueueDelay) {
+    return Status(StatusCode::kUnavailable);
+  }
+  // Checkpoints are suspended during a copy, but a partial replica frees log space without them.
+  const bool extends_prefix =
+      header.seq <= AdvanceReceivedSeq() + 1 && (!state.copy || state.IsPartial());
   return replica_.GetContext().store.CheckCapacity(header.GetPayloadBytes(), extends_prefix);
 }
 
@@ -142,8 +164,31 @@ Task<> Follower::DrainBacklog() {
   }
 }
 
-Task<> Follower::StartEpoch(MergedLog log) {
-  const Status status = co_await sync_.StartEpoch(std::move(log));
+bool Follower::ConsiderFloor(Floor offer) {
+  const Seq prefix_seq =
+      replica_.IsFollowing(epoch_) ? AdvanceReceivedSeq() : replica_.GetState().contiguous_seq;
+  // A replica that has reached the offer may be one of its two holders.
+  const bool is_behind = offer.seq > prefix_seq;
+  if (is_behind && !floor_task_.IsRunning()) {
+    sync_task_ = {};
+    floor_task_ = RaiseFloor(offer);
+  }
+  return floor_task_.IsRunning();
+}
+
+Task<> Follower::RaiseFloor(Floor floor) {
+  CLEAT_COVER(replica_.IsFollowing(epoch_) ? "floor_raised_after_start"
+                                           : "floor_raised_before_start");
+  spdlog::info("chunk {}: acknowledging writes above seq {} while the image catches up",
+               replica_.GetChunk(), floor.seq);
+  if ((co_await replica_.GetStored().RaiseFloor(floor)).ok()) sync_.RecordStep();
+  SendStatus(*primary_channel_, 0);
+}
+
+Task<> Follower::StartEpoch(MergedLog log, bool allows_floor) {
+  // The new log may be that of a forced recovery, which reuses seq values.
+  replica_.ForgetCompletePrefix();
+  const Status status = co_await sync_.StartEpoch(std::move(log), {.allows_floor = allows_floor});
   SendStatus(*primary_channel_, 0);
   if (status.ok()) co_return replica_.ResetSyncTimeouts();
   spdlog::debug("chunk {}: starting epoch {} failed: {}", replica_.GetChunk(), epoch_, status);
@@ -154,7 +199,7 @@ Task<> Follower::CatchUp() {
   // Fetching late records too would double the work of a shard that is already behind.
   const uint64_t append_count = ordered_append_count_;
   while ((AdvanceReceivedSeq() < expected_seq_ && ordered_append_count_ == append_count) ||
-         replica_.GetState().copy) {
+         sync_.HasOpenCopy()) {
     const Seq last_seq = std::min(expected_seq_, received_seq_ + kMaxRecordsPastPrefix);
     const Status status = co_await sync_.FetchNext(received_seq_ + 1, last_seq);
     SendStatus(*primary_channel_, 0);
@@ -162,7 +207,7 @@ Task<> Follower::CatchUp() {
       spdlog::debug("chunk {}: catch-up failed: {}", replica_.GetChunk(), status);
       co_await Sleep(replica_.GetContext().runtime.clock, kSyncRetryDelay);
       // If appends close the gap, no probe follows, and an open copy would suspend checkpoints.
-      if (!replica_.GetState().copy) co_return;
+      if (!sync_.HasOpenCopy()) co_return;
     }
   }
   replica_.ResetSyncTimeouts();

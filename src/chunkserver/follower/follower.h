@@ -19,7 +19,7 @@ class Follower {
   void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
                     BlockCrcs block_crcs);
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
-  void HandleProbe(const std::shared_ptr<Channel>& channel, const ProbeMessage& message);
+  void HandleProbe(const std::shared_ptr<Channel>& channel, const Packet<ProbeMessage>& message);
 
  private:
   struct BacklogEntry {
@@ -34,7 +34,10 @@ class Follower {
   Status CheckCapacity(const RecordHeader& header);
   Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record);
   Task<> DrainBacklog();
-  Task<> StartEpoch(MergedLog log);
+  // Returns whether a floor is being raised, which excludes `sync_task_`.
+  bool ConsiderFloor(Floor offer);
+  Task<> RaiseFloor(Floor floor);
+  Task<> StartEpoch(MergedLog log, bool allows_floor);
   Task<> CatchUp();
   void SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId primary_id, bool is_urgent);
   void SendStatus(Channel& channel, Seq durable_seq);
@@ -51,6 +54,7 @@ class Follower {
   std::deque<BacklogEntry> backlog_;
   LogSync sync_;
   Task<> sync_task_;
+  Task<> floor_task_;
   Task<> drain_task_;
   TaskGroup appends_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "replication/commit_tracker.h"
 
 namespace cleat {
@@ -19,15 +20,15 @@ constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
 
 }  // namespace
 
-FollowerLink::FollowerLink(ShardContext& context, ChunkId chunk, Epoch epoch, Member member,
-                           bool is_voter, Seq checkpoint_seq)
-    : context_(context),
+FollowerLink::FollowerLink(const Replica& primary, Epoch epoch, Member member, bool is_voter)
+    : primary_(primary),
+      context_(primary.GetContext()),
       member_(std::move(member)),
       is_voter_(is_voter),
-      address_{chunk, member_.replica_id, epoch},
-      lanes_(context.lanes.GetLanes(member_.endpoint)),
-      needed_seq_(checkpoint_seq),
-      candidate_time_(context.Now()),
+      address_{primary.GetChunk(), member_.replica_id, epoch},
+      lanes_(context_.lanes.GetLanes(member_.endpoint)),
+      needed_seq_(primary.GetState().checkpoint_seq),
+      candidate_time_(context_.Now()),
       append_time_(candidate_time_) {}
 
 void FollowerLink::UpdateMember(Member member) {
@@ -35,6 +36,11 @@ void FollowerLink::UpdateMember(Member member) {
   if (member.boot_count != member_.boot_count) next_probe_time_ = Instant::min();
   member_ = std::move(member);
   UpdateInSync(context_.Now());
+}
+
+bool FollowerLink::SupportsFloor() const {
+  return is_voter_ && context_.options.supports_floors &&
+         (status_.SupportsFloors() || CLEAT_MUTATION("floor_before_upgrade"));
 }
 
 bool FollowerLink::IsCongested(uint64_t payload_bytes, Instant now) {
@@ -58,6 +64,10 @@ bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
   } else if (!HasStarted()) {
     status_.contiguous_seq = 0;
   }
+  if (status.started_epoch == address_.epoch &&
+      (status.is_partial == 0 || CLEAT_MUTATION("partial_counts_as_complete"))) {
+    floorless_seq_ = std::max(floorless_seq_, status.contiguous_seq);
+  }
   if (IsInSync() && status.boot_count != previous.boot_count) context_.events.on_report_changed();
   if (!IsResponsive(now)) next_probe_time_ = now;
   progress_.RecordAnswer();
@@ -80,8 +90,10 @@ void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, boo
       record.header.seq > status_.contiguous_seq + 2 * kMaxRecordsPastPrefix) {
     return;
   }
-  SendNotification(channel, kAppend,
-                   {{address_, limits, record.header, has_backlog}, record.payload});
+  sent_complete_seq_ = GetCompleteSeq();
+  SendNotification(
+      channel, kAppend,
+      {{address_, limits, record.header, has_backlog, sent_complete_seq_}, record.payload});
   last_sent_seqs_[static_cast<size_t>(lane)] = record.header.seq;
   append_time_ = now;
   if (timed_seq_ == 0) std::tie(timed_seq_, timed_since_) = std::pair(record.header.seq, now);
@@ -106,9 +118,11 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   return true;
 }
 
-void FollowerLink::SendProbe(ReplicaId primary_id, CheckpointLimits limits, bool is_urgent) {
+void FollowerLink::SendProbe(CheckpointLimits limits, bool is_urgent, FloorTerms terms) {
+  terms.complete_seq = sent_complete_seq_ = GetCompleteSeq();
   SendNotification(*GetChannel(Lane::kBackground), kProbe,
-                   {{address_, primary_id, limits, expected_seq_, is_urgent}});
+                   {{address_, primary_.GetId(), limits, expected_seq_, is_urgent},
+                    Buffer::CopyFrom(ViewBytes(terms))});
   sent_retained_seq_ = limits.retained_seq;
 }
 
@@ -117,8 +131,14 @@ bool FollowerLink::IsSettled(Seq last_seq, CheckpointLimits limits) const {
          status_.is_low_on_space == 0;
 }
 
+Seq FollowerLink::GetCompleteSeq() const {
+  const Floor prefix = primary_.GetCompletePrefix();
+  return prefix.epoch == address_.epoch && SupportsFloor() ? prefix.seq : 0;
+}
+
 bool FollowerLink::KnowsLimits(CheckpointLimits limits) const {
-  return status_.stable_seq >= limits.stable_seq && sent_retained_seq_ >= limits.retained_seq;
+  return status_.stable_seq >= limits.stable_seq && sent_retained_seq_ >= limits.retained_seq &&
+         sent_complete_seq_ >= GetCompleteSeq();
 }
 
 // A follower that fetched records which are only queued would double the load on its slow path.
@@ -141,7 +161,8 @@ void FollowerLink::AdvanceExpectedSeq(Seq last_seq, Instant now) {
 
 void FollowerLink::UpdateInSync(Instant now) {
   const bool was_in_sync = IsInSync();
-  progress_.UpdateState(IsConfirmed(), status_.contiguous_seq, last_seq_at_poll_, now);
+  progress_.UpdateState(IsConfirmed() && !IsPartial(), status_.contiguous_seq, last_seq_at_poll_,
+                        now);
   if (IsInSync() != was_in_sync) context_.events.on_report_changed();
 }
 

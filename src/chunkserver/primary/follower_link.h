@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "chunkserver/peer_messages.h"
-#include "chunkserver/shard/shard_context.h"
+#include "chunkserver/shard/replica.h"
 #include "replication/follower_progress.h"
 
 namespace cleat {
@@ -12,9 +12,8 @@ namespace cleat {
 // A primary's view of one follower in one epoch, and its connections to it.
 class FollowerLink {
  public:
-  // The primary has the records after `checkpoint_seq`. A voter is in sync only if it can vote.
-  FollowerLink(ShardContext& context, ChunkId chunk, Epoch epoch, Member member, bool is_voter,
-               Seq checkpoint_seq);
+  // `primary` is the local replica. A voter is in sync only if it can vote.
+  FollowerLink(const Replica& primary, Epoch epoch, Member member, bool is_voter);
 
   // Takes a new address or boot count of the same replica.
   void UpdateMember(Member member);
@@ -24,6 +23,7 @@ class FollowerLink {
   const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_->GetChannel(lane); }
   // The latest status, or zeros.
   const StatusMessage& GetStatus() const { return status_; }
+  bool IsVoter() const { return is_voter_; }
   bool HasStarted() const { return status_.started_epoch == address_.epoch; }
   // Whether its acknowledgments count towards a quorum, if it is a voter.
   bool CanVote() const { return HasStarted() && status_.can_vote != 0; }
@@ -31,6 +31,11 @@ class FollowerLink {
   bool IsResponsive(Instant now) const { return progress_.IsResponsive(now); }
   // Whether its current process has started the epoch, and is at most briefly behind.
   bool IsInSync() const { return progress_.GetState() == FollowerProgress::State::kInSync; }
+  // Whether it is a voter, and both its release and the local one know floors.
+  bool SupportsFloor() const;
+  // The prefix that it has held without a floor in this epoch.
+  Seq GetFloorlessSeq() const { return floorless_seq_; }
+  bool IsPartial() const { return floorless_seq_ < status_.contiguous_seq; }
   // Whether the lane for `payload_bytes` has a long queue.
   bool IsCongested(uint64_t payload_bytes, Instant now);
   // It needs the records after this seq.
@@ -46,7 +51,7 @@ class FollowerLink {
   // Call periodically with the primary's last seq. Returns whether a message is due: kStart if the
   // follower has not started, otherwise kProbe.
   bool Poll(Seq last_seq, CheckpointLimits limits, Instant now);
-  void SendProbe(ReplicaId primary_id, CheckpointLimits limits, bool is_urgent);
+  void SendProbe(CheckpointLimits limits, bool is_urgent, FloorTerms terms);
   // Whether polling can stop until the next write.
   bool IsSettled(Seq last_seq, CheckpointLimits limits) const;
 
@@ -54,10 +59,13 @@ class FollowerLink {
   bool IsConfirmed() const {
     return (is_voter_ ? CanVote() : HasStarted()) && status_.boot_count >= member_.boot_count;
   }
+  // Zero unless the primary has established it in this epoch, and the follower supports floors.
+  Seq GetCompleteSeq() const;
   bool KnowsLimits(CheckpointLimits limits) const;
   void AdvanceExpectedSeq(Seq last_seq, Instant now);
   void UpdateInSync(Instant now);
 
+  const Replica& primary_;
   ShardContext& context_;
   Member member_;
   bool is_voter_;
@@ -66,6 +74,7 @@ class FollowerLink {
   StatusMessage status_;
   FollowerProgress progress_;
   Seq needed_seq_;
+  Seq floorless_seq_ = 0;
   // The records through `expected_seq_` are no longer on their way. `candidate_seq_`, which was the
   // last at `candidate_time_`, is its next value.
   Seq expected_seq_ = 0;
@@ -75,6 +84,7 @@ class FollowerLink {
   Seq last_seq_at_poll_ = 0;
   Instant append_time_;
   Seq sent_retained_seq_ = 0;
+  Seq sent_complete_seq_ = 0;
   Instant next_probe_time_ = Instant::min();
   // One record at a time is timed, for metrics. Zero if none is.
   Seq timed_seq_ = 0;

@@ -22,6 +22,7 @@ Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
       epoch_(epoch),
       min_writer_epoch_(grant.min_writer_epoch),
       group_(replica, epoch, grant),
+      quorum_wait_time_(context_.Now()),
       progress_time_(context_.Now()),
       request_time_(progress_time_ - kIdleDelay),
       sync_(replica, epoch),
@@ -38,6 +39,7 @@ void Primary::UpdateGrant(const Grant& grant) {
     progress_time_ = context_.Now();
   }
   is_membership_stored_ = group_.IsStoredIn(grant);
+  has_required_seals_ = !grant.required_seals.empty();
   SchedulePoll(kBusyPollInterval);
   if (grant.release_requested && !handover_deadline_ && !handover_.IsRunning())
     handover_ = HandOver();
@@ -120,10 +122,14 @@ void Primary::HandleBeginCopy(ReplicaId follower) {
 }
 
 void Primary::HandleDamagedImage(uint64_t offset) {
-  if (serving_) {
+  const Instant now = context_.Now();
+  if (serving_ && group_.CanRebuildLogFromVoters(now)) {
+    CLEAT_COVER("damaged_primary_released_beside_partial_replica");
+    Release({StatusCode::kUnavailable,
+             "the image is damaged after offset {}, and no backup has a current one", offset});
+  } else if (serving_) {
     serving_->RepairInBackground(offset);
-  } else if (phase_ == PrimaryPhase::kRecovering &&
-             context_.Now() - progress_time_ >= kStallTimeout) {
+  } else if (phase_ == PrimaryPhase::kRecovering && now - progress_time_ >= kStallTimeout) {
     // Only a serving primary repairs, and no follower has started without the image.
     recovery_failure_ = {StatusCode::kUnavailable, "the image is damaged after offset {}", offset};
   }
@@ -243,7 +249,11 @@ Status Primary::PollRecovery(Instant now) {
         return voter->GetStatus().is_copying != 0 && voter->IsResponsive(now);
       });
   // One step of a copy can include a whole checkpoint at its source.
-  const Duration timeout = is_copying ? kCheckpointStallTimeout : kStallTimeout;
+  // With one voter dead, any other epoch would wait for the same slow disk of the other.
+  const bool awaits_last_voter =
+      replica_.GetState().sealed_epoch == epoch_ && group_.CountSupportingVoters(now) == 1;
+  const Duration timeout =
+      is_copying || awaits_last_voter ? kCheckpointStallTimeout : kStallTimeout;
   const bool is_merged = log_ || sync_.IsStarting();
   if (now - progress_time_ < (is_merged ? replica_.ScaleSyncTimeout(timeout) : timeout)) return {};
   if (is_merged) replica_.DoubleSyncTimeouts();
@@ -254,23 +264,46 @@ bool Primary::PollFollowers(Instant now) {
   const Seq last_seq = serving_ ? serving_->GetLastSeq() : log_->last_seq;
   const CheckpointLimits limits =
       serving_ ? serving_->UpdateCheckpointLimits() : CheckpointLimits();
+  const Floor offer = UpdateFloorOffer(now);
+  // A partial replica could never complete its image from a damaged one.
+  const bool allows_floor = context_.options.supports_floors && is_membership_stored_ &&
+                            !has_required_seals_ && !replica_.HasDamagedImage();
   bool is_settled = true;
   for (const ReplicaGroup::Link& link : group_.GetLinks()) {
     is_settled = is_settled && link->IsSettled(last_seq, limits);
     if (!link->Poll(last_seq, limits, now)) continue;
-    if (!link->HasStarted()) SendStart(*link, now);
+    const FloorTerms terms{.offer = allows_floor && link->SupportsFloor() ? offer : Floor(),
+                           .allows_floor = allows_floor && link->IsVoter()};
+    if (!link->HasStarted()) SendStart(*link, terms, now);
     if (link->HasStarted() || CLEAT_MUTATION("stable_seq_from_other_epoch")) {
-      link->SendProbe(replica_.GetId(), limits, group_.IsUrgent(*link, now));
+      link->SendProbe(limits, group_.IsUrgent(*link, now), terms);
     }
   }
   return is_settled && (!serving_ || limits.stable_seq >= last_seq);
 }
 
-void Primary::SendStart(const FollowerLink& link, Instant now) {
+Floor Primary::UpdateFloorOffer(Instant now) {
+  if (serving_) {
+    const Seq stable_seq = serving_->GetStableSeq();
+    if (std::exchange(polled_stable_seq_, stable_seq) != stable_seq || !quorum_wait_time_) {
+      quorum_wait_time_ = now;
+    }
+    if (stable_seq == serving_->GetLastSeq()) quorum_wait_time_.reset();
+  }
+  if (!quorum_wait_time_ || now - *quorum_wait_time_ < context_.options.floor_delay) return {};
+  Floor offer = replica_.GetCompletePrefix();
+  if (CLEAT_MUTATION("floor_at_end")) offer = {replica_.GetState().contiguous_seq, epoch_};
+  // The local log must have every record above the floor, and be the source of the rest.
+  offer.seq = std::min(offer.seq, replica_.GetState().contiguous_seq);
+  return offer.seq >= replica_.GetState().checkpoint_seq ? offer : Floor();
+}
+
+void Primary::SendStart(const FollowerLink& link, FloorTerms terms, Instant now) {
   SendNotification(
       *link.GetChannel(Lane::kBackground), kStart,
       {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch, log_->checkpoint_seq,
                 log_->last_seq, group_.IsUrgent(link, now), log_->stable_epoch},
+       .payload = Buffer::CopyFrom(ViewBytes(terms)),
        .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log_->records))});
 }
 

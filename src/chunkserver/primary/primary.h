@@ -53,7 +53,9 @@ class Primary {
   Status PollRecovery(Instant now);
   // Returns whether every follower is settled.
   bool PollFollowers(Instant now);
-  void SendStart(const FollowerLink& link, Instant now);
+  // Returns the floor that a lagging voter may take now, if any (P2).
+  Floor UpdateFloorOffer(Instant now);
+  void SendStart(const FollowerLink& link, FloorTerms terms, Instant now);
 
   Replica& replica_;
   ShardContext& context_;
@@ -62,6 +64,10 @@ class Primary {
   PrimaryPhase phase_ = PrimaryPhase::kRecovering;
   ReplicaGroup group_;
   bool is_membership_stored_ = false;
+  bool has_required_seals_ = false;  // A restore or a forced recovery has not ended.
+  // Since when the epoch has been waiting for a second member, to serve or to raise `stable_seq`.
+  std::optional<Instant> quorum_wait_time_;
+  Seq polled_stable_seq_ = 0;
   std::optional<Instant> handover_deadline_;
   Instant progress_time_;
   Instant request_time_;

@@ -111,12 +111,28 @@ std::vector<SyncSource> ListSources(std::vector<SealReply> replies, const Merged
   return sources;
 }
 
-// Whether the image holds copied blocks whose records no member may have any more.
-bool HasOrphanedBlocks(const Replica& replica, const std::vector<SealReply>& replies) {
-  return replica.GetState().image_valid_at > replica.GetState().checkpoint_seq &&
-         std::ranges::all_of(replies, [](const SealReply& reply) {
-           return !reply.lanes || reply.log.started_epoch == 0;
-         });
+bool HasOnlyEmptyPeers(const std::vector<SealReply>& replies) {
+  return std::ranges::all_of(
+      replies, [](const SealReply& reply) { return !reply.lanes || reply.log.started_epoch == 0; });
+}
+
+// Declares the present image to be that of `checkpoint`.
+Task<Status> RelabelImage(Replica& replica, Checkpoint checkpoint) {
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(
+      [&](StoredReplica& stored) { return stored.BeginCopy(checkpoint); }));
+  co_return co_await replica.ChangeImage(&StoredReplica::FinishCopy);
+}
+
+// F3. The records through the floor are lost with the other two members. Those above it are kept.
+Task<Status> AbandonFloor(Replica& replica) {
+  CLEAT_COVER("forced_recovery_abandoned_floor");
+  spdlog::warn("chunk {}: the last replica was partial, so it lacks writes between seq {} and {}",
+               replica.GetChunk(), replica.GetState().checkpoint_seq, replica.GetState().floor.seq);
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::AbortCopy));
+  CLEAT_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await replica.GetStored().CheckpointNow());
+  if (!replica.GetState().IsPartial()) co_return Status();
+  checkpoint.seq = replica.GetState().floor.seq;
+  co_return co_await RelabelImage(replica, std::move(checkpoint));
 }
 
 // F3. Applies all of `log` to the image and moves the checkpoint above the copied blocks, so that
@@ -126,7 +142,7 @@ Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& syn
   spdlog::warn(
       "chunk {}: the last replica was copying blocks, so lost writes may be partly present",
       replica.GetChunk());
-  CLEAT_CO_RETURN_IF_ERROR(co_await sync.StartEpoch(log, /*ignores_image_valid_at=*/true));
+  CLEAT_CO_RETURN_IF_ERROR(co_await sync.StartEpoch(log, {.ignores_image_valid_at = true}));
   replica.RaiseStableSeq(log.last_seq);
   CLEAT_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await replica.GetStored().CheckpointNow());
   if (checkpoint.seq < log.last_seq) {
@@ -135,15 +151,32 @@ Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& syn
   }
   if (checkpoint.seq < replica.GetState().image_valid_at) {
     checkpoint.seq = replica.GetState().image_valid_at;
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(
-        [&](StoredReplica& stored) { return stored.BeginCopy(checkpoint); }));
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::FinishCopy));
+    CLEAT_CO_RETURN_IF_ERROR(co_await RelabelImage(replica, checkpoint));
   }
   co_return MergedLog{.epoch = log.epoch,
                       .merged_epoch = log.merged_epoch,
                       .checkpoint_seq = checkpoint.seq,
                       .last_seq = checkpoint.seq,
                       .stable_epoch = log.epoch};
+}
+
+// P5. Both other members hold the log through a floor, even if they have not started the merged
+// epoch. Their later records may be void.
+std::vector<SyncSource> ListFloorHolder(const std::vector<SealReply>& replies, Floor floor) {
+  for (const SealReply& reply : replies) {
+    if (reply.lanes && reply.log.started_epoch >= floor.epoch) {
+      return {{reply.lanes->GetChannel(Lane::kBackground), reply.replica_id, reply.support_expiry}};
+    }
+  }
+  return {};
+}
+
+// P5. Another member could serve at once, with this one as a partial backup.
+bool ShouldDeclineGrant(const Replica& replica, const Grant& grant, const MergedLog& log) {
+  const ReplicaState& state = replica.GetState();
+  return !replica.HasDeclinedGrant() && grant.required_seals.empty() &&
+         (state.IsPartial() ||
+          PlanStart(log, replica.SummarizeLog(), state.image_valid_at).needs_copy);
 }
 
 }  // namespace
@@ -162,15 +195,37 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   if (log.merged_epoch >= epoch) {
     co_return Status(StatusCode::kStaleEpoch, "epoch {} has already been started", epoch);
   }
-  if (grant.is_forced_recovery && HasOrphanedBlocks(replica, replies)) {
-    co_return co_await AdoptImage(replica, std::move(log), sync);
+  // A forced recovery, in this epoch or in one that the replica has missed, reuses seq values.
+  // A new member may run an earlier release.
+  if (!grant.required_seals.empty() || !grant.next_members.empty() ||
+      replica.GetState().started_epoch != log.merged_epoch) {
+    replica.ForgetCompletePrefix();
+  }
+  if (grant.is_forced_recovery && HasOnlyEmptyPeers(replies)) {
+    const ReplicaState& state = replica.GetState();
+    if (state.IsPartial()) CLEAT_CO_RETURN_IF_ERROR(co_await AbandonFloor(replica));
+    // The image holds copied blocks whose records no member may have any more.
+    if (state.image_valid_at > state.checkpoint_seq) {
+      co_return co_await AdoptImage(replica, std::move(log), sync);
+    }
+  }
+  if (ShouldDeclineGrant(replica, grant, log)) {
+    CLEAT_COVER("lagging_replica_declined_grant");
+    replica.SetDeclinedGrant(true);
+    co_return Status(StatusCode::kUnavailable, "the local replica needs a block copy");
   }
 
-  const std::vector<SyncSource> sources = ListSources(replies, log);
+  std::vector<SyncSource> sources = ListSources(replies, log);
+  if (sources.empty() && replica.GetState().IsPartial()) {
+    CLEAT_COVER("partial_primary_copied_from_older_log");
+    sources = ListFloorHolder(replies, replica.GetState().floor);
+    // A resumed copy would make that source checkpoint its own records through the copy's target.
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::AbortCopy));
+  }
   sync.SetSources(sources);
   sync.SetUrgent(true);
   while (true) {
-    const Status status = co_await sync.StartEpoch(log);
+    const Status status = co_await sync.StartEpoch(log, {});
     if (status.ok()) {
       // Followers have no other source, and the local checkpoint may be below the merged one.
       log.records = UniteRuns(log.records,

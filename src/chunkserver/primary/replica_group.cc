@@ -50,8 +50,8 @@ std::optional<size_t> ReplicaGroup::FindLink(ReplicaId replica_id) const {
   return std::nullopt;
 }
 
-bool ReplicaGroup::IsSupported(Instant now) const {
-  return std::ranges::any_of(GetVoters(), [&](const Link& voter) {
+size_t ReplicaGroup::CountSupportingVoters(Instant now) const {
+  return std::ranges::count_if(GetVoters(), [&](const Link& voter) {
     return now < voter->GetMember().support_expiry->load();
   });
 }
@@ -117,6 +117,23 @@ Seq ReplicaGroup::GetRetainedSeq() const {
   return retained_seq;
 }
 
+Floor ReplicaGroup::FindCompletePrefix() const {
+  std::array<Seq, kReplicaCount> seqs = {replica_.GetState().contiguous_seq};
+  for (size_t index = 1; index < kReplicaCount; ++index) {
+    const FollowerLink& voter = *GetVoters()[index - 1];
+    seqs[index] = voter.SupportsFloor() ? voter.GetFloorlessSeq() : 0;
+  }
+  std::ranges::sort(seqs, std::greater());
+  return {seqs[kQuorumSize - 1], epoch_};
+}
+
+bool ReplicaGroup::CanRebuildLogFromVoters(Instant now) const {
+  return std::ranges::any_of(GetVoters(), &FollowerLink::IsPartial) &&
+         std::ranges::all_of(GetVoters(), [&](const Link& voter) {
+           return voter->IsResponsive(now) && !voter->IsInSync();
+         });
+}
+
 std::vector<InSyncReplica> ReplicaGroup::ListInSync() const {
   std::vector<InSyncReplica> replicas = {
       {replica_.GetId(), replica_.GetContext().options.boot_count}};
@@ -131,9 +148,7 @@ std::vector<InSyncReplica> ReplicaGroup::ListInSync() const {
 void ReplicaGroup::AddLink(const Member& member) {
   if (member.replica_id == replica_.GetId() || FindLink(member.replica_id)) return;
   const bool is_voter = links_.size() < kReplicaCount - 1;
-  links_.push_back(std::make_shared<FollowerLink>(replica_.GetContext(), replica_.GetChunk(),
-                                                  epoch_, member, is_voter,
-                                                  replica_.GetState().checkpoint_seq));
+  links_.push_back(std::make_shared<FollowerLink>(replica_, epoch_, member, is_voter));
 }
 
 }  // namespace cleat

@@ -28,7 +28,8 @@ class ReplicaGroup {
   std::optional<size_t> FindLink(ReplicaId replica_id) const;
 
   // Whether a voter supports the lease (L4).
-  bool IsSupported(Instant now) const;
+  bool IsSupported(Instant now) const { return CountSupportingVoters(now) > 0; }
+  size_t CountSupportingVoters(Instant now) const;
   bool HasResponsiveVoter(Instant now) const;
   // Whether a quorum, counting this replica, has disk space for more writes.
   bool HasSpace(Instant now) const;
@@ -42,6 +43,11 @@ class ReplicaGroup {
   bool ShouldDeferAppend(FollowerLink& link, uint64_t payload_bytes, Instant now) const;
   // The lowest seq after which a follower needs records that the local log still has.
   Seq GetRetainedSeq() const;
+  // P1. Only members whose release knows floors count, so no floor exists before all are upgraded.
+  Floor FindCompletePrefix() const;
+  // Whether no voter is in sync, but a partial one and the other could form the log without this
+  // replica's image (P4).
+  bool CanRebuildLogFromVoters(Instant now) const;
   std::vector<InSyncReplica> ListInSync() const;
 
  private:

@@ -148,6 +148,9 @@ CheckpointLimits ServingPrimary::UpdateCheckpointLimits() {
   const CheckpointLimits limits{std::min(stable_seq, verifier_.GetCheckpointLimit()),
                                 group_.GetRetainedSeq()};
   replica_.SetCheckpointLimits(limits);
+  Floor complete_prefix = group_.FindCompletePrefix();
+  complete_prefix.seq = std::min(complete_prefix.seq, sequencer_.GetStableSeq());
+  replica_.RaiseCompletePrefix(complete_prefix);
   return limits;
 }
 

@@ -46,6 +46,7 @@ class ServingPrimary final : private Sequencer::Host {
   bool HasUnrepairableData() const { return verifier_.HasUnrepairableData(); }
 
   Seq GetLastSeq() const { return sequencer_.GetLastSeq(); }
+  Seq GetStableSeq() const { return sequencer_.GetStableSeq(); }
   // Also applies the limits to the local replica.
   CheckpointLimits UpdateCheckpointLimits();
 

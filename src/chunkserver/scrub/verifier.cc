@@ -23,6 +23,17 @@ std::optional<size_t> FindOutlier(std::span<const RangeDigest, kReplicaCount> di
   return std::nullopt;
 }
 
+// Checkpoints are held during the call, so waiting out its timeout could fill the logs.
+template <typename Body>
+Response<Body> AwaitWhileResponsive(Clock& clock, const FollowerLink& voter, Response<Body> call) {
+  while (!co_await WaitWithTimeout(clock, call, kStallTimeout / 4)) {
+    if (voter.IsResponsive(clock.Now())) continue;
+    co_return Status(StatusCode::kUnavailable, "the replica at {} does not answer",
+                     voter.GetMember().endpoint.address);
+  }
+  co_return co_await call;
+}
+
 }  // namespace
 
 template <typename Request, typename Body>
@@ -41,8 +52,10 @@ Response<Body> Verifier::Call(size_t index, Method<Request, Body> method,
                replica_.GetChunk(), voter.GetMember().endpoint.address));
   }
   request.body.address = voter.GetAddress();
-  return replica_.GetContext().rpc.Call(voter.GetChannel(Lane::kBackground), method,
-                                        std::move(request), kCallTimeout);
+  ShardContext& context = replica_.GetContext();
+  return AwaitWhileResponsive(context.runtime.clock, voter,
+                              context.rpc.Call(voter.GetChannel(Lane::kBackground), method,
+                                               std::move(request), kCallTimeout));
 }
 
 Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_read_bytes) {

@@ -30,7 +30,7 @@ void Chunk::HandleStart(const std::shared_ptr<Channel>& channel,
 void Chunk::HandleProbe(const std::shared_ptr<Channel>& channel,
                         const Packet<ProbeMessage>& message) {
   if (Follower* follower = FindFollower(*channel, message.body.address.epoch)) {
-    follower->HandleProbe(channel, message.body);
+    follower->HandleProbe(channel, message);
   }
 }
 

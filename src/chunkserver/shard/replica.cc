@@ -29,8 +29,11 @@ Task<Status> Replica::Seal(Epoch epoch) {
 }
 
 LogSummary Replica::SummarizeLog() const {
-  return {GetState().started_epoch, GetState().checkpoint_seq, stored_->ListRecords(),
-          GetState().stable_epoch};
+  const ReplicaState& state = GetState();
+  if (!state.IsPartial()) {
+    return {state.started_epoch, state.checkpoint_seq, stored_->ListRecords(), state.stable_epoch};
+  }
+  return {state.started_epoch, state.floor.seq, stored_->ListRecords(), state.floor.epoch};
 }
 
 void Replica::RecordRequest(uint64_t payload_bytes, Instant now) {

@@ -35,6 +35,7 @@ class Replica {
   // R1. Completes when the seal and all earlier appends are durable, and fails if a higher epoch
   // has been sealed by then.
   Task<Status> Seal(Epoch epoch);
+  // A floor counts as the checkpoint (P4).
   LogSummary SummarizeLog() const;
 
   // Accounts for a request that this replica is about to work on, as a primary or as a follower.
@@ -46,6 +47,17 @@ class Replica {
   void SetCheckpointLimits(CheckpointLimits limits);
   void RaiseStableSeq(Seq seq);
   Seq GetStableSeq() const { return stored_->GetStableSeq(); }
+
+  // The longest prefix that two members are known to hold without a floor (P1). Not durable.
+  Floor GetCompletePrefix() const { return complete_prefix_; }
+  void RaiseCompletePrefix(Floor prefix) {
+    if (prefix.seq >= complete_prefix_.seq) complete_prefix_ = prefix;
+  }
+  void ForgetCompletePrefix() { complete_prefix_ = {}; }
+
+  // Whether it has released a grant because it needed a copy, and has started no epoch since (P5).
+  bool HasDeclinedGrant() const { return has_declined_grant_; }
+  void SetDeclinedGrant(bool has_declined) { has_declined_grant_ = has_declined; }
 
   // See ChunkAssignment::can_vote.
   bool CanVote() const { return can_vote_; }
@@ -75,6 +87,8 @@ class Replica {
   std::shared_ptr<StoredReplica> stored_;
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
+  Floor complete_prefix_;
+  bool has_declined_grant_ = false;
   bool can_vote_ = false;
   bool has_damaged_image_ = false;
   int sync_timeout_factor_ = 1;

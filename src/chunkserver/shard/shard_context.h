@@ -48,6 +48,7 @@ struct ShardContext {
   Semaphore bulk_read_bytes{2 * kMaxRequestBytes};
   Semaphore background_transfers{4};  // Fetches and copy steps, other than urgent ones.
   Semaphore urgent_transfers{32};
+  Semaphore partial_fetches{16};  // They never wait behind the steps of a copy.
   Semaphore verify_steps{4};
   Semaphore scrubs{1};
   Semaphore handovers{8};  // More at once would stall each for longer (journal/rolling-restart.md).

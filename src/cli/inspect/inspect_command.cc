@@ -59,7 +59,8 @@ Status CreateExportDirectory(const InspectOptions& options) {
 
 // Writes a sparse file that has each byte of `ranges` at its offset in the chunk.
 Task<Status> ExportReplica(StoredReplica& replica, std::vector<ByteRange> ranges, fs::path path) {
-  if (replica.GetState().checkpoint_seq < replica.GetState().image_valid_at) {
+  const ReplicaState& state = replica.GetState();
+  if (state.checkpoint_seq < state.image_valid_at || state.IsPartial()) {
     co_return Status(StatusCode::kUnavailable, "a block copy into the image is unfinished");
   }
   replica.PublishAll();
@@ -149,6 +150,7 @@ class Inspector {
                          {"started_epoch", state.started_epoch},
                          {"writer_epoch", replica.BuildRequestTable().GetWriterEpoch()},
                          {"checkpoint_seq", state.checkpoint_seq},
+                         {"floor_seq", state.floor.seq},
                          {"contiguous_seq", state.contiguous_seq},
                          {"image_valid_at", state.image_valid_at},
                          {"allocated_bytes", state.allocated_bytes},

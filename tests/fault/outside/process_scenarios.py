@@ -180,7 +180,7 @@ def pause_all_chunkservers(nemesis: Nemesis) -> None:
 
 @register_scenario(weight=0)
 def kill_primary_after_long_absence(nemesis: Nemesis) -> None:
-    """Case C5: the failover has to wait until the backup has copied 60 s of writes."""
+    """The backup lacks 60 s of writes, and has to serve as a partial replica (P2)."""
     backup = nemesis.random.choice(nemesis.pick_chunk().backups)
     with nemesis.stop_nodes(backup):
         time.sleep(60)

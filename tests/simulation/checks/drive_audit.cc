@@ -72,7 +72,7 @@ void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& r
   StoredReplica& replica = **opened;
   const ReplicaState state = replica.GetState();
   SurvivorContents contents = {.has_copied_blocks = state.image_valid_at > state.checkpoint_seq};
-  Seq last_seq = state.image_valid_at;
+  Seq last_seq = std::max(state.image_valid_at, state.floor.seq);
   for (const LogRun& run : replica.ListRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
       const RecordHeader header = *replica.FindHeader(run.epoch, seq);

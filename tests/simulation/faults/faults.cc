@@ -21,6 +21,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"disturb_method", DisturbMethod, 0.6, 3},
       {"scatter_writes", ScatterWrites, 0.5, 2},
       {"delay_copy", DelayCopy, 0.25, 1},
+      {"fail_beside_lagging_replica", FailBesideLaggingReplica, 0.25, 1},
       {"disturb_etcd", DisturbEtcd, 0.3, 1},
       {"slow_drive", SlowDrive, 0.3, 1},
       {"hold_drive_operations", HoldDriveOperations, 0.4, 1.5},

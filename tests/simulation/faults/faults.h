@@ -109,6 +109,11 @@ Task<> RestoreStaleMetadata(FaultContext& context);
 // Does nothing if the run has had its one restore, or while a resize creates chunks.
 void StartRestore(FaultContext& context, const proto::BackupPage& backup);
 
+// ---- Partial replicas (partial_replica_faults.cc)
+
+// Leaves one replica behind with a slow copy, disables another member, and then the next primary.
+Task<> FailBesideLaggingReplica(FaultContext& context);
+
 // ---- Forced recovery (forced_recovery.cc)
 
 // Wipes, rolls back or removes two members of a chunk, whose third member is in sync or lags. It

@@ -122,6 +122,9 @@ Node& Cluster::AddNode(NodeKind kind, std::string_view name_prefix) {
 }
 
 void Cluster::StartChunkserver(Node& node) {
+  ShardOptions shard_options = options_.shard;
+  shard_options.supports_floors = options_.first_boot_supports_floors || node.process != nullptr;
+  floor_monitor_.ObserveRelease(ComputeNodeId(node.GetName()), shard_options.supports_floors);
   SimulatedProcess& process =
       node.machine.StartProcess({.address = MakeAddress(node),
                                  .thread_count = GetShardThreadIndex(options_.shard_count),
@@ -145,7 +148,7 @@ void Cluster::StartChunkserver(Node& node) {
                                           .advertised_address = MakeAddress(node),
                                           .controller_addresses = controller_addresses_,
                                           .store = options_.store,
-                                          .shard = options_.shard},
+                                          .shard = shard_options},
                                          std::move(events));
   if (!chunkserver.ok()) {
     verdict_.ReportViolation("{} cannot start: {}", node.GetName(), chunkserver.status());
@@ -176,6 +179,7 @@ void Cluster::ObserveTransaction(const Transaction& transaction) {
     const ChunkRecord record = DecodeChunkRecords(put.value)->front();
     if (spdlog::should_log(spdlog::level::info)) spdlog::info("etcd: {}", DescribeRecord(record));
     replica_monitor_.ObserveRecord(record);
+    floor_monitor_.ObserveRecord(record);
     if (record.IsForcedRecovery() && record.version == record.GetForcedVersion() &&
         record.is_unverified == 0) {
       unsealed_forced_records_[record.chunk] = record;
@@ -216,6 +220,7 @@ FilterAction Cluster::FilterMessage(const NetworkPort& from, const NetworkPort& 
   if (const auto seal = MatchMessage(message, kSeal)) ObserveSeal(seal->body);
   monitor_.ObserveMessage(from, message);
   replica_monitor_.ObserveMessage(message);
+  floor_monitor_.ObserveMessage(message);
   return filter_ ? filter_(from, to, message) : FilterAction::kDeliver;
 }
 

@@ -7,6 +7,7 @@
 
 #include "chunkserver/node/chunkserver.h"
 #include "controller/controller.h"
+#include "simulation/checks/floor_monitor.h"
 #include "simulation/checks/protocol_monitor.h"
 #include "simulation/checks/replica_monitor.h"
 #include "simulation/checks/verdict.h"
@@ -24,6 +25,8 @@ struct ClusterOptions {
   ControllerOptions controller;
   StoreOptions store = {.log_bytes = 8 * kMiB, .cache_bytes = 1 * kMiB};
   ShardOptions shard;
+  // If false, each chunkserver acts as the release before floors until it restarts.
+  bool first_boot_supports_floors = true;
 };
 
 enum class NodeKind : uint8_t { kChunkserver, kController, kClient };
@@ -113,6 +116,7 @@ class Cluster {
   Verdict verdict_;
   ProtocolMonitor monitor_{verdict_};
   ReplicaMonitor replica_monitor_{verdict_};
+  FloorMonitor floor_monitor_{verdict_};
   SimulatedEtcd etcd_{simulation_};
   std::deque<Node> nodes_;
   std::vector<std::string> controller_addresses_;

@@ -62,9 +62,10 @@ std::string DescribeReplicationMessage(const Message& message) {
   }
   if (const auto packet = MatchMessage(message, kStatus)) {
     const StatusMessage& status = packet->body;
-    return fmt::format("status {} sealed={} started={} durable={} contiguous={} copying={}",
-                       DescribeAddress(status.address), status.sealed_epoch, status.started_epoch,
-                       status.durable_seq, status.contiguous_seq, status.is_copying);
+    return fmt::format(
+        "status {} sealed={} started={} durable={} contiguous={} copying={} partial={}",
+        DescribeAddress(status.address), status.sealed_epoch, status.started_epoch,
+        status.durable_seq, status.contiguous_seq, status.is_copying, status.is_partial != 0);
   }
   if (const auto seal = MatchMessage(message, kSeal)) return "seal " + DescribeAddress(seal->body);
   if (const auto sealed = MatchResponse(message, kSeal)) {

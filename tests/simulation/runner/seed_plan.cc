@@ -23,6 +23,8 @@ ClusterOptions DrawClusterOptions(Random& random) {
   options.store.cache_bytes = random.DrawChoice({16 * kKiB, 64 * kKiB, 256 * kKiB, 4 * kMiB});
   options.shard.copy_bytes_per_second = random.DrawChoice({1 * kMiB, 8 * kMiB, 128 * kMiB});
   options.shard.scrub_interval = random.DrawChoice<Duration>({4s, 24h, 24h});
+  options.shard.floor_delay = random.DrawChoice<Duration>({0ms, 20ms, kFloorDelay});
+  options.first_boot_supports_floors = random.DrawBool(0.85);
   return options;
 }
 
@@ -97,12 +99,21 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   plan.workload = DrawWorkloadOptions(random);
   plan.network.latency.usual.max = random.DrawChoice<Duration>({100us, 100us, 1500us});
   plan.checks_failover_bound =
-      fault_names.empty() ? random.DrawBool(0.08) : fault_names.front() == kSingleFaultsName;
+      fault_names.empty() ? random.DrawBool(0.12) : fault_names.front() == kSingleFaultsName;
   plan.fault_phase = random.DrawDuration({4s, 16s});
   plan.mean_fault_interval = random.DrawLogUniformDuration({200ms, 1500ms});
   plan.max_fault_duration = random.DrawChoice<Duration>({1s, 2s, 2s, 5s, 12s});
   if (plan.checks_failover_bound) {
     plan.workload.short_timeout_probability = 0;
+    plan.has_lagging_survivor = random.DrawBool(0.4);
+    if (plan.has_lagging_survivor) {
+      // The bound excludes an upgrade or a membership change that is in progress.
+      plan.cluster.first_boot_supports_floors = true;
+      plan.cluster.controller.rebuild_delay = plan.cluster.controller.rack_rebuild_delay = 10min;
+      plan.has_slow_survivor = random.DrawBool();
+      // Once its log is full, a slow drive stalls writes for a checkpoint even without a failure.
+      if (plan.has_slow_survivor) plan.cluster.store.log_bytes = 32 * kMiB;
+    }
     return plan;
   }
   plan.forces_recovery = fault_names.empty() ? random.DrawBool(0.08)

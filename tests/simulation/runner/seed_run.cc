@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "simulation/checks/drive_audit.h"
 #include "simulation/harness/simulation_log.h"
+#include "simulation/runner/lagging_survivor.h"
 #include "simulation/runner/seed_plan.h"
 
 namespace cleat {
@@ -193,6 +194,10 @@ class SeedRun {
   }
 
   Status RunSingleFaults() {
+    if (plan_.has_lagging_survivor) {
+      CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
+      return CheckStallBesideLaggingNode(*faults_, plan_.has_slow_survivor);
+    }
     const Duration bound = plan_.cluster.controller.lease_duration + kFailoverAllowance;
     const auto get_stall = [&] {
       const RecordedClient* writer = workload_->FindWriter();

@@ -114,6 +114,13 @@ TEST_F(CheckpointRulesTest, SealedReplicaRetainsTheRecordsThatItListed) {
   EXPECT_EQ(Fetch(2, {1, 1, 1}), StatusCode::kOk);
 }
 
+TEST_F(CheckpointRulesTest, CopyOfAnEarlierEpochDoesNotKeepSourceFromCheckpointing) {
+  StartBackup(/*last_seq=*/1);
+  BeginCopy(/*target_seq=*/5);
+  ASSERT_EQ(Seal(2), StatusCode::kOk);
+  EXPECT_EQ(PollCode(ReadImage(2, /*min_checkpoint_seq=*/1)), StatusCode::kOk);
+}
+
 TEST_F(CheckpointRulesTest, SourceAnswersOnlyInItsSealedEpoch) {
   Packet<RepairRequest> repair = StartBackupWithImage();
   SendStart(2);

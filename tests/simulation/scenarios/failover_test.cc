@@ -87,7 +87,7 @@ TEST_F(FailoverTest, BackupRejectsRecordOfStaleEpoch) {
   CheckContents();
 }
 
-// C5: the only other survivor must copy blocks before the chunk has a write quorum again.
+// The only other survivor copies its blocks before the primary would offer it a floor (C5).
 TEST_F(FailoverTest, StallIsBoundedWhenTheSurvivorWasAwayForAMinute) {
   constexpr size_t kCellCount = 4096;
   constexpr Duration kWriteInterval = 4ms;  // 17 times a chunk's mean rate in the fleet.

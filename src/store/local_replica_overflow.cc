@@ -1,0 +1,134 @@
+// Records outside the log: those that wait for a start (R3), and those of a partial replica (P6).
+
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.h"
+#include "base/tuning.h"
+#include "store/local_replica.h"
+
+namespace cleat {
+
+Task<Result<std::shared_ptr<OverflowFile>>> LocalReplica::CreateOverflowFile(
+    std::vector<Record> records) {
+  CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
+  CLEAT_COVER("store_wrote_overflow_file");
+  std::string name =
+      fmt::format("{}{:x}-{:x}{}", context_.file_prefix, context_.log.GetGeneration(),
+                  ++context_.overflow_file_count, kOverflowFileSuffix);
+  auto file =
+      co_await OverflowFile::Create(context_.images.disk, std::move(name), std::move(records));
+  if (!file.ok() && !IsRetryable(file.status())) context_.log.Fail(file.status());
+  co_return file;
+}
+
+Task<Status> LocalReplica::StageOutsideLog(std::vector<Record> records) {
+  return Detach(StageInOverflowFile(std::move(records)));
+}
+
+Task<Status> LocalReplica::StageInOverflowFile(std::vector<Record> records) {
+  const OperationBarrier::Token token = log_writes_.BeginOperation();
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await CreateOverflowFile(std::move(records)));
+  for (LoggedRecord& record : ListOverflowRecords(file)) {
+    const RecordHeader& header = record.header;
+    if (is_deleted_ || header.seq <= durable_.GetBaseSeq() ||
+        records_.Find(header.epoch, header.seq)) {
+      record.Release(context_.log);
+    } else {
+      records_.Add(std::make_shared<LoggedRecord>(std::move(record)));
+    }
+  }
+  co_return CheckUsable();
+}
+
+bool LocalReplica::ShouldSpill() const {
+  // After the copy, the records in files are checkpointed first, and the log would fill meanwhile.
+  if (next_.floor.seq == 0 && next_.overflow_seq == 0) return false;
+  return CheckUsable().ok() &&
+         context_.log.GetLiveBytes() > context_.log.GetLimits().gap_admission_limit_bytes / 2 &&
+         context_.totals.overflow_charge < kMaxOverflowCharge &&
+         std::max(spilled_seq_, next_.GetBaseSeq()) < records_.GetStablePrefixSeq();
+}
+
+void LocalReplica::ScheduleSpill() {
+  if (is_spilling_ || !ShouldSpill()) return;
+  is_spilling_ = true;
+  std::ignore = Detach(RunSpills());
+}
+
+Task<Status> LocalReplica::RunSpills() {
+  Clock& clock = image_.GetClock();
+  co_await EndSlice(clock);
+  while (ShouldSpill()) {
+    if (!(co_await SpillOldestRecords()).ok()) co_await Sleep(clock, kSpillRetryDelay);
+  }
+  is_spilling_ = false;
+  co_return Status();
+}
+
+// Only stable records move, so no start can void one that `overflow_seq` covers.
+Task<Status> LocalReplica::SpillOldestRecords() {
+  const uint64_t capacity_bytes = context_.log.GetLimits().capacity_bytes;
+  CLEAT_CO_ASSIGN_OR_RETURN(const DiskSpace space, context_.images.disk.GetSpace());
+  // The copy and the checkpoints need the rest.
+  if (space.available_bytes < 2 * capacity_bytes) co_return Status(StatusCode::kNoSpace);
+
+  const uint64_t file_charge = std::min(kSpillFileBytes, capacity_bytes / 16);
+  std::vector<Task<Result<std::shared_ptr<OverflowFile>>>> writes;
+  Seq last_seq = std::max(spilled_seq_, next_.GetBaseSeq());
+  const Seq limit_seq = records_.GetStablePrefixSeq();
+  while (writes.size() < kMaxConcurrentSpillFiles && last_seq < limit_seq) {
+    std::vector<RecordIndex::RecordPointer> records;
+    for (uint64_t charge = 0; charge < file_charge && last_seq < limit_seq;) {
+      RecordIndex::RecordPointer record = records_.GetLive(++last_seq);
+      if (!record->entry) continue;
+      charge += record->GetCharge(context_.log);
+      records.push_back(std::move(record));
+    }
+    if (!records.empty()) writes.push_back(CopyToOverflowFile(std::move(records)));
+  }
+
+  Status status;
+  std::vector<LoggedRecord> copies;
+  for (const auto& write : writes) {
+    const Result<std::shared_ptr<OverflowFile>> file = co_await write;
+    if (file.ok()) {
+      std::ranges::move(ListOverflowRecords(*file), std::back_inserter(copies));
+    } else {
+      status = file.status();
+    }
+  }
+  if (status.ok() && !CLEAT_MUTATION("spill_without_snapshot")) {
+    if (last_seq > next_.checkpoint.seq)
+      next_.overflow_seq = std::max(next_.overflow_seq, last_seq);
+    status = co_await SaveSnapshot(/*is_requested=*/false);
+  }
+  if (status.ok()) status = CheckUsable();
+  for (const LoggedRecord& copy : copies) {
+    if (!status.ok() || !records_.MoveToOverflowFile(copy)) copy.Release(context_.log);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(status);
+  CLEAT_COVER("store_spilled_records");
+  spilled_seq_ = last_seq;
+  co_return Status();
+}
+
+Task<Result<std::shared_ptr<OverflowFile>>> LocalReplica::CopyToOverflowFile(
+    std::vector<RecordIndex::RecordPointer> logged_records) {
+  const Semaphore::Permit permit = co_await context_.spill_files.Acquire();
+  co_await context_.scheduler.GetThrottle().WaitForSlice();
+  std::vector<Task<Result<Record>>> reads;
+  reads.reserve(logged_records.size());
+  for (const RecordIndex::RecordPointer& record : logged_records) {
+    reads.push_back(LoadRecord(record));
+  }
+  for (const Task<Result<Record>>& read : reads) co_await read.WaitUntilDone();
+  std::vector<Record> records;
+  for (Task<Result<Record>>& read : reads) {
+    CLEAT_CO_ASSIGN_OR_RETURN(Record record, read.TakeResult());
+    records.push_back(std::move(record));
+  }
+  co_return co_await CreateOverflowFile(std::move(records));
+}
+
+}  // namespace cleat

@@ -1,0 +1,98 @@
+// The guards of the rules P2 to P5 in a shard.
+
+#include "simulation/scenarios/scripted_shard_test.h"
+
+namespace cleat {
+namespace {
+
+class FloorRulesTest : public ScriptedShardTest {
+ protected:
+  // Sends it in epoch 1, and returns the shard's reply to a seal of epoch 2.
+  SealResponse OfferFloorAndSeal(Seq floor_seq) {
+    first_peer.Send(kProbe, {{.address = MakeAddress(1), .primary_id = first_peer.GetId()},
+                             Buffer::CopyFrom(ViewBytes(FloorTerms{.offer = {floor_seq, 1}}))});
+    RunUntilQuiet();
+    return simulation.RunUntilDone(first_peer.Call(kSeal, {MakeAddress(2)}))->body;
+  }
+
+  void SendStartAboveFloor(Seq floor_seq, FloorTerms terms) {
+    first_peer.Send(kStart, {{.address = MakeAddress(2),
+                              .primary_id = first_peer.GetId(),
+                              .merged_epoch = 1,
+                              .checkpoint_seq = floor_seq,
+                              .last_seq = floor_seq,
+                              .stable_epoch = 1},
+                             Buffer::CopyFrom(ViewBytes(terms))});
+    RunUntilQuiet();
+  }
+};
+
+TEST_F(FloorRulesTest, SealReplyReportsFloorAsCheckpoint) {
+  StartBackup(/*last_seq=*/1);
+  const SealResponse response = OfferFloorAndSeal(2);
+  EXPECT_EQ(response.checkpoint_seq, 2);
+  EXPECT_EQ(response.stable_epoch, 1);
+}
+
+TEST_F(FloorRulesTest, HolderOfTheOfferedPrefixTakesNoFloor) {
+  StartBackup(/*last_seq=*/2);
+  EXPECT_EQ(OfferFloorAndSeal(2).checkpoint_seq, 0);
+}
+
+TEST_F(FloorRulesTest, PartialReplicaStartsIfThePrimaryAllowsItsFloor) {
+  StartBackup();
+  OfferFloorAndSeal(5);
+  SendStartAboveFloor(5, {.allows_floor = 1});
+  EXPECT_TRUE(HasStarted(2));
+}
+
+// A primary of a release without floors sends no terms.
+TEST_F(FloorRulesTest, PartialReplicaCopiesFirstUnlessThePrimaryAllowsItsFloor) {
+  StartBackup();
+  OfferFloorAndSeal(5);
+  SendStartAboveFloor(5, {});
+  EXPECT_FALSE(HasStarted(2));
+  EXPECT_THAT(first_peer.image_requests, testing::Not(testing::IsEmpty()));
+}
+
+// Release 0.1.0 would take those bits for a flag.
+TEST_F(FloorRulesTest, FollowerOfEarlierReleaseIsInSyncAndIsSentNoCompleteSeq) {
+  StartPrimary();
+  for (RequestId id = 1; id <= 4; ++id) {
+    auto write = StartWrite(id);
+    Acknowledge(first_peer, id);
+    second_peer.status->can_vote = StatusMessage::kVoterWithFloors;
+    Acknowledge(second_peer, id);
+    ASSERT_EQ(PollCode(write), StatusCode::kOk);
+  }
+  EXPECT_EQ(first_peer.appends.back().complete_seq, 0);
+  EXPECT_EQ(second_peer.appends.back().complete_seq, 3);
+  EXPECT_THAT(shard->BuildReport().primaries.front().in_sync,
+              testing::Contains(testing::Field(&InSyncReplica::replica_id, first_peer.GetId())));
+}
+
+TEST_F(FloorRulesTest, GrantHolderWithFloorReleasesItsEpochOnce) {
+  StartBackup();
+  OfferFloorAndSeal(5);
+  first_peer.seal_response = MakeSealResponse(1);
+  AssignPrimary(3, MakeGrant());
+  EXPECT_EQ(GetPhase(), PrimaryPhase::kReleased);
+  AssignPrimary(4, MakeGrant());
+  EXPECT_EQ(GetPhase(), PrimaryPhase::kRecovering);
+  EXPECT_THAT(first_peer.starts, testing::IsEmpty());
+}
+
+TEST_F(FloorRulesTest, ForcedRecoveryAbandonsTheFloor) {
+  StartBackup();
+  OfferFloorAndSeal(5);
+  first_peer.seal_response = MakeSealResponse(0);
+  Grant grant = MakeGrant();
+  grant.is_forced_recovery = true;
+  grant.required_seals = {kShardReplicaId};
+  AssignPrimary(3, grant);
+  EXPECT_THAT(first_peer.starts, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(ForceCheckpoint(3), 5);
+}
+
+}  // namespace
+}  // namespace cleat

@@ -1,0 +1,258 @@
+// Failures beside a replica that is far behind (P1 to P6). Its copy is blocked, which stands for a
+// lag of any size.
+
+#include <functional>
+
+#include "chunkserver/peer_messages.h"
+#include "simulation/harness/message_decoding.h"
+#include "simulation/scenarios/scenario_test.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kPartialStallBound = 3s;
+
+class PartialReplicaTest : public ScenarioTest {
+ protected:
+  static constexpr size_t kCellCount = 1024;
+  static constexpr uint64_t kCellBytes = 16 * kKiB;
+
+  void StartMembers(ClusterOptions options = {}) {
+    StartCluster(std::move(options), kCellCount, kCellBytes);
+    writer = &OpenClient(AccessMode::kWriter);
+    reader = &OpenClient(AccessMode::kReader);
+    primary = &FindPrimary();
+    current = FindBackups()[0];
+    lagging = FindBackups()[1];
+    cluster->SetMessageFilter(
+        [this](const NetworkPort&, const NetworkPort& to, const Message& sent) {
+          const auto status = MatchMessage(sent, kStatus);
+          has_seen_floor |= status && status->body.is_partial != 0;
+          const bool is_dropped = (is_copy_blocked && MatchMessage(sent, kReadImage)) ||
+                                  (is_dropped_too && is_dropped_too(to, sent));
+          return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+        });
+  }
+
+  // Writes each cell once, which is twice the size of a log.
+  void WriteAllCells() {
+    for (size_t cell = 0; cell < kCellCount; ++cell) {
+      ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({cell, cell + 1}), kPartialStallBound)));
+    }
+  }
+
+  void MissWrites() {
+    lagging->machine.LosePower();
+    WriteAllCells();
+    is_copy_blocked = true;
+    cluster->StartNode(*lagging);
+    simulation.RunFor(1s);
+  }
+
+  // Writes 1,000 cells each second and reads 10, with up to 256 writes open. Returns the longest
+  // time that a read was open, or that writes were open and none completed.
+  Duration RunLoad(Duration duration) {
+    Duration longest{};
+    Task<Status> read;
+    Duration read_time{};
+    Duration progress_time = simulation.GetTime();
+    for (const Duration end = simulation.GetTime() + duration; simulation.GetTime() < end;) {
+      const size_t cell = next_cell++ % kCellCount;
+      if (writer->GetUnresolvedCount() < 256) writes.push_back(writer->Write({cell, cell + 1}));
+      if (!read.IsRunning() && simulation.GetTime() >= read_time + 100ms) {
+        read = reader->Read({cell, cell + 1});
+        read_time = simulation.GetTime();
+      }
+      const uint64_t acknowledgment_count = volume->history.GetAcknowledgmentCount();
+      simulation.RunFor(1ms);
+      if (volume->history.GetAcknowledgmentCount() != acknowledgment_count) {
+        progress_time = simulation.GetTime();
+      }
+      longest = std::max(longest, simulation.GetTime() - progress_time);
+      if (read.IsRunning()) longest = std::max(longest, simulation.GetTime() - read_time);
+    }
+    EXPECT_TRUE(IsOk(cluster->RunTask(std::move(read))));
+    return longest;
+  }
+
+  void ExpectBoundedStall(Node& victim) {
+    victim.machine.LosePower();
+    const Duration stall = RunLoad(2 * kPartialStallBound);
+    RecordProperty("simulated_stall_ms", fmt::to_string(stall / 1ms));
+    EXPECT_LT(stall / 1ms, kPartialStallBound / 1ms);
+    EXPECT_TRUE(has_seen_floor);
+  }
+
+  void RepairAndCheck() {
+    is_copy_blocked = false;
+    lagging->machine.GetDrive().GetOptions().latency = DriveOptions().latency;
+    for (Node* node : {primary, current, lagging}) cluster->StartNode(*node);
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer->ResolveWrites(60s))));
+    CheckContents();
+  }
+
+  void TearDown() override {
+    writes.clear();
+    ScenarioTest::TearDown();
+  }
+
+  // Leaves `lagging` partial and `current` without the latest writes.
+  void WriteWithoutCurrentBackup() {
+    StartMembers();
+    MissWrites();
+    current->machine.LosePower();
+    WriteAllCells();
+  }
+
+  // Replaces the primary by `current`, which cannot hold a grant, and reads everything.
+  void FailOverToPartialReplica() {
+    primary->machine.LosePower();
+    cluster->StartNode(*current);
+    ASSERT_TRUE(cluster->RunUntil([&] { return current->is_ready; }, 10s));
+    simulation.RunFor(100ms);
+    cluster->Isolate(*current, cluster->ListNodes(NodeKind::kController));
+    is_copy_blocked = false;
+    is_dropped_too = nullptr;
+    ASSERT_TRUE(IsOk(cluster->RunTask(reader->ReadAll(60s)).status()));
+    EXPECT_EQ(&FindPrimary(), lagging);
+    simulation.GetNetwork().HealAllPartitions();
+  }
+
+  RecordedClient* writer = nullptr;
+  RecordedClient* reader = nullptr;
+  Node* primary = nullptr;
+  Node* current = nullptr;
+  Node* lagging = nullptr;
+  std::vector<Task<Status>> writes;
+  std::function<bool(const NetworkPort& receiver, const Message&)> is_dropped_too;
+  size_t next_cell = 0;
+  bool is_copy_blocked = false;
+  bool has_seen_floor = false;
+};
+
+// The parameter is whether the primary fails, or the backup that is in sync.
+class PartialStallTest : public PartialReplicaTest, public testing::WithParamInterface<bool> {
+ protected:
+  Node& GetVictim() { return GetParam() ? *primary : *current; }
+};
+
+INSTANTIATE_TEST_SUITE_P(, PartialStallTest, testing::Bool(),
+                         [](const auto& entry) { return entry.param ? "Primary" : "Backup"; });
+
+TEST_P(PartialStallTest, IsBoundedAfterLongAbsence) {
+  StartMembers();
+  MissWrites();
+  ExpectBoundedStall(GetVictim());
+  RepairAndCheck();
+}
+
+TEST_P(PartialStallTest, IsBoundedWithSlowDisk) {
+  StartMembers({.store = {.log_bytes = 64 * kMiB, .cache_bytes = 8 * kMiB}});
+  lagging->machine.GetDrive().GetOptions().latency = {.usual = {200ms, 200ms}};
+  is_copy_blocked = true;
+  RunLoad(8s);
+  ExpectBoundedStall(GetVictim());
+  RepairAndCheck();
+}
+
+TEST_F(PartialReplicaTest, RestartKeepsFloorAndRecords) {
+  WriteWithoutCurrentBackup();
+  lagging->machine.LosePower();
+  cluster->StartNode(*lagging);
+  WriteAllCells();
+  RepairAndCheck();
+}
+
+TEST_F(PartialReplicaTest, OutdatedMemberRecoversWithPartialReplica) {
+  WriteWithoutCurrentBackup();
+  primary->machine.LosePower();
+  cluster->StartNode(*current);
+  ASSERT_TRUE(IsOk(cluster->RunTask(reader->ReadAll(15s)).status()));
+  EXPECT_EQ(&FindPrimary(), current);
+  WriteAllCells();
+  RepairAndCheck();
+}
+
+TEST_F(PartialReplicaTest, PartialReplicaThatAloneReachesControllerCopiesAndServes) {
+  WriteWithoutCurrentBackup();
+  FailOverToPartialReplica();
+  RepairAndCheck();
+}
+
+TEST_F(PartialReplicaTest, ResumedCopyDoesNotCheckpointVoidRecordsOfHolder) {
+  StartMembers();
+  is_dropped_too = [](const NetworkPort&, const Message& sent) {
+    return MatchMessage(sent, kBeginCopy).has_value();
+  };
+  MissWrites();
+  current->process->Pause();
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
+  simulation.RunFor(1s);
+  ASSERT_TRUE(has_seen_floor);
+  current->process->Resume();
+  simulation.RunFor(2s);
+
+  // Only `current` logs this write, and its writer never repeats it.
+  is_dropped_too = [&](const NetworkPort& receiver, const Message& sent) {
+    return MatchMessage(sent, kBeginCopy) || receiver.machine == lagging->GetName();
+  };
+  SimulatedDrive& drive = primary->machine.GetDrive();
+  drive.SetFilter([](const DiskOperation&) { return true; });
+  std::ignore = writer->Write({1, 2});
+  simulation.RunFor(5ms);
+  for (Node* node : cluster->ListNodes(NodeKind::kClient)) node->machine.CrashProcesses();
+  for (Node* node : {primary, current}) node->machine.LosePower();
+  drive.SetFilter(nullptr);
+
+  // The next epoch reuses its seq, and `lagging` begins a copy with a higher target.
+  is_dropped_too = [](const NetworkPort&, const Message& sent) {
+    return MatchMessage(sent, kBeginCopy).has_value();
+  };
+  cluster->StartNode(*primary);
+  is_copy_blocked = true;
+  writer = &OpenClient(AccessMode::kWriter);
+  reader = &OpenClient(AccessMode::kReader);
+  ASSERT_TRUE(IsOk(cluster->RunTask(reader->ReadAll()).status()));
+  is_dropped_too = [](const NetworkPort&, const Message& sent) {
+    const auto request = MatchMessage(sent, kReadImage);
+    return request && request->body.changed_after != UINT64_MAX;
+  };
+  is_copy_blocked = false;
+  simulation.RunFor(10s);
+  FailOverToPartialReplica();
+  RepairAndCheck();
+}
+
+TEST_F(PartialReplicaTest, DamagedPrimaryIsRepairedFromOutdatedMemberAndPartialReplica) {
+  WriteWithoutCurrentBackup();
+  simulation.RunFor(1s);
+  const auto contents = cluster->RunTask(reader->ReadAll());
+  ASSERT_TRUE(IsOk(contents.status()));
+  ASSERT_GT(
+      CorruptImageBlocks(primary->machine.GetDrive(), contents->front().substr(0, kBlockBytes)), 0);
+  volume->may_have_bit_rot = true;
+  is_copy_blocked = false;
+  cluster->StartNode(*current);
+  WaitUntilHealthy();
+  EXPECT_TRUE(IsOk(cluster->RunTask(reader->ReadAll()).status()));
+}
+
+TEST_F(PartialReplicaTest, FloorWaitsUntilEveryMemberIsUpgraded) {
+  StartMembers({.first_boot_supports_floors = false});
+  MissWrites();
+  current->machine.LosePower();
+  const Task<Status> write = writer->Write({0, 1});
+  simulation.RunFor(2 * kPartialStallBound);
+  EXPECT_FALSE(has_seen_floor);
+  RepairAndCheck();
+
+  primary->machine.CrashProcesses();
+  cluster->StartNode(*primary);
+  WaitUntilHealthy();
+  MissWrites();
+  ExpectBoundedStall(*current);
+  RepairAndCheck();
+}
+
+}  // namespace
+}  // namespace cleat

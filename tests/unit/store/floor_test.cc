@@ -1,0 +1,131 @@
+#include <algorithm>
+
+#include "store/log_file.h"
+#include "store/overflow_file.h"
+#include "unit/store/test_store.h"
+
+namespace cleat {
+namespace {
+
+class FloorTest : public StoreFixture {
+ protected:
+  FloorTest() : StoreFixture({.log_bytes = kMiB, .cache_bytes = 0}) {}
+
+  static std::string MakeContents(Seq seq) { return MakeBytes(seq, kRecordBytes); }
+
+  // Appends three times what the log holds, and expects that it never refuses a record.
+  void AppendAboveFloor() {
+    EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+    for (Seq seq = kFloor.seq + 1; seq <= kLastSeq; ++seq) {
+      ASSERT_TRUE(store_->CheckCapacity(kRecordBytes, /*extends_prefix=*/true).ok()) << seq;
+      Record record = MakeWrite(seq, seq * kRecordBytes, MakeContents(seq));
+      record.header.chunk = kChunk;
+      EXPECT_OK(Await(replica_->Append(std::move(record))));
+      replica_->SetStableSeq(seq);
+      simulation_.RunFor(5ms);
+    }
+    RunUntilIdle();
+  }
+
+  void InstallCheckpoint(Seq seq) {
+    EXPECT_OK(Await(replica_->BeginCopy({seq, RequestTable()})));
+    EXPECT_OK(Await(replica_->FinishCopy()));
+  }
+
+  std::vector<std::string> ListOverflowFiles() {
+    std::vector<std::string> names = store_.GetDrive().ListFileNames();
+    std::erase_if(names, [](const auto& name) { return !name.ends_with(kOverflowFileSuffix); });
+    return names;
+  }
+
+  uint32_t ReadLogVersion() {
+    std::string_view bytes =
+        store_.GetDrive().FindFile(GetLogFileName(0))->GetBlock(0).data.view().substr(12);
+    return *ConsumeStruct<uint32_t>(bytes);
+  }
+
+  static constexpr Floor kFloor = {.seq = 1000, .epoch = 1};
+  static constexpr Seq kLastSeq = kFloor.seq + 100;
+  static constexpr uint64_t kRecordBytes = 32 * kKiB;
+};
+
+TEST_F(FloorTest, LogVersionRisesWithTheFirstFloor) {
+  Write(0, "before");
+  RunCheckpoint();
+  Restart();
+  EXPECT_EQ(ReadLogVersion(), kStoreFormatVersion);
+  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+  Restart();
+  EXPECT_EQ(ReadLogVersion(), kFloorLogVersion);
+  EXPECT_EQ(replica_->GetState().floor, kFloor);
+}
+
+TEST_F(FloorTest, FloorReleasesEarlierRecordsAndExtendsThePrefix) {
+  EXPECT_OK(Await(replica_->Append(MakeWrite(5, 0, "below"))));
+  EXPECT_OK(Await(replica_->Append(MakeWrite(kFloor.seq + 1, 0, "above"))));
+  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+  for (int restart_count = 0; restart_count < 2; ++restart_count, Restart()) {
+    EXPECT_EQ(replica_->GetState().contiguous_seq, kFloor.seq + 1);
+    EXPECT_EQ(replica_->ListRecords(), (LogRuns{{kFloor.seq + 1, kFloor.seq + 1, 1}}));
+    EXPECT_EQ(replica_->GetBytesPastPrefix(), 0);
+  }
+}
+
+TEST_F(FloorTest, OnlyCopyThatReachesTheFloorClearsIt) {
+  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+  InstallCheckpoint(kFloor.seq - 1);
+  EXPECT_EQ(replica_->GetState().floor, kFloor);
+  InstallCheckpoint(kFloor.seq);
+  Restart();
+  EXPECT_FALSE(replica_->GetState().IsPartial());
+}
+
+TEST_F(FloorTest, RecordsMoveToOverflowFilesAndReachTheImageAfterTheCopy) {
+  AppendAboveFloor();
+  Restart();
+  ASSERT_NE(replica_, nullptr);
+  EXPECT_EQ(replica_->GetState().contiguous_seq, kLastSeq);
+  replica_->SetStableSeq(kLastSeq);
+  RunCheckpoint();
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, 0);
+
+  InstallCheckpoint(kFloor.seq);
+  RunUntilIdle();
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, kLastSeq);
+  EXPECT_EQ(ListOverflowFiles().size(), 0);
+  for (Seq seq = kFloor.seq + 1; seq <= kLastSeq; ++seq) {
+    ASSERT_TRUE(Read({seq * kRecordBytes, kRecordBytes}) == MakeContents(seq)) << seq;
+  }
+}
+
+TEST_F(FloorTest, DamagedOverflowFileDropsItsReplicaAtRecovery) {
+  AppendAboveFloor();
+  store_.GetDrive().CorruptByte(ListOverflowFiles().front(), 5000);
+  Restart();
+  EXPECT_EQ(replica_, nullptr);
+}
+
+TEST_F(FloorTest, CheckpointInProgressKeepsItsRecordsAcrossStartAndRestart) {
+  Write(0, MakeContents(1));
+  SimulatedDrive& drive = store_.GetDrive();
+  bool is_held = false;
+  drive.SetFilter([&](const DiskOperation& operation) {
+    const bool is_image = operation.file_name.ends_with(".image");
+    is_held |= is_image;
+    return is_image;
+  });
+  std::ignore = replica_->CheckpointNow();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return is_held; }, 1s));
+  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+  EXPECT_OK(Await(replica_->Seal(2)));
+  EXPECT_OK(Await(replica_->Start(2, {}, kFloor.seq)));
+  drive.SetFilter(nullptr);
+  Restart();
+  ASSERT_NE(replica_, nullptr);
+  RunCheckpoint();
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, 1);
+  EXPECT_EQ(replica_->GetState().floor, kFloor);
+}
+
+}  // namespace
+}  // namespace cleat
