@@ -60,7 +60,14 @@ ShardReport ChunkTable::BuildReport() {
                                state.copy ? std::optional(state.copy->next_offset) : std::nullopt});
   };
   for (auto& [id, entry] : entries_) {
-    if (entry.creation.IsRunning()) continue;
+    if (entry.creation.IsRunning()) {
+      // No Primary exists yet that would release the epoch of a hung disk.
+      if (entry.assignment.grant && report.store.log_write_latency >= kCheckpointStallTimeout) {
+        last_granted_epochs_[id] = entry.assignment.epoch;
+        report.primaries.push_back({id, entry.assignment.epoch, PrimaryPhase::kReleased});
+      }
+      continue;
+    }
     if (entry.chunk && entry.chunk->GetReplica().GetState().is_damaged) {
       spdlog::error("the replica of chunk {} is damaged beyond repair", id);
       Deactivate(entry);

@@ -234,5 +234,17 @@ TEST_F(MergeRulesTest, PrimaryServesOnlyAfterAnotherMemberHasStarted) {
   EXPECT_EQ(GetPhase(), PrimaryPhase::kServing);
 }
 
+TEST_F(SealRulesTest, GrantIsReleasedIfTheDiskHangsDuringTheReplicasCreation) {
+  HoldDiskOperations();
+  Follow(first_peer, 1);
+  AssignPrimary(1, MakeGrant());
+  simulation.RunFor(kCheckpointStallTimeout);
+  ASSERT_THAT(shard->BuildReport().primaries, testing::SizeIs(1));
+  EXPECT_EQ(GetPhase(), PrimaryPhase::kReleased);
+  ReleaseDiskOperations();
+  EXPECT_EQ(GetPhase(), PrimaryPhase::kReleased);
+  EXPECT_THAT(first_peer.starts, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace cleat
