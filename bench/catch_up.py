@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures how fast one replica of one chunk catches up after an absence under load.
 
-By default the primary is killed as the replica returns, so writes stall until it has caught up.
+By default the primary is killed as the replica returns, which then serves as a partial replica.
 See docs/benchmarking.md.
 """
 
@@ -50,8 +50,7 @@ def measure_catch_up(cluster: CleatCluster, arguments: argparse.Namespace) -> No
             return
         stall_s = json.loads(finish_command(process, TIMEOUT_S))["longest_write_stall_ms"] / 1000
     changed_mib = estimate_changed_mib(arguments)
-    print(f"Lacked about {changed_mib:.0f} MiB; writes stalled for {stall_s:.2f} s: "
-          f"{changed_mib / stall_s:.0f} MiB/s")
+    print(f"Lacked about {changed_mib:.0f} MiB; writes stalled for {stall_s:.2f} s")
     if arguments.verify:
         cluster.start_node(chunk["primary"])
         cluster.wait_until_healthy()

@@ -108,7 +108,7 @@ Rejected:
   aborted copy never rewrites.
 - Letting the stale replica vote with its log before its image is whole. Not built: it would remove the
   stall, but serve with one complete image, and the log, which cannot be checkpointed during a copy,
-  would fill in 5 s at this write rate.
+  would fill in 5 s at this write rate. It was built later, with overflow files: [partial-replicas.md](partial-replicas.md).
 
 ## A transfer that outlasts its timeout
 

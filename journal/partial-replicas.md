@@ -24,7 +24,7 @@ The last one removes most of the starting design:
 - **No new epoch when a backup dies.** Taking a floor is independent of starting, so a serving primary just offers one.
 - **The floor is the highest `seq` possible.** The primary's checkpoint can be 128 MiB behind, and a 200 ms disk would
   have to fetch all of that first. Above `complete_seq` there are only the writes in flight.
-- **No durable bit.** `complete_seq` travels in a reserved field of each append. It is lost if both current members
+- **No durable bit.** `complete_seq` travels in spare bits of each append. It is lost if both current members
   restart, which is a second failure, and the chunk then waits for the copy as it did before.
 - **No part for the controller.** Only members that report support count towards `complete_seq`, and only such a member
   gets an offer. So no floor exists until all three are upgraded, whatever the controllers run.
@@ -43,10 +43,12 @@ make it partial although the other backup starts within milliseconds.
 | Seed | The member that holds the log through the floor had an open copy from the dead primary, which suspends its checkpoints. The partial replica could never copy from it | A source aborts a copy of an earlier epoch when it is asked for a checkpoint |
 | Reasoning, then a scenario | A resumed copy tells its source that the target is stable. A source outside the merged epoch then checkpointed a void write, and a read returned it | The partial primary aborts its copy first |
 | Scenario | Permission to keep a floor depended on the follower's status, which the first start message precedes. The follower then began to copy | Only the offer depends on the status |
+| Seed with the 3 s bound | A copy suspends checkpoints, so the stable records of other lagging chunks kept the slow replica's log full. Copy-forward moved one small batch in three disk round trips. And a seal that took over 1 s ended the epoch, although no other quorum existed | A replica checkpoints before it begins a copy. Copy-forward moves 4 MiB while appends wait. The timeout is 3 s if only one backup answers pings |
+| Review | The fields that looked unused carry flags in 0.1.0, which would have been read as support for floors | They share those fields in ways that 0.1.0 ignores |
 | Seed with the 3 s bound | Unrelated to floors: a scrub held checkpoints for its 5 s timeout while a member was dead, and the logs filled | It stops waiting when the member is unresponsive |
 
 **Wrong guess: that the copy was the whole stall.** With a 200 ms disk the first version still delayed writes by 5.0 and
-5.9 s in the simulator. The slow follower had queued appends that nobody waited for, and the first needed record stood behind
+5.9 s in the simulator, with scheduling by work class. The slow follower had queued appends that nobody waited for, and the first needed record stood behind
 them. A follower that the quorum does not need now keeps that queue at 150 ms, which gave 3.6 and 4.5 s. Writes then resumed after
 2.0 s: 0.55 s to detect the failure, 0.4 s until the offer, and one disk write each for the superblock, the floor, the fetched
 records, the start and the first append. The rest was the time that 256 open writes queued for a log that kept only 4 to 8
@@ -54,9 +56,34 @@ writes in flight.
 
 ## Measurements
 
-MEASUREMENTS
+Three chunkservers with one shard and a 512 MiB log each, on tmpfs, on a machine with a load of 30 to 45 on 32 cores. One
+writer sends random 16 KiB pages to four chunks, with at most 256 open. The killed node is the primary of some chunks and a
+backup of the others. Each figure is the longest wait of a request in one run. The first column was measured on 0.1.0
+in earlier runs, not alternately.
+
+| Before another node is killed | 0.1.0 | Writes | Reads |
+| --- | --- | --- | --- |
+| One 50 ms disk, 3,000 writes/s for 20 s | 59 s | 1.9 s | |
+| A node is back from 115 s down and has missed 10.5 GiB; 6,000 writes/s, 2 ms disks | 15 to 17 s after 60 to 90 s down | 0.94 s | 0.94 s |
+| One 200 ms disk, 3,000 writes/s for 20 s | | 3.0 s at first; see below | 1.8 s |
+
+In the second case the writer kept its rate during the copy, and no later write waited for more than 0.12 s. The overflow files peaked
+at about 2.7 GiB. All replicas were equal afterwards.
+
+In the third case writes resume, but the 200 ms disk is then in every quorum, and took 120 writes/s of the 3,000 offered. Flood
+pacing shrank that to 18 writes/s within 12 s, so the oldest write had waited 9.9 s. That is the throughput of a slow quorum,
+which partial replicas do not change.
+
+A cluster of 0.1.0 was upgraded node by node under 2,000 writes/s, the controllers last. With one member not upgraded, a failure beside a
+replica that had missed 12 s stalled writes for 1.55 s, and every log kept version 1. With all three upgraded it was 0.43 s,
+only the lagging node's log took version 2, and 0.1.0 then refused that directory.
+
+The model with floors has 3.6 million states at three epochs and two records, 52 million at four epochs, and 12 million with a
+membership change.
 
 ## Left open
 
+- Once the log of a 200 ms disk is full, writes wait for its checkpoints, with or without a floor. With logs of 1 and 4 MiB that
+  exceeded 3 s in 3 of 6,000 and 6 of 8,000 seeds with single faults, so the seeds with a slow survivor have a 32 MiB log.
 - If the primary dies while the first node returns, that node fetches every record above the floor before it serves.
 - A forced recovery from a partial replica keeps its old image and the records above the floor, and loses those between.
