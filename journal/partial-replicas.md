@@ -44,6 +44,7 @@ make it partial although the other backup starts within milliseconds.
 | Reasoning, then a scenario | A resumed copy tells its source that the target is stable. A source outside the merged epoch then checkpointed a void write, and a read returned it | The partial primary aborts its copy first |
 | Scenario | Permission to keep a floor depended on the follower's status, which the first start message precedes. The follower then began to copy | Only the offer depends on the status |
 | Seed with the 3 s bound | A copy suspends checkpoints, so the stable records of other lagging chunks kept the slow replica's log full. Copy-forward moved one small batch in three disk round trips. And a seal that took over 1 s ended the epoch, although no other quorum existed | A replica checkpoints before it begins a copy. Copy-forward moves 4 MiB while appends wait. The timeout is 3 s if only one backup answers pings |
+| Review | The model takes a floor in one step. In the code, late appends could fill the gap while the floor was being stored, and the replica then counted as a complete holder. The third member could have taken a floor too | It reports itself partial from the moment that it accepts the offer |
 | Review | The fields that looked unused carry flags in 0.1.0, which would have been read as support for floors | They share those fields in ways that 0.1.0 ignores |
 | Seed with the 3 s bound | Unrelated to floors: a scrub held checkpoints for its 5 s timeout while a member was dead, and the logs filled | It stops waiting when the member is unresponsive |
 

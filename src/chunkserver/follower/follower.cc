@@ -226,6 +226,8 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();
+  // Its prefix may pass the floor before that is durable, and must not count as complete (P1).
+  if (floor_task_.IsRunning()) status.is_partial = 1;
   // A slow follower must not hold back an ordinary load, which the other two replicas can commit.
   const Instant now = replica_.GetContext().Now();
   if (replica_.GetVolume().window.HasBacklog(now)) {

@@ -248,10 +248,10 @@ Status Primary::PollRecovery(Instant now) {
       sync_.IsCopying() || std::ranges::any_of(group_.GetVoters(), [&](const auto& voter) {
         return voter->GetStatus().is_copying != 0 && voter->IsResponsive(now);
       });
-  // One step of a copy can include a whole checkpoint at its source.
   // With one voter dead, any other epoch would wait for the same slow disk of the other.
   const bool awaits_last_voter =
       replica_.GetState().sealed_epoch == epoch_ && group_.CountSupportingVoters(now) == 1;
+  // One step of a copy can include a whole checkpoint at its source.
   const Duration timeout =
       is_copying || awaits_last_voter ? kCheckpointStallTimeout : kStallTimeout;
   const bool is_merged = log_ || sync_.IsStarting();

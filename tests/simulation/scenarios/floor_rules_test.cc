@@ -7,11 +7,16 @@ namespace {
 
 class FloorRulesTest : public ScriptedShardTest {
  protected:
-  // Sends it in epoch 1, and returns the shard's reply to a seal of epoch 2.
-  SealResponse OfferFloorAndSeal(Seq floor_seq) {
+  // In epoch 1.
+  void OfferFloor(Seq floor_seq) {
     first_peer.Send(kProbe, {{.address = MakeAddress(1), .primary_id = first_peer.GetId()},
                              Buffer::CopyFrom(ViewBytes(FloorTerms{.offer = {floor_seq, 1}}))});
     RunUntilQuiet();
+  }
+
+  // Returns the shard's reply to a seal of epoch 2.
+  SealResponse OfferFloorAndSeal(Seq floor_seq) {
+    OfferFloor(floor_seq);
     return simulation.RunUntilDone(first_peer.Call(kSeal, {MakeAddress(2)}))->body;
   }
 
@@ -37,6 +42,19 @@ TEST_F(FloorRulesTest, SealReplyReportsFloorAsCheckpoint) {
 TEST_F(FloorRulesTest, HolderOfTheOfferedPrefixTakesNoFloor) {
   StartBackup(/*last_seq=*/2);
   EXPECT_EQ(OfferFloorAndSeal(2).checkpoint_seq, 0);
+}
+
+TEST_F(FloorRulesTest, PrefixThatGrowsWhileTheFloorIsStoredIsNotReportedAsComplete) {
+  StartBackup();
+  // Holds the superblock's write, which precedes the floor.
+  machine.GetDrive().SetFilter([](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kWrite && operation.range.offset == 0;
+  });
+  OfferFloor(1);
+  ASSERT_TRUE(IsAcknowledged(MakeAppend(1, 1)));
+  ASSERT_TRUE(IsAcknowledged(MakeAppend(1, 2)));
+  EXPECT_EQ(first_peer.statuses.back().contiguous_seq, 2);
+  EXPECT_TRUE(first_peer.statuses.back().is_partial != 0);
 }
 
 TEST_F(FloorRulesTest, PartialReplicaStartsIfThePrimaryAllowsItsFloor) {
