@@ -287,8 +287,10 @@ class SeedRun {
   // Every write of the last writer completes, and every chunk takes a new write and is readable.
   Status CheckProgress() {
     RecordedClient* writer = final_writer_ ? final_writer_ : workload_->FindWriter();
-    // Each earlier writer, forced recovery or restore can fence one attempt.
-    const size_t max_retry_count = volume_->writer_count;
+    // Each earlier writer, forced recovery or restore can fence one attempt. So can the forced
+    // recovery of each chunk that is still to come.
+    const size_t max_retry_count =
+        volume_->writer_count + (plan_.forces_recovery ? plan_.chunk_count : 0);
     for (size_t retry_count = 0;; ++retry_count) {
       Status status;
       if (writer == nullptr) {
