@@ -16,7 +16,8 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # A directory may link only to those before it.
-foreach(directory base metrics io rpc replication store chunkserver controller client nbd fs cli)
+foreach(directory base metrics scheduling io rpc replication store chunkserver controller client
+                  nbd fs cli)
   add_subdirectory(src/${directory})
 endforeach()
 

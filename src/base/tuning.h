@@ -5,8 +5,39 @@
 
 #include "base/product_limits.h"
 #include "base/units.h"
+#include "base/work_class.h"
 
 namespace cleat {
+
+// ---- Scheduling
+
+// The cost of a request beyond its payload, in bytes that take as long.
+inline constexpr uint64_t kRequestOverheadCost = 16 * kKiB;
+// A volume's foreground reads in progress, and likewise its writes: eight pages of 16 KiB.
+inline constexpr uint64_t kPriorityBudgetCost = 256 * kKiB;
+
+// Work that has been admitted outweighs new requests. Otherwise a saturated shard would fall behind
+// as a backup without limit, since the other two replicas commit without it.
+constexpr int GetWeight(WorkClass work_class) {
+  if (work_class == WorkClass::kBacklog) return 1;
+  return work_class == WorkClass::kRepair ? 2 : 8;
+}
+// A class may run slices for this long in each round, times its weight.
+inline constexpr Duration kSliceQuantum = 25us;
+// A burst of foreground work of this length is not interrupted by any slice.
+inline constexpr Duration kMaxForegroundLead = 1ms;
+
+// A client lets its backlog queue for this long in the cluster, beyond the latency of the disks.
+inline constexpr Duration kTargetQueueDelay = 50ms;
+inline constexpr uint64_t kInitialWindowCost = 640 * kKiB;
+// In bytes per second. A transfer at this rate does not count as queueing.
+inline constexpr uint64_t kMinTransferRate = 64 * kMiB;
+// A follower whose lane has this delay gets no more appends while the other two can commit.
+inline constexpr Duration kCongestedLaneDelay = 120ms;
+
+// A lane that clients keep full is not congested.
+static_assert(2 * kTargetQueueDelay < kCongestedLaneDelay);
+static_assert(kMaxSmallPayloadBytes + kRequestOverheadCost < kPriorityBudgetCost);
 
 // ---- Failure detection
 

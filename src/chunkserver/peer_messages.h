@@ -5,7 +5,6 @@
 // which it received kStart or kProbe, so it needs no list of members.
 
 #include "base/byte_range.h"
-#include "replication/contention_monitor.h"
 #include "replication/floor.h"
 #include "replication/record.h"
 #include "rpc/wire.h"
@@ -29,8 +28,8 @@ struct AppendMessage {
   ReplicaAddress address;
   CheckpointLimits limits;
   RecordHeader record;
-  uint64_t has_backlog : 1 = 0;  // See VolumeWindow::HasBacklog.
-  Seq complete_seq : 63 = 0;     // P1, as of this epoch. Zero for a follower that knows no floors.
+  uint64_t reserved : 1 = 0;
+  Seq complete_seq : 63 = 0;  // P1, as of this epoch. Zero for a follower that knows no floors.
 };
 
 // The payload of kStart and kProbe. A primary that knows no floors sends none.
@@ -65,7 +64,8 @@ struct ProbeMessage {
   uint64_t is_urgent = 0;
 };
 
-// The answer to kAppend, kStart and kProbe. `address` is that of the message it answers.
+// The answer to kAppend, kStart and kProbe. `address` is that of the message it answers. It may
+// have the trailer of rpc/disk_latency.h.
 struct StatusMessage {
   // Release 0.1.0 sends 0 or 1, and only compares `can_vote` with zero.
   static constexpr uint8_t kVoterWithFloors = 2;
@@ -85,7 +85,7 @@ struct StatusMessage {
   uint8_t is_partial : 7 = 0;  // Release 0.1.0 takes it for `is_copying`.
   uint8_t can_vote = 0;        // See ChunkAssignment::can_vote.
   uint8_t is_low_on_space = 0;
-  Contention contention = Contention::kNone;
+  uint8_t reserved = 0;
 };
 
 // D2. It is returned unchanged if the recipient has sealed exactly `address.epoch`.

@@ -122,8 +122,8 @@ Task<Status> ChunkWriter::CallPrimary(const Entry& entry, bool may_use_reserve) 
                              });
 }
 
-Task<Status> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,
-                                   const std::shared_ptr<Channel>& channel) {
+Task<Result<Buffer>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,
+                                           const std::shared_ptr<Channel>& channel) {
   const ChunkWrite& write = entry.write;
   absl::InlinedVector<RequestId, 2> depends_on;
   for (const WriteIndex index : entry.dependencies) {
@@ -137,14 +137,15 @@ Task<Status> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,
                                         .writer_epoch = writer_epoch_,
                                         .request_id = write.request_id,
                                         .completed_below = entries_.front()->write.request_id,
-                                        .payload_crc = write.payload_crc,
-                                        .backlog_bytes = router_.GetBacklogBytes()},
+                                        .payload_crc = write.payload_crc},
                                .payload = write.payload,
                                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))};
   const auto write_method = may_use_reserve ? kWriteFromReserve : kWrite;
   const auto method = write.payload.empty() ? kDiscard : write_method;
-  co_return (co_await router_.GetRpc().Call(channel, method, std::move(request), kNoTimeout))
-      .status();
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      Packet<Empty> response,
+      co_await router_.GetRpc().Call(channel, method, std::move(request), kNoTimeout));
+  co_return std::move(response.trailer);
 }
 
 absl::btree_set<ChunkWriter::WriteIndex> ChunkWriter::CollectDependents(const Entry& entry) const {

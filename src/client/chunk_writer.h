@@ -76,8 +76,8 @@ class ChunkWriter {
   void SendCandidates();
   Task<> SendUntilAnswered(WriteIndex index, Entry& entry);
   Task<Status> CallPrimary(const Entry& entry, bool may_use_reserve);
-  Task<Status> SendOnce(const Entry& entry, bool may_use_reserve,
-                        const std::shared_ptr<Channel>& channel);
+  Task<Result<Buffer>> SendOnce(const Entry& entry, bool may_use_reserve,
+                                const std::shared_ptr<Channel>& channel);
   // Returns the incomplete writes that depend on `entry`, directly or not.
   absl::btree_set<WriteIndex> CollectDependents(const Entry& entry) const;
   void HoldDependents(const Entry& entry);

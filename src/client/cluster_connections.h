@@ -12,29 +12,28 @@
 
 namespace cleat {
 
-// The lanes to one shard, each with a limit on the payload bytes of its unanswered requests. The
-// limit keeps the send queues of both ends below the size at which they drop messages.
+// The lanes to one shard. The backlog and bulk lanes each have a limit on the payload bytes of
+// their unanswered requests, which keeps the send queues of both ends below the size at which they
+// drop messages.
 class ShardConnection {
  public:
   static constexpr uint64_t kWindowBytes = 2 * kMaxRequestBytes;
 
   ShardConnection(Network& network, Endpoint endpoint)
-      : endpoint_(std::move(endpoint)), lanes_(network, endpoint_) {}
+      : endpoint_(std::move(endpoint)), lanes_(network, endpoint_, WorkClass::kBacklog) {}
 
   const Endpoint& GetEndpoint() const { return endpoint_; }
-  const std::shared_ptr<Channel>& GetChannel(uint64_t payload_bytes) const {
-    return lanes_.GetChannel(SelectLane(payload_bytes));
-  }
+  const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_.GetChannel(lane); }
   // Permits are granted in order of the calls, for each lane.
-  Task<Semaphore::Permit> AcquireWindow(uint64_t payload_bytes) {
-    Semaphore& window = SelectLane(payload_bytes) == Lane::kSmall ? small_window_ : bulk_window_;
+  Task<Semaphore::Permit> AcquireWindow(Lane lane, uint64_t payload_bytes) {
+    Semaphore& window = lane == Lane::kBulk ? bulk_window_ : backlog_window_;
     return window.Acquire(std::max(payload_bytes, kKiB));
   }
 
  private:
   Endpoint endpoint_;
   Lanes lanes_;
-  Semaphore small_window_{kWindowBytes / 8};
+  Semaphore backlog_window_{kWindowBytes / 4};
   Semaphore bulk_window_{kWindowBytes};
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "client/retry_delay.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
@@ -47,6 +48,9 @@ struct PrimaryCaller::PendingCall {
   uint64_t index = 0;
   RequestShape shape;
   RequestSender send;
+  PriorityBudget::Permit priority;
+  // A request without a payload is never held back.
+  Lane lane = SelectLane(shape.payload_bytes, priority || shape.payload_bytes == 0);
   Promise<Status> result;
   // Requested in the order of the calls, and held until the route changes. Otherwise the requests
   // that depend on this one could fill the connection's window and exclude it.
@@ -58,7 +62,7 @@ struct PrimaryCaller::PendingCall {
 };
 
 Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send) {
-  PendingCall call{next_call_index_++, shape, std::move(send)};
+  PendingCall call{next_call_index_++, shape, std::move(send), priority_.TryAcquire(shape)};
   calls_.emplace_hint(calls_.end(), call.index, &call);
   const absl::Cleanup unregister = [this, &call] { Unregister(call); };
   if (!unanswered_since_) unanswered_since_ = clock_.Now();
@@ -77,6 +81,7 @@ void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> pr
   primary_ = std::move(primary);
   refused_calls_.clear();
   flows_ = {};
+  last_latency_ = {};
   for (const auto& [index, call] : calls_) {
     call->send_time.reset();
     call->attempts.clear();
@@ -110,12 +115,6 @@ void PrimaryCaller::FailCalls(const Status& status) {
   refused_calls_.clear();
 }
 
-uint64_t PrimaryCaller::GetCallBytes() const {
-  uint64_t in_flight_bytes = 0;
-  for (const Flow& flow : flows_) in_flight_bytes += flow.window.GetInFlightBytes();
-  return std::max(in_flight_bytes, calls_.size() * 16 * kKiB);
-}
-
 std::optional<Duration> PrimaryCaller::GetStall(Instant now) const {
   if (calls_.empty()) return std::nullopt;
   const Duration stall = now - *unanswered_since_;
@@ -131,31 +130,28 @@ std::string PrimaryCaller::DescribeState() const {
 }
 
 PrimaryCaller::Flow& PrimaryCaller::GetFlow(const PendingCall& call) {
-  return flows_[call.shape.GetClassIndex()];
+  return flows_[call.shape.GetFlowIndex()];
 }
 
 void PrimaryCaller::SendOrWait(PendingCall& call) {
-  call.window_permit = primary_->AcquireWindow(call.shape.payload_bytes);
-  if (call.shape.payload_bytes == 0) return Send(call);
+  if (call.lane == Lane::kForeground) return Send(call);
+  call.window_permit = primary_->AcquireWindow(call.lane, call.shape.payload_bytes);
   Flow& flow = GetFlow(call);
-  if (flow.waiting_calls.empty() && flow.window.HasRoom(call.shape.payload_bytes, 0)) {
-    return SendInWindow(call);
-  }
+  if (flow.waiting_calls.empty() && flow.window.HasRoom()) return SendInWindow(call);
   CLEAT_COVER("client_request_waited_for_window");
   flow.waiting_calls.insert(flow.waiting_calls.end(), call.index);
 }
 
 void PrimaryCaller::SendWaiting(Flow& flow) {
-  while (!flow.waiting_calls.empty()) {
+  while (!flow.waiting_calls.empty() && flow.window.HasRoom()) {
     PendingCall& call = *calls_.at(*flow.waiting_calls.begin());
-    if (!flow.window.HasRoom(call.shape.payload_bytes, flow.waiting_calls.size())) return;
     flow.waiting_calls.erase(flow.waiting_calls.begin());
     SendInWindow(call);
   }
 }
 
 void PrimaryCaller::SendInWindow(PendingCall& call) {
-  GetFlow(call).window.AddRequest(call.shape.payload_bytes);
+  GetFlow(call).window.AddRequest(GetCost(call.shape.payload_bytes));
   call.send_time = clock_.Now();
   Send(call);
 }
@@ -167,19 +163,19 @@ void PrimaryCaller::Send(PendingCall& call) {
 
 Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
   const uint64_t payload_bytes = call.shape.payload_bytes;
-  if (!call.window_permit.IsDone()) {
+  if (call.window_permit.IsRunning()) {
     co_await call.window_permit.WaitUntilDone();
     if (call.send_time) call.send_time = clock_.Now();
   }
-  const Duration queue_allowance =
-      std::min(kResendLatencyFactor * GetFlow(call).window.GetLastLatency(), kMaxResendDelay);
+  const Duration queue_allowance = std::min(kResendLatencyFactor * last_latency_, kMaxResendDelay);
   call.resend_time = clock_.Now() + std::max(call.resend_delay, queue_allowance) +
                      GetTransferAllowance(payload_bytes);
-  const Status status = co_await call.send(primary_->GetChannel(payload_bytes));
-  if (!call.result.IsSet()) HandleResponse(call, status);
+  const Result<Buffer> trailer = co_await call.send(primary_->GetChannel(call.lane));
+  if (!call.result.IsSet()) HandleResponse(call, trailer);
 }
 
-void PrimaryCaller::HandleResponse(PendingCall& call, const Status& status) {
+void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trailer) {
+  const Status& status = trailer.status();
   if (!IsDefinitive(status.code())) {
     call.resend_time.reset();
     refused_calls_.insert(call.index);
@@ -188,7 +184,13 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Status& status) {
   }
   const Instant now = clock_.Now();
   Flow& flow = GetFlow(call);
-  if (call.send_time) flow.window.RecordAnswer(call.shape.payload_bytes, *call.send_time, now);
+  if (call.send_time && trailer.ok()) {
+    last_latency_ = now - *call.send_time;
+    // A record can wait for one write of the log before its own begins.
+    const Duration target_latency = kTargetQueueDelay + 2 * DecodeDiskLatency(*trailer) +
+                                    GetTransferAllowance(call.shape.payload_bytes);
+    flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), last_latency_, target_latency);
+  }
   Unregister(call);
   call.result.Set(status);
   transient_error_ = {};
@@ -216,7 +218,7 @@ void PrimaryCaller::ResendRefusedInRotation() {
 void PrimaryCaller::ResendUnanswered(Instant now) {
   for (const auto& [index, call] : calls_) {
     if (!call->resend_time || now < *call->resend_time) continue;
-    if (primary_->GetChannel(call->shape.payload_bytes)->GetQueuedBytes() > kCongestedQueueBytes &&
+    if (primary_->GetChannel(call->lane)->GetQueuedBytes() > kCongestedQueueBytes &&
         now < *call->resend_time + kMaxResendPostponement) {
       continue;
     }
@@ -229,8 +231,9 @@ void PrimaryCaller::ResendUnanswered(Instant now) {
 void PrimaryCaller::Unregister(PendingCall& call) {
   Flow& flow = GetFlow(call);
   if (std::exchange(call.send_time, std::nullopt)) {
-    flow.window.RemoveRequest(call.shape.payload_bytes);
+    flow.window.RemoveRequest(GetCost(call.shape.payload_bytes));
   }
+  call.priority.reset();
   flow.waiting_calls.erase(call.index);
   calls_.erase(call.index);
   refused_calls_.erase(call.index);

@@ -8,13 +8,13 @@
 #include <optional>
 
 #include "client/cluster_connections.h"
-#include "client/congestion_window.h"
-#include "rpc/request_shape.h"
+#include "scheduling/congestion_window.h"
+#include "scheduling/priority_budget.h"
 
 namespace cleat {
 
-// Sends one copy of a request, and completes with the status of the response.
-using RequestSender = Callback<Task<Status>(const std::shared_ptr<Channel>&)>;
+// Sends one copy of a request, and completes with the error or the trailer of the response.
+using RequestSender = Callback<Task<Result<Buffer>>(const std::shared_ptr<Channel>&)>;
 
 // Repeats the requests for one chunk until its primary gives each a definitive answer.
 // Not thread-safe.
@@ -29,11 +29,13 @@ class PrimaryCaller {
     virtual void HandleFenced(const Status& status) = 0;
   };
 
-  PrimaryCaller(Clock& clock, Listener& listener) : clock_(clock), listener_(listener) {}
+  // `priority` is shared by the chunks of the volume.
+  PrimaryCaller(Clock& clock, PriorityBudget& priority, Listener& listener)
+      : clock_(clock), priority_(priority), listener_(listener) {}
   PrimaryCaller(const PrimaryCaller&) = delete;
 
-  // The requests of one class are first sent, and resent to a new primary, in the order of the
-  // calls. Never completes inline.
+  // A foreground request is sent at once. The others of one flow are first sent, and resent to a
+  // new primary, in the order of the calls. Never completes inline.
   Task<Status> Call(RequestShape shape, RequestSender send);
 
   // `primary` is null if the chunk has none. Ignores a route that is older than the current one.
@@ -43,8 +45,6 @@ class PrimaryCaller {
   void FailCalls(const Status& status);
 
   bool HasCalls() const { return !calls_.empty(); }
-  // The size of the outstanding calls: at least 16 KiB each, and as charged to their windows.
-  uint64_t GetCallBytes() const;
   // The time since the last definitive answer, if there is reason to refresh the route.
   std::optional<Duration> GetStall(Instant now) const;
   std::string DescribeState() const;
@@ -52,7 +52,7 @@ class PrimaryCaller {
  private:
   struct PendingCall;
 
-  // The calls of one class that have a payload.
+  // The calls of one RequestShape::GetFlowIndex that are not on the foreground lane.
   struct Flow {
     CongestionWindow window;
     absl::btree_set<uint64_t> waiting_calls;
@@ -64,19 +64,21 @@ class PrimaryCaller {
   void SendInWindow(PendingCall& call);
   void Send(PendingCall& call);
   Task<> RunAttempt(PendingCall& call);
-  void HandleResponse(PendingCall& call, const Status& status);
+  void HandleResponse(PendingCall& call, const Result<Buffer>& trailer);
   void ResendRefused(absl::btree_set<uint64_t>::iterator refused);
   void ResendRefusedInRotation();
   void ResendUnanswered(Instant now);
   void Unregister(PendingCall& call);
 
   Clock& clock_;
+  PriorityBudget& priority_;
   Listener& listener_;
   Epoch epoch_ = 0;
   std::shared_ptr<ShardConnection> primary_;
   uint64_t next_call_index_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;
-  std::array<Flow, RequestShape::kClassCount> flows_;  // For the current primary.
+  std::array<Flow, RequestShape::kFlowCount> flows_;  // For the current primary.
+  Duration last_latency_{};                           // Of a request in one of `flows_`.
   // Calls whose last response was a transient error. While the primary refuses, the oldest is
   // resent once per retry delay; each definitive answer then releases two, so the rate follows the
   // primary's. The oldest has priority, since later writes may depend on it. The others are resent

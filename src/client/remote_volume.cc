@@ -31,10 +31,11 @@ Task<Status> RemoteVolume::FenceChunks() {
   co_return Status();
 }
 
-Task<Status> RemoteVolume::SendFence(uint64_t chunk_index,
-                                     const std::shared_ptr<Channel>& channel) {
+Task<Result<Buffer>> RemoteVolume::SendFence(uint64_t chunk_index,
+                                             const std::shared_ptr<Channel>& channel) {
   const FenceRequest request{{GetId(), chunk_index}, writer_epoch_};
-  co_return (co_await router_.GetRpc().Call(channel, kFence, {request}, kNoTimeout)).status();
+  CLEAT_CO_RETURN_IF_ERROR(co_await router_.GetRpc().Call(channel, kFence, {request}, kNoTimeout));
+  co_return Buffer();
 }
 
 Task<bool> RemoteVolume::IsChunkFull(uint64_t chunk_index) {
@@ -43,10 +44,12 @@ Task<bool> RemoteVolume::IsChunkFull(uint64_t chunk_index) {
   co_return status.code() == StatusCode::kNoSpace;
 }
 
-Task<Status> RemoteVolume::SendSpaceCheck(uint64_t chunk_index,
-                                          const std::shared_ptr<Channel>& channel) {
+Task<Result<Buffer>> RemoteVolume::SendSpaceCheck(uint64_t chunk_index,
+                                                  const std::shared_ptr<Channel>& channel) {
   const ChunkId chunk{GetId(), chunk_index};
-  co_return (co_await router_.GetRpc().Call(channel, kCheckSpace, {chunk}, kNoTimeout)).status();
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await router_.GetRpc().Call(channel, kCheckSpace, {chunk}, kNoTimeout));
+  co_return Buffer();
 }
 
 Task<Result<Buffer>> RemoteVolume::Read(ByteRange range, Duration timeout) {
@@ -88,7 +91,7 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
     const std::string_view data = response.payload.view();
     uint32_t crc = 0;
     for (size_t offset = 0; offset < data.size(); offset += kChecksumSliceBytes) {
-      if (offset > 0) co_await executor_.Yield();  // 32 MiB would delay small requests by 3 ms.
+      if (offset > 0) co_await executor_.WaitForSlice(WorkClass::kBacklog);
       crc = ComputeCrc32c(data.substr(offset, kChecksumSliceBytes), crc);
     }
     if (data.size() == part.range.length && crc == response.body.payload_crc) {
@@ -114,13 +117,14 @@ Task<Result<LeadingRun>> RemoteVolume::FindLeadingRun(ByteRange range) {
 }
 
 template <typename Response>
-Task<Status> RemoteVolume::SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
-                                    const std::shared_ptr<Channel>& channel,
-                                    Packet<Response>& response) {
-  const ReadRequest request{{GetId(), part.chunk_index}, part.range, router_.GetBacklogBytes()};
+Task<Result<Buffer>> RemoteVolume::SendRead(Method<ReadRequest, Response> method,
+                                            const ChunkPart& part,
+                                            const std::shared_ptr<Channel>& channel,
+                                            Packet<Response>& response) {
+  const ReadRequest request{{GetId(), part.chunk_index}, part.range};
   CLEAT_CO_ASSIGN_OR_RETURN(response,
                             co_await router_.GetRpc().Call(channel, method, {request}, kNoTimeout));
-  if (writer_epoch_ == 0 || response.body.writer_epoch <= writer_epoch_) co_return Status();
+  if (writer_epoch_ == 0 || response.body.writer_epoch <= writer_epoch_) co_return response.trailer;
   co_return Status(StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}",
                    writer_epoch_, response.body.writer_epoch);
 }

@@ -47,13 +47,15 @@ class RemoteVolume final : public Volume {
 
  private:
   Task<Status> FenceChunks();
-  Task<Status> SendFence(uint64_t chunk_index, const std::shared_ptr<Channel>& channel);
-  Task<Status> SendSpaceCheck(uint64_t chunk_index, const std::shared_ptr<Channel>& channel);
+  Task<Result<Buffer>> SendFence(uint64_t chunk_index, const std::shared_ptr<Channel>& channel);
+  Task<Result<Buffer>> SendSpaceCheck(uint64_t chunk_index,
+                                      const std::shared_ptr<Channel>& channel);
   Task<Result<Buffer>> ReadParts(ByteRange range);
   Task<Result<Buffer>> ReadPart(ChunkPart part);
   template <typename Response>
-  Task<Status> SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
-                        const std::shared_ptr<Channel>& channel, Packet<Response>& response);
+  Task<Result<Buffer>> SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
+                                const std::shared_ptr<Channel>& channel,
+                                Packet<Response>& response);
 
   Executor& executor_;
   WriterEpoch writer_epoch_;

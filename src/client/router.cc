@@ -83,12 +83,13 @@ Task<Result<ChargeResponse>> Router::ChargeLimits(LimitCost cost) {
   co_return response;
 }
 
-Task<Status> Router::SendCharge(ChargeRequest request, const std::shared_ptr<Channel>& channel,
-                                ChargeResponse& response) {
+Task<Result<Buffer>> Router::SendCharge(ChargeRequest request,
+                                        const std::shared_ptr<Channel>& channel,
+                                        ChargeResponse& response) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Packet<ChargeResponse> packet,
                             co_await GetRpc().Call(channel, kCharge, {request}, kNoTimeout));
   response = packet.body;
-  co_return Status();
+  co_return packet.trailer;
 }
 
 void Router::Fail(const Status& status) {
@@ -101,9 +102,6 @@ void Router::Fail(const Status& status) {
 
 void Router::Tick() {
   absl::erase_if(active_chunks_, [this](uint64_t index) { return !chunks_[index].HasCalls(); });
-  uint64_t outstanding_bytes = 0;
-  for (const uint64_t index : active_chunks_) outstanding_bytes += chunks_[index].GetCallBytes();
-  backlog_bytes_ = std::min<uint64_t>(outstanding_bytes, UINT32_MAX);
   if (active_chunks_.empty()) return;
   const Instant now = GetClock().Now();
   for (const uint64_t index : active_chunks_) chunks_[index].Tick(now);
@@ -148,7 +146,8 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
   size_bytes_ = std::clamp(routes.size_bytes(), size_bytes_, kMaxVolumeBytes);
   if (failure_.ok()) throttle_.SetLimits(DecodeLimits(routes));
   PrimaryCaller::Listener& listener = *this;
-  while (chunks_.size() * kChunkBytes < size_bytes_) chunks_.emplace_back(GetClock(), listener);
+  while (chunks_.size() * kChunkBytes < size_bytes_)
+    chunks_.emplace_back(GetClock(), priority_, listener);
   for (const proto::ChunkRoute& route : routes.chunks()) {
     if (route.index() >= chunks_.size()) continue;
     std::shared_ptr<ShardConnection> primary;

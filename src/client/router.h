@@ -28,8 +28,6 @@ class Router final : private PrimaryCaller::Listener {
   Task<Status> CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send);
   // As CallPrimary, for a request that the volume's limits do not count.
   Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape, RequestSender send);
-  // The sum of PrimaryCaller::GetCallBytes at the last tick.
-  uint32_t GetBacklogBytes() const { return backlog_bytes_; }
 
   Task<Status> RefreshSize(Duration timeout);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
@@ -47,8 +45,8 @@ class Router final : private PrimaryCaller::Listener {
   void HandleFenced(const Status& status) override;
 
   Task<Result<ChargeResponse>> ChargeLimits(LimitCost cost);
-  Task<Status> SendCharge(ChargeRequest request, const std::shared_ptr<Channel>& channel,
-                          ChargeResponse& response);
+  Task<Result<Buffer>> SendCharge(ChargeRequest request, const std::shared_ptr<Channel>& channel,
+                                  ChargeResponse& response);
   void Fail(const Status& status);
   void Tick();
   void PollIfDue();
@@ -61,11 +59,11 @@ class Router final : private PrimaryCaller::Listener {
   Status failure_;
   Promise<> failed_;
   Status controller_error_;  // Of the last call.
+  PriorityBudget priority_;
   std::deque<PrimaryCaller> chunks_;
   absl::btree_set<uint64_t> active_chunks_;  // Includes every chunk that has calls.
   std::optional<Instant> last_poll_time_;
   Timer tick_timer_;  // Pending while a chunk is active.
-  uint32_t backlog_bytes_ = 0;
   Timer stall_timer_;
   VolumeThrottle throttle_{GetClock(), [this](LimitCost cost) { return ChargeLimits(cost); }};
   Task<Status> poll_;

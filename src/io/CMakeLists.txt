@@ -1,1 +1,1 @@
-cleat_add_library(cleat_io cleat_base PkgConfig::uring OpenSSL::SSL ${ipsec_mb_library})
+cleat_add_library(cleat_io cleat_scheduling PkgConfig::uring OpenSSL::SSL ${ipsec_mb_library})

@@ -9,7 +9,6 @@ namespace {
 
 // Bounds the time that one connection's small frames take from the others in one iteration.
 constexpr int kMaxReceiveSlices = 4;
-constexpr int kMaxYieldCount = 8;
 // A larger payload is encrypted from its own memory, into TLS records of its own.
 constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
 // A bulk frame lets other bulk work run after this many bytes.
@@ -42,7 +41,6 @@ void Connection::Close() {
   socket_.fd = {};
   due_timer_.Cancel();
   expiration_timer_.Cancel();
-  SetBacklogged(false);
   ReleaseBudget();
 }
 
@@ -62,7 +60,12 @@ void Connection::HandleEvents(uint32_t events) {
     ScheduleSend();
   }
   if (receive_scheduled_) return;
-  IsReceivingBulk() ? ScheduleReceive() : ReceiveFrames();
+  GetReceiveClass() == WorkClass::kForeground ? ReceiveFrames() : ScheduleReceive();
+}
+
+WorkClass Connection::SelectClass(bool is_bulk_frame) const {
+  const WorkClass work_class = owner_->GetWorkClass();
+  return work_class == WorkClass::kForeground && is_bulk_frame ? WorkClass::kBacklog : work_class;
 }
 
 bool Connection::HasDueBytes(Instant now) const {
@@ -79,12 +82,14 @@ void Connection::ScheduleSend() {
   }
   send_scheduled_ = true;
   auto send = [self = shared_from_this()] { self->SendFrames(); };
-  if (!IsSendingBulk()) return resources_.loop.Defer(EventLoop::Stage::kSend, std::move(send));
+  const WorkClass work_class = GetSendClass();
+  if (work_class == WorkClass::kForeground)
+    return resources_.loop.Defer(EventLoop::Stage::kSend, std::move(send));
   // A write needs one backup, which has it sooner if the two sends are not interleaved.
   const bool continues_frame =
       queue_.GetPoppedBytes() % kBulkTurnBytes >= ConnectionResources::kSliceBytes;
-  continues_frame ? resources_.loop.DeferBulkSliceFirst(std::move(send))
-                  : resources_.loop.DeferBulkSlice(std::move(send));
+  continues_frame ? resources_.loop.GetSlices().PushFront(work_class, std::move(send))
+                  : resources_.loop.GetSlices().PushBack(work_class, std::move(send));
 }
 
 void Connection::SendFrames() {
@@ -93,7 +98,7 @@ void Connection::SendFrames() {
   const Instant now = resources_.loop.Now();
   do {
     SendSlice(now);
-  } while (writable_ && HasDueBytes(now) && !IsSendingBulk());
+  } while (writable_ && HasDueBytes(now) && GetSendClass() == WorkClass::kForeground);
   ScheduleSend();
   ScheduleReceive();
 }
@@ -149,34 +154,19 @@ void Connection::ScheduleReceive() {
     self->receive_scheduled_ = false;
     self->ReceiveFrames();
   };
-  IsReceivingBulk() ? resources_.loop.DeferBulkSlice(std::move(receive))
-                    : resources_.loop.Defer(EventLoop::Stage::kNextIteration, std::move(receive));
-}
-
-// A saturated shard that took new requests ahead of its peers' appends would fall behind as a
-// backup without limit, since the other two replicas commit without it (journal/roofline.md).
-bool Connection::YieldToBackloggedPeers() {
-  const bool is_client = socket_.peer.role != Role::kChunkserver;
-  const bool yields =
-      is_client && resources_.backlogged_peer_count > 0 && yield_count_ < kMaxYieldCount;
-  yield_count_ = yields ? yield_count_ + 1 : 0;
-  return yields;
-}
-
-void Connection::SetBacklogged(bool is_backlogged) {
-  if (std::exchange(backlogged_, is_backlogged)) --resources_.backlogged_peer_count;
-  if (is_backlogged) ++resources_.backlogged_peer_count;
+  const WorkClass work_class = GetReceiveClass();
+  work_class == WorkClass::kForeground
+      ? resources_.loop.Defer(EventLoop::Stage::kNextIteration, std::move(receive))
+      : resources_.loop.GetSlices().PushBack(work_class, std::move(receive));
 }
 
 void Connection::ReceiveFrames() {
-  const int max_slice_count = YieldToBackloggedPeers() ? 0 : kMaxReceiveSlices;
-  for (int slice_count = 0; slice_count < max_slice_count && CanReceive(); ++slice_count) {
-    const bool was_bulk = IsReceivingBulk();
+  for (int slice_count = 0; slice_count < kMaxReceiveSlices && CanReceive(); ++slice_count) {
+    const bool was_foreground = GetReceiveClass() == WorkClass::kForeground;
     if (const Status status = ReceiveSlice(); !status.ok()) return Fail(status);
-    if (was_bulk || IsReceivingBulk()) break;
+    if (!was_foreground || !IsOpen() || GetReceiveClass() != WorkClass::kForeground) break;
   }
   if (hung_up_ && !CanReceive()) return Fail(MakeEndOfStreamError());
-  SetBacklogged(socket_.peer.role == Role::kChunkserver && CanReceive() && !IsReceivingBulk());
   ScheduleReceive();
 }
 

@@ -13,7 +13,7 @@ namespace cleat {
 
 // What the connections of one loop share. With shared buffers, an idle connection holds none.
 struct ConnectionResources {
-  // The most that one system call or one bulk slice transfers.
+  // The most that one system call or one slice of the loop transfers.
   static constexpr size_t kSliceBytes = 63 * kKiB;
 
   EventLoop& loop;
@@ -22,18 +22,17 @@ struct ConnectionResources {
   std::vector<char> send_buffer = std::vector<char>(kSliceBytes);
   std::string decryption_scratch;
   std::string encryption_scratch;
-  // Connections from chunkservers that have more small frames than one iteration receives.
-  size_t backlogged_peer_count = 0;
 };
 
 // Moves frames between an established socket and its owner. Loop thread only.
 class Connection final : public std::enable_shared_from_this<Connection>,
                          private ReceiveBudget::Client {
  public:
-  // Each method may call Close. None is called inline by a public method of Connection.
+  // The handlers may call Close. None is called inline by a public method of Connection.
   class Owner {
    public:
     virtual ~Owner() = default;
+    virtual WorkClass GetWorkClass() const = 0;
     virtual void HandleMessage(Message message) = 0;
     // The connection is already closed.
     virtual void HandleFailure(const Status& reason) = 0;
@@ -56,9 +55,13 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   bool IsOpen() const { return owner_ != nullptr; }
   void Fail(const Status& reason);
   void HandleEvents(uint32_t events);
+  // Requires IsOpen().
+  WorkClass SelectClass(bool is_bulk_frame) const;
 
   bool HasDueBytes(Instant now) const;
-  bool IsSendingBulk() const { return !queue_.IsEmpty() && queue_.IsNextFrameBulk(); }
+  WorkClass GetSendClass() const {
+    return SelectClass(!queue_.IsEmpty() && queue_.IsNextFrameBulk());
+  }
   void SendFrames();
   void SendSlice(Instant now);
   std::string_view EncryptSlice(Instant now);
@@ -67,9 +70,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
 
   bool CanReceive() const;
   bool IsReceivingBulk() const { return parser_.GetFrameBytes() > kMaxSmallFrameBytes; }
+  WorkClass GetReceiveClass() const { return SelectClass(IsReceivingBulk()); }
   void ScheduleReceive();
-  bool YieldToBackloggedPeers();
-  void SetBacklogged(bool is_backlogged);
   void ReceiveFrames();
   Status ReceiveSlice();
   Status ParseFrames(std::string_view bytes);
@@ -93,8 +95,6 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   bool readable_ = false;
   bool hung_up_ = false;  // The stream ends after the buffered bytes, with no further event.
   bool receive_scheduled_ = false;
-  bool backlogged_ = false;  // Counted in `backlogged_peer_count`.
-  int yield_count_ = 0;      // Consecutive iterations without receiving.
   BudgetState budget_state_ = BudgetState::kNone;
   uint64_t received_bytes_ = 0;
   std::string unparsed_bytes_;  // Plaintext of a frame that waits for the receive budget.

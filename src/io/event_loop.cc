@@ -22,9 +22,6 @@ constexpr unsigned kSubmissionEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 2048;  // The kernel buffers any overflow.
 // One output stage can queue work for an earlier one. A task that always does must not starve I/O.
 constexpr int kMaxOutputRounds = 4;
-// Waiting bulk slices earn half of the time that other work takes. They run ahead of other work
-// only above this credit, so a burst of small requests of twice this length is not delayed at all.
-constexpr Duration kMaxBulkCredit = 500us;
 constexpr Duration kMaxSleepTime = 1h;
 constexpr size_t kMaxThreadNameBytes = 15;
 
@@ -142,6 +139,13 @@ Task<> EventLoop::Yield() {
   return task;
 }
 
+Task<> EventLoop::WaitForSlice(WorkClass work_class) {
+  Promise<> promise;
+  Task<> task = promise.GetTask();
+  slices_.PushBack(work_class, [promise = std::move(promise)] { promise.Set(); });
+  return task;
+}
+
 void EventLoop::Run() {
   {
     // Edge-triggered, so the counter needs no read.
@@ -165,7 +169,7 @@ void EventLoop::RunIteration() {
   RunPostedCallbacks();
   RunOutputStages();
   if (io_uring_sq_ready(&ring_) > 0) CheckEnterResult(io_uring_submit(&ring_));
-  RunBulkSlices(start);
+  RunSlices(start);
 }
 
 void EventLoop::RunCallbacks(std::vector<Callback<>>& callbacks) {
@@ -203,21 +207,16 @@ void EventLoop::RunOutputStages() {
   }
 }
 
-void EventLoop::RunBulkSlices(Instant iteration_start) {
-  if (bulk_slices_.empty()) return;
+void EventLoop::RunSlices(Instant iteration_start) {
+  if (slices_.IsEmpty()) return slices_.ChargeForeground({});
   Instant now = Now();
-  bulk_credit_ += (now - iteration_start) / 2;
-  while (!bulk_slices_.empty()) {
-    const bool has_other_work = HasForegroundWork() || timers_.GetNextDeadline() <= now;
-    if (has_other_work && bulk_credit_ <= kMaxBulkCredit) break;
-    Callback<> slice = std::move(bulk_slices_.front());
-    bulk_slices_.pop_front();
-    std::exchange(slice, nullptr)();
+  slices_.ChargeForeground(now - iteration_start);
+  while (slices_.IsSliceDue(HasForegroundWork() || timers_.GetNextDeadline() <= now)) {
+    slices_.PopSlice()();
     RunReadyTasks();
     const Instant previous = std::exchange(now, Now());
-    bulk_credit_ = std::max(bulk_credit_ - (now - previous), 0ns);
+    slices_.ChargeSlice(now - previous);
   }
-  bulk_credit_ = std::min(bulk_credit_, kMaxBulkCredit);
 }
 
 void EventLoop::ReapCompletions() {
@@ -257,7 +256,7 @@ bool EventLoop::HasForegroundWork() const {
 }
 
 void EventLoop::WaitForEvents() {
-  if (!bulk_slices_.empty() || HasForegroundWork()) return;
+  if (!slices_.IsEmpty() || HasForegroundWork()) return;
   const Instant start = Now();
   if (std::exchange(has_transferred_data_, false)) polling_policy_.RecordDataTransfer(start);
   if (!polling_ || !SpinForEvents(start)) SleepForEvents();
@@ -301,7 +300,7 @@ bool EventLoop::DestroyPendingCallbacks() {
   for (auto& stage : stages_) {
     std::ranges::move(std::exchange(stage, {}), std::back_inserter(callbacks));
   }
-  std::ranges::move(std::exchange(bulk_slices_, {}), std::back_inserter(callbacks));
+  while (!slices_.IsEmpty()) callbacks.push_back(slices_.PopSlice());
   while (!timers_.IsEmpty()) callbacks.push_back(timers_.RemoveNext());
   return !callbacks.empty();
 }

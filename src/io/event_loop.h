@@ -4,7 +4,6 @@
 
 #include <array>
 #include <atomic>
-#include <deque>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -17,6 +16,7 @@
 #include "io/polling_policy.h"
 #include "io/timer_queue.h"
 #include "io/unique_fd.h"
+#include "scheduling/slice_queue.h"
 
 namespace cleat {
 
@@ -24,7 +24,7 @@ namespace cleat {
 //   1. handles completions, posted callbacks, timers and Stage::kNextIteration;
 //   2. runs Stage::kYield, Stage::kSend and Stage::kMemoryIo, in that order;
 //   3. submits to the ring;
-//   4. runs bulk slices until other work arrives;
+//   4. runs slices of the other work classes until other work arrives;
 //   5. waits, if no work is left.
 // Only Post, RunAndWait and Stop may be called from other threads.
 class EventLoop final : public Clock, public Executor {
@@ -48,6 +48,7 @@ class EventLoop final : public Clock, public Executor {
   void Cancel(TimerId id) override { timers_.Remove(id); }
   void Post(Callback<> callback) override;
   Task<> Yield() override;
+  Task<> WaitForSlice(WorkClass work_class) override;
 
   // Tells the loop that requests are in progress, so that it polls for the next event.
   void RecordDataTransfer() { has_transferred_data_ = true; }
@@ -55,11 +56,7 @@ class EventLoop final : public Clock, public Executor {
   void Defer(Stage stage, Callback<> callback) {
     stages_[static_cast<size_t>(stage)].push_back(std::move(callback));
   }
-  // Queues tens of microseconds of a large transfer. Slices run in FIFO order when the loop has no
-  // other work, and get a third of the time of a loop that stays busy.
-  void DeferBulkSlice(Callback<> slice) { bulk_slices_.push_back(std::move(slice)); }
-  // As DeferBulkSlice, ahead of the queued slices.
-  void DeferBulkSliceFirst(Callback<> slice) { bulk_slices_.push_front(std::move(slice)); }
+  SliceQueue& GetSlices() { return slices_; }
 
   // See IoThread. Uses the ring's table of registered files.
   Status RetainFile(int fd);
@@ -85,7 +82,7 @@ class EventLoop final : public Clock, public Executor {
   void RunPostedCallbacks();
   void RunTimers(Instant now);
   void RunOutputStages();
-  void RunBulkSlices(Instant iteration_start);
+  void RunSlices(Instant iteration_start);
   void ReapCompletions();
   io_uring_sqe* GetSubmissionEntry();
   bool HasKernelWork() const;
@@ -107,8 +104,7 @@ class EventLoop final : public Clock, public Executor {
   bool has_transferred_data_ = false;
   std::array<std::vector<Callback<>>, 4> stages_;
   std::vector<Callback<>> running_callbacks_;
-  std::deque<Callback<>> bulk_slices_;
-  Duration bulk_credit_{};
+  SliceQueue slices_;
 
   UniqueFd wakeup_event_;
   std::mutex posted_mutex_;

@@ -2,6 +2,7 @@
 
 #include "base/callback.h"
 #include "base/task.h"
+#include "base/work_class.h"
 
 namespace cleat {
 
@@ -16,6 +17,9 @@ class Executor {
   // Loop thread only. Completes once the loop has handled the events that it has already received,
   // and before it submits I/O or sleeps. Awaiting it batches work without adding latency.
   virtual Task<> Yield() = 0;
+  // Loop thread only. Completes when `work_class`, which is not the foreground, may run for tens of
+  // microseconds. The loop submits I/O and handles new events between slices.
+  virtual Task<> WaitForSlice(WorkClass work_class) = 0;
 };
 
 }  // namespace cleat

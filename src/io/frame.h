@@ -17,7 +17,7 @@ struct FramePrefix {
   uint32_t payload_bytes = 0;
 };
 
-// Larger frames are transferred in bulk slices, and count against the receive memory limit.
+// Larger frames are transferred in slices of the loop, and count against the receive memory limit.
 inline constexpr uint64_t kMaxSmallFrameBytes = kMaxSmallPayloadBytes + 4 * kKiB;
 
 inline uint64_t GetFrameBytes(const Message& message) {

@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/product_limits.h"
 #include "base/status.h"
+#include "base/work_class.h"
 #include "io/certificate_expiration.h"
 #include "io/peer_identity.h"
 
@@ -50,6 +51,14 @@ class Channel {
   virtual const PeerIdentity& GetPeer() const = 0;
   // Ends the current connection and drops its queue.
   virtual void Disconnect() = 0;
+
+  // The class in which this side sends and receives. A foreground channel transfers a large frame
+  // as WorkClass::kBacklog.
+  WorkClass GetWorkClass() const { return work_class_; }
+  void SetWorkClass(WorkClass work_class) { work_class_ = work_class; }
+
+ private:
+  WorkClass work_class_ = WorkClass::kForeground;
 };
 
 class MessageReceiver {

@@ -81,6 +81,8 @@ class TcpNetwork::TcpChannel : public Channel,
   }
 
  private:
+  WorkClass GetWorkClass() const final { return Channel::GetWorkClass(); }
+
   void HandleMessage(Message message) final {
     if (network_.receiver_ == nullptr) return;
     if (message.payload.size() > kMaxProbeBytes) GetLoop().RecordDataTransfer();

@@ -197,7 +197,7 @@ class UringFile final : public File, public std::enable_shared_from_this<UringFi
     auto copy = [self = shared_from_this(), transfer = std::move(transfer), is_bulk]() mutable {
       self->CopyInline(std::move(transfer), is_bulk ? kMemorySliceBytes : kMaxUnslicedBytes);
     };
-    is_bulk ? loop_.DeferBulkSlice(std::move(copy))
+    is_bulk ? loop_.GetSlices().PushBack(WorkClass::kCheckpoint, std::move(copy))
             : loop_.Defer(EventLoop::Stage::kMemoryIo, std::move(copy));
   }
 

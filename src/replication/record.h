@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "base/work_class.h"
 
 namespace cleat {
 
@@ -38,6 +39,7 @@ struct Record {
   // empty, the store computes it.
   BlockCrcs block_crcs;
   bool may_use_reserve = false;  // For admission (kWriteFromReserve). Neither stored nor sent.
+  WorkClass work_class = WorkClass::kForeground;  // Neither stored nor sent.
 };
 
 // Checks the type, the range and the payload's length.

@@ -125,16 +125,12 @@ std::optional<Status> Sequencer::FindResult(const RecordHeader& header) const {
   return std::nullopt;
 }
 
-bool Sequencer::HasIncompleteDependency(const RecordHeader& header,
-                                        std::span<const RequestId> depends_on) const {
-  return std::ranges::any_of(depends_on, [&](RequestId id) {
-    return id >= header.completed_below && !requests_.Contains(id);
-  });
-}
-
 bool Sequencer::IsBlocked(const Request& request) const {
   const RecordHeader& header = request.record.header;
-  return HasIncompleteDependency(header, request.depends_on) ||
+  const auto is_incomplete = [&](RequestId id) {
+    return id >= header.completed_below && !requests_.Contains(id);
+  };
+  return std::ranges::any_of(request.depends_on, is_incomplete) ||
          window_.Overlaps(GetConflictRange(header)) ||
          !commits_.HasRoomFor(request.record.payload.size());
 }

@@ -51,8 +51,6 @@ class Sequencer {
   // Refuses the requests that were already waiting at the previous call.
   void ExpireWaiting();
 
-  bool HasIncompleteDependency(const RecordHeader& header,
-                               std::span<const RequestId> depends_on) const;
   Seq GetStableSeq() const { return commits_.GetStableSeq(); }
   Seq GetLastSeq() const { return commits_.GetLastSeq(); }
   // Of the last committed fence.

@@ -5,7 +5,8 @@
 // Errors: kNotPrimary (refresh the route and retry); kUnavailable (recovering or overloaded: retry
 // after a short delay); kNoSpace (retry later); kFenced; kPermissionDenied; kTooLarge; kOutOfRange;
 // kInvalidArgument; kCorruptData (a read with no good copy, or a payload that fails its checksum).
-// A primary may hold a request without answering, for example while it recovers.
+// A primary may hold a request without answering, for example while it recovers. The response
+// to a read or a write may have the trailer of disk_latency.h.
 
 #include "base/byte_range.h"
 #include "base/ids.h"
@@ -23,8 +24,7 @@ struct WriteRequest {
   // The writer's lowest incomplete request to this chunk, so at most `request_id`.
   RequestId completed_below = 0;
   uint32_t payload_crc = 0;
-  // What the handle recently had outstanding, over all chunks. See VolumeWindow.
-  uint32_t backlog_bytes = 0;
+  uint32_t reserved = 0;
 };
 
 struct FenceRequest {
@@ -34,8 +34,8 @@ struct FenceRequest {
 
 struct ReadRequest {
   ChunkId chunk;
-  ByteRange range;             // Not empty.
-  uint64_t backlog_bytes = 0;  // See WriteRequest.
+  ByteRange range;  // Not empty.
+  uint64_t reserved = 0;
 };
 
 struct ReadResponse {

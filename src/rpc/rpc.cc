@@ -5,16 +5,28 @@
 #include "io/identity_uri.h"
 
 namespace cleat {
+namespace {
+
+// A channel never returns to the foreground, and a client cannot choose a class of higher weight.
+void AdoptWorkClass(Channel& channel, WorkClass requested) {
+  if (requested == WorkClass::kForeground) return;
+  const Role role = channel.GetPeer().role;
+  const bool is_trusted = role == Role::kChunkserver || role == Role::kUnrestricted;
+  channel.SetWorkClass(is_trusted && requested <= WorkClass::kRepair ? requested
+                                                                     : WorkClass::kBacklog);
+}
+
+}  // namespace
 
 Responder::Responder(std::shared_ptr<Channel> channel, const Envelope& request)
-    : channel_(std::move(channel)), envelope_(request) {
-  envelope_.kind = MessageKind::kResponse;
-  envelope_.status_code = 0;
-}
+    : channel_(std::move(channel)),
+      envelope_{.method_id = request.method_id,
+                .kind = MessageKind::kResponse,
+                .call_id = request.call_id} {}
 
 void Responder::SendStatus(const Status& status) const {
   Envelope envelope = envelope_;
-  envelope.status_code = static_cast<uint32_t>(status.code());
+  envelope.status_code = static_cast<uint16_t>(status.code());
   channel_->Send({.header = EncodeHeader(envelope, status.ok() ? "" : status.message(), {})});
 }
 
@@ -29,7 +41,10 @@ Rpc::PendingCall::PendingCall(Rpc& rpc, std::shared_ptr<Channel> channel)
 Rpc::PendingCall::~PendingCall() { rpc_.calls_.erase(id_); }
 
 Envelope Rpc::PendingCall::MakeEnvelope(uint8_t method_id) const {
-  return {.method_id = method_id, .kind = MessageKind::kRequest, .call_id = id_};
+  return {.method_id = method_id,
+          .kind = MessageKind::kRequest,
+          .work_class = channel_->GetWorkClass(),
+          .call_id = id_};
 }
 
 Task<Result<Message>> Rpc::PendingCall::Start(Message request, Duration timeout) {
@@ -111,6 +126,7 @@ Status Rpc::Dispatch(const std::shared_ptr<Channel>& channel, const Envelope& en
     return {StatusCode::kPermissionDenied, "the role {} does not allow this operation (method {})",
             GetRoleName(channel->GetPeer().role), envelope.method_id};
   }
+  AdoptWorkClass(*channel, envelope.work_class);
   if (route->kind != envelope.kind || !route->dispatch(channel, envelope, std::move(message))) {
     return MakeMalformedError(envelope.method_id);
   }

@@ -39,7 +39,8 @@ class Responder {
 template <typename Body>
 bool SendNotification(Channel& channel, Notification<Body> notification,
                       std::type_identity_t<Packet<Body>> packet) {
-  return channel.Send(EncodeMessage({.method_id = notification.id}, std::move(packet)));
+  return channel.Send(EncodeMessage(
+      {.method_id = notification.id, .work_class = channel.GetWorkClass()}, std::move(packet)));
 }
 
 // Calls and dispatch for one event loop. It is the receiver of the runtime's network while it

@@ -21,7 +21,10 @@ enum class MessageKind : uint16_t { kNotification = 1, kRequest = 2, kResponse =
 struct Envelope {
   uint16_t method_id = 0;
   MessageKind kind = MessageKind::kNotification;
-  uint32_t status_code = 0;  // If not zero, the body of a response is the error message.
+  uint16_t status_code = 0;  // If not zero, the body of a response is the error message.
+  // The class of the sender's channel, which the recipient's side adopts. Zero in a response.
+  WorkClass work_class = WorkClass::kForeground;
+  uint8_t reserved = 0;
   uint64_t call_id = 0;
 };
 

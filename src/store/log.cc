@@ -70,7 +70,9 @@ uint64_t Log::GetCharge(const LogEntry& entry) const {
 void Log::AppendRecord(LogAppend append) {
   // A record that is written alone takes whole blocks, and one in a full batch takes its charge.
   appended_bytes_ += std::max<uint64_t>(GetCharge(*append.entry), kBlockBytes);
-  Lane& lane = append.entry->payload_bytes_ > kMaxSmallPayloadBytes ? bulk_lane_ : small_lane_;
+  const bool is_foreground = append.work_class == WorkClass::kForeground &&
+                             append.entry->payload_bytes_ <= kMaxSmallPayloadBytes;
+  Lane& lane = is_foreground ? small_lane_ : bulk_lane_;
   Enqueue(lane, std::move(append));
 }
 

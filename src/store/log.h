@@ -70,6 +70,7 @@ struct LogAppend {
   std::shared_ptr<LogEntry> entry;
   // Released once `entry` is durable. Recovery never finds it after `entry`.
   std::shared_ptr<LogEntry> predecessor;
+  WorkClass work_class = WorkClass::kForeground;
   bool is_requested = true;  // Whether it raises StoreStats::position.
   // Runs once, never inline, when the entry is durable or the log has failed.
   Callback<void(const Status&)> on_completion;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr DurationRange kPostLatency = {0us, 40us};
 constexpr DurationRange kYieldLatency = {0us, 5us};
+constexpr DurationRange kSliceLatency = {1us, 10us};
 
 }  // namespace
 
@@ -32,6 +33,12 @@ void SimulatedLoop::Post(Callback<> callback) {
 Task<> SimulatedLoop::Yield() {
   const Promise<> promise;
   DispatchAfter(scheduler_.GetRandom().DrawDuration(kYieldLatency), [promise] { promise.Set(); });
+  return promise.GetTask();
+}
+
+Task<> SimulatedLoop::WaitForSlice(WorkClass /*work_class*/) {
+  const Promise<> promise;
+  DispatchAfter(scheduler_.GetRandom().DrawDuration(kSliceLatency), [promise] { promise.Set(); });
   return promise.GetTask();
 }
 

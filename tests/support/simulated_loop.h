@@ -27,6 +27,7 @@ class SimulatedLoop final : public Clock,
   void Cancel(TimerId id) override;
   void Post(Callback<> callback) override;
   Task<> Yield() override;
+  Task<> WaitForSlice(WorkClass work_class) override;
 
   // Runs `callback` on this loop: inline, or after a pause and the callbacks that it delayed.
   // Call it only from an event of the scheduler.

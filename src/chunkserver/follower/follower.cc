@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "replication/commit_tracker.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
@@ -35,7 +36,8 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
                             BlockCrcs block_crcs) {
   Record record{.header = message.body.record,
                 .payload = std::move(message.payload),
-                .block_crcs = std::move(block_crcs)};
+                .block_crcs = std::move(block_crcs),
+                .work_class = channel->GetWorkClass()};
   if (!replica_.IsFollowing(epoch_) || record.header.epoch != epoch_ ||
       record.header.chunk != replica_.GetChunk()) {
     SendStatus(*channel, 0);
@@ -43,14 +45,11 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
   }
   replica_.SetCheckpointLimits(message.body.limits);
   replica_.RaiseCompletePrefix({message.body.complete_seq, epoch_});
-  const Instant now = replica_.GetContext().Now();
-  if (message.body.has_backlog != 0) replica_.GetVolume().window.ReportBacklog(now);
-  replica_.RecordRequest(record.payload.size(), now);
   if (!IsWithinDistance(record.header) || !ValidateRecordFormat(record).ok()) {
     CLEAT_COVER("append_beyond_distance");
     return;
   }
-  const Status capacity = CheckCapacity(record.header);
+  const Status capacity = CheckCapacity(record);
   if (capacity.ok()) {
     if (record.header.seq <= received_seq_ + 1) ++ordered_append_count_;
     appends_.Add(AppendRecord(channel, std::move(record)));
@@ -120,7 +119,7 @@ bool Follower::IsWithinDistance(const RecordHeader& header) const {
               kMaxBytesPastPrefix);
 }
 
-Status Follower::CheckCapacity(const RecordHeader& header) {
+Status Follower::CheckCapacity(const Record& record) {
   const ReplicaState& state = replica_.GetState();
   if (replica_.GetStableSeq() > state.contiguous_seq &&
       replica_.GetContext().store.GetStats().log_queue_delay > kMaxLaggingQueueDelay) {
@@ -128,8 +127,9 @@ Status Follower::CheckCapacity(const RecordHeader& header) {
   }
   // Checkpoints are suspended during a copy, but a partial replica frees log space without them.
   const bool extends_prefix =
-      header.seq <= AdvanceReceivedSeq() + 1 && (!state.copy || state.IsPartial());
-  return replica_.GetContext().store.CheckCapacity(header.GetPayloadBytes(), extends_prefix);
+      record.header.seq <= AdvanceReceivedSeq() + 1 && (!state.copy || state.IsPartial());
+  return replica_.GetContext().CheckLogCapacity(record.payload.size(), record.work_class,
+                                                extends_prefix);
 }
 
 Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
@@ -152,7 +152,7 @@ Task<> Follower::DrainBacklog() {
     co_await Sleep(replica_.GetContext().runtime.clock, kBacklogPollInterval);
     while (!backlog_.empty()) {
       BacklogEntry& entry = backlog_.front();
-      const Status capacity = CheckCapacity(entry.record.header);
+      const Status capacity = CheckCapacity(entry.record);
       // A record behind a gap is dropped rather than waited for: it can be fetched later.
       if (capacity.code() == StatusCode::kUnavailable &&
           entry.record.header.seq == received_seq_ + 1) {
@@ -228,12 +228,8 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.is_copying = sync_.IsCopying();
   // Its prefix may pass the floor before that is durable, and must not count as complete (P1).
   if (floor_task_.IsRunning()) status.is_partial = 1;
-  // A slow follower must not hold back an ordinary load, which the other two replicas can commit.
-  const Instant now = replica_.GetContext().Now();
-  if (replica_.GetVolume().window.HasBacklog(now)) {
-    status.contention = replica_.DetectContention(now);
-  }
-  SendNotification(channel, kStatus, {status});
+  const Duration disk_latency = replica_.GetContext().store.GetStats().log_write_latency;
+  SendNotification(channel, kStatus, {.body = status, .trailer = EncodeDiskLatency(disk_latency)});
 }
 
 }  // namespace cleat

@@ -31,7 +31,7 @@ class Follower {
   // Every record through the result is logged or on its way to the disk.
   Seq AdvanceReceivedSeq();
   bool IsWithinDistance(const RecordHeader& header) const;
-  Status CheckCapacity(const RecordHeader& header);
+  Status CheckCapacity(const Record& record);
   Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record);
   Task<> DrainBacklog();
   // Returns whether a floor is being raised, which excludes `sync_task_`.

@@ -9,19 +9,16 @@ namespace cleat {
 class ClientReply {
  public:
   // A successful response is recorded in `latency`, unless that is null.
-  ClientReply(Responder responder, ShardContext& context, BucketCounts* latency,
-              uint64_t client_backlog_bytes = 0)
+  ClientReply(Responder responder, ShardContext& context, BucketCounts* latency)
       : responder_(std::move(responder)),
         context_(context),
         latency_(latency),
-        received_at_(context.Now()),
-        client_backlog_bytes_(client_backlog_bytes) {}
+        received_at_(context.Now()) {}
   ClientReply(ClientReply&& other) noexcept
       : responder_(std::exchange(other.responder_, {})),
         context_(other.context_),
         latency_(other.latency_),
         received_at_(other.received_at_),
-        client_backlog_bytes_(other.client_backlog_bytes_),
         permit_(std::move(other.permit_)) {}
   ~ClientReply() {
     if (responder_.GetChannel()) SendStatus(Status(StatusCode::kNotPrimary));
@@ -30,12 +27,13 @@ class ClientReply {
   const Channel& GetChannel() const { return *responder_.GetChannel(); }
 
   Instant GetReceiveTime() const { return received_at_; }
-  // See WriteRequest::backlog_bytes.
-  uint64_t GetClientBacklogBytes() const { return client_backlog_bytes_; }
 
-  // Keeps `permit` until the answer.
-  void HoldPermit(VolumeWindow::Permit permit) { permit_ = std::move(permit); }
-  void ReleasePermit() { permit_.reset(); }
+  // Returns whether the request is foreground work, in which case it holds a part of `budget` until
+  // the answer. Its client must have sent it as such.
+  bool AcquirePriority(PriorityBudget& budget, RequestShape shape) {
+    if (GetChannel().GetWorkClass() == WorkClass::kForeground) permit_ = budget.TryAcquire(shape);
+    return permit_ != nullptr;
+  }
 
   void SendStatus(const Status& status) {
     std::exchange(responder_, {}).SendStatus(status);
@@ -50,7 +48,7 @@ class ClientReply {
 
  private:
   void RecordOutcome(bool is_success) {
-    ReleasePermit();
+    permit_.reset();
     if (!is_success) {
       ++context_.metrics.failed_request_count;
     } else if (latency_ != nullptr) {
@@ -62,8 +60,7 @@ class ClientReply {
   ShardContext& context_;
   BucketCounts* latency_;
   Instant received_at_;
-  uint64_t client_backlog_bytes_;
-  VolumeWindow::Permit permit_{nullptr, {}};
+  PriorityBudget::Permit permit_;
 };
 
 }  // namespace cleat

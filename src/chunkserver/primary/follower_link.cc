@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "replication/commit_tracker.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
@@ -11,8 +12,6 @@ namespace {
 constexpr Duration kMaxProbeInterval = 250ms;
 // A record that is unacknowledged for this long may be lost.
 constexpr Duration kBarrierDelay = 15ms;
-// Above the queue delay that clients aim for, and below the one at which pings are too late.
-constexpr Duration kCongestedLaneDelay = 120ms;
 // Appends carry the checkpoint limits. After this long without one, a probe does.
 constexpr Duration kLimitsDelay = 100ms;
 // Bounds the memory that a paused follower holds on the primary.
@@ -43,15 +42,17 @@ bool FollowerLink::SupportsFloor() const {
          (status_.SupportsFloors() || CLEAT_MUTATION("floor_before_upgrade"));
 }
 
-bool FollowerLink::IsCongested(uint64_t payload_bytes, Instant now) {
-  LaneMonitor& monitor = lanes_->GetMonitor(SelectLane(payload_bytes));
+bool FollowerLink::IsCongested(Lane lane, Instant now) {
+  LaneMonitor& monitor = lanes_->GetMonitor(lane);
   if (monitor.GetDelay(now) <= kCongestedLaneDelay) return false;
   monitor.RequestBarrier(now);  // The earlier ones may be lost.
   return true;
 }
 
-bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
+bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant now) {
+  const StatusMessage& status = message.body;
   if (status.boot_count < status_.boot_count) return false;
+  disk_latency_ = DecodeDiskLatency(message.trailer);
   const StatusMessage previous = std::exchange(status_, status);
   if (status.boot_count == previous.boot_count) {
     // Messages of one process may be reordered.
@@ -81,9 +82,8 @@ bool FollowerLink::HandleStatus(const StatusMessage& status, Instant now) {
   return status_.sync_step_count != previous.sync_step_count;
 }
 
-void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, bool has_backlog,
+void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits limits,
                               Instant now) {
-  const Lane lane = SelectLane(record.payload.size());
   Channel& channel = *GetChannel(lane);
   // The status may be somewhat out of date, so the follower has the last word on the distance.
   if (!HasStarted() || !IsResponsive(now) || channel.GetQueuedBytes() > kMaxQueuedBytes ||
@@ -91,9 +91,8 @@ void FollowerLink::SendAppend(const Record& record, CheckpointLimits limits, boo
     return;
   }
   sent_complete_seq_ = GetCompleteSeq();
-  SendNotification(
-      channel, kAppend,
-      {{address_, limits, record.header, has_backlog, sent_complete_seq_}, record.payload});
+  SendNotification(channel, kAppend,
+                   {{address_, limits, record.header, 0, sent_complete_seq_}, record.payload});
   last_sent_seqs_[static_cast<size_t>(lane)] = record.header.seq;
   append_time_ = now;
   if (timed_seq_ == 0) std::tie(timed_seq_, timed_since_) = std::pair(record.header.seq, now);
@@ -113,14 +112,14 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   progress_.ExpectAnswer(now);
   const bool is_waiting = status_.is_copying != 0 || status_.is_low_on_space != 0;
   const Duration interval = is_waiting ? 50ms : progress_.GetSilence(now) / 4;
-  const Duration round_trip = lanes_->GetMonitor(Lane::kSmall).GetRoundTrip(now);
+  const Duration round_trip = lanes_->GetMonitor(Lane::kForeground).GetRoundTrip(now);
   next_probe_time_ = now + std::min(std::max(interval, round_trip / 2), kMaxProbeInterval);
   return true;
 }
 
 void FollowerLink::SendProbe(CheckpointLimits limits, bool is_urgent, FloorTerms terms) {
   terms.complete_seq = sent_complete_seq_ = GetCompleteSeq();
-  SendNotification(*GetChannel(Lane::kBackground), kProbe,
+  SendNotification(*GetChannel(Lane::kRepair), kProbe,
                    {{address_, primary_.GetId(), limits, expected_seq_, is_urgent},
                     Buffer::CopyFrom(ViewBytes(terms))});
   sent_retained_seq_ = limits.retained_seq;

@@ -36,17 +36,19 @@ class FollowerLink {
   // The prefix that it has held without a floor in this epoch.
   Seq GetFloorlessSeq() const { return floorless_seq_; }
   bool IsPartial() const { return floorless_seq_ < status_.contiguous_seq; }
-  // Whether the lane for `payload_bytes` has a long queue.
-  bool IsCongested(uint64_t payload_bytes, Instant now);
+  // Whether `lane` has a long queue.
+  bool IsCongested(Lane lane, Instant now);
+  // As of the latest status.
+  Duration GetDiskLatency() const { return disk_latency_; }
   // It needs the records after this seq.
   Seq GetNeededSeq() const { return needed_seq_; }
   void RaiseNeededSeq(Seq seq) { needed_seq_ = std::max(needed_seq_, seq); }
 
-  // `status` is for this epoch, and the follower has sealed no higher one. Returns whether it shows
-  // that catch-up has made progress.
-  bool HandleStatus(const StatusMessage& status, Instant now);
+  // `message` is for this epoch, and the follower has sealed no higher one. Returns whether it
+  // shows that catch-up has made progress.
+  bool HandleStatus(const Packet<StatusMessage>& message, Instant now);
   // Sends nothing to a follower that would drop the record.
-  void SendAppend(const Record& record, CheckpointLimits limits, bool has_backlog, Instant now);
+  void SendAppend(const Record& record, Lane lane, CheckpointLimits limits, Instant now);
 
   // Call periodically with the primary's last seq. Returns whether a message is due: kStart if the
   // follower has not started, otherwise kProbe.
@@ -72,6 +74,7 @@ class FollowerLink {
   ReplicaAddress address_;
   std::shared_ptr<MonitoredLanes> lanes_;
   StatusMessage status_;
+  Duration disk_latency_{};
   FollowerProgress progress_;
   Seq needed_seq_;
   Seq floorless_seq_ = 0;

@@ -87,7 +87,8 @@ void Primary::HoldRequest(uint64_t payload_bytes, Request request) {
   }
 }
 
-void Primary::HandleStatus(const StatusMessage& status) {
+void Primary::HandleStatus(const Packet<StatusMessage>& message) {
+  const StatusMessage& status = message.body;
   const std::optional<size_t> index = group_.FindLink(status.address.replica_id);
   if (!index || !log_) return;
   if (status.sealed_epoch > epoch_ && !CLEAT_MUTATION("append_without_seal_check")) {
@@ -97,19 +98,15 @@ void Primary::HandleStatus(const StatusMessage& status) {
   }
   const Instant now = context_.Now();
   const bool is_voter = *index < group_.GetVoters().size();
-  if (group_.GetLinks()[*index]->HandleStatus(status, now) && is_voter) progress_time_ = now;
-  // A follower that lags far behind slows down nothing: the other two commit.
-  if (group_.GetLinks()[*index]->IsInSync()) {
-    replica_.GetVolume().window.ReportContention(status.contention, now);
-  }
+  if (group_.GetLinks()[*index]->HandleStatus(message, now) && is_voter) progress_time_ = now;
   if (serving_ && is_voter && status.started_epoch == epoch_ && status.can_vote != 0) {
     serving_->HandleVoterStatus(*index, status.durable_seq, status.contiguous_seq);
   }
   AdvancePhase();
 }
 
-void Primary::HandleConfirmed(const ConfirmMessage& message) {
-  if (serving_) serving_->HandleConfirmed(message);
+void Primary::HandleConfirmed(const Packet<ConfirmMessage>& message) {
+  if (serving_) serving_->HandleConfirmed(message.body);
 }
 
 void Primary::HandleBeginCopy(ReplicaId follower) {
@@ -300,7 +297,7 @@ Floor Primary::UpdateFloorOffer(Instant now) {
 
 void Primary::SendStart(const FollowerLink& link, FloorTerms terms, Instant now) {
   SendNotification(
-      *link.GetChannel(Lane::kBackground), kStart,
+      *link.GetChannel(Lane::kRepair), kStart,
       {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch, log_->checkpoint_seq,
                 log_->last_seq, group_.IsUrgent(link, now), log_->stable_epoch},
        .payload = Buffer::CopyFrom(ViewBytes(terms)),

@@ -27,8 +27,8 @@ class Primary {
   // many requests are waiting.
   void HoldRequest(uint64_t payload_bytes, Request request);
 
-  void HandleStatus(const StatusMessage& status);
-  void HandleConfirmed(const ConfirmMessage& message);
+  void HandleStatus(const Packet<StatusMessage>& message);
+  void HandleConfirmed(const Packet<ConfirmMessage>& message);
   // Keeps the log from the checkpoint that `follower` is about to copy (C3).
   void HandleBeginCopy(ReplicaId follower);
   void HandleDamagedImage(uint64_t offset);

@@ -47,7 +47,7 @@ void ReadConfirmer::Poll() {
 }
 
 void ReadConfirmer::SendRound(const FollowerLink& voter) const {
-  SendNotification(*voter.GetChannel(Lane::kSmall), kConfirm,
+  SendNotification(*voter.GetChannel(Lane::kForeground), kConfirm,
                    {{voter.GetAddress(), GetLastRound()}});
 }
 

@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "chunkserver/shard/payload_verifier.h"
 #include "rpc/client_messages.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
@@ -51,23 +52,27 @@ Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
                               ByteBudget::Reservation /*reservation*/) {
   const Task<> confirmed = NeedsConfirmation(context_) ? confirmer_.Confirm() : Task<>();
   Semaphore::Permit permit;
-  if (SelectLane(range.length) == Lane::kBulk) {
+  if (range.length > kMaxSmallPayloadBytes) {
     permit = co_await context_.bulk_read_bytes.Acquire(range.length);
   }
   if (reply.GetChannel().GetQueuedBytes() > kMaxUnsentBytes) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "earlier responses are still unread"));
     co_return;
   }
+  const Instant start_time = context_.Now();
   Result<Buffer> data = co_await ReadWithRepair(range);
+  const Duration disk_latency = context_.Now() - start_time;
   if (!data.ok()) {
     reply.SendStatus(data.status());
     co_return;
   }
-  const uint32_t crc = co_await ComputeCrc32cInSlices(context_.runtime.clock, *data);
+  const uint32_t crc = co_await ComputeCrc32cInSlices(context_.runtime.executor, *data);
   if (NeedsConfirmation(context_)) co_await confirmed;
   context_.metrics.read_bytes += range.length;
-  reply.SendResponse(Packet<ReadResponse>{
-      {.payload_crc = crc, .writer_epoch = sequencer_.GetWriterEpoch()}, *std::move(data)});
+  reply.SendResponse(
+      Packet<ReadResponse>{{.payload_crc = crc, .writer_epoch = sequencer_.GetWriterEpoch()},
+                           *std::move(data),
+                           EncodeDiskLatency(disk_latency)});
 }
 
 Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,

@@ -30,7 +30,7 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
   const std::shared_ptr<MonitoredLanes> lanes = context.lanes.GetLanes(member.endpoint);
   for (Duration timeout = kFirstSealTimeout;;) {
     const auto response =
-        co_await context.rpc.Call(lanes->GetChannel(Lane::kSmall), kSeal, {address}, timeout);
+        co_await context.rpc.Call(lanes->GetChannel(Lane::kForeground), kSeal, {address}, timeout);
     if (auto runs = response.ok() ? DecodeRuns(response->trailer.view()) : std::nullopt) {
       round.replies.push_back({lanes,
                                address.replica_id,
@@ -105,7 +105,7 @@ std::vector<SyncSource> ListSources(std::vector<SealReply> replies, const Merged
     if (reply.lanes && (reply.log.started_epoch == log.merged_epoch ||
                         CLEAT_MUTATION("merge_without_epoch_filter"))) {
       sources.push_back(
-          {reply.lanes->GetChannel(Lane::kBackground), reply.replica_id, reply.support_expiry});
+          {reply.lanes->GetChannel(Lane::kRepair), reply.replica_id, reply.support_expiry});
     }
   }
   return sources;

@@ -98,13 +98,24 @@ bool ReplicaGroup::IsUrgent(const FollowerLink& link, Instant now) const {
   return is_voter && !has_other_voter;
 }
 
-bool ReplicaGroup::ShouldDeferAppend(FollowerLink& link, uint64_t payload_bytes,
-                                     Instant now) const {
-  return link.IsCongested(payload_bytes, now) &&
-         std::ranges::any_of(GetVoters(), [&](const Link& voter) {
-           return voter->IsInSync() && voter->IsResponsive(now) &&
-                  !voter->IsCongested(payload_bytes, now);
+bool ReplicaGroup::ShouldDeferAppend(FollowerLink& link, Lane lane, Instant now) const {
+  return link.IsCongested(lane, now) && std::ranges::any_of(GetVoters(), [&](const Link& voter) {
+           return voter->IsInSync() && voter->IsResponsive(now) && !voter->IsCongested(lane, now);
          });
+}
+
+Duration ReplicaGroup::GetQuorumDiskLatency(Instant now) const {
+  std::array<Duration, kReplicaCount> latencies = {
+      replica_.GetContext().store.GetStats().log_write_latency};
+  const Duration highest =
+      std::max({latencies[0], GetVoters()[0]->GetDiskLatency(), GetVoters()[1]->GetDiskLatency()});
+  for (size_t index = 1; index < kReplicaCount; ++index) {
+    const FollowerLink& voter = *GetVoters()[index - 1];
+    latencies[index] =
+        voter.IsInSync() && voter.IsResponsive(now) ? voter.GetDiskLatency() : highest;
+  }
+  std::ranges::sort(latencies);
+  return latencies[kQuorumSize - 1];
 }
 
 Seq ReplicaGroup::GetRetainedSeq() const {

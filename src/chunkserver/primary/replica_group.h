@@ -38,9 +38,11 @@ class ReplicaGroup {
   Status CheckPayloadBytes(uint64_t payload_bytes) const;
   // Whether the chunk has no write quorum without `link`.
   bool IsUrgent(const FollowerLink& link, Instant now) const;
-  // Whether a record of `payload_bytes` should not be sent to `link`, because its lane is congested
+  // Whether a record should not be sent to `link`, because `lane` is congested
   // and the record can commit without it. The follower fetches it later, at its own pace.
-  bool ShouldDeferAppend(FollowerLink& link, uint64_t payload_bytes, Instant now) const;
+  bool ShouldDeferAppend(FollowerLink& link, Lane lane, Instant now) const;
+  // The latency of the slower disk in the fastest write quorum.
+  Duration GetQuorumDiskLatency(Instant now) const;
   // The lowest seq after which a follower needs records that the local log still has.
   Seq GetRetainedSeq() const;
   // P1. Only members whose release knows floors count, so no floor exists before all are upgraded.

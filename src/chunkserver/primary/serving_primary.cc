@@ -1,6 +1,7 @@
 #include "chunkserver/primary/serving_primary.h"
 
 #include "base/test_hooks.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
@@ -33,43 +34,40 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
 }
 
 void ServingPrimary::Submit(Submission submission, ClientReply reply) {
-  if (submission.record.header.type == RecordType::kFence) {
-    StartWrite(std::move(submission), std::move(reply));
-    return;
+  Record& record = submission.record;
+  if (record.header.type != RecordType::kFence) {
+    if (!CheckVolumeLimits(record.payload.size(), reply)) return;
+    if (!reply.AcquirePriority(replica_.GetVolume().priority, {record.payload.size()})) {
+      CLEAT_COVER("write_exceeded_priority_budget");
+      record.work_class = WorkClass::kReplication;
+    }
   }
-  const uint64_t payload_bytes = submission.record.payload.size();
-  gate_.Admit({payload_bytes}, std::move(reply),
-              [this, submission = std::move(submission)](ClientReply admitted) mutable {
-                StartWrite(std::move(submission), std::move(admitted));
-              });
-}
-
-void ServingPrimary::StartWrite(Submission submission, ClientReply reply) {
-  // Its dependency may be waiting for the window.
-  if (sequencer_.HasIncompleteDependency(submission.record.header, submission.depends_on)) {
-    reply.ReleasePermit();
-  }
-  submission.record.received_at = reply.GetReceiveTime();
-  submission.on_done = [reply = std::move(reply)](const Status& status) mutable {
-    reply.SendStatus(status);
+  record.received_at = reply.GetReceiveTime();
+  const bool has_window = reply.GetChannel().GetWorkClass() != WorkClass::kForeground;
+  submission.on_done = [this, has_window, reply = std::move(reply)](const Status& status) mutable {
+    if (!status.ok() || !has_window) return reply.SendStatus(status);
+    reply.SendResponse(
+        Packet<Empty>{.trailer = EncodeDiskLatency(group_.GetQuorumDiskLatency(context_.Now()))});
   };
   sequencer_.Submit(std::move(submission));
 }
 
 void ServingPrimary::Read(ByteRange range, ClientReply reply) {
-  gate_.Admit({range.length, /*is_read=*/true}, std::move(reply),
-              [this, range](ClientReply admitted) {
-                if (CheckLeaseForRead(admitted)) reads_.Read(range, std::move(admitted));
-              });
+  if (CheckRead(range.length, reply)) reads_.Read(range, std::move(reply));
 }
 
 void ServingPrimary::FindLeadingRun(ByteRange range, ClientReply reply) {
-  gate_.Admit({0, /*is_read=*/true}, std::move(reply), [this, range](ClientReply admitted) {
-    if (CheckLeaseForRead(admitted)) reads_.FindLeadingRun(range, std::move(admitted));
-  });
+  if (CheckRead(0, reply)) reads_.FindLeadingRun(range, std::move(reply));
 }
 
-bool ServingPrimary::CheckLeaseForRead(ClientReply& reply) {
+bool ServingPrimary::CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply) {
+  const Status status = replica_.GetVolume().limiter.AdmitRequest(payload_bytes, context_.Now());
+  if (!status.ok()) reply.SendStatus(status);
+  return status.ok();
+}
+
+bool ServingPrimary::CheckRead(uint64_t payload_bytes, ClientReply& reply) {
+  if (!CheckVolumeLimits(payload_bytes, reply)) return false;
   if (IsLeaseUsable(context_.Now())) return true;
   lacked_support_ = true;
   reply.SendStatus(Status(StatusCode::kUnavailable, "the primary's lease is not usable"));
@@ -107,8 +105,9 @@ Status ServingPrimary::Poll(Instant now) {
   }
   reads_.GetConfirmer().Poll();
   lacked_support_ = lacked_support_ && now < context_.lease_expiry && !group_.IsSupported(now);
-  if (refused_bytes_ && CheckCapacity(*refused_bytes_).code() != StatusCode::kUnavailable) {
-    refused_bytes_.reset();
+  if (refused_record_ && CheckCapacity(refused_record_->first, refused_record_->second).code() !=
+                             StatusCode::kUnavailable) {
+    refused_record_.reset();
   }
   return health_.CheckProgress(SampleHealth(now), now);
 }
@@ -118,11 +117,10 @@ PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
   for (const ReplicaGroup::Link& voter : group_.GetVoters()) {
     backup_progress += voter->GetStatus().sync_step_count + voter->GetStatus().contiguous_seq;
   }
-  const bool awaits_checkpoint =
-      gate_.HasWaiting() && replica_.DetectContention(now) == Contention::kLogSpace;
+  const bool awaits_checkpoint = refused_record_ && !context_.CheckLogHeadroom().ok();
   return {
       .has_uncommitted = HasUncommitted(),
-      .lacks_log_space = refused_bytes_.has_value(),
+      .lacks_log_space = refused_record_.has_value(),
       .commit_count = commit_count_,
       .has_responsive_backup = group_.HasResponsiveVoter(now),
       .backup_progress = backup_progress,
@@ -138,8 +136,8 @@ PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
 }
 
 bool ServingPrimary::IsBusy() const {
-  return HasUncommitted() || sequencer_.HasWaiting() || reads_.IsBusy() || gate_.HasWaiting() ||
-         lacked_support_ || refused_bytes_ || replica_.GetState().contiguous_seq < GetLastSeq();
+  return HasUncommitted() || sequencer_.HasWaiting() || reads_.IsBusy() || lacked_support_ ||
+         refused_record_ || replica_.GetState().contiguous_seq < GetLastSeq();
 }
 
 CheckpointLimits ServingPrimary::UpdateCheckpointLimits() {
@@ -171,25 +169,27 @@ Status ServingPrimary::CheckAdmission(const Record& record) {
   if (header.type == RecordType::kWrite && !record.may_use_reserve) {
     CLEAT_RETURN_IF_ERROR(CheckSpace(header.chunk));
   }
-  Status capacity = CheckCapacity(header.GetPayloadBytes());
+  Status capacity = CheckCapacity(record.payload.size(), record.work_class);
   if (capacity.ok()) capacity = group_.CheckPayloadBytes(header.GetPayloadBytes());
-  if (capacity.code() == StatusCode::kUnavailable) refused_bytes_ = header.GetPayloadBytes();
+  if (capacity.code() == StatusCode::kUnavailable)
+    refused_record_ = {record.payload.size(), record.work_class};
   return capacity;
 }
 
-Status ServingPrimary::CheckCapacity(uint64_t payload_bytes) const {
-  return context_.store.CheckCapacity(payload_bytes, sequencer_.GetStableSeq() == GetLastSeq());
+Status ServingPrimary::CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const {
+  return context_.CheckLogCapacity(payload_bytes, work_class,
+                                   sequencer_.GetStableSeq() == GetLastSeq());
 }
 
 void ServingPrimary::Replicate(const Record& record) {
   const CheckpointLimits limits = UpdateCheckpointLimits();
   const Instant now = context_.Now();
-  const bool has_backlog = replica_.GetVolume().window.HasBacklog(now);
+  const Lane lane = SelectLane(record.payload.size(), record.work_class == WorkClass::kForeground);
   for (const ReplicaGroup::Link& link : group_.GetLinks()) {
-    if (group_.ShouldDeferAppend(*link, record.payload.size(), now)) {
+    if (group_.ShouldDeferAppend(*link, lane, now)) {
       CLEAT_COVER("append_deferred_on_congested_lane");
     } else {
-      link->SendAppend(record, limits, has_backlog, now);
+      link->SendAppend(record, lane, limits, now);
     }
   }
   tasks_.Add(AppendLocally(record, now));

@@ -4,7 +4,6 @@
 
 #include "chunkserver/primary/client_reply.h"
 #include "chunkserver/primary/read_service.h"
-#include "chunkserver/primary/request_gate.h"
 #include "chunkserver/scrub/verifier.h"
 #include "replication/primary_health.h"
 #include "rpc/client_messages.h"
@@ -55,11 +54,11 @@ class ServingPrimary final : private Sequencer::Host {
   void Replicate(const Record& record) override;
   void Publish(Seq seq) override;
 
-  void StartWrite(Submission submission, ClientReply reply);
-  // Answers `reply` and returns false if the lease is not usable.
-  bool CheckLeaseForRead(ClientReply& reply);
+  // Each answers `reply` and returns false if the request is refused.
+  bool CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply);
+  bool CheckRead(uint64_t payload_bytes, ClientReply& reply);
   bool IsLeaseUsable(Instant now) const;
-  Status CheckCapacity(uint64_t payload_bytes) const;
+  Status CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const;
   PrimaryHealth::Sample SampleHealth(Instant now);
   Task<> AppendLocally(Record record, Instant admitted_at);
   Task<> ServeVerify(uint64_t offset, ClientReply reply, ByteBudget::Reservation reservation);
@@ -71,14 +70,14 @@ class ServingPrimary final : private Sequencer::Host {
   Verifier verifier_;
   PrimaryHealth health_;
   bool is_admitting_ = true;
-  bool lacked_support_ = false;            // A request has been delayed for lack of it.
-  std::optional<uint64_t> refused_bytes_;  // Of a request that the log has no room for.
+  bool lacked_support_ = false;  // A request has been delayed for lack of it.
+  // The payload size and the class of the last record that the log had no room for.
+  std::optional<std::pair<uint64_t, WorkClass>> refused_record_;
   uint64_t commit_count_ = 0;
   Instant next_expiry_time_;
   Task<Status> background_repair_;
   Task<> scrubs_;
   ReadService reads_;
-  RequestGate gate_{replica_};
   TaskGroup tasks_;
 };
 

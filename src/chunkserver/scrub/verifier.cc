@@ -53,9 +53,9 @@ Response<Body> Verifier::Call(size_t index, Method<Request, Body> method,
   }
   request.body.address = voter.GetAddress();
   ShardContext& context = replica_.GetContext();
-  return AwaitWhileResponsive(context.runtime.clock, voter,
-                              context.rpc.Call(voter.GetChannel(Lane::kBackground), method,
-                                               std::move(request), kCallTimeout));
+  return AwaitWhileResponsive(
+      context.runtime.clock, voter,
+      context.rpc.Call(voter.GetChannel(Lane::kRepair), method, std::move(request), kCallTimeout));
 }
 
 Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_read_bytes) {

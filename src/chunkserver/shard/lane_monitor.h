@@ -43,11 +43,12 @@ class LaneMonitor {
 // The lanes to one peer shard, with a monitor for each lane that carries appends.
 class MonitoredLanes {
  public:
-  static constexpr std::array kAppendLanes = {Lane::kSmall, Lane::kBulk};
+  static constexpr std::array kAppendLanes = {Lane::kForeground, Lane::kBacklog, Lane::kBulk};
 
   MonitoredLanes(Rpc& rpc, Runtime& runtime, const Endpoint& endpoint)
-      : lanes_(runtime.network, endpoint),
-        monitors_{LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kSmall)),
+      : lanes_(runtime.network, endpoint, WorkClass::kReplication),
+        monitors_{LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kForeground)),
+                  LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kBacklog)),
                   LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kBulk))} {}
 
   const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_.GetChannel(lane); }

@@ -5,7 +5,7 @@
 #include "base/product_limits.h"
 #include "base/synchronization.h"
 #include "base/task_group.h"
-#include "io/clock.h"
+#include "io/executor.h"
 #include "replication/record.h"
 
 namespace cleat {
@@ -14,11 +14,11 @@ inline constexpr uint64_t kChecksumSliceBytes = 128 * kKiB;
 
 // As ComputeCrc32c, or with `block_crcs` as ComputeBlockCrcs. The event loop handles other requests
 // between the slices.
-inline Task<uint32_t> ComputeCrc32cInSlices(Clock& clock, Buffer bytes,
+inline Task<uint32_t> ComputeCrc32cInSlices(Executor& executor, Buffer bytes,
                                             BlockCrcs* block_crcs = nullptr) {
   uint32_t crc = 0;
   for (size_t offset = 0; offset < bytes.size(); offset += kChecksumSliceBytes) {
-    if (offset > 0) co_await Sleep(clock, 1ns);
+    if (offset > 0) co_await executor.WaitForSlice(WorkClass::kReplication);
     const std::string_view slice = bytes.view().substr(offset, kChecksumSliceBytes);
     crc = block_crcs != nullptr ? ComputeBlockCrcs(slice, *block_crcs, crc)
                                 : ComputeCrc32c(slice, crc);
@@ -29,7 +29,7 @@ inline Task<uint32_t> ComputeCrc32cInSlices(Clock& clock, Buffer bytes,
 // Verifies the checksums of received payloads, so that a large one delays no small request.
 class PayloadVerifier {
  public:
-  explicit PayloadVerifier(Clock& clock) : clock_(clock) {}
+  explicit PayloadVerifier(Executor& executor) : executor_(executor) {}
 
   // Calls `handler(const Status&, BlockCrcs)`: inline for a small payload, and in order for large
   // ones. When too many wait, it verifies a large one inline too, which slows down the senders.
@@ -52,11 +52,11 @@ class PayloadVerifier {
                         ByteBudget::Reservation /*memory*/) {
     const Semaphore::Permit lock = co_await lock_.Acquire();
     BlockCrcs block_crcs;
-    const uint32_t crc = co_await ComputeCrc32cInSlices(clock_, std::move(payload), &block_crcs);
+    const uint32_t crc = co_await ComputeCrc32cInSlices(executor_, std::move(payload), &block_crcs);
     handler(CheckPayloadCrc(crc, expected_crc), std::move(block_crcs));
   }
 
-  Clock& clock_;
+  Executor& executor_;
   ByteBudget budget_{kMaxRequestBytes + 8 * kMiB};
   Semaphore lock_{1};
   TaskGroup tasks_;

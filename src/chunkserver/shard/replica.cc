@@ -36,19 +36,6 @@ LogSummary Replica::SummarizeLog() const {
   return {state.started_epoch, state.floor.seq, stored_->ListRecords(), state.floor.epoch};
 }
 
-void Replica::RecordRequest(uint64_t payload_bytes, Instant now) {
-  if (volume_->window.HasBacklog(now)) return;
-  context_.contention.RecordRequest(chunk_.volume, payload_bytes, now);
-}
-
-Contention Replica::DetectContention(Instant now) const {
-  // Reported before the log is full, so that it still has room for the other volumes.
-  const Status capacity =
-      context_.store.CheckCapacity(context_.max_payload_bytes / 2, /*extends_prefix=*/true);
-  if (capacity.code() == StatusCode::kUnavailable) return Contention::kLogSpace;
-  return context_.contention.DetectNeighbors(chunk_.volume, now);
-}
-
 void Replica::SetCheckpointLimits(CheckpointLimits limits) {
   stored_->SetRetainedSeq(limits.retained_seq);
   RaiseStableSeq(limits.stable_seq);

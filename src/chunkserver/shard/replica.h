@@ -38,11 +38,6 @@ class Replica {
   // A floor counts as the checkpoint (P4).
   LogSummary SummarizeLog() const;
 
-  // Accounts for a request that this replica is about to work on, as a primary or as a follower.
-  void RecordRequest(uint64_t payload_bytes, Instant now);
-  // Whether the volume's primaries should send less to this shard. See VolumeWindow.
-  Contention DetectContention(Instant now) const;
-
   // Only for limits that come from the log which this replica holds (C1).
   void SetCheckpointLimits(CheckpointLimits limits);
   void RaiseStableSeq(Seq seq);

@@ -89,14 +89,13 @@ class Shard final : public ShardControl {
                                                       Responder responder) {
         const Buffer payload = request.payload;
         const uint32_t crc = request.body.payload_crc;
-        const uint64_t backlog_bytes = request.body.backlog_bytes;
         payloads_.Verify(
             payload, crc,
-            [this, backlog_bytes, decoded = DecodeWrite(type, may_use_reserve, std::move(request)),
+            [this, decoded = DecodeWrite(type, may_use_reserve, std::move(request)),
              responder = std::move(responder)](const Status& status, BlockCrcs block_crcs) mutable {
               if (decoded.ok() && !status.ok()) decoded = status;
               if (decoded.ok()) decoded->record.block_crcs = std::move(block_crcs);
-              Submit(std::move(decoded), std::move(responder), backlog_bytes);
+              Submit(std::move(decoded), std::move(responder));
             });
       });
     }
@@ -104,13 +103,12 @@ class Shard final : public ShardControl {
       Submit(Submission{.record = {{.chunk = request.body.chunk,
                                     .writer_epoch = request.body.writer_epoch,
                                     .type = RecordType::kFence}}},
-             std::move(responder), /*backlog_bytes=*/0);
+             std::move(responder));
     });
     rpc.Serve(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {
       const ByteRange range = request.body.range;
       RunOnPrimary(request.body.chunk, CheckReadRange(range), range.length,
-                   {std::move(responder), context_, &context_.metrics.read_latency,
-                    request.body.backlog_bytes},
+                   {std::move(responder), context_, &context_.metrics.read_latency},
                    [range](ServingPrimary& primary, ClientReply reply) {
                      primary.Read(range, std::move(reply));
                    });
@@ -145,18 +143,17 @@ class Shard final : public ShardControl {
     });
   }
 
-  void Submit(Result<Submission> decoded, Responder responder, uint64_t backlog_bytes) {
+  void Submit(Result<Submission> decoded, Responder responder) {
     if (!decoded.ok()) {
       responder.SendStatus(decoded.status());
       return;
     }
     const RecordHeader header = decoded->record.header;
-    BucketCounts& latency = SelectLane(header.GetPayloadBytes()) == Lane::kBulk
+    BucketCounts& latency = header.GetPayloadBytes() > kMaxSmallPayloadBytes
                                 ? context_.metrics.bulk_write_latency
                                 : context_.metrics.small_write_latency;
     RunOnPrimary(
-        header.chunk, {}, header.GetPayloadBytes(),
-        {std::move(responder), context_, &latency, backlog_bytes},
+        header.chunk, {}, header.GetPayloadBytes(), {std::move(responder), context_, &latency},
         [submission = *std::move(decoded)](ServingPrimary& primary, ClientReply reply) mutable {
           primary.Submit(std::move(submission), std::move(reply));
         });
@@ -258,14 +255,14 @@ class Shard final : public ShardControl {
       const Chunk* chunk = chunks_.FindChunk(message.body.address.chunk);
       Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
       if (primary != nullptr && primary->GetEpoch() == message.body.address.epoch) {
-        (primary->*handler)(message.body);
+        (primary->*handler)(message);
       }
     });
   }
 
   ShardContext context_;
   ChunkTable chunks_;
-  PayloadVerifier payloads_{context_.runtime.clock};
+  PayloadVerifier payloads_{context_.runtime.executor};
   Timer failure_timer_{context_.runtime.clock};
 };
 

@@ -7,7 +7,6 @@
 #include "chunkserver/shard/rate_limiter.h"
 #include "chunkserver/shard/volume_table.h"
 #include "chunkserver/shard_control.h"
-#include "replication/contention_monitor.h"
 #include "rpc/rpc.h"
 
 namespace cleat {
@@ -27,6 +26,17 @@ struct ShardContext {
 
   Instant Now() const { return runtime.clock.Now(); }
 
+  // See Store::CheckCapacity. A record that is not foreground work leaves room for those that are.
+  Status CheckLogCapacity(uint64_t payload_bytes, WorkClass work_class, bool extends_prefix) const {
+    CLEAT_RETURN_IF_ERROR(store.CheckCapacity(payload_bytes, extends_prefix));
+    return work_class == WorkClass::kForeground ? Status() : CheckLogHeadroom();
+  }
+  // Fails with kUnavailable if the log has room for foreground records only.
+  Status CheckLogHeadroom() const {
+    const Status status = store.CheckCapacity(max_payload_bytes / 2, /*extends_prefix=*/true);
+    return status.code() == StatusCode::kUnavailable ? status : Status();
+  }
+
   Runtime& runtime;
   Store& store;
   const uint64_t max_payload_bytes = store.GetStats().max_payload_bytes;
@@ -34,14 +44,12 @@ struct ShardContext {
   ShardEvents events;
   Rpc rpc;
   LanePool lanes;
-  ContentionMonitor contention;
-  VolumeTable volumes{runtime.clock, contention};
+  VolumeTable volumes;
   Instant lease_expiry = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
   ShardCounters metrics;
 
   ByteBudget waiting_requests{128 * kMiB};  // Held by a primary, not yet admitted.
-  ByteBudget queued_requests{96 * kMiB};    // Waiting for a VolumeWindow.
   ByteBudget append_backlog{64 * kMiB};     // Received by a follower whose log is full.
   ByteBudget reads{64 * kMiB};
   ByteBudget verify_requests{kMiB};

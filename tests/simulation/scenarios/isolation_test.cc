@@ -51,12 +51,12 @@ class IsolationTest : public ScenarioTest {
   std::vector<Task<>> loops;
 };
 
-TEST_F(IsolationTest, FloodIsPacedOnlyWhileItHasANeighbor) {
+TEST_F(IsolationTest, FloodKeepsItsRateBesideANeighbor) {
   RecordedClient& neighbor = OpenClient(AccessMode::kWriter);
   while (loops.size() < 64) loops.push_back(RepeatFloodWrite(loops.size() * kBlockBytes));
   EXPECT_GT(MeasureFlood(), 10'000);
   loops.push_back(RepeatNeighborWrite(neighbor));
-  EXPECT_NEAR(MeasureFlood(), 2000, 200);
+  EXPECT_GT(MeasureFlood(), 10'000);
   loops.pop_back();
   EXPECT_GT(MeasureFlood(), 10'000);
 }

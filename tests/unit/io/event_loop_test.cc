@@ -115,7 +115,7 @@ INSTANTIATE_TEST_SUITE_P(Polling, EventLoopTest, testing::Bool());
 
 // Queues itself again until `stopped`.
 void RepeatBulkSlice(EventLoop& loop, int& slice_count, const bool& stopped) {
-  loop.DeferBulkSlice([&] {
+  loop.GetSlices().PushBack(WorkClass::kBacklog, [&] {
     ++slice_count;
     if (!stopped) RepeatBulkSlice(loop, slice_count, stopped);
   });

@@ -1,0 +1,1 @@
+cleat_add_test(scheduling_test cleat_scheduling)
