@@ -19,8 +19,7 @@ inline constexpr uint64_t kPriorityBudgetCost = 256 * kKiB;
 // Work that has been admitted outweighs new requests. Otherwise a saturated shard would fall behind
 // as a backup without limit, since the other two replicas commit without it.
 constexpr int GetWeight(WorkClass work_class) {
-  if (work_class == WorkClass::kBacklog) return 1;
-  return work_class == WorkClass::kRepair ? 2 : 8;
+  return work_class == WorkClass::kReplication ? 8 : 1;
 }
 // A class may run slices for this long in each round, times its weight.
 inline constexpr Duration kSliceQuantum = 25us;

@@ -48,9 +48,9 @@ struct PrimaryCaller::PendingCall {
   uint64_t index = 0;
   RequestShape shape;
   RequestSender send;
-  PriorityBudget::Permit priority;
+  PriorityBudget::Ticket priority;
   // A request without a payload is never held back.
-  Lane lane = SelectLane(shape.payload_bytes, priority || shape.payload_bytes == 0);
+  Lane lane = SelectLane(shape.payload_bytes, priority.IsForeground() || shape.payload_bytes == 0);
   Promise<Status> result;
   // Requested in the order of the calls, and held until the route changes. Otherwise the requests
   // that depend on this one could fill the connection's window and exclude it.
@@ -62,7 +62,7 @@ struct PrimaryCaller::PendingCall {
 };
 
 Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send) {
-  PendingCall call{next_call_index_++, shape, std::move(send), priority_.TryAcquire(shape)};
+  PendingCall call{next_call_index_++, shape, std::move(send), priority_.AddRequest(shape)};
   calls_.emplace_hint(calls_.end(), call.index, &call);
   const absl::Cleanup unregister = [this, &call] { Unregister(call); };
   if (!unanswered_since_) unanswered_since_ = clock_.Now();
@@ -233,7 +233,7 @@ void PrimaryCaller::Unregister(PendingCall& call) {
   if (std::exchange(call.send_time, std::nullopt)) {
     flow.window.RemoveRequest(GetCost(call.shape.payload_bytes));
   }
-  call.priority.reset();
+  call.priority = {};
   flow.waiting_calls.erase(call.index);
   calls_.erase(call.index);
   refused_calls_.erase(call.index);

@@ -208,10 +208,9 @@ void EventLoop::RunOutputStages() {
 }
 
 void EventLoop::RunSlices(Instant iteration_start) {
-  if (slices_.IsEmpty()) return slices_.ChargeForeground({});
   Instant now = Now();
   slices_.ChargeForeground(now - iteration_start);
-  while (slices_.IsSliceDue(HasForegroundWork() || timers_.GetNextDeadline() <= now)) {
+  while (slices_.PollSlice(HasForegroundWork() || timers_.GetNextDeadline() <= now)) {
     slices_.PopSlice()();
     RunReadyTasks();
     const Instant previous = std::exchange(now, Now());

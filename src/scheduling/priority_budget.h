@@ -8,35 +8,54 @@
 namespace cleat {
 
 // Selects the requests of one volume that are foreground work: a few small reads and a few small
-// writes at a time. The others do not wait for it; they run as WorkClass::kBacklog. The choice
-// depends only on the foreground requests in progress, so a backlog has no lasting effect, and a
-// flood gets no more foreground time than a light volume may. Not thread-safe.
+// writes at a time. The others do not wait for it; they run as WorkClass::kBacklog.
+//
+// The first request that does not fit closes the budget until it is answered. So a flood is
+// foreground work only for a few requests in each round trip of its backlog, and a burst has no
+// effect beyond that one request. Not thread-safe.
 class PriorityBudget {
+  struct State {
+    uint64_t used_cost = 0;
+    bool is_closed = false;
+  };
+
   struct Releaser {
     Releaser() : cost(0) {}
     explicit Releaser(uint64_t request_cost) : cost(request_cost) {}
-    uint64_t cost;
-    void operator()(uint64_t* used_cost) const { *used_cost -= cost; }
+    uint64_t cost;  // Zero for the request that closed the budget.
+    void operator()(State* state) const {
+      state->used_cost -= cost;
+      if (cost == 0) state->is_closed = false;
+    }
   };
 
  public:
   // Destroy it when the request has been answered. Must not outlive the budget.
-  using Permit = std::unique_ptr<uint64_t, Releaser>;
+  class Ticket {
+   public:
+    bool IsForeground() const { return state_ && state_.get_deleter().cost > 0; }
+
+   private:
+    friend class PriorityBudget;
+    std::unique_ptr<State, Releaser> state_;
+  };
 
   PriorityBudget() = default;
   PriorityBudget(const PriorityBudget&) = delete;
 
-  // Returns null if the request is not foreground work.
-  Permit TryAcquire(RequestShape request) {
-    uint64_t& used_cost = used_costs_[request.is_read ? 1 : 0];
-    if (request.IsBulk() || used_cost >= kPriorityBudgetCost) return nullptr;
-    const uint64_t cost = GetCost(request.payload_bytes);
-    used_cost += cost;
-    return {&used_cost, Releaser(cost)};
+  Ticket AddRequest(RequestShape request) {
+    State& state = states_[request.is_read ? 1 : 0];
+    Ticket ticket;
+    if (request.IsBulk() || state.is_closed) return ticket;
+    state.is_closed = state.used_cost >= kPriorityBudgetCost;
+    const uint64_t cost = state.is_closed ? 0 : GetCost(request.payload_bytes);
+    state.used_cost += cost;
+    ticket.state_ = {&state, Releaser(cost)};
+    return ticket;
   }
 
  private:
-  std::array<uint64_t, 2> used_costs_{};  // By writes, and by reads.
+  std::array<State, 2> states_;  // For writes, and for reads.
 };
 
 }  // namespace cleat

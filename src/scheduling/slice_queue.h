@@ -23,9 +23,11 @@ class SliceQueue {
 
   // Accounts for foreground work that has just run.
   void ChargeForeground(Duration time) {
-    foreground_lead_ = IsEmpty() ? 0ns : foreground_lead_ + std::min(time, kMaxForegroundLead);
+    foreground_lead_ = std::min(foreground_lead_ + time, 2 * kMaxForegroundLead);
   }
-  bool IsSliceDue(bool has_foreground_work) const {
+  // Call after all foreground work and after each slice, also if the queue is empty.
+  bool PollSlice(bool has_foreground_work) {
+    if (!has_foreground_work) foreground_lead_ = {};
     return !IsEmpty() && (!has_foreground_work || foreground_lead_ > kMaxForegroundLead);
   }
   // Requires !IsEmpty(). Run the slice, and then call ChargeSlice.
@@ -43,6 +45,7 @@ class SliceQueue {
   }
 
   FairQueue<WorkClass, Callback<>> slices_;
+  // How far the foreground has exceeded its share since it last had no work.
   Duration foreground_lead_{};
 };
 

@@ -88,19 +88,31 @@ void Log::Enqueue(Lane& lane, LogAppend append) {
 }
 
 void Log::ScheduleSubmission() {
-  if (metadata_lane_.queue.empty() && small_lane_.queue.empty() && bulk_lane_.queue.empty()) return;
-  if (!std::exchange(is_submission_scheduled_, true)) tasks_.Add(SubmitAfterYield());
+  if ((!metadata_lane_.queue.empty() || !small_lane_.queue.empty()) &&
+      !std::exchange(is_submission_scheduled_, true)) {
+    tasks_.Add(SubmitAfterYield());
+  }
+  if (!bulk_lane_.queue.empty() && !std::exchange(is_slice_scheduled_, true)) {
+    tasks_.Add(SubmitInSlice());
+  }
 }
 
 Task<> Log::SubmitAfterYield() {
   co_await runtime_.executor.Yield();
   is_submission_scheduled_ = false;
-  is_waiting_for_space_ = false;
-  for (Lane* lane : {&small_lane_, &metadata_lane_, &bulk_lane_}) SubmitLane(*lane);
+  for (Lane* lane : {&small_lane_, &metadata_lane_}) SubmitLane(*lane);
+  ScheduleReclaim();
+}
+
+Task<> Log::SubmitInSlice() {
+  co_await runtime_.executor.WaitForSlice(WorkClass::kReplication);
+  is_slice_scheduled_ = false;
+  SubmitLane(bulk_lane_);
   ScheduleReclaim();
 }
 
 void Log::SubmitLane(Lane& lane) {
+  lane.is_waiting_for_space = false;
   while (!failure_.ok() && !lane.queue.empty()) {
     LogAppend append = std::move(lane.queue.front());
     lane.queue.pop_front();
@@ -122,7 +134,7 @@ void Log::SubmitLane(Lane& lane) {
     }
     if (append_count == 0) {
       CLEAT_COVER("store_append_waited_for_log_space");
-      is_waiting_for_space_ = true;
+      lane.is_waiting_for_space = true;
       return;
     }
     tasks_.Add(WriteAppends(lane, append_count));
@@ -273,7 +285,7 @@ void Log::Release(LogEntry& entry) {
     DropPayload(entry);
     Detach(entry);
   }
-  if (is_waiting_for_space_) ScheduleSubmission();
+  if (IsWaitingForSpace()) ScheduleSubmission();
   ScheduleReclaim();
 }
 

@@ -126,6 +126,7 @@ class Log {
     size_t max_write_count = 0;
     uint64_t limit_bytes = 0;
     size_t write_count = 0;
+    bool is_waiting_for_space = false;
     std::deque<LogAppend> queue;
   };
 
@@ -139,6 +140,7 @@ class Log {
   void Enqueue(Lane& lane, LogAppend append);
   void ScheduleSubmission();
   Task<> SubmitAfterYield();
+  Task<> SubmitInSlice();
   void SubmitLane(Lane& lane);
   Task<> WriteAppends(Lane& lane, size_t append_count);
   // Takes the next position before it first suspends. Moves the entries there on success.
@@ -156,6 +158,7 @@ class Log {
   uint64_t GetDurablePosition() const;
   uint64_t FindOldestPosition();
   uint64_t GetUsedBytes() const { return head_position_ - file_.GetSuperblock().tail_position; }
+  bool IsWaitingForSpace() const;
   bool NeedsSuperblock();
   bool NeedsCopyForward();
   void ScheduleReclaim();
@@ -191,8 +194,8 @@ class Log {
   Duration average_latency_{};
   Instant last_completion_time_;
   bool is_submission_scheduled_ = false;
+  bool is_slice_scheduled_ = false;
   bool is_reclaiming_ = false;
-  bool is_waiting_for_space_ = false;
   bool needs_idle_marker_ = false;
   bool needs_floors_ = false;
   Condition superblock_written_;  // Or the log has failed.

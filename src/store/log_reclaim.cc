@@ -41,10 +41,15 @@ Task<Status> Log::AllowFloors() {
   co_return failure_;
 }
 
+bool Log::IsWaitingForSpace() const {
+  return small_lane_.is_waiting_for_space || metadata_lane_.is_waiting_for_space ||
+         bulk_lane_.is_waiting_for_space;
+}
+
 bool Log::NeedsSuperblock() {
   if (needs_floors_ && file_.GetSuperblock().allows_floors == 0) return true;
   const uint64_t unused_bytes = FindOldestPosition() - file_.GetSuperblock().tail_position;
-  const bool is_short = is_waiting_for_space_ || GetUsedBytes() > limits_.record_limit_bytes;
+  const bool is_short = IsWaitingForSpace() || GetUsedBytes() > limits_.record_limit_bytes;
   return needs_idle_marker_ || unused_bytes >= limits_.capacity_bytes / 16 ||
          (unused_bytes > 0 && is_short);
 }
@@ -52,7 +57,7 @@ bool Log::NeedsSuperblock() {
 bool Log::NeedsCopyForward() {
   const uint64_t span_bytes = head_position_ - FindOldestPosition();
   const uint64_t garbage_bytes = span_bytes - std::min(span_bytes, submitted_bytes_);
-  if (is_waiting_for_space_) return garbage_bytes >= limits_.capacity_bytes / 32;
+  if (IsWaitingForSpace()) return garbage_bytes >= limits_.capacity_bytes / 32;
   // A log that is mostly live is about to be checkpointed, and copying would only delay that.
   return span_bytes > limits_.admission_limit_bytes && garbage_bytes >= span_bytes / 2;
 }
@@ -84,7 +89,7 @@ Task<> Log::Reclaim() {
       if (Status status = co_await file_.WriteSuperblock(superblock); !status.ok()) Fail(status);
       superblock_written_.NotifyAll();
       // Submission sets it again if the space is still not enough.
-      is_waiting_for_space_ = false;
+      for (Lane* lane : {&small_lane_, &metadata_lane_, &bulk_lane_}) lane->is_waiting_for_space = false;
       ScheduleSubmission();
     } else if (!NeedsCopyForward() || !co_await CopyForward()) {
       break;

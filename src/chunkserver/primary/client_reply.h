@@ -19,7 +19,7 @@ class ClientReply {
         context_(other.context_),
         latency_(other.latency_),
         received_at_(other.received_at_),
-        permit_(std::move(other.permit_)) {}
+        ticket_(std::move(other.ticket_)) {}
   ~ClientReply() {
     if (responder_.GetChannel()) SendStatus(Status(StatusCode::kNotPrimary));
   }
@@ -28,11 +28,11 @@ class ClientReply {
 
   Instant GetReceiveTime() const { return received_at_; }
 
-  // Returns whether the request is foreground work, in which case it holds a part of `budget` until
-  // the answer. Its client must have sent it as such.
+  // Counts the request in `budget` until the answer, and returns whether it is foreground work. Its
+  // client must have sent it as such.
   bool AcquirePriority(PriorityBudget& budget, RequestShape shape) {
-    if (GetChannel().GetWorkClass() == WorkClass::kForeground) permit_ = budget.TryAcquire(shape);
-    return permit_ != nullptr;
+    if (GetChannel().GetWorkClass() == WorkClass::kForeground) ticket_ = budget.AddRequest(shape);
+    return ticket_.IsForeground();
   }
 
   void SendStatus(const Status& status) {
@@ -48,7 +48,7 @@ class ClientReply {
 
  private:
   void RecordOutcome(bool is_success) {
-    permit_.reset();
+    ticket_ = {};
     if (!is_success) {
       ++context_.metrics.failed_request_count;
     } else if (latency_ != nullptr) {
@@ -60,7 +60,7 @@ class ClientReply {
   ShardContext& context_;
   BucketCounts* latency_;
   Instant received_at_;
-  PriorityBudget::Permit permit_;
+  PriorityBudget::Ticket ticket_;
 };
 
 }  // namespace cleat

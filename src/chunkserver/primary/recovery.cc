@@ -165,7 +165,7 @@ Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& syn
 std::vector<SyncSource> ListFloorHolder(const std::vector<SealReply>& replies, Floor floor) {
   for (const SealReply& reply : replies) {
     if (reply.lanes && reply.log.started_epoch >= floor.epoch) {
-      return {{reply.lanes->GetChannel(Lane::kBackground), reply.replica_id, reply.support_expiry}};
+      return {{reply.lanes->GetChannel(Lane::kRepair), reply.replica_id, reply.support_expiry}};
     }
   }
   return {};

@@ -66,13 +66,13 @@ TEST(FairQueueTest, FlowKeepsItsOrder) {
 
 TEST(SliceQueueTest, SlicesWaitForABurstOfForegroundWork) {
   SliceQueue queue;
-  queue.ChargeForeground(1s);  // No slice was waiting.
+  queue.ChargeForeground(1s);
   queue.PushBack(WorkClass::kCheckpoint, [] {});
-  EXPECT_TRUE(queue.IsSliceDue(/*has_foreground_work=*/false));
+  EXPECT_TRUE(queue.PollSlice(/*has_foreground_work=*/false));
   queue.ChargeForeground(kMaxForegroundLead);
-  EXPECT_FALSE(queue.IsSliceDue(/*has_foreground_work=*/true));
+  EXPECT_FALSE(queue.PollSlice(/*has_foreground_work=*/true));
   queue.ChargeForeground(1us);
-  EXPECT_TRUE(queue.IsSliceDue(/*has_foreground_work=*/true));
+  EXPECT_TRUE(queue.PollSlice(/*has_foreground_work=*/true));
 }
 
 TEST(SliceQueueTest, SlicesGetAThirdOfABusyThreadAndShareItByWeight) {
@@ -87,7 +87,7 @@ TEST(SliceQueueTest, SlicesGetAThirdOfABusyThreadAndShareItByWeight) {
   for (int count = 0; count < 100'000; ++count) {
     queue.ChargeForeground(10us);
     times[WorkClass::kForeground] += 10us;
-    while (queue.IsSliceDue(/*has_foreground_work=*/true)) {
+    while (queue.PollSlice(/*has_foreground_work=*/true)) {
       queue.PopSlice()();
       push(last_class);
       queue.ChargeSlice(40us);
@@ -96,7 +96,7 @@ TEST(SliceQueueTest, SlicesGetAThirdOfABusyThreadAndShareItByWeight) {
   }
   const auto slice_time = times[WorkClass::kBacklog] + times[WorkClass::kReplication];
   EXPECT_NEAR(times[WorkClass::kForeground] / slice_time, 2, 0.01);
-  EXPECT_NEAR(times[WorkClass::kReplication] / times[WorkClass::kBacklog], 8, 0.1);
+  EXPECT_NEAR(times[WorkClass::kReplication] / times[WorkClass::kBacklog], GetWeight(WorkClass::kReplication), 0.1);
 }
 
 }  // namespace

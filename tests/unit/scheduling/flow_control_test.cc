@@ -13,22 +13,33 @@ constexpr uint64_t kPageBytes = 16 * kKiB;
 
 TEST(PriorityBudgetTest, HoldsEightPagesOfEachDirection) {
   PriorityBudget budget;
-  std::vector<PriorityBudget::Permit> permits;
+  std::vector<PriorityBudget::Ticket> tickets;
   for (const bool is_read : {false, true}) {
     for (int count = 0; count < 8; ++count) {
-      EXPECT_TRUE(permits.emplace_back(budget.TryAcquire({kPageBytes, is_read})));
+      EXPECT_TRUE(tickets.emplace_back(budget.AddRequest({kPageBytes, is_read})).IsForeground());
     }
-    EXPECT_FALSE(budget.TryAcquire({1, is_read}));
+    EXPECT_FALSE(budget.AddRequest({1, is_read}).IsForeground());
   }
-  permits.front().reset();
-  EXPECT_TRUE(budget.TryAcquire({kPageBytes}));
-  EXPECT_FALSE(budget.TryAcquire({kPageBytes, /*is_read=*/true}));
+  tickets.front() = {};
+  EXPECT_TRUE(budget.AddRequest({kPageBytes}).IsForeground());
+  EXPECT_FALSE(budget.AddRequest({kPageBytes, /*is_read=*/true}).IsForeground());
 }
 
-TEST(PriorityBudgetTest, BulkRequestIsNeverForegroundWork) {
+TEST(PriorityBudgetTest, StaysClosedUntilTheFirstExcessRequestIsAnswered) {
   PriorityBudget budget;
-  EXPECT_TRUE(budget.TryAcquire({kMaxSmallPayloadBytes}));
-  EXPECT_FALSE(budget.TryAcquire({kMaxSmallPayloadBytes + 1}));
+  std::vector<PriorityBudget::Ticket> tickets;
+  while (tickets.size() < 100) tickets.push_back(budget.AddRequest({kPageBytes}));
+  for (size_t index = 0; index < 8; ++index) tickets[index] = {};
+  EXPECT_FALSE(budget.AddRequest({kPageBytes}).IsForeground());
+  tickets[8] = {};
+  EXPECT_TRUE(budget.AddRequest({kPageBytes}).IsForeground());
+}
+
+TEST(PriorityBudgetTest, BulkRequestIsNeverForegroundWorkAndClosesNothing) {
+  PriorityBudget budget;
+  const PriorityBudget::Ticket bulk = budget.AddRequest({kMaxSmallPayloadBytes + 1});
+  EXPECT_FALSE(bulk.IsForeground());
+  EXPECT_TRUE(budget.AddRequest({kMaxSmallPayloadBytes}).IsForeground());
 }
 
 // Flows with unlimited backlogs of pages, through one queue and then a fixed delay.
