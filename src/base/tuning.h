@@ -13,8 +13,9 @@ namespace cleat {
 
 // The cost of a request beyond its payload, in bytes that take as long.
 inline constexpr uint64_t kRequestOverheadCost = 16 * kKiB;
-// A volume's foreground reads in progress, and likewise its writes: eight pages of 16 KiB.
-inline constexpr uint64_t kPriorityBudgetCost = 256 * kKiB;
+// A volume's small writes are foreground work while less than this is in progress, and likewise its
+// small reads: 16 pages of 16 KiB.
+inline constexpr uint64_t kPriorityBudgetCost = 512 * kKiB;
 
 // Work that has been admitted outweighs new requests. Otherwise a saturated shard would fall behind
 // as a backup without limit, since the other two replicas commit without it.
@@ -22,7 +23,7 @@ constexpr int GetWeight(WorkClass work_class) {
   return work_class == WorkClass::kReplication ? 8 : 1;
 }
 // A class may run slices for this long in each round, times its weight.
-inline constexpr Duration kSliceQuantum = 25us;
+inline constexpr Duration kSliceQuantum = 500us;
 // A burst of foreground work of this length is not interrupted by any slice.
 inline constexpr Duration kMaxForegroundLead = 1ms;
 

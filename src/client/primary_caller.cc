@@ -50,7 +50,7 @@ struct PrimaryCaller::PendingCall {
   RequestSender send;
   PriorityBudget::Ticket priority;
   // A request without a payload is never held back.
-  Lane lane = SelectLane(shape.payload_bytes, priority.IsForeground() || shape.payload_bytes == 0);
+  Lane lane = SelectLane(shape.payload_bytes, priority.is_foreground || shape.payload_bytes == 0);
   Promise<Status> result;
   // Requested in the order of the calls, and held until the route changes. Otherwise the requests
   // that depend on this one could fill the connection's window and exclude it.

@@ -7,55 +7,39 @@
 
 namespace cleat {
 
-// Selects the requests of one volume that are foreground work: a few small reads and a few small
-// writes at a time. The others do not wait for it; they run as WorkClass::kBacklog.
-//
-// The first request that does not fit closes the budget until it is answered. So a flood is
-// foreground work only for a few requests in each round trip of its backlog, and a burst has no
-// effect beyond that one request. Not thread-safe.
+// Selects the requests of one volume that are foreground work: a small read or write, if the volume
+// has few others in progress. The rest do not wait for it; they run as WorkClass::kBacklog. The
+// choice depends only on what is in progress now, so a backlog has no effect once it has drained.
+// Not thread-safe.
 class PriorityBudget {
-  struct State {
-    uint64_t used_cost = 0;
-    bool is_closed = false;
-  };
-
   struct Releaser {
     Releaser() : cost(0) {}
     explicit Releaser(uint64_t request_cost) : cost(request_cost) {}
-    uint64_t cost;  // Zero for the request that closed the budget.
-    void operator()(State* state) const {
-      state->used_cost -= cost;
-      if (cost == 0) state->is_closed = false;
-    }
+    uint64_t cost;
+    void operator()(uint64_t* used_cost) const { *used_cost -= cost; }
   };
 
  public:
   // Destroy it when the request has been answered. Must not outlive the budget.
-  class Ticket {
-   public:
-    bool IsForeground() const { return state_ && state_.get_deleter().cost > 0; }
-
-   private:
-    friend class PriorityBudget;
-    std::unique_ptr<State, Releaser> state_;
+  struct Ticket {
+    bool is_foreground = false;
+    std::unique_ptr<uint64_t, Releaser> charge;
   };
 
   PriorityBudget() = default;
   PriorityBudget(const PriorityBudget&) = delete;
 
   Ticket AddRequest(RequestShape request) {
-    State& state = states_[request.is_read ? 1 : 0];
-    Ticket ticket;
-    if (request.IsBulk() || state.is_closed) return ticket;
-    state.is_closed = state.used_cost >= kPriorityBudgetCost;
-    const uint64_t cost = state.is_closed ? 0 : GetCost(request.payload_bytes);
-    state.used_cost += cost;
-    ticket.state_ = {&state, Releaser(cost)};
-    return ticket;
+    if (request.IsBulk()) return {};
+    uint64_t& used_cost = used_costs_[request.is_read ? 1 : 0];
+    const bool is_foreground = used_cost < kPriorityBudgetCost;
+    const uint64_t cost = GetCost(request.payload_bytes);
+    used_cost += cost;
+    return {is_foreground, {&used_cost, Releaser(cost)}};
   }
 
  private:
-  std::array<State, 2> states_;  // For writes, and for reads.
+  std::array<uint64_t, 2> used_costs_{};  // By small writes, and by small reads.
 };
 
 }  // namespace cleat

@@ -89,7 +89,8 @@ Task<> Log::Reclaim() {
       if (Status status = co_await file_.WriteSuperblock(superblock); !status.ok()) Fail(status);
       superblock_written_.NotifyAll();
       // Submission sets it again if the space is still not enough.
-      for (Lane* lane : {&small_lane_, &metadata_lane_, &bulk_lane_}) lane->is_waiting_for_space = false;
+      for (Lane* lane : {&small_lane_, &metadata_lane_, &bulk_lane_})
+        lane->is_waiting_for_space = false;
       ScheduleSubmission();
     } else if (!NeedsCopyForward() || !co_await CopyForward()) {
       break;

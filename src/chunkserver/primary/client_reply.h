@@ -32,7 +32,7 @@ class ClientReply {
   // client must have sent it as such.
   bool AcquirePriority(PriorityBudget& budget, RequestShape shape) {
     if (GetChannel().GetWorkClass() == WorkClass::kForeground) ticket_ = budget.AddRequest(shape);
-    return ticket_.IsForeground();
+    return ticket_.is_foreground;
   }
 
   void SendStatus(const Status& status) {

@@ -96,7 +96,8 @@ TEST(SliceQueueTest, SlicesGetAThirdOfABusyThreadAndShareItByWeight) {
   }
   const auto slice_time = times[WorkClass::kBacklog] + times[WorkClass::kReplication];
   EXPECT_NEAR(times[WorkClass::kForeground] / slice_time, 2, 0.01);
-  EXPECT_NEAR(times[WorkClass::kReplication] / times[WorkClass::kBacklog], GetWeight(WorkClass::kReplication), 0.1);
+  EXPECT_NEAR(times[WorkClass::kReplication] / times[WorkClass::kBacklog],
+              GetWeight(WorkClass::kReplication), 0.1);
 }
 
 }  // namespace

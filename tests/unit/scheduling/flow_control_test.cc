@@ -11,35 +11,35 @@ namespace {
 
 constexpr uint64_t kPageBytes = 16 * kKiB;
 
-TEST(PriorityBudgetTest, HoldsEightPagesOfEachDirection) {
+TEST(PriorityBudgetTest, HoldsSixteenPagesOfEachDirection) {
   PriorityBudget budget;
   std::vector<PriorityBudget::Ticket> tickets;
   for (const bool is_read : {false, true}) {
-    for (int count = 0; count < 8; ++count) {
-      EXPECT_TRUE(tickets.emplace_back(budget.AddRequest({kPageBytes, is_read})).IsForeground());
+    for (int count = 0; count < 16; ++count) {
+      EXPECT_TRUE(tickets.emplace_back(budget.AddRequest({kPageBytes, is_read})).is_foreground);
     }
-    EXPECT_FALSE(budget.AddRequest({1, is_read}).IsForeground());
+    EXPECT_FALSE(budget.AddRequest({1, is_read}).is_foreground);
   }
   tickets.front() = {};
-  EXPECT_TRUE(budget.AddRequest({kPageBytes}).IsForeground());
-  EXPECT_FALSE(budget.AddRequest({kPageBytes, /*is_read=*/true}).IsForeground());
+  EXPECT_TRUE(budget.AddRequest({kPageBytes}).is_foreground);
+  EXPECT_FALSE(budget.AddRequest({kPageBytes, /*is_read=*/true}).is_foreground);
 }
 
-TEST(PriorityBudgetTest, StaysClosedUntilTheFirstExcessRequestIsAnswered) {
+TEST(PriorityBudgetTest, BacklogCountsUntilItHasDrained) {
   PriorityBudget budget;
   std::vector<PriorityBudget::Ticket> tickets;
   while (tickets.size() < 100) tickets.push_back(budget.AddRequest({kPageBytes}));
-  for (size_t index = 0; index < 8; ++index) tickets[index] = {};
-  EXPECT_FALSE(budget.AddRequest({kPageBytes}).IsForeground());
-  tickets[8] = {};
-  EXPECT_TRUE(budget.AddRequest({kPageBytes}).IsForeground());
+  tickets.erase(tickets.begin(), tickets.end() - 16);
+  EXPECT_FALSE(budget.AddRequest({kPageBytes}).is_foreground);
+  tickets.pop_back();
+  EXPECT_TRUE(budget.AddRequest({kPageBytes}).is_foreground);
 }
 
-TEST(PriorityBudgetTest, BulkRequestIsNeverForegroundWorkAndClosesNothing) {
+TEST(PriorityBudgetTest, BulkRequestIsNeverForegroundWorkAndDoesNotCount) {
   PriorityBudget budget;
-  const PriorityBudget::Ticket bulk = budget.AddRequest({kMaxSmallPayloadBytes + 1});
-  EXPECT_FALSE(bulk.IsForeground());
-  EXPECT_TRUE(budget.AddRequest({kMaxSmallPayloadBytes}).IsForeground());
+  const PriorityBudget::Ticket bulk = budget.AddRequest({kMaxRequestBytes});
+  EXPECT_FALSE(bulk.is_foreground);
+  EXPECT_TRUE(budget.AddRequest({kMaxSmallPayloadBytes}).is_foreground);
 }
 
 // Flows with unlimited backlogs of pages, through one queue and then a fixed delay.
