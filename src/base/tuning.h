@@ -3,6 +3,8 @@
 // The tuning constants of the data path, and the relationships that it relies on. No answer's
 // correctness depends on their values.
 
+#include <algorithm>
+
 #include "base/product_limits.h"
 #include "base/units.h"
 #include "base/work_class.h"
@@ -61,8 +63,22 @@ inline constexpr Duration kTransferTimeout = 2s;
 // A source whose machine has not answered pings for this long is unreachable.
 inline constexpr Duration kSourceSilenceTimeout = 2s;
 inline constexpr Duration kSyncRetryDelay = 20ms;
-inline constexpr size_t kMaxFetchRecords = 512;
+inline constexpr size_t kMaxFetchRecords = 2048;
+// The bytes that one round trip to a disk of `latency` must carry for a rate of about 1 GB/s.
+constexpr uint64_t GetTransferWindowBytes(Duration latency) {
+  return std::clamp<uint64_t>(latency / 1us * kKiB, 512 * kKiB, 8 * kMiB);
+}
+// A source reads at most this much for one step of a block copy, and typically half of it.
+inline constexpr uint32_t kCopyStepBytes = 2 * kMiB;
+// The steps that one copy may have requested from its source.
+inline constexpr size_t kMaxCopyRequests = 16;
+// The steps that share the snapshots and syncs of one image update.
+inline constexpr size_t kMaxCopyBatchSteps = 32;
+// The steps that a shard holds in memory for its urgent copies, and likewise for the others.
+inline constexpr size_t kMaxBufferedCopySteps = 64;
 
+// A copy reads its next batch while it writes one.
+static_assert(2 * kMaxCopyBatchSteps <= kMaxBufferedCopySteps);
 // A timed-out step of a copy is repeated before its epoch is given up.
 static_assert(kTransferTimeout < kCheckpointStallTimeout);
 

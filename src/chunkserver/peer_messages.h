@@ -162,6 +162,7 @@ inline constexpr Method<Empty, Empty> kBarrier{26, kChunkservers};
 inline constexpr Method<ReplicaAddress, SealResponse> kSeal{30, kChunkservers};
 // The request's trailer lists identities, as LogRun values. The response holds the first few: their
 // headers in the trailer, and their payloads in the payload. kNotFound if the first is not logged.
+// The request's payload is as in rpc/disk_latency.h: a slower disk gets more records at once.
 inline constexpr Method<ReplicaAddress, Empty> kFetch{31, kChunkservers};
 inline constexpr Method<BeginCopyRequest, BeginCopyResponse> kBeginCopy{32, kChunkservers};
 inline constexpr Method<ReadImageRequest, ImageHeader> kReadImage{33, kChunkservers};

@@ -14,6 +14,7 @@
 #include "base/tuning.h"
 #include "chunkserver/shard_metrics.h"
 #include "io/network.h"
+#include "replication/copy_rounds.h"
 #include "rpc/volume_limits.h"
 #include "store/store.h"
 
@@ -114,12 +115,19 @@ struct ReplicaReport {
   ReplicaCondition condition = ReplicaCondition::kAssigned;
   Epoch sealed_epoch = 0;
   uint64_t allocated_bytes = 0;
-  std::optional<uint64_t> copy_offset;  // How far a block copy has come.
+};
+
+// A replica that is catching up by block copies.
+struct CopyReport {
+  ChunkId chunk;
+  CopyRounds rounds;
+  uint64_t next_offset = 0;  // kChunkBytes between rounds.
 };
 
 struct ShardReport {
   std::vector<PrimaryReport> primaries;
   std::vector<ReplicaReport> replicas;
+  std::vector<CopyReport> copies;
   StoreStats store;
   bool is_low_on_space = false;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "base/parse.h"
+#include "controller/chunk_rules.h"
 #include "controller/disk_history.h"
 #include "controller/placement.h"
 #include "rpc/expiration_report.h"
@@ -176,6 +178,31 @@ void AddOperations(const NodeState& node, proto::ClusterStatus& status) {
   }
 }
 
+void AddCopies(ClusterState& state, const NodeState& node, proto::ClusterStatus& status) {
+  for (const proto::CopyReport& copy : node.session.stats.copies()) {
+    const ChunkState* chunk = state.FindChunk({{copy.volume_id()}, copy.chunk_index()});
+    if (chunk == nullptr || !node.is_up) continue;
+    const auto index = chunk->record.FindAssignedIndex(node.id, node.GetDisk());
+    if (!index || IsReplicaInSync(*chunk, *index)) continue;
+    const std::string subject =
+        fmt::format("the copy of chunk {} of {} to node {}", copy.chunk_index(),
+                    state.FindVolume({copy.volume_id()})->record.name(), node.record.name());
+    AddMessage(*status.mutable_operations(),
+               fmt::format("{}: round {}, for {} writes, has received {} and is at offset {}; the "
+                           "chunk holds {}",
+                           subject, copy.round(), copy.record_count(),
+                           FormatApproximateSize(copy.copied_bytes()),
+                           FormatApproximateSize(copy.next_offset()),
+                           FormatApproximateSize(chunk->allocated_bytes)));
+    if (!copy.is_losing_ground()) continue;
+    AddMessage(*status.mutable_warnings(),
+               fmt::format("{} is losing ground: round {} is no closer to the primary than the "
+                           "previous one; examine that node's disk and network, or lower the write "
+                           "rate with `cleat volume limit`",
+                           subject, copy.round()));
+  }
+}
+
 void AddNodes(const LeaderContext& context, proto::ClusterStatus& status) {
   size_t waiting_repair_count = 0;
   for (const NodeState* node : context.state.GetNodes()) {
@@ -200,6 +227,7 @@ void AddNodes(const LeaderContext& context, proto::ClusterStatus& status) {
     status.add_operations(fmt::format("copying {} replicas; {} more are queued",
                                       status.moving_chunk_count(), waiting_repair_count));
   }
+  for (const NodeState* node : context.state.GetNodes()) AddCopies(context.state, *node, status);
 }
 
 void AddExpirations(const ClusterState& state, proto::ClusterStatus& status) {

@@ -77,7 +77,7 @@ class LocalReplica final : public StoredReplica,
   Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
                                       uint64_t max_read_bytes) override;
   Task<Status> BeginCopy(Checkpoint target) override;
-  Task<Status> WriteImage(ImageBlocks blocks) override;
+  Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) override;
   Task<Status> FinishCopy() override;
   Task<Status> AbortCopy() override;
 
@@ -152,7 +152,7 @@ class LocalReplica final : public StoredReplica,
   Task<Status> FinishUpdate(ImageUpdate& update, Status status);
   Task<Status> InstallCheckpoint(Checkpoint checkpoint, bool is_requested);
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
-  Task<Status> ImportImage(ImageBlocks blocks);
+  Task<Status> ImportImage(std::vector<ImageBlocks> batch);
   Task<Status> InstallCopyTarget();
 
   ReplicaContext& context_;

@@ -186,21 +186,28 @@ Task<Status> LocalReplica::SetCopyTarget(std::optional<Checkpoint> target) {
   co_return co_await SaveSnapshot(/*is_requested=*/true);
 }
 
-Task<Status> LocalReplica::WriteImage(ImageBlocks blocks) {
-  return Detach(ImportImage(std::move(blocks)));
+Task<Status> LocalReplica::WriteImageBatch(std::vector<ImageBlocks> batch) {
+  return Detach(ImportImage(std::move(batch)));
 }
 
-Task<Status> LocalReplica::ImportImage(ImageBlocks blocks) {
+Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
   const ImageLock lock = co_await LockImage();
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
-  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<ImportedRun> runs,
-                            co_await DecodeBlocks(image_.GetClock(), blocks));
-  const Seq min_seq = next_.copy_target ? next_.copy_target->seq : GetImageSeq();
-  if (blocks.checkpoint_seq < min_seq) {
-    co_return Status(StatusCode::kConflict, "blocks of checkpoint {} are older than seq {}",
-                     blocks.checkpoint_seq, min_seq);
+  std::vector<ImportedRun> runs;
+  Seq valid_at = 0;
+  for (const ImageBlocks& blocks : batch) {
+    CLEAT_CHECK(runs.empty() || runs.back().range.end() <= blocks.range.offset);
+    CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ImportedRun> decoded,
+                              co_await DecodeBlocks(image_.GetClock(), blocks));
+    const Seq min_seq = next_.copy_target ? next_.copy_target->seq : GetImageSeq();
+    if (blocks.checkpoint_seq < min_seq) {
+      co_return Status(StatusCode::kConflict, "blocks of checkpoint {} are older than seq {}",
+                       blocks.checkpoint_seq, min_seq);
+    }
+    std::ranges::move(decoded, std::back_inserter(runs));
+    valid_at = std::max(valid_at, blocks.valid_at);
   }
-  next_.image_valid_at = std::max(next_.image_valid_at, blocks.valid_at);
+  next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
     ImageUpdate update(image_, reads_, context_.scheduler.GetThrottle());
     for (const ImportedRun& run : runs) {
@@ -210,8 +217,10 @@ Task<Status> LocalReplica::ImportImage(ImageBlocks blocks) {
     if (status.ok()) status = co_await ImportBlocks(runs, update);
     CLEAT_CO_RETURN_IF_ERROR(co_await FinishUpdate(update, status));
   }
-  if (next_.copy_target && blocks.range.offset <= next_.copy_offset) {
-    next_.copy_offset = std::max(next_.copy_offset, blocks.range.end());
+  for (const ImageBlocks& blocks : batch) {
+    if (next_.copy_target && blocks.range.offset <= next_.copy_offset) {
+      next_.copy_offset = std::max(next_.copy_offset, blocks.range.end());
+    }
   }
   co_return co_await SaveSnapshot(/*is_requested=*/true);
 }

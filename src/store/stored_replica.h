@@ -160,7 +160,10 @@ class StoredReplica {
   // over `blocks.range` if that reaches back to it. Otherwise this is a repair, and
   // `blocks.checkpoint_seq` must be at least every own checkpoint, finished or in progress.
   // Fails with kConflict if it is not.
-  virtual Task<Status> WriteImage(ImageBlocks blocks) = 0;
+  Task<Status> WriteImage(ImageBlocks blocks) { return WriteImageBatch({std::move(blocks)}); }
+  // As WriteImage for each element, with the disk round trips of one. The ranges ascend and do not
+  // overlap.
+  virtual Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) = 0;
   // Makes the copied blocks durable, and then installs the target as the checkpoint.
   virtual Task<Status> FinishCopy() = 0;
   // Ends the copy, if any, without installing its target. `image_valid_at` stays.

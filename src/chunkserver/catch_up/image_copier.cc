@@ -6,14 +6,6 @@
 #include "chunkserver/catch_up/peer_service.h"
 
 namespace cleat {
-namespace {
-
-constexpr uint32_t kBackgroundCopyStepBytes = 512 * kKiB;
-constexpr ImagePrefetcher::Limits kUrgentCopyLimits = {.max_read_bytes = 8 * kMiB, .depth = 3};
-// A fetch takes one unit of ShardContext::urgent_transfers.
-constexpr uint64_t kUrgentCopyStepUnits = 4;
-
-}  // namespace
 
 Task<Status> ImageCopier::CopyImage() {
   is_copying_ = true;
@@ -24,7 +16,6 @@ Task<Status> ImageCopier::CopyImage() {
     if (status.ok()) status = co_await CopyBlocks(source);
     if (status.ok()) {
       CLEAT_COVER("copy_finished");
-      ++round_count_;
       co_return status;
     }
   }
@@ -57,22 +48,33 @@ Task<Status> ImageCopier::BeginCopy(SyncSource source) {
 Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
   const std::optional<CopyProgress> progress = replica_.GetState().copy;
   if (!progress) co_return Status(StatusCode::kConflict, "the copy has ended");
+  replica_.GetCopyRounds().BeginRound(replica_.GetState().checkpoint_seq, progress->target_seq);
   const ReadImageRequest request{.address = session_.GetAddress(source),
                                  .min_checkpoint_seq = progress->target_seq,
-                                 .changed_after = replica_.GetState().checkpoint_seq};
-  ImagePrefetcher prefetcher(progress->next_offset, [&](ByteRange range, uint32_t max_read_bytes) {
+                                 .changed_after = replica_.GetState().checkpoint_seq,
+                                 .max_read_bytes = kCopyStepBytes};
+  ImagePrefetcher prefetcher(progress->next_offset, kCopyStepBytes, [&](ByteRange range) {
     ReadImageRequest step_request = request;
     step_request.range = range;
-    step_request.max_read_bytes = max_read_bytes;
     return ReadBlocks(source, step_request);
   });
+  std::deque<ImagePrefetcher::Step> steps;
+  Task<Status> writes = MakeCompletedTask(Status());
+  Status read_status;
   while (!prefetcher.IsFinished()) {
-    CLEAT_CO_ASSIGN_OR_RETURN(ImagePrefetcher::Step step,
-                              co_await prefetcher.ReadNext(GetCopyLimits()));
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
-        [&](StoredReplica& stored) { return stored.WriteImage(std::move(step.blocks)); }));
-    session_.RecordStep();
+    Result<ImagePrefetcher::Step> step = co_await prefetcher.ReadNext();
+    read_status = step.status();
+    if (!read_status.ok()) break;
+    const uint64_t received_bytes = step->blocks.encoded.size();
+    steps.push_back(*std::move(step));
+    if (writes.IsDone()) {
+      CLEAT_CO_RETURN_IF_ERROR(writes.TakeResult());
+      writes = WriteSteps(steps);
+    }
+    co_await PaceCopy(received_bytes);
   }
+  CLEAT_CO_RETURN_IF_ERROR(co_await writes);
+  CLEAT_CO_RETURN_IF_ERROR(read_status);
   if (CLEAT_MUTATION("copy_takes_final_checkpoint") && (co_await BeginCopy(source)).ok()) {
     CLEAT_CO_ASSIGN_OR_RETURN(
         ImagePrefetcher::Step step,
@@ -80,33 +82,50 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
                                      .range = {0, kChunkBytes},
                                      .min_checkpoint_seq = replica_.GetState().copy->target_seq,
                                      .changed_after = UINT64_MAX,
-                                     .max_read_bytes = kBackgroundCopyStepBytes}));
+                                     .max_read_bytes = kCopyStepBytes}));
     CLEAT_CO_RETURN_IF_ERROR(co_await replica_.GetStored().WriteImage(std::move(step.blocks)));
   }
   co_return co_await replica_.ChangeImage(&StoredReplica::FinishCopy);
 }
 
-ImagePrefetcher::Limits ImageCopier::GetCopyLimits() const {
-  if (session_.IsUrgent()) return kUrgentCopyLimits;
-  // Small steps delay foreground writes less, but cannot reach the rates of later rounds.
-  return {.max_read_bytes = kBackgroundCopyStepBytes << std::min(round_count_, 3U)};
+// An image update is seven or more disk round trips in series, whatever its size. It takes all the
+// steps that arrived during the previous one, so its size grows with the disk's latency.
+Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps) {
+  // The caller may be waiting for the permits of the steps.
+  const absl::Cleanup release_steps = [&steps] { steps.clear(); };
+  while (!steps.empty()) {
+    std::vector<ImageBlocks> batch;
+    std::vector<Semaphore::Permit> permits;
+    for (; !steps.empty() && batch.size() < kMaxCopyBatchSteps; steps.pop_front()) {
+      batch.push_back(std::move(steps.front().blocks));
+      permits.push_back(std::move(steps.front().permit));
+    }
+    if (batch.size() > 1) CLEAT_COVER("copy_steps_batched");
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
+        [&](StoredReplica& stored) { return stored.WriteImageBatch(std::move(batch)); }));
+    session_.RecordStep();
+  }
+  co_return Status();
+}
+
+// A later round carries only what clients wrote during the previous one. An in-sync replica would
+// have received that too, and any limit on it could keep the copy from converging.
+Task<> ImageCopier::PaceCopy(uint64_t received_bytes) {
+  if (session_.IsUrgent() || replica_.GetCopyRounds().GetRoundCount() > 1) co_return;
+  ShardContext& context = replica_.GetContext();
+  co_await context.copy_rate.Consume(received_bytes * 100 /
+                                     (100 + context.extra_copy_rate_percent));
 }
 
 Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
                                                             ReadImageRequest request) {
   ShardContext& context = replica_.GetContext();
-  Semaphore::Permit permit = co_await session_.AcquireTransfer(kUrgentCopyStepUnits);
+  Semaphore::Permit permit = co_await session_.GetBudget().copy_steps.Acquire();
   Result<Packet<ImageHeader>> response =
       co_await session_.CallSource(source, kReadImage, {request});
   CLEAT_CO_RETURN_IF_ERROR(response);
   context.metrics.copied_bytes += response->payload.size();
-  if (!session_.IsUrgent()) {
-    permit.reset();
-    // Each further round may go twice as fast, so the copy overtakes any write rate.
-    const uint64_t charged_bytes = response->payload.size() >> std::min(round_count_, 16U);
-    co_await context.copy_rate.Consume(charged_bytes * 100 /
-                                       (100 + context.extra_copy_rate_percent));
-  }
+  replica_.GetCopyRounds().AddBytes(response->payload.size());
   CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
                             DecodeImage(response->body, std::move(response->payload)));
   co_return ImagePrefetcher::Step{std::move(blocks), std::move(permit)};

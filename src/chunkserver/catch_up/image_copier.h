@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "chunkserver/catch_up/image_prefetcher.h"
 #include "chunkserver/catch_up/sync_session.h"
 
@@ -15,19 +17,18 @@ class ImageCopier {
   // Runs one round of copying, or resumes an interrupted one, from the first source that can.
   Task<Status> CopyImage();
   Task<Status> AbortCopy();
-  // Call when the source's log reaches back far enough. Each round until then may run faster.
-  void ResetRoundCount() { round_count_ = 0; }
 
  private:
   Task<Status> BeginCopy(SyncSource source);
   Task<Status> CopyBlocks(SyncSource source);
-  ImagePrefetcher::Limits GetCopyLimits() const;
+  // Writes `steps` in batches until none is left. The caller may add more meanwhile.
+  Task<Status> WriteSteps(std::deque<ImagePrefetcher::Step>& steps);
+  Task<> PaceCopy(uint64_t received_bytes);
   Task<Result<ImagePrefetcher::Step>> ReadBlocks(SyncSource source, ReadImageRequest request);
 
   SyncSession& session_;
   Replica& replica_;
   bool is_copying_ = false;
-  uint32_t round_count_ = 0;
 };
 
 }  // namespace cleat

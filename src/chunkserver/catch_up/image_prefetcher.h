@@ -12,6 +12,7 @@ namespace cleat {
 // Reads the steps of a block copy in order of offset, several at a time. A source ends a step after
 // a number of bytes, so its end offset is unknown in advance. Each request therefore covers a range
 // that is predicted to hold half of that limit. If a step ends early, the later ones are repeated.
+// The number of requests in progress grows whenever the caller has to wait for the source.
 class ImagePrefetcher {
  public:
   struct Step {
@@ -19,20 +20,16 @@ class ImagePrefetcher {
     Semaphore::Permit permit;  // Bounds the memory of steps that have not been written yet.
   };
 
-  struct Limits {
-    uint32_t max_read_bytes = 0;
-    size_t depth = 1;  // With 1, each request covers the rest of the chunk.
-  };
+  // Reads `range`, or as much of it as `max_read_bytes` allows.
+  using Reader = Callback<Task<Result<Step>>(ByteRange range)>;
 
-  using Reader = Callback<Task<Result<Step>>(ByteRange range, uint32_t max_read_bytes)>;
-
-  ImagePrefetcher(uint64_t offset, Reader reader)
-      : reader_(std::move(reader)), next_offset_(offset) {}
+  ImagePrefetcher(uint64_t offset, uint64_t max_read_bytes, Reader reader)
+      : reader_(std::move(reader)), expected_bytes_(max_read_bytes / 2), next_offset_(offset) {}
 
   bool IsFinished() const { return requests_.empty() && next_offset_ >= kChunkBytes; }
   // Returns the next step, with later ones in progress. Requires !IsFinished() and no earlier
   // failure.
-  Task<Result<Step>> ReadNext(Limits limits);
+  Task<Result<Step>> ReadNext();
 
  private:
   struct Request {
@@ -40,11 +37,13 @@ class ImagePrefetcher {
     Task<Result<Step>> response;
   };
 
-  void StartRequests(Limits limits);
+  void StartRequests();
 
   Reader reader_;
+  uint64_t expected_bytes_;
   uint64_t next_offset_;  // Of the next request.
   uint64_t request_length_ = kChunkBytes;
+  size_t depth_ = 1;
   std::deque<Request> requests_;
 };
 

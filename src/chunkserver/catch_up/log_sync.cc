@@ -76,8 +76,7 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
   }
 
   const Seq first_missing_seq = missing.front().first_seq;
-  const Seq last_missing_seq = missing.back().last_seq;
-  Semaphore::Permit permit = co_await session_.AcquireTransfer(/*urgent_units=*/1);
+  Semaphore::Permit permit = co_await session_.GetBudget().fetches.Acquire();
   Result<std::vector<Record>> records = co_await FetchRecords(session_, std::move(missing));
   permit.reset();
   if (records.status().code() == StatusCode::kNotFound) {
@@ -90,7 +89,6 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
   if (records->front().payload.size() > replica_.GetContext().max_payload_bytes) {
     co_return co_await copier_.CopyImage();
   }
-  if (records->back().header.seq == last_missing_seq) copier_.ResetRoundCount();
   if (replica_.GetState().copy) CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
   const auto store_records = is_staged ? StageRecords : LogFetchedRecords;
   CLEAT_CO_RETURN_IF_ERROR(co_await store_records(replica_, *std::move(records)));

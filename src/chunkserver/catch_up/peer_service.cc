@@ -2,11 +2,11 @@
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
 
-constexpr uint64_t kMaxFetchBytes = 512 * kKiB;  // Exceeded only by a single record.
 constexpr uint32_t kMaxImageStepBytes = 8 * kMiB;
 constexpr uint64_t kMaxDigestStepBytes = 64 * kMiB;
 constexpr Duration kDigestWaitTimeout = 1s;
@@ -20,8 +20,10 @@ Status CheckBlockRange(ByteRange range) {
           range.offset, range.length};
 }
 
-// Starts reading the first records of `runs`, up to the first that is not logged.
-std::vector<Task<Result<Record>>> StartRecordReads(StoredReplica& stored, const LogRuns& runs) {
+// Starts reading the first records of `runs`, up to the first that is not logged. Only a single
+// record exceeds `max_bytes`.
+std::vector<Task<Result<Record>>> StartRecordReads(StoredReplica& stored, const LogRuns& runs,
+                                                   uint64_t max_bytes) {
   std::vector<Task<Result<Record>>> reads;
   uint64_t total_bytes = 0;
   for (const LogRun& run : runs) {
@@ -29,7 +31,7 @@ std::vector<Task<Result<Record>>> StartRecordReads(StoredReplica& stored, const 
       const std::optional<RecordHeader> header = stored.FindHeader(run.epoch, seq);
       if (!header || reads.size() == kMaxFetchRecords) return reads;
       total_bytes += header->GetPayloadBytes();
-      if (total_bytes > kMaxFetchBytes && !reads.empty()) return reads;
+      if (total_bytes > max_bytes && !reads.empty()) return reads;
       reads.push_back(stored.ReadRecord(run.epoch, seq));
     }
   }
@@ -68,9 +70,11 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
 Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
   const std::optional<LogRuns> runs = DecodeRuns(request.trailer.view());
   if (!runs) co_return Status(StatusCode::kInvalidArgument, "malformed list of records");
+  const uint64_t max_bytes = GetTransferWindowBytes(
+      DecodeDiskLatency(request.payload) + replica.GetContext().store.GetStats().log_write_latency);
   Status failure(StatusCode::kNotFound);
   std::vector<Record> records;
-  for (const Task<Result<Record>>& read : StartRecordReads(replica.GetStored(), *runs)) {
+  for (const Task<Result<Record>>& read : StartRecordReads(replica.GetStored(), *runs, max_bytes)) {
     Result<Record> record = co_await read;
     if (!record.ok()) {
       failure = record.status();

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/catch_up/peer_service.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
@@ -52,12 +53,14 @@ LogRuns ListAbsentRecords(const StoredReplica& stored, const LogRuns& runs) {
 }
 
 Task<Result<std::vector<Record>>> FetchRecords(SyncSession& session, LogRuns runs) {
+  const Store& store = session.GetReplica().GetContext().store;
   Status failure(StatusCode::kNotFound);
   for (const SyncSource& source : session.ListSources()) {
-    const auto response =
-        co_await session.CallSource(source, kFetch,
-                                    {.body = session.GetAddress(source),
-                                     .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(runs))});
+    const auto response = co_await session.CallSource(
+        source, kFetch,
+        {.body = session.GetAddress(source),
+         .payload = EncodeDiskLatency(store.GetStats().log_write_latency),
+         .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(runs))});
     if (!response.ok()) {
       if (response.status().code() != StatusCode::kNotFound) failure = response.status();
       continue;

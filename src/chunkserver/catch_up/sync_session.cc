@@ -6,10 +6,9 @@ bool SyncSource::IsReachable(Instant now) const {
   return !support_expiry || support_expiry->load() >= now - kSourceSilenceTimeout;
 }
 
-Task<Semaphore::Permit> SyncSession::AcquireTransfer(uint64_t urgent_units) {
+TransferBudget& SyncSession::GetBudget() const {
   ShardContext& context = replica_.GetContext();
-  return is_urgent_ ? context.urgent_transfers.Acquire(urgent_units)
-                    : context.background_transfers.Acquire();
+  return is_urgent_ ? context.urgent_transfers : context.background_transfers;
 }
 
 }  // namespace cleat

@@ -40,8 +40,7 @@ class SyncSession {
   ReplicaAddress GetAddress(const SyncSource& source) const {
     return {replica_.GetChunk(), source.replica_id, epoch_};
   }
-  // Bounds the transfers of the shard. `urgent_units` is the weight of an urgent one.
-  Task<Semaphore::Permit> AcquireTransfer(uint64_t urgent_units);
+  TransferBudget& GetBudget() const;
 
   // Fails with kUnavailable as soon as the source's machine is unreachable.
   template <typename Request, typename Body>

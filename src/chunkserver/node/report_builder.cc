@@ -47,6 +47,16 @@ void EncodePrimary(const PrimaryReport& report, uint64_t allocated_bytes,
   }
 }
 
+void EncodeCopy(const CopyReport& report, proto::CopyReport& message) {
+  message.set_volume_id(report.chunk.volume.value);
+  message.set_chunk_index(report.chunk.index);
+  message.set_round(report.rounds.GetRoundCount());
+  message.set_record_count(report.rounds.GetRecordCount());
+  message.set_copied_bytes(report.rounds.GetCopiedBytes());
+  message.set_next_offset(report.next_offset);
+  message.set_is_losing_ground(report.rounds.IsLosingGround());
+}
+
 auto TieState(const PrimaryReport& report) {
   return std::tie(report.epoch, report.phase, report.in_sync, report.has_unrepairable_data);
 }
@@ -71,6 +81,7 @@ Task<> ReportBuilder::Collect(bool is_periodic) {
 
 void ReportBuilder::Update(ShardState& shard, ShardReport report) {
   const Instant now = context_.Now();
+  shard.copies = std::move(report.copies);
   shard.log_write_latency = report.store.log_write_latency;
   shard.is_low_on_space = report.is_low_on_space;
 
@@ -194,6 +205,7 @@ void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   const bool was_paused = context_.Now() < context_.last_paused_at + kPausedLatencyLifetime;
   for (const ShardState& shard : shards_) {
     if (shard.is_low_on_space) stats.set_is_low_on_space(true);
+    for (const CopyReport& copy : shard.copies) EncodeCopy(copy, *stats.add_copies());
     if (was_paused) continue;
     stats.set_log_write_latency_us(
         std::max<uint64_t>(stats.log_write_latency_us(), shard.log_write_latency / 1us));

@@ -43,6 +43,7 @@ class ReportBuilder {
     absl::btree_map<ChunkId, PrimaryState> primaries;
     absl::btree_set<ChunkId> changed_primaries;
     absl::btree_map<ChunkId, IrregularReplica> irregular;
+    std::vector<CopyReport> copies;
     Duration log_write_latency{};
     bool is_low_on_space = false;
   };

@@ -9,6 +9,16 @@
 namespace cleat {
 namespace {
 
+void AddCopyReport(Replica& replica, ShardReport& report) {
+  const std::optional<CopyProgress>& copy = replica.GetState().copy;
+  const CopyRounds& rounds = replica.GetCopyRounds();
+  if (rounds.GetRoundCount() == 0 || (!copy && !rounds.IsLosingGround())) return;
+  report.copies.push_back({replica.GetChunk(), rounds, copy ? copy->next_offset : kChunkBytes});
+}
+
+}  // namespace
+namespace {
+
 constexpr Duration kFileCheckInterval = 1s;
 
 }  // namespace
@@ -55,9 +65,8 @@ ShardReport ChunkTable::BuildReport() {
   // The replicas are not lost: they serve again if the disk works after a restart.
   if (is_stopped_) return report;
   const auto add_replica = [&](ChunkId id, const ReplicaState& state, ReplicaCondition condition) {
-    report.replicas.push_back({id, state.replica_id, condition, state.sealed_epoch,
-                               state.allocated_bytes,
-                               state.copy ? std::optional(state.copy->next_offset) : std::nullopt});
+    report.replicas.push_back(
+        {id, state.replica_id, condition, state.sealed_epoch, state.allocated_bytes});
   };
   for (auto& [id, entry] : entries_) {
     if (entry.creation.IsRunning()) {
@@ -74,6 +83,7 @@ ShardReport ChunkTable::BuildReport() {
     }
     if (entry.chunk) {
       add_replica(id, entry.chunk->GetReplica().GetState(), ReplicaCondition::kAssigned);
+      AddCopyReport(entry.chunk->GetReplica(), report);
     } else {
       add_replica(id, {.replica_id = entry.assignment.replica_id}, ReplicaCondition::kLost);
     }

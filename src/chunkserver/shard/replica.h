@@ -68,6 +68,8 @@ class Replica {
   void DoubleSyncTimeouts() { sync_timeout_factor_ = std::min(2 * sync_timeout_factor_, 16); }
   void ResetSyncTimeouts() { sync_timeout_factor_ = 1; }
 
+  CopyRounds& GetCopyRounds() { return copy_rounds_; }
+
   // Runs one store operation that changes the image or the copy state, after all earlier ones. Once
   // begun, it holds back later ones until it completes, even if its caller is cancelled.
   Task<Status> ChangeImage(Callback<Task<Status>(StoredReplica&)> operation);
@@ -87,6 +89,7 @@ class Replica {
   bool can_vote_ = false;
   bool has_damaged_image_ = false;
   int sync_timeout_factor_ = 1;
+  CopyRounds copy_rounds_;
   Semaphore image_lock_{1};
   Task<> image_change_;
 };

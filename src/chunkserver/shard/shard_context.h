@@ -11,6 +11,12 @@
 
 namespace cleat {
 
+// Bounds the catch-up transfers that a shard has requested and not yet stored.
+struct TransferBudget {
+  Semaphore fetches;
+  Semaphore copy_steps{kMaxBufferedCopySteps};
+};
+
 // What the chunks of one shard share. The budgets bound the shard's memory under overload.
 struct ShardContext {
   ShardContext(Runtime& shard_runtime, Store& shard_store, ShardOptions shard_options,
@@ -54,9 +60,9 @@ struct ShardContext {
   ByteBudget reads{64 * kMiB};
   ByteBudget verify_requests{kMiB};
   Semaphore bulk_read_bytes{2 * kMaxRequestBytes};
-  Semaphore background_transfers{4};  // Fetches and copy steps, other than urgent ones.
-  Semaphore urgent_transfers{32};
-  Semaphore partial_fetches{16};  // They never wait behind the steps of a copy.
+  TransferBudget background_transfers{Semaphore(4)};
+  TransferBudget urgent_transfers{Semaphore(16)};
+  Semaphore partial_fetches{16};
   Semaphore verify_steps{4};
   Semaphore scrubs{1};
   Semaphore handovers{8};  // More at once would stall each for longer (journal/rolling-restart.md).

@@ -1,5 +1,7 @@
 // The speed of block copies, in simulated time.
 
+#include <gmock/gmock.h>
+
 #include "chunkserver/peer_messages.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
@@ -7,7 +9,88 @@
 namespace cleat {
 namespace {
 
+using testing::Contains;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
 using CopyTest = ScenarioTest;
+
+// A backup misses all of a working set of 32 MiB, and returns while writes continue.
+class ConvergenceTest : public ScenarioTest {
+ protected:
+  static constexpr size_t kCellCount = 2048;
+
+  void PrepareStaleBackup(ClusterOptions options) {
+    StartCluster(std::move(options), kCellCount, 16 * kKiB);
+    writer = &OpenClient(AccessMode::kWriter);
+    backup = FindBackups()[0];
+    backup->machine.CrashProcesses();
+    for (size_t cell = 0; cell < kCellCount; cell += 16) {
+      ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({cell, cell + 16}))));
+    }
+  }
+
+  void RestartBackup(Duration disk_latency) {
+    cluster->StartNode(*backup);
+    ASSERT_TRUE(cluster->RunUntil([&] { return backup->is_ready; }, 10s));
+    backup->machine.GetDrive().GetOptions().latency.usual = {disk_latency, disk_latency};
+  }
+
+  // Writes a random cell in each `interval`. Returns whether the status satisfied `predicate`.
+  bool WriteUntil(absl::FunctionRef<bool(const proto::ClusterStatus&)> predicate, Duration interval,
+                  Duration timeout) {
+    const Duration deadline = simulation.GetTime() + timeout;
+    while (simulation.GetTime() < deadline) {
+      for (Duration elapsed{}; elapsed < 200ms; elapsed += interval) {
+        const size_t cell = simulation.GetRandom().DrawIndex(kCellCount);
+        writes.Add(WriteCell(cell));
+        simulation.RunFor(interval);
+      }
+      if (predicate(*cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {})))) return true;
+    }
+    return false;
+  }
+
+  Task<> WriteCell(size_t cell) { EXPECT_TRUE(IsOk(co_await writer->Write({cell, cell + 1}))); }
+
+  void TearDown() override {
+    writes.CancelAll();
+    ScenarioTest::TearDown();
+  }
+
+  RecordedClient* writer = nullptr;
+  Node* backup = nullptr;
+  TaskGroup writes;
+};
+
+TEST_F(ConvergenceTest, BackupWithSlowDiskCatchesUpUnderLoad) {
+  PrepareStaleBackup({.store = {.log_bytes = 64 * kMiB, .cache_bytes = 8 * kMiB}});
+  RestartBackup(50ms);
+  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 4ms, 15s));
+  CheckContents();
+}
+
+TEST_F(ConvergenceTest, CopyRateLimitsTheBacklogButNotLaterWrites) {
+  PrepareStaleBackup({.shard = {.copy_bytes_per_second = 8 * kMiB}});
+  RestartBackup(100us);
+  EXPECT_FALSE(WriteUntil(&proto::ClusterStatus::healthy, 1ms, 3s));
+  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 1ms, 3s));
+  CheckContents();
+}
+
+TEST_F(ConvergenceTest, StatusShowsACopyThatIsLosingGround) {
+  PrepareStaleBackup({});
+  RestartBackup(100ms);
+  const auto has_warning = [](const proto::ClusterStatus& status) {
+    if (!testing::Value(status.warnings(), Contains(HasSubstr("losing ground")))) return false;
+    EXPECT_THAT(status.operations(),
+                Contains(ContainsRegex("chunk 0 of volume to node .*: round [0-9]+, .* received")));
+    return true;
+  };
+  EXPECT_TRUE(WriteUntil(has_warning, 4ms, 60s));
+  CheckContents();
+  EXPECT_FALSE(has_warning(*cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {}))));
+}
 
 TEST_F(CopyTest, UrgentCopyOverlapsItsSteps) {
   constexpr size_t kCellCount = 64;

@@ -7,7 +7,7 @@
 namespace cleat {
 namespace {
 
-constexpr ImagePrefetcher::Limits kLimits = {.max_read_bytes = 64 * kKiB, .depth = 3};
+constexpr uint64_t kMaxReadBytes = 64 * kKiB;
 
 // A source whose image has data in `extents`, which are in order.
 Task<Result<ImagePrefetcher::Step>> ReadExtents(const std::vector<ByteRange>& extents,
@@ -28,14 +28,14 @@ TEST(ImagePrefetcherTest, StepsTileTheChunkAndFewAreRepeated) {
   const std::vector<ByteRange> extents = {
       {0, 4 * kMiB}, {kGiB, 4 * kMiB}, {5 * kGiB, kBlockBytes}, {kChunkBytes - kMiB, kMiB}};
   size_t request_count = 0;
-  ImagePrefetcher prefetcher(0, [&](ByteRange range, uint32_t max_read_bytes) {
+  ImagePrefetcher prefetcher(0, kMaxReadBytes, [&](ByteRange range) {
     ++request_count;
-    return ReadExtents(extents, range, max_read_bytes);
+    return ReadExtents(extents, range, kMaxReadBytes);
   });
   uint64_t offset = 0;
   size_t step_count = 0;
   for (; !prefetcher.IsFinished(); ++step_count) {
-    const Result<ImagePrefetcher::Step> step = prefetcher.ReadNext(kLimits).TakeResult();
+    const Result<ImagePrefetcher::Step> step = prefetcher.ReadNext().TakeResult();
     ASSERT_TRUE(step.ok());
     ASSERT_EQ(step->blocks.range.offset, offset);
     offset = step->blocks.range.end();
@@ -46,11 +46,9 @@ TEST(ImagePrefetcherTest, StepsTileTheChunkAndFewAreRepeated) {
 }
 
 TEST(ImagePrefetcherTest, StepOfAnotherRangeIsRejected) {
-  ImagePrefetcher prefetcher(kMiB, [](ByteRange, uint32_t max_read_bytes) {
-    return ReadExtents({}, {0, kMiB}, max_read_bytes);
-  });
-  EXPECT_EQ(prefetcher.ReadNext(kLimits).TakeResult().status().code(),
-            StatusCode::kInvalidArgument);
+  ImagePrefetcher prefetcher(kMiB, kMaxReadBytes,
+                             [](ByteRange) { return ReadExtents({}, {0, kMiB}, kMaxReadBytes); });
+  EXPECT_EQ(prefetcher.ReadNext().TakeResult().status().code(), StatusCode::kInvalidArgument);
 }
 
 }  // namespace
