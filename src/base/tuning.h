@@ -54,7 +54,17 @@ inline constexpr Duration kReadStallPeriod = 2s;
 inline constexpr Duration kMinServingTime = 500ms;
 // A follower that stays behind for longer than this is not in sync.
 inline constexpr Duration kMaxFollowerLag = 1s;
+// A client gives up on a serving primary, or on a relay, that leaves its oldest request unanswered
+// for this long.
+inline constexpr Duration kUnusableServerTimeout = 2s;
+// A client returns from a relay to the primary after this long.
+inline constexpr Duration kRelayDuration = 60s;
+// A chunk's primary avoids the members that its writer could not use for this long after the first
+// report. A writer therefore causes at most two handovers of a chunk in this time.
+inline constexpr Duration kUnusableMemberDuration = 5min;
 
+// A primary that is stalled for all clients gives up by itself first.
+static_assert(kStallTimeout < kUnusableServerTimeout);
 static_assert(kStallTimeout < kCheckpointStallTimeout && kMinServingTime < kStallTimeout);
 
 // ---- Catch-up

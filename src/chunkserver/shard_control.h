@@ -60,6 +60,7 @@ struct ChunkAssignment {
   // saved the new membership. So a write never depends on one that a metadata restore could miss.
   bool can_vote = true;
   std::optional<Grant> grant;
+  std::optional<Endpoint> primary_endpoint;  // Set if another node is the primary.
 };
 
 struct ReplicaDeletion {

@@ -19,8 +19,10 @@ class ShardConnection {
  public:
   static constexpr uint64_t kWindowBytes = 2 * kMaxRequestBytes;
 
-  ShardConnection(Network& network, Endpoint endpoint)
-      : endpoint_(std::move(endpoint)), lanes_(network, endpoint_, WorkClass::kBacklog) {}
+  ShardConnection(Network& network, Endpoint endpoint, bool is_relay)
+      : endpoint_(std::move(endpoint)), lanes_(network, endpoint_, WorkClass::kBacklog) {
+    if (is_relay) lanes_.AllowRelay();
+  }
 
   const Endpoint& GetEndpoint() const { return endpoint_; }
   const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_.GetChannel(lane); }
@@ -50,11 +52,12 @@ class ClusterConnections {
   Rpc& GetRpc() { return rpc_; }
   RouteSource& GetRouteSource() { return route_source_; }
 
-  // The last user closes the connection.
-  std::shared_ptr<ShardConnection> GetShard(const Endpoint& endpoint) {
-    if (auto shard = shards_[endpoint].lock()) return shard;
-    auto shard = std::make_shared<ShardConnection>(runtime_.network, endpoint);
-    shards_[endpoint] = shard;
+  // The last user closes the connection. A relay forwards requests to their chunks' primaries.
+  std::shared_ptr<ShardConnection> GetShard(const Endpoint& endpoint, bool is_relay) {
+    std::weak_ptr<ShardConnection>& cached = shards_[{endpoint, is_relay}];
+    if (auto shard = cached.lock()) return shard;
+    auto shard = std::make_shared<ShardConnection>(runtime_.network, endpoint, is_relay);
+    cached = shard;
     std::erase_if(shards_, [](const auto& entry) { return entry.second.expired(); });
     return shard;
   }
@@ -64,7 +67,7 @@ class ClusterConnections {
   Rpc rpc_;
   RouteSource route_source_;
   UseReporter use_reporter_{runtime_, rpc_, route_source_};
-  std::map<Endpoint, std::weak_ptr<ShardConnection>> shards_;
+  std::map<std::pair<Endpoint, bool>, std::weak_ptr<ShardConnection>> shards_;
 };
 
 }  // namespace cleat

@@ -63,10 +63,11 @@ struct PrimaryCaller::PendingCall {
 
 Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send) {
   PendingCall call{next_call_index_++, shape, std::move(send), priority_.AddRequest(shape)};
+  if (calls_.empty()) oldest_call_since_ += clock_.Now() - idle_since_;
   calls_.emplace_hint(calls_.end(), call.index, &call);
   const absl::Cleanup unregister = [this, &call] { Unregister(call); };
   if (!unanswered_since_) unanswered_since_ = clock_.Now();
-  if (primary_) {
+  if (server_) {
     SendOrWait(call);
   } else if (calls_.size() == 1) {
     listener_.HandleStall();
@@ -79,6 +80,27 @@ void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> pr
   if (epoch < epoch_ || (epoch == epoch_ && (!primary || primary == primary_))) return;
   epoch_ = epoch;
   primary_ = std::move(primary);
+  next_relay_index_ = 0;
+  SetServer(primary_);
+}
+
+void PrimaryCaller::SwitchServer(const std::vector<std::shared_ptr<ShardConnection>>& relays) {
+  if (!IsServerUnusable(clock_.Now())) return;
+  CLEAT_COVER("client_switched_server");
+  // After a relay has expired, the same one is tried first.
+  if (server_ != primary_) ++next_relay_index_;
+  if (next_relay_index_ < relays.size()) {
+    relay_expiry_ = clock_.Now() + kRelayDuration;
+    SetServer(relays[next_relay_index_]);
+  } else {
+    next_relay_index_ = 0;
+    SetServer(primary_);
+  }
+}
+
+void PrimaryCaller::SetServer(std::shared_ptr<ShardConnection> server) {
+  server_ = std::move(server);
+  RestartServerTimeout();
   refused_calls_.clear();
   flows_ = {};
   last_latency_ = {};
@@ -89,7 +111,7 @@ void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> pr
     call->resend_delay = kFirstResendDelay;
     call->resend_time.reset();
   }
-  if (!primary_) return;
+  if (!server_) return;
   for (const auto& [index, call] : calls_) {
     CLEAT_COVER("client_resent_after_route_change");
     SendOrWait(*call);
@@ -97,6 +119,9 @@ void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> pr
 }
 
 void PrimaryCaller::Tick(Instant now) {
+  if (server_ != primary_ && now >= relay_expiry_) SetServer(primary_);
+  // The requests of other chunks hold the connection's window.
+  if (HasCalls() && calls_.begin()->second->window_permit.IsRunning()) RestartServerTimeout();
   if (!refused_calls_.empty() && now >= next_probe_time_) {
     next_probe_time_ =
         now + GetRetryDelay(now - *unanswered_since_) +
@@ -118,13 +143,21 @@ void PrimaryCaller::FailCalls(const Status& status) {
 std::optional<Duration> PrimaryCaller::GetStall(Instant now) const {
   if (calls_.empty()) return std::nullopt;
   const Duration stall = now - *unanswered_since_;
-  if (primary_ && transient_error_.ok() && stall < kStallThreshold) return std::nullopt;
-  return stall;
+  if (!primary_ || !transient_error_.ok() || stall >= kStallThreshold) return stall;
+  const Duration delay = GetOldestCallDelay(now);
+  return delay >= kUnusableServerTimeout / 2 ? std::optional(delay) : std::nullopt;
+}
+
+Duration PrimaryCaller::GetOldestCallDelay(Instant now) const {
+  if (calls_.empty() || !server_) return {};
+  return now - oldest_call_since_ -
+         GetTransferAllowance(calls_.begin()->second->shape.payload_bytes);
 }
 
 std::string PrimaryCaller::DescribeState() const {
   if (!primary_) return "no primary is known";
-  const std::string& address = primary_->GetEndpoint().address;
+  std::string address = primary_->GetEndpoint().address;
+  if (server_ != primary_) address += fmt::format(" (through {})", server_->GetEndpoint().address);
   if (transient_error_.ok()) return fmt::format("the primary is {}", address);
   return fmt::format("primary {}: {}", address, transient_error_);
 }
@@ -135,7 +168,7 @@ PrimaryCaller::Flow& PrimaryCaller::GetFlow(const PendingCall& call) {
 
 void PrimaryCaller::SendOrWait(PendingCall& call) {
   if (call.lane == Lane::kForeground) return Send(call);
-  call.window_permit = primary_->AcquireWindow(call.lane, call.shape.payload_bytes);
+  call.window_permit = server_->AcquireWindow(call.lane, call.shape.payload_bytes);
   Flow& flow = GetFlow(call);
   if (flow.waiting_calls.empty() && flow.window.HasRoom()) return SendInWindow(call);
   CLEAT_COVER("client_request_waited_for_window");
@@ -170,7 +203,7 @@ Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
   const Duration queue_allowance = std::min(kResendLatencyFactor * last_latency_, kMaxResendDelay);
   call.resend_time = clock_.Now() + std::max(call.resend_delay, queue_allowance) +
                      GetTransferAllowance(payload_bytes);
-  const Result<Buffer> trailer = co_await call.send(primary_->GetChannel(call.lane));
+  const Result<Buffer> trailer = co_await call.send(server_->GetChannel(call.lane));
   if (!call.result.IsSet()) HandleResponse(call, trailer);
 }
 
@@ -191,6 +224,7 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
                                     GetTransferAllowance(call.shape.payload_bytes);
     flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), last_latency_, target_latency);
   }
+  if (call.index == calls_.begin()->first) oldest_call_since_ = now;
   Unregister(call);
   call.result.Set(status);
   transient_error_ = {};
@@ -218,7 +252,7 @@ void PrimaryCaller::ResendRefusedInRotation() {
 void PrimaryCaller::ResendUnanswered(Instant now) {
   for (const auto& [index, call] : calls_) {
     if (!call->resend_time || now < *call->resend_time) continue;
-    if (primary_->GetChannel(call->lane)->GetQueuedBytes() > kCongestedQueueBytes &&
+    if (server_->GetChannel(call->lane)->GetQueuedBytes() > kCongestedQueueBytes &&
         now < *call->resend_time + kMaxResendPostponement) {
       continue;
     }
@@ -235,7 +269,7 @@ void PrimaryCaller::Unregister(PendingCall& call) {
   }
   call.priority = {};
   flow.waiting_calls.erase(call.index);
-  calls_.erase(call.index);
+  if (calls_.erase(call.index) > 0 && calls_.empty()) idle_since_ = clock_.Now();
   refused_calls_.erase(call.index);
 }
 

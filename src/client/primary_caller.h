@@ -6,7 +6,9 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <vector>
 
+#include "base/tuning.h"
 #include "client/cluster_connections.h"
 #include "scheduling/congestion_window.h"
 #include "scheduling/priority_budget.h"
@@ -40,6 +42,10 @@ class PrimaryCaller {
 
   // `primary` is null if the chunk has none. Ignores a route that is older than the current one.
   void UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> primary);
+  // If IsServerUnusable, continues with the next of `relays`, and after the last with the primary.
+  void SwitchServer(const std::vector<std::shared_ptr<ShardConnection>>& relays);
+  // The server is not at fault for the wait so far.
+  void RestartServerTimeout() { oldest_call_since_ = idle_since_ = clock_.Now(); }
   // Resends what is due. To be called periodically while HasCalls.
   void Tick(Instant now);
   void FailCalls(const Status& status);
@@ -47,6 +53,11 @@ class PrimaryCaller {
   bool HasCalls() const { return !calls_.empty(); }
   // The time since the last definitive answer, if there is reason to refresh the route.
   std::optional<Duration> GetStall(Instant now) const;
+  // Whether the oldest call has had no definitive answer for too long, even if later ones have.
+  bool IsServerUnusable(Instant now) const {
+    return GetOldestCallDelay(now) >= kUnusableServerTimeout;
+  }
+  Epoch GetEpoch() const { return epoch_; }
   std::string DescribeState() const;
 
  private:
@@ -58,6 +69,10 @@ class PrimaryCaller {
     absl::btree_set<uint64_t> waiting_calls;
   };
 
+  // Sends all calls to `server`, which may be null.
+  void SetServer(std::shared_ptr<ShardConnection> server);
+  // Beyond the time that the transfer of its payload may take.
+  Duration GetOldestCallDelay(Instant now) const;
   Flow& GetFlow(const PendingCall& call);
   void SendOrWait(PendingCall& call);
   void SendWaiting(Flow& flow);
@@ -75,9 +90,16 @@ class PrimaryCaller {
   Listener& listener_;
   Epoch epoch_ = 0;
   std::shared_ptr<ShardConnection> primary_;
+  std::shared_ptr<ShardConnection> server_;  // `primary_`, or a relay to it.
+  size_t next_relay_index_ = 0;
+  Instant relay_expiry_;
+  // When the oldest call was last answered, advanced by any later time without calls. A
+  // cancellation keeps it, or a reader with short timeouts would never give up on a server.
+  Instant oldest_call_since_;
+  Instant idle_since_;
   uint64_t next_call_index_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;
-  std::array<Flow, RequestShape::kFlowCount> flows_;  // For the current primary.
+  std::array<Flow, RequestShape::kFlowCount> flows_;  // For `server_`.
   Duration last_latency_{};                           // Of a request in one of `flows_`.
   // Calls whose last response was a transient error. While the primary refuses, the oldest is
   // resent once per retry delay; each definitive answer then releases two, so the rate follows the

@@ -16,7 +16,7 @@ class RemoteVolume final : public Volume {
                WriterEpoch writer_epoch, Task<> use_reports)
       : executor_(cluster.GetExecutor()),
         writer_epoch_(writer_epoch),
-        router_(cluster, routes),
+        router_(cluster, routes, /*is_writer=*/writer_epoch != 0),
         writer_(router_, writer_epoch),
         use_reports_(std::move(use_reports)) {}
 

@@ -15,9 +15,10 @@ constexpr Duration kPollTimeout = 15s;
 
 }  // namespace
 
-Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes)
+Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes, bool is_writer)
     : cluster_(cluster),
       volume_id_{routes.volume_id()},
+      is_writer_(is_writer),
       tick_timer_(cluster.GetClock()),
       stall_timer_(cluster.GetClock()) {
   ApplyRoutes(routes);
@@ -118,6 +119,10 @@ void Router::PollIfDue() {
     if (const std::optional<Duration> stall = chunks_[index].GetStall(now)) {
       request.add_chunk_indexes(index);
       shortest_stall = std::min(shortest_stall, *stall);
+      if (!chunks_[index].IsServerUnusable(now)) continue;
+      proto::ChunkEpoch& report = *request.add_unanswered_chunks();
+      report.set_index(index);
+      report.set_epoch(chunks_[index].GetEpoch());
     }
   }
   if (request.chunk_indexes().empty()) return;
@@ -130,7 +135,13 @@ void Router::PollIfDue() {
 
 Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeout) {
   request.set_volume_id(volume_id_.value);
+  request.set_is_writer(is_writer_);
+  const Instant start_time = GetClock().Now();
   const auto routes = co_await cluster_.GetRouteSource().GetRoutes(std::move(request), timeout);
+  // Without a controller, the primaries may have had no lease.
+  if (GetClock().Now() - start_time >= kUnusableServerTimeout / 2) {
+    for (const uint64_t index : active_chunks_) chunks_[index].RestartServerTimeout();
+  }
   controller_error_ = routes.status();
   if (routes.ok()) {
     ApplyRoutes(*routes);
@@ -150,14 +161,24 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
     chunks_.emplace_back(GetClock(), priority_, listener);
   for (const proto::ChunkRoute& route : routes.chunks()) {
     if (route.index() >= chunks_.size()) continue;
-    std::shared_ptr<ShardConnection> primary;
-    if (route.has_server_index() && std::cmp_less(route.server_index(), routes.servers_size())) {
-      const proto::ServerRoute& server = routes.servers(static_cast<int>(route.server_index()));
+    const auto connect = [&](uint32_t server_index,
+                             bool is_relay) -> std::shared_ptr<ShardConnection> {
+      if (!std::cmp_less(server_index, routes.servers_size())) return nullptr;
+      const proto::ServerRoute& server = routes.servers(static_cast<int>(server_index));
       const uint32_t shard_index =
           GetShardIndex({volume_id_, route.index()}, std::max(server.shard_count(), 1U));
-      primary = cluster_.GetShard({server.address(), GetShardThreadIndex(shard_index)});
+      return cluster_.GetShard({server.address(), GetShardThreadIndex(shard_index)}, is_relay);
+    };
+    PrimaryCaller& chunk = chunks_[route.index()];
+    chunk.UpdateRoute(route.epoch(), route.has_server_index()
+                                         ? connect(route.server_index(), /*is_relay=*/false)
+                                         : nullptr);
+    if (route.is_unavailable()) chunk.RestartServerTimeout();
+    std::vector<std::shared_ptr<ShardConnection>> relays;
+    for (const uint32_t index : route.relay_indexes()) {
+      if (auto relay = connect(index, /*is_relay=*/true)) relays.push_back(std::move(relay));
     }
-    chunks_[route.index()].UpdateRoute(route.epoch(), std::move(primary));
+    if (!relays.empty()) chunk.SwitchServer(relays);
   }
 }
 

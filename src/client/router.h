@@ -12,11 +12,12 @@
 namespace cleat {
 
 // Sends a volume's requests to the primaries of its chunks. It calls the controller only for
-// chunks that are stalled, in one batch. Not thread-safe. Its Tasks must not outlive it.
+// chunks that are stalled, in one batch. If a primary serves but does not answer this client, the
+// controller moves it or names relays. Not thread-safe. Its Tasks must not outlive it.
 class Router final : private PrimaryCaller::Listener {
  public:
   // `routes` is the response to kOpenVolume.
-  Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes);
+  Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes, bool is_writer);
 
   Clock& GetClock() { return cluster_.GetClock(); }
   Rpc& GetRpc() { return cluster_.GetRpc(); }
@@ -55,6 +56,7 @@ class Router final : private PrimaryCaller::Listener {
 
   ClusterConnections& cluster_;
   VolumeId volume_id_;
+  bool is_writer_;
   uint64_t size_bytes_ = 0;
   Status failure_;
   Promise<> failed_;

@@ -200,6 +200,7 @@ bool Balancer::IsStable(const NodeState& node) const {
 
 bool Balancer::IsMovable(const ChunkState& chunk) const {
   return ComputeHealth(chunk) == ChunkHealth::kHealthy && IsSettled(chunk) &&
+         chunk.unusable_member_mask == 0 &&
          !context_.state.FindVolume(chunk.record.chunk.volume)->is_being_deleted;
 }
 

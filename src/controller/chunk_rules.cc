@@ -8,6 +8,8 @@
 namespace cleat {
 namespace {
 
+constexpr int kUnusableImpairment = 4;
+
 template <typename Predicate>
 size_t CountMembers(Predicate predicate) {
   size_t count = 0;
@@ -45,6 +47,14 @@ bool HasQuorum(const ChunkState& chunk, uint8_t candidate_index, Instant now) {
 // The chunk does not count against the node that it is already planned on.
 int64_t CountOtherPrimaries(const ChunkState& chunk, const NodeState& node) {
   return node.usage.primary_count - (chunk.plan.primary == &node ? 1 : 0);
+}
+
+// As GetImpairment, for one chunk. Only a node that must give up its grants is worse than one that
+// the writer cannot use.
+int GetMemberImpairment(const ChunkState& chunk, uint8_t index) {
+  const int impairment = GetImpairment(*chunk.nodes[index]);
+  const bool is_unusable = (chunk.unusable_member_mask >> index & 1) != 0;
+  return is_unusable ? std::max(impairment, kUnusableImpairment) : impairment;
 }
 
 }  // namespace
@@ -154,7 +164,7 @@ std::optional<uint8_t> SelectPrimary(const ChunkState& chunk, Instant now, uint8
         const bool has_given_up =
             index == record.primary_index && chunk.phase == proto::PrimaryReport::RELEASED;
         return std::tuple(index != record.successor_index, has_given_up,
-                          chunk.in_sync_boot_counts[index] == 0, GetImpairment(node),
+                          chunk.in_sync_boot_counts[index] == 0, GetMemberImpairment(chunk, index),
                           CountOtherPrimaries(chunk, node));
       });
 }
@@ -168,20 +178,21 @@ std::optional<uint8_t> SelectSuccessor(const ChunkState& chunk) {
   return SelectMember([&](uint8_t index) { return CanSucceedPrimary(chunk, index); },
                       [&](uint8_t index) {
                         const NodeState& node = *chunk.nodes[index];
-                        return std::pair(GetImpairment(node), node.usage.primary_count);
+                        return std::pair(GetMemberImpairment(chunk, index),
+                                         node.usage.primary_count);
                       });
 }
 
 std::optional<uint8_t> SelectEvacuationTarget(const ChunkState& chunk) {
-  const int impairment = GetImpairment(*chunk.GetPrimary());
+  const int impairment = GetMemberImpairment(chunk, chunk.record.primary_index);
   if (impairment == 0) return std::nullopt;
   const std::optional<uint8_t> successor = SelectSuccessor(chunk);
-  if (successor && GetImpairment(*chunk.nodes[*successor]) < impairment) return successor;
+  if (successor && GetMemberImpairment(chunk, *successor) < impairment) return successor;
   return std::nullopt;
 }
 
 int GetImpairment(const NodeState& node) {
-  if (node.session.stats.is_stopping() || node.has_wrong_clock) return 4;
+  if (node.session.stats.is_stopping() || node.has_wrong_clock) return kUnusableImpairment + 1;
   if (node.IsFull()) return 3;
   if (node.is_slow) return 2;
   return node.IsActive() ? 0 : 1;

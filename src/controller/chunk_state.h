@@ -39,6 +39,8 @@ struct ChunkState {
   uint64_t allocated_bytes = 0;
   proto::PrimaryReport::Phase phase = proto::PrimaryReport::RECOVERING;
   bool has_unrepairable_data = false;
+  // By member index: the primaries that the writer has recently been unable to use.
+  uint8_t unusable_member_mask = 0;
 
   ChunkHealth health = ChunkHealth::kUnavailable;
   bool has_pending_write = false;

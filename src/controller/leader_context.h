@@ -25,6 +25,8 @@ struct LeaderContext {
 
   ReportScheduler reports{state};
   VolumeUsers volume_users{};
+  // The chunks with an `unusable_member_mask`, in order of the time at which that is cleared.
+  std::deque<std::pair<Instant, ChunkId>> unusable_member_expiries{};
   uint64_t term = 0;  // The version of this leader's first transaction.
   Instant elected_at;
   // Every lease that an earlier leader renewed has expired by then (L3).

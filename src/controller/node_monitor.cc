@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/peer_positions.h"
+#include "controller/unusable_primaries.h"
 
 namespace cleat {
 namespace {
@@ -49,6 +50,7 @@ void NodeMonitor::Tick() {
   UpdateAbsence(now);
   UpdateSlowness(now);
   UpdateCopyRate();
+  ExpireUnusableMembers(context_);
 }
 
 void NodeMonitor::HandleDisconnect(const Channel& channel) {

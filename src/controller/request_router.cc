@@ -57,7 +57,7 @@ class Router {
                });
   }
 
-  // `handler` has the signature Result<Response>(ClusterState&, const Request&, PeerIdentity).
+  // `handler` has the signature Result<Response>(LeaderContext&, const Request&, PeerIdentity).
   // When a rack or the leader is lost, thousands of clients poll for routes. They are answered in
   // slices, so that they do not delay the takeovers or the election that they wait for.
   template <typename Request, typename Response, typename Handler>
@@ -69,7 +69,7 @@ class Router {
       if (context.state.cluster.record.is_partly_restored()) {
         responder.SendStatus(context.CheckCanChangeMetadata());
       } else {
-        Respond<Response>(responder, handler(context.state, request, responder.GetPeer()));
+        Respond<Response>(responder, handler(context, request, responder.GetPeer()));
       }
     };
     rpc_.Serve(method,
@@ -125,8 +125,9 @@ void ServeNodeMethods(Router& router) {
       kHeartbeat, [](Leader& leader, proto::HeartbeatRequest request, const Responder& responder) {
         leader.ServeHeartbeat(std::move(request), responder);
       });
-  router.ServeQuery(kListNodes,
-                    [](ClusterState& state, Empty, const auto&) { return ListNodes(state); });
+  router.ServeQuery(kListNodes, [](LeaderContext& context, Empty, const auto&) {
+    return ListNodes(context.state);
+  });
   router.ServeChange(kDrainNode, DrainNode);
   router.ServeChange(kRemoveNode, RemoveNode);
 }
@@ -143,10 +144,11 @@ void ServeVolumeMethods(Router& router) {
   router.ServeChange(kResizeVolume, ResizeVolume);
   router.ServeChange(kLimitVolume, LimitVolume);
   router.ServeChange(kDeleteVolume, DeleteVolume);
-  router.ServeQuery(kListVolumes,
-                    [](ClusterState& state, Empty, const auto&) { return ListVolumes(state); });
-  router.ServeQuery(kGetVolume, [](ClusterState& state, const auto& request, const auto& peer) {
-    return DescribeVolume(state, request.name(), peer);
+  router.ServeQuery(kListVolumes, [](LeaderContext& context, Empty, const auto&) {
+    return ListVolumes(context.state);
+  });
+  router.ServeQuery(kGetVolume, [](LeaderContext& context, const auto& request, const auto& peer) {
+    return DescribeVolume(context.state, request.name(), peer);
   });
 }
 
@@ -156,9 +158,9 @@ void ServeClusterMethods(Router& router) {
   router.ServeTask(kRevokeCredential, [](Leader& leader, const auto& request, const auto& peer) {
     return leader.GetRevocationService().RevokeCredential(request.credential_id(), peer);
   });
-  router.ServeQuery(kListRevokedCredentials, [](ClusterState& state, Empty, const auto&) {
+  router.ServeQuery(kListRevokedCredentials, [](LeaderContext& context, Empty, const auto&) {
     proto::RevokedCredentials revoked;
-    *revoked.mutable_credential_ids() = state.revocations.record.credential_ids();
+    *revoked.mutable_credential_ids() = context.state.revocations.record.credential_ids();
     return revoked;
   });
   router.ServeTask(kBackUpMetadata, [](Leader& leader, proto::BackupRequest request, const auto&) {

@@ -6,6 +6,7 @@
 #include "controller/chunk_rules.h"
 #include "controller/disk_history.h"
 #include "controller/placement.h"
+#include "controller/unusable_primaries.h"
 #include "rpc/expiration_report.h"
 
 namespace cleat {
@@ -268,6 +269,9 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
     status.add_warnings(fmt::format(
         "{} racks can take replicas, but a new chunk needs {}; start or add chunkservers",
         status.live_rack_count(), kReplicaCount));
+  }
+  if (std::string warning = DescribeUnusableMembers(context); !warning.empty()) {
+    status.add_warnings(std::move(warning));
   }
   AddExpirations(state, status);
   status.set_heartbeat_count(context.heartbeat_count);

@@ -8,6 +8,7 @@
 #include "base/parse.h"
 #include "controller/chunk_rules.h"
 #include "controller/placement.h"
+#include "controller/unusable_primaries.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/volume_limits.h"
 
@@ -181,31 +182,60 @@ void DescribeChunk(const ChunkState& chunk, proto::ChunkInfo& info) {
   }
 }
 
-proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint64_t> indexes) {
+// The routes of `relayed_indexes` also list the backups.
+proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint64_t> indexes,
+                                const absl::btree_set<uint64_t>& relayed_indexes = {}) {
   proto::VolumeRoutes routes;
   routes.set_volume_id(volume.record.volume_id());
   routes.set_size_bytes(volume.record.size_bytes());
   routes.set_writer_epoch(volume.record.writer_epoch());
   EncodeLimits(DecodeLimits(volume.record), routes);
   absl::flat_hash_map<NodeId, int> server_indexes;
+  const auto add_server = [&](const NodeState& node) {
+    const auto [entry, is_new] = server_indexes.try_emplace(node.id, routes.servers_size());
+    if (is_new) {
+      proto::ServerRoute& server = *routes.add_servers();
+      server.set_address(node.record.address());
+      server.set_shard_count(node.record.shard_count());
+    }
+    return entry->second;
+  };
   const auto add_route = [&](const ChunkState& chunk) {
     proto::ChunkRoute& route = *routes.add_chunks();
     route.set_index(chunk.record.chunk.index);
     route.set_epoch(chunk.record.epoch);
     const NodeState* primary = GetRoutablePrimary(chunk);
+    route.set_is_unavailable(primary == nullptr || !IsServing(chunk));
     if (primary == nullptr) return;
-    const auto [entry, is_new] = server_indexes.try_emplace(primary->id, routes.servers_size());
-    route.set_server_index(entry->second);
-    if (!is_new) return;
-    proto::ServerRoute& server = *routes.add_servers();
-    server.set_address(primary->record.address());
-    server.set_shard_count(primary->record.shard_count());
+    route.set_server_index(add_server(*primary));
+    if (!relayed_indexes.contains(route.index())) return;
+    for (uint8_t index = 0; index < kReplicaCount; ++index) {
+      const NodeState& node = *chunk.nodes[index];
+      if (&node != primary && IsReplicaOnline(chunk, index) && CanCommunicate(*primary, node)) {
+        route.add_relay_indexes(add_server(node));
+      }
+    }
   };
   if (indexes.empty()) std::ranges::for_each(volume.chunks, add_route);
   for (const uint64_t index : indexes) {
     if (index < volume.chunks.size()) add_route(volume.chunks[index]);
   }
   return routes;
+}
+
+// Returns the indexes of the chunks for which the client should use a relay.
+absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeState& volume,
+                                                 const proto::GetRoutesRequest& request,
+                                                 const PeerIdentity& peer) {
+  absl::btree_set<uint64_t> relayed_indexes;
+  for (const proto::ChunkEpoch& report : request.unanswered_chunks()) {
+    if (report.index() >= volume.chunks.size()) continue;
+    ChunkState& chunk = volume.chunks[report.index()];
+    if (!chunk.IsStored() || chunk.record.epoch != report.epoch() || !IsServing(chunk)) continue;
+    if (request.is_writer() && kWriters.Contains(peer.role)) MarkPrimaryUnusable(context, chunk);
+    if (IsPrimaryStaying(chunk)) relayed_indexes.insert(report.index());
+  }
+  return relayed_indexes;
 }
 
 }  // namespace
@@ -355,8 +385,10 @@ Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
   return {};
 }
 
-Result<proto::VolumeRoutes> GetRoutes(ClusterState& state, const proto::GetRoutesRequest& request,
+Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context,
+                                      const proto::GetRoutesRequest& request,
                                       const PeerIdentity& peer) {
+  ClusterState& state = context.state;
   const VolumeId id{request.volume_id()};
   CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, id));
   const auto& revoked = state.revocations.record.credential_ids();
@@ -366,11 +398,13 @@ Result<proto::VolumeRoutes> GetRoutes(ClusterState& state, const proto::GetRoute
                   request.client_credential_id());
   }
   const auto& indexes = request.chunk_indexes();
-  if (static_cast<uint64_t>(indexes.size()) > GetChunkCount(kMaxVolumeBytes)) {
-    return Status(StatusCode::kTooLarge, "the request lists {} chunks", indexes.size());
+  const uint64_t listed_count = std::max(indexes.size(), request.unanswered_chunks_size());
+  if (listed_count > GetChunkCount(kMaxVolumeBytes)) {
+    return Status(StatusCode::kTooLarge, "the request lists {} chunks", listed_count);
   }
-  if (const VolumeState* volume = state.FindVolume(id)) {
-    return BuildRoutes(*volume, {indexes.data(), static_cast<size_t>(indexes.size())});
+  if (VolumeState* volume = state.FindVolume(id)) {
+    return BuildRoutes(*volume, {indexes.data(), static_cast<size_t>(indexes.size())},
+                       HandleUnansweredChunks(context, *volume, request, peer));
   }
   // kNotFound ends the client's handle for good. An ID that this metadata never allocated was not
   // deleted: etcd has lost data, and a restore may follow.

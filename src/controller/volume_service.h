@@ -27,7 +27,8 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
                                              proto::OpenVolumeRequest request, PeerIdentity peer);
 Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
                  const PeerIdentity& peer);
-Result<proto::VolumeRoutes> GetRoutes(ClusterState& state, const proto::GetRoutesRequest& request,
+Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context,
+                                      const proto::GetRoutesRequest& request,
                                       const PeerIdentity& peer);
 
 }  // namespace cleat

@@ -56,9 +56,13 @@ class Channel {
   // as WorkClass::kBacklog.
   WorkClass GetWorkClass() const { return work_class_; }
   void SetWorkClass(WorkClass work_class) { work_class_ = work_class; }
+  // Whether the peer may forward this side's requests to another server.
+  bool AllowsRelay() const { return allows_relay_; }
+  void AllowRelay() { allows_relay_ = true; }
 
  private:
   WorkClass work_class_ = WorkClass::kForeground;
+  bool allows_relay_ = false;
 };
 
 class MessageReceiver {

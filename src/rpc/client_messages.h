@@ -6,7 +6,8 @@
 // after a short delay); kNoSpace (retry later); kFenced; kPermissionDenied; kTooLarge; kOutOfRange;
 // kInvalidArgument; kCorruptData (a read with no good copy, or a payload that fails its checksum).
 // A primary may hold a request without answering, for example while it recovers. The response
-// to a read or a write may have the trailer of disk_latency.h.
+// to a read or a write may have the trailer of disk_latency.h. A backup forwards a request that
+// allows a relay to its primary.
 
 #include "base/byte_range.h"
 #include "base/ids.h"

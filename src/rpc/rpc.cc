@@ -22,7 +22,8 @@ Responder::Responder(std::shared_ptr<Channel> channel, const Envelope& request)
     : channel_(std::move(channel)),
       envelope_{.method_id = request.method_id,
                 .kind = MessageKind::kResponse,
-                .call_id = request.call_id} {}
+                .call_id = request.call_id},
+      allows_relay_(request.allows_relay != 0) {}
 
 void Responder::SendStatus(const Status& status) const {
   Envelope envelope = envelope_;
@@ -44,6 +45,7 @@ Envelope Rpc::PendingCall::MakeEnvelope(uint8_t method_id) const {
   return {.method_id = method_id,
           .kind = MessageKind::kRequest,
           .work_class = channel_->GetWorkClass(),
+          .allows_relay = channel_->AllowsRelay(),
           .call_id = id_};
 }
 

@@ -22,6 +22,8 @@ class Responder {
 
   const std::shared_ptr<Channel>& GetChannel() const { return channel_; }
   const PeerIdentity& GetPeer() const { return channel_->GetPeer(); }
+  // See Channel::AllowsRelay.
+  bool AllowsRelay() const { return allows_relay_; }
 
   template <typename Body>
   void SendResponse(Packet<Body> packet) const {
@@ -33,6 +35,7 @@ class Responder {
  private:
   std::shared_ptr<Channel> channel_;
   Envelope envelope_;
+  bool allows_relay_ = false;
 };
 
 // Returns false if the message was dropped locally.

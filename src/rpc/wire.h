@@ -24,7 +24,7 @@ struct Envelope {
   uint16_t status_code = 0;  // If not zero, the body of a response is the error message.
   // The class of the sender's channel, which the recipient's side adopts. Zero in a response.
   WorkClass work_class = WorkClass::kForeground;
-  uint8_t reserved = 0;
+  uint8_t allows_relay = 0;  // See Channel::AllowsRelay.
   uint64_t call_id = 0;
 };
 

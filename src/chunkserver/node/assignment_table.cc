@@ -140,14 +140,21 @@ bool AssignmentTable::CanVote(const ChunkRecord& record) const {
 }
 
 ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const {
-  const ReplicaRecord& own = record.replicas[*FindOwnIndex(record)];
+  const uint8_t own_index = *FindOwnIndex(record);
+  const ReplicaRecord& own = record.replicas[own_index];
+  std::optional<Endpoint> primary_endpoint;
+  if (record.primary_index != kNoIndex && record.primary_index != own_index) {
+    primary_endpoint =
+        peers_.MakeMember(record.chunk, record.replicas[record.primary_index]).endpoint;
+  }
   return {.chunk = record.chunk,
           .replica_id = own.id,
           .added_version = own.added_version,
           .initial_writer_epoch = record.initial_writer_epoch,
           .epoch = record.epoch,
           .can_vote = CanVote(record),
-          .grant = HoldsGrant(record) ? std::optional(MakeGrant(record)) : std::nullopt};
+          .grant = HoldsGrant(record) ? std::optional(MakeGrant(record)) : std::nullopt,
+          .primary_endpoint = std::move(primary_endpoint)};
 }
 
 Grant AssignmentTable::MakeGrant(const ChunkRecord& record) const {

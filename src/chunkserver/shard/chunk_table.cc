@@ -144,6 +144,13 @@ bool ChunkTable::IsAboutToServe(ChunkId id) const {
          entry->second.creation.IsRunning();
 }
 
+const Endpoint* ChunkTable::FindPrimaryEndpoint(ChunkId id) const {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return nullptr;
+  const std::optional<Endpoint>& endpoint = entry->second.assignment.primary_endpoint;
+  return endpoint ? &*endpoint : nullptr;
+}
+
 bool ChunkTable::Assign(ChunkAssignment assignment) {
   const ChunkId id = assignment.chunk;
   if (const auto existing = entries_.find(id); existing != entries_.end()) {

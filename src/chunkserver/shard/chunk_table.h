@@ -30,6 +30,8 @@ class ChunkTable {
   Chunk* FindChunk(ChunkId id) const;
   // Whether this process holds a grant for the chunk, and is still creating its replica.
   bool IsAboutToServe(ChunkId id) const;
+  // Returns null unless the chunk is assigned here, and another node is its primary.
+  const Endpoint* FindPrimaryEndpoint(ChunkId id) const;
 
  private:
   struct Entry {

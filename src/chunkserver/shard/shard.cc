@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "chunkserver/shard/chunk_table.h"
 #include "chunkserver/shard/payload_verifier.h"
+#include "chunkserver/shard/request_relay.h"
 
 namespace cleat {
 namespace {
@@ -11,6 +12,13 @@ const ReplicaAddress& GetAddress(const ReplicaAddress& address) { return address
 template <typename Body>
 const ReplicaAddress& GetAddress(const Body& body) {
   return body.address;
+}
+
+ChunkId GetRequestChunk(ChunkId request) { return request; }
+ChunkId GetRequestChunk(const ChargeRequest& request) { return {request.volume, 0}; }
+template <typename Request>
+ChunkId GetRequestChunk(const Request& request) {
+  return request.chunk;
 }
 
 Result<Submission> DecodeWrite(RecordType type, bool may_use_reserve, Packet<WriteRequest> packet) {
@@ -80,13 +88,12 @@ class Shard final : public ShardControl {
 
  private:
   void ServeClients() {
-    Rpc& rpc = context_.rpc;
     for (const auto& [method, type] :
          {std::pair(kWrite, RecordType::kWrite), std::pair(kWriteFromReserve, RecordType::kWrite),
           std::pair(kDiscard, RecordType::kDiscard)}) {
       const bool may_use_reserve = method.id == kWriteFromReserve.id;
-      rpc.Serve(method, [this, type, may_use_reserve](Packet<WriteRequest> request,
-                                                      Responder responder) {
+      ServeOrRelay(method, [this, type, may_use_reserve](Packet<WriteRequest> request,
+                                                         Responder responder) {
         const Buffer payload = request.payload;
         const uint32_t crc = request.body.payload_crc;
         payloads_.Verify(
@@ -99,13 +106,13 @@ class Shard final : public ShardControl {
             });
       });
     }
-    rpc.Serve(kFence, [this](const Packet<FenceRequest>& request, Responder responder) {
+    ServeOrRelay(kFence, [this](const Packet<FenceRequest>& request, Responder responder) {
       Submit(Submission{.record = {{.chunk = request.body.chunk,
                                     .writer_epoch = request.body.writer_epoch,
                                     .type = RecordType::kFence}}},
              std::move(responder));
     });
-    rpc.Serve(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {
+    ServeOrRelay(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {
       const ByteRange range = request.body.range;
       RunOnPrimary(request.body.chunk, CheckReadRange(range), range.length,
                    {std::move(responder), context_, &context_.metrics.read_latency},
@@ -113,7 +120,7 @@ class Shard final : public ShardControl {
                      primary.Read(range, std::move(reply));
                    });
     });
-    rpc.Serve(kFindLeadingRun, [this](const Packet<ReadRequest>& request, Responder responder) {
+    ServeOrRelay(kFindLeadingRun, [this](const Packet<ReadRequest>& request, Responder responder) {
       const ByteRange range = request.body.range;
       RunOnPrimary(request.body.chunk, CheckChunkRange(range), 0,
                    {std::move(responder), context_, nullptr},
@@ -121,7 +128,7 @@ class Shard final : public ShardControl {
                      primary.FindLeadingRun(range, std::move(reply));
                    });
     });
-    rpc.Serve(kVerify, [this](const Packet<VerifyRequest>& request, Responder responder) {
+    context_.rpc.Serve(kVerify, [this](const Packet<VerifyRequest>& request, Responder responder) {
       const uint64_t offset = AlignDown(request.body.offset, kBlockBytes);
       RunOnPrimary(request.body.chunk, CheckChunkRange({offset, 1}), 0,
                    {std::move(responder), context_, nullptr},
@@ -129,17 +136,33 @@ class Shard final : public ShardControl {
                      primary.Verify(offset, std::move(reply));
                    });
     });
-    rpc.Serve(kCheckSpace, [this](const Packet<ChunkId>& request, Responder responder) {
+    ServeOrRelay(kCheckSpace, [this](const Packet<ChunkId>& request, Responder responder) {
       RunOnPrimary(request.body, {}, 0, {std::move(responder), context_, nullptr},
                    [chunk = request.body](ServingPrimary& primary, ClientReply reply) {
                      reply.SendStatus(primary.CheckSpace(chunk));
                    });
     });
-    rpc.Serve(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {
-      RunOnPrimary({request.body.volume, 0}, {}, 0, {std::move(responder), context_, nullptr},
+    ServeOrRelay(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {
+      RunOnPrimary(GetRequestChunk(request.body), {}, 0, {std::move(responder), context_, nullptr},
                    [charge = request.body](ServingPrimary& primary, ClientReply reply) {
                      primary.Charge(charge, std::move(reply));
                    });
+    });
+  }
+
+  // As Rpc::Serve, for a client's request that may also come through a backup.
+  template <typename Request, typename Response, typename Handler>
+  void ServeOrRelay(Method<Request, Response> method, const Handler& handler) {
+    context_.rpc.Serve(GetRelayedMethod(method), handler);
+    context_.rpc.Serve(method, [this, method, handler](Packet<Request> request,
+                                                       Responder responder) {
+      const ChunkId id = GetRequestChunk(request.body);
+      const Endpoint* primary = responder.AllowsRelay() ? chunks_.FindPrimaryEndpoint(id) : nullptr;
+      if (primary != nullptr && CheckVolumeAccess(responder.GetPeer(), id.volume).ok()) {
+        relay_.ForwardRequest(*primary, method, std::move(request), std::move(responder));
+      } else {
+        handler(std::move(request), std::move(responder));
+      }
     });
   }
 
@@ -262,6 +285,7 @@ class Shard final : public ShardControl {
 
   ShardContext context_;
   ChunkTable chunks_;
+  RequestRelay relay_{context_};
   PayloadVerifier payloads_{context_.runtime.executor};
   Timer failure_timer_{context_.runtime.clock};
 };

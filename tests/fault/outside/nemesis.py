@@ -137,11 +137,13 @@ class Nemesis:
         return self.stop_nodes(*names) if self.random.random() < 0.5 else self.pause_nodes(*names)
 
     @contextlib.contextmanager
-    def cut_links(self, links: set[Link], loss_percent: int = 100) -> Iterator[None]:
+    def cut_links(self, links: set[Link], loss_percent: int = 100,
+                  min_packet_bytes: int = 0) -> Iterator[None]:
         assert isinstance(self.cluster.network, NamespaceNetwork)
-        self.count_fault("partition" if loss_percent == 100 else "packet_loss",
+        is_partition = loss_percent == 100 and min_packet_bytes == 0
+        self.count_fault("partition" if is_partition else "packet_loss",
                          " ".join(f"{source}>{target}" for source, target in sorted(links)))
-        with self.cluster.network.drop_packets(links, loss_percent):
+        with self.cluster.network.drop_packets(links, loss_percent, min_packet_bytes):
             yield
         self.log("  links restored")
 

@@ -52,8 +52,10 @@ class NamespaceNetwork:
         return ["nsenter", f"--net=/run/netns/{name}"]
 
     @contextlib.contextmanager
-    def drop_packets(self, links: set[Link], loss_percent: int = 100) -> Iterator[None]:
+    def drop_packets(self, links: set[Link], loss_percent: int = 100,
+                     min_packet_bytes: int = 0) -> Iterator[None]:
         condition = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
+        condition += f" ip length >= {min_packet_bytes}"
         rules = [f"ip saddr {self.hosts[source]} ip daddr {self.hosts[target]} {condition} drop"
                  for source, target in sorted(links)]
         self._set_rules(self._rules + rules)

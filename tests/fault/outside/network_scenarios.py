@@ -86,9 +86,19 @@ def cut_clients_from_primary(nemesis: Nemesis) -> None:
     """With only the replies lost, writes commit and are then sent again."""
     name = nemesis.pick_chunk().primary
     links = pick_direction(nemesis, name, list_links_between([name], SITES))
-    with nemesis.excuse_stalls("clients_cut_off"), nemesis.cut_links(links):
+    with nemesis.cut_links(links):
         nemesis.sleep_between(0.5, 4)
+        nemesis.wait_for_progress()
     nemesis.restart_node(name)
+
+
+@register_scenario(needs_namespaces=True)
+def drop_large_packets_of_clients(nemesis: Nemesis) -> None:
+    """An MTU black hole between the clients and a primary: small packets still pass."""
+    name = nemesis.pick_chunk().primary
+    links = pick_direction(nemesis, name, list_links_between([name], SITES))
+    with nemesis.cut_links(links, min_packet_bytes=1400):
+        nemesis.hold_fault()
 
 
 @register_scenario(weight=2, needs_namespaces=True)

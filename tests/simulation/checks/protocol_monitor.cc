@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "chunkserver/shard/request_relay.h"
 #include "rpc/client_messages.h"
 #include "simulation/harness/message_decoding.h"
 
@@ -9,11 +10,14 @@ namespace cleat {
 
 void ProtocolMonitor::ObserveMessage(const NetworkPort& sender, const Message& message) {
   const Envelope envelope = GetEnvelope(message);
-  if (envelope.method_id == kWrite.id || envelope.method_id == kDiscard.id) {
-    if (envelope.kind == MessageKind::kRequest) {
+  if (envelope.method_id == kWrite.id || envelope.method_id == kDiscard.id ||
+      envelope.method_id == GetRelayedMethod(kWrite).id ||
+      envelope.method_id == GetRelayedMethod(kDiscard).id) {
+    // A relay's answer only repeats the primary's.
+    if (envelope.kind == MessageKind::kRequest && envelope.allows_relay == 0) {
       const WriteRequest request = DecodeMessage<WriteRequest>(message)->body;
       write_calls_[envelope.call_id] = {request.chunk, {request.writer_epoch, request.request_id}};
-    } else if (envelope.status_code == 0) {
+    } else if (envelope.status_code == 0 && write_calls_.contains(envelope.call_id)) {
       ObserveAcknowledgment(sender, write_calls_.at(envelope.call_id));
     }
   } else if (const auto append = MatchMessage(message, kAppend)) {

@@ -17,6 +17,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"strand_primary", StrandPrimary, 0.25, 1.5},
       {"reconnect_deposed_primary", ReconnectDeposedPrimary, 0.2, 1},
       {"partition_links", PartitionRandomLinks, 0.4, 1.5},
+      {"cut_clients_from_primary", CutClientsFromPrimary, 0.25, 1.5},
       {"degrade_network", DegradeNetwork, 0.4, 1.5},
       {"disturb_method", DisturbMethod, 0.6, 3},
       {"scatter_writes", ScatterWrites, 0.5, 2},

@@ -42,6 +42,9 @@ Task<> StrandPrimary(FaultContext& context);
 // ---- Network and etcd (network_faults.cc)
 
 Task<> PartitionRandomLinks(FaultContext& context);
+// Cuts all clients off from `node`.
+Task<> CutOffClients(FaultContext& context, Node& node, Duration duration);
+Task<> CutClientsFromPrimary(FaultContext& context);
 Task<> DegradeNetwork(FaultContext& context);
 Task<> DisturbMethod(FaultContext& context);
 // Lets all, some or none of the primary's records reach each log, its own included.

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "base/tuning.h"
 #include "chunkserver/peer_messages.h"
 #include "rpc/client_messages.h"
 #include "rpc/routing_methods.h"
@@ -31,6 +32,16 @@ Task<> PartitionRandomLinks(FaultContext& context) {
   }
   co_await context.simulation.Sleep(context.DrawDuration());
   for (const auto& [from, to] : links) network.HealPartition(from->GetName(), to->GetName());
+}
+
+Task<> CutOffClients(FaultContext& context, Node& node, Duration duration) {
+  return IsolateNode(context, node, context.cluster.ListNodes(NodeKind::kClient), duration);
+}
+
+Task<> CutClientsFromPrimary(FaultContext& context) {
+  co_await context.WaitForLoad();
+  const Duration duration = kUnusableServerTimeout + 2 * context.DrawDuration();
+  co_await CutOffClients(context, context.DrawPrimary(), duration);
 }
 
 Task<> DegradeNetwork(FaultContext& context) {

@@ -209,9 +209,10 @@ class SeedRun {
       RunFor(random_.DrawLogUniformDuration({20us, 100ms}));
       const Duration duration = random_.DrawBool(0.3) ? bound + 1s : faults_->DrawDuration();
       const bool is_last_rollback = remaining == 1 && random_.DrawBool(0.3);
+      const auto disable_node = random_.DrawBool(0.2) ? CutOffClients : DisableNode;
       faults_->StartFault(is_last_rollback
                               ? RollBackWithinBoot(*faults_)
-                              : DisableNode(*faults_, faults_->DrawChunkserver(), duration));
+                              : disable_node(*faults_, faults_->DrawChunkserver(), duration));
       // The check continues until the writes of the outage are complete.
       for (Duration elapsed{}; elapsed <= duration + 1s || get_stall() > 100ms; elapsed += 100ms) {
         if (!RunFor(100ms)) return {};

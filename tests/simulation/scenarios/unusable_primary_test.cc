@@ -1,0 +1,135 @@
+// A primary that serves, as far as its backups and the controller know, but not some client.
+
+#include <gmock/gmock.h>
+
+#include "base/tuning.h"
+#include "rpc/client_messages.h"
+#include "rpc/routing_methods.h"
+#include "simulation/harness/message_decoding.h"
+#include "simulation/scenarios/scenario_test.h"
+
+namespace cleat {
+namespace {
+
+// For each server that a client tries in vain.
+constexpr Duration kStallPerServer = kUnusableServerTimeout + 250ms;
+
+class UnusablePrimaryTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    StartCluster({}, /*cell_count=*/4);
+    writer = &OpenClient(AccessMode::kWriter);
+    writer_node = cluster->ListNodes(NodeKind::kClient).back();
+    reader = &OpenClient(AccessMode::kReader);
+    reader_node = cluster->ListNodes(NodeKind::kClient).back();
+    primary = &FindPrimary();
+    backups = FindBackups();
+    first_epoch = GetVolumeInfo().chunks(0).epoch();
+  }
+
+  Epoch CountNewEpochs() { return GetVolumeInfo().chunks(0).epoch() - first_epoch; }
+  testing::AssertionResult WriteWithin(Duration timeout) {
+    return IsOk(cluster->RunTask(writer->Write({0, 1}, timeout)));
+  }
+  testing::AssertionResult ReadWithin(Duration timeout) {
+    return IsOk(cluster->RunTask(reader->Read({0, 1}, timeout)));
+  }
+
+  // Returns the request that a client sends when the present primary does not answer.
+  proto::GetRoutesRequest MakeWriterReport() {
+    proto::GetRoutesRequest request;
+    request.set_volume_id(volume->id.value);
+    request.set_is_writer(true);
+    request.add_unanswered_chunks()->set_epoch(GetVolumeInfo().chunks(0).epoch());
+    return request;
+  }
+
+  RecordedClient* writer = nullptr;
+  RecordedClient* reader = nullptr;
+  Node* writer_node = nullptr;
+  Node* reader_node = nullptr;
+  Node* primary = nullptr;
+  std::vector<Node*> backups;
+  Epoch first_epoch = 0;
+};
+
+TEST_F(UnusablePrimaryTest, PrimaryMovesToTheOnlyMemberThatTheWriterReaches) {
+  for (const Node* node : {primary, backups[0]}) cluster->Isolate(*node, {writer_node});
+  ASSERT_TRUE(WriteWithin(2 * kStallPerServer));
+  EXPECT_EQ(&FindPrimary(), backups[1]);
+  EXPECT_THAT(cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {}))->warnings(),
+              testing::Contains(testing::ContainsRegex("no answer .* " + primary->GetName())));
+  CheckContents();
+}
+
+TEST_F(UnusablePrimaryTest, PrimaryThatReceivesNoPayloadIsReplacedWhileReadsSucceed) {
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort& to, const Message& message) {
+    const bool is_lost = to.machine == primary->GetName() && message.payload.size() > 1500;
+    return is_lost ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  Task<Status> write = writer->Write({0, 1}, kStallPerServer);
+  while (!write.IsDone()) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer->Read({1, 2}))));
+    simulation.RunFor(10ms);
+  }
+  EXPECT_TRUE(IsOk(write.TakeResult()));
+  EXPECT_NE(&FindPrimary(), primary);
+  cluster->SetMessageFilter(nullptr);
+  CheckContents();
+}
+
+TEST_F(UnusablePrimaryTest, ReaderUsesARelayAndMovesNothing) {
+  for (const Node* node : {primary, backups[0]}) cluster->Isolate(*node, {reader_node});
+  ASSERT_TRUE(WriteWithin(100ms));
+  ASSERT_TRUE(ReadWithin(2 * kStallPerServer));
+  ASSERT_TRUE(WriteWithin(100ms));
+  ASSERT_TRUE(ReadWithin(100ms));
+  EXPECT_EQ(CountNewEpochs(), 0);
+}
+
+TEST_F(UnusablePrimaryTest, ReaderWithShortTimeoutsUsesARelay) {
+  cluster->Isolate(*primary, {reader_node});
+  const Duration deadline = simulation.GetTime() + kStallPerServer;
+  while (!ReadWithin(30ms)) ASSERT_LT(simulation.GetTime(), deadline);
+}
+
+TEST_F(UnusablePrimaryTest, ReaderReturnsToThePrimary) {
+  cluster->Isolate(*primary, {reader_node});
+  ASSERT_TRUE(ReadWithin(kStallPerServer));
+  simulation.GetNetwork().HealAllPartitions();
+  simulation.RunFor(kRelayDuration);
+  for (const Node* backup : backups) cluster->Isolate(*backup, {reader_node});
+  EXPECT_TRUE(ReadWithin(100ms));
+}
+
+TEST_F(UnusablePrimaryTest, FalseReportsCauseTwoHandoversAndTheWriterThenUsesARelay) {
+  for (int count = 0; count < 240; ++count) {
+    ASSERT_TRUE(cluster->RunTask(GetAdministrator().Call(kGetRoutes, MakeWriterReport())).ok());
+    ASSERT_TRUE(WriteWithin(200ms));
+    simulation.RunFor(1s);
+  }
+  EXPECT_EQ(CountNewEpochs(), 2);
+  cluster->Isolate(FindPrimary(), {writer_node});
+  ASSERT_TRUE(WriteWithin(kStallPerServer));
+  EXPECT_EQ(CountNewEpochs(), 2);
+  // A relayed write is fenced like any other.
+  OpenClient(AccessMode::kWriter);
+  EXPECT_EQ(cluster->RunTask(writer->Write({0, 1})).code(), StatusCode::kFenced);
+  CheckContents();
+}
+
+TEST_F(UnusablePrimaryTest, WriteThatWaitsForAControllerMovesNothing) {
+  Node& controller = *cluster->ListNodes(NodeKind::kController).front();
+  controller.machine.CrashProcesses();
+  simulation.RunFor(ControllerOptions().lease_duration);
+  Task<Status> write = writer->Write({0, 1});
+  simulation.RunFor(8s);
+  ASSERT_FALSE(write.IsDone());
+  cluster->StartNode(controller);
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  simulation.RunFor(5s);
+  EXPECT_EQ(CountNewEpochs(), 0);
+}
+
+}  // namespace
+}  // namespace cleat
