@@ -49,11 +49,12 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
   const std::optional<CopyProgress> progress = replica_.GetState().copy;
   if (!progress) co_return Status(StatusCode::kConflict, "the copy has ended");
   replica_.GetCopyRounds().BeginRound(replica_.GetState().checkpoint_seq, progress->target_seq);
+  const uint32_t step_bytes = replica_.GetContext().options.copy_step_bytes;
   const ReadImageRequest request{.address = session_.GetAddress(source),
                                  .min_checkpoint_seq = progress->target_seq,
                                  .changed_after = replica_.GetState().checkpoint_seq,
-                                 .max_read_bytes = kCopyStepBytes};
-  ImagePrefetcher prefetcher(progress->next_offset, kCopyStepBytes, [&](ByteRange range) {
+                                 .max_read_bytes = step_bytes};
+  ImagePrefetcher prefetcher(progress->next_offset, step_bytes, [&](ByteRange range) {
     ReadImageRequest step_request = request;
     step_request.range = range;
     return ReadBlocks(source, step_request);
@@ -82,7 +83,7 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
                                      .range = {0, kChunkBytes},
                                      .min_checkpoint_seq = replica_.GetState().copy->target_seq,
                                      .changed_after = UINT64_MAX,
-                                     .max_read_bytes = kCopyStepBytes}));
+                                     .max_read_bytes = step_bytes}));
     CLEAT_CO_RETURN_IF_ERROR(co_await replica_.GetStored().WriteImage(std::move(step.blocks)));
   }
   co_return co_await replica_.ChangeImage(&StoredReplica::FinishCopy);

@@ -22,6 +22,8 @@ ClusterOptions DrawClusterOptions(Random& random) {
   options.store.log_bytes = random.DrawChoice({1, 1, 1, 2}) * kMiB;
   options.store.cache_bytes = random.DrawChoice({16 * kKiB, 64 * kKiB, 256 * kKiB, 4 * kMiB});
   options.shard.copy_bytes_per_second = random.DrawChoice({1 * kMiB, 8 * kMiB, 128 * kMiB});
+  options.shard.copy_step_bytes =
+      random.DrawChoice<uint32_t>({16 * kKiB, 64 * kKiB, kCopyStepBytes});
   options.shard.scrub_interval = random.DrawChoice<Duration>({4s, 24h, 24h});
   options.shard.floor_delay = random.DrawChoice<Duration>({0ms, 20ms, kFloorDelay});
   options.first_boot_supports_floors = random.DrawBool(0.85);
