@@ -27,9 +27,9 @@ The starting design has the source keep its log from the start of the copy. A sh
 2.5 GiB in that time. So the promise cannot be kept without stalling the writers.
 
 Instead retention is a hint that the store ignores when space is short. If the source has moved on
-when a round ends, the follower runs another, of the blocks changed during the last. Each round is
-allowed twice the rate of the one before, so the copy overtakes any write rate that the disks can
-take.
+when a round ends, the follower runs another, of the blocks changed during the last. At first each
+round was allowed twice the rate of the one before. Now only the first is limited; see
+[below](#a-copy-to-a-slow-disk).
 
 ## What the model found
 
@@ -117,3 +117,41 @@ epoch, and the next one began the same fetch again, for good (`overload_test.cc`
 count each piece as progress, but does not help when the source's read or the local write is the slow
 part. So the timeouts double after each stalled attempt instead. The cost was that a recovery whose source
 then died held its epoch for up to 48 s; see [recovery-progress.md](recovery-progress.md#a-source-that-dies).
+
+## A copy to a slow disk
+
+A 16 MiB rebuild onto a 50 ms disk, under 700 small writes/s, had not finished after 140 s. A step of 512 KiB
+cost seven disk round trips in series: a snapshot, the data, a sync, the table, a sync, the hole punches and
+another snapshot. That copied about 1 MiB/s. The doubling of the rate and of the step did nothing for it: the rate
+was never the limit, and any fetch of all of its 512 records reset both.
+
+| Option | Outcome |
+| --- | --- |
+| Drop the second snapshot | Not built. It saves one round trip of seven |
+| Larger steps | Not built. Each is one message and one checksum on the source's event loop, and a wrong prefetch wastes more |
+| Keep one image update open, and stream into it | Not built. It needs the least memory, but `image_valid_at` must be durable before each step's data, and an update declares its table pages in advance |
+| Group commit: an update takes the steps that arrived during the previous one | Built. It has no latency estimate and no mode, and a paced copy to a fast disk still writes one step at a time |
+
+The same rebuild now takes 2 s (one run). With that, urgent and background copies have one step size, and the prefetch
+depth grows only while the source keeps the receiver waiting. A batch is limited to 32 steps, so the fixed round trips
+cap a 50 ms disk at about 90 MiB/s, by arithmetic.
+
+Fetches had the same fault: 512 KiB for each round trip of the receiver's log is 10 MiB/s at 50 ms, so a follower could
+lose the source's log again after each round. Their size now follows the two disks' latencies.
+
+The doubling is replaced by one rule: `copy_rate` limits the first round only. Later rounds carry what an in-sync
+replica would have received anyway. The cost is a burst at the disk's speed after a long first round.
+
+Batching alone is not enough for a heavy load. A backup returned after 8 s with a 5 ms disk, under 6,000 writes/s of
+16 KiB over 1 GiB, with a 64 MiB log, on a busy machine (one run each):
+
+| | Rate of later rounds | In sync after |
+| --- | --- | --- |
+| Batches, with at most 64 writes or 1 MiB in flight | 30 to 120 MiB/s | Not within 40 s |
+| Batches, with a queue depth that follows the disk's latency | About 350 MiB/s | 7.9 s |
+
+Wrong guess: that a second round which is longer than the first shows a copy that is losing ground. That run warned while
+it was converging, because the rate limit had stretched the first round. The comparison starts with the third.
+
+The simulator's chunks fitted into one step, so no seed had batched anything. Seeds now draw the step size, and
+46% of them write a batch.

@@ -64,3 +64,25 @@ development machine at a load average near 80. Longest write stall:
 The floor is 400 to 500 ms: the support period, less the time since the last ping. A closed TCP connection
 could signal a killed process sooner, but it proves nothing about a partition that resets connections, so it
 only marks the node as down in `cleat status`.
+
+## Why a killed primary still takes 0.5 s
+
+The target is 0.15 s. Measured with `cleat bench --workload t1 --rate 12000` on tmpfs and a busy machine, alternating:
+
+| | Runs |
+| --- | --- |
+| Write stall after `SIGKILL` | 516, 585, 507 ms |
+| Until a peer saw the killed process's connection close | 11, 13, 16 ms |
+| Write stall after `SIGTERM`, which waits for no timer | 79, 144, 57 ms |
+
+So a failover without any wait already uses 40 to 95% of the target, and the wait would have to be under about 80 ms.
+
+| Option | Why not |
+| --- | --- |
+| Withdraw when the connection is reset or refused | A firewall sends both while the primary lives and still counts the support |
+| Support of 80 ms for everybody | Any pause of about 60 ms deposes a machine, where 400 ms is needed today |
+| Each ping names the time for which its sender will count the echo, 80 ms. The supporter withdraws after that time if the connection has also closed, and otherwise after 500 ms | Safe, compatible, and a pause deposes nobody. But it needs a ping every 20 ms, five times the [idle cost](fleet-pings.md) of 1.2% of a core. A control thread that is 30 ms late then stops admission on all its shards, as does a round trip of 30 ms, so it also needs a fallback to long pings |
+| A second process that waits for the chunkserver's exit, takes the lock on its directory and tells the controller | Safe, with no timer. It needs its own connection and credential, and must outlive a kill of the service's control group |
+
+The last two help only when a process dies and its machine lives. A lost machine closes no connection. Neither was built,
+and the support stays at 500 ms. The last is the better candidate, since it costs nothing while the primary runs.

@@ -14,7 +14,8 @@ class CopyRounds {
   void BeginRound(Seq checkpoint_seq, Seq target_seq) {
     if (round_count_ == 0 || checkpoint_seq >= target_seq_) {
       const uint64_t record_count = target_seq - checkpoint_seq;
-      is_losing_ground_ = round_count_ > 0 && record_count >= record_count_;
+      // The second round is long because `copy_rate` has limited the first.
+      is_losing_ground_ = round_count_ > 1 && record_count >= record_count_;
       record_count_ = record_count;
       copied_bytes_ = 0;
       ++round_count_;
