@@ -125,7 +125,16 @@ TEST_F(UnusablePrimaryTest, WriteThatWaitsForAControllerMovesNothing) {
   Task<Status> write = writer->Write({0, 1});
   simulation.RunFor(8s);
   ASSERT_FALSE(write.IsDone());
+  // The first answer comes a second after the chunk serves again, as under a backlog.
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
+    return MatchResponse(message, kWrite) ? FilterAction::kHold : FilterAction::kDeliver;
+  });
   cluster->StartNode(controller);
+  SimulatedNetwork& network = simulation.GetNetwork();
+  ASSERT_TRUE(cluster->RunUntil([&] { return network.GetHeldMessageCount() > 0; }, 15s));
+  simulation.RunFor(1s);
+  cluster->SetMessageFilter(nullptr);
+  network.ReleaseHeldMessages();
   ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
   simulation.RunFor(5s);
   EXPECT_EQ(CountNewEpochs(), 0);
