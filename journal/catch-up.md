@@ -147,8 +147,13 @@ Batching alone is not enough for a heavy load. A backup returned after 8 s with 
 
 | | Rate of later rounds | In sync after |
 | --- | --- | --- |
+| Before | | Not within 40 s |
 | Batches, with at most 64 writes or 1 MiB in flight | 30 to 120 MiB/s | Not within 40 s |
 | Batches, with a queue depth that follows the disk's latency | About 350 MiB/s | 7.9 s |
+
+At 12,000 writes/s, or 188 MiB/s, the last of these took 17 s and five rounds with the default log of 512 MiB. With the
+64 MiB log it had not converged after 40 s, and status said so: the source must keep the records of one whole round,
+and the rounds got no shorter than about a second.
 
 Wrong guess: that a second round which is longer than the first shows a copy that is losing ground. That run warned while
 it was converging, because the rate limit had stretched the first round. The comparison starts with the third.
