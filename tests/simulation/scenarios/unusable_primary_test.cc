@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/tuning.h"
+#include "chunkserver/shard/request_relay.h"
 #include "rpc/client_messages.h"
 #include "rpc/routing_methods.h"
 #include "simulation/harness/message_decoding.h"
@@ -116,6 +117,34 @@ TEST_F(UnusablePrimaryTest, FalseReportsCauseTwoHandoversAndTheWriterThenUsesARe
   OpenClient(AccessMode::kWriter);
   EXPECT_EQ(cluster->RunTask(writer->Write({0, 1})).code(), StatusCode::kFenced);
   CheckContents();
+}
+
+TEST_F(UnusablePrimaryTest, RelaysAndReportsRespectTheClientsCredential) {
+  const ReadRequest request{{volume->id, 0}, {0, 1}};
+  for (const VolumeId allowed_volume : {volume->id, VolumeId{volume->id.value + 1}}) {
+    SimulatedProcess& process = cluster->AddClientNode().machine.StartProcess(
+        {.identity = {.role = Role::kReader, .volume = allowed_volume}});
+    Rpc& rpc = process.Emplace<Rpc>(process.GetRuntime());
+    Network& network = process.GetRuntime().network;
+    const auto call = [&](const std::shared_ptr<Channel>& channel, auto method, auto body) {
+      return cluster->RunTask(rpc.Call(channel, method, {std::move(body)}, 1s)).status().code();
+    };
+    const auto list = cluster->RunTask(GetAdministrator().Call(kListNodes, {}));
+    const auto backup =
+        std::ranges::find(list->nodes(), backups[0]->GetName(), &proto::NodeInfo::name);
+    const auto channel =
+        network.Connect({backup->address(), GetShardThreadIndex(0)}, Role::kChunkserver);
+    channel->AllowRelay();
+    const StatusCode expected =
+        allowed_volume == volume->id ? StatusCode::kOk : StatusCode::kPermissionDenied;
+    EXPECT_EQ(call(channel, kRead, request), expected);
+    EXPECT_EQ(call(channel, GetRelayedMethod(kRead), request), StatusCode::kPermissionDenied);
+    const auto controller =
+        network.Connect({cluster->GetControllerAddresses()[0]}, Role::kController);
+    EXPECT_EQ(call(controller, kGetRoutes, MakeWriterReport()), expected);
+  }
+  simulation.RunFor(1s);
+  EXPECT_EQ(CountNewEpochs(), 0);
 }
 
 TEST_F(UnusablePrimaryTest, WriteThatWaitsForAControllerMovesNothing) {
