@@ -102,8 +102,7 @@ Task<> Log::Reclaim() {
 std::vector<Log::BatchItem> Log::SelectOldestEntries() const {
   const uint64_t max_batch_bytes =
       std::min(limits_.max_batch_bytes, limits_.capacity_bytes - GetUsedBytes());
-  const uint64_t step_bytes =
-      is_waiting_for_space_ ? kBlockedStepBytes : limits_.group_commit_bytes;
+  const uint64_t step_bytes = IsWaitingForSpace() ? kBlockedStepBytes : limits_.group_commit_bytes;
   std::vector<BatchItem> items;
   uint64_t entry_bytes = 0;
   for (size_t index = 0; index < std::min(batches_.size(), kMaxBatchesPerStep); ++index) {
