@@ -1,5 +1,7 @@
 # Checkpoint pacing
 
+`disk-scheduler.md` has replaced the queue depths and slices that this entry describes.
+
 ## Problem
 
 A checkpoint must not disturb foreground latency, yet must keep up. If it falls behind by more than

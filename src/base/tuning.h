@@ -22,7 +22,7 @@ inline constexpr uint64_t kPriorityBudgetCost = 512 * kKiB;
 // Work that has been admitted outweighs new requests. Otherwise a saturated shard would fall behind
 // as a backup without limit, since the other two replicas commit without it.
 constexpr int GetWeight(WorkClass work_class) {
-  return work_class == WorkClass::kReplication ? 8 : 1;
+  return work_class == WorkClass::kReplication || work_class == WorkClass::kCheckpoint ? 8 : 1;
 }
 // A class may run slices for this long in each round, times its weight.
 inline constexpr Duration kSliceQuantum = 500us;
@@ -40,6 +40,25 @@ inline constexpr Duration kCongestedLaneDelay = 120ms;
 // A lane that clients keep full is not congested.
 static_assert(2 * kTargetQueueDelay < kCongestedLaneDelay);
 static_assert(kMaxSmallPayloadBytes + kRequestOverheadCost < kPriorityBudgetCost);
+
+// ---- Disk
+
+// The records, extents or table pages that the store handles in one slice.
+inline constexpr uint64_t kItemsPerSlice = 32;
+// A flow may start disk operations of this cost in each round.
+inline constexpr int64_t kDiskQuantumCost = 128 * kKiB;
+inline constexpr int64_t kCheckpointDiskWeight = 8;
+// This many background operations may always be in flight, so that one slow one blocks no other.
+inline constexpr uint64_t kMinDiskQueueDepth = 2;
+// While checkpoints are not paced, background operations may queue for this much longer.
+inline constexpr Duration kUnpacedDiskQueueDelay = 3ms;
+// The idle latency of a busy disk is measured this often.
+inline constexpr Duration kDiskProbePeriod = 500ms;
+// Checkpoints are not paced once nothing has been logged for this long.
+inline constexpr Duration kLogIdlePeriod = 100ms;
+
+// Checkpoints keep up with a flood even if each block of the log takes an operation of its own.
+static_assert(kCheckpointDiskWeight > (kRequestOverheadCost + 4 * kKiB) / (4 * kKiB));
 
 // ---- Failure detection
 
@@ -66,6 +85,8 @@ inline constexpr Duration kUnusableMemberDuration = 5min;
 // A primary that is stalled for all clients gives up by itself first.
 static_assert(kStallTimeout < kUnusableServerTimeout);
 static_assert(kStallTimeout < kCheckpointStallTimeout && kMinServingTime < kStallTimeout);
+// A paced checkpoint that writes are waiting for resumes after at most two idle periods.
+static_assert(2 * kLogIdlePeriod < kStallTimeout);
 
 // ---- Catch-up
 

@@ -8,12 +8,7 @@
 namespace cleat {
 namespace {
 
-// A step of scattered blocks has hundreds of runs. With a short queue, each wakes a worker thread.
-constexpr size_t kTransferQueueDepth = 64;
-// Long runs get a shorter queue, because each is checksummed on the event loop when it starts.
-constexpr uint64_t kTransferQueueBytes = kMiB;
 constexpr size_t kRunsPerSubmissionLock = 256;
-constexpr uint64_t kChecksumBytesPerSlice = 512 * kKiB;
 constexpr uint32_t kTransferFormatVersion = 1;
 
 // ImageBlocks::encoded is this, a TransferRun for each run, and then the runs' data.
@@ -45,9 +40,7 @@ uint64_t MixBits(uint64_t value) {
   return value ^ value >> 31;
 }
 
-Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, OverlayRun run,
-                             Semaphore::Permit permit) {
-  const Semaphore::Permit held_until_completion = std::move(permit);
+Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, OverlayRun run) {
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, co_await view.Read(run.range));
   const UpdateMode mode = run.is_covered ? UpdateMode::kReplayable : UpdateMode::kAtomic;
   // A block that was discarded piece by piece is freed too.
@@ -57,11 +50,10 @@ Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, Overlay
   co_return co_await update.WriteBlocks(run.range.offset, std::move(blocks), run.seq, mode);
 }
 
-Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, const OverlayRun& run,
-                          Semaphore::Permit permit) {
+Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, const OverlayRun& run) {
   std::optional<ChecksummedBlocks> blocks = view.FindChecksummedBlocks(run.range);
-  if (!blocks) return ReadAndApplyRun(view, update, run, std::move(permit));
-  return update.OverwriteBlocks(run.range.offset, *std::move(blocks), run.seq, std::move(permit));
+  if (!blocks) return ReadAndApplyRun(view, update, run);
+  return update.OverwriteBlocks(run.range.offset, *std::move(blocks), run.seq);
 }
 
 Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& digest) {
@@ -107,11 +99,11 @@ bool IsValidRun(const TransferRun& run, uint64_t min_offset, const ImageBlocks& 
 
 }  // namespace
 
-Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, IoThrottle& throttle) {
+Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore& submission_lock) {
   std::vector<OverlayRun> data_runs;
   size_t run_count = 0;
   for (auto run = view.FindOverlayRun(0); run; run = view.FindOverlayRun(run->range.end())) {
-    if (run_count++ % throttle.GetRecordsPerSlice() == 0) co_await throttle.WaitForSlice();
+    if (++run_count % kItemsPerSlice == 0) co_await update.WaitForSlice();
     if (run->has_data) {
       data_runs.push_back(*run);
     } else {
@@ -121,14 +113,13 @@ Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, IoThrottle
   }
   TaskWindow writes;
   for (size_t index = 0; index < data_runs.size() && !writes.HasFailed();) {
-    const Semaphore::Permit lock = co_await throttle.LockSubmission();
+    const Semaphore::Permit lock = co_await submission_lock.Acquire();
     const size_t end_index = std::min(data_runs.size(), index + kRunsPerSubmissionLock);
     for (; index < end_index && !writes.HasFailed(); ++index) {
-      Semaphore::Permit permit = co_await throttle.Acquire(data_runs[index].range.length);
-      if (index % kPrefetchedRecordCount == 0) {
-        view.PrefetchAfter(data_runs[index].range.offset);
-      }
-      writes.Add(ApplyDataRun(view, update, data_runs[index], std::move(permit)));
+      const OverlayRun& run = data_runs[index];
+      if (index % kPrefetchedRecordCount == 0) view.PrefetchAfter(run.range.offset);
+      co_await update.Schedule(writes, run.range.length,
+                               [&] { return ApplyDataRun(view, update, run); });
     }
   }
   co_return co_await writes.Drain();
@@ -176,7 +167,8 @@ Task<Result<ImageBlocks>> ExportBlocks(const ChunkView& view, ImageBlocks blocks
   co_return blocks;
 }
 
-Task<Result<std::vector<ImportedRun>>> DecodeBlocks(Clock& clock, const ImageBlocks& blocks) {
+Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
+                                                    const ImageBlocks& blocks) {
   const Status malformed(StatusCode::kCorruptData, "the image blocks at offset {} are malformed",
                          blocks.range.offset);
   std::string_view bytes = blocks.encoded.view();
@@ -193,7 +185,7 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(Clock& clock, const ImageBlo
   }
   std::vector<ImportedRun> runs;
   uint64_t data_offset = sizeof(TransferHeader) + run_bytes.size();
-  uint64_t slice_end = kChecksumBytesPerSlice;
+  uint64_t slice_end = kMaxRunBytes;
   while (const auto run = ConsumeStruct<TransferRun>(run_bytes)) {
     const uint64_t min_offset = runs.empty() ? blocks.range.offset : runs.back().range.end();
     const ByteRange data{data_offset, run->has_data != 0 ? run->range.length : 0};
@@ -205,23 +197,22 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(Clock& clock, const ImageBlo
     if (ComputeCrc32c(runs.back().data.view()) != run->data_crc) co_return malformed;
     data_offset = data.end();
     if (data_offset < slice_end) continue;
-    slice_end = data_offset + kChecksumBytesPerSlice;
-    co_await EndSlice(clock);
+    slice_end = data_offset + kMaxRunBytes;
+    co_await scheduler.WaitForSlice(WorkClass::kRepair);
   }
   if (data_offset != blocks.encoded.size()) co_return malformed;
   co_return runs;
 }
 
 Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update) {
-  update.SetPunchQueueDepth(kTransferQueueDepth);
   TaskWindow writes;
   for (const ImportedRun& run : runs) {
     if (writes.HasFailed()) break;
-    writes.Add(run.has_data
-                   ? update.WriteBlocks(run.range.offset, {run.data}, run.seq, UpdateMode::kAtomic)
-                   : update.DiscardBlocks(run.range, run.seq, UpdateMode::kAtomic));
-    const uint64_t run_bytes = std::max(run.data.size(), kBlockBytes);
-    co_await writes.WaitUntilBelow(std::min(kTransferQueueDepth, kTransferQueueBytes / run_bytes));
+    co_await update.Schedule(writes, run.data.size(), [&] {
+      return run.has_data
+                 ? update.WriteBlocks(run.range.offset, {run.data}, run.seq, UpdateMode::kAtomic)
+                 : update.DiscardBlocks(run.range, run.seq, UpdateMode::kAtomic);
+    });
   }
   co_return co_await writes.Drain();
 }

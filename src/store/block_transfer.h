@@ -12,8 +12,9 @@
 namespace cleat {
 
 // Writes the view's overlay into its image. Discards go first, so that they free space on a full
-// disk.
-Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, IoThrottle& throttle);
+// disk. `submission_lock` is shared by all checkpoints: interleaving them would finish each late,
+// after its payloads have left the cache.
+Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore& submission_lock);
 
 // See StoredReplica::ComputeDigest. `range` is block-aligned.
 Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
@@ -28,7 +29,8 @@ struct ImportedRun : BlockRun {
 };
 
 // Validates what ExportBlocks returned on another machine.
-Task<Result<std::vector<ImportedRun>>> DecodeBlocks(Clock& clock, const ImageBlocks& blocks);
+Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
+                                                    const ImageBlocks& blocks);
 // Writes each block atomically.
 Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update);
 

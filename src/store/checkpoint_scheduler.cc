@@ -14,20 +14,18 @@ using Need = CheckpointSource::Need;
 // ones share the log writes of their snapshots, and the block layer merges their flushes.
 constexpr size_t kMaxConcurrentCheckpoints = 64;
 constexpr uint64_t kMinIntervalBytes = 32 * kKiB;
-constexpr uint64_t kMinDepth = 2;
-constexpr uint64_t kIdleOrUrgentDepth = 8;
-constexpr Duration kIdlePeriod = 100ms;
 constexpr Duration kRetryDelay = 500ms;
 
 }  // namespace
 
-CheckpointScheduler::CheckpointScheduler(Clock& clock, Log& log, uint64_t cache_bytes)
+CheckpointScheduler::CheckpointScheduler(Clock& clock, DiskScheduler& disk, Log& log,
+                                         uint64_t cache_bytes)
     : clock_(clock),
+      disk_(disk),
       log_(log),
       interval_bytes_(std::max(kMinIntervalBytes,
                                std::min(cache_bytes / 2, log.GetLimits().capacity_bytes / 8))),
       idle_appended_bytes_(UINT64_MAX),
-      throttle_(clock),
       timer_(clock) {}
 
 void CheckpointScheduler::Update(const std::shared_ptr<CheckpointSource>& source) {
@@ -46,6 +44,7 @@ void CheckpointScheduler::Enqueue(const std::shared_ptr<CheckpointSource>& sourc
       retained_.erase(source->GetImageId());
     }
   }
+  source->urgency_ = need == Need::kUrgent ? urgency_ : nullptr;
   if (source->is_running_) return;
   if (need == Need::kUrgent && !std::exchange(source->is_urgent_, true)) {
     urgent_.push_back(source);
@@ -57,11 +56,11 @@ void CheckpointScheduler::Enqueue(const std::shared_ptr<CheckpointSource>& sourc
 }
 
 void CheckpointScheduler::Poll() {
+  UpdatePace();
   if (!log_.GetFailure().ok() || std::exchange(is_polling_, true)) return;
   if (log_.GetAppendedBytes() >= next_retention_check_bytes_) LimitRetention();
   while (running_.size() < kMaxConcurrentCheckpoints && StartNext()) {
   }
-  AdjustDepth();
   const bool is_active = log_.GetAppendedBytes() != idle_appended_bytes_;
   if (!waiting_.empty() || (is_active && !(running_.empty() && retained_.empty()))) StartTimer();
   is_polling_ = false;
@@ -78,7 +77,7 @@ bool CheckpointScheduler::StartNext() {
   const uint64_t appended_bytes = log_.GetAppendedBytes();
   Candidate next;
   if (!urgent_.empty()) {
-    next = {std::move(urgent_.front()), appended_bytes, /*is_urgent=*/true};
+    next = {std::move(urgent_.front()), appended_bytes};
     urgent_.pop_front();
     next.source->is_urgent_ = false;
   } else if (!waiting_.empty() &&
@@ -100,13 +99,12 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
   const std::shared_ptr<CheckpointSource> source = std::move(candidate.source);
   source->is_running_ = true;
   const auto running = running_.insert(running_.end(), candidate.appended_bytes);
-  running_urgent_count_ += candidate.is_urgent;
+  co_await WaitForRound();
   const uint64_t start_bytes = log_.GetAppendedBytes();
   const uint64_t max_charge = 2 * interval_bytes_;
   // Keeps the work out of the foreground request that made it due.
-  co_await throttle_.WaitForSlice();
+  co_await disk_.WaitForSlice(WorkClass::kCheckpoint);
   Status status = co_await source->RunCheckpoint(max_charge);
-  running_urgent_count_ -= candidate.is_urgent;
   running_.erase(running);
   if (!status.ok()) {
     ++stalled_count_;
@@ -125,16 +123,32 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
   Poll();
 }
 
-void CheckpointScheduler::AdjustDepth() {
-  if (running_.empty()) return;
+CheckpointScheduler::Urgency CheckpointScheduler::SuspendPacing() {
+  Urgency urgency = urgency_;
+  UpdatePace();
+  return urgency;
+}
+
+Task<> CheckpointScheduler::WaitForRound() {
+  if (is_paced_) co_await round_began_.Wait();
+}
+
+void CheckpointScheduler::UpdatePace() {
   const uint64_t appended_bytes = log_.GetAppendedBytes();
+  const uint64_t logged_cost =
+      log_.GetAppendedCost() - std::exchange(paced_cost_, log_.GetAppendedCost());
   // A checkpoint starts one interval behind, and the cache overflows at two.
-  const uint64_t backlog_bytes = GetBacklogBytes(std::ranges::min(running_));
-  const uint64_t late_bytes = backlog_bytes - std::min(backlog_bytes, interval_bytes_ * 5 / 4);
-  const bool is_idle_or_urgent =
-      appended_bytes == idle_appended_bytes_ || running_urgent_count_ > 0;
-  const uint64_t base_depth = is_idle_or_urgent ? kIdleOrUrgentDepth : kMinDepth;
-  throttle_.SetDepth(base_depth + IoThrottle::kMaxDepth * late_bytes / interval_bytes_);
+  const uint64_t backlog_bytes = running_.empty() ? 0 : GetBacklogBytes(std::ranges::min(running_));
+  const uint64_t late_bytes = backlog_bytes - std::min(backlog_bytes, interval_bytes_);
+  is_paced_ = late_bytes < interval_bytes_ * 5 / 8 && appended_bytes != idle_appended_bytes_ &&
+              urgency_.use_count() == 1 && !IsStalled() && log_.GetFailure().ok() &&
+              log_.GetLiveBytes() < log_.GetLimits().admission_limit_bytes / 2;
+  // The factor rises from 0 to 2.5, and settles where checkpoints just keep up.
+  const uint64_t cost = 4 * logged_cost * late_bytes / interval_bytes_;
+  disk_.PaceCheckpoints(is_paced_ ? std::optional<int64_t>(cost) : std::nullopt);
+  if (is_paced_ && appended_bytes < next_round_bytes_) return;
+  next_round_bytes_ = appended_bytes + interval_bytes_ / 16;
+  round_began_.NotifyAll();
 }
 
 void CheckpointScheduler::LimitRetention() {
@@ -157,7 +171,7 @@ void CheckpointScheduler::LimitRetention() {
 
 void CheckpointScheduler::StartTimer() {
   if (timer_.IsPending()) return;
-  timer_.Start(kIdlePeriod, [this, appended_bytes = log_.GetAppendedBytes()] {
+  timer_.Start(kLogIdlePeriod, [this, appended_bytes = log_.GetAppendedBytes()] {
     if (log_.GetAppendedBytes() == appended_bytes) idle_appended_bytes_ = appended_bytes;
     next_retention_check_bytes_ = 0;
     Poll();

@@ -36,16 +36,20 @@ class CheckpointSource {
   bool is_urgent_ = false;
   bool is_retained_ = false;
   bool is_running_ = false;
+  std::shared_ptr<void> urgency_;  // Held while its need is urgent.
 };
 
-// Decides when each replica of a shard is checkpointed, and how much I/O that may use.
+// Decides when each replica of a shard is checkpointed, and how fast.
 //
 // A replica is due once one to two `interval_bytes` have been logged since it had work, so that
-// overwrites coalesce and payloads are still cached, or once the log is idle. The queue depth
-// starts low and rises with the backlog. Not thread-safe.
+// overwrites coalesce and payloads are still cached, or once the log is idle. Checkpoints advance
+// in proportion to what is logged, by a factor that rises with their backlog. They are not paced
+// when they are late, when something waits for one, or when the log is idle. Not thread-safe.
 class CheckpointScheduler {
  public:
-  CheckpointScheduler(Clock& clock, Log& log, uint64_t cache_bytes);
+  using Urgency = std::shared_ptr<void>;
+
+  CheckpointScheduler(Clock& clock, DiskScheduler& disk, Log& log, uint64_t cache_bytes);
 
   // Call whenever the source's need may have risen, or has ended for good.
   void Update(const std::shared_ptr<CheckpointSource>& source);
@@ -54,13 +58,16 @@ class CheckpointScheduler {
 
   // Whether a checkpoint is waiting for disk space.
   bool IsStalled() const { return stalled_count_ > 0; }
-  IoThrottle& GetThrottle() { return throttle_; }
+  // No checkpoint is paced while the result exists. It may outlive the scheduler.
+  Urgency SuspendPacing();
+  // Paced checkpoints begin and end in rounds, so that their snapshots share log writes.
+  Task<> WaitForRound();
+  Semaphore& GetSubmissionLock() { return submission_lock_; }
 
  private:
   struct Candidate {
     std::shared_ptr<CheckpointSource> source;
     uint64_t appended_bytes = 0;  // The log's count when the source began to wait.
-    bool is_urgent = false;
   };
 
   void Enqueue(const std::shared_ptr<CheckpointSource>& source, uint64_t appended_bytes);
@@ -68,23 +75,28 @@ class CheckpointScheduler {
   uint64_t GetBacklogBytes(uint64_t start_bytes) const;
   bool StartNext();
   Task<> Run(Candidate candidate);
-  void AdjustDepth();
+  void UpdatePace();
   void LimitRetention();
   void StartTimer();
 
   Clock& clock_;
+  DiskScheduler& disk_;
   Log& log_;
   const uint64_t interval_bytes_;
   std::deque<Candidate> waiting_;
   std::deque<std::shared_ptr<CheckpointSource>> urgent_;
   absl::btree_map<uint64_t, std::shared_ptr<CheckpointSource>> retained_;  // By image ID.
   std::list<uint64_t> running_;  // Each one's Candidate::appended_bytes.
-  size_t running_urgent_count_ = 0;
   size_t stalled_count_ = 0;
   uint64_t idle_appended_bytes_ = 0;  // The log is idle while its count is this.
   uint64_t next_retention_check_bytes_ = 0;
   bool is_polling_ = false;
-  IoThrottle throttle_;
+  bool is_paced_ = false;
+  uint64_t paced_cost_ = 0;  // Log::GetAppendedCost at the last UpdatePace.
+  uint64_t next_round_bytes_ = 0;
+  const Urgency urgency_ = std::make_shared<bool>();
+  Condition round_began_;
+  Semaphore submission_lock_{1};
   Timer timer_;
   TaskGroup tasks_;
 };

@@ -7,8 +7,6 @@ namespace cleat {
 namespace {
 
 constexpr size_t kMaxConcurrentPieces = 4;
-constexpr size_t kExtentsPerSlice = 64;
-constexpr uint64_t kScannedRunsPerSlice = 16;
 
 // Returns the whole blocks of a discard, which are empty for a write.
 ByteRange GetDiscardedBlocks(const Extent& extent) {
@@ -44,6 +42,11 @@ Task<Status> CopyParts(Task<Result<VerifiedBytes>> read, std::span<const ByteRan
 
 }  // namespace
 
+Task<> ChunkView::WaitForSlice() const {
+  const bool is_foreground = flow_.work_class == WorkClass::kForeground;
+  return image_.GetScheduler().WaitForSlice(is_foreground ? WorkClass::kBacklog : flow_.work_class);
+}
+
 Task<Result<VerifiedBytes>> ChunkView::Read(ByteRange range) const {
   return range.length <= kMaxRunBytes ? ReadPiece(range) : ReadPieces(range);
 }
@@ -66,7 +69,7 @@ Task<Result<VerifiedBytes>> ChunkView::ReadPieces(ByteRange range) const {
 Task<> ChunkView::AddRead(TaskWindow& window, Task<Status> read) const {
   const bool needed_no_io = read.IsDone();
   window.Add(std::move(read));
-  if (needed_no_io) co_await EndSlice(GetClock());
+  if (needed_no_io) co_await WaitForSlice();
   co_await window.WaitUntilBelow(kMaxConcurrentPieces);
 }
 
@@ -79,7 +82,15 @@ Task<Result<VerifiedBytes>> ChunkView::ReadPiece(ByteRange range) const {
 
 Task<Result<VerifiedBytes>> ChunkView::ReadImageBytes(ByteRange range) const {
   const ByteRange blocks = WidenToBlocks(range);
-  CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await image_.Read(blocks));
+  const bool needs_permit =
+      (flow_.work_class == WorkClass::kBacklog || flow_.work_class == WorkClass::kRepair) &&
+      image_.IsMapped(blocks.offset / kTablePageSpanBytes);
+  DiskScheduler& scheduler = image_.GetScheduler();
+  DiskScheduler::Permit permit;
+  if (needs_permit) permit = co_await scheduler.Acquire(flow_, blocks.length);
+  Task<Result<VerifiedBytes>> task = image_.Read(blocks);
+  if (needs_permit) task = scheduler.Track(std::move(permit), std::move(task));
+  CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await task);
   read.bytes = read.bytes.Slice(range.offset - blocks.offset, range.length);
   co_return read;
 }
@@ -110,9 +121,9 @@ Task<Result<VerifiedBytes>> ChunkView::ComposeExtents(ByteRange range,
   size_t extent_count = 0;
   for (const Extent& extent : extents) {
     reads.Add(CopyParts(ReadExtent(extent), {&extent.range, 1}, range.offset, whole));
-    if (++extent_count % kExtentsPerSlice != 0) continue;
-    co_await EndSlice(GetClock());
-    co_await reads.WaitUntilBelow(kExtentsPerSlice);
+    if (++extent_count % kItemsPerSlice != 0) continue;
+    co_await WaitForSlice();
+    co_await reads.WaitUntilBelow(kItemsPerSlice);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
   co_return whole;
@@ -195,7 +206,7 @@ Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(ByteRange range, std::optional
       scan.runs.push_back(run);
     }
     scan.range.length += run.range.length;
-    if (run_count % kScannedRunsPerSlice == 0) co_await EndSlice(GetClock());
+    if (run_count % kItemsPerSlice == 0) co_await WaitForSlice();
   }
   co_return scan;
 }

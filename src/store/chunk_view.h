@@ -23,11 +23,16 @@ struct OverlayRun : BlockRun {
 // away from the bytes that they do not cover. Every returned Task must be awaited.
 class ChunkView {
  public:
-  // Sets `found_damaged_record` when a payload in the log fails its checksum.
-  ChunkView(Image& image, Log& log, const ExtentMap& overlay, bool& found_damaged_record)
-      : image_(image), log_(log), overlay_(overlay), found_damaged_record_(found_damaged_record) {}
-
-  Clock& GetClock() const { return image_.GetClock(); }
+  // Sets `found_damaged_record` when a payload in the log fails its checksum. Reads of the image
+  // are scheduled in `flow`, unless it is the foreground, or a checkpoint, which holds a permit
+  // already.
+  ChunkView(Image& image, Log& log, const ExtentMap& overlay, DiskFlow flow,
+            bool& found_damaged_record)
+      : image_(image),
+        log_(log),
+        overlay_(overlay),
+        flow_(flow),
+        found_damaged_record_(found_damaged_record) {}
 
   // `range` is not empty and needs no alignment. The image is read only for uncovered bytes.
   Task<Result<VerifiedBytes>> Read(ByteRange range) const;
@@ -50,6 +55,7 @@ class ChunkView {
                               uint64_t max_read_bytes) const;
 
  private:
+  Task<> WaitForSlice() const;
   Task<Result<VerifiedBytes>> ReadPiece(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadPieces(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadImageBytes(ByteRange range) const;
@@ -59,6 +65,7 @@ class ChunkView {
   Image& image_;
   Log& log_;
   const ExtentMap& overlay_;
+  const DiskFlow flow_;
   bool& found_damaged_record_;
 };
 

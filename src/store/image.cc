@@ -34,9 +34,10 @@ Task<Result<VerifiedBytes>> Concatenate(ReadTasks reads, uint64_t total_bytes) {
 
 }  // namespace
 
-ImageContext::ImageContext(Clock& clock, Disk& disk, uint64_t cache_bytes)
+ImageContext::ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes)
     : clock(clock),
       disk(disk),
+      scheduler(scheduler),
       files(kMaxOpenFiles),
       pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
       pinned_pages(kMaxPinnedPages) {}

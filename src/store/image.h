@@ -13,6 +13,7 @@
 #include "base/synchronization.h"
 #include "io/clock.h"
 #include "store/block_table.h"
+#include "store/disk_scheduler.h"
 #include "store/lru_cache.h"
 
 namespace cleat {
@@ -51,10 +52,11 @@ struct CachedTablePage {
 
 // What the images of one shard share.
 struct ImageContext {
-  ImageContext(Clock& clock, Disk& disk, uint64_t cache_bytes);
+  ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes);
 
   Clock& clock;
   Disk& disk;
+  DiskScheduler& scheduler;
   LruCache<uint64_t, File> files;                                  // By image ID.
   LruCache<std::pair<uint64_t, uint64_t>, CachedTablePage> pages;  // By image ID and page index.
   Semaphore pinned_pages;  // Table pages that updates hold until they commit.
@@ -69,7 +71,7 @@ class Image {
         bool was_interrupted);
 
   const ImageSummary& GetSummary() const { return summary_; }
-  Clock& GetClock() const { return context_.clock; }
+  DiskScheduler& GetScheduler() const { return context_.scheduler; }
   const std::string& GetFileName() const { return file_name_; }
   // Whether the file is needed, and so whether its absence is damage.
   bool HasContents() const { return !summary_.mapped_pages.empty(); }

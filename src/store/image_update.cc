@@ -11,10 +11,9 @@
 namespace cleat {
 namespace {
 
-constexpr uint64_t kMaxPagesPerWrite = 32;
+constexpr uint64_t kMaxPagesPerWrite = kItemsPerSlice;
 // Rewriting this many unchanged table pages costs the disk less than one more operation does.
 constexpr uint64_t kMaxBridgedPages = 4;
-constexpr uint64_t kPagesPerSlice = 16;
 
 void AddBlock(std::vector<ByteRange>& ranges, uint64_t offset) {
   if (!ranges.empty() && ranges.back().end() == offset) {
@@ -80,7 +79,11 @@ Task<Status> ImageUpdate::Begin() {
   co_return co_await Sync();
 }
 
-Task<Status> ImageUpdate::Sync() { co_return ClassifySyncResult(co_await file_->Sync()); }
+Task<Status> ImageUpdate::Sync() {
+  TaskWindow sync;
+  co_await Schedule(sync, 0, [this] { return file_->Sync(); });
+  co_return ClassifySyncResult(co_await sync.Drain());
+}
 
 Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
   if (!changed_pages_.contains(page_index)) {
@@ -149,7 +152,7 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
       CLEAT_COVER("store_kept_block_marked_damaged");
     } else {
       const Buffer run = blocks.bytes.Slice(offset - range.offset, end - offset);
-      CLEAT_CO_RETURN_IF_ERROR(co_await WriteFile(GetFileOffset(offset, state), run, nullptr));
+      CLEAT_CO_RETURN_IF_ERROR(co_await WriteFile(GetFileOffset(offset, state), run));
     }
     // Readers follow the cached table, so it changes only after the data is in the file.
     for (; offset < end; offset += kBlockBytes) {
@@ -160,8 +163,7 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
   co_return Status();
 }
 
-Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq,
-                                          Semaphore::Permit /*permit*/) {
+Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq) {
   CLEAT_COVER("store_reused_block_checksums");
   CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
                             co_await GetTable(offset / kTablePageSpanBytes));
@@ -190,7 +192,7 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, UpdateMode mod
     for (uint64_t offset = part.offset; offset < part.end(); offset += kBlockBytes) {
       SetBlock(*table, offset, BlockState::kHole, 0, seq, frees_now);
     }
-    if (++page_count % kPagesPerSlice == 0) co_await EndSlice(image_.GetClock());
+    if (++page_count % kItemsPerSlice == 0) co_await WaitForSlice();
   }
   if (!frees_now || page_count == 0) co_return Status();
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
@@ -200,10 +202,9 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, UpdateMode mod
   co_return Status();
 }
 
-Task<Status> ImageUpdate::WriteFile(uint64_t file_offset, Buffer bytes, Semaphore::Permit permit) {
-  const Semaphore::Permit held_until_completion = std::move(permit);
+Task<Status> ImageUpdate::WriteFile(uint64_t file_offset, Buffer bytes) {
   image_.context_.written_bytes += bytes.size();
-  co_return co_await file_->Write(file_offset, {std::move(bytes)}, Durability::kUnsynced);
+  return file_->Write(file_offset, {std::move(bytes)}, Durability::kUnsynced);
 }
 
 ImageUpdate::Pages ImageUpdate::SelectPagesForWrite(uint64_t first_index) {
@@ -227,20 +228,21 @@ ImageUpdate::Pages ImageUpdate::SelectPagesForWrite(uint64_t first_index) {
   return pages;
 }
 
+Task<Status> ImageUpdate::WritePages(uint64_t first_index, const Pages& pages) {
+  Buffer bytes = Buffer::AllocateAligned(pages.size() * kBlockBytes);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    pages[index]->table.Encode(image_.id_, first_index + index, bytes.data() + index * kBlockBytes);
+  }
+  return WriteFile(first_index * kBlockBytes, std::move(bytes));
+}
+
 Task<Status> ImageUpdate::WriteTable() {
   TaskWindow writes;
-  uint64_t page_count = 0;
   for (auto next = changed_pages_.begin(); next != changed_pages_.end() && !writes.HasFailed();) {
     const uint64_t first_index = next->first;
     const Pages pages = SelectPagesForWrite(first_index);
-    Semaphore::Permit permit = co_await throttle_.Acquire(pages.size() * kBlockBytes);
-    Buffer bytes = Buffer::AllocateAligned(pages.size() * kBlockBytes);
-    for (size_t index = 0; index < pages.size(); ++index) {
-      char* output = bytes.data() + index * kBlockBytes;
-      pages[index]->table.Encode(image_.id_, first_index + index, output);
-      if (++page_count % kPagesPerSlice == 0) co_await EndSlice(image_.GetClock());
-    }
-    writes.Add(WriteFile(first_index * kBlockBytes, std::move(bytes), std::move(permit)));
+    co_await Schedule(writes, pages.size() * kBlockBytes,
+                      [&] { return WritePages(first_index, pages); });
     next = changed_pages_.lower_bound(first_index + pages.size());
   }
   co_return co_await writes.Drain();
@@ -279,7 +281,7 @@ Task<Status> ImageUpdate::RecountBlocks() {
     if (!image_.IsMapped(index)) continue;
     CLEAT_CO_ASSIGN_OR_RETURN(const auto page, co_await image_.LoadPage(index));
     block_count += page->table.CountAllocatedBlocks();
-    if (++page_count % kPagesPerSlice == 0) co_await EndSlice(image_.GetClock());
+    if (++page_count % kItemsPerSlice == 0) co_await WaitForSlice();
   }
   image_.summary_.allocated_bytes = block_count * kBlockBytes;
   co_return Status();
@@ -292,8 +294,8 @@ Task<Status> ImageUpdate::FreeOldSlots() {
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
     for (const ByteRange range :
          slot == BlockState::kPrimarySlot ? old_primary_slots_ : old_alternate_slots_) {
-      punches.Add(FreeSlot(*file_, {GetFileOffset(range.offset, slot), range.length}));
-      co_await punches.WaitUntilBelow(punch_queue_depth_);
+      const ByteRange file_range{GetFileOffset(range.offset, slot), range.length};
+      co_await Schedule(punches, 0, [&] { return FreeSlot(*file_, file_range); });
     }
   }
   co_return co_await punches.Drain();

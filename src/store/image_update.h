@@ -25,8 +25,17 @@ enum class UpdateMode : uint8_t {
 class ImageUpdate {
  public:
   // `readers` covers every read of `image`.
-  ImageUpdate(Image& image, OperationBarrier& readers, IoThrottle& throttle)
-      : image_(image), readers_(readers), throttle_(throttle) {}
+  ImageUpdate(Image& image, OperationBarrier& readers, WorkClass work_class)
+      : image_(image), readers_(readers), work_class_(work_class) {}
+
+  // Waits for the disk's permit for a change of `io_bytes`, and then adds `start()` to `window`.
+  template <typename Start>
+  Task<> Schedule(TaskWindow& window, uint64_t io_bytes, Start start) {
+    DiskScheduler& scheduler = image_.GetScheduler();
+    DiskScheduler::Permit permit = co_await scheduler.Acquire({work_class_}, io_bytes);
+    window.Add(scheduler.Track(std::move(permit), start()));
+  }
+  Task<> WaitForSlice() { return image_.GetScheduler().WaitForSlice(work_class_); }
 
   // Declares that `range` has been written, before any change to it. From then on, discards in it
   // are remembered for replicas that still hold what was written.
@@ -39,16 +48,13 @@ class ImageUpdate {
   // Blocks that overlap `blocks.corrupt_ranges` become damaged.
   Task<Status> WriteBlocks(uint64_t offset, VerifiedBytes blocks, Seq seq, UpdateMode mode);
   // As WriteBlocks with kReplayable, within the span of one table page. It reads no payload byte,
-  // so one that was damaged in memory fails its checksum later. Holds `permit` until completion.
-  Task<Status> OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq,
-                               Semaphore::Permit permit);
+  // so one that was damaged in memory fails its checksum later.
+  Task<Status> OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq);
   // With kReplayable it frees the space at once, and needs none.
   Task<Status> DiscardBlocks(ByteRange range, Seq seq, UpdateMode mode);
   // Makes the changes durable and updates the image's summary.
   Task<Status> Commit();
   void Abort();
-  // How many replaced slots Commit frees at a time.
-  void SetPunchQueueDepth(size_t depth) { punch_queue_depth_ = depth; }
 
  private:
   using Pages = std::vector<std::shared_ptr<CachedTablePage>>;
@@ -64,15 +70,16 @@ class ImageUpdate {
                 bool is_freed);
   // Returns consecutive pages from a changed one, and pins those among them that are unchanged.
   Pages SelectPagesForWrite(uint64_t first_index);
+  Task<Status> WritePages(uint64_t first_index, const Pages& pages);
   Task<Status> WriteTable();
-  Task<Status> WriteFile(uint64_t file_offset, Buffer bytes, Semaphore::Permit permit);
+  Task<Status> WriteFile(uint64_t file_offset, Buffer bytes);
   void InstallPages();
   Task<Status> RecountBlocks();
   Task<Status> FreeOldSlots();
 
   Image& image_;
   OperationBarrier& readers_;
-  IoThrottle& throttle_;
+  const WorkClass work_class_;
   std::shared_ptr<File> file_;
   std::bitset<kTablePageCount> written_pages_;
   std::bitset<kTablePageCount> discarded_pages_;
@@ -83,7 +90,6 @@ class ImageUpdate {
   std::vector<ByteRange> old_alternate_slots_;
   int64_t added_block_count_ = 0;
   bool needs_data_before_table_ = false;
-  size_t punch_queue_depth_ = 1;
   bool needs_recount_ = false;
 };
 

@@ -171,7 +171,7 @@ Task<Status> LocalReplica::Append(Record record) {
   records_.Add(logged);
   context_.log.AppendRecord(
       {.entry = std::move(entry),
-       .work_class = record.work_class,
+       .flow = {record.work_class, durable_.chunk.volume},
        .on_completion = [self = shared_from_this(), logged,
                          token = log_writes_.BeginOperation()](const Status& result) {
          logged->is_durable = result.ok();

@@ -70,7 +70,7 @@ class LocalReplica final : public StoredReplica,
   Task<Result<Checkpoint>> CheckpointNow() override;
   void Publish(Seq seq) override;
   void PublishAll() override;
-  Task<Result<Buffer>> Read(ByteRange range) override;
+  Task<Result<Buffer>> Read(ByteRange range, WorkClass work_class) override;
   Result<LeadingRun> FindLeadingRun(ByteRange range) const override;
   Task<Result<RangeDigest>> ComputeDigest(ByteRange range, Seq seq,
                                           uint64_t max_read_bytes) override;
@@ -137,8 +137,8 @@ class LocalReplica final : public StoredReplica,
   // In local_replica_reads.cc.
   // The image, overlaid with `applying_`, reflects every record through this seq.
   Seq GetImageSeq() const { return std::max(durable_.checkpoint.seq, next_.applying_seq); }
-  ChunkView MakeView(const ExtentMap& overlay);
-  Task<Result<Buffer>> ReadPublished(ByteRange range);
+  ChunkView MakeView(const ExtentMap& overlay, DiskFlow flow);
+  Task<Result<Buffer>> ReadPublished(ByteRange range, WorkClass work_class);
   Task<Result<RangeDigest>> DigestAt(ByteRange range, Seq seq, uint64_t max_read_bytes);
   Task<Result<ImageBlocks>> ExportImage(ByteRange range, std::optional<Seq> changed_after,
                                         uint64_t max_read_bytes);
@@ -149,7 +149,7 @@ class LocalReplica final : public StoredReplica,
   Task<Result<Checkpoint>> WaitForCheckpoint();
   Task<Checkpoint> CollectRecords(uint64_t max_charge, ExtentMap& overlay, ImageUpdate& update);
   Task<Status> BeginUpdate(ImageUpdate& update, bool is_requested);
-  Task<Status> FinishUpdate(ImageUpdate& update, Status status);
+  Status FinishUpdate(ImageUpdate& update, const Status& status);
   Task<Status> InstallCheckpoint(Checkpoint checkpoint, bool is_requested);
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
   Task<Status> ImportImage(std::vector<ImageBlocks> batch);

@@ -57,8 +57,8 @@ void LocalReplica::ScheduleSpill() {
 }
 
 Task<Status> LocalReplica::RunSpills() {
-  Clock& clock = image_.GetClock();
-  co_await EndSlice(clock);
+  Clock& clock = context_.images.clock;
+  co_await image_.GetScheduler().WaitForSlice(WorkClass::kCheckpoint);
   while (ShouldSpill()) {
     if (!(co_await SpillOldestRecords()).ok()) co_await Sleep(clock, kSpillRetryDelay);
   }
@@ -116,7 +116,7 @@ Task<Status> LocalReplica::SpillOldestRecords() {
 Task<Result<std::shared_ptr<OverflowFile>>> LocalReplica::CopyToOverflowFile(
     std::vector<RecordIndex::RecordPointer> logged_records) {
   const Semaphore::Permit permit = co_await context_.spill_files.Acquire();
-  co_await context_.scheduler.GetThrottle().WaitForSlice();
+  co_await image_.GetScheduler().WaitForSlice(WorkClass::kCheckpoint);
   std::vector<Task<Result<Record>>> reads;
   reads.reserve(logged_records.size());
   for (const RecordIndex::RecordPointer& record : logged_records) {

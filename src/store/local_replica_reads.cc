@@ -11,8 +11,6 @@
 namespace cleat {
 namespace {
 
-constexpr Seq kRecordsPerSlice = 256;
-
 Status ValidateRange(ByteRange range) {
   if (range.FitsWithin(kChunkBytes)) return {};
   return {StatusCode::kOutOfRange, "offset {} and length {} exceed the chunk size {}", range.offset,
@@ -41,11 +39,13 @@ void LocalReplica::PublishAll() {
       [this](const std::shared_ptr<LoggedRecord>& record) { records_.Publish(record); });
 }
 
-ChunkView LocalReplica::MakeView(const ExtentMap& overlay) {
-  return {image_, context_.log, overlay, state_.is_damaged};
+ChunkView LocalReplica::MakeView(const ExtentMap& overlay, DiskFlow flow) {
+  return {image_, context_.log, overlay, flow, state_.is_damaged};
 }
 
-Task<Result<Buffer>> LocalReplica::Read(ByteRange range) { return Detach(ReadPublished(range)); }
+Task<Result<Buffer>> LocalReplica::Read(ByteRange range, WorkClass work_class) {
+  return Detach(ReadPublished(range, work_class));
+}
 
 Result<LeadingRun> LocalReplica::FindLeadingRun(ByteRange range) const {
   CLEAT_RETURN_IF_ERROR(ValidateRange(range));
@@ -65,7 +65,7 @@ Result<LeadingRun> LocalReplica::FindLeadingRun(ByteRange range) const {
                     starts_with_hole};
 }
 
-Task<Result<Buffer>> LocalReplica::ReadPublished(ByteRange range) {
+Task<Result<Buffer>> LocalReplica::ReadPublished(ByteRange range, WorkClass work_class) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateRange(range));
   while (CheckUsable().ok() && GetImageSeq() < durable_.image_valid_at) {
     CLEAT_COVER("store_read_waited_for_whole_image");
@@ -81,7 +81,7 @@ Task<Result<Buffer>> LocalReplica::ReadPublished(ByteRange range) {
       if (extent.GetSeq() > durable_.checkpoint.seq) overlay.Insert(extent);
     }
   }
-  const ChunkView view = MakeView(overlay);
+  const ChunkView view = MakeView(overlay, {work_class, durable_.chunk.volume});
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await view.Read(range));
   if (read.corrupt_ranges.empty()) co_return std::move(read.bytes);
   // A failed sync may have undone writes under this read. That is a failed disk, not a bad block.
@@ -115,9 +115,10 @@ Task<Result<RangeDigest>> LocalReplica::DigestAt(ByteRange range, Seq seq,
       co_return Status(StatusCode::kConflict, "an epoch started during the digest");
     }
     overlay.Insert({record->header.range.Intersect(range), record});
-    if (next_seq % kRecordsPerSlice == 0) co_await EndSlice(image_.GetClock());
+    if (next_seq % kItemsPerSlice == 0)
+      co_await image_.GetScheduler().WaitForSlice(WorkClass::kRepair);
   }
-  const ChunkView view = MakeView(overlay);
+  const ChunkView view = MakeView(overlay, {WorkClass::kRepair});
   co_return co_await DigestBlocks(view, range, max_read_bytes);
 }
 
@@ -134,7 +135,7 @@ Task<Result<ImageBlocks>> LocalReplica::ExportImage(ByteRange range,
   const OperationBarrier::Token token = reads_.BeginOperation();
   const std::shared_ptr<const ExtentMap> overlay =
       applying_ ? applying_ : std::make_shared<ExtentMap>();
-  const ChunkView view = MakeView(*overlay);
+  const ChunkView view = MakeView(*overlay, {WorkClass::kRepair});
   const ImageBlocks blocks{.range = WidenToBlocks(range),
                            .checkpoint_seq = GetImageSeq(),
                            .valid_at = std::max(GetImageSeq(), next_.image_valid_at)};

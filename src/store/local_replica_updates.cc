@@ -13,7 +13,10 @@
 namespace cleat {
 
 Task<LocalReplica::ImageLock> LocalReplica::LockImage() {
-  while (is_image_locked_) co_await changed_.Wait();
+  while (is_image_locked_) {
+    const CheckpointScheduler::Urgency urgency = context_.scheduler.SuspendPacing();
+    co_await changed_.Wait();
+  }
   is_image_locked_ = true;
   co_return ImageLock(this, [self = shared_from_this()](void*) {
     self->is_image_locked_ = false;
@@ -72,8 +75,7 @@ Task<Result<Checkpoint>> LocalReplica::WaitForCheckpoint() {
 Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
   const ImageLock lock = co_await LockImage();
   if (!CheckUsable().ok() || GetCheckpointNeed() < Need::kEventual) co_return Status();
-  IoThrottle& throttle = context_.scheduler.GetThrottle();
-  ImageUpdate update(image_, reads_, throttle);
+  ImageUpdate update(image_, reads_, WorkClass::kCheckpoint);
   auto overlay = std::make_shared<ExtentMap>();
   Checkpoint checkpoint = co_await CollectRecords(max_charge, *overlay, update);
   // A floor that was raised meanwhile releases the other records.
@@ -86,9 +88,13 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
     status = co_await BeginUpdate(update, /*is_requested=*/false);
     // A damaged record becomes damaged blocks, which can be repaired.
     bool found_damaged_record = false;
-    const ChunkView view(image_, context_.log, *overlay, found_damaged_record);
-    if (status.ok()) status = co_await ApplyOverlay(view, update, throttle);
-    status = co_await FinishUpdate(update, status);
+    const ChunkView view(image_, context_.log, *overlay, {WorkClass::kCheckpoint},
+                         found_damaged_record);
+    if (status.ok())
+      status = co_await ApplyOverlay(view, update, context_.scheduler.GetSubmissionLock());
+    if (status.ok()) status = co_await update.Commit();
+    if (status.ok()) co_await context_.scheduler.WaitForRound();
+    status = FinishUpdate(update, status);
   }
   overlay.reset();  // Otherwise it would keep the records, and then free them all in one slice.
   if (status.ok()) {
@@ -104,7 +110,6 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
 Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& overlay,
                                               ImageUpdate& update) {
   Checkpoint checkpoint = next_.checkpoint;
-  IoThrottle& throttle = context_.scheduler.GetThrottle();
   const Seq limit_seq = GetCheckpointLimit();
   // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
   for (uint64_t charge = 0; checkpoint.seq < std::min(limit_seq, records_.GetFinalSeq()) &&
@@ -117,7 +122,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
     if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
     if (header.type == RecordType::kDiscard) update.MarkDiscarded(header.range);
     charge += record->GetCharge(context_.log) + record->GetOverflowCharge();
-    if (checkpoint.seq % throttle.GetRecordsPerSlice() == 0) co_await throttle.WaitForSlice();
+    if (checkpoint.seq % kItemsPerSlice == 0) co_await update.WaitForSlice();
   }
   co_return checkpoint;
 }
@@ -127,21 +132,24 @@ Task<Status> LocalReplica::BeginUpdate(ImageUpdate& update, bool is_requested) {
   CLEAT_CO_RETURN_IF_ERROR(co_await SaveSnapshot(is_requested));
   co_await reads_.WaitForEarlierOperations();
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
-  co_return co_await update.Begin();
+  const Task<Status> begun = update.Begin();
+  // Paced checkpoints may hold the table pages that a copy needs.
+  CheckpointScheduler::Urgency urgency;
+  if (is_requested && !begun.IsDone()) urgency = context_.scheduler.SuspendPacing();
+  co_return co_await begun;
 }
 
-// The caller saves the snapshot.
-Task<Status> LocalReplica::FinishUpdate(ImageUpdate& update, Status status) {
-  if (status.ok()) status = co_await update.Commit();
+// `status` is the result of the changes and of their Commit. The caller saves the snapshot.
+Status LocalReplica::FinishUpdate(ImageUpdate& update, const Status& status) {
   if (status.ok()) {
     next_.image = image_.GetSummary();
     next_.is_updating_image = false;
-    co_return status;
+    return status;
   }
   update.Abort();
   if (!IsRetryable(status) && !is_deleted_) context_.log.Fail(status);
-  CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
-  co_return status;
+  CLEAT_RETURN_IF_ERROR(CheckUsable());
+  return status;
 }
 
 Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint, bool is_requested) {
@@ -160,10 +168,9 @@ Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint, bool is_requ
     applying_ = rest->IsEmpty() ? nullptr : std::move(rest);
   }
   co_await reads_.WaitForEarlierOperations();
-  IoThrottle& throttle = context_.scheduler.GetThrottle();
   do {
-    co_await throttle.WaitForSlice();
-  } while (records_.DropCheckpointed(seq, throttle.GetRecordsPerSlice()));
+    co_await image_.GetScheduler().WaitForSlice(WorkClass::kCheckpoint);
+  } while (records_.DropCheckpointed(seq, kItemsPerSlice));
   co_return Status();
 }
 
@@ -198,7 +205,7 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
   for (const ImageBlocks& blocks : batch) {
     CLEAT_CHECK(runs.empty() || runs.back().range.end() <= blocks.range.offset);
     CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ImportedRun> decoded,
-                              co_await DecodeBlocks(image_.GetClock(), blocks));
+                              co_await DecodeBlocks(image_.GetScheduler(), blocks));
     const Seq min_seq = next_.copy_target ? next_.copy_target->seq : GetImageSeq();
     if (blocks.checkpoint_seq < min_seq) {
       co_return Status(StatusCode::kConflict, "blocks of checkpoint {} are older than seq {}",
@@ -209,13 +216,14 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
   }
   next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
-    ImageUpdate update(image_, reads_, context_.scheduler.GetThrottle());
+    ImageUpdate update(image_, reads_, WorkClass::kRepair);
     for (const ImportedRun& run : runs) {
       run.has_data || run.seq > 0 ? update.MarkWritten(run.range) : update.MarkDiscarded(run.range);
     }
     Status status = co_await BeginUpdate(update, /*is_requested=*/true);
     if (status.ok()) status = co_await ImportBlocks(runs, update);
-    CLEAT_CO_RETURN_IF_ERROR(co_await FinishUpdate(update, status));
+    if (status.ok()) status = co_await update.Commit();
+    CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status));
   }
   for (const ImageBlocks& blocks : batch) {
     if (next_.copy_target && blocks.range.offset <= next_.copy_offset) {

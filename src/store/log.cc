@@ -12,7 +12,8 @@ namespace {
 
 // One write holds a 512 KiB record. A larger one is encoded and written in several.
 constexpr uint64_t kMaxBlocksPerWrite = 130;
-constexpr size_t kMaxWritesPerBatch = 2;
+// With this many foreground writes in progress, only a full batch starts another.
+constexpr size_t kMaxPartialBatches = 8;
 constexpr uint64_t kMaxBlocksPerRead = 66;
 constexpr Duration kLatencySampleLifetime = 2s;
 
@@ -35,16 +36,18 @@ bool LogEntry::IsCacheIntact(ByteRange range) const {
   return true;
 }
 
-Log::Log(Runtime& runtime, LogFile file, uint64_t cache_bytes, std::vector<RecoveredBatch> batches,
-         std::vector<std::shared_ptr<LogEntry>>& recovered, Callback<> on_failure)
+Log::Log(Runtime& runtime, DiskScheduler& disk, LogFile file, uint64_t cache_bytes,
+         std::vector<RecoveredBatch> batches, std::vector<std::shared_ptr<LogEntry>>& recovered,
+         Callback<> on_failure)
     : runtime_(runtime),
+      disk_(disk),
       file_(std::move(file)),
       limits_(file_.GetCapacity()),
       cache_limit_bytes_(cache_bytes),
       on_failure_(std::move(on_failure)),
-      metadata_lane_{.max_write_count = 1, .limit_bytes = limits_.metadata_limit_bytes},
-      small_lane_{.max_write_count = kMaxSmallWrites, .limit_bytes = limits_.record_limit_bytes},
-      bulk_lane_{.max_write_count = kMaxBulkWrites, .limit_bytes = limits_.record_limit_bytes},
+      metadata_lane_{.limit_bytes = limits_.metadata_limit_bytes},
+      foreground_lane_{.limit_bytes = limits_.record_limit_bytes},
+      backlog_lane_{.limit_bytes = limits_.record_limit_bytes},
       head_position_(file_.GetSuperblock().durable_position),
       requested_position_(head_position_),
       idle_timer_(runtime.clock) {
@@ -70,66 +73,83 @@ uint64_t Log::GetCharge(const LogEntry& entry) const {
 void Log::AppendRecord(LogAppend append) {
   // A record that is written alone takes whole blocks, and one in a full batch takes its charge.
   appended_bytes_ += std::max<uint64_t>(GetCharge(*append.entry), kBlockBytes);
-  const bool is_foreground = append.work_class == WorkClass::kForeground &&
-                             append.entry->payload_bytes_ <= kMaxSmallPayloadBytes;
-  Lane& lane = is_foreground ? small_lane_ : bulk_lane_;
-  Enqueue(lane, std::move(append));
+  appended_cost_ += GetCost(append.entry->payload_bytes_);
+  AccountAppend(append);
+  const bool is_bulk = append.entry->payload_bytes_ > kMaxSmallPayloadBytes;
+  if (append.flow.work_class == WorkClass::kForeground && !is_bulk) {
+    foreground_lane_.queue.push_back(std::move(append));
+  } else {
+    const std::pair key(append.flow.volume, is_bulk);
+    backlog_.PushBack(key, kDiskQuantumCost, std::move(append));
+  }
+  ScheduleSubmission();
 }
 
-void Log::AppendMetadata(LogAppend append) { Enqueue(metadata_lane_, std::move(append)); }
+void Log::AppendMetadata(LogAppend append) {
+  AccountAppend(append);
+  metadata_lane_.queue.push_back(std::move(append));
+  ScheduleSubmission();
+}
 
-void Log::Enqueue(Lane& lane, LogAppend append) {
+void Log::AccountAppend(const LogAppend& append) {
   CLEAT_CHECK(failure_.ok());
   CLEAT_CHECK(GetBatchBytes(append.entry->GetEncodedBytes()) <= limits_.max_batch_bytes);
   live_bytes_ += GetCharge(*append.entry);
   queued_bytes_ += append.entry->GetEncodedBytes();
-  lane.queue.push_back(std::move(append));
-  ScheduleSubmission();
 }
 
 void Log::ScheduleSubmission() {
-  if ((!metadata_lane_.queue.empty() || !small_lane_.queue.empty()) &&
-      !std::exchange(is_submission_scheduled_, true)) {
-    tasks_.Add(SubmitAfterYield());
-  }
-  if (!bulk_lane_.queue.empty() && !std::exchange(is_slice_scheduled_, true)) {
-    tasks_.Add(SubmitInSlice());
-  }
+  const bool has_appends = !metadata_lane_.queue.empty() || !foreground_lane_.queue.empty() ||
+                           !backlog_lane_.queue.empty() || !backlog_.IsEmpty();
+  if (has_appends && !std::exchange(is_submission_scheduled_, true)) tasks_.Add(SubmitAfterYield());
 }
 
 Task<> Log::SubmitAfterYield() {
   co_await runtime_.executor.Yield();
   is_submission_scheduled_ = false;
-  for (Lane* lane : {&small_lane_, &metadata_lane_}) SubmitLane(*lane);
+  for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_}) SubmitLane(*lane);
   ScheduleReclaim();
 }
 
-Task<> Log::SubmitInSlice() {
-  co_await runtime_.executor.WaitForSlice(WorkClass::kReplication);
-  is_slice_scheduled_ = false;
-  SubmitLane(bulk_lane_);
-  ScheduleReclaim();
+void Log::RefillBacklogLane() {
+  uint64_t entry_bytes = 0;
+  for (const LogAppend& append : backlog_lane_.queue)
+    entry_bytes += append.entry->GetEncodedBytes();
+  while (!backlog_.IsEmpty() && (entry_bytes <= limits_.group_commit_bytes || !failure_.ok())) {
+    const LogEntry& entry = *backlog_lane_.queue.emplace_back(backlog_.Pop()).entry;
+    backlog_.Charge(static_cast<int64_t>(entry.GetEncodedBytes()));
+    entry_bytes += entry.GetEncodedBytes();
+  }
+}
+
+bool Log::CanStartBatch(const Lane& lane, bool is_full) const {
+  if (&lane == &metadata_lane_) return lane.write_count == 0;
+  if (lane.write_bytes >= limits_.max_batch_bytes) return false;  // See GetMaxUnfinishedBytes.
+  if (&lane == &backlog_lane_) return !is_backlog_batch_waiting_;
+  return is_full || lane.write_count < kMaxPartialBatches;
 }
 
 void Log::SubmitLane(Lane& lane) {
   lane.is_waiting_for_space = false;
+  if (&lane == &backlog_lane_) RefillBacklogLane();
   while (!failure_.ok() && !lane.queue.empty()) {
     LogAppend append = std::move(lane.queue.front());
     lane.queue.pop_front();
     queued_bytes_ -= append.entry->GetEncodedBytes();
     append.on_completion(failure_);
   }
-  while (!lane.queue.empty() && lane.write_count < lane.max_write_count) {
+  while (!lane.queue.empty() && CanStartBatch(lane, /*is_full=*/true)) {
     const bool is_metadata = &lane == &metadata_lane_;
     size_t append_count = 0;
     uint64_t entry_bytes = 0;
     uint64_t charge = 0;
     for (const LogAppend& append : lane.queue) {
-      entry_bytes += append.entry->GetEncodedBytes();
+      const uint64_t total_bytes = entry_bytes + append.entry->GetEncodedBytes();
       charge += GetCharge(*append.entry);
-      if (append_count > 0 && entry_bytes > limits_.group_commit_bytes) break;
-      if (GetUsedBytes() + GetBatchBytes(entry_bytes) > lane.limit_bytes) break;
+      if (append_count > 0 && total_bytes > limits_.group_commit_bytes) break;
+      if (GetUsedBytes() + GetBatchBytes(total_bytes) > lane.limit_bytes) break;
       if (!is_metadata && submitted_bytes_ + charge > lane.limit_bytes) break;
+      entry_bytes = total_bytes;
       ++append_count;
     }
     if (append_count == 0) {
@@ -137,11 +157,12 @@ void Log::SubmitLane(Lane& lane) {
       lane.is_waiting_for_space = true;
       return;
     }
-    tasks_.Add(WriteAppends(lane, append_count));
+    if (!CanStartBatch(lane, /*is_full=*/append_count < lane.queue.size())) return;
+    tasks_.Add(WriteAppends(lane, append_count, GetBatchBytes(entry_bytes)));
   }
 }
 
-Task<> Log::WriteAppends(Lane& lane, size_t append_count) {
+Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) {
   const auto end = lane.queue.begin() + static_cast<ptrdiff_t>(append_count);
   std::vector<LogAppend> appends(std::move_iterator(lane.queue.begin()), std::move_iterator(end));
   lane.queue.erase(lane.queue.begin(), end);
@@ -158,7 +179,9 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count) {
     items.push_back({append.entry, entry.payload_});
   }
   ++lane.write_count;
-  co_await WriteBatch(std::move(items), is_requested);
+  lane.write_bytes += batch_bytes;
+  co_await WriteBatch(std::move(items), is_requested, /*is_backlog=*/&lane == &backlog_lane_);
+  lane.write_bytes -= batch_bytes;
   --lane.write_count;
   for (LogAppend& append : appends) {
     queued_bytes_ -= append.entry->GetEncodedBytes();
@@ -169,7 +192,7 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count) {
   ScheduleSubmission();
 }
 
-Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested) {
+Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_backlog) {
   BatchHeader header{.durable_position = GetDurablePosition()};
   std::string directory;
   for (const BatchItem& item : items) {
@@ -194,7 +217,8 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested) {
   head_position_ += GetBatchBytes(data_bytes - sizeof(header));
   CLEAT_CHECK(GetUsedBytes() <= limits_.capacity_bytes);
   BatchEncoder encoder(GetGeneration(), batch.position, std::move(parts));
-  if (const Status status = co_await WriteBlocks(encoder); !status.ok()) Fail(status);
+  const Status status = co_await WriteBlocks(encoder, head_position_ - batch.position, is_backlog);
+  if (!status.ok()) Fail(status);
   if (!failure_.ok()) co_return;
 
   batch.is_durable = true;
@@ -210,13 +234,25 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested) {
   ScheduleReclaim();
 }
 
-Task<Status> Log::WriteBlocks(BatchEncoder& encoder) {
+Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool is_backlog) {
+  constexpr uint64_t kMaxWriteBytes = kMaxBlocksPerWrite * kBlockBytes;
   TaskWindow writes;
-  while (!writes.HasFailed()) {
+  is_backlog_batch_waiting_ |= is_backlog;
+  for (uint64_t offset = 0; offset < batch_bytes && !writes.HasFailed(); offset += kMaxWriteBytes) {
+    DiskScheduler::Permit permit;
+    // Only copy-forward has a batch of several writes outside the backlog.
+    if (is_backlog || offset > 0) {
+      permit = co_await disk_.Acquire({WorkClass::kReplication},
+                                      std::min(batch_bytes - offset, kMaxWriteBytes));
+    }
     const uint64_t position = encoder.GetPosition();
-    writes.Add(WriteTimed(position, encoder.EncodeBlocks(kMaxBlocksPerWrite)));
-    if (encoder.IsDone()) break;
-    co_await writes.WaitUntilBelow(kMaxWritesPerBatch);
+    Task<Status> write = WriteTimed(position, encoder.EncodeBlocks(kMaxBlocksPerWrite));
+    writes.Add(permit ? disk_.Track(std::move(permit), std::move(write)) : std::move(write));
+    if (is_backlog && offset == 0) {
+      is_backlog_batch_waiting_ = false;
+      SubmitLane(backlog_lane_);
+      ScheduleReclaim();
+    }
   }
   co_return co_await writes.Drain();
 }

@@ -14,6 +14,7 @@
 #include "base/synchronization.h"
 #include "base/task_group.h"
 #include "io/runtime.h"
+#include "store/disk_scheduler.h"
 #include "store/log_file.h"
 #include "store/log_limits.h"
 #include "store/log_recovery.h"
@@ -70,7 +71,7 @@ struct LogAppend {
   std::shared_ptr<LogEntry> entry;
   // Released once `entry` is durable. Recovery never finds it after `entry`.
   std::shared_ptr<LogEntry> predecessor;
-  WorkClass work_class = WorkClass::kForeground;
+  DiskFlow flow;
   bool is_requested = true;  // Whether it raises StoreStats::position.
   // Runs once, never inline, when the entry is durable or the log has failed.
   Callback<void(const Status&)> on_completion;
@@ -82,8 +83,9 @@ class Log {
  public:
   // `recovered` receives the entries of `batches` in order. The caller releases those it does not
   // need. `on_failure` runs once, inline, when the log fails.
-  Log(Runtime& runtime, LogFile file, uint64_t cache_bytes, std::vector<RecoveredBatch> batches,
-      std::vector<std::shared_ptr<LogEntry>>& recovered, Callback<> on_failure);
+  Log(Runtime& runtime, DiskScheduler& disk, LogFile file, uint64_t cache_bytes,
+      std::vector<RecoveredBatch> batches, std::vector<std::shared_ptr<LogEntry>>& recovered,
+      Callback<> on_failure);
   Log(const Log&) = delete;
 
   // Both wait for space, and require that the log has not failed. Records become durable in any
@@ -114,6 +116,8 @@ class Log {
   uint64_t GetQueuedBytes() const { return queued_bytes_; }
   // Rises by about the size of each record. Measures the age of records.
   uint64_t GetAppendedBytes() const { return appended_bytes_; }
+  // The total GetCost of the records.
+  uint64_t GetAppendedCost() const { return appended_cost_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
   Duration GetWriteLatency() const;
   // Estimates how long the entries that wait for a write will take to be submitted.
@@ -123,9 +127,9 @@ class Log {
   using Batch = LogEntry::Batch;
 
   struct Lane {
-    size_t max_write_count = 0;
     uint64_t limit_bytes = 0;
     size_t write_count = 0;
+    uint64_t write_bytes = 0;  // Of the batches in progress.
     bool is_waiting_for_space = false;
     std::deque<LogAppend> queue;
   };
@@ -137,15 +141,16 @@ class Log {
     uint32_t payload_offset = 0;
   };
 
-  void Enqueue(Lane& lane, LogAppend append);
+  void AccountAppend(const LogAppend& append);
   void ScheduleSubmission();
   Task<> SubmitAfterYield();
-  Task<> SubmitInSlice();
+  void RefillBacklogLane();
+  bool CanStartBatch(const Lane& lane, bool is_full) const;
   void SubmitLane(Lane& lane);
-  Task<> WriteAppends(Lane& lane, size_t append_count);
+  Task<> WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes);
   // Takes the next position before it first suspends. Moves the entries there on success.
-  Task<> WriteBatch(std::vector<BatchItem> items, bool is_requested);
-  Task<Status> WriteBlocks(BatchEncoder& encoder);
+  Task<> WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_backlog);
+  Task<Status> WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool is_backlog);
   Task<Status> WriteTimed(uint64_t position, Buffer blocks);
   void Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);
@@ -168,6 +173,7 @@ class Log {
   Task<bool> CopyForward();
 
   Runtime& runtime_;
+  DiskScheduler& disk_;
   LogFile file_;
   const LogLimits limits_;
   const uint64_t cache_limit_bytes_;
@@ -175,8 +181,9 @@ class Log {
   Status failure_;
 
   Lane metadata_lane_;
-  Lane small_lane_;
-  Lane bulk_lane_;
+  Lane foreground_lane_;
+  Lane backlog_lane_;  // Its queue holds the next batch, which is taken from `backlog_`.
+  FairQueue<std::pair<VolumeId, bool>, LogAppend> backlog_;  // By volume, and whether it is bulk.
   std::deque<Batch> batches_;              // From the oldest that is still needed.
   std::deque<Batch*> unfinished_batches_;  // From the oldest that is not durable.
   std::list<LogEntry*> cached_entries_;    // Oldest first.
@@ -190,11 +197,12 @@ class Log {
   uint64_t writing_bytes_ = 0;  // The part of `queued_bytes_` that has a position.
   uint64_t cached_bytes_ = 0;
   uint64_t appended_bytes_ = 0;
+  uint64_t appended_cost_ = 0;
   uint64_t written_bytes_ = 0;
   Duration average_latency_{};
   Instant last_completion_time_;
   bool is_submission_scheduled_ = false;
-  bool is_slice_scheduled_ = false;
+  bool is_backlog_batch_waiting_ = false;  // For the DiskScheduler to start its first write.
   bool is_reclaiming_ = false;
   bool needs_idle_marker_ = false;
   bool needs_floors_ = false;

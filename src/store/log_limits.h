@@ -8,11 +8,6 @@
 
 namespace cleat {
 
-// Batches in progress, for each lane. Metadata and copy-forward have one each. Recovery relies on
-// these limits, so it needs the highest values that any release has written with.
-inline constexpr size_t kMaxSmallWrites = 8;
-inline constexpr size_t kMaxBulkWrites = 4;
-
 // How a log's capacity is divided. From the top down: space that only copy-forward may use, space
 // that metadata may use too, space for appends that skip admission, and space for admitted records.
 struct LogLimits {
@@ -36,9 +31,10 @@ struct LogLimits {
   }
 
   // An upper bound on the total size of the batches that have a position and are not durable.
+  // Recovery relies on it, so it covers every release that has written this format. The two record
+  // lanes now have less than two of the largest batches each, and metadata and copy-forward one.
   uint64_t GetMaxUnfinishedBytes() const {
-    return (kMaxBulkWrites + 2) * max_batch_bytes +
-           kMaxSmallWrites * GetBatchBytes(group_commit_bytes + kMaxSmallPayloadBytes);
+    return 6 * max_batch_bytes + 8 * GetBatchBytes(group_commit_bytes + kMaxSmallPayloadBytes);
   }
 
   Status CheckPayloadBytes(uint64_t payload_bytes) const {

@@ -42,8 +42,8 @@ Task<Status> Log::AllowFloors() {
 }
 
 bool Log::IsWaitingForSpace() const {
-  return small_lane_.is_waiting_for_space || metadata_lane_.is_waiting_for_space ||
-         bulk_lane_.is_waiting_for_space;
+  return foreground_lane_.is_waiting_for_space || metadata_lane_.is_waiting_for_space ||
+         backlog_lane_.is_waiting_for_space;
 }
 
 bool Log::NeedsSuperblock() {
@@ -89,7 +89,7 @@ Task<> Log::Reclaim() {
       if (Status status = co_await file_.WriteSuperblock(superblock); !status.ok()) Fail(status);
       superblock_written_.NotifyAll();
       // Submission sets it again if the space is still not enough.
-      for (Lane* lane : {&small_lane_, &metadata_lane_, &bulk_lane_})
+      for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_})
         lane->is_waiting_for_space = false;
       ScheduleSubmission();
     } else if (!NeedsCopyForward() || !co_await CopyForward()) {
@@ -156,7 +156,7 @@ Task<bool> Log::CopyForward() {
   }
   if (!items.empty() && GetUsedBytes() + GetBatchBytes(entry_bytes) <= limits_.capacity_bytes) {
     CLEAT_COVER("store_copied_entries_forward");
-    co_await WriteBatch(std::move(items), /*is_requested=*/false);
+    co_await WriteBatch(std::move(items), /*is_requested=*/false, /*is_backlog=*/false);
   }
   co_return true;
 }

@@ -36,10 +36,11 @@ class LocalStore final : public Store {
              std::vector<RecoveredBatch> batches, std::vector<std::shared_ptr<LogEntry>>& entries)
       : runtime_(runtime),
         options_(options),
-        log_(runtime_, std::move(file), options.cache_bytes, std::move(batches), entries,
-             [this] { HandleFailure(); }),
-        images_(runtime.clock, disk, options.cache_bytes),
-        scheduler_(runtime.clock, log_, options.cache_bytes),
+        disk_scheduler_(runtime_),
+        log_(runtime_, disk_scheduler_, std::move(file), options.cache_bytes, std::move(batches),
+             entries, [this] { HandleFailure(); }),
+        images_(runtime.clock, disk, disk_scheduler_, options.cache_bytes),
+        scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes),
         context_{log_, images_, scheduler_, tasks_, fmt::format("shard-{}-", options.shard_index)},
         last_image_id_(log_.GetGeneration() << 32),
         failure_timer_(runtime.clock) {}
@@ -74,6 +75,7 @@ class LocalStore final : public Store {
 
   Runtime runtime_;
   const StoreOptions options_;
+  DiskScheduler disk_scheduler_;
   Log log_;
   ImageContext images_;
   CheckpointScheduler scheduler_;

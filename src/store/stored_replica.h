@@ -134,7 +134,8 @@ class StoredReplica {
   virtual void PublishAll() = 0;
   // Returns the image overlaid with the published records, as of one instant between the call and
   // its completion (D1). Fails with kCorruptData rather than return a byte that fails its checksum.
-  virtual Task<Result<Buffer>> Read(ByteRange range) = 0;
+  virtual Task<Result<Buffer>> Read(ByteRange range, WorkClass work_class) = 0;
+  Task<Result<Buffer>> Read(ByteRange range) { return Read(range, WorkClass::kForeground); }
   // Of what Read would return now, for a `range` that is not empty. It needs no I/O, so holes are
   // whole table pages: 2 MiB that no write has touched.
   virtual Result<LeadingRun> FindLeadingRun(ByteRange range) const = 0;

@@ -60,7 +60,9 @@ Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
     co_return;
   }
   const Instant start_time = context_.Now();
-  Result<Buffer> data = co_await ReadWithRepair(range);
+  const bool is_foreground = !permit && reply.GetChannel().GetWorkClass() == WorkClass::kForeground;
+  Result<Buffer> data =
+      co_await ReadWithRepair(range, is_foreground ? WorkClass::kForeground : WorkClass::kBacklog);
   const Duration disk_latency = context_.Now() - start_time;
   if (!data.ok()) {
     reply.SendStatus(data.status());
@@ -84,12 +86,12 @@ Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,
       Packet<LeadingRunResponse>{{run->length, run->is_hole, sequencer_.GetWriterEpoch()}});
 }
 
-Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range) {
+Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work_class) {
   // Each repair covers the first damaged step, so a large range may need several.
   for (uint64_t attempts_left = 3 + range.length / kMiB;; --attempts_left) {
     uint32_t& read_count = read_counts_[read_period_];
     ++read_count;
-    Result<Buffer> data = co_await replica_.GetStored().Read(range);
+    Result<Buffer> data = co_await replica_.GetStored().Read(range, work_class);
     --read_count;
     if (data.ok()) co_return data;
     Status status = data.status();

@@ -37,7 +37,7 @@ class ReadService {
   ByteBudget::Reservation ReserveMemory(uint64_t payload_bytes, ClientReply& reply);
   Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
   Task<> ServeLeadingRun(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
-  Task<Result<Buffer>> ReadWithRepair(ByteRange range);
+  Task<Result<Buffer>> ReadWithRepair(ByteRange range, WorkClass work_class);
 
   Replica& replica_;
   ShardContext& context_;

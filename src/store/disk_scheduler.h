@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "io/runtime.h"
+#include "scheduling/disk_queue.h"
+#include "scheduling/disk_window.h"
+
+namespace cleat {
+
+// Starts the background I/O of one store, in the order of a DiskQueue and within a DiskWindow.
+// Foreground I/O does not use it. Not thread-safe.
+class DiskScheduler {
+  struct Releaser {
+    Releaser() : operation() {}
+    explicit Releaser(DiskWindow::Operation added) : operation(added) {}
+    DiskWindow::Operation operation;
+    void operator()(DiskScheduler* scheduler) const;
+  };
+
+ public:
+  // A share of the window. Must not outlive the scheduler, and its holder must not wait for
+  // another.
+  using Permit = std::unique_ptr<DiskScheduler, Releaser>;
+
+  explicit DiskScheduler(Runtime& runtime) : runtime_(runtime) {}
+
+  // Completes in a slice of its own, in which the caller prepares and starts the operation.
+  Task<Permit> Acquire(DiskFlow flow, uint64_t io_bytes);
+
+  // Holds `permit` until `operation`, which has just started, completes.
+  template <typename T>
+  Task<T> Track(Permit permit, Task<T> operation) {
+    if (operation.IsDone()) co_return operation.TakeResult();
+    T result = co_await operation;
+    // A deeper queue costs commits latency, and raises the rate of a disk that is saturated.
+    window_.RecordCompletion(permit.get_deleter().operation, runtime_.clock.Now(),
+                             queue_.AreCheckpointsPaced() ? 0ms : kUnpacedDiskQueueDelay);
+    co_return result;
+  }
+
+  // See DiskQueue::PaceCheckpoints.
+  void PaceCheckpoints(std::optional<int64_t> cost);
+
+  Task<> WaitForSlice(WorkClass work_class) { return runtime_.executor.WaitForSlice(work_class); }
+
+ private:
+  bool CanStartOperation() const;
+  void ScheduleDispatch();
+  Task<> DispatchOperations();
+
+  Runtime& runtime_;
+  DiskQueue<Promise<Permit>> queue_;
+  DiskWindow window_;
+  Task<> dispatcher_;
+};
+
+}  // namespace cleat

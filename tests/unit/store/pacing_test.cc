@@ -1,0 +1,116 @@
+// The order and pace of a store's disk operations, in virtual time.
+
+#include <algorithm>
+
+#include "unit/store/test_store.h"
+
+namespace cleat {
+namespace {
+
+class PacingTest : public StoreFixture {
+ protected:
+  static constexpr uint64_t kPageBytes = 16 * kKiB;
+  static constexpr Duration kWriteInterval = 167us;
+
+  PacingTest() : StoreFixture({.log_bytes = 512 * kMiB, .cache_bytes = 64 * kMiB}) {}
+
+  void StartReplicas(uint64_t replica_count) {
+    for (uint64_t index = 0; index < replica_count; ++index) {
+      replicas_.push_back(store_.StartReplica({VolumeId{100 + index}, 0}));
+      replicas_.back()->SetStableSeq(UINT32_MAX);
+    }
+    last_seqs_.resize(replica_count);
+  }
+
+  void SetDiskLatency(Duration latency) {
+    store_.GetDrive().GetOptions().latency = {.usual = {latency, latency}};
+  }
+
+  Task<Status> AppendPage(size_t replica_index, WorkClass work_class) {
+    record_.header.seq = record_.header.request_id = ++last_seqs_[replica_index];
+    record_.header.completed_below = record_.header.seq;
+    record_.header.range.offset = simulation_.GetRandom().DrawIndex(1024) * kPageBytes;
+    record_.work_class = work_class;
+    return replicas_[replica_index]->Append(record_);
+  }
+
+  // The replicas take turns.
+  void AppendPagesSteadily(uint64_t page_count, WorkClass work_class) {
+    for (uint64_t index = 0; index < page_count; ++index) {
+      std::ignore = AppendPage(index % replicas_.size(), work_class);
+      simulation_.RunFor(kWriteInterval);
+    }
+  }
+
+  void ExpectToKeepUpOnSlowDisk(WorkClass work_class) {
+    StartReplicas(20);
+    SetDiskLatency(50ms);
+    AppendPagesSteadily(12000, work_class);
+    for (int step = 0; step < 120; ++step) {
+      AppendPagesSteadily(100, work_class);
+      ASSERT_LT(store_->GetStats().queued_bytes, 250ms / kWriteInterval * kPageBytes);
+      ASSERT_LT(store_->GetStats().log_used_bytes, 192 * kMiB);
+    }
+  }
+
+  std::vector<std::shared_ptr<StoredReplica>> replicas_;
+  std::vector<Seq> last_seqs_;
+  Record record_ = MakeWrite(1, 0, std::string(kPageBytes, '\0'));
+};
+
+TEST_F(PacingTest, ForegroundWritesKeepUpOnSlowDisk) {
+  ExpectToKeepUpOnSlowDisk(WorkClass::kForeground);
+}
+
+TEST_F(PacingTest, BacklogKeepsUpOnSlowDisk) { ExpectToKeepUpOnSlowDisk(WorkClass::kReplication); }
+
+TEST_F(PacingTest, BacklogsOfVolumesTakeTurns) {
+  StartReplicas(2);
+  SetDiskLatency(1ms);
+  for (int count = 0; count < 1000; ++count) std::ignore = AppendPage(0, WorkClass::kReplication);
+  EXPECT_OK(Await(AppendPage(1, WorkClass::kReplication)));
+  EXPECT_LT(replicas_[0]->GetState().contiguous_seq, 100);
+}
+
+TEST_F(PacingTest, CheckpointsAdvanceWithLog) {
+  StartReplicas(20);
+  SetDiskLatency(20us);
+  for (int step = 0; step < 100; ++step) {
+    const uint64_t start_bytes = store_->GetStats().image_bytes_written;
+    AppendPagesSteadily(100, WorkClass::kForeground);
+    ASSERT_LT(store_->GetStats().image_bytes_written - start_bytes, 300 * kPageBytes);
+    ASSERT_LT(store_->GetStats().log_used_bytes, store_.GetOptions().cache_bytes);
+  }
+}
+
+TEST_F(PacingTest, AwaitedCheckpointIsNotPaced) {
+  StartReplicas(1);
+  SetDiskLatency(20us);
+  while (store_->GetStats().image_bytes_written == 0) {
+    AppendPagesSteadily(1, WorkClass::kForeground);
+  }
+  const Task<Result<Checkpoint>> checkpoint = replicas_[0]->CheckpointNow();
+  AppendPagesSteadily(300, WorkClass::kForeground);
+  EXPECT_TRUE(checkpoint.IsDone());
+}
+
+TEST_F(PacingTest, OnlyForegroundReadPassesBacklogOfReads) {
+  Write(0, std::string(kPageBytes, 'x'));
+  RunCheckpoint();
+  SetDiskLatency(1ms);
+  uint64_t read_count = 0;
+  store_.GetDrive().SetFilter([&](const DiskOperation& operation) {
+    read_count += operation.type == DiskOperationType::kRead;
+    return false;
+  });
+  for (int count = 0; count < 1000; ++count) {
+    std::ignore = replica_->Read({0, kPageBytes}, WorkClass::kBacklog);
+  }
+  EXPECT_EQ(Read({0, 1}), "x");
+  EXPECT_LT(read_count, 100);
+  RunUntilIdle();
+  EXPECT_EQ(read_count, 1001);
+}
+
+}  // namespace
+}  // namespace cleat
