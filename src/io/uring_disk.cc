@@ -60,25 +60,24 @@ std::string GetResourceName(int error_number) {
 
 class UringDisk final : public Disk {
  public:
-  UringDisk(EventLoop& loop, fs::path path, UniqueFd fd, const DiskSettings& settings)
+  UringDisk(EventLoop& loop, fs::path path, UniqueFd fd, FileFactory make_file)
       : loop_(loop),
         path_(std::move(path)),
         fd_(std::make_shared<UniqueFd>(std::move(fd))),
-        settings_(settings) {}
+        make_file_(std::move(make_file)) {}
 
   Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) override {
-    // tmpfs has no cache to bypass, and refuses O_DIRECT before Linux 6.6.
+    // tmpfs refuses O_DIRECT before Linux 6.6, and ignores it since.
     const int flags = O_RDWR | O_CLOEXEC | (mode == OpenMode::kCreate ? O_CREAT : 0) |
-                      (settings_.memory_backed ? 0 : O_DIRECT);
+                      (IsOnTmpfs(fd_->get()) ? 0 : O_DIRECT);
     const Promise<Result<std::shared_ptr<File>>> promise;
     Submit(
         name,
         [flags](io_uring_sqe* entry, int fd, const std::string& name) {
           io_uring_prep_openat(entry, fd, name.c_str(), flags, 0600);
         },
-        [promise, &loop = loop_, settings = settings_, path = GetPath(name)](int32_t result) {
-          if (result >= 0)
-            return promise.Set(MakeUringFile(loop, settings, UniqueFd(result), path));
+        [promise, &loop = loop_, make_file = make_file_, path = GetPath(name)](int32_t result) {
+          if (result >= 0) return promise.Set(make_file(loop, UniqueFd(result), path));
           const Status error = Status::FromErrno(
               -result, "open " + path + (result == -EINVAL ? " with O_DIRECT" : ""));
           const bool lacks_resources = result == -EMFILE || result == -ENFILE || result == -ENOMEM;
@@ -173,24 +172,28 @@ class UringDisk final : public Disk {
   EventLoop& loop_;
   const fs::path path_;
   const std::shared_ptr<UniqueFd> fd_;
-  const DiskSettings settings_;
+  const FileFactory make_file_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Disk>> OpenUringDisk(EventLoop& loop, const fs::path& directory,
-                                            DiskSettings settings) {
+                                            FileFactory make_file) {
   std::error_code error;
   fs::path path = fs::absolute(directory, error);
   if (error) return Status::FromErrno(error.value(), "directory \"" + directory.string() + "\"");
   CLEAT_RETURN_IF_ERROR(CreateDirectories(path));
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, OpenDirectory(path));
+  return std::make_unique<UringDisk>(loop, std::move(path), std::move(fd), std::move(make_file));
+}
+
+std::shared_ptr<File> MakeUringFile(EventLoop& loop, UniqueFd fd, std::string path) {
+  return std::make_shared<UringFile>(loop, std::move(fd), std::move(path));
+}
+
+bool IsOnTmpfs(int fd) {
   struct statfs file_system = {};
-  if (fstatfs(fd.get(), &file_system) != 0) {
-    return Status::FromErrno(errno, "statfs " + path.string());
-  }
-  settings.memory_backed = file_system.f_type == TMPFS_MAGIC;
-  return std::make_unique<UringDisk>(loop, std::move(path), std::move(fd), settings);
+  return fstatfs(fd, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
 }
 
 }  // namespace cleat

@@ -1,15 +1,22 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "io/uring_file.h"
 
 namespace cleat {
 
-// Creates `directory` durably, private to its owner, if it is absent. Blocks meanwhile. Detects
-// `settings.memory_backed`. Loop thread only.
+using FileFactory = std::function<std::shared_ptr<File>(EventLoop&, UniqueFd, std::string path)>;
+
+std::shared_ptr<File> MakeUringFile(EventLoop& loop, UniqueFd fd, std::string path);
+
+// Creates `directory` durably, private to its owner, if it is absent. Blocks meanwhile. Loop thread
+// only.
 Result<std::unique_ptr<Disk>> OpenUringDisk(EventLoop& loop, const std::filesystem::path& directory,
-                                            DiskSettings settings);
+                                            FileFactory make_file = MakeUringFile);
+
+bool IsOnTmpfs(int fd);
 
 }  // namespace cleat

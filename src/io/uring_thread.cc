@@ -1,6 +1,7 @@
 #include "io/uring_thread.h"
 
 #include "base/cores.h"
+#include "io/emulated_disk.h"
 #include "io/uring_disk.h"
 
 namespace cleat {
@@ -48,9 +49,12 @@ UringThread::~UringThread() {
 }
 
 Result<std::unique_ptr<Disk>> UringThread::OpenDisk(const std::filesystem::path& directory) {
-  return OpenUringDisk(
+  if (options_.disk_latency == 0ns && options_.bulk_write_latency == 0ns) {
+    return OpenUringDisk(*loop_, directory);
+  }
+  return OpenEmulatedDisk(
       *loop_, directory,
-      {.latency = options_.disk_latency, .bulk_write_latency = options_.bulk_write_latency});
+      {.base = options_.disk_latency, .bulk_write = options_.bulk_write_latency});
 }
 
 void UringThread::PostSocket(EstablishedSocket socket) {

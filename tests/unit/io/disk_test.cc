@@ -10,10 +10,14 @@ namespace {
 namespace fs = std::filesystem;
 using testing::ElementsAre;
 
-// The parameter is the parent directory: one on tmpfs and one on a block device.
-class DiskTest : public testing::TestWithParam<const char*> {
+// The parameters are the parent directory, on tmpfs or on a block device, and whether the disk is
+// emulated.
+class DiskTest : public testing::TestWithParam<std::tuple<const char*, bool>> {
  protected:
-  void SetUp() override { OpenDisk({}); }
+  static const char* GetParentDirectory() { return std::get<0>(GetParam()); }
+  static bool IsEmulated() { return std::get<1>(GetParam()); }
+
+  void SetUp() override { OpenDisk({.disk_latency = IsEmulated() ? 1us : 0us}); }
   void TearDown() override { CloseDisk(); }
 
   void OpenDisk(const IoOptions& options) {
@@ -46,7 +50,7 @@ class DiskTest : public testing::TestWithParam<const char*> {
     return std::string(Run([&] { return file_->Read(range); })->view());
   }
 
-  TemporaryDirectory directory_{GetParam()};
+  TemporaryDirectory directory_{GetParentDirectory()};
   std::unique_ptr<IoThread> thread_;
   std::unique_ptr<Disk> disk_;
   std::shared_ptr<File> file_;
@@ -127,7 +131,7 @@ TEST_P(DiskTest, DirectoryOperations) {
               HasError(StatusCode::kNotFound, "another"));
   EXPECT_THAT(Run([&] { return disk_->SyncDirectory(); }), IsOk());
   thread_->RunAndWait([&] {
-    EXPECT_EQ(disk_->GetSpace()->total_bytes, fs::space(GetParam()).capacity);
+    EXPECT_EQ(disk_->GetSpace()->total_bytes, fs::space(GetParentDirectory()).capacity);
     std::ofstream(directory_.GetPath("a/b/regular")) << "abc";
     EXPECT_THAT(thread_->OpenDisk(directory_.GetPath("a/b/regular")),
                 HasError(StatusCode::kIoError, "Not a directory"));
@@ -146,7 +150,31 @@ TEST_P(DiskTest, InjectedLatencyDelaysEachWriteIndependently) {
   thread_->RunAndWait([&] { EXPECT_FALSE(std::exchange(bulk_write, {}).IsDone()); });
 }
 
-INSTANTIATE_TEST_SUITE_P(FileSystems, DiskTest, testing::Values("/dev/shm", "/var/tmp"));
+// Returns how many read and write system calls this thread has made. The ring's are not counted.
+uint64_t CountTransferSystemCalls() {
+  std::ifstream counters("/proc/thread-self/io");
+  uint64_t total_count = 0;
+  uint64_t count = 0;
+  for (std::string name; counters >> name >> count;) {
+    if (name == "syscr:" || name == "syscw:") total_count += count;
+  }
+  return total_count;
+}
+
+TEST_P(DiskTest, OnlyTheEmulatedDiskOnTmpfsBypassesTheRing) {
+  constexpr uint64_t kWriteCount = 50;
+  const auto count_system_calls = [&] { return CallAndWait(*thread_, CountTransferSystemCalls); };
+  const uint64_t initial_count = count_system_calls();
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    ASSERT_THAT(Write(0, {MakeRandomBuffer(kBlockBytes, 1)}), IsOk());
+  }
+  EXPECT_EQ(count_system_calls() - initial_count >= kWriteCount,
+            IsEmulated() && GetParentDirectory() == std::string_view("/dev/shm"));
+}
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, DiskTest,
+                         testing::Combine(testing::Values("/dev/shm", "/var/tmp"),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace cleat
