@@ -30,6 +30,7 @@ from suite.targets import FLOOR_ID, list_floor_metrics, list_rows
 REPOSITORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = REPOSITORY / "build"
 SYSTEM_NAMES = ("cleat", "baseline", "ceph", "floor")
+PROFILE_PREFIXES = ("memory", "emulated", "reference", "disk")
 
 
 def parse_seconds(text: str) -> float:
@@ -51,15 +52,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--targets", nargs="+", type=str.upper, choices=target_ids,
                         default=target_ids, metavar="ID",
                         help=f"any of {' '.join(target_ids)} (default: all)")
-    parser.add_argument("--profiles", nargs="+", choices=("memory", "reference", "disk"),
-                        default=("memory", "reference", "disk"), help="default: all")
+    parser.add_argument("--profiles", nargs="+", choices=PROFILE_PREFIXES,
+                        default=PROFILE_PREFIXES, help="default: all")
     parser.add_argument("--systems", nargs="*", choices=SYSTEM_NAMES, default=SYSTEM_NAMES,
                         help="default: all; Ceph's packages are installed if they are missing")
     parser.add_argument("--peer", nargs=2, action="append", default=[], metavar=("NAME", "SCRIPT"),
                         help="a further system, which the script starts and stops")
     for name, parse, default, description in (
             ("--repeats", parse_positive_integer, 3, "runs of each load"),
-            ("--duration-s", parse_seconds, 10, "measured time of a run; less for some loads"),
+            ("--duration-s", parse_seconds, 10, "measured time; 3 times for the database mix"),
             ("--warmup-s", parse_seconds, 2, "load before the measured time"),
             ("--working-set-mib", parse_positive_integer, 4096, "prefilled data")):
         parser.add_argument(name, type=parse, default=default, metavar="N",
@@ -97,7 +98,8 @@ def list_launchers(arguments: argparse.Namespace, profile: Profile, rows: Sequen
             yield start_scripted_peer(name, Path(script).resolve(), directory / f"peer-{index}",
                                       settings)
     if "floor" in arguments.systems:
-        yield nullcontext(HardwareFloor(arguments.bin_directory / "cleat-floor", directory))
+        yield nullcontext(HardwareFloor(arguments.bin_directory / "cleat-floor", directory,
+                                        settings))
 
 
 def measure_profile(arguments: argparse.Namespace, profile: Profile, rows: Sequence[Row],

@@ -3,7 +3,9 @@
 //
 // It prints "ready" once the volumes are prepared. Each line of stdin then describes a load, as
 // {"workload": FILE_OR_PRESET, "rate": N, "warmup_s": N, "duration_s": N}, and is answered with one
-// line in the format of `cleat bench --json`. A rate of 0 keeps the workload's.
+// line in the format of `cleat bench --json`. A rate of 0 keeps the workload's. The further key
+// "timeline" has a pair for each 250 ms: its start in seconds, and the p99 of the small writes that
+// were due in it, in milliseconds.
 
 #include <cleat/cleat.h>
 
@@ -21,6 +23,7 @@ namespace {
 constexpr Duration kRequestTimeout = 60s;
 // Short, because sweeps overload the cluster on purpose.
 constexpr Duration kBacklogTimeout = 500ms;
+constexpr Duration kTimelineInterval = 250ms;
 
 struct Arguments {
   std::string config_path;
@@ -49,11 +52,19 @@ Status RunRequestedLoad(Benchmark& benchmark, BenchmarkOptions options,
   workload.working_set_bytes = working_set_bytes;
   workload.warmup = GetSeconds(request, "warmup_s");
   workload.duration = GetSeconds(request, "duration_s");
-  options.generator = {.seed = std::random_device()(), .backlog_timeout = kBacklogTimeout};
+  options.generator = {.seed = std::random_device()(),
+                       .backlog_timeout = kBacklogTimeout,
+                       .timeline_interval = kTimelineInterval};
   CLEAT_ASSIGN_OR_RETURN(const Measurement measurement,
                          benchmark.RunLoad(workload, options.generator));
   CLEAT_RETURN_IF_ERROR(GetVerdict(measurement));
-  std::cout << MakeReport(options, measurement, /*include_histograms=*/false) << '\n' << std::flush;
+  nlohmann::ordered_json report = MakeReport(options, measurement, /*include_histograms=*/false);
+  report["timeline"] = nlohmann::ordered_json::array();
+  for (const auto& [index, latency] : measurement.small_write_timeline) {
+    report["timeline"].push_back(
+        {index * kTimelineInterval / 1.0s, latency.GetPercentile(99) / 1.0ms});
+  }
+  std::cout << report << '\n' << std::flush;
   return {};
 }
 

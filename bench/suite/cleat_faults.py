@@ -4,8 +4,8 @@ import os
 import re
 import shutil
 import signal
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from .cleat_cluster import CleatCluster, wait_for_phase
@@ -14,13 +14,18 @@ from .processes import finish_command, start_command
 
 
 @contextmanager
-def pause_node(cluster: CleatCluster, name: str) -> Iterator[None]:
-    pid = cluster.list_chunkservers()[name]["pid"]
-    os.kill(pid, signal.SIGSTOP)
+def pause_processes(pids: Sequence[int]) -> Iterator[None]:
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
     try:
         yield
     finally:
-        os.kill(pid, signal.SIGCONT)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def pause_node(cluster: CleatCluster, name: str) -> AbstractContextManager[None]:
+    return pause_processes([cluster.list_chunkservers()[name]["pid"]])
 
 
 @contextmanager
@@ -68,10 +73,10 @@ def slow_down_disk(cluster: CleatCluster, name: str) -> Iterator[None]:
 
 
 @contextmanager
-def flood_other_volume(cluster: CleatCluster) -> Iterator[None]:
-    names = cluster.create_volumes(1, 12, prefix="flood")
+def load_other_volume(cluster: CleatCluster, *bench_options: str) -> Iterator[None]:
+    names = cluster.create_volumes(1, 12, prefix="other")
     command = [*cluster.client_command, "bench", *names, "--overwrite", "--no-prefill",
-               "--workload", "flood", "--duration", "1d"]
+               "--duration", "1d", *bench_options]
     with start_command(command) as process:
         wait_for_phase(process, "measure")
         yield

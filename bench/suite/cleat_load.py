@@ -67,7 +67,12 @@ class LoadProcess:
         return RunResult(
             classes={name: convert_class(summary) for name, summary in classes.items()},
             longest_write_stall_ms=report["longest_write_stall_ms"],
-            lateness_p99_ms=report["generator_lateness_us"]["p99"] / 1000, details=report)
+            lateness_p99_ms=report["generator_lateness_us"]["p99"] / 1000,
+            timeline=report["timeline"], details=report)
+
+    def list_worker_pids(self) -> list[int]:
+        pid = self._process.pid
+        return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
 
     def read_back(self) -> None:
         finish_command(self._process, READ_BACK_TIMEOUT_S)

@@ -11,8 +11,12 @@ from .cleat_load import LoadProcess, start_load_process
 from .fio_peer import FioPeer
 from .model import (BASELINE_NAME, FLOOR_PRESET, BenchmarkError, Fault, Interface, Load, RunResult,
                     RunSettings)
-from .processes import (measure_cores, read_disk_usage_mib, read_max_resident_mib, run_command,
-                        start_command, wait_until)
+from .processes import (measure_cores, read_disk_request_counts, read_disk_usage_mib,
+                        read_max_resident_mib, run_command, start_command, wait_until)
+from .recovery import compute_recovery_seconds
+
+# The load generator is paused for this long, so that the requests of that time are due at once.
+BURST_BACKLOG_S = 0.5
 
 
 class CleatSystem:
@@ -76,9 +80,15 @@ class CleatSystem:
     def _run_without_fault(self, client: LoadProcess, load: Load) -> RunResult:
         settings, pids = self._settings.scale_to_load(load), self._cluster.list_server_pids()
         client.start_load(load, settings)
-        server_cores = measure_cores(pids, 0.9 * settings.duration_s)
+        sampled_s = 0.9 * settings.duration_s
+        disk_counts = [read_disk_request_counts(self._directory)] if load.runs_on_bare_log else []
+        server_cores = measure_cores(pids, sampled_s)
+        disk_counts += [read_disk_request_counts(self._directory) for _ in disk_counts]
         result = client.finish_load()
         result.server_cores, result.server_resident_mib = server_cores, read_max_resident_mib(pids)
+        if disk_counts:
+            result.disk_writes_per_second, result.disk_flushes_per_second = (
+                (end - start) / sampled_s for start, end in zip(*disk_counts))
         return result
 
     def _run_with_fault(self, client: LoadProcess, load: Load) -> RunResult:
@@ -92,18 +102,31 @@ class CleatSystem:
             copied_mib = read_disk_usage_mib(directory) - initial_mib
             result.rebuild_mib_per_second = copied_mib / settings.duration_s
             return result
+        alone = self._run_without_fault(client, load) if load.fault is Fault.LIGHT_VOLUME else None
         with ExitStack() as faults:
             if load.fault is Fault.SLOW_DISK:
                 faults.enter_context(cleat_faults.slow_down_disk(cluster, primary))
             if load.fault is Fault.FLOOD:
-                faults.enter_context(cleat_faults.flood_other_volume(cluster))
+                faults.enter_context(cleat_faults.load_other_volume(cluster, "--workload", "flood"))
+            if load.fault is Fault.LIGHT_VOLUME:
+                faults.enter_context(cleat_faults.load_other_volume(
+                    cluster, "--workload", "database", "--rate", "200"))
             client.start_load(load, settings)
-            time.sleep(settings.duration_s / 4)
+            event_start_s = event_end_s = settings.duration_s / 4
+            time.sleep(event_start_s)
+            if load.fault is Fault.BURST:
+                with cleat_faults.pause_processes(client.list_worker_pids()):
+                    time.sleep(BURST_BACKLOG_S)
+                event_end_s += BURST_BACKLOG_S
             if load.fault is Fault.KILL:
                 faults.enter_context(cleat_faults.kill_node(cluster, primary))
             if load.fault is Fault.PAUSE:
                 faults.enter_context(cleat_faults.pause_node(cluster, primary))
             result = client.finish_load()
+        result.result_without_fault = alone
+        if load.rate and load.fault in (Fault.KILL, Fault.BURST):
+            result.recovery_s = compute_recovery_seconds(result.timeline, event_start_s,
+                                                         event_end_s)
         return result
 
     def _start_nbd_server(self, load: Load) -> FioPeer:

@@ -4,7 +4,7 @@ import json
 import math
 from pathlib import Path
 
-from .model import FLOOR_PRESET, ClassResult, Load, RunResult
+from .model import FLOOR_PRESET, ClassResult, Load, RunResult, RunSettings
 from .processes import run_command
 
 # The name of each class, its benchmark and its load. Polling is the fastest way to wait.
@@ -17,12 +17,13 @@ BENCHMARKS = (("round_trip", "round_trip_tls_polling", "--depth 1"),
 class HardwareFloor:
     name = "Floor"
 
-    def __init__(self, program: Path, directory: Path) -> None:
+    def __init__(self, program: Path, directory: Path, settings: RunSettings) -> None:
+        self._settings = settings
         self._program = program
         self._directory = directory
 
     def supports_load(self, load: Load) -> bool:
-        return load.preset == FLOOR_PRESET
+        return load.preset == FLOOR_PRESET or load.runs_on_bare_log
 
     def prepare_volumes(self, load: Load) -> None:
         """`cleat-floor` creates its own file."""
@@ -32,10 +33,14 @@ class HardwareFloor:
 
     def run_load(self, load: Load) -> RunResult:
         classes, reports = {}, {}
-        for class_name, benchmark, options in BENCHMARKS:
+        duration_ms = round(1000 * self._settings.scale_to_load(load).duration_s)
+        bare_log = ("commit", "durable_write_polling",
+                    f"--loops 3 --rate {load.rate} --duration {duration_ms}ms")
+        for class_name, benchmark, options in [bare_log] if load.runs_on_bare_log else BENCHMARKS:
             report = reports[class_name] = json.loads(run_command(
                 self._program, "--directory", self._directory, "--filter", benchmark,
-                *options.split(), *load.profile.injection_options))[benchmark]
+                *options.split(), *load.profile.injection_options,
+                timeout_s=300 + duration_ms / 1000))[benchmark]
             classes[class_name] = ClassResult(
                 p50_ms=report["p50_us"] / 1000, p99_ms=report["p99_us"] / 1000,
                 p999_ms=report["p999_us"] / 1000, max_ms=math.nan,

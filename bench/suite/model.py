@@ -25,7 +25,10 @@ DISK = Profile("disk", uses_disk=True)
 REFERENCE = Profile("reference", False, ("--disk-latency", "50us", "--network-latency", "25us"))
 SLOW_BULK = Profile(
     "reference, bulk +20 ms", False, (*REFERENCE.injection_options, "--bulk-write-latency", "20ms"))
-PROFILES = (MEMORY, REFERENCE, SLOW_BULK, DISK)
+# The least injection that selects the emulated disk, which copies on the shard's thread. Commit
+# 9f2d265 does so on tmpfs in every profile, so this is its equivalent of MEMORY.
+EMULATED_MEMORY = Profile("emulated memory", False, ("--bulk-write-latency", "1ns"))
+PROFILES = (MEMORY, EMULATED_MEMORY, REFERENCE, SLOW_BULK, DISK)
 
 
 # In place of a `cleat bench` preset, selects the measurements of `cleat-floor`.
@@ -38,6 +41,8 @@ class Fault(enum.Enum):
     SLOW_DISK = enum.auto()
     REBUILD = enum.auto()
     FLOOD = enum.auto()
+    LIGHT_VOLUME = enum.auto()
+    BURST = enum.auto()
 
 
 class Interface(enum.Enum):
@@ -80,10 +85,11 @@ class Load:
     time_fraction: float = 1.0  # Of the warm-up and the measured time.
     idle_s: float = 0.0  # The volumes are left idle for this long first, and get no warm-up.
     runs_on_baseline: bool = True
+    runs_on_bare_log: bool = False  # The floor makes as many durable writes, as its "commit" class.
 
     @property
     def runs_on_peers(self) -> bool:
-        return self.preset is not None and bool(self.streams)
+        return self.preset is not None and bool(self.streams) and not self.profile.injection_options
 
     def format_label(self) -> str:
         streams = [f"{stream.operation} {stream.size_bytes}" for stream in self.streams]
@@ -112,6 +118,12 @@ class RunResult:
     longest_write_stall_ms: float = 0.0
     lateness_p99_ms: float | None = None
     rebuild_mib_per_second: float | None = None
+    disk_writes_per_second: float | None = None  # Of the whole block device, as is the next.
+    disk_flushes_per_second: float | None = None
+    # The start of each interval in seconds, and the p99 of its small writes in milliseconds.
+    timeline: list[tuple[float, float]] = field(default_factory=list)
+    recovery_s: float | None = None
+    result_without_fault: "RunResult | None" = None
     details: object = field(default=None, repr=False)  # The load generator's own report.
 
 

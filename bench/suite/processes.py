@@ -100,6 +100,13 @@ def measure_cores(pids: Sequence[int], duration_s: float) -> float:
     return (read_cpu_seconds(pids) - start_cpu_s) / (time.monotonic() - start_time)
 
 
+def read_disk_request_counts(directory: Path) -> tuple[int, int]:
+    """The completed writes and flushes of the block device that holds `directory`."""
+    device = directory.stat().st_dev
+    fields = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
+    return int(fields[4]), int(fields[15])
+
+
 def read_disk_usage_mib(directory: Path) -> float:
     """Allocated space of the files under `directory`, which may change meanwhile."""
     block_count = 0

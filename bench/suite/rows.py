@@ -44,3 +44,8 @@ class Curve(Row):
 
 def select_field(class_name: str, field_name: str) -> Callable[[RunResult], float]:
     return lambda result: float(getattr(result.classes[class_name], field_name))
+
+
+def select_optional_field(class_name: str, field_name: str) -> Callable[[RunResult], float | None]:
+    extract = select_field(class_name, field_name)
+    return lambda result: extract(result) if class_name in result.classes else None

@@ -1,18 +1,24 @@
 """The loads of each performance target, and the figures that are read from them."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
-from .model import (DISK, FLOOR_PRESET, MEMORY, REFERENCE, SLOW_BULK, Fault, Interface, Load,
-                    Profile, Stream, VolumeSet)
-from .rows import Curve, Metric, RateSearch, Row, select_field
+from .model import (DISK, EMULATED_MEMORY, FLOOR_PRESET, MEMORY, REFERENCE, SLOW_BULK, Fault,
+                    Interface, Load, Profile, RunResult, Stream, VolumeSet)
+from .rows import Curve, Metric, RateSearch, Row, select_field, select_optional_field
 
 FLOOR_ID = "FLOOR"
 KIB = 1 << 10
 MIB = 1 << 20
 PAGE_BYTES = 16 * KIB
-# The fleet has 4,000 volumes on 600 machines, so three machines serve 20.
-MIX_VOLUME_COUNT = 20
+REPLICA_COUNT = 3
+# The fleet has 4,000 volumes and 80,000 chunks on 600 machines, so three serve 20 and 400.
+FLEET_VOLUMES = VolumeSet(20, 20, layout_preset="t2")
+# Runs of a few seconds miss checkpoints, so the mix runs for 30 s by default.
+MIX_TIME_FRACTION = 3
 PEAK_CLIENT_COUNT = 4
+# The targets of the memory profile that are also measured on the emulated disk.
+BASELINE_COMPARISON_IDS = ("T1", "T5", "T6", "T7", "T8", "T10")
 # Longer than a lease.
 IDLE_S = 12
 # For a closed loop's median, which needs few samples.
@@ -20,6 +26,10 @@ SHORT_TIME_FRACTION = 0.25
 
 get_p50 = select_field("page", "p50_ms")
 get_rate = select_field("page", "requests_per_second")
+
+
+def get_server_cores(run: RunResult) -> float | None:
+    return run.server_cores or None
 
 
 def make_page_load(profile: Profile, preset: str, operation: str = "write", depth: int = 1,
@@ -41,26 +51,86 @@ def list_fleet_rate_metrics(target_id: str, profile: Profile, p99_target: str) -
     return [
         *list_open_loop_metrics(target_id, load, "page", "16 KiB at 6,000/s,", p99_target),
         Metric(target_id, "achieved writes/s", load, get_rate, higher_is_better=True),
-        Metric(target_id, "server cores in use", load, lambda run: run.server_cores or None),
+        Metric(target_id, "server cores in use", load, get_server_cores),
         Metric(target_id, "generator lateness p99, ms", load, lambda run: run.lateness_p99_ms)]
 
 
-def list_database_mix_metrics() -> list[Metric]:
-    load = Load(REFERENCE, "t2", VolumeSet(MIX_VOLUME_COUNT, 4, layout_preset="t2"))
+def make_mix_load(profile: Profile, rate: int) -> Load:
+    return Load(profile, "t2", FLEET_VOLUMES, rate=rate, time_fraction=MIX_TIME_FRACTION,
+                runs_on_bare_log=profile.uses_disk)
+
+
+def list_mix_metrics(target_id: str, load: Load, p99_target: str,
+                     p999_target: str = "") -> list[Metric]:
+    label = f"database mix at {load.rate:,}/s,"
     return [
-        *list_open_loop_metrics("T2", load, "small_writes", "database mix, small writes", "0.5",
-                                "1"),
-        Metric("T2", "worst volume's small writes p99, ms", load,
-               select_field("small_writes", "worst_volume_p99_ms")),
-        *(Metric("T2", f"{name} p99, ms", load, select_field(name, "p99_ms"))
-          for name in ("commit", "page", "batch", "reads")),
-        Metric("T2", "generator lateness p99, ms", load, lambda run: run.lateness_p99_ms),
-        *(Metric("T11", f"small writes p99 {label}, ms", replace(load, fault=fault),
+        *list_open_loop_metrics(target_id, load, "commit", f"{label} commit", p99_target,
+                                p999_target),
+        *(Metric(target_id, f"{label} {description}, ms", load,
+                 select_optional_field(class_name, field_name), target=target)
+          for description, class_name, field_name, target in (
+              ("small writes p99", "small_writes", "p99_ms", p99_target),
+              ("small writes p99.9", "small_writes", "p999_ms", p999_target),
+              ("worst volume's small writes p99", "small_writes", "worst_volume_p99_ms", ""),
+              *((f"{name} p99", name, "p99_ms", "") for name in ("page", "batch", "reads")))),
+        Metric(target_id, f"{label} server cores", load, get_server_cores),
+        Metric(target_id, f"{label} generator lateness p99, ms", load,
+               lambda run: run.lateness_p99_ms)]
+
+
+def divide_by_replica_writes(field_name: str) -> Callable[[RunResult], float | None]:
+    def extract(run: RunResult) -> float | None:
+        if (rate := getattr(run, field_name)) is None:
+            return None
+        return float(rate) / (REPLICA_COUNT * run.classes["writes"].requests_per_second)
+    return extract
+
+
+def list_disk_mix_metrics() -> list[Metric]:
+    metrics = []
+    for rate, p99_target in ((2000, "1"), (6000, "1.5"), (200, "")):
+        load = make_mix_load(DISK, rate)
+        metrics += list_mix_metrics("T3", load, p99_target) + [
+            Metric("T3", f"database mix at {rate:,}/s, disk {name} per replica write", load,
+                   divide_by_replica_writes(f"disk_{name}_per_second"))
+            for name in ("writes", "flushes")]
+    return metrics + [
+        Metric("T17", f"cores of three servers, database mix at {rate:,}/s",
+               make_mix_load(DISK, rate), get_server_cores, target=target)
+        for rate, target in ((2000, "3"), (200, "1.5"))]
+
+
+def compute_bulk_percentage(run: RunResult) -> float:
+    assert run.result_without_fault is not None
+    get_bandwidth = select_field("bulk", "mib_per_second")
+    return 100 * get_bandwidth(run) / get_bandwidth(run.result_without_fault)
+
+
+def list_bulk_writer_metrics() -> list[Metric]:
+    load = Load(REFERENCE, None, streams=(Stream("bulk", "write", MIB, depth=16),),
+                fault=Fault.LIGHT_VOLUME, time_fraction=0.5)
+    return [
+        Metric("T18", "1 MiB writer beside a light volume, % of alone", load,
+               compute_bulk_percentage, target="70", higher_is_better=True),
+        Metric("T18", "that writer, MiB/s", load, select_field("bulk", "mib_per_second"),
+               higher_is_better=True)]
+
+
+def list_reference_mix_metrics() -> list[Metric]:
+    load = make_mix_load(REFERENCE, 6000)
+    return [
+        *list_mix_metrics("T2", load, "0.5", "1"),
+        *(Metric("T19", f"time until the usual p99 after {label}, s",
+                 replace(load, fault=fault, time_fraction=1.5), lambda run: run.recovery_s,
+                 target="1 + drain time")
+          for label, fault in (("a burst", Fault.BURST), ("a primary is killed", Fault.KILL))),
+        *(Metric("T11", f"small writes p99 {label}, ms",
+                 replace(load, fault=fault, time_fraction=1),
                  select_field("small_writes", "p99_ms"), target="1")
           for label, fault in (("beside a flooding volume", Fault.FLOOD),
                                ("with one disk at 50 ms", Fault.SLOW_DISK),
                                ("during a rebuild", Fault.REBUILD))),
-        Metric("T11", "that rebuild, MiB/s", replace(load, fault=Fault.REBUILD),
+        Metric("T11", "that rebuild, MiB/s", replace(load, fault=Fault.REBUILD, time_fraction=1),
                lambda run: run.rebuild_mib_per_second, higher_is_better=True)]
 
 
@@ -72,10 +142,10 @@ def list_peak_metrics(client_count: int) -> list[Metric]:
     return [
         *(Metric("T6", f"16 KiB writes/s, {depth}", replace(writes, profile=profile), get_rate,
                  target=target, higher_is_better=True)
-          for profile, target in ((MEMORY, "100,000"), (DISK, "15,000"))),
+          for profile, target in ((MEMORY, "100,000"), (DISK, "20,000"))),
         Metric("T7", f"server CPU per write, {depth}, µs", writes,
-               lambda run: 1e6 * run.server_cores / get_rate(run), target="75"),
-        Metric("T10", f"16 KiB reads/s, {depth}", reads, get_rate, target="twice peer",
+               lambda run: 1e6 * run.server_cores / get_rate(run), target="100"),
+        Metric("T10", f"16 KiB reads/s, {depth}", reads, get_rate, target="350,000",
                higher_is_better=True)]
 
 
@@ -86,17 +156,20 @@ def list_closed_loop_metrics() -> list[Metric]:
     return [
         *(Metric("T5", "16 KiB at depth 1, p50, ms",
                  replace(make_page_load(profile, "t5"), time_fraction=0.5), get_p50,
-                 target="half of peer") for profile in (MEMORY, DISK)),
-        Metric("T8", "4 KiB p99 beside a 512 KiB writer, ms", mixed,
-               select_field("small", "p99_ms"), target="0.5"),
-        Metric("T8", "the 512 KiB writer, MiB/s", mixed, select_field("bulk", "mib_per_second"),
-               target="peer's", higher_is_better=True),
+                 target=f"{factor} × floor") for profile, factor in ((MEMORY, 1.5), (DISK, 1.25))),
+        *(Metric("T8", "4 KiB p99 beside a 512 KiB writer, ms", replace(mixed, profile=profile),
+                 select_field("small", "p99_ms"), target=target)
+          for profile, target in ((MEMORY, "0.3"), (DISK, "1.5"))),
+        *(Metric("T8", "the 512 KiB writer, MiB/s", replace(mixed, profile=profile),
+                 select_field("bulk", "mib_per_second"), target="peer's", higher_is_better=True)
+          for profile in (MEMORY, DISK)),
         Metric("T10", "16 KiB read at depth 1, p50, ms",
                replace(make_page_load(MEMORY, "t10", "read"), time_fraction=0.5), get_p50,
-               target="half of peer"),
+               target="0.07"),
         *(Metric("T12", f"longest write stall, primary {label}, s", replace(peak, fault=fault),
-                 lambda run: run.longest_write_stall_ms / 1000, target="0.8")
-          for label, fault in (("killed", Fault.KILL), ("paused", Fault.PAUSE)))]
+                 lambda run: run.longest_write_stall_ms / 1000, target=target)
+          for label, fault, target in (("killed", Fault.KILL, "0.15"),
+                                       ("paused", Fault.PAUSE, "0.5")))]
 
 
 def list_head_of_line_metrics() -> list[Metric]:
@@ -122,8 +195,8 @@ def list_sweeps() -> list[Row]:
                      Load(REFERENCE, "t4", volumes, time_fraction=2 / 3), rates, target=target,
                      higher_is_better=True)
           for label, volumes, target in (("8 volumes", VolumeSet(8), "60,000"),
-                                         ("one volume", VolumeSet(), "20,000"),
-                                         ("one chunk", VolumeSet(1, 1), "10,000"))),
+                                         ("one volume", VolumeSet(), "30,000"),
+                                         ("one chunk", VolumeSet(1, 1), "15,000"))),
         Curve("PLOT", "p99 against load", plotted,
               (3000, 6000, 12000, 24000, 48000, 72000, 96000, 144000))]
 
@@ -174,7 +247,7 @@ def list_size_metrics() -> list[Metric]:
               (f"a chunk that was idle for {IDLE_S} s", idle))
           for name in ("p50", "p99")),
         Metric("T14", "chunkserver memory with 400 nearly empty chunks, MiB", idle,
-               lambda run: run.server_resident_mib, target="1,024")]
+               lambda run: run.server_resident_mib, target="512")]
 
 
 def make_write_floor_metric(profile: Profile) -> Metric:
@@ -204,9 +277,10 @@ def list_floor_metrics() -> list[Metric]:
 
 def list_rows() -> list[Row]:
     rows = [
-        *list_fleet_rate_metrics("T1", MEMORY, "0.35"),
-        *list_fleet_rate_metrics("T3", DISK, "1"),
-        *list_database_mix_metrics(),
+        *list_fleet_rate_metrics("T1", MEMORY, "0.25"),
+        *list_reference_mix_metrics(),
+        *list_disk_mix_metrics(),
+        *list_bulk_writer_metrics(),
         *list_closed_loop_metrics(),
         *list_peak_metrics(1),
         *list_peak_metrics(PEAK_CLIENT_COUNT),
@@ -215,4 +289,7 @@ def list_rows() -> list[Row]:
         *list_nbd_metrics(),
         *list_size_metrics(),
         *list_floor_metrics()]
+    rows += [replace(row, load=replace(row.load, profile=EMULATED_MEMORY), target="")
+             for row in rows
+             if row.load.profile == MEMORY and row.target_id in BASELINE_COMPARISON_IDS]
     return sorted(rows, key=lambda row: int(row.target_id[1:]) if row.target_id[0] == "T" else 99)

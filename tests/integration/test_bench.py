@@ -11,6 +11,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.command import (BUILD_DIRECTORY, CLEAT, COMMAND_TIMEOUT_S, REPOSITORY, Argument,
                              get_error, run_cleat, run_program)
+from suite.recovery import compute_recovery_seconds
 
 SHORT_RUN = ("--duration", "1s", "--warmup", "0", "--working-set", "32MiB")
 
@@ -82,6 +83,14 @@ def test_printed_preset_is_a_workload_file(directory: Path) -> None:
     assert run_cleat("bench", "--workload", path, "--print-workload").stdout == text
     path.write_text(text.replace("burst_factor", "burst"))
     assert "burst" in get_error("bench", "--workload", path, "--print-workload")
+
+
+def test_recovery_ends_at_the_first_stable_intervals() -> None:
+    def compute(p99_values: list[float]) -> float:
+        return compute_recovery_seconds(list(enumerate(p99_values)), 3, 3)
+
+    assert compute([1, 1, 1, 50, 1, 9, 2, 1, 1, 1, 9]) == 3
+    assert compute([1, 1, 1, 50, 3, 3, 3, 3, 3, 3, 3]) == 7
 
 
 def test_suite_measures_cleat_and_a_peer(directory: Path) -> None:

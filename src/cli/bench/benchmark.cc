@@ -24,7 +24,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stream, name, operation, read_only_handles, p
                                    start_delay, burst_factor, burst_duration, group_commit_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, streams, rate, duration, warmup, reader_count,
                                    volume_skew, chunk_skew, block_skew)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GeneratorOptions, seed, spin_time, backlog_timeout)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GeneratorOptions, seed, spin_time, backlog_timeout,
+                                   timeline_interval)
 
 namespace {
 

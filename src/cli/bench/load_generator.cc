@@ -118,11 +118,21 @@ RequestStatistics& LoadGenerator::GetStatistics(const Source& source, uint64_t l
       ->requests[{source.volume->index, source.stream_index, length <= kMaxSmallRequestBytes}];
 }
 
+void LoadGenerator::RecordLatency(const Source& source, uint64_t length, TimePoint due_at,
+                                  TimePoint ended_at) {
+  GetStatistics(source, length).latency.Record(ended_at - due_at);
+  if (options_.timeline_interval > 0ns && source.stream->operation == Operation::kWrite &&
+      length <= kMaxSmallRequestBytes) {
+    const int64_t index = (due_at - measured_from_) / options_.timeline_interval;
+    measurement_->small_write_timeline[index].Record(ended_at - due_at);
+  }
+}
+
 void LoadGenerator::HandleCompletion(const Request& request) {
   Source& source = sources_[request.source_index];
   const auto record = [&](TimePoint due_at, uint64_t length) {
     RequestStatistics& statistics = GetStatistics(source, length);
-    if (IsMeasured(due_at)) statistics.latency.Record(request.completed_at - due_at);
+    if (IsMeasured(due_at)) RecordLatency(source, length, due_at, request.completed_at);
     // A request of the warm-up counts too if it stalled into the measured interval.
     if (request.completed_at >= measured_from_) {
       statistics.service_time.Record(request.completed_at - request.submitted_at);
@@ -154,7 +164,7 @@ void LoadGenerator::RecordUnsubmittedRequests() {
   for (Source& source : sources_) {
     for (; source.arrivals && source.next_due_at < end_; DrawNextRequest(source)) {
       if (!IsMeasured(source.next_due_at)) continue;
-      GetStatistics(source, source.next_length).latency.Record(now - source.next_due_at);
+      RecordLatency(source, source.next_length, source.next_due_at, now);
       ++measurement_->unsubmitted_count;
     }
   }

@@ -20,6 +20,8 @@ struct GeneratorOptions {
   Duration spin_time = std::thread::hardware_concurrency() >= 8 ? Duration(100ms) : 200us;
   // How long after the end an overloaded run continues to submit requests that were due.
   Duration backlog_timeout = 5s;
+  // The length of the intervals of Measurement::small_write_timeline. Zero records none.
+  Duration timeline_interval{};
 };
 
 // Runs a workload on one worker's volumes, on the calling thread.
@@ -58,6 +60,7 @@ class LoadGenerator {
   Duration GetPollTimeout() const;
   void HandleCompletion(const Request& request);
   void RecordUnsubmittedRequests();
+  void RecordLatency(const Source& source, uint64_t length, TimePoint due_at, TimePoint ended_at);
   RequestStatistics& GetStatistics(const Source& source, uint64_t length);
   bool IsMeasured(TimePoint time) const { return time >= measured_from_ && time < end_; }
 

@@ -16,9 +16,9 @@ namespace cleat::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RequestStatistics, latency, service_time, completed_count,
                                    completed_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, requests, generator_lateness, unsubmitted_count,
-                                   verified_read_count, read_back_bytes, mismatch_count,
-                                   first_mismatch, error_count, first_error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, requests, small_write_timeline, generator_lateness,
+                                   unsubmitted_count, verified_read_count, read_back_bytes,
+                                   mismatch_count, first_mismatch, error_count, first_error)
 
 void RequestStatistics::Merge(const RequestStatistics& other) {
   latency.Merge(other.latency);
@@ -29,6 +29,9 @@ void RequestStatistics::Merge(const RequestStatistics& other) {
 
 void Measurement::Merge(const Measurement& other) {
   for (const auto& [key, statistics] : other.requests) requests[key].Merge(statistics);
+  for (const auto& [index, latency] : other.small_write_timeline) {
+    small_write_timeline[index].Merge(latency);
+  }
   generator_lateness.Merge(other.generator_lateness);
   unsubmitted_count += other.unsubmitted_count;
   verified_read_count += other.verified_read_count;

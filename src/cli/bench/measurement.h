@@ -29,6 +29,8 @@ struct Measurement {
   using Key = std::tuple<size_t, size_t, bool>;
 
   std::map<Key, RequestStatistics> requests;
+  // The latency of small writes, by the index of the interval in which they were due.
+  std::map<int64_t, Histogram> small_write_timeline;
   // From when an open-loop request was due and within the depth limits, until its submission.
   Histogram generator_lateness;
   // Requests that an overloaded run never submitted. `latency` has a lower bound for each.

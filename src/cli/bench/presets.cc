@@ -138,7 +138,6 @@ size = "4KiB"
 
 std::map<std::string, std::string> MakePresets() {
   const std::string header = "working_set = \"4GiB\"\n";
-  const std::string fleet_rate = FormatPoissonWrites(6000, "");
   const std::string fleet_mix = FormatDatabaseMix(6000, "4GiB", "");
   const std::string peak_writes = header + FormatClosedLoopStream("page", "write", "16KiB", 64);
   return {
@@ -146,9 +145,9 @@ std::map<std::string, std::string> MakePresets() {
       {"commit-log", kCommitLog},
       {"flood", FormatClosedLoopStream("page", "write", "16KiB", 256) +
                     FormatClosedLoopStream("bulk", "write", "1MiB", 16)},
-      {"t1", fleet_rate},
+      {"t1", FormatPoissonWrites(6000, "")},
       {"t2", fleet_mix},
-      {"t3", fleet_rate},
+      {"t3", FormatDatabaseMix(2000, "4GiB", "")},
       {"t4", FormatPoissonWrites(60000, kSkew)},
       {"t5", header + FormatClosedLoopStream("page", "write", "16KiB", 1)},
       {"t6", peak_writes},

@@ -156,6 +156,7 @@ Status Worker::CheckWorkloadFits() const {
 
 const Measurement& Worker::RunLoad(TimePoint start) {
   measurement_.requests.clear();
+  measurement_.small_write_timeline.clear();
   measurement_.generator_lateness = {};
   measurement_.unsubmitted_count = 0;
   // The default slack of 50 microseconds would delay every timed wait. Only this thread changes.
