@@ -54,19 +54,15 @@ class CleatCluster:
         return names
 
     def delete_volumes(self, names: Sequence[str]) -> None:
-        """Waits until the handles of killed clients expire, as the baseline has no --force."""
+        """Killed clients still count as users. The baseline has neither that check nor --force."""
         for name in names:
-            wait_until(lambda: self._delete_unused_volume(name), f"the deletion of {name}", 60)
+            try:
+                run_command(*self.client_command, "volume", "delete", name)
+            except BenchmarkError as error:
+                if "is in use" not in str(error):
+                    raise
+                run_command(*self.client_command, "volume", "delete", name, "--force")
             self._volume_names.discard(name)
-
-    def _delete_unused_volume(self, name: str) -> bool:
-        try:
-            run_command(*self.client_command, "volume", "delete", name)
-        except BenchmarkError as error:
-            if "is in use" not in str(error):
-                raise
-            return False
-        return True
 
     def find_primary(self, volume_name: str) -> str:
         """Returns the name of the primary of the volume's first chunk."""
