@@ -3,6 +3,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "floor.h"
 #include "io/run_task.h"
@@ -33,7 +34,8 @@ class OffsetSequence {
 
 class LogWriter final : public Workload {
  public:
-  explicit LogWriter(uint64_t payload_bytes) : payload_(MakeAlignedBuffer(payload_bytes)) {}
+  explicit LogWriter(const FloorOptions& options)
+      : payload_(MakeAlignedBuffer(options.payload_bytes)), group_commit_(options.group_commit) {}
 
   Task<Status> PrewriteFile(IoThread& thread, std::filesystem::path directory, std::string name) {
     CLEAT_CO_ASSIGN_OR_RETURN(const auto disk, thread.OpenDisk(directory));
@@ -44,15 +46,36 @@ class LogWriter final : public Workload {
   }
 
   Task<Status> StartOperation(bool is_bulk) override {
+    if (group_commit_ && !is_bulk) {
+      Task<Status> task = waiting_.emplace_back().GetTask();
+      if (!group_writer_.IsRunning()) group_writer_ = WriteGroups();
+      return task;
+    }
     const Buffer& payload = is_bulk ? bulk_payload_ : payload_;
     return file_->Write(offsets_.Advance(payload.size()), {payload}, Durability::kDurable);
   }
 
  private:
+  Task<> WriteGroups() {
+    while (!waiting_.empty()) {
+      const size_t count = std::min<size_t>(waiting_.size(), kFileBytes / payload_.size());
+      std::vector<Buffer> payloads(count, payload_);
+      const Status status = co_await file_->Write(offsets_.Advance(count * payload_.size()),
+                                                  std::move(payloads), Durability::kDurable);
+      for (size_t index = 0; index < count; ++index) {
+        waiting_.front().Set(status);
+        waiting_.pop_front();
+      }
+    }
+  }
+
   const Buffer payload_;
+  const bool group_commit_;
   const Buffer bulk_payload_ = MakeAlignedBuffer(kBulkPayloadBytes);
   OffsetSequence offsets_;
   std::shared_ptr<File> file_;
+  std::deque<Promise<Status>> waiting_;
+  Task<> group_writer_;
 };
 
 }  // namespace
@@ -60,7 +83,7 @@ class LogWriter final : public Workload {
 Status StartLogWriter(const FloorOptions& options, const std::string& name, WorkloadLoop& loop) {
   CLEAT_ASSIGN_OR_RETURN(loop.thread, IoThread::Start("floor-writer", options.io));
   return RunTaskAndWait(*loop.thread, [&] {
-    auto writer = std::make_unique<LogWriter>(options.payload_bytes);
+    auto writer = std::make_unique<LogWriter>(options);
     Task<Status> task = writer->PrewriteFile(*loop.thread, options.directory, name);
     loop.workload = std::move(writer);
     return task;

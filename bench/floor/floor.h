@@ -19,6 +19,7 @@ struct FloorOptions {
   double rate_per_second = 0;  // Poisson arrivals for each loop. Zero selects a closed loop.
   size_t loop_count = 1;       // Independent client and server pairs, or independent writers.
   size_t bulk_depth = 0;       // Concurrent 512 KiB operations beside the measured ones.
+  bool group_commit = false;   // One write in flight, of all payloads that waited for it.
   IoOptions io;
 };
 

@@ -107,6 +107,7 @@ Status RunProgram(CLI::App& app, int argc, char** argv) {
   app.add_option("--loops", options.loop_count, "Independent clients")->check(CLI::Range(1, 256));
   app.add_option("--bulk-depth", options.bulk_depth, "Concurrent 512 KiB operations per loop")
       ->check(CLI::Range(0, 64));
+  app.add_flag("--group-commit", options.group_commit, "Combine durable writes, as a log does");
   app.parse(argc, argv);
 
   CLEAT_ASSIGN_OR_RETURN(const Json report, RunInTemporaryDirectory(options, filter));

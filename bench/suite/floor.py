@@ -35,7 +35,7 @@ class HardwareFloor:
         classes, reports = {}, {}
         duration_ms = round(1000 * self._settings.scale_to_load(load).duration_s)
         bare_log = ("commit", "durable_write_polling",
-                    f"--loops 3 --rate {load.rate} --duration {duration_ms}ms")
+                    f"--group-commit --loops 3 --rate {load.rate} --duration {duration_ms}ms")
         for class_name, benchmark, options in [bare_log] if load.runs_on_bare_log else BENCHMARKS:
             report = reports[class_name] = json.loads(run_command(
                 self._program, "--directory", self._directory, "--filter", benchmark,
