@@ -138,8 +138,9 @@ class UringDisk final : public Disk {
                                         kBlockBytes);
               },
               // A File closes its descriptor on a worker thread.
-              [promise, file = MakeUringFile(loop, {}, UniqueFd(fd), {})](
-                  int32_t result, uint32_t) { promise.Set(-result); });
+              [promise, file = MakeUringFile(loop, UniqueFd(fd), {})](int32_t result, uint32_t) {
+                promise.Set(-result);
+              });
         });
     const int error_number = co_await promise.GetTask();
     struct statfs file_system = {};

@@ -15,10 +15,11 @@ namespace {
 
 constexpr Duration kTimeout = 240s;
 
-Task<Status> SendDiscard(Rpc& rpc, const std::shared_ptr<Channel>& channel, WriteRequest request) {
+Task<Result<Buffer>> SendDiscard(Rpc& rpc, const std::shared_ptr<Channel>& channel,
+                                 WriteRequest request) {
   const Status status = (co_await rpc.Call(channel, kDiscard, {request}, kTimeout)).status();
   // Reported as success, because kFenced would make the router fail the other chunks locally.
-  if (status.code() == StatusCode::kFenced) co_return Status();
+  if (status.code() == StatusCode::kFenced) co_return Buffer();
   co_return status.ok() ? Status(StatusCode::kInvalidArgument, "accepted") : status;
 }
 
@@ -27,7 +28,8 @@ Task<uint64_t> CountFencedChunks(Runtime& runtime, ClientConfig config, std::str
   ClusterConnections cluster(runtime, config.controllers);
   proto::OpenVolumeRequest open;
   open.set_name(name);
-  Router router(cluster, *co_await cluster.GetRouteSource().OpenVolume(open, kTimeout));
+  Router router(cluster, *co_await cluster.GetRouteSource().OpenVolume(open, kTimeout),
+                /*is_writer=*/false);
   std::vector<Task<Status>> discards;
   for (uint64_t index = 0; index * kChunkBytes < router.GetSizeBytes(); ++index) {
     const WriteRequest request{{router.GetVolumeId(), index}, {0, 1}, writer_epoch, 1, 1};
