@@ -34,7 +34,9 @@ class EventLoop final : public Clock, public Executor {
   using CompletionHandler = Callback<void(int32_t result, uint32_t flags)>;
 
   // The loop spins for `poll_time` after its last data transfer. With zero it never spins.
-  static Result<std::unique_ptr<EventLoop>> Start(const std::string& name, Duration poll_time);
+  static Result<std::unique_ptr<EventLoop>> Start(
+      const std::string& name, Duration poll_time,
+      std::shared_ptr<PollingGroup> polling_group = nullptr);
   ~EventLoop() override { Stop(nullptr); }
 
   // Ends the iterations, destroys pending callbacks, runs `cleanup` on the loop's thread, waits for
@@ -73,7 +75,8 @@ class EventLoop final : public Clock, public Executor {
   }
 
  private:
-  explicit EventLoop(Duration poll_time) : polling_(poll_time > 0ns), polling_policy_(poll_time) {}
+  EventLoop(Duration poll_time, std::shared_ptr<PollingGroup> polling_group)
+      : polling_(poll_time > 0ns), polling_policy_(poll_time, std::move(polling_group)) {}
 
   Status CreateRing();
   void Run();

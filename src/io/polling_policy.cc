@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kLoadedIdleTime = 1ms;
 constexpr Duration kLoadedSpinTime = 3ms;
 constexpr int kIdleSampleWeight = 16;
+// With rarer events, a wake-up is probably for a heartbeat, and does not take the turn.
+constexpr Duration kTurnIdleTime = 2ms;
+// A loop that works for this part of an interval spins regardless of its group.
+constexpr int kBusyPercentage = 33;
+constexpr Duration kLoadInterval = 20ms;
 // Sleeping would miss a timer this near by a large fraction of its delay.
 constexpr Duration kNearTimerDelay = 150us;
 
@@ -21,18 +26,41 @@ constexpr Duration kMaxSuspension = 2s;
 
 }  // namespace
 
-Instant PollingPolicy::GetSpinDeadline(Instant now, Instant next_timer) const {
-  if (IsSuspended(now)) return now;
-  Instant deadline = data_deadline_;
-  if (next_timer <= now + kNearTimerDelay) deadline = std::max(deadline, next_timer);
-  if (mean_idle_time_ <= kLoadedIdleTime) {
-    deadline = std::max(deadline, now + std::min(kLoadedSpinTime, poll_time_));
+void PollingPolicy::StartWait(Instant now) {
+  wait_start_ = now;
+  if (const Duration elapsed = now - load_interval_start_; elapsed >= kLoadInterval) {
+    is_busy_ = elapsed - load_interval_idle_time_ >= elapsed / 100 * kBusyPercentage;
+    load_interval_start_ = now;
+    load_interval_idle_time_ = {};
   }
-  return std::max(deadline, now);
+  spin_deadline_ = data_deadline_;
+  if (mean_idle_time_ <= kLoadedIdleTime) {
+    spin_deadline_ = std::max(spin_deadline_, now + std::min(kLoadedSpinTime, poll_time_));
+  }
+  if (now < spin_deadline_) TakeTurn(now);
 }
 
-void PollingPolicy::RecordIdleTime(Duration idle_time) {
+void PollingPolicy::TakeTurn(Instant now) {
+  if (!group_ || is_busy_ || IsSuspended(now) || HasTurn()) return;
+  group_->spinning_member_.store(this, std::memory_order_relaxed);
+}
+
+bool PollingPolicy::HasTurn() const {
+  return !group_ || group_->spinning_member_.load(std::memory_order_relaxed) == this;
+}
+
+void PollingPolicy::FinishWait(Instant now) {
+  const Duration idle_time = now - wait_start_;
+  load_interval_idle_time_ += idle_time;
   mean_idle_time_ += (std::min(idle_time, kMaxIdleSample) - mean_idle_time_) / kIdleSampleWeight;
+  // The turn includes the work, so that no other member spins meanwhile.
+  if (mean_idle_time_ <= kTurnIdleTime) TakeTurn(now);
+}
+
+bool PollingPolicy::ShouldSpin(Instant now, Instant next_timer) const {
+  if (IsSuspended(now)) return false;
+  if (next_timer <= wait_start_ + kNearTimerDelay) return true;
+  return now < spin_deadline_ && (is_busy_ || HasTurn());
 }
 
 void PollingPolicy::RecordPreemption(Instant now, Duration lost_time) {
