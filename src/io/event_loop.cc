@@ -259,7 +259,9 @@ void EventLoop::WaitForEvents() {
   if (!slices_.IsEmpty() || HasForegroundWork()) return;
   if (!polling_) return SleepForEvents();
   const Instant start = Now();
-  if (std::exchange(has_transferred_data_, false)) polling_policy_.RecordDataTransfer(start);
+  if (data_transfer_count_ > 0) {
+    polling_policy_.RecordDataTransfers(start, std::exchange(data_transfer_count_, 0));
+  }
   polling_policy_.StartWait(start);
   if (!SpinForEvents(start)) SleepForEvents();
   polling_policy_.FinishWait(Now());

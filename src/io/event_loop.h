@@ -53,7 +53,7 @@ class EventLoop final : public Clock, public Executor {
   Task<> WaitForSlice(WorkClass work_class) override;
 
   // Tells the loop that requests are in progress, so that it polls for the next event.
-  void RecordDataTransfer() { has_transferred_data_ = true; }
+  void RecordDataTransfer() { ++data_transfer_count_; }
 
   void Defer(Stage stage, Callback<> callback) {
     stages_[static_cast<size_t>(stage)].push_back(std::move(callback));
@@ -104,7 +104,7 @@ class EventLoop final : public Clock, public Executor {
   Callback<> cleanup_;
   TimerQueue timers_;
   PollingPolicy polling_policy_;
-  bool has_transferred_data_ = false;
+  int64_t data_transfer_count_ = 0;  // Since the last wait.
   std::array<std::vector<Callback<>>, 4> stages_;
   std::vector<Callback<>> running_callbacks_;
   SliceQueue slices_;

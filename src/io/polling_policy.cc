@@ -1,6 +1,7 @@
 #include "io/polling_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace cleat {
 namespace {
@@ -11,9 +12,10 @@ constexpr Duration kLoadedSpinTime = 3ms;
 constexpr int kIdleSampleWeight = 16;
 // With rarer events, a wake-up is probably for a heartbeat, and does not take the turn.
 constexpr Duration kTurnIdleTime = 2ms;
-// A loop that works for this part of an interval spins regardless of its group.
-constexpr int kBusyPercentage = 33;
-constexpr Duration kLoadInterval = 20ms;
+// From this many data transfers a second, all members of a group spin. A chunkserver has about
+// 4,700 at the load that it is sized for: 2,000 replica writes and 1,300 reads.
+constexpr int64_t kBusyTransferRate = 7000;
+constexpr Duration kRateInterval = 200ms;  // Longer than a burst of page writes.
 // Sleeping would miss a timer this near by a large fraction of its delay.
 constexpr Duration kNearTimerDelay = 150us;
 
@@ -28,20 +30,27 @@ constexpr Duration kMaxSuspension = 2s;
 
 void PollingPolicy::StartWait(Instant now) {
   wait_start_ = now;
-  if (const Duration elapsed = now - load_interval_start_; elapsed >= kLoadInterval) {
-    is_busy_ = elapsed - load_interval_idle_time_ >= elapsed / 100 * kBusyPercentage;
-    load_interval_start_ = now;
-    load_interval_idle_time_ = {};
-  }
+  if (group_) UpdateTransferRate(now);
   spin_deadline_ = data_deadline_;
   if (mean_idle_time_ <= kLoadedIdleTime) {
-    spin_deadline_ = std::max(spin_deadline_, now + std::min(kLoadedSpinTime, poll_time_));
+    const Duration spin_time =
+        is_group_busy_ ? kLoadedSpinTime : std::min(kLoadedSpinTime, poll_time_);
+    spin_deadline_ = std::max(spin_deadline_, now + spin_time);
   }
   if (now < spin_deadline_) TakeTurn(now);
 }
 
+void PollingPolicy::UpdateTransferRate(Instant now) {
+  const Duration elapsed = now - rate_interval_start_;
+  if (elapsed < kRateInterval) return;
+  rate_interval_start_ = now;
+  const int64_t rate = std::exchange(transfer_count_, 0) * 1s / elapsed;
+  const int64_t change = rate - std::exchange(transfer_rate_, rate);
+  is_group_busy_ = (group_->transfer_rate_ += change) >= kBusyTransferRate;
+}
+
 void PollingPolicy::TakeTurn(Instant now) {
-  if (!group_ || is_busy_ || IsSuspended(now) || HasTurn()) return;
+  if (!group_ || is_group_busy_ || IsSuspended(now) || HasTurn()) return;
   group_->spinning_member_.store(this, std::memory_order_relaxed);
 }
 
@@ -51,7 +60,6 @@ bool PollingPolicy::HasTurn() const {
 
 void PollingPolicy::FinishWait(Instant now) {
   const Duration idle_time = now - wait_start_;
-  load_interval_idle_time_ += idle_time;
   mean_idle_time_ += (std::min(idle_time, kMaxIdleSample) - mean_idle_time_) / kIdleSampleWeight;
   // The turn includes the work, so that no other member spins meanwhile.
   if (mean_idle_time_ <= kTurnIdleTime) TakeTurn(now);
@@ -60,7 +68,7 @@ void PollingPolicy::FinishWait(Instant now) {
 bool PollingPolicy::ShouldSpin(Instant now, Instant next_timer) const {
   if (IsSuspended(now)) return false;
   if (next_timer <= wait_start_ + kNearTimerDelay) return true;
-  return now < spin_deadline_ && (is_busy_ || HasTurn());
+  return now < spin_deadline_ && (is_group_busy_ || HasTurn());
 }
 
 void PollingPolicy::RecordPreemption(Instant now, Duration lost_time) {

@@ -8,11 +8,12 @@
 namespace cleat {
 
 // Event loops that take turns to spin: only the one that had work last does, because it is the most
-// likely to get the next event. Busy loops are exempt. Thread-safe.
+// likely to get the next event. Under heavy load all spin. Thread-safe.
 class PollingGroup {
  private:
   friend class PollingPolicy;
   alignas(64) std::atomic<const void*> spinning_member_ = nullptr;
+  std::atomic<int64_t> transfer_rate_ = 0;  // The sum of the members'.
 };
 
 // Decides how long an event loop without work spins before it sleeps. It has no I/O and reads no
@@ -34,8 +35,11 @@ class PollingPolicy {
   // During a wait, returns whether to spin instead of sleeping.
   bool ShouldSpin(Instant now, Instant next_timer) const;
   bool IsSuspended(Instant now) const { return now < suspended_until_; }
-  // Records that the loop sent or received a payload. Heartbeats and pings have none.
-  void RecordDataTransfer(Instant now) { data_deadline_ = now + poll_time_; }
+  // Records that the loop sent or received `count` payloads. Heartbeats and pings have none.
+  void RecordDataTransfers(Instant now, int64_t count = 1) {
+    data_deadline_ = now + poll_time_;
+    transfer_count_ += count;
+  }
   // Records that another thread had the CPU for `lost_time`, until `now`. Suspends polling if that
   // is sustained: a sleeping loop would preempt that thread, and a yielding one does not.
   void RecordPreemption(Instant now, Duration lost_time);
@@ -43,6 +47,7 @@ class PollingPolicy {
  private:
   static constexpr Duration kMaxIdleSample = 50ms;
 
+  void UpdateTransferRate(Instant now);
   void TakeTurn(Instant now);
   bool HasTurn() const;
 
@@ -51,9 +56,10 @@ class PollingPolicy {
   Instant data_deadline_;
   Instant spin_deadline_;
   Instant wait_start_;
-  bool is_busy_ = false;  // In the last load interval.
-  Instant load_interval_start_;
-  Duration load_interval_idle_time_{};
+  Instant rate_interval_start_;
+  int64_t transfer_count_ = 0;  // Since `rate_interval_start_`.
+  int64_t transfer_rate_ = 0;   // Per second, in the interval before.
+  bool is_group_busy_ = false;
   Duration mean_idle_time_ = kMaxIdleSample;
   Duration lost_time_{};  // A leaky bucket, as of `lost_time_updated_at_`.
   Instant lost_time_updated_at_;

@@ -35,14 +35,14 @@ TEST(PollingPolicyTest, SpinsUnderLoadOrForANearTimer) {
 
 TEST(PollingPolicyTest, SpinsForThePollTimeAfterADataTransfer) {
   PollingPolicy policy(100ms);
-  policy.RecordDataTransfer(kPollingStart);
+  policy.RecordDataTransfers(kPollingStart);
   EXPECT_TRUE(SpinsAfter(policy, kPollingStart + 30ms, 69ms));
   EXPECT_FALSE(SpinsAfter(policy, kPollingStart + 30ms, 70ms));
 }
 
 TEST(PollingPolicyTest, RarePreemptionDoesNotSuspendPolling) {
   PollingPolicy policy(1min);
-  policy.RecordDataTransfer(kPollingStart);
+  policy.RecordDataTransfers(kPollingStart);
   for (Instant now = kPollingStart; now < kPollingStart + 10s; now += 100ms) {
     policy.RecordPreemption(now, 4ms);
     ASSERT_TRUE(SpinsAfter(policy, now));
@@ -51,7 +51,7 @@ TEST(PollingPolicyTest, RarePreemptionDoesNotSuspendPolling) {
 
 TEST(PollingPolicyTest, LoopBesideCpuBoundThreadLosesLittleTimeAndRecovers) {
   PollingPolicy policy(1h);
-  policy.RecordDataTransfer(kPollingStart);
+  policy.RecordDataTransfers(kPollingStart);
   Duration lost_time{};
   Instant now = kPollingStart;
   for (; now < kPollingStart + 1min; now += 4ms) {
@@ -86,14 +86,21 @@ TEST_F(PollingGroupTest, MemberWithoutDataTransfersEndsNoTurn) {
   EXPECT_TRUE(first_.ShouldSpin(now, kNoTimer));
 }
 
-TEST_F(PollingGroupTest, BusyMemberSpinsUntilItsLoadFalls) {
-  Instant now = RunLoad(first_, kPollingStart, 300us, 100us);
-  RunLoad(second_, kPollingStart, 20us, 300us);
-  EXPECT_TRUE(SpinsAfter(first_, now));
-  EXPECT_TRUE(second_.ShouldSpin(now, kNoTimer));
-  now = RunLoad(first_, now, 20us, 300us);
-  EXPECT_TRUE(SpinsAfter(second_, RunLoad(second_, now, 20us, 300us)));
-  EXPECT_FALSE(first_.ShouldSpin(now, kNoTimer));
+TEST_F(PollingGroupTest, AllMembersSpinWhileTheirTotalRateIsHigh) {
+  Instant now = kPollingStart;
+  // Returns whether both spin after each had a data transfer in every `interval` for a second.
+  const auto run_transfers = [&](Duration interval) {
+    for (const Instant end = now + 1s; now < end; now += interval) {
+      for (PollingPolicy* policy : {&first_, &second_}) {
+        policy->RecordDataTransfers(now);
+        policy->StartWait(now);
+      }
+    }
+    return first_.ShouldSpin(now, kNoTimer) && second_.ShouldSpin(now, kNoTimer);
+  };
+  EXPECT_FALSE(run_transfers(400us));
+  EXPECT_TRUE(run_transfers(200us));
+  EXPECT_FALSE(run_transfers(400us));
 }
 
 }  // namespace
