@@ -91,3 +91,22 @@ tmpfs without a worker. Three shards a server, alternating runs of 1.5 s:
 
 It saves about 16% of the CPU, and this time the p99 is better in every pair. It costs a bulk writer about
 10% of its bandwidth, because the second copy no longer runs on another core. Real disks are not affected.
+
+## One path on every file system
+
+The inline copy above was selected by detecting tmpfs. So most published figures, the integration tests and the outside
+check ran code that no real disk runs, and skipped every `Sync`. `UringFile` now has only the ring.
+
+| Option for tmpfs | Result |
+| --- | --- |
+| The ring in every profile | The reference profile would add a worker thread's wake-up to its 50 µs, which NVMe does not have: a p50 of 0.34 to 0.40 ms instead of 0.28 to 0.31 |
+| A new setting for the inline copy | Commit 9f2d265 rejects an unknown key, so the two builds would need different options |
+| **An emulated disk that the injection settings select** | Default settings run one path everywhere, and the reference profile keeps its meaning |
+
+The memory profile uses the ring, because peers run their production path there too. In one run of 1.5 s with one shard, 16 KiB
+writes at 6,000/s had a p50 of 0.154 ms on 3.6 cores through the ring, and 0.079 ms on 3.0 cores on the emulated disk; 9f2d265
+had 0.100 and 0.093. So the memory profile's figures are worse than that commit's, with no change for a real disk. The
+emulated memory profile compares the two builds on the same path.
+
+The floor beside the database mix first wrote each payload by itself. Three such logs at 6,000/s saturated a busy disk
+(a p99 of 682 ms), which is no floor for a store with group commit. It now keeps one write in flight.
