@@ -52,8 +52,6 @@ Option 1 is `IoOptions::polling = false`, which threads off the data path use.
 
 ## How long to spin
 
-[polling-cores.md](polling-cores.md) has since replaced the shards' 100 ms with turns of 1 ms.
-
 The first policy used only a moving average of the loop's idle periods: it spun for 3 ms if that was under
 1 ms, for 150 us if under 5 ms, and otherwise not at all. That left a tail of milliseconds at light load
 ([light-load-latency.md](light-load-latency.md)), and longer limits would have let heartbeats keep an idle

@@ -1,5 +1,10 @@
 # Cores that follow the load
 
+**Not adopted.** Commits 1683784, 521a62f and 50b9944 let shards take turns to poll, and removed two allocator settings. The commit
+"Remove the polling turns" undoes all three. Turns cut the cores from 12 to 0.9 and 3.5, but double the latency at depth 1, which is
+a regression for every commit log. One shard for each disk has the cores without that cost, so it should be built first. The allocator
+change was measured only on a busy machine, where huge pages were ahead in each round. Below, "now" means 50b9944.
+
 ## Problem
 
 Every shard spun for 100 ms after a payload ([event-loop-waiting.md](event-loop-waiting.md)). Three servers of four

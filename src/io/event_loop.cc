@@ -52,9 +52,8 @@ void CheckEnterResult(int result) {
 
 }  // namespace
 
-Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name, Duration poll_time,
-                                                    std::shared_ptr<PollingGroup> polling_group) {
-  std::unique_ptr<EventLoop> loop(new EventLoop(poll_time, std::move(polling_group)));
+Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name, Duration poll_time) {
+  std::unique_ptr<EventLoop> loop(new EventLoop(poll_time));
   std::promise<Status> created;
   std::future<Status> creation = created.get_future();
   Result<std::thread> thread =
@@ -257,20 +256,17 @@ bool EventLoop::HasForegroundWork() const {
 
 void EventLoop::WaitForEvents() {
   if (!slices_.IsEmpty() || HasForegroundWork()) return;
-  if (!polling_) return SleepForEvents();
   const Instant start = Now();
-  if (data_transfer_count_ > 0) {
-    polling_policy_.RecordDataTransfers(start, std::exchange(data_transfer_count_, 0));
-  }
-  polling_policy_.StartWait(start);
-  if (!SpinForEvents(start)) SleepForEvents();
-  polling_policy_.FinishWait(Now());
+  if (std::exchange(has_transferred_data_, false)) polling_policy_.RecordDataTransfer(start);
+  if (!polling_ || !SpinForEvents(start)) SleepForEvents();
+  polling_policy_.RecordIdleTime(Now() - start);
 }
 
 bool EventLoop::SpinForEvents(Instant now) {
   const Instant next_timer = timers_.GetNextDeadline();
+  const Instant deadline = polling_policy_.GetSpinDeadline(now, next_timer);
   while (!HasEvents() && now < next_timer) {
-    if (!polling_policy_.ShouldSpin(now, next_timer)) return false;
+    if (now >= deadline) return false;
     sched_yield();  // The thread that would produce the event may be waiting for this CPU.
     const Instant previous = std::exchange(now, Now());
     if (DetectPreemption(now - previous)) {

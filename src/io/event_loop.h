@@ -34,9 +34,7 @@ class EventLoop final : public Clock, public Executor {
   using CompletionHandler = Callback<void(int32_t result, uint32_t flags)>;
 
   // The loop spins for `poll_time` after its last data transfer. With zero it never spins.
-  static Result<std::unique_ptr<EventLoop>> Start(
-      const std::string& name, Duration poll_time,
-      std::shared_ptr<PollingGroup> polling_group = nullptr);
+  static Result<std::unique_ptr<EventLoop>> Start(const std::string& name, Duration poll_time);
   ~EventLoop() override { Stop(nullptr); }
 
   // Ends the iterations, destroys pending callbacks, runs `cleanup` on the loop's thread, waits for
@@ -53,7 +51,7 @@ class EventLoop final : public Clock, public Executor {
   Task<> WaitForSlice(WorkClass work_class) override;
 
   // Tells the loop that requests are in progress, so that it polls for the next event.
-  void RecordDataTransfer() { ++data_transfer_count_; }
+  void RecordDataTransfer() { has_transferred_data_ = true; }
 
   void Defer(Stage stage, Callback<> callback) {
     stages_[static_cast<size_t>(stage)].push_back(std::move(callback));
@@ -75,8 +73,7 @@ class EventLoop final : public Clock, public Executor {
   }
 
  private:
-  EventLoop(Duration poll_time, std::shared_ptr<PollingGroup> polling_group)
-      : polling_(poll_time > 0ns), polling_policy_(poll_time, std::move(polling_group)) {}
+  explicit EventLoop(Duration poll_time) : polling_(poll_time > 0ns), polling_policy_(poll_time) {}
 
   Status CreateRing();
   void Run();
@@ -104,7 +101,7 @@ class EventLoop final : public Clock, public Executor {
   Callback<> cleanup_;
   TimerQueue timers_;
   PollingPolicy polling_policy_;
-  int64_t data_transfer_count_ = 0;  // Since the last wait.
+  bool has_transferred_data_ = false;
   std::array<std::vector<Callback<>>, 4> stages_;
   std::vector<Callback<>> running_callbacks_;
   SliceQueue slices_;

@@ -12,8 +12,6 @@
 
 namespace cleat {
 
-class PollingGroup;
-
 // PEM files. They are read again when they change, so credentials rotate without a restart.
 struct TlsFiles {
   std::filesystem::path authority;    // Trusted certificate authorities.
@@ -48,8 +46,6 @@ struct IoOptions {
   bool polling = true;
   // How long it spins after it last sent or received a payload (journal/event-loop-waiting.md).
   Duration poll_time = 100ms;
-  // Of the threads that share a group, one spins at a time unless they are busy. May be null.
-  std::shared_ptr<PollingGroup> polling_group;
   TransportLimits limits;
 };
 

@@ -31,8 +31,7 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(const std::string& name,
   if (options.tls) {
     CLEAT_ASSIGN_OR_RETURN(tls, TlsContext::Load(*options.tls));
   }
-  CLEAT_ASSIGN_OR_RETURN(auto loop,
-                         EventLoop::Start(name, GetPollTime(options), options.polling_group));
+  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start(name, GetPollTime(options)));
   return std::make_unique<UringThread>(std::move(loop), std::move(tls), options);
 }
 

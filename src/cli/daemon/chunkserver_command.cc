@@ -3,11 +3,11 @@
 #include <sys/vfs.h>
 
 #include "base/files.h"
+#include "cli/allocator.h"
 #include "cli/daemon/daemon_config.h"
 #include "cli/daemon/daemon_process.h"
 #include "cli/file_lock.h"
 #include "cli/monitoring/daemon_metrics.h"
-#include "io/polling_policy.h"
 #include "io/run_task.h"
 
 namespace cleat {
@@ -32,11 +32,9 @@ class ChunkserverThreads {
     IoOptions control_options = config.io;
     control_options.polling = false;
     CLEAT_RETURN_IF_ERROR(AddThread("control", control_options, config.data_directory));
-    IoOptions shard_options = config.io;
-    shard_options.polling_group = std::make_shared<PollingGroup>();
     for (uint32_t index = 0; index < config.shard_count; ++index) {
       CLEAT_RETURN_IF_ERROR(
-          AddThread(fmt::format("shard-{}", index), shard_options, config.data_directory));
+          AddThread(fmt::format("shard-{}", index), config.io, config.data_directory));
     }
     return {};
   }
@@ -96,6 +94,7 @@ Status CheckPersistentStorage(const std::filesystem::path& directory) {
 }
 
 Status RunChunkserver(const GlobalOptions& global) {
+  UseHugePagesForHeap();
   DaemonProcess process;
   CLEAT_ASSIGN_OR_RETURN(const ChunkserverConfig config, LoadChunkserverConfig(global.config));
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kChunkserver, config.options.name));

@@ -122,7 +122,6 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   }
   options.controller_addresses = ReadAddresses(file, "controllers");
   config.io = ReadServerOptions(file);
-  config.io.poll_time = kDefaultShardPollTime;
   config.metrics = ReadMetricsOptions(file, kDefaultChunkserverMetricsAddress);
   // One core is left for the kernel's network and disk work.
   config.shard_count = std::clamp(CountUsableCores() - 1, 1U, kMaxDefaultShardCount);

@@ -16,8 +16,6 @@
 namespace cleat {
 
 inline constexpr uint32_t kMaxDefaultShardCount = 4;
-// Long enough for a commit, so that only its first message has to wake a shard.
-inline constexpr Duration kDefaultShardPollTime = 1ms;
 
 struct ControllerConfig {
   std::string listen_address;
@@ -34,7 +32,7 @@ struct ChunkserverConfig {
   // Off, because a reboot then loses acknowledged writes. Turn it on only for disposable data.
   bool allow_volatile_storage = false;
   uint32_t shard_count = 0;
-  IoOptions io = {.poll_time = kDefaultShardPollTime};
+  IoOptions io;
   MetricsEndpoint::Options metrics;
   ChunkserverOptions options;
 };

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "io/polling_policy.h"
 #include "io/unique_fd.h"
 #include "unit/io/io_test_support.h"
 
@@ -136,6 +137,56 @@ TEST(BulkSliceTest, SlicesAndOtherWorkDoNotStarveEachOther) {
     EXPECT_GE(slice_count, 100);
     foreground = {};
   });
+}
+
+constexpr Instant kNow = Instant(1h);
+
+Duration GetSpinTime(const PollingPolicy& policy, Instant now = kNow) {
+  return policy.GetSpinDeadline(now, Instant::max()) - now;
+}
+
+void RecordIdleTimes(PollingPolicy& policy, Duration idle_time) {
+  for (int index = 0; index < 200; ++index) policy.RecordIdleTime(idle_time);
+}
+
+TEST(PollingPolicyTest, SpinsUnderLoadOrForANearTimer) {
+  PollingPolicy policy(100ms);
+  EXPECT_EQ(GetSpinTime(policy), 0ns);
+  EXPECT_EQ(policy.GetSpinDeadline(kNow, kNow + 50us), kNow + 50us);
+  RecordIdleTimes(policy, 500us);
+  EXPECT_GT(GetSpinTime(policy), 500us);
+  RecordIdleTimes(policy, 2ms);
+  EXPECT_EQ(GetSpinTime(policy), 0ns);
+}
+
+TEST(PollingPolicyTest, SpinsForThePollTimeAfterADataTransfer) {
+  PollingPolicy policy(100ms);
+  policy.RecordDataTransfer(kNow);
+  EXPECT_EQ(GetSpinTime(policy, kNow + 30ms), 70ms);
+  EXPECT_EQ(GetSpinTime(policy, kNow + 101ms), 0ns);
+}
+
+TEST(PollingPolicyTest, RarePreemptionDoesNotSuspendPolling) {
+  PollingPolicy policy(1min);
+  policy.RecordDataTransfer(kNow);
+  for (Instant now = kNow; now < kNow + 10s; now += 100ms) {
+    policy.RecordPreemption(now, 4ms);
+    ASSERT_GT(GetSpinTime(policy, now), 0ns);
+  }
+}
+
+TEST(PollingPolicyTest, LoopBesideCpuBoundThreadLosesLittleTimeAndRecovers) {
+  PollingPolicy policy(1h);
+  policy.RecordDataTransfer(kNow);
+  Duration lost_time{};
+  Instant now = kNow;
+  for (; now < kNow + 1min; now += 4ms) {
+    if (GetSpinTime(policy, now) == 0ns) continue;
+    policy.RecordPreemption(now + 4ms, 4ms);
+    lost_time += 4ms;
+  }
+  EXPECT_LT(lost_time, 200ms);
+  EXPECT_GT(GetSpinTime(policy, now + 3s), 0ns);
 }
 
 TEST(EventLoopStartTest, FailureToStartThreadIsError) {
