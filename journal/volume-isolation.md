@@ -1,5 +1,7 @@
 # Isolating volumes from a flood
 
+This design was replaced; see [scheduler.md](scheduler.md).
+
 ## Problem
 
 The database mix (T2) beside one volume that writes 16 KiB at depth 256 and 1 MiB at depth 16 had a small-write

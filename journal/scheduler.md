@@ -1,0 +1,67 @@
+# Priorities instead of flood pacing
+
+**Choice: a request is foreground work if its volume has little in progress, and everything else runs behind it at each
+resource. No server holds a request back to protect another.** The disk's half is in [disk-scheduler.md](disk-scheduler.md).
+
+## Problem
+
+The [earlier design](volume-isolation.md) detected floods and paced them at 32 MiB/s. A volume that had only fallen behind looked the
+same, and could then never drain. The client's window compared latency with a minimum of the last 10 to 20 s, so a quorum that became
+50 ms slower looked like a queue for that long. A slow backup's full log also paused its primary.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A fair queue at the primary, with a bound on the work below it | Not built. The first design of volume-isolation.md showed that one request in flight is still a flood. A bound for a whole shard also lets a chunk without a quorum block the others |
+| Priority by virtual time at each shard | Not built. A closed loop piles up at one shard, so all others would see a light volume |
+| Priority by recent rate | Not built. It needs a fixed rate, or it demotes the busiest ordinary volume on an idle machine |
+| Eight foreground slots that a volume may always refill (42ccd0a) | Lost 22% of the peak. A flood appears to run mostly in its slots, unbatched |
+| The first excess request closes the slots until it is answered (3a9e48f) | No better. That request often goes to an idle shard and reopens them at once |
+| **Foreground only while under 16 pages are in progress in all (7ba7bb9)** | Chosen. It has no state but the requests in progress |
+
+The chosen rule has a weakness, by reasoning: a volume stays in the backlog class while its rate times that class's latency exceeds
+16 pages. It loses priority then, but no throughput.
+
+The client's window now aims for an absolute 50 ms plus twice the disk latency that the reply carries. A baseline that the client
+measures cannot tell a slow disk, which it should fill, from a queue in the network, which delays pings.
+
+## Measurements
+
+Peak 16 KiB writes in thousands/s on tmpfs, alternating with 9f2d265 in runs of 2 s. The machine was very busy, so these ran at
+real-time priority. The steps are cumulative.
+
+| Step | Two shards, one client | 9f2d265 | One shard, four clients | 9f2d265 |
+| --- | --- | --- | --- | --- |
+| Slots that close | 41, 43, 50 | 58, 62, 62 | 22, 21, 20 | 32, 4, 33 |
+| The chosen rule, turns of 25 µs | 45, 56, 48 | 65, 64, 61 | 24, 21, 27 | 29, 27, 30 |
+| Turns of 200 µs | 49, 46, 59 | 54, 54, 59 | 18, 18, 24 | 25, 27, 23 |
+| Turns of 600 µs | 48, 46, 57 | The same | 23, 23, 28 | The same |
+
+The turn is 500 µs. On an idle machine, with default settings and runs of 4 s, before the disk scheduler. "Before" is c790de3,
+which has the old flow control. The host withheld the vCPUs for 1 to 3 s in its runs, and for 7, 23 and 6 s in the others.
+
+| | Before | Priorities |
+| --- | --- | --- |
+| Database mix, small writes' p99, ms | 0.70, 0.65, 0.63 | 0.62, 1.02, 0.70 |
+| The same with one disk at 50 ms | 139, 180, 0.72 | 1.9, 3.6, 1.3 |
+| The same beside a flood | 0.99, 1.06, 0.68 | 1.16, 5.7, 1.47 |
+| 4 KiB p99 beside a bulk writer, ms | 0.29, 0.30, 0.34 | 0.24, 0.26, 0.26 |
+| Peak with four clients, thousands/s | 82, 83, 82 | 71, 68, 75 |
+
+So the lasting slowdowns ended at a price: 13% of the peak, and a higher p99 beside a flood, which is no longer paced.
+
+One run each of the three known cases: 3 to 6 s after a failover, a volume at 2,500 writes/s had a mean latency of 0.11 ms. Beside
+a 20 ms backup, 6,000 writes/s took 0.11 to 0.15 ms. When a 50 ms backup joined the quorum, 300 writes/s continued at 55 ms.
+
+## Wrong guesses
+
+- I expected strict priority for admitted work to be free. A saturated shard then handles each append of an idle peer alone, with its
+  own log write and status, so the slowest shard is also the least efficient. The old loop's long iterations had batched them by accident.
+- I blamed the weight of checkpoints, and then the loop's accounting of foreground time. Neither change moved the peak.
+- A low median at the peak is no sign of foreground work. The old design has it too, whenever a closed loop piles up at one shard.
+
+## Not done
+
+The simulator has no model of CPU time or of shared bandwidth, so it cannot yet sweep loads for lasting slowdowns. Overload has not
+been repeated on separate machines with the new window.
