@@ -13,12 +13,18 @@ void ProtocolMonitor::ObserveMessage(const NetworkPort& sender, const Message& m
   if (envelope.method_id == kWrite.id || envelope.method_id == kDiscard.id ||
       envelope.method_id == GetRelayedMethod(kWrite).id ||
       envelope.method_id == GetRelayedMethod(kDiscard).id) {
-    // A relay's answer only repeats the primary's.
-    if (envelope.kind == MessageKind::kRequest && envelope.allows_relay == 0) {
+    if (envelope.kind == MessageKind::kRequest) {
       const WriteRequest request = DecodeMessage<WriteRequest>(message)->body;
-      write_calls_[envelope.call_id] = {request.chunk, {request.writer_epoch, request.request_id}};
-    } else if (envelope.status_code == 0 && write_calls_.contains(envelope.call_id)) {
-      ObserveAcknowledgment(sender, write_calls_.at(envelope.call_id));
+      const WriteKey key = {request.writer_epoch, request.request_id};
+      write_calls_[envelope.call_id] = {request.chunk, key, envelope.allows_relay != 0};
+      if (envelope.method_id != kWrite.id && envelope.method_id != kDiscard.id) {
+        relayed_writes_.insert({&sender, request.chunk, key});
+      }
+    } else if (envelope.status_code == 0) {
+      const WriteCall& call = write_calls_.at(envelope.call_id);
+      // A relay's answer only repeats the primary's. A primary serves such a request itself.
+      if (call.allows_relay && relayed_writes_.contains({&sender, call.chunk, call.key})) return;
+      ObserveAcknowledgment(sender, call);
     }
   } else if (const auto append = MatchMessage(message, kAppend)) {
     ObserveAppend(sender, append->body);

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 
 #include "chunkserver/peer_messages.h"
 #include "replication/log_runs.h"
@@ -60,6 +61,7 @@ class ProtocolMonitor {
   struct WriteCall {
     ChunkId chunk;
     WriteKey key;
+    bool allows_relay = false;
   };
 
   EpochHistory& RecordPrimary(const NetworkPort& sender, const ReplicaAddress& address);
@@ -76,6 +78,7 @@ class ProtocolMonitor {
   std::map<ChunkId, ChunkHistory> chunks_;
   std::map<ChunkId, std::set<Epoch>> forced_epochs_;
   absl::flat_hash_map<uint64_t, WriteCall> write_calls_;
+  std::set<std::tuple<const NetworkPort*, ChunkId, WriteKey>> relayed_writes_;  // By the relay.
 };
 
 }  // namespace cleat

@@ -58,9 +58,11 @@ void ReplicaMonitor::ObserveRecord(const ChunkRecord& record) {
   const std::optional<ChunkRecord> previous = std::exchange(chunk.record, record);
   for (const ReplicaRecord& replica : record.replicas) replica_nodes_[replica.id] = replica.node;
   if (record.learner_phase == LearnerPhase::kPromoting) chunk.promotions[record.epoch];
-  // A chunk that the backup lacked is verified without being stored first. Its epoch then jumps.
+  // A chunk that the backup lacked is verified without being stored first. Its epoch then jumps,
+  // and it has no primary.
   if (previous && record.is_unverified == 0 &&
-      (previous->is_unverified != 0 || record.epoch > previous->epoch + 1)) {
+      (previous->is_unverified != 0 ||
+       (record.epoch > previous->epoch + 1 && record.primary_index == kNoIndex))) {
     for (const ReplicaRecord& member : record.replicas) {
       if (replicas_[member.id].is_rolled_back) replicas_.erase(member.id);
     }
