@@ -101,7 +101,17 @@ Task<Result<std::vector<std::string>>> RecordedClient::ReadAll(Duration timeout)
 
 Duration RecordedClient::GetOldestWriteAge() const {
   if (unresolved_writes_.empty()) return {};
-  return cluster_.GetSimulation().GetTime() - unresolved_writes_.begin()->second;
+  return cluster_.GetSimulation().GetTime() - unresolved_writes_.begin()->second.issue_time;
+}
+
+Duration RecordedClient::GetOldestWriteAge(uint64_t chunk_index) const {
+  for (const auto& [id, write] : unresolved_writes_) {
+    if (volume_.layout.GetChunkIndex(write.span.begin) == chunk_index &&
+        volume_.layout.GetChunkIndex(write.span.end - 1) == chunk_index) {
+      return cluster_.GetSimulation().GetTime() - write.issue_time;
+    }
+  }
+  return {};
 }
 
 Task<Status> RecordedClient::Submit(CellSpan span, Buffer data, Duration timeout) {
@@ -112,8 +122,8 @@ Task<Status> RecordedClient::Submit(CellSpan span, Buffer data, Duration timeout
                 range.offset % kChunkBytes, range.length);
   volume_.history.RecordWriteIssued({handle_->GetWriterEpoch(), id}, span, data);
   if (range.end() > volume_.acknowledged_size_bytes) writes_beyond_end_.insert(id);
-  unresolved_writes_[id] = cluster_.GetSimulation().GetTime();
-  cancellations_->RecordIssued(id, span, data.empty(), unresolved_writes_[id]);
+  unresolved_writes_[id] = {span, cluster_.GetSimulation().GetTime()};
+  cancellations_->RecordIssued(id, span, data.empty(), unresolved_writes_[id].issue_time);
   const Task<Status> request =
       data.empty() ? handle_->Discard(range, timeout) : handle_->Write(range.offset, data, timeout);
   co_return RecordOutcome(id, co_await request);

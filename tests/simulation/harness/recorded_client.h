@@ -45,6 +45,8 @@ class RecordedClient {
   // May be repeated after a failure.
   Task<Status> Open(Duration timeout = kDefaultRequestTimeout);
   RequestId GetNextRequestId() const { return handle_->GetNextRequestId(); }
+  // Zero until Open has succeeded.
+  WriterEpoch GetWriterEpoch() const { return handle_ ? handle_->GetWriterEpoch() : 0; }
   // Writes bytes that no other write has.
   Task<Status> Write(CellSpan span, Duration timeout = kDefaultRequestTimeout);
   Task<Status> Discard(CellSpan span, Duration timeout = kDefaultRequestTimeout);
@@ -59,8 +61,15 @@ class RecordedClient {
   size_t GetUnresolvedCount() const { return unresolved_writes_.size(); }
   // In true time. Zero if every write is resolved.
   Duration GetOldestWriteAge() const;
+  // The same, among the writes that lie wholly in one chunk.
+  Duration GetOldestWriteAge(uint64_t chunk_index) const;
 
  private:
+  struct UnresolvedWrite {
+    CellSpan span;
+    Duration issue_time{};
+  };
+
   Task<Status> Submit(CellSpan span, Buffer data, Duration timeout);
   Task<Result<Buffer>> ReadAndCheck(CellSpan span, Duration timeout);
   Status RecordOutcome(RequestId id, Status status);
@@ -72,7 +81,7 @@ class RecordedClient {
   CheckedVolume& volume_;
   AccessMode mode_;
   bool is_fenced_ = false;
-  std::map<RequestId, Duration> unresolved_writes_;  // With the time of issue.
+  std::map<RequestId, UnresolvedWrite> unresolved_writes_;
   std::set<RequestId> writes_beyond_end_;
   std::optional<CancellationChecker> cancellations_;  // Of `handle_`.
   Client client_;

@@ -19,6 +19,20 @@ void RunBursts(FaultContext& context, Duration duration) {
   }
 }
 
+// Measures the time since an acknowledgment count last changed.
+class SilenceTimer {
+ public:
+  // Call once in each kStallSampleInterval.
+  Duration AddSample(uint64_t acknowledgment_count) {
+    const bool is_silent = std::exchange(last_count_, acknowledgment_count) == acknowledgment_count;
+    return silence_ = is_silent ? silence_ + kStallSampleInterval : Duration();
+  }
+
+ private:
+  uint64_t last_count_ = 0;
+  Duration silence_{};
+};
+
 }  // namespace
 
 Status CheckStallBesideLaggingNode(FaultContext& context, bool has_slow_drive) {
@@ -47,17 +61,24 @@ Status CheckStallBesideLaggingNode(FaultContext& context, bool has_slow_drive) {
   while (victim == &lagging) victim = &context.DrawChunkserver();
   context.workload.StartBurst();
   KillNode(context, *victim);
-  uint64_t acknowledgment_count = 0;
-  Duration silence{};
+  const HistoryChecker& history = context.volume.history;
+  SilenceTimer volume_timer;
+  std::vector<SilenceTimer> chunk_timers(context.volume.layout.GetChunkCount());
   for (Duration elapsed{}; elapsed < 2 * kLaggingStallBound; elapsed += kStallSampleInterval) {
     context.simulation.RunFor(kStallSampleInterval);
-    const uint64_t count = context.volume.history.GetAcknowledgmentCount();
-    silence = std::exchange(acknowledgment_count, count) == count ? silence + kStallSampleInterval
-                                                                  : Duration();
     const RecordedClient* writer = context.workload.FindWriter();
-    const Duration age = writer ? writer->GetOldestWriteAge() : Duration();
-    // A write may queue for longer behind a slow drive, as long as others complete.
-    if ((has_slow_drive ? std::min(age, silence) : age) < kLaggingStallBound) continue;
+    if (writer == nullptr) continue;
+    Duration stall = writer->GetOldestWriteAge();
+    // A write may queue for longer behind a slow drive, as long as others to its chunk complete.
+    if (has_slow_drive) {
+      stall = std::min(stall, volume_timer.AddSample(history.GetAcknowledgmentCount()));
+      for (uint64_t index = 0; index < chunk_timers.size(); ++index) {
+        const Duration silence =
+            chunk_timers[index].AddSample(history.ListAcknowledgedWrites(index).size());
+        stall = std::max(stall, std::min(writer->GetOldestWriteAge(index), silence));
+      }
+    }
+    if (stall < kLaggingStallBound) continue;
     return {StatusCode::kTimeout, "the loss of {} beside the lagging {} stalled writes for {} s",
             victim->GetName(), lagging.GetName(), kLaggingStallBound / 1s};
   }

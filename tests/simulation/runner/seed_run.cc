@@ -292,12 +292,20 @@ class SeedRun {
     // recovery of each chunk that is still to come.
     const size_t max_retry_count =
         volume_->writer_count + (plan_.forces_recovery ? plan_.chunk_count : 0);
+    WriterEpoch fenced_epoch = 0;
     for (size_t retry_count = 0;; ++retry_count) {
       Status status;
       if (writer == nullptr) {
         writer = &RecordedClient::Start(cluster_, cluster_.AddClientNode(), *volume_,
                                         AccessMode::kWriter);
         status = RetryWhileFull([&] { return writer->Open(kProgressTimeout); }).WithContext("open");
+      }
+      // Whatever fenced the previous attempt has taken a writer epoch, unless it was a forced
+      // recovery.
+      if (!plan_.forces_recovery && fenced_epoch != 0 &&
+          writer->GetWriterEpoch() == fenced_epoch + 1) {
+        return {StatusCode::kFenced, "writer epoch {} was fenced before a later one existed",
+                fenced_epoch};
       }
       if (status.ok()) status = ReadEveryRegion(*writer);
       if (status.ok()) status = WriteToEveryRegion(*writer);
@@ -306,7 +314,7 @@ class SeedRun {
         final_writer_ = writer;
         return status;
       }
-      writer = nullptr;
+      fenced_epoch = std::exchange(writer, nullptr)->GetWriterEpoch();
     }
   }
 
