@@ -239,6 +239,7 @@ class SeedRun {
         RecordedClient::Start(cluster_, cluster_.AddClientNode(), *volume_, AccessMode::kReader);
     CLEAT_RETURN_IF_ERROR(cluster_.RunTask(reader.Open(kProgressTimeout)));
     std::vector<Task<Status>> reads;
+    reads.reserve(volume_->layout.GetCellCount());
     for (size_t cell = 0; cell < volume_->layout.GetCellCount(); ++cell) {
       reads.push_back(reader.Read({cell, cell + 1}, kRemainingDataTimeout));
     }
