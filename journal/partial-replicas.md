@@ -87,7 +87,7 @@ membership change.
 - Once the log of a 200 ms disk is full, writes wait for its checkpoints, with or without a floor. With logs of 1 and 4 MiB that
   exceeded 3 s in 3 of 6,000 and 6 of 8,000 seeds with single faults, so the seeds with a slow survivor have a 32 MiB log.
   That makes it rarer and does not end it. Measured for each chunk, seeds 92 and 439 of the first 1,200 with `--faults single_faults`
-  still exceed 3 s, the second with a 50 ms disk. `CheckLogHeadroom` admits no backlog record to that log beyond 12 MiB, and the
-  foreground records that pass it cannot commit behind the gap.
+  exceeded 3 s, the second with a 50 ms disk, and 3 of 4,000 in all. That was a priority inversion: `CheckLogHeadroom` refused a backlog
+  record while later foreground records, which it had admitted, waited behind the gap. Such a record is now exempt, and none of the 4,000 fails.
 - If the primary dies while the first node returns, that node fetches every record above the floor before it serves.
 - A forced recovery from a partial replica keeps its old image and the records above the floor, and loses those between.

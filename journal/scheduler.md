@@ -26,6 +26,9 @@ The chosen rule has a weakness, by reasoning: a volume stays in the backlog clas
 The client's window now aims for an absolute 50 ms plus twice the disk latency that the reply carries. A baseline that the client
 measures cannot tell a slow disk, which it should fill, from a queue in the network, which delays pings.
 
+The window starts at 640 KiB. With 1 MiB, the first requests on a link of 1 MB/s queued for over 500 ms and were resent, which
+`BacklogOnASlowNetworkWaitsInTheClient` caught.
+
 ## Measurements
 
 Peak 16 KiB writes in thousands/s on tmpfs, alternating with 9f2d265 in runs of 2 s. The machine was very busy, so these ran at

@@ -131,8 +131,11 @@ Status Follower::CheckCapacity(const Record& record) {
   // Checkpoints are suspended during a copy, but a partial replica frees log space without them.
   const bool extends_prefix =
       record.header.seq <= AdvanceReceivedSeq() + 1 && (!state.copy || state.IsPartial());
-  return replica_.GetContext().CheckLogCapacity(record.payload.size(), record.work_class,
-                                                extends_prefix);
+  // Later records can be neither checkpointed nor, beyond W3's distance, logged without this one.
+  const bool blocks_later_records = extends_prefix && replica_.GetStored().GetBytesPastPrefix() > 0;
+  return replica_.GetContext().CheckLogCapacity(
+      record.payload.size(), blocks_later_records ? WorkClass::kForeground : record.work_class,
+      extends_prefix);
 }
 
 Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
