@@ -54,6 +54,22 @@ which has the old flow control. The host withheld the vCPUs for 1 to 3 s in its 
 
 So the lasting slowdowns ended at a price: 13% of the peak, and a higher p99 beside a flood, which is no longer paced.
 
+With the disk scheduler too (7c60f9f), alternating with 9f2d265 on an idle machine:
+
+| | 9f2d265 | Both schedulers |
+| --- | --- | --- |
+| A bulk writer beside a light volume, % of alone | 16, 13, 12 | 99, 98, 103 |
+| Small writes' p99 beside a flood, ms | 1.58, 0.66, 0.68 | 7.7, 0.81, 0.86 |
+| With one disk at 50 ms | 1.06, 0.69, 0.82 | 5.0, 0.90, 0.84 |
+| During a rebuild | 0.92, 0.69, 0.70 | 0.77, 0.67, 2.3 |
+| Peak with four clients on the emulated disk, thousands/s | 81, 83, 93 | 70, 83, 93 |
+| The same on the real disk | 16.0, 18.9, 15.2 | 12.0, 13.8, 13.6 |
+| Commit p99 on the real disk at 200/s, ms | 1.5, 0.94, 1.06 | 1.9, 2.2, 0.93 |
+| At 2,000/s | 3.5, 1.3, 1.8 | 1.7, 1.9, 1.7 |
+| At 6,000/s | 79, 17, 120 | 23, 62, 38 |
+
+The peak in memory has returned, and that on the disk is 15% lower. The old design's trap did not occur in these three runs.
+
 One run each of the three known cases: 3 to 6 s after a failover, a volume at 2,500 writes/s had a mean latency of 0.11 ms. Beside
 a 20 ms backup, 6,000 writes/s took 0.11 to 0.15 ms. When a 50 ms backup joined the quorum, 300 writes/s continued at 55 ms.
 
