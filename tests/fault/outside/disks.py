@@ -14,14 +14,23 @@ BLOCK_BYTES = 4096
 IMAGE_BYTES = (20 << 30) + (20 << 20) + BLOCK_BYTES
 
 
+def mount_tmpfs(directory: Path) -> None:
+    """Hide the contents of `directory` until `unmount`."""
+    run_program("mount", "-t", "tmpfs", "-o", "size=40g,mode=700", directory.name, directory)
+
+
+def unmount(directory: Path) -> None:
+    run_program("umount", "--lazy", directory)
+
+
 @contextlib.contextmanager
 def mount_own_file_system(directory: Path) -> Iterator[None]:
     directory.mkdir(parents=True)
-    run_program("mount", "-t", "tmpfs", "-o", "size=40g,mode=700", directory.name, directory)
+    mount_tmpfs(directory)
     try:
         yield
     finally:
-        run_program("umount", "--lazy", directory)
+        unmount(directory)
 
 
 def wipe(directory: Path) -> None:

@@ -1,7 +1,11 @@
 """One client of `cleat nbd` or `cleat mount`, which records the same history as `cleat_history`.
 
 It has one request outstanding. A write to a mount includes its sync, and a hole that NBD block
-status reports is recorded as a read of zeros."""
+status reports is recorded as a read of zeros. So is the range after a file's size from `stat`.
+
+On SIGUSR1, an NBD writer starts a second client of its server, which is killed with queued writes,
+and then overwrites the same pages. The history has both as one writer, so that a late write of the
+killed client violates the issue order."""
 
 import argparse
 import contextlib
@@ -11,6 +15,7 @@ import random
 import signal
 import struct
 import threading
+import time
 from pathlib import Path
 from typing import TextIO
 
@@ -23,12 +28,14 @@ from outside.load import CHUNK_BYTES, get_time_us
 PAGE_BYTES = 8192
 BLOCK_STATUS_UNIT_BYTES = 2 << 20
 HOT_PAGE_COUNT = 8
+MAX_NBD_REQUEST_BYTES = 32 << 20
 NEW_PAGE_INTERVAL_US = 100_000
 RUN_TIME_AFTER_FENCE_US = 1_000_000
 PAGE_HEADER = struct.Struct("<QQQQ")  # Client ID, write index, offset, and the offset's complement.
 
 # Values of cleat_status.
 STATUS_OK = 0
+STATUS_TIMEOUT = 7
 STATUS_FENCED = 6
 STATUS_NO_SPACE = 8
 
@@ -54,11 +61,36 @@ class NbdFrontEnd:
 
     def __init__(self, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         flags = ["--open-timeout=300s", *([] if arguments.writer else ["--read-only"])]
-        server = stack.enter_context(serve_nbd(arguments.config, arguments.volume, *flags))
+        self._server = stack.enter_context(serve_nbd(arguments.config, arguments.volume, *flags))
         self._chunk_count: int = arguments.chunk_count
+        self.open_connection()
+
+    def open_connection(self) -> None:
         self._handle = nbd.NBD()
         self._handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
-        self._handle.connect_uri(server.get_uri())
+        self._handle.connect_uri(self._server.get_uri())
+
+    def run_killed_client(self, pages: list[tuple[int, bytes]], pauses_server: bool) -> None:
+        """Return once a process that sent `pages` to their offsets is dead. They stay in its socket
+        because the server is paused for 50 ms, or because unread replies fill its memory limit."""
+        process_id = os.fork()
+        if process_id == 0:
+            try:
+                handle = self._server.connect()
+                if pauses_server:
+                    os.kill(self._server.process.pid, signal.SIGSTOP)
+                else:
+                    for _ in range(3):
+                        handle.aio_pread(nbd.Buffer(MAX_NBD_REQUEST_BYTES), 0)
+                for offset, page in pages:
+                    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(page)), offset)
+                os.kill(os.getpid(), signal.SIGKILL)
+            finally:
+                os._exit(1)
+        status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+        assert status == -signal.SIGKILL, f"the second NBD client exited with status {status}"
+        if pauses_server:
+            threading.Timer(0.05, self._server.process.send_signal, [signal.SIGCONT]).start()
 
     def get_offset(self, page_index: int) -> int:
         unit_index, chunk_index = divmod(page_index, self._chunk_count)
@@ -88,8 +120,8 @@ class MountFrontEnd:
         flags = [] if arguments.writer else ["--read-only"]
         mount = stack.enter_context(mount_volume(arguments.config, arguments.volume, *flags))
         stack.callback(mount.kill)  # A fenced mount exits with an error on SIGTERM.
-        self._descriptor = os.open(mount.path / "pages",
-                                   os.O_RDWR if arguments.writer else os.O_RDONLY)
+        self._path = mount.path / "pages"
+        self._descriptor = os.open(self._path, os.O_RDWR if arguments.writer else os.O_RDONLY)
         stack.callback(self._close_file)
 
     def get_offset(self, page_index: int) -> int:
@@ -103,6 +135,9 @@ class MountFrontEnd:
         """A page after the end of the file counts as zeros."""
         page = os.pread(self._descriptor, PAGE_BYTES, offset)
         return PAGE_BYTES, decode_page(offset, page or bytes(PAGE_BYTES))
+
+    def get_file_size(self) -> int:
+        return self._path.stat().st_size
 
     def _close_file(self) -> None:
         with contextlib.suppress(OSError):  # EIO if the mount is fenced.
@@ -120,12 +155,18 @@ class Workload:
         self._random = random.Random(arguments.seed)
         self._write_count = 0
         self._stop_time_us = float("inf")
+        self.must_kill_nbd_client = False
 
     def run(self, stopping: threading.Event) -> None:
         while (now_us := get_time_us()) < self._stop_time_us:
             self._record_event("progress", now_us, now_us)
             if stopping.wait(self._random.expovariate(self._arguments.rate)):
                 return
+            if isinstance(self._front_end, MountFrontEnd):
+                self._read_file_size(self._front_end)
+            elif self.must_kill_nbd_client:
+                self.must_kill_nbd_client = False
+                self._overwrite_killed_client(self._front_end)
             if self._arguments.writer and self._random.random() < 0.7:
                 is_new = self._random.random() < 0.5
                 self._write_page(self._get_newest_page_index() if is_new
@@ -149,10 +190,34 @@ class Workload:
             return self._random.randrange(HOT_PAGE_COUNT)
         return max(0, newest_index - self._random.randint(0, max_age))
 
-    def _write_page(self, page_index: int) -> None:
+    def _overwrite_killed_client(self, front_end: NbdFrontEnd) -> None:
+        page_indexes = list(range(HOT_PAGE_COUNT))
+        writes = [self._record_write(page_index) for page_index in page_indexes * 2]
+        front_end.run_killed_client(
+            [(offset, encode_page(self._arguments.client_id, index, offset))
+             for index, offset, _ in writes], pauses_server=self._random.random() < 0.5)
+        for index, _, start_us in writes:
+            self._record_event("result", index, start_us, get_time_us(), 0, STATUS_TIMEOUT)
+        if self._random.random() < 0.5:
+            front_end.open_connection()
+        # In reverse, so that the first overwrite meets the last queued write. The pages that are
+        # not overwritten show whether the queued writes were applied.
+        for page_index in reversed(page_indexes[2:]):
+            self._write_page(page_index)
+        time.sleep(0.1)
+        for page_index in page_indexes:
+            self._read_page(page_index)
+
+    def _record_write(self, page_index: int) -> tuple[int, int, int]:
+        """Return the write's index, offset and start time."""
         index, self._write_count = self._write_count, self._write_count + 1
-        offset, start_us, status = self._front_end.get_offset(page_index), get_time_us(), STATUS_OK
+        offset, start_us = self._front_end.get_offset(page_index), get_time_us()
         self._record_event("write", index, start_us, offset, PAGE_BYTES)
+        return index, offset, start_us
+
+    def _write_page(self, page_index: int) -> None:
+        index, offset, start_us = self._record_write(page_index)
+        status = STATUS_OK
         try:
             self._front_end.write_page(
                 offset, encode_page(self._arguments.client_id, index, offset))
@@ -168,6 +233,17 @@ class Workload:
         except (OSError, nbd.Error) as error:
             result = f"{PAGE_BYTES} {self._handle_error(error)}"
         self._record_event("read", start_us, get_time_us(), offset, result)
+
+    def _read_file_size(self, front_end: MountFrontEnd) -> None:
+        start_us = get_time_us()
+        try:
+            offset = front_end.get_file_size()
+            end_offset = front_end.get_offset(self._get_newest_page_index() + 1)
+            length = max(PAGE_BYTES, end_offset - offset)
+            result = f"{offset} {length} {STATUS_OK} {length}:zeros"
+        except OSError as error:
+            result = f"0 {PAGE_BYTES} {self._handle_error(error)}"
+        self._record_event("read", start_us, get_time_us(), result)
 
     def _handle_error(self, error: Exception) -> int:
         """Return the status that `error` stands for. An undocumented error ends the process."""
@@ -213,6 +289,7 @@ def main() -> None:
                                else MountFrontEnd(arguments, stack))
         history.write(f"opened {get_time_us()} {STATUS_OK}\n")
         workload = Workload(arguments, front_end, history)
+        signal.signal(signal.SIGUSR1, lambda *_: setattr(workload, "must_kill_nbd_client", True))
         if arguments.command == "scan":
             workload.read_all_pages()
         else:

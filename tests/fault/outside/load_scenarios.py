@@ -79,3 +79,27 @@ def recover_lagging_backup_during_flood(nemesis: Nemesis) -> None:
         nemesis.hold_fault(1)
     for load in nemesis.library_loads:
         nemesis.replace_writer(load)
+
+
+@register_scenario()
+def restart_nodes_beside_slow_backup(nemesis: Nemesis) -> None:
+    """A backup misses a flood and returns on a slow disk as the primary dies, so it serves as a
+    partial replica. One of the two survivors then restarts, which may exceed the stall limit."""
+    chunk = nemesis.pick_chunk()
+    load = next(load for load in nemesis.library_loads if load.volume == chunk.volume)
+    deployment = nemesis.cluster.deployment
+    backup = nemesis.cluster.nodes[nemesis.random.choice(chunk.backups)]
+    with nemesis.stop_nodes(backup.name):
+        nemesis.count_fault("flood", load.volume)
+        nemesis.replace_writer(load, floods=True)
+        nemesis.sleep_between(2, 4)
+        nemesis.replace_writer(load)
+        nemesis.count_fault("slow_disk", backup.name)
+        deployment.write_config(backup, 'injection.disk_latency = "20ms"')
+    with nemesis.stop_nodes(chunk.primary):
+        nemesis.hold_fault(0)
+        with nemesis.excuse_stalls("second_failure_during_catch_up"):
+            nemesis.restart_node(nemesis.random.choice(chunk.backups))
+            nemesis.sleep_between(0.5, 2)
+            deployment.write_config(backup)
+            nemesis.restart_node(backup.name)

@@ -1,0 +1,45 @@
+"""Requests that outlive their client or their writer epoch in an NBD server or a mount."""
+
+import signal
+
+from outside.front_end_load import MOUNT, NBD
+from outside.load import VolumeLoad
+from outside.nemesis import Nemesis
+from outside.scenario import register_scenario
+
+
+def list_loads(nemesis: Nemesis, front_end: str) -> list[VolumeLoad]:
+    """Empty if the run excludes `front_end`."""
+    return [load for load in nemesis.loads if load.volume == front_end]
+
+
+def kill_clients_with_queued_writes(nemesis: Nemesis, load: VolumeLoad, client_count: int) -> None:
+    for _ in range(client_count):
+        nemesis.count_fault("kill_nbd_client", load.volume)
+        load.writer.process.send_signal(signal.SIGUSR1)  # See front_end_client.py.
+        nemesis.wait_for_progress()
+
+
+@register_scenario(weight=2, needs_namespaces=True)
+def kill_nbd_clients(nemesis: Nemesis) -> None:
+    """One dies while a chunk has no primary, so the server also holds its accepted writes."""
+    for load in list_loads(nemesis, NBD):
+        kill_clients_with_queued_writes(nemesis, load, client_count=3)
+        chunks = [chunk for chunk in nemesis.list_chunks() if chunk.volume == NBD]
+        with nemesis.stop_or_pause_nodes(nemesis.random.choice(chunks).primary):
+            kill_clients_with_queued_writes(nemesis, load, client_count=1)
+
+
+@register_scenario(needs_namespaces=True)
+def fence_running_and_paused_mount(nemesis: Nemesis) -> None:
+    """The paused mount's application resumes first, so only the kernel can answer it."""
+    for load in list_loads(nemesis, MOUNT):
+        nemesis.replace_writer(load)
+        nemesis.hold_fault(1)
+        writer = load.writer
+        nemesis.count_fault("pause_writer", load.volume)
+        writer.signal_group(signal.SIGSTOP)
+        nemesis.replace_writer(load)
+        writer.process.send_signal(signal.SIGCONT)
+        nemesis.hold_fault(1)
+        writer.signal_group(signal.SIGCONT)
