@@ -114,7 +114,7 @@ class NbdFrontEnd:
 class MountFrontEnd:
     """The pages are in one file, so the first write of each is an append."""
 
-    STATUS_BY_ERRNO = {errno.EIO: STATUS_FENCED}
+    STATUS_BY_ERRNO = {errno.EIO: STATUS_FENCED, errno.ENOSPC: STATUS_NO_SPACE}
 
     def __init__(self, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         flags = [] if arguments.writer else ["--read-only"]
