@@ -30,7 +30,8 @@ def mount_own_file_system(directory: Path) -> Iterator[None]:
     try:
         yield
     finally:
-        unmount(directory)
+        while directory.is_mount():  # A failed scenario may leave a second tmpfs.
+            unmount(directory)
 
 
 def wipe(directory: Path) -> None:
