@@ -116,6 +116,52 @@ No wrong data. Of availability:
    of the copy rate, which is the suspected cause; 96c5d36 changes that, but the case was not run again.
    With the default log it converged.
 
+## Operator mistakes and killed clients
+
+A killed NBD client and its successor are one writer in the history, so a late write is a violation of the issue order.
+A `stat` on a mount is a read of zeros from the file's size on. The history cannot express an accepted loss, so the
+scenario with a lagging survivor gives a rolled-back disk every write, and the forced recovery must choose that disk.
+
+Six new scenarios ran once each against release 9f2d265, and all failed:
+
+| Scenario | On the release |
+| --- | --- |
+| `kill_nbd_clients` | Reads returned the dead client's writes |
+| `fence_running_and_paused_mount` | A stale answer after the fence |
+| `delete_volume_in_use` | The volume was deleted |
+| `start_three_on_empty_directories` | Four chunks were still lost after 120 s |
+| `force_recovery_with_real_disks` | The command was accepted |
+| `force_recovery_beside_lagging_survivor` | Acknowledged writes were lost |
+
+## Runs of commit 7c60f9f
+
+All shared a 32-core machine with other work, at a load average of about 40. The stalls are the longest unexcused ones.
+
+| Run | Flags of `run_check.py`, and chunkserver settings | Scenarios | Faults | Acknowledged writes | Stall | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `--duration 780 --seed 141`, 2 shards, without the new scenarios | 47 | 170 | 613,169 | 10.0 s | Failed after 5 minutes |
+| 2 | `--duration 300 --seed 142 --power-loss --write-rate 500`, 1 shard, 128 MiB log | 29, of all 6 kinds | 61 | 108,787 | 4.5 s | Passed |
+| 3 | `--duration 780 --seed 141`, 2 shards | 122, of all 56 kinds | 454 | 1,727,969 | 11.9 s | Failed, with two reports |
+| 4 | `--duration 420 --seed 144`, 1 shard, 64 MiB log; floods, lagging backups and seven new scenarios | 62, of 10 kinds | 507 | 1,409,454 | 3.7 s | Failed |
+| 5 | The same for 300 s, with a 128 MiB log | 42, of 10 kinds | 345 | 1,062,431 | 4.6 s | Passed |
+
+Each failure was the check's own:
+
+- **Run 1.** A mount now answers `ENOSPC` on a full cluster, as documented, and the check's client exited on it. It records
+  that status now, which the checker accepts only while all disks are full. A run with seed 143 had the same client, and
+  was stopped in its first minute.
+- **Run 3.** Two of the new `stat` calls succeeded on a writer's mount, 6 and 8 ms after it was cut off, with the right size.
+  The mount's lease allows that, but the checker required a quorum for every read. They are now `leased_read` events, exempt from
+  that one rule for 250 ms. The recorded history of the mount, with its `stat` calls relabelled, has no violation. The run was not repeated.
+- **Run 4.** Twenty writes of 16 to 32 MiB got the documented `CLEAT_TOO_LARGE`: the log was too small for the default workload.
+
+In run 1 an append to a full cluster took 11.2 s, where the manual says that writes wait for 5 s. Its data and its journal
+entry probably wait in turn. In run 3, the slow backup stalled writes for 7 to 8 s with the default log, and in runs 4 and 5 for
+at most 4.1 s with small logs. Neither was traced.
+
+**Not covered,** beyond the list of the next section: a forced recovery that really loses writes, killed NBD clients over TCP, locks and
+names on a mount other than the lookup in `stat`, and credentials. Nothing outside confirms that the slow backup took a floor.
+
 ## Runs of the release
 
 Commit 85e2e4a differs from 19767fc only in when a standby controller reloads its metadata. Every local run was on a

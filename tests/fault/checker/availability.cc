@@ -7,6 +7,9 @@
 namespace cleat::fault {
 namespace {
 
+// From docs/filesystem.md.
+constexpr Time kMountLeaseUs = 250'000;
+
 class WaitChecker {
  public:
   WaitChecker(const History& history, const ClientHistory& client, Time stall_limit_us,
@@ -22,8 +25,10 @@ class WaitChecker {
     std::ranges::sort(excused_intervals_, {}, &Interval::start);
   }
 
-  // Returns the longest part of `wait` that is not excused.
-  Interval CheckWait(std::string_view operation, Interval wait, bool needed_quorum) {
+  // Returns the longest part of `wait` that is not excused. A request that is issued within
+  // `lease_us` of the start of an isolation may succeed without a quorum.
+  Interval CheckWait(std::string_view operation, Interval wait, bool needed_quorum,
+                     Time lease_us = 0) {
     wait.end = std::min(wait.end, client_.last_time);
     const auto reject = [&](ViolationKind kind, std::string_view problem, Interval interval) {
       report_.AddViolation(
@@ -33,7 +38,7 @@ class WaitChecker {
     for (const Interval& isolation : isolations_) {
       if (wait.start <= isolation.start || wait.start >= isolation.end) continue;
       ++report_.counts["requests_issued_in_isolation"];
-      if (needed_quorum && wait.end < isolation.end) {
+      if (needed_quorum && wait.start > isolation.start + lease_us && wait.end < isolation.end) {
         reject(ViolationKind::kAnswerWithoutQuorum, "succeeded within the isolation", isolation);
       }
     }
@@ -80,7 +85,8 @@ void CheckAvailability(const History& history, Time stall_limit_us, Report& repo
     WaitChecker checker(history, client, stall_limit_us, report);
     checker.CheckWait("an open", client.open, false);
     for (const ReadRequest& read : client.reads) {
-      checker.CheckWait("a read", read.interval, read.status == CLEAT_OK);
+      checker.CheckWait("a read", read.interval, read.status == CLEAT_OK,
+                        read.may_use_lease ? kMountLeaseUs : 0);
     }
     for (const WriteRequest& write : client.writes) {
       const Interval stall = checker.CheckWait(

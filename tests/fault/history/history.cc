@@ -102,8 +102,8 @@ Time ParseResult(FieldReader& fields, ClientHistory& client) {
   return result.interval.end;
 }
 
-Time ParseRead(FieldReader& fields, ClientHistory& client) {
-  ReadRequest read{.interval = fields.ReadInterval()};
+Time ParseRead(FieldReader& fields, bool may_use_lease, ClientHistory& client) {
+  ReadRequest read{.interval = fields.ReadInterval(), .may_use_lease = may_use_lease};
   read.range = fields.ReadRange();
   read.status = fields.ReadStatus();
   uint64_t length = 0;
@@ -117,7 +117,7 @@ Time ParseRead(FieldReader& fields, ClientHistory& client) {
 Time ParseClientEvent(std::string_view type, FieldReader& fields, ClientHistory& client) {
   if (type == "write" || type == "discard") return ParseWrite(fields, type == "discard", client);
   if (type == "result") return ParseResult(fields, client);
-  if (type == "read") return ParseRead(fields, client);
+  if (type == "read" || type == "leased_read") return ParseRead(fields, type != "read", client);
   if (type == "retry") {
     GetWrite(client, fields.ReadNumber()).last_result_time = kNever;
     return fields.ReadTime();

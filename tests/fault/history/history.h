@@ -47,6 +47,7 @@ struct ReadRequest {
   Interval interval;
   cleat_status status = CLEAT_OK;
   std::vector<ByteRun> runs;
+  bool may_use_lease = false;  // A writer's mount may answer it from memory.
 };
 
 enum class ClientRole : uint8_t {

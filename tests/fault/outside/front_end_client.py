@@ -243,7 +243,8 @@ class Workload:
             result = f"{offset} {length} {STATUS_OK} {length}:zeros"
         except OSError as error:
             result = f"0 {PAGE_BYTES} {self._handle_error(error)}"
-        self._record_event("read", start_us, get_time_us(), result)
+        event_type = "leased_read" if self._arguments.writer else "read"
+        self._record_event(event_type, start_us, get_time_us(), result)
 
     def _handle_error(self, error: Exception) -> int:
         """Return the status that `error` stands for. An undocumented error ends the process."""

@@ -239,6 +239,21 @@ TEST(CheckerTest, RejectsAnswerOfIsolatedPrimary) {
       ElementsAre(kAnswerWithoutQuorum));
 }
 
+TEST(CheckerTest, AcceptsLeasedReadOnlyWithinLease) {
+  const auto check_read = [](const char* line) {
+    return TextHistory()
+        .AddLine("isolation 10 900000 left")
+        .Write({0, 10}, {5, 6})
+        .AddLine("{}", line)
+        .Check();
+  };
+  EXPECT_THAT(check_read("leased_read 250010 250020 20 1 0 1:zeros"), IsEmpty());
+  EXPECT_THAT(check_read("leased_read 250011 250020 20 1 0 1:zeros"),
+              ElementsAre(kAnswerWithoutQuorum));
+  EXPECT_THAT(check_read("read 11 20 20 1 0 1:zeros"), ElementsAre(kAnswerWithoutQuorum));
+  EXPECT_THAT(check_read("leased_read 11 20 0 1 0 1:zeros"), ElementsAre(kStaleRead));
+}
+
 TEST(CheckerTest, RejectsStallBeyondLimit) {
   const auto write = [](Time end) { return TextHistory().Write({0, 10}, {10, end}); };
   EXPECT_THAT(write(1010).Check(), IsEmpty());
