@@ -144,6 +144,7 @@ All shared a 32-core machine with other work, at a load average of about 40. The
 | 3 | `--duration 780 --seed 141`, 2 shards | 122, of all 56 kinds | 454 | 1,727,969 | 11.9 s | Failed, with two reports |
 | 4 | `--duration 420 --seed 144`, 1 shard, 64 MiB log; floods, lagging backups and seven new scenarios | 62, of 10 kinds | 507 | 1,409,454 | 3.7 s | Failed |
 | 5 | The same for 300 s, with a 128 MiB log | 42, of 10 kinds | 345 | 1,062,431 | 4.6 s | Passed |
+| 6 | `--duration 60 --seed 141`, 2 shards, with `leased_read`; `split_primary_with_clients` and fenced mounts | 13, of 2 kinds | 56 | 156,990 | 3.1 s | Passed |
 
 Each failure was the check's own:
 
