@@ -89,5 +89,8 @@ membership change.
   That makes it rarer and does not end it. Measured for each chunk, seeds 92 and 439 of the first 1,200 with `--faults single_faults`
   exceeded 3 s, the second with a 50 ms disk, and 3 of 4,000 in all. That was a priority inversion: `CheckLogHeadroom` refused a backlog
   record while later foreground records, which it had admitted, waited behind the gap. Such a record is now exempt, and none of the 4,000 fails.
+  Eleven of 100,000 ordinary seeds still did. Their logs stayed full because a checkpoint took at most one cache's worth of records in
+  its five round trips, which was a few records on a 200 ms disk. It may now take an eighth of the log, as it already did with
+  default settings. Foreground records of other chunks can still use all the space that checkpoints free, and so starve a backlog record.
 - If the primary dies while the first node returns, that node fetches every record above the floor before it serves.
 - A forced recovery from a partial replica keeps its old image and the records above the floor, and loses those between.

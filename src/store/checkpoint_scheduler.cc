@@ -101,7 +101,9 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
   const auto running = running_.insert(running_.end(), candidate.appended_bytes);
   co_await WaitForRound();
   const uint64_t start_bytes = log_.GetAppendedBytes();
-  const uint64_t max_charge = 2 * interval_bytes_;
+  // A checkpoint frees at most this much in its fixed round trips, so a small cache must not limit
+  // it.
+  const uint64_t max_charge = std::max(2 * interval_bytes_, log_.GetLimits().capacity_bytes / 8);
   // Keeps the work out of the foreground request that made it due.
   co_await disk_.WaitForSlice(WorkClass::kCheckpoint);
   Status status = co_await source->RunCheckpoint(max_charge);
