@@ -145,11 +145,11 @@ struct ShardOptions {
   uint32_t shard_count = 1;
   uint64_t boot_count = 0;
   // This shard's budget for receiving block copies. Copies that restore a write quorum ignore it.
-  uint64_t copy_bytes_per_second = 128 * kMiB;
+  uint64_t copy_bytes_per_second = 512 * kMiB;
   uint32_t copy_step_bytes = kCopyStepBytes;  // The simulator lowers it for its small chunks.
   // Each chunk is scrubbed about this often, at no more than this rate for each shard.
   Duration scrub_interval = 24h * 7;
-  uint64_t scrub_bytes_per_second = 8 * kMiB;
+  uint64_t scrub_bytes_per_second = 32 * kMiB;
   // Only for the simulator, which shortens the delay, and runs members that are not upgraded yet.
   Duration floor_delay = kFloorDelay;
   bool supports_floors = true;

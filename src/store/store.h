@@ -13,8 +13,8 @@ namespace cleat {
 
 struct StoreOptions {
   uint32_t shard_index = 0;  // The shards of a chunkserver share one directory.
-  uint64_t log_bytes = 512 * kMiB;
-  uint64_t cache_bytes = 64 * kMiB;  // Payloads kept in memory until they are checkpointed.
+  uint64_t log_bytes = 1 * kGiB;
+  uint64_t cache_bytes = 128 * kMiB;  // Payloads kept in memory until they are checkpointed.
 };
 
 struct StoreStats {

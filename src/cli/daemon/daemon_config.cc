@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/cores.h"
 #include "base/parse.h"
 #include "client/client_config.h"
 #include "rpc/heartbeat_methods.h"
@@ -123,8 +122,6 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   options.controller_addresses = ReadAddresses(file, "controllers");
   config.io = ReadServerOptions(file);
   config.metrics = ReadMetricsOptions(file, kDefaultChunkserverMetricsAddress);
-  // One core is left for the kernel's network and disk work.
-  config.shard_count = std::clamp(CountUsableCores() - 1, 1U, kMaxDefaultShardCount);
   ReadSettings(file, ListSettings(config));
   if (config.shard_count == 0 || config.shard_count > kMaxShardCount) {
     file.Reject("shards",

@@ -15,7 +15,6 @@
 
 namespace cleat {
 
-inline constexpr uint32_t kMaxDefaultShardCount = 4;
 
 struct ControllerConfig {
   std::string listen_address;
@@ -31,7 +30,7 @@ struct ChunkserverConfig {
   // Accepts tmpfs or ramfs, which takes the disk out of a measurement (journal/unsafe-defaults.md).
   // Off, because a reboot then loses acknowledged writes. Turn it on only for disposable data.
   bool allow_volatile_storage = false;
-  uint32_t shard_count = 0;
+  uint32_t shard_count = 1;
   IoOptions io;
   MetricsEndpoint::Options metrics;
   ChunkserverOptions options;

@@ -38,6 +38,7 @@ Status CheckCount(std::string_view flag, uint32_t count, uint32_t max_count) {
 
 // Every log is written in full at the first start, and all share one file system.
 uint64_t ChooseLogBytes(uint64_t total_shard_count) {
+  if (total_shard_count <= 3) return StoreOptions().log_bytes;
   if (total_shard_count <= 12) return 256 * kMiB;
   // A write can fill a quarter of a log, so this is the least that takes kMaxRequestBytes.
   return total_shard_count <= 64 ? 128 * kMiB : 16 * kMiB;
@@ -46,11 +47,6 @@ uint64_t ChooseLogBytes(uint64_t total_shard_count) {
 void ChooseDefaults(DevSettings& settings, const std::vector<Setting>& flags) {
   ChunkserverConfig& chunkserver = settings.chunkserver;
   const uint32_t core_count = CountUsableCores();
-  if (!HasFlag(flags, "shards")) {
-    // Clients get as many cores as one chunkserver.
-    chunkserver.shard_count =
-        std::clamp(core_count / (settings.chunkserver_count + 1), 1U, kMaxDefaultShardCount);
-  }
   const uint64_t shard_count = uint64_t{chunkserver.shard_count} * settings.chunkserver_count;
   if (!HasFlag(flags, "polling")) chunkserver.io.polling = shard_count < core_count;
   if (!HasFlag(flags, "log_size"))
