@@ -18,12 +18,12 @@ from pathlib import Path
 from suite.baseline import build_baseline
 from suite.ceph_cluster import CephCluster
 from suite.cleat_system import CleatSystem
-from suite.fio_peer import start_scripted_peer
 from suite.floor import HardwareFloor
 from suite.model import (BASELINE_NAME, CLEAT_NAME, PROFILES, BenchmarkError, Profile, RunSettings,
                          System)
 from suite.results import Results, format_table, save_plot
 from suite.rows import Row
+from suite.scripted_peer import start_scripted_peer
 from suite.session import Session
 from suite.targets import FLOOR_ID, list_floor_metrics, list_rows
 
@@ -60,7 +60,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="a further system, which the script starts and stops")
     for name, parse, default, description in (
             ("--repeats", parse_positive_integer, 3, "runs of each load"),
-            ("--duration-s", parse_seconds, 10, "measured time; 3 times for the database mix"),
+            ("--duration-s", parse_seconds, 10, "measured time; 3 times for the mix and T16"),
             ("--warmup-s", parse_seconds, 2, "load before the measured time"),
             ("--working-set-mib", parse_positive_integer, 4096, "prefilled data")):
         parser.add_argument(name, type=parse, default=default, metavar="N",
@@ -85,18 +85,19 @@ def list_launchers(arguments: argparse.Namespace, profile: Profile, rows: Sequen
                    directory: Path) -> Iterator[AbstractContextManager[System]]:
     """Each context manager starts one system."""
     settings = RunSettings(arguments.duration_s, arguments.warmup_s, arguments.working_set_mib)
+    load_program = arguments.bin_directory / "cleat-load"
     for name, bin_directory in ((CLEAT_NAME, arguments.bin_directory),
                                 (BASELINE_NAME, arguments.baseline_bin_directory)):
         if name.lower() in arguments.systems:
-            cleat = CleatSystem(name, bin_directory, arguments.bin_directory / "cleat-load",
-                                directory / name.lower(), settings)
+            cleat = CleatSystem(name, bin_directory, load_program, directory / name.lower(),
+                                settings)
             yield cleat.start_cluster([*profile.injection_options, *arguments.dev_options])
+    if "ceph" in arguments.systems and any(row.load.runs_on_fio_peers for row in rows):
+        yield CephCluster(directory / "ceph", settings).start_cluster()
     if any(row.load.runs_on_peers for row in rows):
-        if "ceph" in arguments.systems:
-            yield CephCluster(directory / "ceph", settings).start_cluster()
         for index, (name, script) in enumerate(arguments.peer):
-            yield start_scripted_peer(name, Path(script).resolve(), directory / f"peer-{index}",
-                                      settings)
+            yield start_scripted_peer(name, Path(script).resolve(), load_program,
+                                      directory / f"peer-{index}", settings)
     if "floor" in arguments.systems:
         yield nullcontext(HardwareFloor(arguments.bin_directory / "cleat-floor", directory,
                                         settings))

@@ -14,8 +14,10 @@
 #include <random>
 
 #include "cli/bench/benchmark.h"
+#include "cli/bench/layout.h"
 #include "cli/bench/report.h"
 #include "common/program.h"
+#include "load/front_end.h"
 
 namespace cleat::bench {
 namespace {
@@ -32,6 +34,11 @@ struct Arguments {
   uint64_t working_set_mib = 0;
   bool skip_prefill = false;
   bool disable_polling = false;
+  bool skip_verification = false;
+  std::string nbd_socket_path;
+  bool shares_connection = false;
+  std::string file_directory;
+  uint64_t file_count = 1;
 };
 
 Result<Workload> LoadWorkload(const std::string& file_or_preset) {
@@ -43,8 +50,21 @@ Duration GetSeconds(const nlohmann::json& request, const char* key) {
   return std::chrono::round<Duration>(std::chrono::duration<double>(request.at(key).get<double>()));
 }
 
+Result<std::unique_ptr<Backend>> CreateBackend(const Arguments& arguments,
+                                               const Workload& workload) {
+  if (!arguments.config_path.empty()) {
+    return CreateCleatBackend(arguments.config_path, kRequestTimeout);
+  }
+  const auto open_front_end = [&](FrontEnd::CompletionHandler complete) {
+    return arguments.nbd_socket_path.empty()
+               ? OpenFiles(arguments.file_directory, arguments.file_count, std::move(complete))
+               : ConnectToNbd(arguments.nbd_socket_path, arguments.shares_connection, complete);
+  };
+  return CreateFrontEndBackend(open_front_end, GetLogRange(workload).end());
+}
+
 Status RunRequestedLoad(Benchmark& benchmark, BenchmarkOptions options,
-                        const nlohmann::json& request) {
+                        const nlohmann::json& request, bool skip_verification) {
   Workload& workload = options.workload;
   const uint64_t working_set_bytes = workload.working_set_bytes;
   CLEAT_ASSIGN_OR_RETURN(workload, LoadWorkload(request.at("workload")));
@@ -55,8 +75,8 @@ Status RunRequestedLoad(Benchmark& benchmark, BenchmarkOptions options,
   options.generator = {.seed = std::random_device()(),
                        .backlog_timeout = kBacklogTimeout,
                        .timeline_interval = kTimelineInterval};
-  CLEAT_ASSIGN_OR_RETURN(const Measurement measurement,
-                         benchmark.RunLoad(workload, options.generator));
+  CLEAT_ASSIGN_OR_RETURN(Measurement measurement, benchmark.RunLoad(workload, options.generator));
+  if (skip_verification) measurement.mismatch_count = 0;
   CLEAT_RETURN_IF_ERROR(GetVerdict(measurement));
   nlohmann::ordered_json report = MakeReport(options, measurement, /*include_histograms=*/false);
   report["timeline"] = nlohmann::ordered_json::array();
@@ -76,12 +96,14 @@ Status RunLoads(const Arguments& arguments) {
   options.workload.prefill = !arguments.skip_prefill;
   options.report_phase = [](std::string_view phase) { fmt::print(stderr, "phase: {}\n", phase); };
   CLEAT_ASSIGN_OR_RETURN(Benchmark benchmark, Benchmark::Prepare(options, [&] {
-                           return CreateCleatBackend(arguments.config_path, kRequestTimeout);
+                           return CreateBackend(arguments, options.workload);
                          }));
   std::cout << "ready\n" << std::flush;
   for (std::string line; std::getline(std::cin, line);) {
-    CLEAT_RETURN_IF_ERROR(RunRequestedLoad(benchmark, options, nlohmann::json::parse(line)));
+    CLEAT_RETURN_IF_ERROR(RunRequestedLoad(benchmark, options, nlohmann::json::parse(line),
+                                           arguments.skip_verification));
   }
+  if (arguments.skip_verification) return {};
   CLEAT_ASSIGN_OR_RETURN(const Measurement measurement, benchmark.ReadBack());
   return GetVerdict(measurement);
 }
@@ -93,7 +115,13 @@ cleat::Status cleat::RunProgram(CLI::App& app, int argc, char** argv) {
   bench::Arguments arguments;
   app.description("Runs the loads that stdin describes. Overwrites the volumes without a check");
   app.add_option("NAME", arguments.volume_names, "Volumes")->required();
-  app.add_option("--config", arguments.config_path, "Client configuration")->required();
+  CLI::App& interface = *app.add_option_group("Interface")->require_option(1);
+  interface.add_option("--config", arguments.config_path, "Client configuration, for the C API");
+  interface.add_option("--nbd-socket", arguments.nbd_socket_path, "Of the one volume's NBD server");
+  interface.add_option("--directory", arguments.file_directory, "Holds the one volume as files");
+  app.add_flag("--one-connection", arguments.shares_connection, "For all requests to NBD");
+  app.add_option("--file-count", arguments.file_count, "Of the data in --directory");
+  app.add_flag("--no-verify", arguments.skip_verification, "For a peer with weaker guarantees");
   app.add_option("--workload", arguments.workload_name, "Decides the layout")->required();
   app.add_option("--working-set-mib", arguments.working_set_mib, "Of all volumes")->required();
   app.add_flag("--no-prefill", arguments.skip_prefill, "Discard the working set instead");

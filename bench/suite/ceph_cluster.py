@@ -122,7 +122,7 @@ class CephCluster:
                 daemon.wait()
 
     def supports_load(self, load: Load) -> bool:
-        return load.runs_on_peers
+        return load.runs_on_fio_peers
 
     def prepare_volumes(self, load: Load) -> None:
         self._peer.prepare_volumes(load)

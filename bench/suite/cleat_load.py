@@ -90,6 +90,6 @@ def start_load_process(command: Command, names: Sequence[str], volumes: VolumeSe
     command = [*command, *names, "--workload", volumes.layout_preset,
                "--working-set-mib", working_set_mib,
                *([] if volumes.is_prefilled else ["--no-prefill"]),
-               *([] if volumes.interface is Interface.C_API else ["--no-polling"])]
+               *(["--no-polling"] if volumes.interface is Interface.C_API_WITHOUT_POLLING else [])]
     with start_command(command, stdin=subprocess.PIPE) as process:
         yield LoadProcess(process, workload_path)

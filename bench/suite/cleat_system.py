@@ -10,9 +10,11 @@ from .cleat_cluster import CHUNK_GIB, CleatCluster
 from .cleat_load import LoadProcess, start_load_process
 from .fio_peer import FioPeer
 from .model import (BASELINE_NAME, FLOOR_PRESET, BenchmarkError, Fault, Interface, Load, RunResult,
-                    RunSettings)
-from .processes import (measure_cores, read_disk_request_counts, read_disk_usage_mib,
-                        read_max_resident_mib, run_command, start_command, wait_until)
+                    RunSettings, VolumeSet)
+from .mounts import run_fuse_program
+from .processes import (Command, measure_cores, read_cpu_seconds, read_disk_request_counts,
+                        read_disk_usage_mib, read_max_resident_mib, run_command, start_command,
+                        wait_until)
 from .recovery import compute_recovery_seconds
 
 # The load generator is paused for this long, so that the requests of that time are due at once.
@@ -31,8 +33,8 @@ class CleatSystem:
         library_directory = bin_directory.resolve().parent / "lib"
         if not (library_directory / "libcleat.so").exists():
             raise BenchmarkError(f"{library_directory} has no libcleat.so; build cleat_products")
-        self._load_command = ["env", f"LD_LIBRARY_PATH={library_directory}", str(load_program),
-                              "--config", str(self._cluster.config_path)]
+        self._load_command = ["env", f"LD_LIBRARY_PATH={library_directory}", str(load_program)]
+        self._gateway_pids: list[int] = []
         self._volume_names: list[str] = []
         self._client_stack = ExitStack()
         self._client: LoadProcess | FioPeer | None = None
@@ -51,11 +53,13 @@ class CleatSystem:
         self._volume_names = self._cluster.create_volumes(volumes.volume_count,
                                                           volumes.chunks_per_volume)
         self._cluster.wait_until_healthy()
-        if volumes.interface is Interface.NBD:
-            self._client = self._start_nbd_server(load)
+        self._gateway_pids = []
+        if volumes.interface is Interface.NBD_WITH_FIO:
+            self._client = self._start_fio_client(load)
         else:
+            command = [*self._load_command, *self._start_interface(volumes)]
             self._client = self._client_stack.enter_context(start_load_process(
-                self._load_command, self._volume_names, volumes, settings.working_set_mib,
+                command, self._volume_names, volumes, settings.working_set_mib,
                 self._directory / "workload.toml"))
         self._cluster.wait_until_healthy()
 
@@ -82,10 +86,13 @@ class CleatSystem:
         client.start_load(load, settings)
         sampled_s = 0.9 * settings.duration_s
         disk_counts = [read_disk_request_counts(self._directory)] if load.runs_on_bare_log else []
+        gateway_cpu_s = -read_cpu_seconds(self._gateway_pids)
         server_cores = measure_cores(pids, sampled_s)
+        gateway_cpu_s += read_cpu_seconds(self._gateway_pids)
         disk_counts += [read_disk_request_counts(self._directory) for _ in disk_counts]
         result = client.finish_load()
         result.server_cores, result.server_resident_mib = server_cores, read_max_resident_mib(pids)
+        result.gateway_cores = gateway_cpu_s / sampled_s
         if disk_counts:
             result.disk_writes_per_second, result.disk_flushes_per_second = (
                 (end - start) / sampled_s for start, end in zip(*disk_counts))
@@ -129,16 +136,38 @@ class CleatSystem:
                                                          event_end_s)
         return result
 
-    def _start_nbd_server(self, load: Load) -> FioPeer:
-        """Each of fio's jobs gets a connection and a chunk of its own."""
+    def _start_interface(self, volumes: VolumeSet) -> Command:
+        """Returns the options of `cleat-load` that select it."""
+        if volumes.interface is Interface.NBD:
+            return ["--nbd-socket", self._start_nbd_server()]
+        if volumes.interface is Interface.NBD_WITH_ONE_CONNECTION:
+            return ["--nbd-socket", self._start_nbd_server(), "--one-connection"]
+        if volumes.interface is Interface.MOUNT:
+            return ["--directory", self._start_mount(), "--file-count", volumes.chunks_per_volume]
+        return ["--config", self._cluster.config_path]
+
+    def _start_mount(self) -> Path:
+        """--ignore-syncfs gives any user the write mode that root has by default."""
+        path, command = self._directory / "mount", self._cluster.client_command
+        run_command(*command, "mkfs", self._volume_names[0])
+        self._gateway_pids = [self._client_stack.enter_context(run_fuse_program(
+            [*command, "mount", self._volume_names[0], path, "--ignore-syncfs"], path))]
+        return path
+
+    def _start_nbd_server(self) -> Path:
         path = self._directory / "nbd.sock"
         path.unlink(missing_ok=True)
         server = self._client_stack.enter_context(start_command(
             [*self._cluster.client_command, "nbd", self._volume_names[0], "--socket", path]))
         wait_until(lambda: path.exists() or server.poll() is not None, "the NBD server listens")
-        arguments = ["--ioengine=nbd", f"--uri=nbd+unix:///?socket={path}",
+        self._gateway_pids = [server.pid]
+        return path
+
+    def _start_fio_client(self, load: Load) -> FioPeer:
+        """Each of fio's jobs gets a connection and a chunk of its own."""
+        arguments = ["--ioengine=nbd", f"--uri=nbd+unix:///?socket={self._start_nbd_server()}",
                      f"--offset_increment={CHUNK_GIB}g"]
-        peer = FioPeer(self.name, arguments, lambda: [server.pid], self._settings,
+        peer = FioPeer(self.name, arguments, self._gateway_pids.copy, self._settings,
                        region_count=load.volumes.chunks_per_volume)
         peer.prepare_volumes(load)
         return peer

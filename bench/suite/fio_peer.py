@@ -1,11 +1,8 @@
 """Measures another storage system with fio."""
 
 import json
-import shlex
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
-from pathlib import Path
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from .model import BenchmarkError, ClassResult, Load, RunResult, RunSettings, Stream
@@ -54,7 +51,7 @@ class FioPeer:
         self._is_prefilled = False
 
     def supports_load(self, load: Load) -> bool:
-        return load.runs_on_peers and load.fault is None
+        return load.runs_on_fio_peers and load.fault is None
 
     def prepare_volumes(self, load: Load) -> None:
         if not self._is_prefilled:
@@ -90,21 +87,3 @@ class FioPeer:
                    for stream in load.streams}
         stall_ms = max(job["write"]["lat_ns"]["max"] for job in jobs.values()) / 1e6
         return RunResult(classes, server_cores, longest_write_stall_ms=stall_ms, details=report)
-
-
-@contextmanager
-def start_scripted_peer(name: str, script: Path, directory: Path,
-                        settings: RunSettings) -> Iterator[FioPeer]:
-    """docs/benchmarking.md describes the script's interface."""
-    directory.mkdir()
-    try:
-        output = run_command(script, "start", directory, settings.working_set_mib)
-        try:
-            argument_line, pid_line = output.splitlines()
-            arguments, pids = shlex.split(argument_line), [int(pid) for pid in pid_line.split(",")]
-        except ValueError as error:
-            raise BenchmarkError(f"{script} printed {output!r}; expected a line of fio arguments "
-                                 "and a line of comma-separated process IDs") from error
-        yield FioPeer(name, arguments, pids.copy, settings)
-    finally:
-        run_command(script, "stop", directory)

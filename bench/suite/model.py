@@ -48,7 +48,10 @@ class Fault(enum.Enum):
 class Interface(enum.Enum):
     C_API = enum.auto()
     C_API_WITHOUT_POLLING = enum.auto()
-    NBD = enum.auto()
+    NBD_WITH_FIO = enum.auto()
+    NBD = enum.auto()  # The log, the pages and the bulk writes each have a connection.
+    NBD_WITH_ONE_CONNECTION = enum.auto()
+    MOUNT = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -89,14 +92,20 @@ class Load:
 
     @property
     def runs_on_peers(self) -> bool:
-        return self.preset is not None and bool(self.streams) and not self.profile.injection_options
+        return self.preset not in (None, FLOOR_PRESET) and not self.profile.injection_options
+
+    @property
+    def runs_on_fio_peers(self) -> bool:
+        return self.runs_on_peers and bool(self.streams)
 
     def format_label(self) -> str:
         streams = [f"{stream.operation} {stream.size_bytes}" for stream in self.streams]
         return " ".join(str(part) for part in (
             self.profile.name, self.preset or " ".join(streams),
             f"{self.volumes.volume_count}x{self.volumes.chunks_per_volume}", self.rate,
-            self.fault and self.fault.name.lower()) if part)
+            self.fault and self.fault.name.lower(),
+            self.volumes.interface is not Interface.C_API and self.volumes.interface.name.lower())
+            if part)
 
 
 @dataclass(frozen=True)
@@ -114,6 +123,7 @@ class ClassResult:
 class RunResult:
     classes: dict[str, ClassResult]  # By stream name; for Cleat also "small_writes" and others.
     server_cores: float = 0.0
+    gateway_cores: float = 0.0
     server_resident_mib: float = 0.0
     longest_write_stall_ms: float = 0.0
     lateness_p99_ms: float | None = None

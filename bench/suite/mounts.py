@@ -15,15 +15,16 @@ UNMOUNT_TIMEOUT_S = 120
 
 
 @contextmanager
-def run_fuse_program(command: Command, mount_point: Path) -> Iterator[None]:
-    mount_point.mkdir()
+def run_fuse_program(command: Command, mount_point: Path) -> Iterator[int]:
+    """Yields the ID of its process."""
+    mount_point.mkdir(exist_ok=True)
     with start_command(command) as process:
         wait_until(lambda: process.poll() is not None or os.path.ismount(mount_point),
                    f"{mount_point} is mounted")
         if process.poll() is not None:
             raise BenchmarkError(f"{command[0]} exited: {process.communicate()[1]}")
         try:
-            yield
+            yield process.pid
         finally:
             run_command("fusermount3", "-uz", mount_point)
             process.terminate()  # Another mount namespace may hold a copy of the mount.

@@ -32,6 +32,10 @@ def get_server_cores(run: RunResult) -> float | None:
     return run.server_cores or None
 
 
+def get_gateway_cores(run: RunResult) -> float | None:
+    return run.gateway_cores or None
+
+
 def make_page_load(profile: Profile, preset: str, operation: str = "write", depth: int = 1,
                    volume_count: int = 1) -> Load:
     return Load(profile, preset, VolumeSet(volume_count),
@@ -98,6 +102,27 @@ def list_disk_mix_metrics() -> list[Metric]:
         Metric("T17", f"cores of three servers, database mix at {rate:,}/s",
                make_mix_load(DISK, rate), get_server_cores, target=target)
         for rate, target in ((2000, "3"), (200, "1.5"))]
+
+
+def list_front_end_metrics() -> list[Metric]:
+    """A peer runs the C API's rows, so no gateway adds to its latency."""
+    metrics = []
+    for profile, target in ((REFERENCE, "0.8"), (DISK, "peer's ÷ 3")):
+        for label, interface in (("NBD", Interface.NBD), ("a mount", Interface.MOUNT),
+                                 ("one NBD connection", Interface.NBD_WITH_ONE_CONNECTION),
+                                 ("the client library", Interface.C_API)):
+            load = Load(profile, "t16", VolumeSet(layout_preset="t16", interface=interface),
+                        time_fraction=MIX_TIME_FRACTION)
+            metrics += list_open_loop_metrics("T16", load, "commit", f"through {label}, commit",
+                                              "" if interface is Interface.C_API else target)
+            metrics += [
+                Metric("T16", f"through {label}, {description}", load, extract)
+                for description, extract in (
+                    ("page p99, ms", select_field("page", "p99_ms")),
+                    ("2 MiB p99, ms", select_field("batch", "p99_ms")),
+                    ("server cores", get_server_cores),
+                    ("gateway cores", get_gateway_cores))]
+    return metrics
 
 
 def compute_bulk_percentage(run: RunResult) -> float:
@@ -209,7 +234,7 @@ def make_short_load(volumes: VolumeSet, operation: str, size_bytes: int = PAGE_B
 
 def list_nbd_metrics() -> list[Metric]:
     """At depth 1 both interfaces use one chunk, and a caller that sleeps while it waits."""
-    nbd = VolumeSet(1, 8, interface=Interface.NBD)
+    nbd = VolumeSet(1, 8, interface=Interface.NBD_WITH_FIO)
     library = VolumeSet(1, 1, working_set_fraction=1 / 8, interface=Interface.C_API_WITHOUT_POLLING)
     metrics = []
     for operation in ("write", "read"):
@@ -280,6 +305,7 @@ def list_rows() -> list[Row]:
         *list_fleet_rate_metrics("T1", MEMORY, "0.25"),
         *list_reference_mix_metrics(),
         *list_disk_mix_metrics(),
+        *list_front_end_metrics(),
         *list_bulk_writer_metrics(),
         *list_closed_loop_metrics(),
         *list_peak_metrics(1),

@@ -125,3 +125,16 @@ def test_suite_measures_cleat_and_a_peer(directory: Path) -> None:
     header, _, *rows = table.splitlines()
     assert header.endswith("| Cleat | Baseline | Cleat ÷ Baseline |") and len(rows) == 10
     assert all(float(row.split("|")[-2]) > 0 for row in rows)
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="needs /dev/fuse")
+def test_suite_measures_commits_through_each_front_end(directory: Path) -> None:
+    run_program(REPOSITORY / "bench" / "run.py", "--output-directory", directory,
+                "--targets", "T16", "--profiles", "reference", "--systems", "cleat",
+                "--repeats", 1, "--duration-s", 0.3, "--warmup-s", 0.1, "--working-set-mib", 32,
+                "--bin-directory", BUILD_DIRECTORY / "bin", "--memory-directory", directory,
+                "--dev-options=--shards 1 --log-size 64MiB --polling=false")
+    values = json.loads((directory / "results.json").read_text())["values"]
+    p50_values = [systems["Cleat"][0] for key, systems in values.items() if "commit p50" in key]
+    # Four network legs and a disk write are injected.
+    assert len(p50_values) == 4 and min(p50_values) > 0.15

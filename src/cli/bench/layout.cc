@@ -19,10 +19,14 @@ std::vector<ByteRange> Layout::GetAllRanges() const {
   return ranges;
 }
 
+ByteRange GetLogRange(const Workload& workload) {
+  const bool uses_log = workload.GetMaxRequestBytes(Region::kLog) > 0;
+  return {kRegionAlignmentBytes, uses_log ? workload.log_bytes : 0};
+}
+
 Result<Layout> PlanLayout(const Workload& workload, size_t volume_count, uint64_t volume_bytes) {
   Layout layout;
-  const bool uses_log = workload.GetMaxRequestBytes(Region::kLog) > 0;
-  layout.log = {kRegionAlignmentBytes, uses_log ? workload.log_bytes : 0};
+  layout.log = GetLogRange(workload);
   const uint64_t request_bytes = workload.GetMaxRequestBytes(Region::kData);
   if (request_bytes == 0) return layout;
 

@@ -21,5 +21,6 @@ struct Layout {
 
 // Gives the volume its equal part of the working set, spread over as many chunks as possible.
 Result<Layout> PlanLayout(const Workload& workload, size_t volume_count, uint64_t volume_bytes);
+ByteRange GetLogRange(const Workload& workload);
 
 }  // namespace cleat::bench

@@ -136,6 +136,35 @@ pattern = "sequential"
 size = "4KiB"
 )";
 
+constexpr const char* kOneDatabase = R"(# `rate` commits a second, beside three times as many pages
+# in bursts of 64, and a write of 2 MiB for each 50 commits.
+rate = 500
+working_set = "4GiB"
+
+[[stream]]
+name = "commit"
+pattern = "tail"
+depth = 1
+group_commit = "128KiB"
+alignment = "512B"
+sizes = [
+  { size = "512B", max_size = "4KiB", weight = 60 },
+  { size = "4KiB", max_size = "16KiB", weight = 32 },
+]
+
+[[stream]]
+name = "page"
+share = 3.0
+batch_size = 64
+size = "16KiB"
+
+[[stream]]
+name = "batch"
+share = 0.02
+alignment = "16KiB"
+size = "2MiB"
+)";
+
 std::map<std::string, std::string> MakePresets() {
   const std::string header = "working_set = \"4GiB\"\n";
   const std::string fleet_mix = FormatDatabaseMix(6000, "4GiB", "");
@@ -159,6 +188,7 @@ std::map<std::string, std::string> MakePresets() {
       {"t10-peak", header + FormatClosedLoopStream("page", "read", "16KiB", 64)},
       {"t11", fleet_mix},
       {"t12", peak_writes},
+      {"t16", kOneDatabase},
   };
 }
 
