@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/tuning.h"
+
 namespace cleat {
 
 // Bounds the memory of a queue that refuses rather than waits. Not thread-safe.
@@ -23,15 +25,13 @@ class ByteBudget {
 
   // Reserves for one entry and its payload. Returns null if they do not fit.
   Reservation TryReserve(uint64_t payload_bytes) {
-    const uint64_t bytes = payload_bytes + kEntryOverheadBytes;
+    const uint64_t bytes = payload_bytes + kQueueEntryBytes;
     if (used_bytes_ + bytes > capacity_bytes_) return nullptr;
     used_bytes_ += bytes;
     return {this, Releaser{bytes}};
   }
 
  private:
-  static constexpr uint64_t kEntryOverheadBytes = 1024;
-
   uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
 };

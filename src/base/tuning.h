@@ -1,7 +1,7 @@
 #pragma once
 
 // The tuning constants of the data path, and the relationships that it relies on. No answer's
-// correctness depends on their values.
+// correctness depends on their values. Use an existing constant if its comment describes the case.
 
 #include <algorithm>
 
@@ -11,23 +11,93 @@
 
 namespace cleat {
 
+// ---- Periodic work
+
+// A wait for a local condition that has no notification checks it this often.
+inline constexpr Duration kConditionPollInterval = 500us;
+// Clients and primaries examine their open requests this often.
+inline constexpr Duration kRequestTickInterval = 10ms;
+// A chunk or a log is idle once it has had no request for this long.
+inline constexpr Duration kIdlePeriod = 100ms;
+// State that changes without a notification (addresses, limits, files) is at most this old.
+inline constexpr Duration kStateRefreshInterval = 1s;
+// The same for state that every node exchanges with the controller, and for scrubs.
+inline constexpr Duration kSlowRefreshInterval = 5s;
+
+// ---- Retries
+
+inline constexpr Duration kMinRetryDelay = 2ms;
+// The delay after a failure that a failover or a restart ends.
+inline constexpr Duration kTransientRetryDelay = 20ms;
+// The delay after a failure of a service that all nodes share.
+inline constexpr Duration kSharedRetryDelay = 100ms;
+// The delay after a failure that has lasted, or that needs an operator.
+inline constexpr Duration kMaxRetryDelay = 1s;
+// The delay after a failed background write, which usually lacks disk space.
+inline constexpr Duration kDiskRetryDelay = 500ms;
+// An operation that fails this many times in a row does not fail by chance.
+inline constexpr int kMaxFailedAttempts = 3;
+
+static_assert(kMinRetryDelay < kTransientRetryDelay && kTransientRetryDelay < kSharedRetryDelay &&
+              kSharedRetryDelay < kMaxRetryDelay);
+
+// ---- Failure detection
+
+// A healthy server answers a control message within this time.
+inline constexpr Duration kPromptReplyTime = 50ms;
+// A client that has had no answer for this long continues without it, or refreshes its route.
+inline constexpr Duration kLateReplyTime = 2 * kPromptReplyTime;
+// An unanswered request or connection attempt is repeated after this long.
+inline constexpr Duration kResendDelay = 500ms;
+// A primary gives up on a follower, a disk write or a recovery without progress for this long. A
+// follower that stays behind for this long is not in sync.
+inline constexpr Duration kStallTimeout = 1s;
+// A server, or a disk read, that has not answered for this long is given up.
+inline constexpr Duration kUnusableServerTimeout = 2s;
+// The timeout for progress that can depend on a whole checkpoint, and for a disk that keeps
+// failing.
+inline constexpr Duration kCheckpointStallTimeout = 3s;
+// The timeout of a call that may wait behind a queue.
+inline constexpr Duration kQueuedCallTimeout = 5s;
+// A follower gets several probes before it is given up.
+inline constexpr Duration kMaxProbeInterval = kStallTimeout / 4;
+inline constexpr Duration kPingInterval = 100ms;
+
+// A primary that is stalled for all clients gives up by itself first.
+static_assert(kResendDelay < kStallTimeout && kStallTimeout < kUnusableServerTimeout);
+// A timed-out step of a copy is repeated before its epoch is given up.
+static_assert(kUnusableServerTimeout < kCheckpointStallTimeout &&
+              kCheckpointStallTimeout < kQueuedCallTimeout);
+// A paced checkpoint that writes are waiting for resumes after at most two idle periods, and an
+// idle primary polls as often.
+static_assert(2 * kIdlePeriod < kMaxProbeInterval);
+
 // ---- Scheduling
 
 // The cost of a request beyond its payload, in bytes that take as long.
 inline constexpr uint64_t kRequestOverheadCost = 16 * kKiB;
+// The cost of reading or writing a database page.
+inline constexpr uint64_t kPageCost = kRequestOverheadCost + 16 * kKiB;
 // A volume's small writes are foreground work while less than this is in progress, and likewise its
-// small reads: 16 pages of 16 KiB.
+// small reads.
 inline constexpr uint64_t kPriorityBudgetCost = 512 * kKiB;
-
-// Work that has been admitted outweighs new requests. Otherwise a saturated shard would fall behind
-// as a backup without limit, since the other two replicas commit without it.
+// The weight of admitted work against new requests, on a thread and on a disk. Otherwise a
+// saturated shard would fall behind as a backup without limit, since the others commit without it.
+inline constexpr int kAdmittedWorkWeight = 8;
 constexpr int GetWeight(WorkClass work_class) {
-  return work_class == WorkClass::kReplication || work_class == WorkClass::kCheckpoint ? 8 : 1;
+  const bool is_admitted =
+      work_class == WorkClass::kReplication || work_class == WorkClass::kCheckpoint;
+  return is_admitted ? kAdmittedWorkWeight : 1;
 }
 // A class may run slices for this long in each round, times its weight.
 inline constexpr Duration kSliceQuantum = 500us;
 // A burst of foreground work of this length is not interrupted by any slice.
 inline constexpr Duration kMaxForegroundLead = 1ms;
+// One slice copies or checksums this many bytes, and a flow may start disk operations of this cost
+// in each round. So no turn takes longer than the largest small request.
+inline constexpr uint64_t kBytesPerSlice = kMaxSmallPayloadBytes;
+// One slice handles this many records, extents, table pages or connections.
+inline constexpr uint64_t kItemsPerSlice = 32;
 
 // A client lets its backlog queue for this long in the cluster, beyond the latency of the disks.
 inline constexpr Duration kTargetQueueDelay = 50ms;
@@ -37,99 +107,170 @@ inline constexpr uint64_t kMinTransferRate = 64 * kMiB;
 // A follower whose lane has this delay gets no more appends while the other two can commit.
 inline constexpr Duration kCongestedLaneDelay = 120ms;
 
-// A lane that clients keep full is not congested.
-static_assert(2 * kTargetQueueDelay < kCongestedLaneDelay);
-static_assert(kMaxSmallPayloadBytes + kRequestOverheadCost < kPriorityBudgetCost);
-
-// ---- Disk
-
-// The records, extents or table pages that the store handles in one slice.
-inline constexpr uint64_t kItemsPerSlice = 32;
-// A flow may start disk operations of this cost in each round.
-inline constexpr int64_t kDiskQuantumCost = 128 * kKiB;
-inline constexpr int64_t kCheckpointDiskWeight = 8;
 // This many background operations may always be in flight, so that one slow one blocks no other.
 inline constexpr uint64_t kMinDiskQueueDepth = 2;
 // While checkpoints are not paced, background operations may queue for this much longer.
 inline constexpr Duration kUnpacedDiskQueueDelay = 3ms;
 // The idle latency of a busy disk is measured this often.
 inline constexpr Duration kDiskProbePeriod = 500ms;
-// Checkpoints are not paced once nothing has been logged for this long.
-inline constexpr Duration kLogIdlePeriod = 100ms;
 
+// A lane that clients keep full is not congested, and causes no resend.
+static_assert(2 * kTargetQueueDelay < kCongestedLaneDelay && kCongestedLaneDelay < kResendDelay);
+static_assert(kMaxSmallPayloadBytes + kRequestOverheadCost < kPriorityBudgetCost);
 // Checkpoints keep up with a flood even if each block of the log takes an operation of its own.
-static_assert(kCheckpointDiskWeight > (kRequestOverheadCost + 4 * kKiB) / (4 * kKiB));
+static_assert(kAdmittedWorkWeight > (kRequestOverheadCost + 4 * kKiB) / (4 * kKiB));
 
-// ---- Failure detection
+// ---- Memory
 
-// A primary gives up on a peer, a disk write or a recovery that makes no progress for this long.
-inline constexpr Duration kStallTimeout = 1s;
-// The timeout for progress that can depend on a whole checkpoint.
-inline constexpr Duration kCheckpointStallTimeout = 3s;
-// A disk read that spans one whole period has stalled.
-inline constexpr Duration kReadStallPeriod = 2s;
-// A primary serves for this long after a failed read, which limits the rate of new epochs if reads
-// fail on every replica.
-inline constexpr Duration kMinServingTime = 500ms;
-// A follower that stays behind for longer than this is not in sync.
-inline constexpr Duration kMaxFollowerLag = 1s;
-// A client gives up on a serving primary, or on a relay, that leaves its oldest request unanswered
-// for this long.
-inline constexpr Duration kUnusableServerTimeout = 2s;
+// The capacity of a queue of requests: one of the largest waits while another is served.
+inline constexpr uint64_t kMaxQueueBytes = 2 * kMaxRequestBytes;
+// The memory that an entry of a queue is charged beside its payload.
+inline constexpr uint64_t kQueueEntryBytes = kKiB;
+// A channel drops messages beyond this. It also bounds the partly received frames of a thread.
+inline constexpr uint64_t kMaxChannelQueueBytes = 256 * kMiB;
+// Bounds the verifications that a shard holds, and the requests for its load.
+inline constexpr size_t kMaxDiagnosticRequests = 1024;
+
+// The copies of a full window fit in a channel.
+static_assert(kMaxFailedAttempts * kMaxQueueBytes < kMaxChannelQueueBytes);
+
+// ---- Client
+
+inline constexpr Duration kMaxResendDelay = 4s;
+inline constexpr Duration kMaxRouteCallTimeout = 3s;
+// A resend is postponed while the send queue holds more than this.
+inline constexpr uint64_t kCongestedQueueBytes = 256 * kKiB;
+// A postponed resend, or a poll that no controller answers, starts again after this long.
+inline constexpr Duration kMaxPostponement = 10s;
 // A client returns from a relay to the primary after this long.
 inline constexpr Duration kRelayDuration = 60s;
 // A chunk's primary avoids the members that its writer could not use for this long after the first
 // report. A writer therefore causes at most two handovers of a chunk in this time.
 inline constexpr Duration kUnusableMemberDuration = 5min;
+// A handle's credit under a volume limit. Half of it is charged while the other half is used, so it
+// must exceed two round trips.
+inline constexpr Duration kLimitCredit = 20ms;
+// A volume may exceed its limits by their amount for this long.
+inline constexpr Duration kLimitBurstDuration = 100ms;
+// The read buffers that a completion queue returns to the client's thread at once.
+inline constexpr size_t kMaxSpentReadBuffers = 128;
 
-// A primary that is stalled for all clients gives up by itself first.
-static_assert(kStallTimeout < kUnusableServerTimeout);
-static_assert(kStallTimeout < kCheckpointStallTimeout && kMinServingTime < kStallTimeout);
-// A paced checkpoint that writes are waiting for resumes after at most two idle periods.
-static_assert(2 * kLogIdlePeriod < kStallTimeout);
+static_assert(kResendDelay < kMaxResendDelay && kMaxResendDelay < kMaxPostponement);
+static_assert(kRelayDuration < kUnusableMemberDuration);
+// A shard's own bucket covers the shared burst, the credits, and requests that were delayed
+// together.
+static_assert(2 * (kLimitBurstDuration + kLimitCredit) < kStallTimeout);
 
-// ---- Catch-up
+// ---- Background transfers
 
-inline constexpr Duration kTransferTimeout = 2s;
-// A source whose machine has not answered pings for this long is unreachable.
-inline constexpr Duration kSourceSilenceTimeout = 2s;
-inline constexpr Duration kSyncRetryDelay = 20ms;
-inline constexpr size_t kMaxFetchRecords = 2048;
+// The operations in flight for one sequential transfer, or for one kind of background work.
+inline constexpr size_t kBackgroundDepth = 4;
+// The same for work that a write quorum may wait for.
+inline constexpr size_t kUrgentDepth = 16;
+// The size of one operation of a sequential transfer.
+inline constexpr uint64_t kSequentialIoBytes = 512 * kKiB;
+// Work that writes wait for moves this much in each round trip to the disk.
+inline constexpr uint64_t kUrgentBatchBytes = 4 * kMiB;
+// One fetch, or one step of reclaiming the log, handles at most this many records.
+inline constexpr size_t kMaxStepRecords = 2048;
 // The bytes that one round trip to a disk of `latency` must carry for a rate of about 1 GB/s.
 constexpr uint64_t GetTransferWindowBytes(Duration latency) {
-  return std::clamp<uint64_t>(latency / 1us * kKiB, 512 * kKiB, 8 * kMiB);
+  return std::clamp<uint64_t>(latency / 1us * kKiB, kSequentialIoBytes, kMaxTransferBytes);
 }
-// A source reads at most this much for one step of a block copy, and typically half of it.
+// A replica reads at most this much for one step of a block copy, a verification or a repair.
 inline constexpr uint32_t kCopyStepBytes = 2 * kMiB;
-// The steps that one copy may have requested from its source.
-inline constexpr size_t kMaxCopyRequests = 16;
+inline constexpr uint64_t kScrubStepBytes = 256 * kKiB;
 // The steps that share the snapshots and syncs of one image update.
 inline constexpr size_t kMaxCopyBatchSteps = 32;
-// The steps that a shard holds in memory for its urgent copies, and likewise for the others.
-inline constexpr size_t kMaxBufferedCopySteps = 64;
 
-// A copy reads its next batch while it writes one.
-static_assert(2 * kMaxCopyBatchSteps <= kMaxBufferedCopySteps);
-// A timed-out step of a copy is repeated before its epoch is given up.
-static_assert(kTransferTimeout < kCheckpointStallTimeout);
+static_assert(kCopyStepBytes <= kMaxTransferBytes && kUrgentDepth <= kMaxCopyBatchSteps);
 
-// ---- Partial replicas
+// ---- Primary changes and partial replicas
 
+// A quorum that has a damaged image waits this long for the third reply.
+inline constexpr Duration kThirdReplyTimeout = 300ms;
+// More handovers of a shard at once would stall each for longer (journal/rolling-restart.md).
+inline constexpr size_t kMaxConcurrentHandovers = 8;
 // A primary offers a floor once its write quorum has made no progress for this long (P2).
 inline constexpr Duration kFloorDelay = 400ms;
 // A follower that the write quorum does not need keeps its log's queue this short, because a seal
 // and the first needed record wait behind that queue.
 inline constexpr Duration kMaxLaggingQueueDelay = 150ms;
-// A partial replica fetches about this much before it waits for its disk.
-inline constexpr uint64_t kPartialFetchBytes = 4 * kMiB;
-inline constexpr uint64_t kSpillFileBytes = 4 * kMiB;
 inline constexpr size_t kMaxConcurrentSpillFiles = 8;
-inline constexpr Duration kSpillRetryDelay = 500ms;
-// Of a shard's records in overflow files. The minimum for each bounds the memory of their index.
+// Bounds a shard's records in overflow files. The minimum for each bounds the memory of their
+// index.
 inline constexpr uint64_t kMaxOverflowCharge = 16 * kGiB;
 inline constexpr uint64_t kMinOverflowRecordCharge = 16 * kKiB;
 
-// The offer comes before the primary gives up its epoch.
-static_assert(2 * kFloorDelay < kStallTimeout);
+// The third reply and the offer come before the primary gives up its epoch.
+static_assert(kThirdReplyTimeout < kStallTimeout && 2 * kFloorDelay < kStallTimeout);
+
+// ---- Store
+
+// A batch of several log entries is at most this large. Log recovery relies on it not falling.
+inline constexpr uint64_t kMaxGroupCommitBytes = 160 * kKiB;
+// An idle log declares its durable position after this long.
+inline constexpr Duration kIdleMarkerDelay = 20ms;
+inline constexpr size_t kMaxOpenImageFiles = 512;
+inline constexpr size_t kRunsPerSubmissionLock = 256;
+inline constexpr size_t kPrefetchedRecordCount = 16;
+// A search steps through this many neighbors before it gives up, or starts from the root.
+inline constexpr uint64_t kMaxLinearSearchSteps = 8;
+// Every file of a chunkserver is checked for existence once in this period.
+inline constexpr Duration kFileCheckPeriod = 10s;
+// Returns how many of `file_count` files a check that runs every `interval` covers.
+constexpr size_t CountFilesPerCheck(size_t file_count, Duration interval) {
+  return std::max<size_t>(8, file_count / (kFileCheckPeriod / interval) + 1);
+}
+
+static_assert(kMaxSmallPayloadBytes < kMaxGroupCommitBytes);
+
+// ---- Network and threads
+
+// The most that one system call or one slice transfers on a socket.
+inline constexpr size_t kSocketSliceBytes = 63 * kKiB;
+// One connection's receives, and the output stages, repeat this often in one iteration of the loop.
+inline constexpr int kMaxRoundsPerIteration = 4;
+// A larger payload is encrypted from its own memory, into TLS records of its own.
+inline constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
+// A bulk frame lets other bulk work run after this many bytes.
+inline constexpr size_t kBulkTurnBytes = 2 * kMiB;
+// An inbound channel that has queued more than this is not read until its peer reads.
+inline constexpr uint64_t kInboundPauseBytes = 4 * kMiB;
+// While a bulk frame waits for memory, each other sender must deliver this much in each interval.
+inline constexpr uint64_t kMinProgressBytes = 512 * kKiB;
+// A payload of this size, as in an idle mount's journal reads, does not start a spin.
+inline constexpr size_t kMaxIdlePayloadBytes = 64;
+// Each spinning thread needs this many usable cores. Spinning consumes a CPU quota even when it
+// yields, and an exhausted quota stops the whole control group for the rest of the period.
+inline constexpr int kCoresPerSpinningThread = 4;
+// More than four that authenticate only contend on OpenSSL's locks (journal/tls-cost.md).
+inline constexpr uint32_t kMaxListenerThreadCount = 5;
+// The limits of one thread.
+inline constexpr size_t kMaxInboundConnections = 8192;
+inline constexpr size_t kMaxPendingHandshakes = 1024;
+// This is more than a thread can authenticate within the handshake timeout.
+inline constexpr size_t kMaxQueuedConnections = 4096;
+inline constexpr unsigned kSubmissionEntryCount = 256;
+inline constexpr unsigned kCompletionEntryCount = 2048;  // The kernel buffers any overflow.
+
+// ---- Heartbeats
+
+inline constexpr Duration kHeartbeatTimeout = 1500ms;
+// A whole assignment or report may have megabytes, and every node may be sending one.
+inline constexpr Duration kLargeHeartbeatTimeout = 4s;
+inline constexpr size_t kHeartbeatFailuresPerWarning = 100;
+// A report costs the shards time for each chunk. This keeps it to a small share of theirs.
+inline constexpr Duration kReportSpacingPerChunk = 2us;
+// An estimate of the controller's clock ages by this much with each later heartbeat.
+inline constexpr Duration kUncertaintyPerSample = 200us;
+// A pause of the process inflates the write latency for this long, and is not the disk's fault.
+inline constexpr Duration kPausedLatencyLifetime = 3s;
+inline constexpr int kMaxIrregularReplicas = 16'384;
+inline constexpr size_t kBusiestChunkCount = 32;
+inline constexpr double kMinBusyRequestsPerSecond = 5;
+// For the balancing of primaries, this many bytes weigh as much as one more request.
+inline constexpr uint64_t kLoadBytesPerRequest = 64 * kKiB;
+inline constexpr double kLoadSmoothingFactor = 0.25;
 
 }  // namespace cleat

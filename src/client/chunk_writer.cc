@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "client/volume.h"
 #include "rpc/client_messages.h"
 
@@ -11,8 +12,6 @@ namespace {
 
 // A checkpoint or a discard often frees space within this time, so kNoSpace is reported after it.
 constexpr Duration kNoSpaceTimeout = 5s;
-constexpr Duration kMinNoSpaceRetryDelay = 10ms;
-constexpr Duration kMaxNoSpaceRetryDelay = 1s;
 
 }  // namespace
 
@@ -106,8 +105,7 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
         break;
       }
     }
-    const Duration delay =
-        std::clamp(no_space_duration / 2, kMinNoSpaceRetryDelay, kMaxNoSpaceRetryDelay);
+    const Duration delay = std::clamp(no_space_duration / 2, kTransientRetryDelay, kMaxRetryDelay);
     no_space_duration += delay;
     co_await Sleep(router_.GetClock(), delay);
   }

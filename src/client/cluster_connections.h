@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
+#include "base/tuning.h"
 #include "client/route_source.h"
 #include "client/use_reporter.h"
 #include "rpc/lanes.h"
@@ -17,8 +18,6 @@ namespace cleat {
 // drop messages.
 class ShardConnection {
  public:
-  static constexpr uint64_t kWindowBytes = 2 * kMaxRequestBytes;
-
   ShardConnection(Network& network, Endpoint endpoint, bool is_relay)
       : endpoint_(std::move(endpoint)), lanes_(network, endpoint_, WorkClass::kBacklog) {
     if (is_relay) lanes_.AllowRelay();
@@ -29,14 +28,14 @@ class ShardConnection {
   // Permits are granted in order of the calls, for each lane.
   Task<Semaphore::Permit> AcquireWindow(Lane lane, uint64_t payload_bytes) {
     Semaphore& window = lane == Lane::kBulk ? bulk_window_ : backlog_window_;
-    return window.Acquire(std::max(payload_bytes, kKiB));
+    return window.Acquire(std::max(payload_bytes, kQueueEntryBytes));
   }
 
  private:
   Endpoint endpoint_;
   Lanes lanes_;
-  Semaphore backlog_window_{kWindowBytes / 4};
-  Semaphore bulk_window_{kWindowBytes};
+  Semaphore backlog_window_{kMaxQueueBytes / 4};
+  Semaphore bulk_window_{kMaxQueueBytes};
 };
 
 // What the volumes of one Client share. Not thread-safe.

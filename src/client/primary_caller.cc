@@ -6,24 +6,12 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "client/retry_delay.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
-
-// Time without an answer after which the route is refreshed.
-constexpr Duration kStallThreshold = 100ms;
-// Time without an answer after which a request is sent to the same primary again.
-constexpr Duration kFirstResendDelay = 500ms;
-constexpr Duration kMaxResendDelay = 4s;
-// A resend would add to a queue, so it also waits for this multiple of the latest latency.
-constexpr int kResendLatencyFactor = 2;
-// A resend is postponed, for a limited time, while earlier messages are still in the send queue.
-constexpr uint64_t kCongestedQueueBytes = 256 * kKiB;
-constexpr Duration kMaxResendPostponement = 10s;
-// Responses to this many of the latest copies are accepted, so that a slow request completes.
-constexpr size_t kMaxOpenAttempts = 3;
 
 bool IsDefinitive(StatusCode code) {
   switch (code) {
@@ -56,7 +44,7 @@ struct PrimaryCaller::PendingCall {
   // that depend on this one could fill the connection's window and exclude it.
   Task<Semaphore::Permit> window_permit;
   std::optional<Instant> send_time;  // Set while it counts in its CongestionWindow.
-  Duration resend_delay = kFirstResendDelay;
+  Duration resend_delay = kResendDelay;
   std::optional<Instant> resend_time;  // Set while the latest copy is unanswered.
   absl::InlinedVector<Task<>, 1> attempts;
 };
@@ -108,7 +96,7 @@ void PrimaryCaller::SetServer(std::shared_ptr<ShardConnection> server) {
     call->send_time.reset();
     call->attempts.clear();
     call->window_permit = {};
-    call->resend_delay = kFirstResendDelay;
+    call->resend_delay = kResendDelay;
     call->resend_time.reset();
   }
   if (!server_) return;
@@ -143,7 +131,7 @@ void PrimaryCaller::FailCalls(const Status& status) {
 std::optional<Duration> PrimaryCaller::GetStall(Instant now) const {
   if (calls_.empty()) return std::nullopt;
   const Duration stall = now - *unanswered_since_;
-  if (!primary_ || !transient_error_.ok() || stall >= kStallThreshold) return stall;
+  if (!primary_ || !transient_error_.ok() || stall >= kLateReplyTime) return stall;
   const Duration delay = GetOldestCallDelay(now);
   return delay >= kUnusableServerTimeout / 2 ? std::optional(delay) : std::nullopt;
 }
@@ -190,7 +178,8 @@ void PrimaryCaller::SendInWindow(PendingCall& call) {
 }
 
 void PrimaryCaller::Send(PendingCall& call) {
-  if (call.attempts.size() == kMaxOpenAttempts) call.attempts.erase(call.attempts.begin());
+  // Responses to several of the latest copies are accepted, so that a slow request completes.
+  if (call.attempts.size() == kMaxFailedAttempts) call.attempts.erase(call.attempts.begin());
   call.attempts.push_back(RunAttempt(call));
 }
 
@@ -200,7 +189,8 @@ Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
     co_await call.window_permit.WaitUntilDone();
     if (call.send_time) call.send_time = clock_.Now();
   }
-  const Duration queue_allowance = std::min(kResendLatencyFactor * last_latency_, kMaxResendDelay);
+  // A resend would add to a queue, so it also waits for a multiple of the latest latency.
+  const Duration queue_allowance = std::min(2 * last_latency_, kMaxResendDelay);
   call.resend_time = clock_.Now() + std::max(call.resend_delay, queue_allowance) +
                      GetTransferAllowance(payload_bytes);
   const Result<Buffer> trailer = co_await call.send(server_->GetChannel(call.lane));
@@ -253,7 +243,7 @@ void PrimaryCaller::ResendUnanswered(Instant now) {
   for (const auto& [index, call] : calls_) {
     if (!call->resend_time || now < *call->resend_time) continue;
     if (server_->GetChannel(call->lane)->GetQueuedBytes() > kCongestedQueueBytes &&
-        now < *call->resend_time + kMaxResendPostponement) {
+        now < *call->resend_time + kMaxPostponement) {
       continue;
     }
     CLEAT_COVER("client_resent_unanswered");

@@ -4,15 +4,9 @@
 #include <vector>
 
 #include "base/crc32c.h"
+#include "base/tuning.h"
 
 namespace cleat {
-namespace {
-
-// A response that fails its checksum may have been damaged after the primary verified it.
-constexpr int kMaxReadAttempts = 3;
-constexpr uint64_t kChecksumSliceBytes = 128 * kKiB;
-
-}  // namespace
 
 Task<Status> RemoteVolume::FenceEarlierWriters(Duration timeout) {
   const Task<Status> fences = FenceChunks();
@@ -82,7 +76,8 @@ Task<Result<Buffer>> RemoteVolume::ReadParts(ByteRange range) {
 }
 
 Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
-  for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
+  // A response that fails its checksum may have been damaged after the primary verified it.
+  for (int attempt = 0; attempt < kMaxFailedAttempts; ++attempt) {
     Packet<ReadResponse> response;
     const Status status = co_await router_.CallPrimary(
         part.chunk_index, {part.range.length, /*is_read=*/true},
@@ -90,9 +85,9 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
     if (!status.ok()) co_return status;
     const std::string_view data = response.payload.view();
     uint32_t crc = 0;
-    for (size_t offset = 0; offset < data.size(); offset += kChecksumSliceBytes) {
+    for (size_t offset = 0; offset < data.size(); offset += kBytesPerSlice) {
       if (offset > 0) co_await executor_.WaitForSlice(WorkClass::kBacklog);
-      crc = ComputeCrc32c(data.substr(offset, kChecksumSliceBytes), crc);
+      crc = ComputeCrc32c(data.substr(offset, kBytesPerSlice), crc);
     }
     if (data.size() == part.range.length && crc == response.body.payload_crc) {
       co_return std::move(response.payload);
@@ -100,7 +95,7 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
   }
   co_return Status(StatusCode::kCorruptData,
                    "{} responses for offset {} with length {} of chunk {} failed their checksum",
-                   kMaxReadAttempts, part.range.offset, part.range.length, part.chunk_index);
+                   kMaxFailedAttempts, part.range.offset, part.range.length, part.chunk_index);
 }
 
 Task<Result<LeadingRun>> RemoteVolume::FindLeadingRun(ByteRange range) {

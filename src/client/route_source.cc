@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/synchronization.h"
+#include "base/tuning.h"
 #include "client/retry_delay.h"
 #include "rpc/controller_client.h"
 #include "rpc/routing_methods.h"
@@ -10,9 +11,7 @@
 namespace cleat {
 namespace {
 
-constexpr Duration kFanOutDelay = 50ms;
-constexpr Duration kFirstRoutesTimeout = 200ms;
-constexpr Duration kMaxAttemptTimeout = 3s;
+constexpr Duration kFirstRoutesTimeout = 2 * kLateReplyTime;
 
 }  // namespace
 
@@ -66,7 +65,7 @@ Task<Result<proto::VolumeRoutes>> RouteSource::CallLeader(CallKind kind, Sender 
   });
   if (kind == CallKind::kOpen) co_await revocations_->WaitForFirstLists(timeout / 2);
   Timer fan_out_timer(clock_);
-  fan_out_timer.Start(kFanOutDelay, [&call] { call.fan_out.NotifyAll(); });
+  fan_out_timer.Start(kPromptReplyTime, [&call] { call.fan_out.NotifyAll(); });
   // The presumed leader starts last, so that the others are waiting if it fails inline.
   std::vector<Task<>> callers;
   for (size_t distance = 1; distance <= channels_.size(); ++distance) {
@@ -79,7 +78,7 @@ Task<Result<proto::VolumeRoutes>> RouteSource::CallLeader(CallKind kind, Sender 
 Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index) {
   // Each execution of an open increments the writer epoch, so it starts with the longest timeout.
   Duration attempt_timeout =
-      call.kind == CallKind::kOpen ? kMaxAttemptTimeout : kFirstRoutesTimeout;
+      call.kind == CallKind::kOpen ? kMaxRouteCallTimeout : kFirstRoutesTimeout;
   const Instant start_time = clock_.Now();
   if (controller_index != leader_index_) co_await call.fan_out.Wait();
   while (!call.result.IsSet()) {
@@ -99,13 +98,14 @@ Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index) {
       }
       call.fan_out.NotifyAll();
       if (response.status().code() == StatusCode::kTimeout) {
-        attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
+        attempt_timeout = std::min(2 * attempt_timeout, kMaxRouteCallTimeout);
       }
       // A controller that is down cannot lead soon, and every stalled client is connecting to it.
       const Duration elapsed = clock_.Now() - start_time;
-      co_await Sleep(clock_, response.status().code() == StatusCode::kNotLeader
-                                 ? GetRetryDelay(elapsed)
-                                 : std::clamp<Duration>(elapsed / 8, 2ms, 1s));
+      co_await Sleep(clock_,
+                     response.status().code() == StatusCode::kNotLeader
+                         ? GetRetryDelay(elapsed)
+                         : std::clamp<Duration>(elapsed / 8, kMinRetryDelay, kMaxRetryDelay));
     }
   }
 }

@@ -2,18 +2,12 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "client/chunk_parts.h"
 #include "client/retry_delay.h"
 #include "client/volume.h"
 
 namespace cleat {
-namespace {
-
-constexpr Duration kTickInterval = 10ms;
-// A poll that no leader answers starts again, with the chunks that are stalled by then.
-constexpr Duration kPollTimeout = 15s;
-
-}  // namespace
 
 Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes, bool is_writer)
     : cluster_(cluster),
@@ -39,7 +33,7 @@ Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape s
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   CLEAT_CHECK(chunk_index < chunks_.size());
   active_chunks_.insert(chunk_index);
-  if (!tick_timer_.IsPending()) tick_timer_.Start(kTickInterval, [this] { Tick(); });
+  if (!tick_timer_.IsPending()) tick_timer_.Start(kRequestTickInterval, [this] { Tick(); });
   return chunks_[chunk_index].Call(shape, std::move(send));
 }
 
@@ -107,7 +101,7 @@ void Router::Tick() {
   const Instant now = GetClock().Now();
   for (const uint64_t index : active_chunks_) chunks_[index].Tick(now);
   PollIfDue();
-  tick_timer_.Start(kTickInterval, [this] { Tick(); });
+  tick_timer_.Start(kRequestTickInterval, [this] { Tick(); });
 }
 
 void Router::PollIfDue() {
@@ -127,10 +121,12 @@ void Router::PollIfDue() {
   }
   if (request.chunk_indexes().empty()) return;
   // Half a tick of tolerance, or a delay of two ticks would often take three.
-  const Duration delay = std::max(GetRetryDelay(shortest_stall), kTickInterval) - kTickInterval / 2;
+  const Duration delay =
+      std::max(GetRetryDelay(shortest_stall), kRequestTickInterval) - kRequestTickInterval / 2;
   if (last_poll_time_ && now < *last_poll_time_ + delay) return;
   last_poll_time_ = now;
-  poll_ = FetchRoutes(std::move(request), kPollTimeout);
+  // A poll that no leader answers starts again, with the chunks that are stalled by then.
+  poll_ = FetchRoutes(std::move(request), kMaxPostponement);
 }
 
 Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeout) {

@@ -4,18 +4,11 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "rpc/controller_client.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
-namespace {
-
-constexpr Duration kUseReportTimeout = 2s;
-// Every idle client retries during an election, so each calls one controller at a time, slowly.
-constexpr Duration kUseReportRetryDelay = 1s;
-constexpr Duration kCloseReportPollInterval = 200us;
-
-}  // namespace
 
 Task<> UseReporter::ReportUntilClosed(proto::ReportUseRequest request) {
   size_t controller_index = route_source_.GetLeaderIndex();
@@ -26,21 +19,22 @@ Task<> UseReporter::ReportUntilClosed(proto::ReportUseRequest request) {
         ControllerClient::IsRetryable(co_await SendReport(controller_index, request));
     if (should_retry)
       controller_index = (controller_index + 1) % route_source_.GetControllerCount();
-    delay = should_retry ? kUseReportRetryDelay : kUseReportInterval;
+    // Every idle client retries during an election, so each calls one controller at a time, slowly.
+    delay = should_retry ? kMaxRetryDelay : kUseReportInterval;
   }
 }
 
 Task<> UseReporter::WaitForCloseReports() {
-  const Instant deadline = runtime_.clock.Now() + kUseReportTimeout;
+  const Instant deadline = runtime_.clock.Now() + kUnusableServerTimeout;
   while (std::ranges::any_of(close_reports_, &Task<Status>::IsRunning) &&
          runtime_.clock.Now() < deadline) {
-    co_await Sleep(runtime_.clock, kCloseReportPollInterval);
+    co_await Sleep(runtime_.clock, kConditionPollInterval);
   }
 }
 
 Task<Status> UseReporter::SendReport(size_t controller_index, proto::ReportUseRequest request) {
   co_return (co_await rpc_.Call(route_source_.GetChannel(controller_index), kReportUse,
-                                {std::move(request)}, kUseReportTimeout))
+                                {std::move(request)}, kUnusableServerTimeout))
       .status();
 }
 

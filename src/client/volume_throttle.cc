@@ -3,17 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
-namespace {
-
-// Half of it is charged while the other half is used, so it must exceed two round trips.
-constexpr Duration kCredit = 20ms;
-// A handle that is in use or in debt charges at least this often, to learn of new limits.
-constexpr Duration kMaxChargeInterval = 1s;
-constexpr Duration kChargeTimeout = 100ms;
-
-}  // namespace
 
 void VolumeThrottle::SetLimits(const VolumeLimits& limits) {
   if (std::exchange(limits_, limits) == limits) return;
@@ -46,18 +38,19 @@ Task<Status> VolumeThrottle::RunWhenAdmitted(uint64_t payload_bytes,
 }
 
 bool VolumeThrottle::HasCredit() const {
-  return unpaid_cost_.GetMax() < kCredit || limits_ == VolumeLimits();
+  return unpaid_cost_.GetMax() < kLimitCredit || limits_ == VolumeLimits();
 }
 
 void VolumeThrottle::UseCredit(uint64_t payload_bytes) {
   const LimitCost cost = limits_.ComputeCost(payload_bytes);
   unpaid_cost_ += cost;
   uncharged_cost_ += cost;
-  const bool is_due = IsChargeDue() || clock_.Now() - charge_time_ >= kMaxChargeInterval;
+  // A handle that is in use or in debt charges periodically, to learn of new limits.
+  const bool is_due = IsChargeDue() || clock_.Now() - charge_time_ >= kStateRefreshInterval;
   if (is_due && !settlement_.IsRunning()) settlement_ = SettleCharges();
 }
 
-bool VolumeThrottle::IsChargeDue() const { return uncharged_cost_.GetMax() >= kCredit / 2; }
+bool VolumeThrottle::IsChargeDue() const { return uncharged_cost_.GetMax() >= kLimitCredit / 2; }
 
 Task<> VolumeThrottle::SettleCharges() {
   do {
@@ -75,15 +68,15 @@ Task<> VolumeThrottle::WaitUntilPaid(LimitCost cost) {
     CLEAT_COVER("client_throttled_without_shared_buckets");
   } else {
     shared_charge_ = ChargeSharedBuckets(cost);
-    co_await WaitWithTimeout(clock_, shared_charge_, kChargeTimeout);
+    co_await WaitWithTimeout(clock_, shared_charge_, kLateReplyTime);
   }
   const Instant now = clock_.Now();
   const Instant paid_time = std::max(now + local_buckets_.GetDelay(now), shared_paid_time_);
   if (paid_time <= now) co_return;
   limits_changed_ = {};
   const Task<> change = limits_changed_.GetTask();
-  while (paid_time - clock_.Now() > kMaxChargeInterval) {
-    if (co_await WaitWithTimeout(clock_, change, kMaxChargeInterval)) co_return;
+  while (paid_time - clock_.Now() > kStateRefreshInterval) {
+    if (co_await WaitWithTimeout(clock_, change, kStateRefreshInterval)) co_return;
     if (!shared_charge_.IsRunning()) shared_charge_ = ChargeSharedBuckets({});
   }
   co_await WaitWithTimeout(clock_, change, paid_time - clock_.Now());

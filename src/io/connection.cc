@@ -4,17 +4,9 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
+
 namespace cleat {
-namespace {
-
-// Bounds the time that one connection's small frames take from the others in one iteration.
-constexpr int kMaxReceiveSlices = 4;
-// A larger payload is encrypted from its own memory, into TLS records of its own.
-constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
-// A bulk frame lets other bulk work run after this many bytes.
-constexpr size_t kBulkTurnBytes = 2 * kMiB;
-
-}  // namespace
 
 Connection::Connection(ConnectionResources& resources, EstablishedSocket socket, Owner& owner,
                        FrameQueue& queue, uint64_t pause_threshold_bytes)
@@ -86,8 +78,7 @@ void Connection::ScheduleSend() {
   if (work_class == WorkClass::kForeground)
     return resources_.loop.Defer(EventLoop::Stage::kSend, std::move(send));
   // A write needs one backup, which has it sooner if the two sends are not interleaved.
-  const bool continues_frame =
-      queue_.GetPoppedBytes() % kBulkTurnBytes >= ConnectionResources::kSliceBytes;
+  const bool continues_frame = queue_.GetPoppedBytes() % kBulkTurnBytes >= kSocketSliceBytes;
   continues_frame ? resources_.loop.GetSlices().PushFront(work_class, std::move(send))
                   : resources_.loop.GetSlices().PushBack(work_class, std::move(send));
 }
@@ -161,7 +152,7 @@ void Connection::ScheduleReceive() {
 }
 
 void Connection::ReceiveFrames() {
-  for (int slice_count = 0; slice_count < kMaxReceiveSlices && CanReceive(); ++slice_count) {
+  for (int slice_count = 0; slice_count < kMaxRoundsPerIteration && CanReceive(); ++slice_count) {
     const bool was_foreground = GetReceiveClass() == WorkClass::kForeground;
     if (const Status status = ReceiveSlice(); !status.ok()) return Fail(status);
     if (!was_foreground || !IsOpen() || GetReceiveClass() != WorkClass::kForeground) break;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/tuning.h"
 #include "io/frame.h"
 #include "io/handshake.h"
 #include "io/receive_budget.h"
@@ -13,13 +14,10 @@ namespace cleat {
 
 // What the connections of one loop share. With shared buffers, an idle connection holds none.
 struct ConnectionResources {
-  // The most that one system call or one slice of the loop transfers.
-  static constexpr size_t kSliceBytes = 63 * kKiB;
-
   EventLoop& loop;
   ReceiveBudget receive_budget;
-  std::vector<char> receive_buffer = std::vector<char>(kSliceBytes + kKiB);
-  std::vector<char> send_buffer = std::vector<char>(kSliceBytes);
+  std::vector<char> receive_buffer = std::vector<char>(kSocketSliceBytes + kKiB);
+  std::vector<char> send_buffer = std::vector<char>(kSocketSliceBytes);
   std::string decryption_scratch;
   std::string encryption_scratch;
 };

@@ -1,13 +1,8 @@
 #include "io/connector.h"
 
+#include "base/tuning.h"
+
 namespace cleat {
-namespace {
-
-// Shorter than TCP's first SYN retransmission, so a healed partition is noticed sooner.
-constexpr Duration kConnectTimeout = 500ms;
-constexpr Duration kLookupPollInterval = 1ms;
-
-}  // namespace
 
 Result<std::unique_ptr<Connector>> Connector::Start(TlsContext* tls,
                                                     const TransportLimits& limits) {
@@ -50,8 +45,8 @@ Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, R
     status = fd.status();
     if (!status.ok()) continue;
     AsyncSocket socket(*loop_, *std::move(fd));
-    status =
-        co_await CancelAfterTimeout(*loop_, socket.Connect(address), kConnectTimeout, "connect");
+    // The timeout is shorter than TCP's first SYN retransmission, to notice a healed partition.
+    status = co_await CancelAfterTimeout(*loop_, socket.Connect(address), kResendDelay, "connect");
     if (!status.ok()) continue;
     co_return co_await RunClientHandshake(socket, tls_, endpoint.thread_index, expected_role,
                                           limits_.is_server);
@@ -63,7 +58,7 @@ Task<Connector::Addresses> Connector::Resolve(const std::string& address) {
   for (;;) {
     if (std::optional<Addresses> addresses = resolver_.PollAddresses(address))
       co_return *std::move(addresses);
-    co_await Sleep(*loop_, kLookupPollInterval);
+    co_await Sleep(*loop_, kConditionPollInterval);
   }
 }
 

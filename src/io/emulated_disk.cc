@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/product_limits.h"
+#include "base/tuning.h"
 #include "io/uring_disk.h"
 
 namespace cleat {
@@ -12,7 +13,6 @@ constexpr Duration kInjectedLatencyPerKiB = 500ns;
 constexpr uint64_t kInjectedBulkWriteBytes = 512 * kKiB;
 // An inline copy of up to this size is one system call. A larger one runs in slices.
 constexpr uint64_t kMaxUnslicedBytes = kMaxSmallPayloadBytes + 64 * kKiB;
-constexpr uint64_t kMemorySliceBytes = 128 * kKiB;
 
 class EmulatedFile final : public UringFile {
  public:
@@ -66,7 +66,7 @@ class EmulatedFile final : public UringFile {
     const bool is_background = !transfer->IsRead() && transfer->durability != Durability::kDurable;
     const bool is_sliced = is_background || transfer->remaining.length > kMaxUnslicedBytes;
     auto copy = [self = GetSelf(), transfer = std::move(transfer), is_sliced]() mutable {
-      self->CopyInline(std::move(transfer), is_sliced ? kMemorySliceBytes : kMaxUnslicedBytes);
+      self->CopyInline(std::move(transfer), is_sliced ? kBytesPerSlice : kMaxUnslicedBytes);
     };
     is_sliced ? GetLoop().GetSlices().PushBack(WorkClass::kCheckpoint, std::move(copy))
               : GetLoop().Defer(EventLoop::Stage::kMemoryIo, std::move(copy));

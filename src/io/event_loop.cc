@@ -12,16 +12,13 @@
 #include <future>
 
 #include "base/spin_lock.h"
+#include "base/tuning.h"
 #include "io/fd_watcher.h"
 #include "io/preemption.h"
 
 namespace cleat {
 namespace {
 
-constexpr unsigned kSubmissionEntryCount = 256;
-constexpr unsigned kCompletionEntryCount = 2048;  // The kernel buffers any overflow.
-// One output stage can queue work for an earlier one. A task that always does must not starve I/O.
-constexpr int kMaxOutputRounds = 4;
 constexpr Duration kMaxSleepTime = 1h;
 constexpr size_t kMaxThreadNameBytes = 15;
 
@@ -199,7 +196,8 @@ void EventLoop::RunTimers(Instant now) {
 }
 
 void EventLoop::RunOutputStages() {
-  for (int round = 0; round < kMaxOutputRounds; ++round) {
+  // One stage can queue work for an earlier one. A task that always does must not starve I/O.
+  for (int round = 0; round < kMaxRoundsPerIteration; ++round) {
     for (const Stage stage : {Stage::kYield, Stage::kSend, Stage::kMemoryIo}) {
       auto& callbacks = stages_[static_cast<size_t>(stage)];
       if (!callbacks.empty()) RunCallbacks(callbacks);

@@ -4,29 +4,22 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
+
 namespace cleat {
-namespace {
-
-// More than a thread can authenticate within the default timeout.
-constexpr size_t kMaxQueuedConnections = 4096;
-constexpr Duration kSlotPollInterval = 10ms;
-constexpr Duration kContendedHandshakeTimeout = 1s;
-constexpr Duration kWarningInterval = 1s;
-
-}  // namespace
 
 Task<> PendingHandshakes::WaitForSlot() {
-  for (;; co_await Sleep(clock_, kSlotPollInterval)) {
+  for (;; co_await Sleep(clock_, kRequestTickInterval)) {
     std::erase_if(entries_, [](const Entry& entry) { return entry.task.IsDone(); });
     if (entries_.size() < max_count_) co_return;
-    if (clock_.Now() - entries_.front().start_time >= kContendedHandshakeTimeout) break;
+    if (clock_.Now() - entries_.front().start_time >= kStallTimeout) break;
   }
   entries_.pop_front();
 }
 
 void WarningLimiter::LogWarning(const Status& status) {
   if (clock_.Now() < next_warning_time_) return;
-  next_warning_time_ = clock_.Now() + kWarningInterval;
+  next_warning_time_ = clock_.Now() + kStateRefreshInterval;
   spdlog::warn("{}", status);
 }
 

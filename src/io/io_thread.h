@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "base/tuning.h"
 #include "io/disk.h"
 #include "io/runtime.h"
 
@@ -21,14 +22,14 @@ struct TlsFiles {
 
 // Limits for each thread. A Listener applies the handshake limits of its first thread.
 struct TransportLimits {
-  size_t max_inbound_connections = 8192;
-  size_t max_pending_handshakes = 1024;
-  Duration handshake_timeout = 5s;
-  uint64_t max_channel_queue_bytes = 256 * kMiB;  // The send queue of one channel.
-  uint64_t max_inbound_queue_bytes = 512 * kMiB;  // The send queues of all inbound channels.
-  uint64_t max_receive_bytes = 256 * kMiB;        // All partly received bulk frames.
+  size_t max_inbound_connections = kMaxInboundConnections;
+  size_t max_pending_handshakes = kMaxPendingHandshakes;
+  Duration handshake_timeout = kQueuedCallTimeout;
+  uint64_t max_channel_queue_bytes = kMaxChannelQueueBytes;      // For each channel.
+  uint64_t max_inbound_queue_bytes = 2 * kMaxChannelQueueBytes;  // For all inbound channels.
+  uint64_t max_receive_bytes = kMaxChannelQueueBytes;            // For partly received bulk frames.
   // While a bulk frame waits for that memory, each sender must deliver 512 KiB in this interval.
-  Duration receive_progress_interval = 500ms;
+  Duration receive_progress_interval = kStallTimeout / 2;
   bool is_server = false;  // Its outbound handshakes do not queue behind those of clients.
 };
 
@@ -45,7 +46,7 @@ struct IoOptions {
   // for threads off the data path. An idle loop never spins.
   bool polling = true;
   // How long it spins after it last sent or received a payload (journal/event-loop-waiting.md).
-  Duration poll_time = 100ms;
+  Duration poll_time = kIdlePeriod;
   TransportLimits limits;
 };
 

@@ -5,24 +5,20 @@
 
 #include "base/cores.h"
 #include "base/files.h"
+#include "base/tuning.h"
 #include "io/handshake_worker.h"
 
 namespace cleat {
 namespace {
 
-constexpr Duration kAcceptRetryDelay = 10ms;
-constexpr Duration kBindRetryDelay = 10ms;
-constexpr int kMaxBindAttempts = 100;
-// More than four that authenticate only contend on OpenSSL's locks (journal/tls-cost.md).
-constexpr uint32_t kMaxListenerThreadCount = 5;
-constexpr size_t kAcceptsPerIteration = 32;
+constexpr int kMaxBindAttempts = kStallTimeout / kTransientRetryDelay;
 
 // The kernel destroys a killed process's io_uring in the background, and its pending poll keeps the
 // listening socket open until then. Returns false, with errno set, on failure.
 bool BindWithRetries(int fd, const SocketAddress& local) {
   for (int attempt_count = 1; bind(fd, local.get(), local.length) != 0; ++attempt_count) {
     if (errno != EADDRINUSE || attempt_count == kMaxBindAttempts) return false;
-    std::this_thread::sleep_for(kBindRetryDelay);
+    std::this_thread::sleep_for(kTransientRetryDelay);
   }
   return true;
 }
@@ -77,12 +73,12 @@ class Acceptor {
       if (fd) {
         co_await preambles_.WaitForSlot();
         preambles_.Add(ReadPreamble(std::move(fd), peer));
-        if (++accepted_count % kAcceptsPerIteration == 0) co_await Sleep(loop_, 0ns);
+        if (++accepted_count % kItemsPerSlice == 0) co_await Sleep(loop_, 0ns);
       } else if (errno == EAGAIN) {
         co_await socket.WaitForEvent();
       } else {
         warnings_.LogWarning(MakeSocketError(errno, "accept"));
-        co_await Sleep(loop_, kAcceptRetryDelay);
+        co_await Sleep(loop_, kTransientRetryDelay);
       }
     }
   }

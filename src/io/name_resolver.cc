@@ -5,14 +5,12 @@
 #include <system_error>
 #include <thread>
 
+#include "base/tuning.h"
+
 namespace cleat {
 namespace {
 
 using LookupClock = std::chrono::steady_clock;
-
-// From the end of one lookup of a name to the start of the next.
-constexpr Duration kIntervalAfterResolution = 1s;
-constexpr Duration kIntervalAfterLookupFailure = 100ms;
 
 }  // namespace
 
@@ -20,7 +18,7 @@ struct NameResolver::Entry {
   // Requires `mutex`.
   void StoreResult(Addresses result) {
     next_lookup_time =
-        LookupClock::now() + (result.ok() ? kIntervalAfterResolution : kIntervalAfterLookupFailure);
+        LookupClock::now() + (result.ok() ? kStateRefreshInterval : kSharedRetryDelay);
     if (result.ok() || !addresses || !addresses->ok()) addresses = std::move(result);
   }
 

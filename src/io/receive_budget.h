@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <list>
 
+#include "base/tuning.h"
 #include "io/clock.h"
 
 namespace cleat {
@@ -12,8 +13,6 @@ namespace cleat {
 // is evicted. Not thread-safe.
 class ReceiveBudget {
  public:
-  static constexpr uint64_t kMinProgressBytes = 512 * kKiB;
-
   class Client {
    public:
     virtual ~Client() = default;

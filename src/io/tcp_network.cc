@@ -4,18 +4,14 @@
 
 #include <limits>
 
+#include "base/tuning.h"
+
 namespace cleat {
 namespace {
 
-// A payload of this size, as in an idle mount's journal reads, does not start a spin.
-constexpr size_t kMaxProbeBytes = 64;
-// The least time between the starts of two connection attempts of one channel.
-constexpr Duration kReconnectInterval = 20ms;
-constexpr Duration kRejectedReconnectInterval = 200ms;
-constexpr Duration kCredentialReadInterval = 500ms;
-constexpr size_t kMaxQueuedMessages = 256 * 1024;
-// An inbound channel that has queued more than this is not read until its peer reads.
-constexpr uint64_t kInboundPauseBytes = 4 * kMiB;
+constexpr Duration kRejectedReconnectInterval = 2 * kSharedRetryDelay;
+constexpr Duration kCredentialReadInterval = kStateRefreshInterval / 2;
+constexpr size_t kMaxQueuedMessages = kMaxChannelQueueBytes / kQueueEntryBytes;
 
 }  // namespace
 
@@ -68,7 +64,7 @@ class TcpNetwork::TcpChannel : public Channel,
         GetQueuedBytes() + GetFrameBytes(message) > network_.limits_.max_channel_queue_bytes) {
       return false;
     }
-    if (message.payload.size() > kMaxProbeBytes) GetLoop().RecordDataTransfer();
+    if (message.payload.size() > kMaxIdlePayloadBytes) GetLoop().RecordDataTransfer();
     const Duration latency = network_.injected_latency_;
     queue_.Push(std::move(message), latency == 0ns ? Instant() : GetLoop().Now() + latency);
     if (connection_) connection_->ScheduleSend();
@@ -85,7 +81,7 @@ class TcpNetwork::TcpChannel : public Channel,
 
   void HandleMessage(Message message) final {
     if (network_.receiver_ == nullptr) return;
-    if (message.payload.size() > kMaxProbeBytes) GetLoop().RecordDataTransfer();
+    if (message.payload.size() > kMaxIdlePayloadBytes) GetLoop().RecordDataTransfer();
     network_.receiver_->HandleMessage(shared_from_this(), std::move(message));
   }
 
@@ -150,7 +146,7 @@ class TcpNetwork::OutboundChannel final : public TcpChannel {
   };
 
   void StartAttempt() {
-    next_attempt_time_ = GetLoop().Now() + kReconnectInterval;
+    next_attempt_time_ = GetLoop().Now() + kTransientRetryDelay;
     const Result<Connector*> connector = GetNetwork().GetConnector();
     if (!connector.ok()) return HandleFailure({StatusCode::kUnavailable, "{}", connector.status()});
     attempt_ = std::make_shared<Attempt>(*this);
@@ -237,7 +233,7 @@ void TcpNetwork::AdoptSocket(EstablishedSocket socket) {
     inbound_channels_.insert(channel);
     channel->AttachSocket(std::move(socket), kInboundPauseBytes);
   } else if (const Instant now = resources_.loop.Now(); now >= next_limit_warning_time_) {
-    next_limit_warning_time_ = now + 10s;
+    next_limit_warning_time_ = now + kStateRefreshInterval;
     spdlog::warn("refusing connections: thread {} has reached the limit of {}", socket.thread_index,
                  limits_.max_inbound_connections);
   }

@@ -1,20 +1,17 @@
 #include "io/uring_thread.h"
 
 #include "base/cores.h"
+#include "base/tuning.h"
 #include "io/emulated_disk.h"
 #include "io/uring_disk.h"
 
 namespace cleat {
 namespace {
 
-// Spinning consumes a CPU quota even when it yields, and an exhausted quota stops every thread of
-// the control group for the rest of the period.
-constexpr double kMinPollingQuotaCores = 4;
-
 Duration GetPollTime(const IoOptions& options) {
   if (!options.polling) return {};
   const std::optional<double> quota = ReadCpuQuota();
-  return quota && *quota < kMinPollingQuotaCores ? 0ns : options.poll_time;
+  return quota && *quota < kCoresPerSpinningThread ? 0ns : options.poll_time;
 }
 
 std::mt19937_64 CreateRandomGenerator() {

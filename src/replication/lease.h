@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/tuning.h"
 #include "base/units.h"
 
 namespace cleat {
@@ -23,7 +24,7 @@ constexpr Instant ComputeGrantorExpiry(Instant replied_at, Duration lease_durati
 }
 
 constexpr Duration GetHeartbeatInterval(Duration lease_duration) {
-  return std::clamp<Duration>(lease_duration / 10, 100ms, 1s);
+  return std::clamp<Duration>(lease_duration / 10, kPingInterval, kStateRefreshInterval);
 }
 
 // Compares the holder's clock rate with the controller's. It reports only what message delays and
@@ -41,7 +42,7 @@ class ClockRateMonitor {
   bool IsRateWrong() const { return is_rate_wrong_; }
 
  private:
-  static constexpr Duration kMinWindow = 2s;
+  static constexpr Duration kMinWindow = 2 * kStateRefreshInterval;
 
   std::optional<Sample> reference_;
   bool is_rate_wrong_ = false;

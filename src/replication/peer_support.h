@@ -5,12 +5,13 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/tuning.h"
 #include "base/units.h"
 
 namespace cleat {
 
-inline constexpr Duration kPingInterval = 100ms;
 inline constexpr Duration kSupportDuration = 500ms;
+static_assert(4 * kPingInterval < kSupportDuration && kSupportDuration < kStallTimeout);
 
 // A supporter that cannot reach the controller asks for its release through the holder.
 struct ReleaseRequest {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 
@@ -21,7 +22,8 @@ Status PrimaryHealth::CheckProgress(const Sample& sample, Instant now) {
                              sample.local_contiguous_seq, now)) {
     return {StatusCode::kUnavailable, "the local disk makes no progress"};
   }
-  if (!sample.read_failure.ok() && now - start_time_ >= kMinServingTime) {
+  // The delay limits the rate of new epochs if reads fail on every replica.
+  if (!sample.read_failure.ok() && now - start_time_ >= kStallTimeout / 2) {
     CLEAT_COVER("primary_released_after_failed_read");
     return {StatusCode::kUnavailable, "a local read failed: {}", sample.read_failure};
   }

@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
 
-constexpr size_t kMaxWaitersPerRequest = 4;
+constexpr size_t kMaxWaitersPerRequest = kMaxFailedAttempts + 1;
 
 // A fence conflicts with the whole chunk (W7).
 ByteRange GetConflictRange(const RecordHeader& header) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/tuning.h"
 #include "rpc/rpc.h"
 
 namespace cleat {
@@ -30,7 +31,7 @@ class ControllerClient {
   template <typename Request, typename Response>
   Task<Result<Response>> Call(Method<Request, Response> method,
                               std::type_identity_t<Request> request, Duration total_timeout,
-                              Duration attempt_timeout = 2s) {
+                              Duration attempt_timeout = kUnusableServerTimeout) {
     const Instant deadline = runtime_.clock.Now() + total_timeout;
     std::vector<Status> failures;  // The latest of each controller.
     for (size_t attempt = 1;; ++attempt) {
@@ -44,7 +45,7 @@ class ControllerClient {
       if (failures[index].ok() || runtime_.clock.Now() < deadline)
         failures[index] = response.status();
       CLEAT_CO_RETURN_IF_ERROR(CheckNotAllRejected(failures));
-      if (attempt % channels_.size() == 0) co_await Sleep(runtime_.clock, kRoundDelay);
+      if (attempt % channels_.size() == 0) co_await Sleep(runtime_.clock, kPromptReplyTime);
       if (runtime_.clock.Now() >= deadline) co_return MakeTimeoutError(total_timeout, failures);
     }
   }
@@ -61,8 +62,6 @@ class ControllerClient {
   static Status MakeTimeoutError(Duration timeout, const std::vector<Status>& failures);
 
  private:
-  static constexpr Duration kRoundDelay = 50ms;
-
   Status HandleFailure(size_t index, const Status& status);
 
   Runtime& runtime_;

@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
+
 namespace cleat {
-namespace {
-
-constexpr Duration kFirstListsTimeout = 1s;
-
-}  // namespace
 
 void ServeRevocations(Rpc& rpc, RevocationMethod method) {
   rpc.Serve(method, [&list = rpc.GetRevocations()](const Packet<proto::RevocationQuery>& query,
@@ -28,7 +25,7 @@ RevocationPoller::RevocationPoller(Clock& clock, Rpc& rpc,
 
 Task<> RevocationPoller::WaitForFirstLists(Duration timeout) {
   const Task<> majority = WaitForMajority();
-  co_await WaitWithTimeout(clock_, majority, std::min(timeout, kFirstListsTimeout));
+  co_await WaitWithTimeout(clock_, majority, std::min(timeout, kStallTimeout));
 }
 
 Task<> RevocationPoller::WaitForMajority() {
@@ -41,7 +38,7 @@ Task<> RevocationPoller::WaitForMajority() {
 Task<> RevocationPoller::PollController(std::shared_ptr<Channel> channel) {
   proto::RevocationQuery query;
   for (bool is_first_call = true;; is_first_call = false) {
-    const auto update = co_await rpc_.Call(channel, kGetRevocations, {query}, kPollInterval);
+    const auto update = co_await rpc_.Call(channel, kGetRevocations, {query}, kQueuedCallTimeout);
     if (update.ok()) {
       rpc_.AddRevocations(update->body.credential_ids());
       query.set_known_digest(update->body.digest());
@@ -50,7 +47,7 @@ Task<> RevocationPoller::PollController(std::shared_ptr<Channel> channel) {
       ++(update.ok() ? first_answer_count_ : first_failure_count_);
       first_call_ended_.NotifyAll();
     }
-    co_await Sleep(clock_, kPollInterval);
+    co_await Sleep(clock_, kSlowRefreshInterval);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
+#include "base/tuning.h"
 #include "rpc/revocation.pb.h"
 #include "rpc/rpc.h"
 
@@ -23,8 +24,6 @@ void ServeRevocations(Rpc& rpc, RevocationMethod method);
 // because a revoked controller may claim to lead, and omit its own ID. Not thread-safe.
 class RevocationPoller {
  public:
-  static constexpr Duration kPollInterval = 5s;
-
   RevocationPoller(Clock& clock, Rpc& rpc,
                    const std::vector<std::shared_ptr<Channel>>& controllers);
   RevocationPoller(const RevocationPoller&) = delete;

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/status.h"
+#include "base/tuning.h"
 #include "base/units.h"
 
 namespace cleat {
@@ -60,8 +61,5 @@ class LimitBuckets {
   Instant iops_full_time_ = Instant::min();
   Instant bandwidth_full_time_ = Instant::min();
 };
-
-// The burst that a volume is allowed after it has stayed below its limits.
-inline constexpr Duration kLimitBurstDuration = 100ms;
 
 }  // namespace cleat

@@ -7,10 +7,13 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "base/tuning.h"
 #include "scheduling/cost_model.h"
 #include "scheduling/fair_queue.h"
 
 namespace cleat {
+
+inline constexpr int64_t kDiskQuantumCost = kBytesPerSlice;
 
 // The operations of one flow start in order.
 struct DiskFlow {
@@ -61,7 +64,7 @@ class DiskQueue {
   void ReleasePacedEntries() {
     for (; !paced_.empty() && checkpoint_credit_.value_or(1) > 0; paced_.pop_front()) {
       if (checkpoint_credit_) *checkpoint_credit_ -= static_cast<int64_t>(paced_.front().cost);
-      ready_.PushBack({WorkClass::kCheckpoint, {}}, kCheckpointDiskWeight * kDiskQuantumCost,
+      ready_.PushBack({WorkClass::kCheckpoint, {}}, kAdmittedWorkWeight * kDiskQuantumCost,
                       std::move(paced_.front()));
     }
   }

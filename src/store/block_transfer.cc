@@ -4,11 +4,11 @@
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
 
-constexpr size_t kRunsPerSubmissionLock = 256;
 constexpr uint32_t kTransferFormatVersion = 1;
 
 // ImageBlocks::encoded is this, a TransferRun for each run, and then the runs' data.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
@@ -173,7 +174,7 @@ void CheckpointScheduler::LimitRetention() {
 
 void CheckpointScheduler::StartTimer() {
   if (timer_.IsPending()) return;
-  timer_.Start(kLogIdlePeriod, [this, appended_bytes = log_.GetAppendedBytes()] {
+  timer_.Start(kIdlePeriod, [this, appended_bytes = log_.GetAppendedBytes()] {
     if (log_.GetAppendedBytes() == appended_bytes) idle_appended_bytes_ = appended_bytes;
     next_retention_check_bytes_ = 0;
     Poll();

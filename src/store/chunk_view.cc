@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/tuning.h"
+
 namespace cleat {
 namespace {
-
-constexpr size_t kMaxConcurrentPieces = 4;
 
 // Returns the whole blocks of a discard, which are empty for a write.
 ByteRange GetDiscardedBlocks(const Extent& extent) {
@@ -70,7 +70,7 @@ Task<> ChunkView::AddRead(TaskWindow& window, Task<Status> read) const {
   const bool needed_no_io = read.IsDone();
   window.Add(std::move(read));
   if (needed_no_io) co_await WaitForSlice();
-  co_await window.WaitUntilBelow(kMaxConcurrentPieces);
+  co_await window.WaitUntilBelow(kBackgroundDepth);
 }
 
 Task<Result<VerifiedBytes>> ChunkView::ReadPiece(ByteRange range) const {

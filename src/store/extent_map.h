@@ -6,12 +6,12 @@
 #include <optional>
 #include <vector>
 
+#include "base/tuning.h"
 #include "replication/record.h"
 #include "store/logged_record.h"
 
 namespace cleat {
 
-inline constexpr size_t kPrefetchedRecordCount = 16;
 using RecordList = absl::InlinedVector<const LoggedRecord*, kPrefetchedRecordCount>;
 
 // A record has left the processor's cache by the time of its checkpoint. This overlaps the misses.

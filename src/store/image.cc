@@ -7,14 +7,13 @@
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "store/log_format.h"
 
 namespace cleat {
 namespace {
 
-constexpr size_t kMaxOpenFiles = 512;
-constexpr Duration kOpenFailureTimeout = 3s;
-constexpr size_t kMinCachedPages = 4;
+constexpr size_t kMinCachedPages = kBackgroundDepth;
 constexpr size_t kMaxPinnedPages = 2 * kTablePageCount;
 
 using ReadTasks = std::vector<Task<Result<VerifiedBytes>>>;
@@ -38,7 +37,7 @@ ImageContext::ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, u
     : clock(clock),
       disk(disk),
       scheduler(scheduler),
-      files(kMaxOpenFiles),
+      files(kMaxOpenImageFiles),
       pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
       pinned_pages(kMaxPinnedPages) {}
 
@@ -77,7 +76,7 @@ Task<Result<std::shared_ptr<File>>> Image::OpenFile(OpenMode mode) {
 }
 
 Status Image::CheckOpenFailure() const {
-  if (!open_failure_ || context_.clock.Now() - open_failure_->since < kOpenFailureTimeout)
+  if (!open_failure_ || context_.clock.Now() - open_failure_->since < kCheckpointStallTimeout)
     return {};
   CLEAT_COVER("store_could_not_open_image");
   return open_failure_->status;

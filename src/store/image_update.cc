@@ -7,13 +7,13 @@
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
 
-constexpr uint64_t kMaxPagesPerWrite = kItemsPerSlice;
 // Rewriting this many unchanged table pages costs the disk less than one more operation does.
-constexpr uint64_t kMaxBridgedPages = 4;
+constexpr uint64_t kMaxBridgedPages = kRequestOverheadCost / kBlockBytes;
 
 void AddBlock(std::vector<ByteRange>& ranges, uint64_t offset) {
   if (!ranges.empty() && ranges.back().end() == offset) {
@@ -210,7 +210,7 @@ Task<Status> ImageUpdate::WriteFile(uint64_t file_offset, Buffer bytes) {
 ImageUpdate::Pages ImageUpdate::SelectPagesForWrite(uint64_t first_index) {
   Pages pages;
   size_t needed_count = 0;
-  while (pages.size() < kMaxPagesPerWrite && pages.size() - needed_count <= kMaxBridgedPages) {
+  while (pages.size() < kItemsPerSlice && pages.size() - needed_count <= kMaxBridgedPages) {
     const uint64_t index = first_index + pages.size();
     if (const auto changed = changed_pages_.find(index); changed != changed_pages_.end()) {
       pages.push_back(changed->second);

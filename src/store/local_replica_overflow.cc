@@ -60,7 +60,7 @@ Task<Status> LocalReplica::RunSpills() {
   Clock& clock = context_.images.clock;
   co_await image_.GetScheduler().WaitForSlice(WorkClass::kCheckpoint);
   while (ShouldSpill()) {
-    if (!(co_await SpillOldestRecords()).ok()) co_await Sleep(clock, kSpillRetryDelay);
+    if (!(co_await SpillOldestRecords()).ok()) co_await Sleep(clock, kDiskRetryDelay);
   }
   is_spilling_ = false;
   co_return Status();
@@ -73,7 +73,7 @@ Task<Status> LocalReplica::SpillOldestRecords() {
   // The copy and the checkpoints need the rest.
   if (space.available_bytes < 2 * capacity_bytes) co_return Status(StatusCode::kNoSpace);
 
-  const uint64_t file_charge = std::min(kSpillFileBytes, capacity_bytes / 16);
+  const uint64_t file_charge = std::min(kUrgentBatchBytes, capacity_bytes / 16);
   std::vector<Task<Result<std::shared_ptr<OverflowFile>>>> writes;
   Seq last_seq = std::max(spilled_seq_, next_.GetBaseSeq());
   const Seq limit_seq = records_.GetStablePrefixSeq();

@@ -4,19 +4,19 @@
 #include <cstring>
 #include <limits>
 
+#include "base/tuning.h"
 #include "store/concurrency.h"
 
 namespace cleat {
 namespace {
 
 Task<Status> WriteZeros(File& file, uint64_t file_bytes) {
-  constexpr size_t kQueueDepth = 4;
-  const Buffer zeros = AllocateZeros(kMiB);
+  const Buffer zeros = AllocateZeros(kSequentialIoBytes);
   TaskWindow writes;
   for (uint64_t offset = 0; offset < file_bytes && !writes.HasFailed(); offset += zeros.size()) {
     const Buffer part = zeros.Slice(0, std::min(zeros.size(), file_bytes - offset));
     writes.Add(file.Write(offset, {part}, Durability::kUnsynced));
-    co_await writes.WaitUntilBelow(kQueueDepth);
+    co_await writes.WaitUntilBelow(kBackgroundDepth);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await writes.Drain());
   co_return co_await file.Sync();

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/product_limits.h"
+#include "base/tuning.h"
 #include "store/log_format.h"
 
 namespace cleat {
@@ -14,7 +15,7 @@ struct LogLimits {
   explicit LogLimits(uint64_t capacity)
       : capacity_bytes(capacity),
         max_payload_bytes(std::min(kMaxRequestBytes, (capacity + kSuperblockBytes) / 4)),
-        group_commit_bytes(std::min(160 * kKiB, capacity / 32)),
+        group_commit_bytes(std::min(kMaxGroupCommitBytes, capacity / 32)),
         max_batch_bytes(GetBatchBytes(max_payload_bytes + group_commit_bytes)),
         metadata_limit_bytes(capacity - max_batch_bytes),
         record_limit_bytes(metadata_limit_bytes - capacity / 8),

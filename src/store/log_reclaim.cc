@@ -7,18 +7,10 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "store/log.h"
 
 namespace cleat {
-namespace {
-
-constexpr Duration kIdleMarkerDelay = 20ms;
-// Bounds the time that one step takes on the event loop.
-constexpr size_t kMaxBatchesPerStep = 2048;
-// A step is up to three disk round trips in series. While appends wait for it, it moves this much.
-constexpr uint64_t kBlockedStepBytes = 4 * kMiB;
-
-}  // namespace
 
 uint64_t Log::GetDurablePosition() const {
   return unfinished_batches_.empty() ? head_position_ : unfinished_batches_.front()->position;
@@ -102,10 +94,11 @@ Task<> Log::Reclaim() {
 std::vector<Log::BatchItem> Log::SelectOldestEntries() const {
   const uint64_t max_batch_bytes =
       std::min(limits_.max_batch_bytes, limits_.capacity_bytes - GetUsedBytes());
-  const uint64_t step_bytes = IsWaitingForSpace() ? kBlockedStepBytes : limits_.group_commit_bytes;
+  // A step is up to three disk round trips in series.
+  const uint64_t step_bytes = IsWaitingForSpace() ? kUrgentBatchBytes : limits_.group_commit_bytes;
   std::vector<BatchItem> items;
   uint64_t entry_bytes = 0;
-  for (size_t index = 0; index < std::min(batches_.size(), kMaxBatchesPerStep); ++index) {
+  for (size_t index = 0; index < std::min(batches_.size(), kMaxStepRecords); ++index) {
     const Batch& batch = batches_[index];
     // Moving the entries behind a batch that must stay would free nothing.
     bool must_stay = !batch.is_durable || (batch.entry_count == 0 && batch.reader_count > 0);

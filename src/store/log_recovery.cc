@@ -8,13 +8,11 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "store/log_limits.h"
 
 namespace cleat {
 namespace {
-
-constexpr uint64_t kScanBytes = 512 * kKiB;
-constexpr size_t kScanQueueDepth = 4;
 
 // A batch whose first block is intact.
 struct ScannedBatch {
@@ -132,15 +130,15 @@ Task<Status> ScanRing(LogFile& file, LogScanner& scanner) {
   uint64_t read_position = position;
   std::deque<Task<Result<Buffer>>> reads;
   while (position < end_position) {
-    while (reads.size() < kScanQueueDepth && read_position < end_position) {
-      const uint64_t length = std::min(kScanBytes, end_position - read_position);
+    while (reads.size() < kBackgroundDepth && read_position < end_position) {
+      const uint64_t length = std::min(kSequentialIoBytes, end_position - read_position);
       reads.push_back(file.Read(read_position, length));
       read_position += length;
     }
     Result<Buffer> result = co_await reads.front();
     reads.pop_front();
     if (result.status().code() == StatusCode::kIoError) {
-      const ByteRange range{position, std::min(kScanBytes, end_position - position)};
+      const ByteRange range{position, std::min(kSequentialIoBytes, end_position - position)};
       CLEAT_CO_RETURN_IF_ERROR(co_await ScanSingleBlocks(file, range, scanner));
       position = range.end();
       continue;
@@ -207,9 +205,10 @@ Result<std::vector<RecoveredBatch>> SelectBatches(const LogScanner& scanner, Byt
 // Writes one empty batch per block, so that any subset of the writes leaves a valid log.
 Task<Status> FillHole(LogFile& file, ByteRange hole) {
   const BatchHeader empty_batch;
-  for (uint64_t position = hole.offset; position < hole.end(); position += kScanBytes) {
+  for (uint64_t position = hole.offset; position < hole.end(); position += kSequentialIoBytes) {
     CLEAT_COVER("store_filled_log_hole");
-    const Buffer blocks = Buffer::AllocateAligned(std::min(kScanBytes, hole.end() - position));
+    const Buffer blocks =
+        Buffer::AllocateAligned(std::min(kSequentialIoBytes, hole.end() - position));
     for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
       BatchEncoder encoder(file.GetSuperblock().generation, position + offset,
                            {ViewBytes(empty_batch)});

@@ -6,6 +6,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/tuning.h"
+
 namespace cleat {
 
 // A least-recently-used cache. A value that is referenced elsewhere is pinned: it is not evicted,
@@ -28,7 +30,7 @@ class LruCache {
   // Replaces any value under `key`.
   void Insert(const Key& key, std::shared_ptr<Value> value) {
     Erase(key);
-    for (int step = 0; step < kMaxEvictionSteps && entries_.size() >= capacity_; ++step) {
+    for (size_t step = 0; step < kMaxLinearSearchSteps && entries_.size() >= capacity_; ++step) {
       const Key oldest = entries_.front().first;
       if (!EraseUnlessPinned(oldest)) entries_.splice(entries_.end(), entries_, entries_.begin());
     }
@@ -47,7 +49,6 @@ class LruCache {
   }
 
  private:
-  static constexpr int kMaxEvictionSteps = 8;
   using Entries = std::list<std::pair<Key, std::shared_ptr<Value>>>;
 
   size_t capacity_;

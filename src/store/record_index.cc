@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/tuning.h"
+
 namespace cleat {
 
 RecordIndex::RecordIndex(Log& log, const ReplicaSnapshot& snapshot, RecordTotals& totals)
@@ -13,10 +15,9 @@ RecordIndex::RecordIndex(Log& log, const ReplicaSnapshot& snapshot, RecordTotals
       final_seq_(contiguous_seq_) {}
 
 RecordIndex::LiveRecords::const_iterator RecordIndex::FindLiveAfter(Seq seq) const {
-  constexpr Seq kMaxStepCount = 8;
   auto next = live_.end();
   while (next != live_.begin() && std::prev(next)->first > seq) {
-    if ((--next)->first - seq > kMaxStepCount) return live_.upper_bound(seq);
+    if ((--next)->first - seq > kMaxLinearSearchSteps) return live_.upper_bound(seq);
   }
   return next;
 }

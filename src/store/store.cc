@@ -7,16 +7,14 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "store/local_replica.h"
 
 namespace cleat {
 namespace {
 
-constexpr Duration kSpaceSampleLifetime = 100ms;
 // Between the 150 bytes of an empty replica and the 800 of a full one.
 constexpr uint64_t kTypicalSnapshotBytes = 512;
-constexpr size_t kFileChecksPerRotation = 10;
-constexpr size_t kMinImagesPerCheck = 8;
 constexpr std::string_view kImageSuffix = ".image";
 
 // What the log's entries say, once superseded ones are dropped.
@@ -285,7 +283,7 @@ bool LocalStore::HasReserveFor(uint64_t payload_bytes) const {
 
 bool LocalStore::IsLowOnSpace() const {
   const Instant now = runtime_.clock.Now();
-  if (!space_sample_time_ || now - *space_sample_time_ >= kSpaceSampleLifetime) {
+  if (!space_sample_time_ || now - *space_sample_time_ >= kIdlePeriod) {
     const Result<DiskSpace> space = images_.disk.GetSpace();
     is_low_on_space_ = !space.ok() || space->available_bytes < log_.GetLimits().capacity_bytes;
     space_sample_time_ = now;
@@ -311,8 +309,7 @@ Task<Status> LocalStore::CheckFiles() {
     CLEAT_COVER("store_found_truncated_log");
     co_return status.WithContext(GetLogFileName(options_.shard_index));
   }
-  const size_t max_count =
-      std::max(kMinImagesPerCheck, replicas_.size() / kFileChecksPerRotation + 1);
+  const size_t max_count = CountFilesPerCheck(replicas_.size(), kStateRefreshInterval);
   for (size_t count = 0; count < std::min(max_count, replicas_.size()); ++count) {
     const auto next = replicas_.upper_bound(last_checked_chunk_);
     const auto [chunk, replica] = next == replicas_.end() ? *replicas_.begin() : *next;

@@ -9,7 +9,7 @@ namespace cleat {
 
 Task<Result<ImagePrefetcher::Step>> ImagePrefetcher::ReadNext() {
   StartRequests();
-  if (!requests_.front().response.IsDone()) depth_ = std::min(depth_ + 1, kMaxCopyRequests);
+  if (!requests_.front().response.IsDone()) depth_ = std::min(depth_ + 1, kUrgentDepth);
   CLEAT_CO_ASSIGN_OR_RETURN(Step step, co_await requests_.front().response);
   const ByteRange requested = requests_.front().range;
   const ByteRange examined = step.blocks.range;

@@ -1,6 +1,7 @@
 #include "chunkserver/catch_up/log_sync.h"
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "chunkserver/catch_up/record_fetcher.h"
 
 namespace cleat {
@@ -103,7 +104,7 @@ Task<Status> LogSync::ObtainRecordsAboveFloor(LogRuns missing, bool is_staged) {
   std::vector<Record> records;
   for (uint64_t payload_bytes = 0;
        status.ok() && !missing.empty() &&
-       payload_bytes < std::min(kPartialFetchBytes, context.max_payload_bytes);) {
+       payload_bytes < std::min(kUrgentBatchBytes, context.max_payload_bytes);) {
     Result<std::vector<Record>> fetched = co_await FetchRecords(session_, missing);
     status = fetched.status();
     if (!status.ok()) break;
@@ -134,7 +135,7 @@ void LogSync::CompleteImage() {
 Task<> LogSync::CopyUntilComplete() {
   while (replica_.GetState().IsPartial()) {
     if ((co_await CopyTowardsFloor()).ok()) continue;
-    co_await Sleep(replica_.GetContext().runtime.clock, kSyncRetryDelay);
+    co_await Sleep(replica_.GetContext().runtime.clock, kTransientRetryDelay);
   }
   CLEAT_COVER("partial_replica_completed");
 }

@@ -2,14 +2,13 @@
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
 
-constexpr uint32_t kMaxImageStepBytes = 8 * kMiB;
 constexpr uint64_t kMaxDigestStepBytes = 64 * kMiB;
-constexpr Duration kDigestWaitTimeout = 1s;
 
 Status CheckBlockRange(ByteRange range) {
   if (!range.empty() && range.FitsWithin(kChunkBytes) && range.offset % kBlockBytes == 0 &&
@@ -29,7 +28,7 @@ std::vector<Task<Result<Record>>> StartRecordReads(StoredReplica& stored, const 
   for (const LogRun& run : runs) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
       const std::optional<RecordHeader> header = stored.FindHeader(run.epoch, seq);
-      if (!header || reads.size() == kMaxFetchRecords) return reads;
+      if (!header || reads.size() == kMaxStepRecords) return reads;
       total_bytes += header->GetPayloadBytes();
       if (total_bytes > max_bytes && !reads.empty()) return reads;
       reads.push_back(stored.ReadRecord(run.epoch, seq));
@@ -118,7 +117,7 @@ Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> 
   CLEAT_CO_ASSIGN_OR_RETURN(
       ImageBlocks blocks,
       co_await replica.GetStored().ReadImage(request.range, changed_after,
-                                             std::min(request.max_read_bytes, kMaxImageStepBytes)));
+                                             std::min(request.max_read_bytes, kMaxTransferBytes)));
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
                                 std::move(blocks.encoded)};
@@ -142,13 +141,13 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
   const DigestRequest request = packet.body;
   CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.range));
   Clock& clock = replica.GetContext().runtime.clock;
-  const Instant deadline = clock.Now() + kDigestWaitTimeout;
+  const Instant deadline = clock.Now() + kStallTimeout;
   while (!replica.IsFollowing(request.address.epoch) || replica.GetState().copy ||
          replica.GetState().IsPartial() || replica.GetState().contiguous_seq < request.seq) {
     if (clock.Now() >= deadline) {
       co_return Status(StatusCode::kUnavailable, "the replica is catching up");
     }
-    co_await Sleep(clock, 1ms);
+    co_await Sleep(clock, kConditionPollInterval);
   }
   CLEAT_CO_ASSIGN_OR_RETURN(
       const RangeDigest digest,

@@ -1,6 +1,7 @@
 #include "chunkserver/catch_up/record_fetcher.h"
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "chunkserver/catch_up/peer_service.h"
 #include "rpc/disk_latency.h"
 
@@ -27,13 +28,13 @@ Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool u
 }
 
 Task<Status> WaitForLogSpace(ShardContext& context, uint64_t payload_bytes) {
-  const Instant deadline = context.Now() + kTransferTimeout;
+  const Instant deadline = context.Now() + kUnusableServerTimeout;
   while (true) {
     const Status capacity = context.store.CheckCapacity(payload_bytes, /*extends_prefix=*/true);
     if (capacity.code() != StatusCode::kUnavailable || context.Now() >= deadline) {
       co_return capacity;
     }
-    co_await Sleep(context.runtime.clock, 1ms);
+    co_await Sleep(context.runtime.clock, kConditionPollInterval);
   }
 }
 
@@ -46,7 +47,7 @@ LogRuns ListAbsentRecords(const StoredReplica& stored, const LogRuns& runs) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
       if (stored.FindRecord(run.epoch, seq) != RecordPresence::kAbsent) continue;
       AppendRun(absent, {seq, seq, run.epoch});
-      if (++count == kMaxFetchRecords) return absent;
+      if (++count == kMaxStepRecords) return absent;
     }
   }
   return absent;

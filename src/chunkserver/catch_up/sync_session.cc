@@ -1,9 +1,11 @@
 #include "chunkserver/catch_up/sync_session.h"
 
+#include "base/tuning.h"
+
 namespace cleat {
 
 bool SyncSource::IsReachable(Instant now) const {
-  return !support_expiry || support_expiry->load() >= now - kSourceSilenceTimeout;
+  return !support_expiry || support_expiry->load() >= now - kUnusableServerTimeout;
 }
 
 TransferBudget& SyncSession::GetBudget() const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/tuning.h"
 #include "chunkserver/shard/replica.h"
 
 namespace cleat {
@@ -47,10 +48,11 @@ class SyncSession {
   Task<Result<Packet<Body>>> CallSource(const SyncSource& source, Method<Request, Body> method,
                                         std::type_identity_t<Packet<Request>> request) {
     ShardContext& context = replica_.GetContext();
-    Task<Result<Packet<Body>>> call = context.rpc.Call(source.channel, method, std::move(request),
-                                                       replica_.ScaleSyncTimeout(kTransferTimeout));
+    Task<Result<Packet<Body>>> call =
+        context.rpc.Call(source.channel, method, std::move(request),
+                         replica_.ScaleSyncTimeout(kUnusableServerTimeout));
     while (source.support_expiry && !call.IsDone()) {
-      co_await WaitWithTimeout(context.runtime.clock, call, kSourceSilenceTimeout / 4);
+      co_await WaitWithTimeout(context.runtime.clock, call, kUnusableServerTimeout / 4);
       if (call.IsDone() || source.IsReachable(context.Now())) continue;
       co_return Status(StatusCode::kUnavailable, "the source's machine does not answer pings");
     }

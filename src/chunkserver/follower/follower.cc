@@ -3,13 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "replication/commit_tracker.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
-
-constexpr Duration kBacklogPollInterval = 500us;
 
 uint8_t EncodeVote(const Replica& replica) {
   if (!replica.CanVote()) return 0;
@@ -155,7 +154,7 @@ Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
 
 Task<> Follower::DrainBacklog() {
   while (!backlog_.empty()) {
-    co_await Sleep(replica_.GetContext().runtime.clock, kBacklogPollInterval);
+    co_await Sleep(replica_.GetContext().runtime.clock, kConditionPollInterval);
     while (!backlog_.empty()) {
       BacklogEntry& entry = backlog_.front();
       const Status capacity = CheckCapacity(entry.record);
@@ -198,7 +197,7 @@ Task<> Follower::StartEpoch(MergedLog log, bool allows_floor) {
   SendStatus(*primary_channel_, 0);
   if (status.ok()) co_return replica_.ResetSyncTimeouts();
   spdlog::debug("chunk {}: starting epoch {} failed: {}", replica_.GetChunk(), epoch_, status);
-  co_await Sleep(replica_.GetContext().runtime.clock, kSyncRetryDelay);
+  co_await Sleep(replica_.GetContext().runtime.clock, kTransientRetryDelay);
 }
 
 Task<> Follower::CatchUp() {
@@ -211,7 +210,7 @@ Task<> Follower::CatchUp() {
     SendStatus(*primary_channel_, 0);
     if (!status.ok()) {
       spdlog::debug("chunk {}: catch-up failed: {}", replica_.GetChunk(), status);
-      co_await Sleep(replica_.GetContext().runtime.clock, kSyncRetryDelay);
+      co_await Sleep(replica_.GetContext().runtime.clock, kTransientRetryDelay);
       // If appends close the gap, no probe follows, and an open copy would suspend checkpoints.
       if (!sync_.HasOpenCopy()) co_return;
     }

@@ -4,6 +4,7 @@
 
 #include "base/task_group.h"
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/heartbeat_loop.h"
 #include "chunkserver/node/metrics_service.h"
@@ -12,8 +13,6 @@
 
 namespace cleat {
 namespace {
-
-constexpr Duration kFinalHeartbeatTimeout = 500ms;
 
 Status ValidateOptions(const ChunkserverOptions& options, size_t shard_count) {
   CLEAT_RETURN_IF_ERROR(ValidateName("node", options.name));
@@ -67,7 +66,7 @@ class RunningChunkserver final : public Chunkserver {
     co_await StopShards();
     if (is_serving && runner_.IsRunning()) {
       const Task<> report = heartbeats_->ReportStoppedShards({});
-      co_await WaitWithTimeout(clock, report, kFinalHeartbeatTimeout);
+      co_await WaitWithTimeout(clock, report, kResendDelay);
     }
     runner_ = {};
     failure_handler_ = {};
@@ -114,7 +113,7 @@ class RunningChunkserver final : public Chunkserver {
   Task<> ExitAfterFileLoss(Status status) {
     CLEAT_COVER("lost_file_detected");
     if (failure_handler_.IsRunning()) {
-      co_await WaitWithTimeout(context_.runtime.clock, failure_handler_, kFinalHeartbeatTimeout);
+      co_await WaitWithTimeout(context_.runtime.clock, failure_handler_, kResendDelay);
     }
     ReportFatalError(status);
   }

@@ -4,16 +4,14 @@
 
 #include "base/product_limits.h"
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
 
 constexpr std::string_view kStoreFilePrefix = "shard-";
-constexpr Duration kCheckInterval = 500ms;
-// Each check covers the identity file and this share of the store files.
-constexpr size_t kChecksPerRotation = 20;
-constexpr size_t kMinFilesPerCheck = 8;
-constexpr int kMaxReadFailures = 6;
+constexpr Duration kCheckInterval = kStateRefreshInterval / 2;
+constexpr int kMaxReadFailures = kCheckpointStallTimeout / kCheckInterval;
 
 Status MakeDeletionError(std::string_view name) {
   return {StatusCode::kNotFound, "file \"{}\" was deleted from the data directory", name};
@@ -85,7 +83,7 @@ bool DiskMonitor::FileRegistry::Contains(const std::string& name) const {
 std::vector<std::string> DiskMonitor::FileRegistry::SelectNextNames() {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> selected(
-      std::min(names_.size(), std::max(kMinFilesPerCheck, names_.size() / kChecksPerRotation + 1)));
+      std::min(names_.size(), CountFilesPerCheck(names_.size(), kCheckInterval)));
   for (std::string& name : selected) {
     const auto next = names_.upper_bound(last_selected_name_);
     name = last_selected_name_ = next == names_.end() ? *names_.begin() : *next;

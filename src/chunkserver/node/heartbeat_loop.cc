@@ -3,22 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "chunkserver/node/startup.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
-namespace {
-
-constexpr Duration kHeartbeatTimeout = 1500ms;
-// A whole assignment or report may have megabytes, and every node may be sending one.
-constexpr Duration kLargeHeartbeatTimeout = 4s;
-constexpr Duration kHeartbeatRetryDelay = 100ms;
-constexpr Duration kStoppingInterval = 50ms;
-constexpr size_t kFailuresPerWarning = 100;
-// A report costs the shards time for each chunk. This keeps it to a small share of theirs.
-constexpr Duration kMinSpacingPerChunk = 2us;
-
-}  // namespace
 
 HeartbeatLoop::HeartbeatLoop(NodeContext& context, RevocationArchive& revocations)
     : context_(context),
@@ -117,12 +106,12 @@ Task<Status> HeartbeatLoop::HandleFailure(Status status) {
   }
   if (status.code() == StatusCode::kFenced) co_return status;
   const size_t controller_count = context_.controllers.GetControllerCount();
-  if (++failure_count_ % kFailuresPerWarning == controller_count) {
+  if (++failure_count_ % kHeartbeatFailuresPerWarning == controller_count) {
     spdlog::warn("heartbeats are failing: {}", status);
   }
   if (failure_count_ % controller_count == 0 || !ControllerClient::IsRetryable(status)) {
-    const Duration jitter(context_.runtime.random() % kHeartbeatRetryDelay.count());
-    co_await Sleep(context_.runtime.clock, kHeartbeatRetryDelay / 2 + jitter);
+    const Duration jitter(context_.runtime.random() % kSharedRetryDelay.count());
+    co_await Sleep(context_.runtime.clock, kSharedRetryDelay / 2 + jitter);
   }
   co_return Status();
 }
@@ -195,10 +184,10 @@ Task<> HeartbeatLoop::WaitForNextHeartbeat(Instant sent_at) {
   Clock& clock = context_.runtime.clock;
   const Task<> request = heartbeat_requested_.GetTask();
   const Duration delay =
-      conditions_.is_stopping() ? kStoppingInterval : next_periodic_at_ - clock.Now();
+      conditions_.is_stopping() ? kPromptReplyTime : next_periodic_at_ - clock.Now();
   if (delay > 0s) co_await WaitWithTimeout(clock, request, delay);
   const Instant earliest =
-      sent_at + kMinSpacingPerChunk * static_cast<int64_t>(assignment_.GetChunkCount());
+      sent_at + kReportSpacingPerChunk * static_cast<int64_t>(assignment_.GetChunkCount());
   if (const Duration spacing = earliest - clock.Now(); spacing > 0s) co_await Sleep(clock, spacing);
 }
 

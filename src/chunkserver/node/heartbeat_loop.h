@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/tuning.h"
 #include "chunkserver/node/assignment_table.h"
 #include "chunkserver/node/report_builder.h"
 #include "chunkserver/node/revocation_archive.h"
@@ -49,7 +50,7 @@ class HeartbeatLoop {
   bool is_handover_finished_ = false;
   size_t failure_count_ = 0;  // Consecutive.
   Instant lease_expiry_ = Instant::min();
-  Duration interval_ = 1s;
+  Duration interval_ = kStateRefreshInterval;
   Instant next_periodic_at_;
   Promise<> heartbeat_requested_;
   Condition heartbeat_finished_;

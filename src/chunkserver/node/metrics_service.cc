@@ -1,12 +1,10 @@
 #include "chunkserver/node/metrics_service.h"
 
+#include "base/tuning.h"
 #include "rpc/load_methods.h"
 
 namespace cleat {
 namespace {
-
-// Requests wait for as long as a shard's thread is stuck.
-constexpr size_t kMaxPendingLoadRequests = 32;
 
 void AddCounts(const BucketCounts& histogram, google::protobuf::RepeatedField<uint64_t>& counts) {
   counts.Resize(BucketCounts::kBucketCount, 0);
@@ -36,7 +34,8 @@ void AddShardLoad(const ShardMetrics& shard, proto::NodeLoad& load) {
 
 MetricsService::MetricsService(NodeContext& context) : context_(context) {
   context.rpc.Serve(kGetNodeLoad, [this](const Packet<Empty>&, Responder responder) {
-    if (is_stopped_ || pending_request_count_ >= kMaxPendingLoadRequests) {
+    // Requests wait for as long as a shard's thread is stuck.
+    if (is_stopped_ || pending_request_count_ >= kMaxDiagnosticRequests) {
       responder.SendStatus({StatusCode::kUnavailable, "the chunkserver is stopping or is stuck"});
     } else {
       requests_.Add(ServeLoad(std::move(responder)));

@@ -5,19 +5,15 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
 namespace {
 
 // A tick that is later than this shows that the thread did not run.
-constexpr Duration kMaxTickLateness = 50ms;
-constexpr Duration kMinPauseDuration = 150ms;
-// Two nodes that get their first common chunk learn of it at different times, and must then
-// connect.
-constexpr Duration kNewPeerTimeout = 2s;
-// An estimate of the controller's clock ages by this much with each later heartbeat.
-constexpr Duration kUncertaintyPerSample = 200us;
+constexpr Duration kMaxTickLateness = kPingInterval / 2;
+constexpr Duration kMinPauseDuration = kPingInterval + kMaxTickLateness;
 
 }  // namespace
 
@@ -42,8 +38,9 @@ bool PeerTable::Update(const proto::PeerInfo& info) {
   auto entry = peers_.find(id);
   const bool is_new = entry == peers_.end();
   if (is_new) {
+    // Two nodes learn of their first common chunk at different times, and must then connect.
     const Duration first_ping_timeout =
-        context_.applied_version == 0 ? kSupportDuration : kNewPeerTimeout;
+        context_.applied_version == 0 ? kSupportDuration : kUnusableServerTimeout;
     entry =
         peers_
             .emplace(id, Peer{.support = {context_.Now(), context_.identity.boot_count(),
@@ -175,7 +172,8 @@ void PeerTable::ScheduleTick() {
       tick_due_at_ = std::min(tick_due_at_, peer.support.GetWithdrawalDeadline());
     }
   }
-  timer_.Start(std::max<Duration>(tick_due_at_ - context_.Now(), 1ms), [this] { Tick(); });
+  timer_.Start(std::max<Duration>(tick_due_at_ - context_.Now(), kConditionPollInterval),
+               [this] { Tick(); });
 }
 
 void PeerTable::SendPing(Peer& peer) {

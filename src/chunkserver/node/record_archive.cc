@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/tuning.h"
 #include "chunkserver/node/checked_file.h"
 
 namespace cleat {
 namespace {
 
-constexpr Duration kSaveDelay = 1s;
 constexpr size_t kFileCount = 2;
 
 std::string GetFileName(size_t index) {
@@ -71,14 +71,14 @@ Task<> RecordArchive::SaveUntilCurrent() {
   while (has_unsaved_changes_) {
     if (urgent_version_ <= saved_version_) {
       const Task<> change = urgent_change_.Wait();
-      co_await WaitWithTimeout(clock, change, kSaveDelay);
+      co_await WaitWithTimeout(clock, change, kStateRefreshInterval);
       urgent_change_.NotifyAll();  // Discards the waiter after a timeout.
     }
     has_unsaved_changes_ = false;
     if (const Status status = co_await Save(); !status.ok()) {
       spdlog::warn("saving the chunk records: {}", status);
       has_unsaved_changes_ = true;
-      co_await Sleep(clock, kSaveDelay);
+      co_await Sleep(clock, kMaxRetryDelay);
     }
   }
 }

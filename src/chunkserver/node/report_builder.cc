@@ -4,19 +4,10 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
+
 namespace cleat {
 namespace {
-
-constexpr int kMaxIrregularReplicas = 16'384;
-constexpr size_t kBusiestChunkCount = 32;
-constexpr double kMinBusyRequestsPerSecond = 5;
-// For load, this many bytes weigh as much as one more request.
-constexpr uint64_t kBytesPerRequest = 64 * kKiB;
-constexpr double kLoadSmoothingFactor = 0.25;
-// A size that changed by less than half is sent no more often than this.
-constexpr Duration kSizeReportInterval = 5s;
-// A pause of the process inflates the write latency for this long, and is not the disk's fault.
-constexpr Duration kPausedLatencyLifetime = 3s;
 
 proto::PrimaryReport::Phase ConvertPhase(PrimaryPhase phase) {
   switch (phase) {
@@ -110,7 +101,7 @@ void ReportBuilder::Update(ShardState& shard, ShardReport report) {
     const uint64_t size = size_entry == sizes.end() ? 0 : size_entry->second;
     const auto [smaller, larger] = std::minmax(size, state.allocated_bytes);
     if (TieState(primary) != TieState(state.report) || larger > 2 * smaller ||
-        (larger != smaller && now - state.sent_at >= kSizeReportInterval)) {
+        (larger != smaller && now - state.sent_at >= kSlowRefreshInterval)) {
       state.allocated_bytes = size;
       state.sent_at = now;
       shard.changed_primaries.insert(chunk);
@@ -130,9 +121,9 @@ void ReportBuilder::MeasureLoad() {
   for (ShardState& shard : shards_) {
     for (auto& [chunk, state] : shard.primaries) {
       const std::chrono::duration<double> elapsed = now - state.measured_at;
-      if (elapsed < 50ms) continue;
+      if (elapsed < kPromptReplyTime) continue;
       const uint64_t count =
-          state.report.request_count + state.report.request_bytes / kBytesPerRequest;
+          state.report.request_count + state.report.request_bytes / kLoadBytesPerRequest;
       const double sample =
           static_cast<double>(count - std::min(count, state.measured_request_count)) /
           elapsed.count();

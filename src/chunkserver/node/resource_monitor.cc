@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "store/block_table.h"
 
 namespace cleat {
@@ -14,8 +15,9 @@ void ResourceMonitor::StartProbe() {
 
 Task<> ResourceMonitor::RunProbe() {
   std::string resource = co_await disk_.FindExhaustedResource(kImageFileBytes);
-  failure_count_ = resource.empty() ? 0 : std::min(failure_count_ + 1, kMinFailureCount);
-  if (failure_count_ < kMinFailureCount) resource.clear();
+  failure_count_ = resource.empty() ? 0 : std::min(failure_count_ + 1, kMaxFailedAttempts);
+  // A report starts moving replicas, which a momentary lack does not justify.
+  if (failure_count_ < kMaxFailedAttempts) resource.clear();
   if (resource == exhausted_resource_) co_return;
   if (resource.empty()) {
     spdlog::info("files can be created again");

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/tuning.h"
 #include "io/disk.h"
 
 namespace cleat {
@@ -18,13 +19,10 @@ class ResourceMonitor {
   const std::string& GetExhaustedResource() const { return exhausted_resource_; }
 
  private:
-  // A report starts moving replicas, which a momentary lack does not justify.
-  static constexpr int kMinFailureCount = 3;
-
   Task<> RunProbe();
 
   Disk& disk_;
-  int failure_count_ = kMinFailureCount - 1;  // Consecutive. A lack at start-up counts at once.
+  int failure_count_ = kMaxFailedAttempts - 1;  // Consecutive. A lack at start-up counts at once.
   std::string exhausted_resource_;
   Task<> probe_;
 };

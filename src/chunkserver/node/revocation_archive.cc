@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/tuning.h"
 #include "chunkserver/node/checked_file.h"
 
 namespace cleat {
 namespace {
 
 constexpr size_t kRevocationFileCount = 2;
-constexpr Duration kRevocationSaveRetryDelay = 10s;
 
 std::string GetRevocationFileName(size_t index) {
   return fmt::format("{}{}", kRevocationArchiveFileName, index == 0 ? "" : ".copy");
@@ -54,7 +54,7 @@ Task<> RevocationArchive::Save() {
         context_.disk, GetRevocationFileName(next_file_index_), contents);
     if (!status.ok()) {
       spdlog::warn("saving the revocation list: {}", status);
-      co_return co_await Sleep(context_.runtime.clock, kRevocationSaveRetryDelay);
+      co_return co_await Sleep(context_.runtime.clock, kSlowRefreshInterval);
     }
     next_file_index_ = (next_file_index_ + 1) % kRevocationFileCount;
   }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "chunkserver/node/checked_file.h"
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/record_archive.h"
@@ -14,8 +15,7 @@ namespace cleat {
 namespace {
 
 constexpr std::string_view kLockFileName = "lock";
-constexpr Duration kRegistrationTimeout = 5s;
-constexpr Duration kAttemptTimeout = 2500ms;
+constexpr Duration kAttemptTimeout = kQueuedCallTimeout / 2;
 
 proto::RegisterRequest MakeRequest(const NodeContext& context) {
   proto::RegisterRequest request;
@@ -160,8 +160,8 @@ class Startup {
       request.set_is_damaged(!damaged_shards_.empty());
       request.set_can_raise_boot_count(true);
       request.set_erased_disk_id(erased_disk_id_);
-      const auto response = co_await context_.controllers.Call(
-          kRegister, request, kRegistrationTimeout, kAttemptTimeout);
+      const auto response = co_await context_.controllers.Call(kRegister, request,
+                                                               kQueuedCallTimeout, kAttemptTimeout);
       if (response.status().code() == StatusCode::kTimeout) {
         spdlog::warn("not registered yet: {}", response.status());
         continue;

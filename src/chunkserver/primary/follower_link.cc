@@ -3,19 +3,15 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "replication/commit_tracker.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
 
-constexpr Duration kMaxProbeInterval = 250ms;
 // A record that is unacknowledged for this long may be lost.
-constexpr Duration kBarrierDelay = 15ms;
-// Appends carry the checkpoint limits. After this long without one, a probe does.
-constexpr Duration kLimitsDelay = 100ms;
-// Bounds the memory that a paused follower holds on the primary.
-constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
+constexpr Duration kBarrierDelay = 3 * kRequestTickInterval / 2;
 
 }  // namespace
 
@@ -86,7 +82,7 @@ void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits 
                               Instant now) {
   Channel& channel = *GetChannel(lane);
   // The status may be somewhat out of date, so the follower has the last word on the distance.
-  if (!HasStarted() || !IsResponsive(now) || channel.GetQueuedBytes() > kMaxQueuedBytes ||
+  if (!HasStarted() || !IsResponsive(now) || channel.GetQueuedBytes() > kMaxQueueBytes ||
       record.header.seq > status_.contiguous_seq + 2 * kMaxRecordsPastPrefix) {
     return;
   }
@@ -104,14 +100,15 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   last_seq_at_poll_ = last_seq;
   AdvanceExpectedSeq(last_seq, now);
   UpdateInSync(now);
-  const bool has_new_limits = !KnowsLimits(limits) && now - append_time_ >= kLimitsDelay;
+  // Appends carry the checkpoint limits. A probe does so once they have ceased.
+  const bool has_new_limits = !KnowsLimits(limits) && now - append_time_ >= kIdlePeriod;
   const bool is_silent = progress_.GetSilence(now) >= kMaxProbeInterval;
   const bool is_due = !IsConfirmed() || status_.contiguous_seq < expected_seq_ || has_new_limits ||
                       status_.is_low_on_space != 0 || !IsInSync() || is_silent;
   if (!is_due || now < next_probe_time_) return false;
   progress_.ExpectAnswer(now);
   const bool is_waiting = status_.is_copying != 0 || status_.is_low_on_space != 0;
-  const Duration interval = is_waiting ? 50ms : progress_.GetSilence(now) / 4;
+  const Duration interval = is_waiting ? kPromptReplyTime : progress_.GetSilence(now) / 4;
   const Duration round_trip = lanes_->GetMonitor(Lane::kForeground).GetRoundTrip(now);
   next_probe_time_ = now + std::min(std::max(interval, round_trip / 2), kMaxProbeInterval);
   return true;

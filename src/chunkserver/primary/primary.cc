@@ -3,16 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "chunkserver/primary/recovery.h"
 
 namespace cleat {
 namespace {
 
-constexpr Duration kBusyPollInterval = 10ms;
-constexpr Duration kIdlePollInterval = 200ms;
-constexpr Duration kIdleDelay = 100ms;
-constexpr Duration kHandoverDrainTimeout = 20ms;
-constexpr Duration kMaxHandoverTurn = 250ms;
+constexpr Duration kIdlePollInterval = 2 * kIdlePeriod;
+constexpr Duration kHandoverDrainTimeout = 2 * kRequestTickInterval;
+constexpr Duration kMaxHandoverDuration = kStallTimeout / 4;
 
 }  // namespace
 
@@ -24,7 +23,7 @@ Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
       group_(replica, epoch, grant),
       quorum_wait_time_(context_.Now()),
       progress_time_(context_.Now()),
-      request_time_(progress_time_ - kIdleDelay),
+      request_time_(progress_time_ - kIdlePeriod),
       sync_(replica, epoch),
       timer_(context_.runtime.clock),
       recovery_(Recover(grant)) {
@@ -40,22 +39,22 @@ void Primary::UpdateGrant(const Grant& grant) {
   }
   is_membership_stored_ = group_.IsStoredIn(grant);
   has_required_seals_ = !grant.required_seals.empty();
-  SchedulePoll(kBusyPollInterval);
+  SchedulePoll(kRequestTickInterval);
   if (grant.release_requested && !handover_deadline_ && !handover_.IsRunning())
     handover_ = HandOver();
   if (phase_ != PrimaryPhase::kReleased) AdvancePhase();
 }
 
 Task<> Primary::HandOver() {
-  Semaphore::Permit turn;
-  if (serving_) turn = co_await context_.handovers.Acquire();
+  Semaphore::Permit permit;
+  if (serving_) permit = co_await context_.handovers.Acquire();
   if (phase_ == PrimaryPhase::kReleased) co_return;
   handover_deadline_ = context_.Now() + kHandoverDrainTimeout;
   if (serving_) serving_->StopAdmitting();
-  SchedulePoll(kBusyPollInterval);
+  SchedulePoll(kRequestTickInterval);
   AdvancePhase();
-  // The next epoch's assignment ends the turn sooner, by destroying this object.
-  co_await Sleep(context_.runtime.clock, kMaxHandoverTurn);
+  // The next epoch's assignment releases the permit sooner, by destroying this object.
+  co_await Sleep(context_.runtime.clock, kMaxHandoverDuration);
 }
 
 void Primary::Release(const Status& reason) {
@@ -76,7 +75,7 @@ ServingPrimary* Primary::AcceptRequest(uint64_t payload_bytes) {
   ++request_count_;
   request_bytes_ += payload_bytes;
   request_time_ = context_.Now();
-  SchedulePoll(kBusyPollInterval);
+  SchedulePoll(kRequestTickInterval);
   return serving_.get();
 }
 
@@ -226,9 +225,9 @@ void Primary::Poll() {
   AdvancePhase();
   if (phase_ == PrimaryPhase::kReleased) return;
   const bool is_settled = log_ && PollFollowers(now);
-  if (!serving_ || serving_->IsBusy() || now - request_time_ < kIdleDelay ||
-      now - progress_time_ < kIdleDelay) {
-    SchedulePoll(kBusyPollInterval);
+  if (!serving_ || serving_->IsBusy() || now - request_time_ < kIdlePeriod ||
+      now - progress_time_ < kIdlePeriod) {
+    SchedulePoll(kRequestTickInterval);
   } else if (!is_settled) {
     SchedulePoll(kIdlePollInterval);
   }

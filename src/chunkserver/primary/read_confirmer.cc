@@ -3,11 +3,12 @@
 #include <bit>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
 
-constexpr uint64_t kMaxPollsPerRepeat = 16;
+constexpr uint64_t kMaxPollsPerRepeat = kMaxProbeInterval / kRequestTickInterval;
 
 }  // namespace
 

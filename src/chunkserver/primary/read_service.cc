@@ -1,15 +1,13 @@
 #include "chunkserver/primary/read_service.h"
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "chunkserver/shard/payload_verifier.h"
 #include "rpc/client_messages.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
-
-// A client with this much unread gets no more data until it has read some.
-constexpr uint64_t kMaxUnsentBytes = kMaxRequestBytes;
 
 bool NeedsConfirmation(const ShardContext& context) {
   return !context.options.read_on_lease_alone && !CLEAT_MUTATION("no_read_confirmation");
@@ -31,7 +29,7 @@ void ReadService::FindLeadingRun(ByteRange range, ClientReply reply) {
 
 bool ReadService::DetectStall(Instant now) {
   if (now < next_read_period_time_) return false;
-  next_read_period_time_ = now + kReadStallPeriod;
+  next_read_period_time_ = now + kUnusableServerTimeout;
   read_period_ ^= 1;
   return read_counts_[read_period_] > 0;
 }
@@ -55,7 +53,8 @@ Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
   if (range.length > kMaxSmallPayloadBytes) {
     permit = co_await context_.bulk_read_bytes.Acquire(range.length);
   }
-  if (reply.GetChannel().GetQueuedBytes() > kMaxUnsentBytes) {
+  // A client with this much unread gets no more data until it has read some.
+  if (reply.GetChannel().GetQueuedBytes() > kMaxRequestBytes) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "earlier responses are still unread"));
     co_return;
   }
@@ -88,7 +87,8 @@ Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,
 
 Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work_class) {
   // Each repair covers the first damaged step, so a large range may need several.
-  for (uint64_t attempts_left = 3 + range.length / kMiB;; --attempts_left) {
+  for (uint64_t attempts_left = kMaxFailedAttempts + range.length / kCopyStepBytes;;
+       --attempts_left) {
     uint32_t& read_count = read_counts_[read_period_];
     ++read_count;
     Result<Buffer> data = co_await replica_.GetStored().Read(range, work_class);

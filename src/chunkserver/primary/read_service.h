@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/tuning.h"
 #include "chunkserver/primary/client_reply.h"
 #include "chunkserver/primary/read_confirmer.h"
 #include "chunkserver/scrub/verifier.h"
@@ -28,7 +29,7 @@ class ReadService {
   ReadConfirmer& GetConfirmer() { return confirmer_; }
   // The error of a local read that another replica may be able to serve.
   const Status& GetFailure() const { return failure_; }
-  // Call periodically. Returns whether a disk read has outlasted a whole kReadStallPeriod.
+  // Call periodically. Returns whether a disk read has outlasted a whole kUnusableServerTimeout.
   bool DetectStall(Instant now);
   bool IsBusy() const;
 

@@ -3,14 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
-
-constexpr Duration kFirstSealTimeout = 50ms;
-constexpr Duration kRetryDelay = 10ms;
-// How long a quorum that has a damaged image waits for the third reply.
-constexpr Duration kThirdReplyTimeout = 300ms;
 
 struct SealReply {
   std::shared_ptr<MonitoredLanes> lanes;  // Null for the local replica.
@@ -28,7 +24,7 @@ struct SealRound {
 
 Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, SealRound& round) {
   const std::shared_ptr<MonitoredLanes> lanes = context.lanes.GetLanes(member.endpoint);
-  for (Duration timeout = kFirstSealTimeout;;) {
+  for (Duration timeout = kPromptReplyTime;;) {
     const auto response =
         co_await context.rpc.Call(lanes->GetChannel(Lane::kForeground), kSeal, {address}, timeout);
     if (auto runs = response.ok() ? DecodeRuns(response->trailer.view()) : std::nullopt) {
@@ -45,7 +41,7 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
       break;
     }
     if (response.status().code() == StatusCode::kTimeout) timeout *= 2;
-    co_await Sleep(context.runtime.clock, kRetryDelay);
+    co_await Sleep(context.runtime.clock, kRequestTickInterval);
   }
   round.changed.NotifyAll();
 }
@@ -184,7 +180,7 @@ bool ShouldDeclineGrant(const Replica& replica, const Grant& grant, const Merged
 Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync) {
   // F2. Otherwise a metadata restore could merge the forked log with those of the old members.
   while (grant.is_forced_recovery && !replica.CanVote()) {
-    co_await Sleep(replica.GetContext().runtime.clock, kRetryDelay);
+    co_await Sleep(replica.GetContext().runtime.clock, kRequestTickInterval);
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
                             co_await SealQuorum(replica, epoch, grant));
@@ -245,7 +241,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     }
     CLEAT_COVER("recovery_retried_sync");
     spdlog::debug("chunk {}: recovery in epoch {} failed: {}", replica.GetChunk(), epoch, status);
-    co_await Sleep(replica.GetContext().runtime.clock, kRetryDelay);
+    co_await Sleep(replica.GetContext().runtime.clock, kRequestTickInterval);
   }
 }
 

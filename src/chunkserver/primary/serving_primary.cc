@@ -1,13 +1,13 @@
 #include "chunkserver/primary/serving_primary.h"
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
 
 constexpr size_t kLocalMember = 0;
-constexpr uint64_t kVerifyStepBytes = 2 * kMiB;
 
 RequestTable BuildFencedRequestTable(const Replica& replica, WriterEpoch min_writer_epoch) {
   RequestTable table = replica.GetStored().BuildRequestTable();
@@ -220,7 +220,7 @@ Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
 
 Task<> ServingPrimary::ServeVerify(uint64_t offset, ClientReply reply,
                                    ByteBudget::Reservation /*reservation*/) {
-  const Result<Verifier::Step> step = co_await verifier_.VerifyStep(offset, kVerifyStepBytes);
+  const Result<Verifier::Step> step = co_await verifier_.VerifyStep(offset, kCopyStepBytes);
   if (!step.ok()) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "{}", step.status()));
   } else if (!step->finding.ok()) {

@@ -3,14 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
-
-constexpr Duration kCallTimeout = 5s;
-constexpr Duration kScrubRetryDelay = 5s;
-constexpr uint64_t kScrubStepBytes = 256 * kKiB;
-constexpr uint32_t kRepairStepBytes = kMiB;
 
 // Returns the replica that differs from the other two, if exactly one does.
 std::optional<size_t> FindOutlier(std::span<const RangeDigest, kReplicaCount> digests) {
@@ -26,7 +22,7 @@ std::optional<size_t> FindOutlier(std::span<const RangeDigest, kReplicaCount> di
 // Checkpoints are held during the call, so waiting out its timeout could fill the logs.
 template <typename Body>
 Response<Body> AwaitWhileResponsive(Clock& clock, const FollowerLink& voter, Response<Body> call) {
-  while (!co_await WaitWithTimeout(clock, call, kStallTimeout / 4)) {
+  while (!co_await WaitWithTimeout(clock, call, kMaxProbeInterval)) {
     if (voter.IsResponsive(clock.Now())) continue;
     co_return Status(StatusCode::kUnavailable, "the replica at {} does not answer",
                      voter.GetMember().endpoint.address);
@@ -53,9 +49,9 @@ Response<Body> Verifier::Call(size_t index, Method<Request, Body> method,
   }
   request.body.address = voter.GetAddress();
   ShardContext& context = replica_.GetContext();
-  return AwaitWhileResponsive(
-      context.runtime.clock, voter,
-      context.rpc.Call(voter.GetChannel(Lane::kRepair), method, std::move(request), kCallTimeout));
+  return AwaitWhileResponsive(context.runtime.clock, voter,
+                              context.rpc.Call(voter.GetChannel(Lane::kRepair), method,
+                                               std::move(request), kQueuedCallTimeout));
 }
 
 Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_read_bytes) {
@@ -95,7 +91,7 @@ Task<Status> Verifier::RepairLocal(ByteRange range) {
     const Semaphore::Permit hold = co_await HoldCheckpoints();
     CLEAT_CO_ASSIGN_OR_RETURN(
         const RangeDigest digest,
-        co_await ComputeDigest(0, ByteRange::FromBounds(offset, end), kRepairStepBytes));
+        co_await ComputeDigest(0, ByteRange::FromBounds(offset, end), kCopyStepBytes));
     if (!digest.corrupt_ranges.empty()) {
       const Status status = co_await RepairBlocks(0, digest.corrupt_ranges);
       spdlog::error("chunk {} is damaged at offset {}; repair: {}", replica_.GetChunk(),
@@ -116,7 +112,7 @@ Task<> Verifier::RunScrubs() {
   while (true) {
     co_await Sleep(context.runtime.clock, delay);
     const Status status = co_await ScrubOnce();
-    delay = status.ok() ? interval : std::min(interval, 10 * kScrubRetryDelay);
+    delay = status.ok() ? interval : std::min(interval, 10 * kSlowRefreshInterval);
   }
 }
 
@@ -132,7 +128,7 @@ Task<Status> Verifier::ScrubOnce() {
     } else if (has_failed || offset == 0) {
       co_return step.status();
     } else {
-      co_await Sleep(context.runtime.clock, kScrubRetryDelay);
+      co_await Sleep(context.runtime.clock, kSlowRefreshInterval);
     }
     has_failed = !step.ok();
   }
@@ -217,7 +213,7 @@ Task<Result<uint64_t>> Verifier::CopyBlocks(size_t source, size_t target, ByteRa
                                           {{.range = range,
                                             .min_checkpoint_seq = checkpoint_limit_,
                                             .includes_unchanged = 1,
-                                            .max_read_bytes = kRepairStepBytes}}));
+                                            .max_read_bytes = kCopyStepBytes}}));
   CLEAT_CO_RETURN_IF_ERROR(
       co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, std::move(image.payload)}));
   co_return std::max(image.body.range.end(), range.offset + kBlockBytes);

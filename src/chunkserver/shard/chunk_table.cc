@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
@@ -15,11 +16,6 @@ void AddCopyReport(Replica& replica, ShardReport& report) {
   if (rounds.GetRoundCount() == 0 || (!copy && !rounds.IsLosingGround())) return;
   report.copies.push_back({replica.GetChunk(), rounds, copy ? copy->next_offset : kChunkBytes});
 }
-
-}  // namespace
-namespace {
-
-constexpr Duration kFileCheckInterval = 1s;
 
 }  // namespace
 
@@ -127,7 +123,7 @@ void ChunkTable::HandleDiskFailure(const Status& status) {
 Task<> ChunkTable::RunFileChecks() {
   Status status;
   while (status.ok()) {
-    co_await Sleep(context_.runtime.clock, kFileCheckInterval);
+    co_await Sleep(context_.runtime.clock, kStateRefreshInterval);
     status = co_await context_.store.CheckFiles();
   }
   HandleDiskFailure(status);

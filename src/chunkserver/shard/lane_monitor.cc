@@ -2,21 +2,14 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "chunkserver/peer_messages.h"
 
 namespace cleat {
-namespace {
-
-constexpr Duration kMinBarrierInterval = 20ms;
-constexpr Duration kMaxBarrierInterval = 250ms;
-constexpr Duration kBarrierTimeout = 5s;
-constexpr Duration kRoundTripLifetime = 1s;
-
-}  // namespace
 
 void LaneMonitor::RequestBarrier(Instant now) {
   if (now < next_send_time_) return;
-  next_send_time_ = now + std::clamp(GetDelay(now) / 2, kMinBarrierInterval, kMaxBarrierInterval);
+  next_send_time_ = now + std::clamp(GetDelay(now) / 2, kTransientRetryDelay, kMaxProbeInterval);
   unanswered_send_times_.push_back(now);
   barriers_.Add(ExchangeBarrier(now));
 }
@@ -26,12 +19,12 @@ Duration LaneMonitor::GetDelay(Instant now) const {
 }
 
 Duration LaneMonitor::GetRoundTrip(Instant now) const {
-  return IsDrainedThrough(now - kRoundTripLifetime) ? round_trip_ : 0ns;
+  return IsDrainedThrough(now - kStateRefreshInterval) ? round_trip_ : 0ns;
 }
 
 Task<> LaneMonitor::ExchangeBarrier(Instant send_time) {
   // After a failure the earlier messages count as lost too.
-  const bool is_answered = (co_await rpc_.Call(channel_, kBarrier, {}, kBarrierTimeout)).ok();
+  const bool is_answered = (co_await rpc_.Call(channel_, kBarrier, {}, kQueuedCallTimeout)).ok();
   if (is_answered) round_trip_ = clock_.Now() - send_time;
   drained_time_ = std::max(drained_time_, send_time);
   while (!unanswered_send_times_.empty() && unanswered_send_times_.front() <= send_time) {

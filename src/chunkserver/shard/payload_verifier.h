@@ -5,21 +5,20 @@
 #include "base/product_limits.h"
 #include "base/synchronization.h"
 #include "base/task_group.h"
+#include "base/tuning.h"
 #include "io/executor.h"
 #include "replication/record.h"
 
 namespace cleat {
-
-inline constexpr uint64_t kChecksumSliceBytes = 128 * kKiB;
 
 // As ComputeCrc32c, or with `block_crcs` as ComputeBlockCrcs. The event loop handles other requests
 // between the slices.
 inline Task<uint32_t> ComputeCrc32cInSlices(Executor& executor, Buffer bytes,
                                             BlockCrcs* block_crcs = nullptr) {
   uint32_t crc = 0;
-  for (size_t offset = 0; offset < bytes.size(); offset += kChecksumSliceBytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kBytesPerSlice) {
     if (offset > 0) co_await executor.WaitForSlice(WorkClass::kReplication);
-    const std::string_view slice = bytes.view().substr(offset, kChecksumSliceBytes);
+    const std::string_view slice = bytes.view().substr(offset, kBytesPerSlice);
     crc = block_crcs != nullptr ? ComputeBlockCrcs(slice, *block_crcs, crc)
                                 : ComputeCrc32c(slice, crc);
   }
@@ -35,8 +34,7 @@ class PayloadVerifier {
   // ones. When too many wait, it verifies a large one inline too, which slows down the senders.
   template <typename Handler>
   void Verify(const Buffer& payload, uint32_t expected_crc, Handler handler) {
-    auto memory =
-        payload.size() > kChecksumSliceBytes ? budget_.TryReserve(payload.size()) : nullptr;
+    auto memory = payload.size() > kBytesPerSlice ? budget_.TryReserve(payload.size()) : nullptr;
     if (memory) {
       tasks_.Add(VerifyInSlices(payload, expected_crc, std::move(handler), std::move(memory)));
     } else {
@@ -57,7 +55,7 @@ class PayloadVerifier {
   }
 
   Executor& executor_;
-  ByteBudget budget_{kMaxRequestBytes + 8 * kMiB};
+  ByteBudget budget_{kMaxQueueBytes};
   Semaphore lock_{1};
   TaskGroup tasks_;
 };

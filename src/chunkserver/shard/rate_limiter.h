@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "io/clock.h"
 
 namespace cleat {
@@ -16,13 +17,11 @@ class RateLimiter {
   Task<> Consume(uint64_t bytes) {
     const Instant now = clock_.Now();
     const Duration cost(bytes * std::nano::den / bytes_per_second_);
-    next_admission_time_ = std::max(next_admission_time_, now - kBurst) + cost;
+    next_admission_time_ = std::max(next_admission_time_, now - kRequestTickInterval) + cost;
     if (next_admission_time_ > now) co_await Sleep(clock_, next_admission_time_ - now);
   }
 
  private:
-  static constexpr Duration kBurst = 10ms;
-
   Clock& clock_;
   uint64_t bytes_per_second_;
   Instant next_admission_time_ = Instant::min();

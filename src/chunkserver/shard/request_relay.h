@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/tuning.h"
 #include "chunkserver/shard/shard_context.h"
 
 namespace cleat {
@@ -53,7 +54,7 @@ class RequestRelay {
   std::shared_ptr<Channel> GetChannel(const Endpoint& primary, Lane lane);
 
   ShardContext& context_;
-  ByteBudget pending_requests_{2 * kMaxRequestBytes};
+  ByteBudget pending_requests_{kMaxQueueBytes};
   std::map<Endpoint, Lanes> lanes_;
   Timer idle_timer_;  // Closes `lanes_`.
   TaskGroup tasks_;

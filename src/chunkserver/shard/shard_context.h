@@ -14,7 +14,7 @@ namespace cleat {
 // Bounds the catch-up transfers that a shard has requested and not yet stored.
 struct TransferBudget {
   Semaphore fetches;
-  Semaphore copy_steps{kMaxBufferedCopySteps};
+  Semaphore copy_steps{2 * kMaxCopyBatchSteps};  // A copy reads one batch while it writes one.
 };
 
 // What the chunks of one shard share. The budgets bound the shard's memory under overload.
@@ -55,17 +55,17 @@ struct ShardContext {
   uint64_t extra_copy_rate_percent = 0;
   ShardCounters metrics;
 
-  ByteBudget waiting_requests{128 * kMiB};  // Held by a primary, not yet admitted.
-  ByteBudget append_backlog{64 * kMiB};     // Received by a follower whose log is full.
-  ByteBudget reads{64 * kMiB};
-  ByteBudget verify_requests{kMiB};
-  Semaphore bulk_read_bytes{2 * kMaxRequestBytes};
-  TransferBudget background_transfers{Semaphore(4)};
-  TransferBudget urgent_transfers{Semaphore(16)};
-  Semaphore partial_fetches{16};
-  Semaphore verify_steps{4};
+  ByteBudget waiting_requests{2 * kMaxQueueBytes};  // Held by a primary, not yet admitted.
+  ByteBudget append_backlog{kMaxQueueBytes};        // Received by a follower whose log is full.
+  ByteBudget reads{kMaxQueueBytes};
+  ByteBudget verify_requests{kMaxDiagnosticRequests * kQueueEntryBytes};
+  Semaphore bulk_read_bytes{kMaxQueueBytes};
+  TransferBudget background_transfers{Semaphore(kBackgroundDepth)};
+  TransferBudget urgent_transfers{Semaphore(kUrgentDepth)};
+  Semaphore partial_fetches{kUrgentDepth};
+  Semaphore verify_steps{kBackgroundDepth};
   Semaphore scrubs{1};
-  Semaphore handovers{8};  // More at once would stall each for longer (journal/rolling-restart.md).
+  Semaphore handovers{kMaxConcurrentHandovers};
   RateLimiter copy_rate;
   RateLimiter scrub_rate;
 };

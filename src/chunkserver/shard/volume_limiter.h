@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "rpc/client_messages.h"
 
 namespace cleat {
@@ -35,12 +36,9 @@ class VolumeLimiter {
   }
 
  private:
-  // Covers the shared burst, the credit of each handle, and requests that were delayed together.
-  static constexpr Duration kShardBurstDuration = 1s;
-
   VolumeLimits limits_;
   LimitBuckets shared_buckets_{kLimitBurstDuration};
-  LimitBuckets shard_buckets_{kShardBurstDuration};
+  LimitBuckets shard_buckets_{kStallTimeout};
 };
 
 }  // namespace cleat

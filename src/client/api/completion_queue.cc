@@ -9,15 +9,13 @@
 #include "base/cores.h"
 #include "base/product_limits.h"
 #include "base/spin_lock.h"
+#include "base/tuning.h"
 #include "io/preemption.h"
 
 namespace cleat {
 namespace {
 
 using std::chrono::steady_clock;
-
-constexpr int kCoresPerSpinningThread = 4;
-constexpr size_t kMaxSpentReadBuffers = 128;
 
 std::atomic<Duration> spin_limit{2ms};
 std::atomic<int> spinning_thread_count = 0;

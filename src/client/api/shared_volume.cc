@@ -4,6 +4,7 @@
 
 #include "base/crc32c.h"
 #include "base/spin_lock.h"
+#include "base/tuning.h"
 #include "client/chunk_parts.h"
 #include "io/run_task.h"
 
@@ -13,10 +14,9 @@ namespace {
 // The checksum is of the copy, so it holds even if the application modifies `source`. Each slice
 // is still in the cache when it is read.
 uint32_t CopyWithCrc(std::string_view source, char* destination) {
-  constexpr size_t kSliceBytes = 128 * kKiB;
   uint32_t crc = 0;
-  for (size_t offset = 0; offset < source.size(); offset += kSliceBytes) {
-    const size_t size = source.copy(destination + offset, kSliceBytes, offset);
+  for (size_t offset = 0; offset < source.size(); offset += kBytesPerSlice) {
+    const size_t size = source.copy(destination + offset, kBytesPerSlice, offset);
     crc = ComputeCrc32c({destination + offset, size}, crc);
   }
   return crc;

@@ -12,8 +12,6 @@
 namespace cleat {
 namespace {
 
-constexpr uint64_t kPageCost = GetCost(16 * kKiB);
-
 // Stores that always have pages to write, on a disk that serves 50,000 a second in order of arrival
 // and completes each after a further latency.
 class FloodedDisk {
@@ -91,10 +89,10 @@ TEST(DiskQueueTest, FlowsShareByWeight) {
     for (int count = 0; count < 1000; ++count) queue.Push(flows[index], {kPageCost, index});
   }
   std::vector<int64_t> counts(flows.size());
-  for (int count = 0; count < 100 * (3 + kCheckpointDiskWeight); ++count) {
+  for (int count = 0; count < 100 * (3 + kAdmittedWorkWeight); ++count) {
     ++counts[queue.Pop().item];
   }
-  EXPECT_EQ(counts, (std::vector<int64_t>{100, 100, 100, 100 * kCheckpointDiskWeight}));
+  EXPECT_EQ(counts, (std::vector<int64_t>{100, 100, 100, 100 * kAdmittedWorkWeight}));
 }
 
 TEST(DiskQueueTest, PacedCheckpointsSaveLittleCredit) {
