@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/check.h"
+
 namespace cleat {
 
 bool CommitTracker::HasRoomFor(uint64_t payload_bytes) const {
@@ -11,6 +13,7 @@ bool CommitTracker::HasRoomFor(uint64_t payload_bytes) const {
 }
 
 Seq CommitTracker::AddRecord(uint64_t payload_bytes) {
+  CLEAT_CHECK(HasRoomFor(payload_bytes));  // W3
   unstable_sizes_.push_back(payload_bytes);
   unstable_bytes_ += payload_bytes;
   holders_.emplace_hint(holders_.end(), GetLastSeq(), 0);
@@ -19,6 +22,7 @@ Seq CommitTracker::AddRecord(uint64_t payload_bytes) {
 
 CommitTracker::SeqList CommitTracker::MarkDurable(size_t member, Seq durable_seq,
                                                   Seq contiguous_seq) {
+  CLEAT_CHECK(member < kReplicaCount);  // W4: a learner has no vote.
   SeqList committed;
   contiguous_seq = std::min(contiguous_seq, GetLastSeq());
   if (contiguous_seq > contiguous_seqs_[member]) {
@@ -50,6 +54,8 @@ void CommitTracker::AdvanceStableSeq() {
     unstable_bytes_ -= unstable_sizes_.front();
     unstable_sizes_.pop_front();
   }
+  // C1: every stable record is committed.
+  CLEAT_CHECK(holders_.empty() || holders_.begin()->first > stable_seq_);
 }
 
 }  // namespace cleat

@@ -21,7 +21,10 @@ class InFlightWindow {
     begin_by_end_.emplace(range.end(), range.offset);
   }
 
-  void Erase(ByteRange range) { begin_by_end_.erase(range.end()); }
+  void Erase(ByteRange range) {
+    const size_t erased_count = begin_by_end_.erase(range.end());
+    CLEAT_CHECK(erased_count == 1);
+  }
 
  private:
   absl::btree_map<uint64_t, uint64_t> begin_by_end_;

@@ -2,9 +2,15 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 
 namespace cleat {
+
+bool MergedLog::IsValid() const {
+  return checkpoint_seq <= last_seq && last_seq <= kMaxSeq &&
+         (records.empty() || records.back().last_seq <= last_seq);
+}
 
 MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
   MergedLog log{.epoch = epoch};
@@ -30,6 +36,9 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
   const LogRuns noops = FindGaps(log.records, log.checkpoint_seq + 1, log.last_seq, epoch);
   if (!noops.empty()) CLEAT_COVER("merge_filled_gap");
   log.records = UniteRuns(log.records, noops);
+  // R2: the log has no gap above its checkpoint.
+  CLEAT_CHECK(log.IsValid() &&
+              FindGaps(log.records, log.checkpoint_seq + 1, log.last_seq, epoch).empty());
   return log;
 }
 

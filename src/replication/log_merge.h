@@ -30,9 +30,12 @@ struct MergedLog {
   LogRuns records;
   // The logs of this epoch and all later ones agree through `checkpoint_seq`.
   Epoch stable_epoch = merged_epoch;
+
+  // Whether the checkpoint and the records end by `last_seq`. PlanStart requires it.
+  bool IsValid() const;
 };
 
-// `replies` are from a quorum of replicas that have sealed `epoch`.
+// `replies` are from a quorum of replicas that have sealed `epoch`, with no seq above kMaxSeq.
 MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch);
 
 struct StartPlan {

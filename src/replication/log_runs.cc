@@ -74,7 +74,7 @@ std::optional<LogRuns> DecodeRuns(std::string_view bytes) {
   while (const std::optional<LogRun> run = ConsumeStruct<LogRun>(bytes)) {
     const Seq previous_seq = runs.empty() ? 0 : runs.back().last_seq;
     if (run->first_seq <= previous_seq || run->last_seq < run->first_seq ||
-        run->last_seq == UINT64_MAX) {
+        run->last_seq > kMaxSeq) {
       return std::nullopt;
     }
     runs.push_back(*run);

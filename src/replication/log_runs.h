@@ -10,6 +10,9 @@
 
 namespace cleat {
 
+// A peer that names a higher seq is faulty. Arithmetic on lower ones cannot overflow.
+inline constexpr Seq kMaxSeq = INT64_MAX;
+
 // The identities of consecutive records of one epoch. Stored and sent as is.
 struct LogRun {
   Seq first_seq = 0;

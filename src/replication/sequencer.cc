@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 
@@ -153,10 +154,12 @@ bool Sequencer::TryAdvance(Request& request) {
 
 void Sequencer::Admit(Request& request) {
   RecordHeader& header = request.record.header;
+  CLEAT_CHECK(header.writer_epoch >= requests_.GetWriterEpoch());  // W7
   header.epoch = epoch_;
   header.seq = commits_.AddRecord(request.record.payload.size());
   window_.Insert(GetConflictRange(header));
-  uncommitted_by_key_.emplace(GetKey(header), header.seq);
+  const bool is_new = uncommitted_by_key_.emplace(GetKey(header), header.seq).second;
+  CLEAT_CHECK(is_new);  // W5
   uncommitted_.emplace_hint(uncommitted_.end(), header.seq,
                             Uncommitted{header, std::move(request.waiters)});
   host_.Replicate(request.record);
@@ -164,6 +167,7 @@ void Sequencer::Admit(Request& request) {
 
 void Sequencer::Commit(Seq seq) {
   const auto entry = uncommitted_.find(seq);
+  CLEAT_CHECK(entry != uncommitted_.end());  // W4: a record commits once.
   if (entry != uncommitted_.begin()) CLEAT_COVER("commit_out_of_order");
   Uncommitted record = std::move(entry->second);
   uncommitted_.erase(entry);

@@ -1,5 +1,6 @@
 #include "chunkserver/catch_up/peer_service.h"
 
+#include "base/check.h"
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
@@ -82,6 +83,7 @@ Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
     records.push_back(*std::move(record));
   }
   if (records.empty()) co_return failure;
+  CLEAT_CHECK(replica.GetSealedEpoch() == request.body.epoch);  // C3
   co_return EncodeRecords(records);
 }
 
@@ -118,6 +120,7 @@ Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> 
       ImageBlocks blocks,
       co_await replica.GetStored().ReadImage(request.range, changed_after,
                                              std::min(request.max_read_bytes, kMaxTransferBytes)));
+  CLEAT_CHECK(replica.GetSealedEpoch() == request.address.epoch);  // C3
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
                                 std::move(blocks.encoded)};

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "replication/commit_tracker.h"
@@ -67,12 +68,13 @@ void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
   const StartMessage& start = message.body;
   SetPrimary(channel, start.primary_id, start.is_urgent != 0);
   std::optional<LogRuns> records = DecodeRuns(message.trailer.view());
+  if (!records) return SendStatus(*channel, 0);
+  MergedLog log{epoch_,         start.merged_epoch,  start.checkpoint_seq,
+                start.last_seq, *std::move(records), start.stable_epoch};
   const FloorTerms terms = DecodeFloorTerms(message.payload);
-  if (records && !replica_.IsFollowing(epoch_) && !ConsiderFloor(terms.offer) &&
+  if (log.IsValid() && !replica_.IsFollowing(epoch_) && !ConsiderFloor(terms.offer) &&
       !sync_task_.IsRunning()) {
-    sync_task_ = StartEpoch({epoch_, start.merged_epoch, start.checkpoint_seq, start.last_seq,
-                             *std::move(records), start.stable_epoch},
-                            terms.allows_floor != 0);
+    sync_task_ = StartEpoch(std::move(log), terms.allows_floor != 0);
   }
   SendStatus(*channel, 0);
 }
@@ -138,6 +140,7 @@ Status Follower::CheckCapacity(const Record& record) {
 }
 
 Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
+  CLEAT_CHECK(record.header.epoch == epoch_ && replica_.IsFollowing(epoch_));  // W3
   const Seq seq = record.header.seq;
   const Instant start_time = replica_.GetContext().Now();
   if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
@@ -173,7 +176,7 @@ bool Follower::ConsiderFloor(Floor offer) {
   const Seq prefix_seq =
       replica_.IsFollowing(epoch_) ? AdvanceReceivedSeq() : replica_.GetState().contiguous_seq;
   // A replica that has reached the offer may be one of its two holders.
-  const bool is_behind = offer.seq > prefix_seq;
+  const bool is_behind = offer.seq > prefix_seq && offer.seq <= kMaxSeq;
   if (is_behind && !floor_task_.IsRunning()) {
     sync_task_ = {};
     floor_task_ = RaiseFloor(offer);
@@ -227,6 +230,7 @@ void Follower::SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId pri
 }
 
 void Follower::SendStatus(Channel& channel, Seq durable_seq) {
+  CLEAT_CHECK(replica_.GetSealedEpoch() == epoch_);  // R1: a seal ends all acknowledgments.
   StatusMessage status = BuildStatus(replica_, epoch_);
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();

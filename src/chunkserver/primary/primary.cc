@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "chunkserver/primary/recovery.h"
@@ -192,6 +193,7 @@ void Primary::AdvancePhase() {
     CLEAT_COVER("serving_awaited_saved_membership");
     return;
   }
+  CLEAT_CHECK(replica_.IsFollowing(epoch_));  // R4
   serving_ =
       std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq, min_writer_epoch_);
   replica_.ResetSyncTimeouts();
@@ -203,6 +205,7 @@ void Primary::AdvancePhase() {
 }
 
 void Primary::SetPhase(PrimaryPhase phase) {
+  CLEAT_CHECK(phase >= phase_);  // An epoch has one merge, and its release is final.
   if (std::exchange(phase_, phase) != phase) context_.events.on_report_changed();
 }
 

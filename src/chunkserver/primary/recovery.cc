@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 
@@ -27,7 +28,8 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
   for (Duration timeout = kPromptReplyTime;;) {
     const auto response =
         co_await context.rpc.Call(lanes->GetChannel(Lane::kForeground), kSeal, {address}, timeout);
-    if (auto runs = response.ok() ? DecodeRuns(response->trailer.view()) : std::nullopt) {
+    const bool is_valid = response.ok() && response->body.checkpoint_seq <= kMaxSeq;
+    if (auto runs = is_valid ? DecodeRuns(response->trailer.view()) : std::nullopt) {
       round.replies.push_back({lanes,
                                address.replica_id,
                                {response->body.started_epoch, response->body.checkpoint_seq,
@@ -184,6 +186,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
                             co_await SealQuorum(replica, epoch, grant));
+  CLEAT_CHECK(replies.size() >= kQuorumSize || CLEAT_MUTATION("one_seal"));  // R1
   std::vector<LogSummary> summaries;
   summaries.reserve(replies.size());
   for (const SealReply& reply : replies) summaries.push_back(reply.log);

@@ -1,5 +1,6 @@
 #include "chunkserver/primary/serving_primary.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "rpc/disk_latency.h"
@@ -182,6 +183,7 @@ Status ServingPrimary::CheckCapacity(uint64_t payload_bytes, WorkClass work_clas
 }
 
 void ServingPrimary::Replicate(const Record& record) {
+  CLEAT_CHECK(replica_.IsFollowing(record.header.epoch));  // W3
   const CheckpointLimits limits = UpdateCheckpointLimits();
   const Instant now = context_.Now();
   const Lane lane = SelectLane(record.payload.size(), record.work_class == WorkClass::kForeground);

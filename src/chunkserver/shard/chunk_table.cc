@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 
@@ -198,6 +199,8 @@ Task<> ChunkTable::StoreVersion(uint64_t version) {
 }
 
 void ChunkTable::Activate(Entry& entry) {
+  // M2: a replica that a restart would create again must not vote.
+  CLEAT_CHECK(durable_version_ >= entry.assignment.added_version);
   const ChunkId id = entry.assignment.chunk;
   std::shared_ptr<StoredReplica> stored = context_.store.FindReplica(id);
   if (!stored || stored->GetState().replica_id != entry.assignment.replica_id) {

@@ -1,5 +1,7 @@
 #include "chunkserver/shard/replica.h"
 
+#include "base/check.h"
+
 namespace cleat {
 
 Replica::Replica(ShardContext& context, ChunkId chunk, std::shared_ptr<StoredReplica> stored,
@@ -25,6 +27,7 @@ Task<Status> Replica::Seal(Epoch epoch) {
   }
   CLEAT_CO_RETURN_IF_ERROR(CheckEpoch(epoch));
   CLEAT_CO_RETURN_IF_ERROR(co_await stored_->Seal(epoch));
+  CLEAT_CHECK(GetState().sealed_epoch >= epoch);  // R1: the seal is durable before any reply.
   co_return CheckEpoch(epoch);
 }
 

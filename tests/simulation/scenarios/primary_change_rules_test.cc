@@ -42,6 +42,29 @@ TEST_F(SealRulesTest, ReplyListsThePendingAppends) {
   EXPECT_EQ(simulation.RunUntilDone(seal)->trailer.view(), EncodeRuns({{1, 1, 1}}).view());
 }
 
+TEST_F(SealRulesTest, ReplyWithAnOverflowingCheckpointIsNoVote) {
+  Follow(first_peer, 1);
+  first_peer.seal_response = Packet<SealResponse>{.body = {.checkpoint_seq = UINT64_MAX}};
+  AssignPrimary(1, MakeGrant());
+  EXPECT_EQ(GetPhase(), PrimaryPhase::kRecovering);
+  EXPECT_GT(first_peer.seals.size(), 1U);
+}
+
+TEST_F(SealRulesTest, StartWhoseLogExceedsItsLastSeqIsIgnored) {
+  StartBackup(/*last_seq=*/2);
+  SendProbe(1, {.stable_seq = 2, .retained_seq = 2});
+  ASSERT_EQ(ForceCheckpoint(1), 2U);
+  first_peer.Send(kStart, {.body = {.address = MakeAddress(2),
+                                    .primary_id = first_peer.GetId(),
+                                    .merged_epoch = 1,
+                                    .last_seq = 1},
+                           .trailer = EncodeRuns({{1, 5, 1}})});
+  RunUntilQuiet();
+  EXPECT_FALSE(HasStarted(2));
+  SendStart(2, {{1, 2, 1}});
+  EXPECT_TRUE(HasStarted(2));
+}
+
 TEST_F(SealRulesTest, SealOfLowerEpochIsRefused) {
   StartBackup();
   ASSERT_EQ(Seal(3), StatusCode::kOk);
