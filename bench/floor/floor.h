@@ -26,7 +26,7 @@ struct FloorOptions {
 struct Measurement {
   std::vector<Duration> latencies;
   uint64_t bulk_bytes = 0;
-  Duration cpu_time{};  // Of the whole process.
+  Duration cpu_time{};  // Covers the whole process.
 };
 
 inline constexpr uint64_t kBulkPayloadBytes = 512 * kKiB;

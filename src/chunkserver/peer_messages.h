@@ -79,7 +79,7 @@ struct StatusMessage {
   Seq contiguous_seq = 0;  // Counted from the floor, if there is one.
   Seq stable_seq = 0;
   uint64_t boot_count = 0;
-  uint64_t max_payload_bytes = 0;  // Of a record in the follower's log.
+  uint64_t max_payload_bytes = 0;  // The limit for a record in the follower's log.
   uint32_t sync_step_count = 0;    // Changes while catch-up makes progress.
   uint8_t is_copying : 1 = 0;
   uint8_t is_partial : 7 = 0;  // Release 0.1.0 takes it for `is_copying`.

@@ -27,8 +27,8 @@ using SupportExpiry = std::atomic<Instant>;
 struct Member {
   ReplicaId replica_id;
   NodeId node;
-  Endpoint endpoint;        // Of the shard that holds the replica.
-  uint64_t boot_count = 0;  // Of the node's current process, as far as the controller knows.
+  Endpoint endpoint;        // Addresses the shard that holds the replica.
+  uint64_t boot_count = 0;  // Identifies the node's last process that the controller knows.
   std::shared_ptr<const SupportExpiry> support_expiry;  // Never null.
 };
 
@@ -73,10 +73,10 @@ struct AssignmentUpdate {
   uint64_t version = 0;
   bool is_complete = false;  // If so, chunks that are not in `assigned` are unassigned.
   std::vector<ChunkAssignment> assigned;
-  std::vector<ChunkId> unassigned;         // Their replicas stop answering, and keep their data.
-  std::vector<ReplicaDeletion> deletions;  // Obeyed only for unassigned replicas.
-  Instant lease_expiry;                    // Of every grant, with the drift margin taken off (L2).
-  uint32_t extra_copy_rate_percent = 0;    // Of ShardOptions::copy_bytes_per_second.
+  std::vector<ChunkId> unassigned;            // Their replicas stop answering, and keep their data.
+  std::vector<ReplicaDeletion> deletions;     // Obeyed only for unassigned replicas.
+  Instant lease_expiry;                       // Applies to every grant, less the drift margin (L2).
+  uint32_t extra_copy_rate_percent = 0;       // Raises ShardOptions::copy_bytes_per_second.
   std::vector<uint64_t> revoked_credentials;  // Those that no earlier update had.
 };
 
@@ -89,7 +89,7 @@ enum class PrimaryPhase : uint8_t {
 
 struct InSyncReplica {
   ReplicaId replica_id;
-  uint64_t boot_count = 0;  // Of the process that confirmed it.
+  uint64_t boot_count = 0;  // Identifies the process that confirmed it.
 
   bool operator==(const InSyncReplica&) const = default;
 };

@@ -26,8 +26,8 @@ struct ShardCounters {
   uint64_t written_bytes = 0;  // Admitted as a primary.
   uint64_t read_bytes = 0;
   uint64_t copied_bytes = 0;  // Received by block copies.
-  uint64_t repair_count = 0;  // Of damaged blocks from another replica.
-  uint64_t scrub_count = 0;   // Of whole chunks.
+  uint64_t repair_count = 0;  // Counts repairs of damaged blocks from another replica.
+  uint64_t scrub_count = 0;   // Counts scrubs of whole chunks.
 };
 
 // The requests to one primary since its grant.
@@ -47,7 +47,7 @@ struct ShardMetrics {
   uint64_t replica_count = 0;
   uint64_t serving_primary_count = 0;
   uint64_t max_follower_lag = 0;   // In records, among the voters of the serving primaries.
-  std::vector<PrimaryLoad> loads;  // Of the primaries that have had a request.
+  std::vector<PrimaryLoad> loads;  // Lists the primaries that have had a request.
 };
 
 }  // namespace cleat

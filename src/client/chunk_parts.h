@@ -12,7 +12,7 @@ namespace cleat {
 struct ChunkPart {
   uint64_t chunk_index = 0;
   ByteRange range;              // Relative to the chunk.
-  uint64_t request_offset = 0;  // Of its first byte, relative to the request.
+  uint64_t request_offset = 0;  // The offset of its first byte in the request.
 };
 
 // `range` lies within kMaxVolumeBytes. An empty range has no parts.

@@ -100,13 +100,13 @@ class PrimaryCaller {
   uint64_t next_call_index_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;
   std::array<Flow, RequestShape::kFlowCount> flows_;  // For `server_`.
-  Duration last_latency_{};                           // Of a request in one of `flows_`.
+  Duration last_latency_{};                           // Measured for a request in one of `flows_`.
   // Calls whose last response was a transient error. While the primary refuses, the oldest is
   // resent once per retry delay; each definitive answer then releases two, so the rate follows the
   // primary's. The oldest has priority, since later writes may depend on it. The others are resent
   // in rotation, since the primary may keep refusing only the oldest.
   absl::btree_set<uint64_t> refused_calls_;
-  uint64_t rotation_index_ = 0;  // Of the call that was last resent in rotation.
+  uint64_t rotation_index_ = 0;  // Identifies the call that was last resent in rotation.
   uint64_t probe_count_ = 0;
   Instant next_probe_time_;
   std::optional<Instant> unanswered_since_;

@@ -60,7 +60,7 @@ class Router final : private PrimaryCaller::Listener {
   uint64_t size_bytes_ = 0;
   Status failure_;
   Promise<> failed_;
-  Status controller_error_;  // Of the last call.
+  Status controller_error_;  // The result of the last call.
   PriorityBudget priority_;
   std::deque<PrimaryCaller> chunks_;
   absl::btree_set<uint64_t> active_chunks_;  // Includes every chunk that has calls.

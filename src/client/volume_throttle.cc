@@ -10,8 +10,8 @@ namespace cleat {
 void VolumeThrottle::SetLimits(const VolumeLimits& limits) {
   if (std::exchange(limits_, limits) == limits) return;
   local_buckets_.Refill();
-  shared_paid_time_ = Instant::min();
-  unpaid_cost_ -= std::exchange(uncharged_cost_, {});
+  shared_admission_time_ = Instant::min();
+  unsettled_cost_ -= std::exchange(uncharged_cost_, {});
   if (!limits_changed_.IsSet()) limits_changed_.Set();
   credit_returned_.NotifyAll();
 }
@@ -38,12 +38,12 @@ Task<Status> VolumeThrottle::RunWhenAdmitted(uint64_t payload_bytes,
 }
 
 bool VolumeThrottle::HasCredit() const {
-  return unpaid_cost_.GetMax() < kLimitCredit || limits_ == VolumeLimits();
+  return unsettled_cost_.GetMax() < kLimitCredit || limits_ == VolumeLimits();
 }
 
 void VolumeThrottle::UseCredit(uint64_t payload_bytes) {
   const LimitCost cost = limits_.ComputeCost(payload_bytes);
-  unpaid_cost_ += cost;
+  unsettled_cost_ += cost;
   uncharged_cost_ += cost;
   // A handle that is in use or in debt charges periodically, to learn of new limits.
   const bool is_due = IsChargeDue() || clock_.Now() - charge_time_ >= kStateRefreshInterval;
@@ -56,13 +56,13 @@ Task<> VolumeThrottle::SettleCharges() {
   do {
     charge_time_ = clock_.Now();
     const LimitCost cost = std::exchange(uncharged_cost_, {});
-    co_await WaitUntilPaid(cost);
-    unpaid_cost_ -= cost;
+    co_await WaitForTokens(cost);
+    unsettled_cost_ -= cost;
     credit_returned_.NotifyAll();
   } while (IsChargeDue());
 }
 
-Task<> VolumeThrottle::WaitUntilPaid(LimitCost cost) {
+Task<> VolumeThrottle::WaitForTokens(LimitCost cost) {
   local_buckets_.Charge(cost, clock_.Now());
   if (shared_charge_.IsRunning()) {
     CLEAT_COVER("client_throttled_without_shared_buckets");
@@ -71,22 +71,23 @@ Task<> VolumeThrottle::WaitUntilPaid(LimitCost cost) {
     co_await WaitWithTimeout(clock_, shared_charge_, kLateReplyTime);
   }
   const Instant now = clock_.Now();
-  const Instant paid_time = std::max(now + local_buckets_.GetDelay(now), shared_paid_time_);
-  if (paid_time <= now) co_return;
+  const Instant admission_time =
+      std::max(now + local_buckets_.GetDelay(now), shared_admission_time_);
+  if (admission_time <= now) co_return;
   limits_changed_ = {};
   const Task<> change = limits_changed_.GetTask();
-  while (paid_time - clock_.Now() > kStateRefreshInterval) {
+  while (admission_time - clock_.Now() > kStateRefreshInterval) {
     if (co_await WaitWithTimeout(clock_, change, kStateRefreshInterval)) co_return;
     if (!shared_charge_.IsRunning()) shared_charge_ = ChargeSharedBuckets({});
   }
-  co_await WaitWithTimeout(clock_, change, paid_time - clock_.Now());
+  co_await WaitWithTimeout(clock_, change, admission_time - clock_.Now());
 }
 
 Task<> VolumeThrottle::ChargeSharedBuckets(LimitCost cost) {
   const Result<ChargeResponse> response = co_await send_charge_(cost);
   if (!response.ok()) co_return;
   SetLimits(response->limits);
-  shared_paid_time_ = clock_.Now() + response->delay;
+  shared_admission_time_ = clock_.Now() + response->delay;
 }
 
 }  // namespace cleat

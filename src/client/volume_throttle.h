@@ -32,18 +32,18 @@ class VolumeThrottle {
   void UseCredit(uint64_t payload_bytes);
   bool IsChargeDue() const;
   Task<> SettleCharges();
-  // Completes when the buckets have paid for `cost`, or the limits have changed.
-  Task<> WaitUntilPaid(LimitCost cost);
+  // Completes when the buckets have tokens for `cost`, or the limits have changed.
+  Task<> WaitForTokens(LimitCost cost);
   Task<> ChargeSharedBuckets(LimitCost cost);
 
   Clock& clock_;
   ChargeSender send_charge_;
   VolumeLimits limits_;
-  LimitCost unpaid_cost_;     // Of admitted requests.
+  LimitCost unsettled_cost_;  // The cost of admitted requests.
   LimitCost uncharged_cost_;  // The part of it that is in no charge yet.
   Instant charge_time_ = clock_.Now();
   LimitBuckets local_buckets_{kLimitBurstDuration};
-  Instant shared_paid_time_ = Instant::min();
+  Instant shared_admission_time_ = Instant::min();
   size_t waiter_count_ = 0;
   Semaphore admission_lock_{1};
   Condition credit_returned_;

@@ -209,7 +209,7 @@ class ElectedController final : public Controller {
   const ControllerOptions options_;
   proto::LeaderRecord own_record_;
   std::optional<Revision> first_seen_revision_;
-  Revision revocation_revision_ = 0;  // Of the last cached list that was added.
+  Revision revocation_revision_ = 0;  // Identifies the last cached list that was added.
   Instant metadata_contact_at_ = Instant::min();
   Status metadata_error_;  // Why the last term could not load the metadata.
   Rpc rpc_;

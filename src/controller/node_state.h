@@ -40,7 +40,7 @@ struct NodeSession {
 
 // The chunks whose assignment to a node changed after `start_version`.
 struct AssignmentLog {
-  uint64_t version = 0;  // Of the last change that the node must learn of.
+  uint64_t version = 0;  // The version of the last change that the node must learn of.
   uint64_t start_version = 0;
   absl::btree_map<ChunkId, uint64_t> change_versions;
 };

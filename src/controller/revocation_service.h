@@ -24,10 +24,10 @@ class RevocationService {
   Task<> StoreList();
 
   LeaderContext& context_;
-  absl::flat_hash_set<uint64_t> known_digests_ = {
-      0};  // Of lists that are merged, or being fetched.
-  uint64_t stored_digest_ =
-      0;  // Of the process's list when it was last compared with the stored one.
+  // The digests of lists that are merged, or being fetched.
+  absl::flat_hash_set<uint64_t> known_digests_ = {0};
+  // The list's digest at its last comparison with the stored one.
+  uint64_t stored_digest_ = 0;
   TaskGroup fetches_;
   Task<> writer_;
 };

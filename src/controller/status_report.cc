@@ -195,7 +195,7 @@ void AddCopies(ClusterState& state, const NodeState& node, proto::ClusterStatus&
                            FormatApproximateSize(copy.copied_bytes()),
                            FormatApproximateSize(copy.next_offset()),
                            FormatApproximateSize(chunk->allocated_bytes)));
-    if (!copy.is_losing_ground()) continue;
+    if (!copy.is_diverging()) continue;
     AddMessage(*status.mutable_warnings(),
                fmt::format("{} is losing ground: round {} is no closer to the primary than the "
                            "previous one; examine that node's disk and network, or lower the write "

@@ -40,7 +40,7 @@ class TransactionQueue {
   // Completes after the next transaction has been applied.
   Task<> WaitForCommit() { return committed_.Wait(); }
 
-  // Of the last transaction that was applied.
+  // Returns the version of the last transaction that was applied.
   uint64_t GetVersion() const { return applied_version_; }
   Revision GetRevision() const { return applied_revision_; }
   uint64_t GetTransactionCount() const { return transaction_count_; }

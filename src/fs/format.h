@@ -52,7 +52,7 @@ enum class EntryKind : uint32_t {
 };
 
 struct EntryHeader {
-  uint32_t crc = 0;  // Of the remaining fields and the payload.
+  uint32_t crc = 0;  // Covers the remaining fields and the payload.
   EntryKind kind = EntryKind::kEnd;
   uint64_t payload_bytes = 0;
   uint64_t file_system_id = 0;

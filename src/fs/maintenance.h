@@ -17,7 +17,7 @@ Task<Status> FormatVolume(Volume& volume, FormatOptions options);
 
 struct CheckReport {
   uint64_t directory_count = 0;
-  uint64_t file_count = 0;    // Of every other type.
+  uint64_t file_count = 0;    // Counts every other type.
   uint64_t orphan_count = 0;  // Inodes without a name: in use, or deleted by the next writer.
   uint64_t extent_count = 0;
   uint64_t allocated_bytes = 0;

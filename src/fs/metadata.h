@@ -18,7 +18,7 @@ struct Inode {
   ExtentMap extents;
   uint32_t entry_reference_count = 0;  // The directory entries that name this inode.
   uint32_t subdirectory_count = 0;
-  InodeNumber parent = kRootInode;  // Of a directory.
+  InodeNumber parent = kRootInode;  // Set only for a directory.
 
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   bool IsRegularFile() const { return S_ISREG(attributes.mode); }

@@ -78,7 +78,7 @@ class FrameQueue {
   bool IsEmpty() const { return entries_.empty(); }
   size_t GetMessageCount() const { return entries_.size(); }
   uint64_t GetQueuedBytes() const { return queued_bytes_; }
-  // Of the first frame.
+  // Returns the bytes that have been taken from the first frame.
   size_t GetPoppedBytes() const { return front_offset_; }
   // These require !IsEmpty().
   Instant GetNextDueTime() const { return entries_.front().due_time; }

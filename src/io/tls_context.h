@@ -40,7 +40,7 @@ class TlsContext {
   const TlsFiles files_;
   std::mutex mutex_;
   std::array<FileVersion, 3> versions_ = {};
-  std::string reload_error_;  // Of the last attempt.
+  std::string reload_error_;  // The error of the last attempt.
   OpenSslPtr<SSL_CTX> context_;
 };
 

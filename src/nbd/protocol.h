@@ -82,7 +82,7 @@ enum class CommandType : uint16_t {
   kBlockStatus = 7,
 };
 
-// Of a chunk of a structured reply.
+// The type of a chunk of a structured reply.
 enum class ChunkType : uint16_t { kNone = 0, kOffsetData = 1, kBlockStatus = 5, kError = 0x8001 };
 
 enum class ErrorCode : uint32_t {

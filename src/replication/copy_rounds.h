@@ -15,7 +15,7 @@ class CopyRounds {
     if (round_count_ == 0 || checkpoint_seq >= target_seq_) {
       const uint64_t record_count = target_seq - checkpoint_seq;
       // The second round is long because `copy_rate` has limited the first.
-      is_losing_ground_ = round_count_ > 1 && record_count >= record_count_;
+      is_diverging_ = round_count_ > 1 && record_count >= record_count_;
       record_count_ = record_count;
       copied_bytes_ = 0;
       ++round_count_;
@@ -28,11 +28,11 @@ class CopyRounds {
   // These three describe the latest round.
   uint64_t GetRecordCount() const { return record_count_; }
   uint64_t GetCopiedBytes() const { return copied_bytes_; }
-  bool IsLosingGround() const { return is_losing_ground_; }
+  bool IsDiverging() const { return is_diverging_; }
 
  private:
   uint32_t round_count_ = 0;
-  bool is_losing_ground_ = false;
+  bool is_diverging_ = false;
   Seq target_seq_ = 0;
   uint64_t record_count_ = 0;
   uint64_t copied_bytes_ = 0;

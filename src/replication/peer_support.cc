@@ -8,14 +8,14 @@
 namespace cleat {
 
 PeerSupport::PeerSupport(Instant now, uint64_t own_boot_count, Duration first_ping_timeout)
-    : own_boot_count_(own_boot_count), heard_until_(now + first_ping_timeout) {}
+    : own_boot_count_(own_boot_count), reachable_until_(now + first_ping_timeout) {}
 
 SupportPing PeerSupport::MakePing(Instant now, uint64_t applied_version) {
   SupportPing ping{
       .boot_count = own_boot_count_,
       .sent_at_ns = now.time_since_epoch().count(),
       .applied_version = applied_version,
-      .hears_receiver = last_received_at_ && now < *last_received_at_ + kSupportDuration,
+      .receives_pings = last_received_at_ && now < *last_received_at_ + kSupportDuration,
       .release_request = own_request_,
       .release = relayed_release_,
   };
@@ -38,15 +38,15 @@ bool PeerSupport::HandlePing(const SupportPing& ping, Instant now) {
         support_expiry_, supported_at + kSupportDuration - 2 * GetDriftMargin(kSupportDuration));
   }
   const bool is_new_process = renewing_ping_ && renewing_ping_->boot_count != ping.boot_count;
-  if (ping.hears_receiver == 0) return follows_gap;
-  heard_until_ = now + kSupportDuration;
+  if (ping.receives_pings == 0) return follows_gap;
+  reachable_until_ = now + kSupportDuration;
   is_reachable_ = true;
   renewing_ping_ = ping;
   return follows_gap || (IsSupporting() && (!has_sent_support_ || is_new_process));
 }
 
 bool PeerSupport::DetectExpiry(Instant now) {
-  if (!is_reachable_ || now < heard_until_) return false;
+  if (!is_reachable_ || now < reachable_until_) return false;
   is_reachable_ = false;
   is_withdrawn_ = true;
   own_request_ = {};
@@ -54,19 +54,20 @@ bool PeerSupport::DetectExpiry(Instant now) {
 }
 
 void PeerSupport::SkipStall(Duration stall, Instant now) {
-  heard_until_ = std::max(heard_until_, std::min(heard_until_ + stall, now + kSupportDuration));
+  reachable_until_ =
+      std::max(reachable_until_, std::min(reachable_until_ + stall, now + kSupportDuration));
   if (last_received_at_) last_received_at_ = std::min(*last_received_at_ + stall, now);
 }
 
 void PeerSupport::Release(uint64_t required_version) {
-  // The peer fell silent after the request: the next heartbeat reports the withdrawal again.
+  // The peer became unreachable after the request: the next heartbeat reports the withdrawal again.
   if (!is_reachable_) return;
   is_withdrawn_ = false;
   own_request_ = {};
   required_version_ = std::max(required_version_, required_version);
 }
 
-void PeerSupport::NoteHeartbeat(uint64_t sequence) {
+void PeerSupport::RecordHeartbeat(uint64_t sequence) {
   if (is_reachable_ && own_request_.heartbeat_sequence == 0)
     own_request_ = {own_boot_count_, sequence};
 }

@@ -16,7 +16,7 @@ static_assert(4 * kPingInterval < kSupportDuration && kSupportDuration < kStallT
 // A supporter that cannot reach the controller asks for its release through the holder.
 struct ReleaseRequest {
   uint64_t boot_count = 0;  // The supporter's.
-  // Its first heartbeat that reported the holder as heard again. Zero if there is no request.
+  // Its first heartbeat that reported the holder as reachable again. Zero if there is no request.
   uint64_t heartbeat_sequence = 0;
 
   bool operator==(const ReleaseRequest&) const = default;
@@ -24,7 +24,7 @@ struct ReleaseRequest {
 
 struct RelayedRelease {
   ReleaseRequest request;
-  uint64_t term = 0;  // Of the leader that gave it.
+  uint64_t term = 0;  // The term of the leader that gave it.
   uint64_t required_version = 0;
 };
 
@@ -32,7 +32,7 @@ struct SupportPing {
   uint64_t boot_count = 0;
   int64_t sent_at_ns = 0;
   uint64_t applied_version = 0;  // The assignment version that all of the sender's shards have.
-  uint64_t hears_receiver = 0;   // Without it, a one-way partition would never end support.
+  uint64_t receives_pings = 0;   // Without it, a one-way partition would never end support.
   // The receiver's ping that the sender supports, or zeros.
   uint64_t supported_boot_count = 0;
   int64_t supported_sent_at_ns = 0;
@@ -42,8 +42,8 @@ struct SupportPing {
 
 // One process's state towards one peer, in both roles: supporter and holder.
 //
-// It starts withdrawn, because an earlier process may have withdrawn, and heard, because an earlier
-// process may have given support that has not yet expired.
+// It starts withdrawn, because an earlier process may have withdrawn, and reachable, because an
+// earlier process may have given support that has not yet expired.
 class PeerSupport {
  public:
   // `first_ping_timeout` is at least kSupportDuration.
@@ -58,13 +58,13 @@ class PeerSupport {
   // Withdraws if the support for the peer has expired. Returns true once for each expiry.
   bool DetectExpiry(Instant now);
   // When DetectExpiry must next be called. Only if IsReachable().
-  Instant GetWithdrawalDeadline() const { return heard_until_; }
-  // Discounts a time in which this process did not run, and so could not hear the peer.
+  Instant GetWithdrawalDeadline() const { return reachable_until_; }
+  // Discounts a time in which this process did not run, and so could not receive pings.
   void SkipStall(Duration stall, Instant now);
   // The controller no longer relies on the withdrawal, but the peer must have `required_version`.
   void Release(uint64_t required_version);
   // Call for each heartbeat that reports this withdrawal.
-  void NoteHeartbeat(uint64_t sequence);
+  void RecordHeartbeat(uint64_t sequence);
   // Takes a release from the peer's ping. `term` is the highest that this process has seen.
   void AcceptRelease(const RelayedRelease& release, uint64_t term);
 
@@ -82,8 +82,8 @@ class PeerSupport {
   uint64_t own_boot_count_;
   Instant support_expiry_ = Instant::min();
   std::optional<Instant> last_received_at_;
-  std::optional<SupportPing> renewing_ping_;  // The last one that extended `heard_until_`.
-  Instant heard_until_;
+  std::optional<SupportPing> renewing_ping_;  // The last one that extended `reachable_until_`.
+  Instant reachable_until_;
   uint64_t required_version_ = 0;
   ReleaseRequest own_request_;
   ReleaseRequest peer_request_;

@@ -35,7 +35,7 @@ struct Record {
   RecordHeader header;
   Buffer payload;
   Instant received_at;  // At the primary, for metrics. Neither stored nor sent.
-  // Of `payload`, from the pass that verified `header.payload_crc`. Not sent. If it is
+  // The checksums from the pass that verified `header.payload_crc`. Not sent. If this is
   // empty, the store computes it.
   BlockCrcs block_crcs;
   bool may_use_reserve = false;  // For admission (kWriteFromReserve). Neither stored nor sent.

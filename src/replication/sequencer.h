@@ -53,7 +53,7 @@ class Sequencer {
 
   Seq GetStableSeq() const { return commits_.GetStableSeq(); }
   Seq GetLastSeq() const { return commits_.GetLastSeq(); }
-  // Of the last committed fence.
+  // Returns the epoch of the last committed fence.
   WriterEpoch GetWriterEpoch() const { return requests_.GetWriterEpoch(); }
   bool HasUncommitted() const { return !uncommitted_.empty(); }
   size_t GetUncommittedCount() const { return uncommitted_.size(); }
@@ -98,7 +98,7 @@ class Sequencer {
   Host& host_;
   ByteBudget& waiting_budget_;
   Epoch epoch_;
-  RequestTable requests_;  // Of committed records.
+  RequestTable requests_;  // Covers the committed records.
   WriterEpoch highest_fence_;
   CommitTracker commits_;
   InFlightWindow window_;

@@ -53,7 +53,7 @@ struct ChunkRecord {
   // boot counts and log positions that would show a rolled-back member.
   uint8_t required_member_mask = 0;
   ChunkId chunk;
-  uint64_t version = 0;  // Of the transaction that wrote the record.
+  uint64_t version = 0;  // Identifies the transaction that wrote the record.
   Epoch epoch = 0;
   uint64_t primary_boot_count = 0;  // Identifies the process that holds the grant.
   // Lower writer epochs are fenced. Set by creation, forced recovery and a restore.

@@ -42,7 +42,7 @@ struct ReadRequest {
 struct ReadResponse {
   uint32_t payload_crc = 0;
   uint32_t reserved = 0;
-  WriterEpoch writer_epoch = 0;  // Of the chunk's last fence; no later writer's data is returned.
+  WriterEpoch writer_epoch = 0;  // The last fence's epoch. No later writer's data is returned.
 };
 
 struct LeadingRunResponse {
@@ -68,7 +68,7 @@ struct ChargeRequest {
 
 struct ChargeResponse {
   VolumeLimits limits;
-  Duration delay{};  // Until the buckets have paid for the charge.
+  Duration delay{};  // Until the buckets have tokens for the charge.
 };
 
 inline constexpr Method<WriteRequest, Empty> kWrite{1, kWriters};

@@ -59,7 +59,7 @@ class TablePage {
 
  private:
   struct Sector {
-    uint32_t crc = 0;  // Of the rest of the sector.
+    uint32_t crc = 0;  // Covers the rest of the sector.
     uint32_t version = 0;
     uint64_t image_id = 0;
     uint64_t sector_index = 0;

@@ -14,7 +14,7 @@ constexpr uint32_t kTransferFormatVersion = 1;
 // ImageBlocks::encoded is this, a TransferRun for each run, and then the runs' data.
 struct TransferHeader {
   uint32_t version = kTransferFormatVersion;
-  uint32_t crc = 0;  // Of ImageBlocks::range, and of the TransferRun array.
+  uint32_t crc = 0;  // Covers ImageBlocks::range and the TransferRun array.
   uint64_t run_count = 0;
 };
 

@@ -129,7 +129,7 @@ class Log {
   struct Lane {
     uint64_t limit_bytes = 0;
     size_t write_count = 0;
-    uint64_t write_bytes = 0;  // Of the batches in progress.
+    uint64_t write_bytes = 0;  // The size of the batches in progress.
     bool is_waiting_for_space = false;
     std::deque<LogAppend> queue;
   };

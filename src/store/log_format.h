@@ -45,7 +45,7 @@ Result<Superblock> DecodeSuperblock(std::string_view bytes);
 
 // Starts every block of the log, so a payload byte is never where recovery looks for a header.
 struct LogBlockHeader {
-  uint32_t crc = 0;  // Of the rest of the block.
+  uint32_t crc = 0;  // Covers the rest of the block.
   uint32_t generation = 0;
   uint64_t position = 0;  // Offset in the unbounded log, which tells laps apart.
   uint32_t index_in_batch = 0;
@@ -81,7 +81,7 @@ class BatchEncoder {
   BatchEncoder(uint64_t generation, uint64_t position, std::vector<std::string_view> parts);
 
   bool IsDone() const { return header_.index_in_batch == header_.batch_block_count; }
-  // Of the next block.
+  // Returns the position of the next block.
   uint64_t GetPosition() const { return header_.position; }
   Buffer EncodeBlocks(uint64_t max_block_count);
 

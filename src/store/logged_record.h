@@ -38,9 +38,9 @@ struct LoggedRecord {
   std::shared_ptr<LogEntry> entry;
   bool is_durable = false;
   bool is_unstable = false;                         // Counted in RecordIndex's `unstable_bytes`.
-  absl::InlinedVector<Promise<Status>, 1> waiters;  // Of Append.
+  absl::InlinedVector<Promise<Status>, 1> waiters;  // The callers of Append.
   std::shared_ptr<OverflowFile> overflow_file;
-  uint64_t overflow_offset = 0;  // Of the payload.
+  uint64_t overflow_offset = 0;  // The file offset of the payload.
 };
 
 inline std::vector<LoggedRecord> ListOverflowRecords(const std::shared_ptr<OverflowFile>& file) {

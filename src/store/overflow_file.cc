@@ -16,7 +16,7 @@ constexpr uint64_t kMaxFileBytes = 2 * kMaxRequestBytes;
 
 // Followed by a RecordHeader and the payload of each record, and by zeros up to a block boundary.
 struct FileHeader {
-  uint32_t crc = 0;  // Of the rest of the file.
+  uint32_t crc = 0;  // Covers the rest of the file.
   uint32_t version = kStoreFormatVersion;
   uint64_t record_count = 0;
 };

@@ -29,7 +29,7 @@ struct StoreStats {
   uint64_t log_bytes_written = 0;
   uint64_t image_bytes_written = 0;
   uint64_t cached_table_bytes = 0;
-  uint64_t max_payload_bytes = 0;  // Of one record. Constant.
+  uint64_t max_payload_bytes = 0;  // The constant limit for one record.
 };
 
 // The replicas of one shard, and the log that they share. Not thread-safe. Destroying it is

@@ -52,8 +52,8 @@ struct ImageBlocks {
 };
 
 struct RangeDigest {
-  ByteRange range;      // The part of the chunk that was examined.
-  uint64_t digest = 0;  // Of contents and offsets only: zeros and holes digest alike.
+  ByteRange range;                        // The part of the chunk that was examined.
+  uint64_t digest = 0;                    // It covers contents and offsets, so zeros equal holes.
   std::vector<ByteRange> corrupt_ranges;  // If there is any, `digest` has no meaning.
 };
 
@@ -136,8 +136,8 @@ class StoredReplica {
   // its completion (D1). Fails with kCorruptData rather than return a byte that fails its checksum.
   virtual Task<Result<Buffer>> Read(ByteRange range, WorkClass work_class) = 0;
   Task<Result<Buffer>> Read(ByteRange range) { return Read(range, WorkClass::kForeground); }
-  // Of what Read would return now, for a `range` that is not empty. It needs no I/O, so holes are
-  // whole table pages: 2 MiB that no write has touched.
+  // Describes what Read would return now, for a `range` that is not empty. It needs no I/O, so
+  // holes are whole table pages: 2 MiB that no write has touched.
   virtual Result<LeadingRun> FindLeadingRun(ByteRange range) const = 0;
   // Reads from disk and digests the contents as of `seq`, published or not. Stops at a block
   // boundary after about `max_read_bytes`; holes cost nothing. `range` is block-aligned. Fails with

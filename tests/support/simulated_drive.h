@@ -42,7 +42,7 @@ struct DiskOperation {
   DiskOperationType type = DiskOperationType::kDirectory;
   std::string file_name;  // As it was opened.
   ByteRange range;
-  std::vector<Buffer> buffers;  // Of a write.
+  std::vector<Buffer> buffers;  // Set for a write.
 };
 
 // Sees each operation as it starts, and returns whether to hold it. It must not crash a process; it

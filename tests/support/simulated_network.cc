@@ -13,7 +13,7 @@ struct SimulatedNetwork::Socket : std::enable_shared_from_this<Socket> {
   std::weak_ptr<SimulatedChannel> channel;
   std::shared_ptr<SimulatedChannel> inbound_channel;
   bool open = true;
-  Duration last_arrival_time{};  // Of what this end sent in order.
+  Duration last_arrival_time{};  // Covers what this end sent in order.
   uint64_t in_flight_bytes = 0;
 };
 

@@ -41,7 +41,7 @@ class ImagePrefetcher {
 
   Reader reader_;
   uint64_t expected_bytes_;
-  uint64_t next_offset_;  // Of the next request.
+  uint64_t next_offset_;  // The start of the next request.
   uint64_t request_length_ = kChunkBytes;
   size_t depth_ = 1;
   std::deque<Request> requests_;

@@ -39,7 +39,7 @@ class AssignmentTable {
   absl::btree_map<ChunkId, ChunkRecord> records_;
   absl::btree_map<ChunkId, VolumeLimits> limits_;  // Only for chunks of limited volumes.
   absl::btree_set<ChunkId> nonvoting_chunks_;
-  uint64_t shard_revocation_digest_ = 0;  // Of the list that the shards have been sent.
+  uint64_t shard_revocation_digest_ = 0;  // Summarizes the list that the shards have been sent.
 };
 
 }  // namespace cleat

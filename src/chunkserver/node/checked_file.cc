@@ -12,7 +12,7 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kMaxFileBytes = 64 * kMiB;
 
 struct FileHeader {
-  uint32_t crc = 0;  // Of the rest of the header and the contents.
+  uint32_t crc = 0;  // Covers the rest of the header and the contents.
   uint32_t format_version = kFormatVersion;
   uint64_t content_bytes = 0;
 };

@@ -91,7 +91,7 @@ void PeerTable::AddWithdrawals(proto::HeartbeatRequest& request) {
       relayed.set_heartbeat_sequence(pending->heartbeat_sequence);
     }
     if (!peer.support.IsWithdrawn()) continue;
-    peer.support.NoteHeartbeat(request.sequence());
+    peer.support.RecordHeartbeat(request.sequence());
     proto::Withdrawal& withdrawal = *request.add_withdrawals();
     withdrawal.set_node_id(id.value);
     withdrawal.set_is_reachable(peer.support.IsReachable());

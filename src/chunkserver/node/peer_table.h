@@ -28,7 +28,7 @@ class PeerTable {
   // a node's peers then arrive together, and wake it once (journal/fleet-pings.md).
   void AlignPings(const ClockRateMonitor::Sample& sample);
   void ApplyReleases(const proto::HeartbeatResponse& response);
-  // Whether support to or from a peer that is heard waits for the controller's answer.
+  // Whether support to or from a peer that is reachable waits for the controller's answer.
   bool IsAwaitingRelease() const;
   // For peers that wait for this node to apply an assignment version.
   void PingUnsupportivePeers();

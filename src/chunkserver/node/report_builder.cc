@@ -45,7 +45,7 @@ void EncodeCopy(const CopyReport& report, proto::CopyReport& message) {
   message.set_record_count(report.rounds.GetRecordCount());
   message.set_copied_bytes(report.rounds.GetCopiedBytes());
   message.set_next_offset(report.next_offset);
-  message.set_is_losing_ground(report.rounds.IsLosingGround());
+  message.set_is_diverging(report.rounds.IsDiverging());
 }
 
 auto TieState(const PrimaryReport& report) {

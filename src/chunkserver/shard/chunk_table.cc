@@ -14,7 +14,7 @@ namespace {
 void AddCopyReport(Replica& replica, ShardReport& report) {
   const std::optional<CopyProgress>& copy = replica.GetState().copy;
   const CopyRounds& rounds = replica.GetCopyRounds();
-  if (rounds.GetRoundCount() == 0 || (!copy && !rounds.IsLosingGround())) return;
+  if (rounds.GetRoundCount() == 0 || (!copy && !rounds.IsDiverging())) return;
   report.copies.push_back({replica.GetChunk(), rounds, copy ? copy->next_offset : kChunkBytes});
 }
 

@@ -13,7 +13,7 @@
 namespace cleat::bench {
 
 struct GeneratorOptions {
-  size_t volume_count = 1;  // Of all workers.
+  size_t volume_count = 1;  // The total for all workers.
   uint64_t seed = 0;
   // Polls without sleeping for this long before a due time, because an idle virtual CPU can take
   // milliseconds to wake. With few cores, that much polling would delay the servers instead.

@@ -16,7 +16,7 @@ struct RequestStatistics {
   Histogram latency;
   // From submission, of each request that completed after the warm-up.
   Histogram service_time;
-  // Of the requests that completed in the measured interval.
+  // Covers the requests that completed in the measured interval.
   uint64_t completed_count = 0;
   uint64_t completed_bytes = 0;
 

@@ -39,7 +39,7 @@ struct Stream {
   uint64_t alignment_bytes = 0;
 
   Arrival arrival = Arrival::kPoisson;
-  double share = 1;  // Of Workload::rate.
+  double share = 1;  // A fraction of Workload::rate.
   uint32_t depth = kMaxOutstandingRequests;
   uint32_t batch_size = 1;
   Duration start_delay{};  // Added to every due time.

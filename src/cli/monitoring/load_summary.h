@@ -16,12 +16,12 @@ using LoadSample = std::map<std::string, proto::NodeLoad>;  // By node name.
 
 struct OperationLoad {
   double per_second = 0;
-  BucketCounts latency;  // Of the interval.
+  BucketCounts latency;  // Covers the interval.
 
   OperationLoad& operator+=(const OperationLoad& other);
 };
 
-// Of one chunkserver, or of all.
+// The load of one chunkserver, or of all.
 struct ServerLoad {
   OperationLoad small_writes;
   OperationLoad bulk_writes;

@@ -18,7 +18,7 @@ struct Completion {
   void* user_data = nullptr;
   RequestId request_id = 0;
   Status status;
-  // Of a read, the result, which Pop copies. A write's is only carried back to be freed.
+  // A read's result, which Pop copies. A write's data is only carried back to be freed.
   Buffer data;
   void* read_destination = nullptr;
 };

@@ -12,7 +12,7 @@ namespace cleat {
 
 struct EtcdOptions {
   std::vector<std::string> addresses;  // HOST:PORT of each member's client listener. Not empty.
-  std::string prefix = "/cleat/";      // Of every key. Ends with '/'.
+  std::string prefix = "/cleat/";      // Begins every key. Ends with '/'.
   std::optional<TlsFiles> tls;         // Plaintext if absent.
 };
 

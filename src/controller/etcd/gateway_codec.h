@@ -18,7 +18,7 @@ struct EtcdMemberStatus {
   bool is_leader = false;
   Revision revision = 0;
   uint64_t database_bytes = 0;
-  std::string alarms;  // Of the whole cluster. Text that has the type of each, such as "NOSPACE".
+  std::string alarms;  // Text with the type of each alarm in the cluster, such as "NOSPACE".
 };
 
 class GatewayCodec {

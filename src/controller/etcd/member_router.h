@@ -67,7 +67,7 @@ class MemberRouter {
   size_t read_member_index_ = 0;
   uint64_t failed_term_ = 0;  // The last term whose leader failed a probe or a request.
   Instant leader_failure_time_;
-  std::optional<std::chrono::sys_seconds> client_expiration_time_;  // Of the latest probe.
+  std::optional<std::chrono::sys_seconds> client_expiration_time_;  // The last probe read it.
   Condition event_;
   std::unique_ptr<HttpClient> http_;
   TaskGroup tasks_;

@@ -19,7 +19,7 @@ class SpaceKeeper {
   Task<> TrackAlarm();
   Task<> MaintainSpace();
   bool HasAlarm(std::string_view type) const;
-  // Of the largest member's database file, which is what etcd compares with the quota.
+  // The size of the largest member's database file, which etcd compares with the quota.
   uint64_t GetSizeBytes() const;
   bool IsNearQuota() const;
   Task<Status> RefreshQuota();

@@ -29,7 +29,7 @@ struct WriteRequest {
   ByteRange range;
   bool is_discard = false;
   Time call_time = 0;
-  Time acknowledgment_time = kNever;  // Of the first CLEAT_OK.
+  Time acknowledgment_time = kNever;  // The time of the first CLEAT_OK.
   Time last_result_time = kNever;     // kNever while a call or a retry is outstanding.
   bool is_refused = false;            // CLEAT_BUSY: the library promised never to send it.
 };

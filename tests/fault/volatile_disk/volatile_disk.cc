@@ -22,7 +22,7 @@
 namespace {
 
 constexpr size_t kSectorBytes = 512;
-// Of the loop device, so every request consists of whole blocks.
+// The block size of the loop device, so every request consists of whole blocks.
 constexpr size_t kBlockBytes = 4096;
 
 class VolatileDisk {

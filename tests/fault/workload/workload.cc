@@ -75,7 +75,7 @@ class Workload {
  private:
   struct Request {
     Time issue_time = 0;
-    Time call_time = 0;  // Of the latest retry.
+    Time call_time = 0;  // The start of the latest retry.
     ByteRange range;
     std::optional<uint64_t> write_index;  // Absent for a read.
     std::vector<char> read_data;

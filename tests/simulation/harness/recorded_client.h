@@ -83,7 +83,7 @@ class RecordedClient {
   bool is_fenced_ = false;
   std::map<RequestId, UnresolvedWrite> unresolved_writes_;
   std::set<RequestId> writes_beyond_end_;
-  std::optional<CancellationChecker> cancellations_;  // Of `handle_`.
+  std::optional<CancellationChecker> cancellations_;  // Checks `handle_`.
   Client client_;
   std::unique_ptr<Volume> handle_;
 };

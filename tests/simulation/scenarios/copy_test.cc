@@ -78,7 +78,7 @@ TEST_F(ConvergenceTest, CopyRateLimitsTheBacklogButNotLaterWrites) {
   CheckContents();
 }
 
-TEST_F(ConvergenceTest, StatusShowsACopyThatIsLosingGround) {
+TEST_F(ConvergenceTest, StatusShowsACopyThatIsDiverging) {
   PrepareStaleBackup({});
   RestartBackup(100ms);
   const auto has_warning = [](const proto::ClusterStatus& status) {

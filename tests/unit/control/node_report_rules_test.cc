@@ -18,7 +18,7 @@ struct ScriptedNode {
   proto::RegisterRequest registration;
   proto::HeartbeatRequest heartbeat;  // Sent periodically while `is_running`.
   proto::HeartbeatResponse response;
-  uint64_t witnessed_position = 0;  // Of any other node.
+  uint64_t witnessed_position = 0;  // Applies to any other node.
   bool is_running = true;
   Task<> heartbeats;
 };

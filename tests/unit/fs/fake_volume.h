@@ -13,7 +13,7 @@ namespace cleat::cleatfs {
 struct FakeStorage {
   std::string bytes;
   WriterEpoch writer_epoch = 0;
-  uint64_t payload_bytes = 0;  // Of writes.
+  uint64_t payload_bytes = 0;  // Counts writes only.
   uint64_t read_count = 0;
   uint64_t write_count = 0;   // With discards.
   ByteRange full_range;       // Writes that overlap it report kNoSpace, and stay incomplete.

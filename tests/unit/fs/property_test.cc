@@ -258,7 +258,7 @@ class PropertyRun {
   Random random_;
   Coverage& coverage_;
   std::vector<Reference> history_ = {Reference()};  // A version is an index into it.
-  size_t durable_version_ = 0;                      // Of the metadata.
+  size_t durable_version_ = 0;                      // Counts metadata versions.
   std::map<InodeNumber, size_t> creation_versions_;
   std::map<InodeNumber, size_t> synced_versions_;
   std::map<InodeNumber, PastWrite> last_writes_;

@@ -68,7 +68,7 @@ class ReplicaDriver {
   std::shared_ptr<StoredReplica> source_replica_;
 
   Log log_;
-  std::optional<Log> starting_log_;  // Of a Start that may or may not be durable.
+  std::optional<Log> starting_log_;  // Set by a Start that may or may not be durable.
   Epoch started_epoch_ = 1;
   Epoch sealed_epoch_ = 1;
   Seq stable_seq_ = 0;
