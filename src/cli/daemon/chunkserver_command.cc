@@ -9,7 +9,6 @@
 #include "cli/file_lock.h"
 #include "cli/monitoring/daemon_metrics.h"
 #include "io/run_task.h"
-#include "io/shared_log.h"
 
 namespace cleat {
 namespace {
@@ -27,22 +26,17 @@ class ChunkserverThreads {
     for (size_t index = 0; index < disks_.size(); ++index) {
       threads_[index]->RunAndWait([&] { disks_[index].reset(); });
     }
-    for (SharedLog::Handle* handle : log_handles_) {
-      handle->loop->RunAndWait([&] { SharedLog::CloseHandle(*handle); });
-    }
   }
 
   Status Start(const ChunkserverConfig& config) {
     IoOptions control_options = config.io;
     control_options.polling = false;
     CLEAT_RETURN_IF_ERROR(AddThread("control", control_options, config.data_directory));
-    IoOptions shard_options = config.io;
-    shard_options.polling &= !config.shared_log_thread;
     for (uint32_t index = 0; index < config.shard_count; ++index) {
       CLEAT_RETURN_IF_ERROR(
-          AddThread(fmt::format("shard-{}", index), shard_options, config.data_directory));
+          AddThread(fmt::format("shard-{}", index), config.io, config.data_directory));
     }
-    return config.shared_log_depth > 0 ? StartSharedLog(config) : Status();
+    return {};
   }
 
   IoThread& GetControlThread() const { return *threads_.front(); }
@@ -78,37 +72,8 @@ class ChunkserverThreads {
     return {};
   }
 
-  Result<SharedLog::Handle*> OpenLogHandle(IoThread& thread, Disk& disk) {
-    auto& loop = static_cast<EventLoop&>(thread.GetRuntime().executor);
-    CLEAT_ASSIGN_OR_RETURN(SharedLog::Handle* const handle, RunTaskAndWait(thread, [&] {
-                             return shared_log_->OpenHandle(loop, disk);
-                           }));
-    return log_handles_.emplace_back(handle);
-  }
-
-  Status StartSharedLog(const ChunkserverConfig& config) {
-    shared_log_ = std::make_unique<SharedLog>(config.shard_count * config.options.store.log_bytes,
-                                              config.shared_log_depth);
-    for (size_t index = 1; index < threads_.size(); ++index) {
-      CLEAT_ASSIGN_OR_RETURN(SharedLog::Handle* const handle,
-                             OpenLogHandle(*threads_[index], *disks_[index]));
-      disks_[index] = shared_log_->WrapDisk(std::move(disks_[index]), *handle);
-    }
-    if (!config.shared_log_thread) return {};
-    CLEAT_ASSIGN_OR_RETURN(log_thread_, IoThread::Start("log-writer", config.io));
-    CLEAT_ASSIGN_OR_RETURN(const auto disk, CallAndWait(*log_thread_, [&] {
-                             return log_thread_->OpenDisk(config.data_directory);
-                           }));
-    CLEAT_ASSIGN_OR_RETURN(SharedLog::Handle* const handle, OpenLogHandle(*log_thread_, *disk));
-    shared_log_->SetWriter(*handle);
-    return {};
-  }
-
   const int lock_fd_;
-  std::unique_ptr<SharedLog> shared_log_;
-  std::vector<SharedLog::Handle*> log_handles_;
   std::vector<std::unique_ptr<IoThread>> threads_;
-  std::unique_ptr<IoThread> log_thread_;
   std::vector<std::unique_ptr<Disk>> disks_;
 };
 

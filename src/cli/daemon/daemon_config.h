@@ -31,9 +31,6 @@ struct ChunkserverConfig {
   // Off, because a reboot then loses acknowledged writes. Turn it on only for disposable data.
   bool allow_volatile_storage = false;
   uint32_t shard_count = 1;
-  // A prototype without recovery, for measurements only (journal/log-writer.md). Zero is off.
-  uint32_t shared_log_depth = 0;
-  bool shared_log_thread = false;
   IoOptions io;
   MetricsEndpoint::Options metrics;
   ChunkserverOptions options;
