@@ -86,7 +86,7 @@ proto::NodeRecord MakeRecord(const NodeState* node, const proto::RegisterRequest
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
   record.set_address(request.address());
-  record.set_shard_count(identity.shard_count());
+  record.set_shard_count(request.has_one_shard() ? 1 : identity.shard_count());
   record.set_disk_id(identity.disk_id());
   record.set_boot_count(identity.boot_count());
   record.set_boot_token(identity.boot_token());

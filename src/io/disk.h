@@ -55,7 +55,7 @@ struct DiskSpace {
   uint64_t available_bytes = 0;
 };
 
-// One flat directory. Creations and removals are durable only after SyncDirectory.
+// One flat directory. Creations, renames and removals are durable only after SyncDirectory.
 // Not thread-safe.
 class Disk {
  public:
@@ -64,6 +64,8 @@ class Disk {
   // Fails with kUnavailable for lack of descriptors or memory.
   virtual Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) = 0;
   virtual Task<Status> Remove(std::string name) = 0;
+  // Atomically replaces any file of `new_name`.
+  virtual Task<Status> Rename(std::string name, std::string new_name) = 0;
   virtual Task<Status> SyncDirectory() = 0;
   // Regular files only, sorted. May block: for start-up.
   virtual Task<Result<std::vector<std::string>>> ListFiles() = 0;

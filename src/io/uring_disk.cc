@@ -93,6 +93,15 @@ class UringDisk final : public Disk {
                           });
   }
 
+  Task<Status> Rename(std::string name, std::string new_name) override {
+    // One string holds both names, so that both stay alive.
+    return StartOperation(
+        "rename " + GetPath(name), name + '\0' + new_name,
+        [offset = name.size() + 1](io_uring_sqe* entry, int fd, const std::string& names) {
+          io_uring_prep_renameat(entry, fd, names.c_str(), fd, &names[offset], 0);
+        });
+  }
+
   Task<Status> SyncDirectory() override {
     return StartOperation(
         "sync directory " + path_.string(), {},

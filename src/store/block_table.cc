@@ -5,6 +5,7 @@
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
+#include "store/image_id.h"
 #include "store/log_format.h"
 
 namespace cleat {
@@ -17,9 +18,9 @@ void TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t page_
   uint64_t sector_index = page_index * kSectorsPerTablePage;
   for (Sector& sector : sectors_) {
     sector = *ConsumeStruct<Sector>(bytes);
-    const bool is_intact = sector.version == kStoreFormatVersion && sector.image_id == image_id &&
-                           sector.sector_index == sector_index &&
-                           sector.crc == ComputeSectorCrc(sector);
+    const bool is_intact =
+        sector.version == kStoreFormatVersion && sector.image_id == GetImageFileId(image_id) &&
+        sector.sector_index == sector_index && sector.crc == ComputeSectorCrc(sector);
     ++sector_index;
     if (is_intact) continue;
     CLEAT_COVER("store_found_damaged_table_sector");
@@ -34,7 +35,7 @@ void TablePage::Encode(uint64_t image_id, uint64_t page_index, char* output) con
   uint64_t sector_index = page_index * kSectorsPerTablePage;
   for (Sector sector : sectors_) {
     sector.version = kStoreFormatVersion;
-    sector.image_id = image_id;
+    sector.image_id = GetImageFileId(image_id);
     sector.sector_index = sector_index++;
     sector.crc = ComputeSectorCrc(sector);
     output = std::ranges::copy(ViewBytes(sector), output).out;

@@ -14,7 +14,6 @@ namespace {
 constexpr uint64_t kMaxBlocksPerWrite = 130;
 // With this many foreground writes in progress, only a full batch starts another.
 constexpr size_t kMaxPartialBatches = 8;
-constexpr uint64_t kMaxBlocksPerRead = 66;
 constexpr Duration kLatencySampleLifetime = 2s;
 
 }  // namespace
@@ -345,33 +344,11 @@ Task<Result<Buffer>> Log::ReadFromBatch(Batch& batch, ByteRange data_range) {
   CLEAT_COVER("store_read_payload_from_log");
   ++batch.reader_count;
   Buffer payload = Buffer::AllocateAligned(data_range.length);
-  const Status status = co_await ReadBatchData(batch.position, data_range, payload.data());
+  const Status status = co_await file_.ReadBatchData(batch.position, data_range, payload.data());
   --batch.reader_count;
   ScheduleReclaim();
   if (!status.ok()) co_return status;
   co_return payload;
-}
-
-Task<Status> Log::ReadBatchData(uint64_t batch_position, ByteRange data_range, char* output) {
-  const uint64_t end_index = AlignUp(data_range.end(), kLogBlockDataBytes) / kLogBlockDataBytes;
-  for (uint64_t index = data_range.offset / kLogBlockDataBytes; index < end_index;) {
-    const uint64_t length = std::min(end_index - index, kMaxBlocksPerRead) * kBlockBytes;
-    CLEAT_CO_ASSIGN_OR_RETURN(const Buffer blocks,
-                              co_await file_.Read(batch_position + index * kBlockBytes, length));
-    for (size_t offset = 0; offset < length; offset += kBlockBytes, ++index) {
-      const std::string_view block = blocks.view().substr(offset, kBlockBytes);
-      const uint64_t position = batch_position + index * kBlockBytes;
-      if (ParseLogBlockHeader(block).position != position || !HasValidLogChecksum(block)) {
-        co_return Status(StatusCode::kCorruptData, "the log block at position {} is damaged",
-                         position);
-      }
-      const ByteRange block_range{index * kLogBlockDataBytes, kLogBlockDataBytes};
-      const ByteRange part = block_range.Intersect(data_range);
-      const size_t skipped_bytes = sizeof(LogBlockHeader) + part.offset - block_range.offset;
-      output = std::copy_n(block.data() + skipped_bytes, part.length, output);
-    }
-  }
-  co_return Status();
 }
 
 void Log::Fail(const Status& cause) {

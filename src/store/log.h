@@ -109,6 +109,7 @@ class Log {
 
   const LogLimits& GetLimits() const { return limits_; }
   uint64_t GetCharge(const LogEntry& entry) const;
+  bool IsMerged() const { return file_.GetSuperblock().merged_log_count != 0; }
   uint64_t GetGeneration() const { return file_.GetSuperblock().generation; }
   uint64_t GetRequestedPosition() const { return requested_position_; }
   // Total charge of the entries that are not released.
@@ -157,7 +158,6 @@ class Log {
   void AddToCache(LogEntry& entry);
   void DropPayload(LogEntry& entry);
   Task<Result<Buffer>> ReadFromBatch(Batch& batch, ByteRange data_range);
-  Task<Status> ReadBatchData(uint64_t batch_position, ByteRange data_range, char* output);
 
   // In log_reclaim.cc.
   uint64_t GetDurablePosition() const;

@@ -10,6 +10,8 @@
 namespace cleat {
 namespace {
 
+constexpr uint64_t kMaxBlocksPerRead = 66;
+
 Task<Status> WriteZeros(File& file, uint64_t file_bytes) {
   const Buffer zeros = AllocateZeros(kSequentialIoBytes);
   TaskWindow writes;
@@ -61,16 +63,16 @@ Status ValidateSuperblock(const Superblock& superblock, uint32_t shard_index, ui
 }  // namespace
 
 std::string GetLogFileName(uint32_t shard_index) {
-  return fmt::format("shard-{}.log", shard_index);
+  return fmt::format("{}{}.log", kStoreFilePrefix, shard_index);
 }
 
-Task<Status> LogFile::Format(Disk& disk, uint32_t shard_index, uint64_t log_bytes) {
+Task<Result<LogFile>> LogFile::Create(Disk& disk, std::string name, uint32_t shard_index,
+                                      uint64_t log_bytes) {
   if (log_bytes < kMinLogBytes) {
     co_return Status(StatusCode::kInvalidArgument, "log size {} is below the minimum of {} bytes",
                      log_bytes, kMinLogBytes);
   }
   log_bytes = AlignDown(log_bytes, kBlockBytes);
-  const std::string name = GetLogFileName(shard_index);
   const Status removal = co_await disk.Remove(name);
   if (!removal.ok() && removal.code() != StatusCode::kNotFound) co_return removal;
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.Open(name, OpenMode::kCreate));
@@ -79,7 +81,8 @@ Task<Status> LogFile::Format(Disk& disk, uint32_t shard_index, uint64_t log_byte
   LogFile log_file(
       file, {.shard_index = shard_index, .log_bytes = log_bytes, .guard_bytes = kBlockBytes});
   CLEAT_CO_RETURN_IF_ERROR(co_await log_file.WriteSuperblock(log_file.superblock_));
-  co_return co_await disk.SyncDirectory();
+  CLEAT_CO_RETURN_IF_ERROR(co_await disk.SyncDirectory());
+  co_return log_file;
 }
 
 Task<Result<LogFile>> LogFile::Open(Disk& disk, uint32_t shard_index) {
@@ -136,6 +139,28 @@ Task<Result<Buffer>> LogFile::Read(uint64_t position, uint64_t length) {
   Buffer joined = Buffer::Allocate(length);
   std::ranges::copy(after_wrap.view(), std::ranges::copy(before_wrap.view(), joined.data()).out);
   co_return joined;
+}
+
+Task<Status> LogFile::ReadBatchData(uint64_t batch_position, ByteRange data_range, char* output) {
+  const uint64_t end_index = AlignUp(data_range.end(), kLogBlockDataBytes) / kLogBlockDataBytes;
+  for (uint64_t index = data_range.offset / kLogBlockDataBytes; index < end_index;) {
+    const uint64_t length = std::min(end_index - index, kMaxBlocksPerRead) * kBlockBytes;
+    CLEAT_CO_ASSIGN_OR_RETURN(const Buffer blocks,
+                              co_await Read(batch_position + index * kBlockBytes, length));
+    for (size_t offset = 0; offset < length; offset += kBlockBytes, ++index) {
+      const std::string_view block = blocks.view().substr(offset, kBlockBytes);
+      const uint64_t position = batch_position + index * kBlockBytes;
+      if (ParseLogBlockHeader(block).position != position || !HasValidLogChecksum(block)) {
+        co_return Status(StatusCode::kCorruptData, "the log block at position {} is damaged",
+                         position);
+      }
+      const ByteRange block_range{index * kLogBlockDataBytes, kLogBlockDataBytes};
+      const ByteRange part = block_range.Intersect(data_range);
+      const size_t skipped_bytes = sizeof(LogBlockHeader) + part.offset - block_range.offset;
+      output = std::copy_n(block.data() + skipped_bytes, part.length, output);
+    }
+  }
+  co_return Status();
 }
 
 }  // namespace cleat

@@ -10,13 +10,16 @@
 namespace cleat {
 
 inline constexpr uint64_t kMinLogBytes = 1 * kMiB;
+// Of logs, images and overflow files.
+inline constexpr std::string_view kStoreFilePrefix = "shard-";
 
 // The log's file: a superblock, and a ring that is addressed by ever-rising positions. It has one
 // owner and is not thread-safe.
 class LogFile {
  public:
-  // Writes the whole file, so that appends change no file system metadata.
-  static Task<Status> Format(Disk& disk, uint32_t shard_index, uint64_t log_bytes);
+  // Replaces any file of `name`. Writes it whole, so that appends change no file system metadata.
+  static Task<Result<LogFile>> Create(Disk& disk, std::string name, uint32_t shard_index,
+                                      uint64_t log_bytes);
   // Makes the file's contents durable, and validates its superblock.
   static Task<Result<LogFile>> Open(Disk& disk, uint32_t shard_index);
 
@@ -30,6 +33,8 @@ class LogFile {
   // Durable on completion.
   Task<Status> Write(uint64_t position, Buffer blocks);
   Task<Result<Buffer>> Read(uint64_t position, uint64_t length);
+  // Verifies and copies `data_range` of a batch's data. Fails with kCorruptData.
+  Task<Status> ReadBatchData(uint64_t batch_position, ByteRange data_range, char* output);
 
  private:
   LogFile(std::shared_ptr<File> file, Superblock superblock)

@@ -27,6 +27,11 @@ uint32_t ComputeSuperblockCrc(const char* copy) {
   return ComputeCrc32c({copy + offsetof(SuperblockPrefix, version), kSuperblockChecksumBytes});
 }
 
+uint32_t GetLogVersion(const Superblock& superblock) {
+  if (superblock.merged_log_count != 0) return kMergedLogVersion;
+  return superblock.allows_floors != 0 ? kFloorLogVersion : kStoreFormatVersion;
+}
+
 uint64_t CountBlocks(uint64_t data_bytes) {
   return AlignUp(data_bytes, kLogBlockDataBytes) / kLogBlockDataBytes;
 }
@@ -42,8 +47,7 @@ Buffer AllocateZeros(size_t size) {
 Buffer EncodeSuperblock(const Superblock& superblock) {
   Buffer buffer = AllocateZeros(kSuperblockBytes);
   char* copy = buffer.data();
-  const SuperblockPrefix prefix{.version = superblock.allows_floors != 0 ? kFloorLogVersion
-                                                                         : kStoreFormatVersion};
+  const SuperblockPrefix prefix{.version = GetLogVersion(superblock)};
   std::memcpy(copy, &prefix, sizeof(prefix));
   std::memcpy(copy + sizeof(prefix), &superblock, sizeof(superblock));
   const uint32_t crc = ComputeSuperblockCrc(copy);
@@ -59,11 +63,11 @@ Result<Superblock> DecodeSuperblock(std::string_view bytes) {
     const uint32_t crc = ComputeSuperblockCrc(copy.data());
     const SuperblockPrefix prefix = *ConsumeStruct<SuperblockPrefix>(copy);
     if (prefix.magic != kSuperblockMagic || prefix.crc != crc) continue;
-    if (prefix.version != kStoreFormatVersion && prefix.version != kFloorLogVersion) {
+    if (prefix.version < kStoreFormatVersion || prefix.version > kMergedLogVersion) {
       return Status(
           StatusCode::kUnsupportedVersion,
-          "store format version {} is not supported; this program reads version {} and version {}",
-          prefix.version, kStoreFormatVersion, kFloorLogVersion);
+          "store format version {} is not supported; this program reads versions {} to {}",
+          prefix.version, kStoreFormatVersion, kMergedLogVersion);
     }
     const Superblock superblock = *ConsumeStruct<Superblock>(copy);
     if (!newest || superblock.write_count > newest->write_count) newest = superblock;

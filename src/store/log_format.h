@@ -19,6 +19,8 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 // The version in the superblock of a log whose snapshots may have a floor. A program that knows no
 // floors would take such a replica for damaged, and must refuse the store instead.
 inline constexpr uint32_t kFloorLogVersion = 2;
+// The version of a log that has replaced those of several shards (log_migration.h).
+inline constexpr uint32_t kMergedLogVersion = 3;
 
 // Aligned for direct I/O.
 Buffer AllocateZeros(size_t size);
@@ -34,7 +36,8 @@ struct Superblock {
   uint64_t durable_position = 0;     // Every batch below was durable.
   // Follow the ring and are never written, so no write restores the size of a truncated file.
   uint64_t guard_bytes = 0;
-  uint64_t allows_floors = 0;  // Set before the first floor, and selects kFloorLogVersion.
+  uint64_t allows_floors = 0;     // Set before the first floor, and selects kFloorLogVersion.
+  uint64_t merged_log_count = 0;  // If not zero, selects kMergedLogVersion.
 };
 
 inline constexpr uint64_t kSuperblockBytes = 2 * kBlockBytes;

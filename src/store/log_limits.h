@@ -28,7 +28,9 @@ struct LogLimits {
   // are charged more, which bounds the number of entries and so the memory that indexes them.
   uint64_t GetCharge(uint64_t entry_bytes) const {
     const uint64_t padding_bytes = std::min(entry_bytes / 4, kBlockBytes);
-    return std::max(entry_bytes + entry_bytes / 128 + padding_bytes, capacity_bytes / (256 * kKiB));
+    // Capped, so that a log which is large enough takes the entries of any number of others.
+    const uint64_t min_charge = std::min(capacity_bytes / (256 * kKiB), 2 * kKiB);
+    return std::max(entry_bytes + entry_bytes / 128 + padding_bytes, min_charge);
   }
 
   // An upper bound on the total size of the batches that have a position and are not durable.

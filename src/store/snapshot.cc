@@ -6,7 +6,13 @@
 namespace cleat {
 namespace {
 
-enum class DescriptorType : uint32_t { kRecord = 1, kSnapshot = 2, kDeletion = 3, kAssignment = 4 };
+enum class DescriptorType : uint32_t {
+  kRecord = 1,
+  kSnapshot = 2,
+  kDeletion = 3,
+  kAssignment = 4,
+  kPositionOffsets = 5
+};
 
 constexpr uint32_t kIsUpdatingImage = 1;
 constexpr uint32_t kHasStableEpoch = 2;
@@ -111,6 +117,25 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
   return snapshot;
 }
 
+std::optional<Descriptor> DecodeDescriptor(std::string_view bytes) {
+  switch (ConsumeStruct<DescriptorType>(bytes).value_or(DescriptorType())) {
+    case DescriptorType::kRecord:
+      return DecodeRecord(bytes);
+    case DescriptorType::kSnapshot:
+      return DecodeSnapshot(bytes);
+    case DescriptorType::kDeletion:
+      return DecodeStruct<DeletionDescriptor>(bytes);
+    case DescriptorType::kAssignment:
+      return DecodeStruct<AssignmentDescriptor>(bytes);
+    case DescriptorType::kPositionOffsets: {
+      PositionOffsetsDescriptor positions;
+      ConsumeArray(bytes, bytes.size() / sizeof(uint64_t), positions.offsets);
+      if (bytes.empty()) return positions;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool ReplicaSnapshot::IsLive(Epoch epoch, Seq seq) const {
@@ -162,18 +187,18 @@ std::string EncodeDescriptor(const AssignmentDescriptor& assignment) {
   return EncodeStruct(DescriptorType::kAssignment, assignment);
 }
 
-std::optional<Descriptor> DecodeDescriptor(std::string_view bytes) {
-  switch (ConsumeStruct<DescriptorType>(bytes).value_or(DescriptorType())) {
-    case DescriptorType::kRecord:
-      return DecodeRecord(bytes);
-    case DescriptorType::kSnapshot:
-      return DecodeSnapshot(bytes);
-    case DescriptorType::kDeletion:
-      return DecodeStruct<DeletionDescriptor>(bytes);
-    case DescriptorType::kAssignment:
-      return DecodeStruct<AssignmentDescriptor>(bytes);
+std::string EncodeDescriptor(const PositionOffsetsDescriptor& positions) {
+  std::string bytes(ViewBytes(DescriptorType::kPositionOffsets));
+  return bytes.append(ViewArrayBytes<uint64_t>(positions.offsets));
+}
+
+Result<Descriptor> DecodeLogEntry(std::string_view descriptor, uint64_t payload_bytes) {
+  std::optional<Descriptor> decoded = DecodeDescriptor(descriptor);
+  const auto* record = decoded ? std::get_if<RecordDescriptor>(&*decoded) : nullptr;
+  if (!decoded || payload_bytes != (record != nullptr ? record->header.GetPayloadBytes() : 0)) {
+    return Status(StatusCode::kCorruptData, "a log entry is malformed");
   }
-  return std::nullopt;
+  return *std::move(decoded);
 }
 
 }  // namespace cleat

@@ -56,14 +56,20 @@ struct AssignmentDescriptor {
   uint64_t version = 0;
 };
 
-using Descriptor =
-    std::variant<RecordDescriptor, ReplicaSnapshot, DeletionDescriptor, AssignmentDescriptor>;
+// Only in a merged log, which keeps it for good. See Store::GetPositionOffsets.
+struct PositionOffsetsDescriptor {
+  std::vector<uint64_t> offsets;
+};
+
+using Descriptor = std::variant<RecordDescriptor, ReplicaSnapshot, DeletionDescriptor,
+                                AssignmentDescriptor, PositionOffsetsDescriptor>;
 
 std::string EncodeDescriptor(const RecordDescriptor& record);
 std::string EncodeDescriptor(const ReplicaSnapshot& snapshot);
 std::string EncodeDescriptor(const DeletionDescriptor& deletion);
 std::string EncodeDescriptor(const AssignmentDescriptor& assignment);
-// Returns nothing if `bytes` is malformed.
-std::optional<Descriptor> DecodeDescriptor(std::string_view bytes);
+std::string EncodeDescriptor(const PositionOffsetsDescriptor& positions);
+// Fails with kCorruptData if `descriptor` is malformed, or does not match `payload_bytes`.
+Result<Descriptor> DecodeLogEntry(std::string_view descriptor, uint64_t payload_bytes);
 
 }  // namespace cleat

@@ -8,6 +8,7 @@
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "store/image_id.h"
 #include "store/local_replica.h"
 
 namespace cleat {
@@ -16,6 +17,10 @@ namespace {
 // Between the 150 bytes of an empty replica and the 800 of a full one.
 constexpr uint64_t kTypicalSnapshotBytes = 512;
 constexpr std::string_view kImageSuffix = ".image";
+
+std::string GetFilePrefix(uint64_t shard_index) {
+  return fmt::format("{}{}-", kStoreFilePrefix, shard_index);
+}
 
 // What the log's entries say, once superseded ones are dropped.
 struct RecoveredState {
@@ -26,6 +31,7 @@ struct RecoveredState {
 
   absl::btree_map<uint64_t, Replica> replicas;  // By image ID.
   std::vector<std::pair<RecordDescriptor, std::shared_ptr<LogEntry>>> records;
+  std::shared_ptr<LogEntry> position_offsets_entry;
 };
 
 class LocalStore final : public Store {
@@ -39,7 +45,7 @@ class LocalStore final : public Store {
              entries, [this] { HandleFailure(); }),
         images_(runtime.clock, disk, disk_scheduler_, options.cache_bytes),
         scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes),
-        context_{log_, images_, scheduler_, tasks_, fmt::format("shard-{}-", options.shard_index)},
+        context_{log_, images_, scheduler_, tasks_, GetFilePrefix(options.shard_index)},
         last_image_id_(log_.GetGeneration() << 32),
         failure_timer_(runtime.clock) {}
 
@@ -57,12 +63,14 @@ class LocalStore final : public Store {
   bool HasReserveFor(uint64_t payload_bytes) const override;
   bool IsLowOnSpace() const override;
   StoreStats GetStats() const override;
+  std::vector<uint64_t> GetPositionOffsets() const override { return position_offsets_; }
   Task<Status> CheckFiles() override;
   void SetFailureHandler(Callback<void(const Status&)> handler) override;
 
  private:
   bool IsOwnFile(std::string_view name, std::string_view suffix) const {
-    return name.starts_with(context_.file_prefix) && name.ends_with(suffix);
+    return name.starts_with(log_.IsMerged() ? kStoreFilePrefix : context_.file_prefix) &&
+           name.ends_with(suffix);
   }
   std::shared_ptr<LocalReplica> MakeReplica(ReplicaSnapshot snapshot,
                                             std::shared_ptr<LogEntry> entry);
@@ -84,6 +92,7 @@ class LocalStore final : public Store {
   uint64_t assignment_version_ = 0;
   uint64_t next_assignment_version_ = 0;        // Possibly not durable yet.
   std::shared_ptr<LogEntry> assignment_entry_;  // The last one appended.
+  std::vector<uint64_t> position_offsets_;
   mutable std::optional<Instant> space_sample_time_;
   mutable bool is_low_on_space_ = false;
   Callback<void(const Status&)> failure_handler_;
@@ -93,32 +102,35 @@ class LocalStore final : public Store {
 
 std::shared_ptr<LocalReplica> LocalStore::MakeReplica(ReplicaSnapshot snapshot,
                                                       std::shared_ptr<LogEntry> entry) {
-  std::string file_name = fmt::format("{}chunk-{}-{:x}{}", context_.file_prefix, snapshot.chunk,
-                                      snapshot.image_id, kImageSuffix);
+  const uint64_t shard_index =
+      log_.IsMerged() ? GetImageShardIndex(snapshot.image_id) : options_.shard_index;
+  std::string file_name =
+      fmt::format("{}chunk-{}-{:x}{}", GetFilePrefix(shard_index), snapshot.chunk,
+                  GetImageFileId(snapshot.image_id), kImageSuffix);
   return std::make_shared<LocalReplica>(context_, std::move(snapshot), std::move(entry),
                                         std::move(file_name));
 }
 
 Status LocalStore::ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state) {
-  std::optional<Descriptor> descriptor = DecodeDescriptor(entry->GetDescriptor());
-  const auto* record = descriptor ? std::get_if<RecordDescriptor>(&*descriptor) : nullptr;
-  const uint64_t payload_bytes = record != nullptr ? record->header.GetPayloadBytes() : 0;
-  if (!descriptor || payload_bytes != entry->GetPayloadBytes()) {
-    return {StatusCode::kCorruptData, "a log entry is malformed"};
-  }
+  CLEAT_ASSIGN_OR_RETURN(Descriptor descriptor,
+                         DecodeLogEntry(entry->GetDescriptor(), entry->GetPayloadBytes()));
   std::shared_ptr<LogEntry> superseded;
-  if (record != nullptr) {
+  if (const auto* record = std::get_if<RecordDescriptor>(&descriptor)) {
     state.records.emplace_back(*record, std::move(entry));
-  } else if (auto* snapshot = std::get_if<ReplicaSnapshot>(&*descriptor)) {
+  } else if (auto* snapshot = std::get_if<ReplicaSnapshot>(&descriptor)) {
     RecoveredState::Replica& replica = state.replicas[snapshot->image_id];
     replica.snapshot = std::move(*snapshot);
     superseded = std::exchange(replica.entry, std::move(entry));
-  } else if (const auto* deletion = std::get_if<DeletionDescriptor>(&*descriptor)) {
+  } else if (const auto* deletion = std::get_if<DeletionDescriptor>(&descriptor)) {
     if (auto node = state.replicas.extract(deletion->image_id)) superseded = node.mapped().entry;
     log_.Release(*entry);
+  } else if (auto* positions = std::get_if<PositionOffsetsDescriptor>(&descriptor)) {
+    // Copy-forward may have left an earlier copy.
+    superseded = std::exchange(state.position_offsets_entry, std::move(entry));
+    position_offsets_ = std::move(positions->offsets);
   } else {
     assignment_version_ = next_assignment_version_ =
-        std::get<AssignmentDescriptor>(*descriptor).version;
+        std::get<AssignmentDescriptor>(descriptor).version;
     superseded = std::exchange(assignment_entry_, std::move(entry));
   }
   if (superseded) log_.Release(*superseded);
@@ -337,8 +349,8 @@ Task<Result<std::unique_ptr<Store>>> RecoverStore(Runtime& runtime, Disk& disk,
                                                   StoreOptions options) {
   CLEAT_CO_ASSIGN_OR_RETURN(LogFile file, co_await LogFile::Open(disk, options.shard_index));
   if (file.GetSuperblock().log_bytes != AlignDown(options.log_bytes, kBlockBytes)) {
-    spdlog::warn("the log of shard {} keeps its formatted size of {} bytes, not the configured {}",
-                 options.shard_index, file.GetSuperblock().log_bytes, options.log_bytes);
+    spdlog::warn("the log keeps its formatted size of {} bytes, not the configured {}",
+                 file.GetSuperblock().log_bytes, options.log_bytes);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await disk.SyncDirectory());
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<std::string> files, co_await disk.ListFiles());
@@ -354,8 +366,9 @@ Task<Result<std::unique_ptr<Store>>> RecoverStore(Runtime& runtime, Disk& disk,
 }  // namespace
 
 Task<Status> Store::Format(Disk& disk, StoreOptions options) {
-  const Status status = co_await LogFile::Format(disk, options.shard_index, options.log_bytes);
-  co_return status.WithContext(GetLogFileName(options.shard_index));
+  const std::string name = GetLogFileName(options.shard_index);
+  const auto file = co_await LogFile::Create(disk, name, options.shard_index, options.log_bytes);
+  co_return file.status().WithContext(name);
 }
 
 Task<Result<std::unique_ptr<Store>>> Store::Open(Runtime& runtime, Disk& disk,

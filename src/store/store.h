@@ -12,7 +12,7 @@
 namespace cleat {
 
 struct StoreOptions {
-  uint32_t shard_index = 0;  // The shards of a chunkserver share one directory.
+  uint32_t shard_index = 0;  // Above 0 only in a directory whose logs are not merged yet.
   uint64_t log_bytes = 1 * kGiB;
   uint64_t cache_bytes = 128 * kMiB;  // Payloads kept in memory until they are checkpointed.
 };
@@ -74,6 +74,9 @@ class Store {
   // Whether the disk has too little free space to checkpoint a full log. Cheap.
   virtual bool IsLowOnSpace() const = 0;
   virtual StoreStats GetStats() const = 0;
+  // Empty unless the log is merged. StoreStats::position plus an offset, modulo 2^64, continues the
+  // position of one former shard's log. Constant.
+  virtual std::vector<uint64_t> GetPositionOffsets() const = 0;
 
   // Looks for damage that no read or write reveals, in the log file and in a tenth of the images;
   // successive calls rotate through them. An image that is truncated or cannot be opened sets its

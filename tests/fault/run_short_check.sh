@@ -6,7 +6,7 @@ directory=$(mktemp --directory --tmpdir cleat-short-check-XXXXXX)
 "$(dirname "$0")/run_check.py" --output "$directory/output" --duration 0 \
   --data-parent "${CLEAT_TEST_DIRECTORY:-$directory}" \
   --chunkservers 4 --volumes 1 --chunks 2 --region-mib 4 --write-rate 500 --read-rate 60 \
-  --chunkserver-setting 'shards = 1' --chunkserver-setting 'log_size = "64MiB"' \
+  --chunkserver-setting 'log_size = "64MiB"' \
   --chunkserver-setting 'polling = false' \
   --scenarios kill_primary replace_running_writer kill_primary_of_lagging_backup isolate_primary \
   split_primary_with_clients falsify_primary_clock kill_writer fail_controller_leader_and_primary \

@@ -131,7 +131,6 @@ def test_foreign_data_directory_is_refused_and_kept(cluster, start_cluster):
     for name, cause in (("chunkserver-1", "cluster"), ("chunkserver-2", "chunkserver-2")):
         foreign_directory = cluster.get_node(name).data_directory
         assert cause in get_start_error(node, '"data"', f'"{foreign_directory}"')
-    assert "shard" in get_start_error(node, "shards = 2", "shards = 3")
     assert "credential" in get_start_error(node, '"chunkserver-1"', '"chunkserver-9"')
     cluster.start()
     cluster.run("volume", "verify", "v")

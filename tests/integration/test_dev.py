@@ -113,7 +113,7 @@ def test_plaintext_cluster_and_changed_flags(start_cluster):
     ("--lease-duration", "10", "invalid duration '10'"),
     ("--lease-duration", "1ns", "lease_duration"),
     ("--log-size", "1KiB", "log"),
-    ("--shards", "0", "shards"),
+    ("--shards", "two", "not an integer"),
 ])
 def test_invalid_flag_leaves_no_cluster(directory, flag, value, cause):
     assert cause in get_error("dev", "up", "--dir", directory, flag, value)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.command import get_error, get_report, run_cleat
+from harness.stored_cluster import extract_archive, get_archive
 from harness.volume_data import CHUNK_BYTES, MIB, generate_block, write_pattern
 
 
@@ -42,11 +43,10 @@ def test_exports_replicas_without_changing_directory(cluster: Cluster, directory
     assert "inside" in get_error("inspect", data_directory, "--export", data_directory / "export")
 
 
-def test_reports_damaged_shard_and_continues(cluster: Cluster) -> None:
-    cluster.create_volume("data", "80GiB")
-    cluster.wait_until_healthy()
-    data_directory = cluster.list_nodes("chunkserver")[0].data_directory
-    cluster.kill_all_nodes()
+def test_reports_damaged_shard_and_continues(directory: Path) -> None:
+    """The stored cluster's directories have two logs."""
+    extract_archive(get_archive(1), directory)
+    data_directory = directory / "chunkserver-1"
     (data_directory / "shard-0.log").write_bytes(b"not a log")
     result = run_cleat("inspect", data_directory, "--json", check=False)
     assert result.returncode == 1 and "shard-0.log" in result.stderr

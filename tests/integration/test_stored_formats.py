@@ -3,19 +3,18 @@
 import errno
 import json
 import os
-from pathlib import Path
 
 import pytest
 
-from harness.command import get_report
+from harness.cluster import Cluster
+from harness.command import get_report, run_cleat
 from harness.mount import CAN_MOUNT, mount_volume
 from harness.nbd_server import serve_nbd
-from harness.stored_cluster import (CLUSTER_FLAGS, generate_data, replace_stored_state,
-                                    write_metadata)
+from harness.stored_cluster import (CLUSTER_FLAGS, generate_data, get_archive,
+                                    replace_stored_state, write_metadata)
 from harness.volume_data import CHUNK_BYTES, MIB, assert_pattern, write_pattern
 
-ARCHIVES = [Path(__file__).parent / "fixtures" / f"cluster-format-{version}.tar.xz"
-            for version in (1,)]
+ARCHIVES = [get_archive(version) for version in (1,)]
 
 
 def replay_operations(operations):
@@ -81,6 +80,7 @@ def test_stored_cluster_opens_with_every_byte(start_cluster, directory, archive,
     for node in cluster.list_nodes("chunkserver"):
         # Either would mean that a replica was rebuilt from the others, and not opened.
         assert " error " not in node.log.read_text() and "rebuilt" not in node.log.read_text()
+        assert [path.name for path in node.data_directory.glob("*.log*")] == ["shard-0.log"]
 
     volumes = {volume["name"]: volume for volume in cluster.get_report("volume", "list")["volumes"]}
     assert sorted(volumes) == ["blocks", "files"]
@@ -102,3 +102,18 @@ def test_stored_cluster_opens_with_every_byte(start_cluster, directory, archive,
                                 volumes["blocks"]["volume_id"], directory / "export")
         assert sorted(windows) == sorted(expected)
         assert [start for start, data in expected.items() if windows[start] != data] == []
+
+
+def test_obsolete_shard_count_is_accepted_with_a_notice(directory):
+    cluster = Cluster(directory)
+    try:
+        result = run_cleat("dev", "up", "--dir", directory, "--shards", 4, *CLUSTER_FLAGS)
+        assert "'shards' is obsolete" in result.stderr
+        node = cluster.get_node("chunkserver-1")
+        for path in (node.config, directory / "cluster.toml"):
+            path.write_text("shards = 4\n" + path.read_text())
+        cluster.kill_node(node.name)
+        cluster.start_node_and_wait_until_healthy(node.name)
+        assert "'shards' is obsolete" in node.log.read_text()
+    finally:
+        cluster.stop()

@@ -187,6 +187,16 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
     });
   }
 
+  Task<Status> Rename(std::string name, std::string new_name) override {
+    return drive_.Submit<Status>(loop_, nullptr, {.file_name = name},
+                                 [&drive = drive_, name, new_name] {
+                                   if (!drive.directory_.contains(name))
+                                     return MakeNotFoundError(name);
+                                   drive.ChangeDirectory({new_name, drive.directory_[name], name});
+                                   return Status();
+                                 });
+  }
+
   Task<Status> SyncDirectory() override {
     return drive_.Submit<Status>(
         loop_, nullptr, {DiskOperationType::kSync},
@@ -219,6 +229,7 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
 
 void SimulatedDrive::DirectoryChange::ApplyTo(Directory& directory) const {
   directory.erase(name);
+  directory.erase(old_name);
   if (file) directory[name] = file;
 }
 

@@ -105,6 +105,7 @@ class SimulatedDrive {
   struct DirectoryChange {
     std::string name;
     FilePointer file;
+    std::string old_name;  // Removed in the same step.
 
     void ApplyTo(Directory& directory) const;
   };

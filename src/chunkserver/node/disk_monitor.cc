@@ -5,11 +5,11 @@
 #include "base/product_limits.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "store/log_file.h"
 
 namespace cleat {
 namespace {
 
-constexpr std::string_view kStoreFilePrefix = "shard-";
 constexpr Duration kCheckInterval = kStateRefreshInterval / 2;
 constexpr int kMaxReadFailures = kCheckpointStallTimeout / kCheckInterval;
 
@@ -37,6 +37,13 @@ class DiskMonitor::TrackedDisk final : public Disk {
   Task<Status> Remove(std::string name) override {
     registry_.Erase(name);
     return disk_.Remove(std::move(name));
+  }
+
+  Task<Status> Rename(std::string name, std::string new_name) override {
+    registry_.Erase(name);
+    CLEAT_CO_RETURN_IF_ERROR(co_await disk_.Rename(name, new_name));
+    registry_.Insert(new_name);
+    co_return Status();
   }
 
   Task<Status> SyncDirectory() override { return disk_.SyncDirectory(); }

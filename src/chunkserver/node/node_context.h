@@ -25,7 +25,11 @@ struct NodeContext {
     std::vector<uint64_t> positions;
     positions.reserve(shards.size());
     for (const ShardHost& shard : shards) positions.push_back(shard.GetPosition());
-    return positions;
+    if (shards.size() == identity.shard_count()) return positions;
+    std::vector<uint64_t> offsets = shards.front().GetPositionOffsets();
+    offsets.resize(identity.shard_count());
+    for (uint64_t& offset : offsets) offset += positions.front();
+    return offsets;
   }
 
   Runtime& runtime;

@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "replication/peer_support.h"
+#include "store/log_migration.h"
 
 namespace cleat {
 
@@ -23,11 +24,12 @@ struct ShardHost::Remote {
   std::unique_ptr<ShardControl> shard;
   TaskGroup tasks;
 
-  Task<Status> OpenStore() {
+  Task<Result<std::vector<uint64_t>>> OpenStore(uint32_t log_count) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await MergeShardLogs(*thread.disk, log_count, options.log_bytes));
     CLEAT_CO_ASSIGN_OR_RETURN(store, co_await Store::Open(*thread.runtime, *thread.disk, options));
     position = store->GetStats().position;
     stored_version = store->GetAssignmentVersion();
-    co_return Status();
+    co_return store->GetPositionOffsets();
   }
 
   void StartShard(const ShardOptions& shard_options) {
@@ -137,6 +139,10 @@ Task<T> ShardHost::Call(Function function) {
   return AwaitPromise(std::move(promise));
 }
 
+Task<Status> ShardHost::RemoveFiles() {
+  return Call<Status>([](Remote& remote) { return RemoveShardFiles(*remote.thread.disk); });
+}
+
 Task<Status> ShardHost::FormatStore() {
   return Call<Status>([](Remote& remote) {
     remote.store.reset();
@@ -144,8 +150,11 @@ Task<Status> ShardHost::FormatStore() {
   });
 }
 
-Task<Status> ShardHost::OpenStore() {
-  return Call<Status>([](Remote& remote) { return remote.OpenStore(); });
+Task<Status> ShardHost::OpenStore(uint32_t log_count) {
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      position_offsets_, co_await Call<Result<std::vector<uint64_t>>>(
+                             [log_count](Remote& remote) { return remote.OpenStore(log_count); }));
+  co_return Status();
 }
 
 Task<> ShardHost::StartShard(ShardOptions options) {

@@ -13,8 +13,10 @@ class ShardHost {
  public:
   ShardHost(Runtime& control, ChunkserverThread thread, StoreOptions options, ShardEvents events);
 
+  Task<Status> RemoveFiles();
   Task<Status> FormatStore();
-  Task<Status> OpenStore();
+  // First merges the logs of `log_count` shards.
+  Task<Status> OpenStore(uint32_t log_count);
   // Requires an open store.
   Task<> StartShard(ShardOptions options);
   // Destroys the shard and the store. The next two then do nothing.
@@ -30,6 +32,8 @@ class ShardHost {
   bool HasReportChanged() const;
   // StoreStats::position, at most one ping interval old.
   uint64_t GetPosition() const;
+  // Empty until OpenStore has succeeded.
+  const std::vector<uint64_t>& GetPositionOffsets() const { return position_offsets_; }
   // The assignment version that the store had when it was opened.
   uint64_t GetStoredVersion() const;
 
@@ -42,6 +46,7 @@ class ShardHost {
 
   std::shared_ptr<ShardEvents> events_;
   std::shared_ptr<Remote> remote_;
+  std::vector<uint64_t> position_offsets_;
 };
 
 // Waits for all of `tasks`, and returns the first error.

@@ -20,6 +20,7 @@ constexpr Duration kAttemptTimeout = kQueuedCallTimeout / 2;
 proto::RegisterRequest MakeRequest(const NodeContext& context) {
   proto::RegisterRequest request;
   *request.mutable_identity() = context.identity;
+  request.set_has_one_shard(context.shards.size() == 1);
   request.set_rack(context.options.rack);
   request.set_address(context.options.advertised_address);
   request.set_process_token(context.process_token);
@@ -90,7 +91,7 @@ class Startup {
       return {StatusCode::kConflict, "the data directory belongs to node {}, not {}",
               identity_.node_name(), context_.options.name};
     }
-    if (identity_.shard_count() != context_.shards.size()) {
+    if (context_.shards.size() != 1 && identity_.shard_count() != context_.shards.size()) {
       return {StatusCode::kConflict, "the data directory was formatted for {} shards, not {}",
               identity_.shard_count(), context_.shards.size()};
     }
@@ -129,6 +130,14 @@ class Startup {
   }
 
   Task<Status> FormatStores(ShardList shards) {
+    if (identity_.shard_count() != context_.shards.size()) {
+      identity_.set_shard_count(context_.shards.size());
+      identity_.set_is_formatted(false);
+      CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
+    }
+    if (context_.shards.size() == 1) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await context_.shards.front().RemoveFiles());
+    }
     std::vector<Task<Status>> tasks;
     for (ShardHost* shard : shards) tasks.push_back(shard->FormatStore());
     CLEAT_CO_RETURN_IF_ERROR(
@@ -139,7 +148,8 @@ class Startup {
 
   Task<Status> OpenStores(ShardList shards) {
     std::vector<Task<Status>> tasks;
-    for (ShardHost* shard : shards) tasks.push_back(shard->OpenStore());
+    for (ShardHost* shard : shards)
+      tasks.push_back(shard->OpenStore(identity_.shard_count() / context_.shards.size()));
     for (size_t index = 0; index < shards.size(); ++index) {
       const Status status = co_await tasks[index];
       if (status.code() == StatusCode::kCorruptData) {

@@ -9,6 +9,7 @@
 #include "cli/file_lock.h"
 #include "cli/monitoring/daemon_metrics.h"
 #include "io/run_task.h"
+#include "rpc/heartbeat_methods.h"
 
 namespace cleat {
 namespace {
@@ -32,19 +33,15 @@ class ChunkserverThreads {
     IoOptions control_options = config.io;
     control_options.polling = false;
     CLEAT_RETURN_IF_ERROR(AddThread("control", control_options, config.data_directory));
-    for (uint32_t index = 0; index < config.shard_count; ++index) {
-      CLEAT_RETURN_IF_ERROR(
-          AddThread(fmt::format("shard-{}", index), config.io, config.data_directory));
-    }
-    return {};
+    return AddThread("shard", config.io, config.data_directory);
   }
 
   IoThread& GetControlThread() const { return *threads_.front(); }
 
   Result<std::unique_ptr<Listener>> Listen(const std::string& address) const {
-    std::vector<IoThread*> threads;
-    threads.reserve(threads_.size());
-    for (const auto& thread : threads_) threads.push_back(thread.get());
+    // Routes may still have the shard count that the directory was formatted with.
+    std::vector<IoThread*> threads(GetShardThreadIndex(kMaxShardCount), threads_.back().get());
+    threads.front() = &GetControlThread();
     return Listener::Start(address, threads);
   }
 
@@ -108,8 +105,7 @@ Status RunChunkserver(const GlobalOptions& global) {
   ChunkserverThreads threads(lock->get());
   CLEAT_RETURN_IF_ERROR(threads.Start(config));
   CLEAT_ASSIGN_OR_RETURN(const auto listener, threads.Listen(config.listen_address));
-  spdlog::info("chunkserver {} is listening on {} with {} shards", config.options.name,
-               config.listen_address, config.shard_count);
+  spdlog::info("chunkserver {} is listening on {}", config.options.name, config.listen_address);
 
   IoThread& control = threads.GetControlThread();
   CLEAT_ASSIGN_OR_RETURN(auto chunkserver, CallAndWait(control, [&] {

@@ -1,10 +1,9 @@
 #include "cli/daemon/daemon_config.h"
 
-#include <algorithm>
+#include <spdlog/spdlog.h>
 
 #include "base/parse.h"
 #include "client/client_config.h"
-#include "rpc/heartbeat_methods.h"
 
 namespace cleat {
 namespace {
@@ -74,8 +73,7 @@ std::vector<Setting> ListSettings(ControllerConfig& config) {
 std::vector<Setting> ListSettings(ChunkserverConfig& config) {
   StoreOptions& store = config.options.store;
   ShardOptions& shard = config.options.shard;
-  return {{"shards", &config.shard_count, "Shards for each chunkserver"},
-          {"log_size", &store.log_bytes, "Write-ahead log size for each shard"},
+  return {{"log_size", &store.log_bytes, "Write-ahead log size for each shard"},
           {"cache_size", &store.cache_bytes, "Memory for logged payloads, for each shard"},
           {"copy_rate", &shard.copy_bytes_per_second, "Rebuild bytes per second for each shard"},
           {"scrub_interval", &shard.scrub_interval, "Interval between scrubs of a chunk"},
@@ -88,6 +86,12 @@ std::vector<Setting> ListSettings(ChunkserverConfig& config) {
            "Delay each disk I/O by this much, plus 0.5us per KiB"},
           {"injection.bulk_write_latency", &config.io.bulk_write_latency,
            "Delay each disk write of 512KiB or more by this much"}};
+}
+
+bool ReadObsoleteShardCount(const ConfigTable& file) {
+  uint32_t ignored = 0;
+  file.Read("shards", ignored);
+  return file.Contains("shards");
 }
 
 Result<ControllerConfig> LoadControllerConfig(const std::filesystem::path& path) {
@@ -123,10 +127,7 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   config.io = ReadServerOptions(file);
   config.metrics = ReadMetricsOptions(file, kDefaultChunkserverMetricsAddress);
   ReadSettings(file, ListSettings(config));
-  if (config.shard_count == 0 || config.shard_count > kMaxShardCount) {
-    file.Reject("shards",
-                fmt::format("expected 1 to {}, not {}", kMaxShardCount, config.shard_count));
-  }
+  if (ReadObsoleteShardCount(file)) spdlog::info("{}", kShardCountNotice);
   CLEAT_RETURN_IF_ERROR(file.Finish().WithContext("chunkserver configuration"));
   return config;
 }

@@ -15,6 +15,8 @@
 
 namespace cleat {
 
+inline constexpr std::string_view kShardCountNotice =
+    "the setting 'shards' is obsolete and is ignored: each disk has one shard";
 
 struct ControllerConfig {
   std::string listen_address;
@@ -30,7 +32,6 @@ struct ChunkserverConfig {
   // Accepts tmpfs or ramfs, which takes the disk out of a measurement (journal/unsafe-defaults.md).
   // Off, because a reboot then loses acknowledged writes. Turn it on only for disposable data.
   bool allow_volatile_storage = false;
-  uint32_t shard_count = 1;
   IoOptions io;
   MetricsEndpoint::Options metrics;
   ChunkserverOptions options;
@@ -39,6 +40,9 @@ struct ChunkserverConfig {
 // If `path` is empty, each reads the file that CLEAT_CONFIG names.
 Result<ControllerConfig> LoadControllerConfig(const std::filesystem::path& path);
 Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& path);
+
+// Accepts the key `shards` of release 0.1.0, and returns whether `file` has it.
+bool ReadObsoleteShardCount(const ConfigTable& file);
 
 // The optional keys. Each Setting points into `config`.
 std::vector<Setting> ListSettings(ControllerConfig& config);

@@ -58,6 +58,7 @@ Result<DevCluster> DevCluster::Load(const std::filesystem::path& directory) {
   cluster.directory = std::filesystem::canonical(directory, error);
   if (error) return Status::FromErrno(error.value(), directory.string());
   ReadSettings(file, ListSettings(cluster.settings));
+  ReadObsoleteShardCount(file);
   for (const ConfigTable& table : file.GetTables("nodes")) cluster.nodes.push_back(ReadNode(table));
   if (cluster.nodes.empty()) file.Reject("nodes", "at least one is required");
   if (cluster.settings.rack_count == 0) file.Reject("racks", "expected at least 1");

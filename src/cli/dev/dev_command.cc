@@ -27,6 +27,7 @@ struct DevOptions {
   fs::path directory;
   std::string node;
   std::string rack;
+  uint32_t obsolete_shard_count = 0;
   DevSettings settings;
   std::vector<std::pair<Setting, Option>> flags;
 };
@@ -74,6 +75,7 @@ std::string QuoteForShell(const std::string& text) {
 }
 
 Status RunUp(const GlobalOptions& global, const DevOptions& options) {
+  if (options.obsolete_shard_count != 0) fmt::print(stderr, "{}\n", kShardCountNotice);
   std::vector<Setting> flags;
   for (const auto& [setting, option] : options.flags) {
     if (option.IsPresent()) flags.push_back(setting);
@@ -155,6 +157,7 @@ void DefineDev(Command cleat) {
   for (const Setting& setting : ListSettings(options.settings)) {
     options.flags.emplace_back(setting, setting.AddFlag(up));
   }
+  up.AddOption("--shards", options.obsolete_shard_count, "Obsolete, and ignored");
   add_command("status", "List the nodes and their processes", RunStatus);
   add_command("start", "Restart one stopped or killed node", RunStart)
       .AddOption("NODE", options.node, "Node name")

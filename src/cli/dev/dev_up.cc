@@ -47,7 +47,7 @@ uint64_t ChooseLogBytes(uint64_t total_shard_count) {
 void ChooseDefaults(DevSettings& settings, const std::vector<Setting>& flags) {
   ChunkserverConfig& chunkserver = settings.chunkserver;
   const uint32_t core_count = CountUsableCores();
-  const uint64_t shard_count = uint64_t{chunkserver.shard_count} * settings.chunkserver_count;
+  const uint64_t shard_count = settings.chunkserver_count;
   if (!HasFlag(flags, "polling")) chunkserver.io.polling = shard_count < core_count;
   if (!HasFlag(flags, "log_size"))
     chunkserver.options.store.log_bytes = ChooseLogBytes(shard_count);
@@ -88,7 +88,7 @@ Status ApplyFlags(DevCluster& cluster, const std::vector<Setting>& flags, bool i
     const auto flag = std::ranges::find(flags, setting.key, &Setting::key);
     if (flag == flags.end() || flag->FormatValue() == setting.FormatValue()) continue;
     constexpr auto kFixedKeys = std::to_array<std::string_view>(
-        {"chunkservers", "racks", "controllers", "plaintext", "shards", "log_size"});
+        {"chunkservers", "racks", "controllers", "plaintext", "log_size"});
     const bool is_fixed = std::ranges::count(kFixedKeys, setting.key) > 0;
     if (is_fixed || !is_stopped) {
       return {StatusCode::kConflict,

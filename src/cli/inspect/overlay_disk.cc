@@ -116,6 +116,12 @@ class OverlayDisk final : public Disk {
     return CompleteLater(clock_, status);
   }
 
+  Task<Status> Rename(std::string name, std::string new_name) override {
+    const Status status = CheckExists(name);
+    if (auto node = files_.extract(name)) files_[new_name] = std::move(node.mapped());
+    return CompleteLater(clock_, status);
+  }
+
   Task<Status> SyncDirectory() override { return CompleteLater(clock_, Status()); }
 
   Task<Result<std::vector<std::string>>> ListFiles() override {

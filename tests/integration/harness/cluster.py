@@ -10,7 +10,7 @@ from typing import Any
 from harness.command import Argument, get_error, get_report, run_cleat, wait_until
 
 # Small, so that tests start quickly and wrap the log. A test's own flags override them.
-DEFAULT_FLAGS = {"--shards": "2", "--log-size": "64MiB"}
+DEFAULT_FLAGS = {"--log-size": "64MiB"}
 LOG_TAIL_LINE_COUNT = 25
 
 

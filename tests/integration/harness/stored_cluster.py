@@ -15,7 +15,7 @@ from harness.cluster import Cluster
 from harness.command import run_program, wait_until
 from harness.prometheus import get_page
 
-CLUSTER_FLAGS = ("--plaintext", "--controllers", "1", "--shards", "2", "--log-size", "16MiB",
+CLUSTER_FLAGS = ("--plaintext", "--controllers", "1", "--log-size", "16MiB",
                  "--lease-duration", "2s")
 SECTOR_BYTES = 512
 
@@ -64,9 +64,17 @@ def save_archive(cluster: Cluster, contents: Path, archive: Path) -> None:
                 "--numeric-owner", "--file", archive, "--directory", contents, ".")
 
 
+def get_archive(version: int) -> Path:
+    return Path(__file__).parents[1] / "fixtures" / f"cluster-format-{version}.tar.xz"
+
+
+def extract_archive(archive: Path, contents: Path) -> None:
+    run_program("tar", "--extract", "--no-same-owner", "--file", archive, "--directory", contents)
+
+
 def replace_stored_state(cluster: Cluster, archive: Path, contents: Path) -> None:
     """Leave `cluster` with the archive's data directories, and only an empty etcd running."""
-    run_program("tar", "--extract", "--no-same-owner", "--file", archive, "--directory", contents)
+    extract_archive(archive, contents)
     cluster.kill_all_nodes()
     for node in cluster.list_nodes():
         shutil.rmtree(node.data_directory)

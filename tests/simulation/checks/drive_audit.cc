@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/test_hooks.h"
+#include "store/log_file.h"
 
 namespace cleat {
 namespace {
@@ -20,7 +21,9 @@ class OfflineDrive {
 
   Result<std::shared_ptr<StoredReplica>> OpenReplica(ChunkId chunk) {
     StoreOptions store_options = options_.store;
-    store_options.shard_index = GetShardIndex(chunk, options_.shard_count);
+    if (machine_.GetDrive().FindFile(GetLogFileName(1)) != nullptr && !IsMerged()) {
+      store_options.shard_index = GetShardIndex(chunk, options_.shard_count);
+    }
     std::unique_ptr<Store>& store = stores_[store_options.shard_index];
     if (!store) {
       CLEAT_ASSIGN_OR_RETURN(store, simulation_.RunUntilDone(Store::Open(
@@ -55,6 +58,11 @@ class OfflineDrive {
   }
 
  private:
+  bool IsMerged() {
+    const auto log = simulation_.RunUntilDone(LogFile::Open(process_.GetDisk(), 0));
+    return log.ok() && log->GetSuperblock().merged_log_count != 0;
+  }
+
   const ClusterOptions& options_;
   Simulation simulation_;
   SimulatedMachine& machine_;

@@ -124,14 +124,17 @@ Node& Cluster::AddNode(NodeKind kind, std::string_view name_prefix) {
 void Cluster::StartChunkserver(Node& node) {
   ShardOptions shard_options = options_.shard;
   shard_options.supports_floors = options_.first_boot_supports_floors || node.process != nullptr;
+  const uint32_t shard_count = node.process == nullptr ? options_.shard_count : 1;
   floor_monitor_.ObserveRelease(ComputeNodeId(node.GetName()), shard_options.supports_floors);
   SimulatedProcess& process =
       node.machine.StartProcess({.address = MakeAddress(node),
-                                 .thread_count = GetShardThreadIndex(options_.shard_count),
-                                 .identity = {.role = Role::kChunkserver, .name = node.GetName()}});
+                                 .thread_count = GetShardThreadIndex(shard_count),
+                                 .identity = {.role = Role::kChunkserver, .name = node.GetName()},
+                                 .alias_count = options_.shard_count - shard_count});
   node.process = &process;
+  node.shard_count = shard_count;
   std::vector<ChunkserverThread> shards;
-  for (uint32_t shard_index = 0; shard_index < options_.shard_count; ++shard_index) {
+  for (uint32_t shard_index = 0; shard_index < shard_count; ++shard_index) {
     const uint32_t thread_index = GetShardThreadIndex(shard_index);
     shards.push_back({&process.GetRuntime(thread_index), &process.GetDisk(thread_index)});
   }

@@ -21,7 +21,7 @@ struct ClusterOptions {
   size_t chunkserver_count = 3;
   size_t rack_count = 3;
   size_t controller_count = 1;
-  uint32_t shard_count = 1;
+  uint32_t shard_count = 1;  // Of each chunkserver's first process. The next merges the logs.
   ControllerOptions controller;
   StoreOptions store = {.log_bytes = 8 * kMiB, .cache_bytes = 1 * kMiB};
   ShardOptions shard;
@@ -41,6 +41,7 @@ struct Node {
   std::string rack;
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.
+  uint32_t shard_count = 1;
   bool is_ready = false;
   Status fatal_error;
   Chunkserver* chunkserver = nullptr;

@@ -1,0 +1,24 @@
+#pragma once
+
+// An image ID is the log's generation times 2^32, plus a counter. A merged log (log_migration.h)
+// keeps the IDs of its shards apart by the shard index in their top byte. The image file's name and
+// table have the ID without it.
+
+#include <cstdint>
+
+namespace cleat {
+
+inline constexpr int kImageShardShift = 56;
+inline constexpr uint64_t kMaxMergeableGeneration = uint64_t{1} << (kImageShardShift - 33);
+
+constexpr uint64_t MakeMergedImageId(uint64_t shard_index, uint64_t image_id) {
+  return shard_index << kImageShardShift | image_id;
+}
+
+constexpr uint64_t GetImageShardIndex(uint64_t image_id) { return image_id >> kImageShardShift; }
+
+constexpr uint64_t GetImageFileId(uint64_t image_id) {
+  return image_id & ((uint64_t{1} << kImageShardShift) - 1);
+}
+
+}  // namespace cleat
