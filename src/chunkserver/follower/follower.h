@@ -32,7 +32,9 @@ class Follower {
   Seq AdvanceReceivedSeq();
   bool IsWithinDistance(const RecordHeader& header) const;
   Status CheckCapacity(const Record& record);
-  Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record);
+  // Sends a notice if there is a `voter_index`.
+  Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record,
+                      std::optional<uint8_t> voter_index = {});
   Task<> DrainBacklog();
   // Returns whether a floor is being raised, which excludes `sync_task_`.
   bool ConsiderFloor(Floor offer);
