@@ -24,7 +24,6 @@ struct CheckpointLimits {
   Seq retained_seq = 0;
 };
 
-// If the recipient is to send a notice, the trailer is its voter index, in one byte.
 struct AppendMessage {
   ReplicaAddress address;
   CheckpointLimits limits;

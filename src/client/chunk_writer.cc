@@ -13,12 +13,6 @@ namespace {
 // A checkpoint or a discard often frees space within this time, so kNoSpace is reported after it.
 constexpr Duration kNoSpaceTimeout = 5s;
 
-Task<> ForwardWriteResponse(Task<Result<Packet<Empty>>> call, Promise<Result<Buffer>> result) {
-  Result<Packet<Empty>> response = co_await call;
-  if (result.IsSet()) co_return;
-  response.ok() ? result.Set(std::move(response->trailer)) : result.Set(response.status());
-}
-
 }  // namespace
 
 ChunkWriter::ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index,
@@ -146,16 +140,6 @@ Task<Result<Buffer>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_rese
                                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))};
   const auto write_method = may_use_reserve ? kWriteFromReserve : kWrite;
   const auto method = write.payload.empty() ? kDiscard : write_method;
-  // The other lanes carry a backlog, which one network leg less would not shorten.
-  if (channel->GetWorkClass() == WorkClass::kForeground) {
-    router_.SubscribeToNotices(chunk_.index, writer_epoch_);
-    request.body.accepts_notices = 1;
-    const Promise<Result<Buffer>> result;
-    const NoticeTable::Registration registration(router_.GetNotices(), request.body, result);
-    const Task<> call = ForwardWriteResponse(
-        router_.GetRpc().Call(channel, method, std::move(request), kNoTimeout), result);
-    co_return co_await result.GetTask();
-  }
   CLEAT_CO_ASSIGN_OR_RETURN(
       Packet<Empty> response,
       co_await router_.GetRpc().Call(channel, method, std::move(request), kNoTimeout));

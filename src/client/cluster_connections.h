@@ -7,7 +7,6 @@
 
 #include "base/synchronization.h"
 #include "base/tuning.h"
-#include "client/notice_table.h"
 #include "client/route_source.h"
 #include "client/use_reporter.h"
 #include "rpc/lanes.h"
@@ -50,7 +49,6 @@ class ClusterConnections {
   uint64_t GenerateId() { return runtime_.random(); }
   UseReporter& GetUseReporter() { return use_reporter_; }
   Rpc& GetRpc() { return rpc_; }
-  NoticeTable& GetNotices() { return notices_; }
   RouteSource& GetRouteSource() { return route_source_; }
 
   // The last user closes the connection. A relay forwards requests to their chunks' primaries.
@@ -66,7 +64,6 @@ class ClusterConnections {
  private:
   Runtime& runtime_;
   Rpc rpc_;
-  NoticeTable notices_{rpc_};
   RouteSource route_source_;
   UseReporter use_reporter_{runtime_, rpc_, route_source_};
   std::map<std::pair<Endpoint, bool>, std::weak_ptr<ShardConnection>> shards_;

@@ -37,17 +37,6 @@ Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape s
   return chunks_[chunk_index].Call(shape, std::move(send));
 }
 
-void Router::SubscribeToNotices(uint64_t chunk_index, WriterEpoch writer_epoch) {
-  const Instant now = GetClock().Now();
-  for (const std::shared_ptr<ShardConnection>& member : members_[chunk_index]) {
-    Instant& renewal_time = renewal_times_[member];
-    if (now < renewal_time) continue;
-    renewal_time = now + kSubscriptionLifetime / 3;
-    SendNotification(*member->GetChannel(Lane::kForeground), kSubscribe,
-                     {{volume_id_, writer_epoch}});
-  }
-}
-
 Task<Status> Router::RefreshSize(Duration timeout) {
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   proto::GetRoutesRequest request;
@@ -166,7 +155,6 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
   PrimaryCaller::Listener& listener = *this;
   while (chunks_.size() * kChunkBytes < size_bytes_)
     chunks_.emplace_back(GetClock(), priority_, listener);
-  members_.resize(chunks_.size());
   for (const proto::ChunkRoute& route : routes.chunks()) {
     if (route.index() >= chunks_.size()) continue;
     const auto connect = [&](uint32_t server_index,
@@ -182,11 +170,6 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
                                          ? connect(route.server_index(), /*is_relay=*/false)
                                          : nullptr);
     if (route.is_unavailable()) chunk.RestartServerTimeout();
-    members_[route.index()].clear();
-    for (const uint32_t index : route.member_indexes()) {
-      if (auto member = connect(index, /*is_relay=*/false))
-        members_[route.index()].push_back(std::move(member));
-    }
     std::vector<std::shared_ptr<ShardConnection>> relays;
     for (const uint32_t index : route.relay_indexes()) {
       if (auto relay = connect(index, /*is_relay=*/true)) relays.push_back(std::move(relay));

@@ -21,7 +21,6 @@ class Router final : private PrimaryCaller::Listener {
 
   Clock& GetClock() { return cluster_.GetClock(); }
   Rpc& GetRpc() { return cluster_.GetRpc(); }
-  NoticeTable& GetNotices() { return cluster_.GetNotices(); }
   VolumeId GetVolumeId() const { return volume_id_; }
   uint64_t GetSizeBytes() const { return size_bytes_; }
 
@@ -30,9 +29,6 @@ class Router final : private PrimaryCaller::Listener {
   Task<Status> CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send);
   // As CallPrimary, for a request that the volume's limits do not count.
   Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape, RequestSender send);
-
-  // Begins or renews the subscriptions at the members of the chunk, without waiting for them.
-  void SubscribeToNotices(uint64_t chunk_index, WriterEpoch writer_epoch);
 
   Task<Status> RefreshSize(Duration timeout);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
@@ -67,8 +63,6 @@ class Router final : private PrimaryCaller::Listener {
   Status controller_error_;  // The result of the last call.
   PriorityBudget priority_;
   std::deque<PrimaryCaller> chunks_;
-  std::vector<std::vector<std::shared_ptr<ShardConnection>>> members_;  // For each chunk.
-  absl::flat_hash_map<std::shared_ptr<ShardConnection>, Instant> renewal_times_;
   absl::btree_set<uint64_t> active_chunks_;  // Includes every chunk that has calls.
   std::optional<Instant> last_poll_time_;
   Timer tick_timer_;  // Pending while a chunk is active.

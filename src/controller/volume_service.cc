@@ -208,9 +208,6 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
     route.set_is_unavailable(primary == nullptr || !IsServing(chunk));
     if (primary == nullptr) return;
     route.set_server_index(add_server(*primary));
-    for (uint8_t index = 0; index < kReplicaCount; ++index) {
-      route.add_member_indexes(add_server(*chunk.nodes[index]));
-    }
     if (!relayed_indexes.contains(route.index())) return;
     for (uint8_t index = 0; index < kReplicaCount; ++index) {
       const NodeState& node = *chunk.nodes[index];

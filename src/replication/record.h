@@ -40,7 +40,6 @@ struct Record {
   BlockCrcs block_crcs;
   bool may_use_reserve = false;  // For admission (kWriteFromReserve). Neither stored nor sent.
   WorkClass work_class = WorkClass::kForeground;  // Neither stored nor sent.
-  bool has_notices = false;  // The writer may learn of its commit before the primary. Not stored.
 };
 
 // Checks the type, the range and the payload's length.

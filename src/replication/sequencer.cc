@@ -97,21 +97,6 @@ void Sequencer::ExpireWaiting() {
   }
 }
 
-std::vector<RecordHeader> Sequencer::ListNoticedRecords(ByteRange range) const {
-  std::vector<RecordHeader> headers;
-  if (!window_.Overlaps(range)) return headers;
-  for (const auto& [seq, record] : uncommitted_) {
-    if (record.has_notices && !record.header.range.Intersect(range).empty()) {
-      headers.push_back(record.header);
-    }
-  }
-  return headers;
-}
-
-void Sequencer::NotifyOnCommit(Seq seq, Callback<> callback) {
-  uncommitted_.at(seq).readers.push_back(std::move(callback));
-}
-
 Sequencer::RequestKey Sequencer::GetKey(const RecordHeader& header) {
   return {header.writer_epoch, header.request_id};
 }
@@ -175,9 +160,8 @@ void Sequencer::Admit(Request& request) {
   window_.Insert(GetConflictRange(header));
   const bool is_new = uncommitted_by_key_.emplace(GetKey(header), header.seq).second;
   CLEAT_CHECK(is_new);  // W5
-  uncommitted_.emplace_hint(
-      uncommitted_.end(), header.seq,
-      Uncommitted{header, std::move(request.waiters), request.record.has_notices});
+  uncommitted_.emplace_hint(uncommitted_.end(), header.seq,
+                            Uncommitted{header, std::move(request.waiters)});
   host_.Replicate(request.record);
 }
 
@@ -192,7 +176,6 @@ void Sequencer::Commit(Seq seq) {
   requests_.Apply(record.header);
   host_.Publish(seq);
   record.waiters.Finish(Status());
-  for (Callback<>& reader : record.readers) reader();
 }
 
 }  // namespace cleat

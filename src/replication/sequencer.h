@@ -6,7 +6,6 @@
 
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "base/byte_budget.h"
 #include "base/callback.h"
@@ -51,17 +50,12 @@ class Sequencer {
   void RetryWaiting();
   // Refuses the requests that were already waiting at the previous call.
   void ExpireWaiting();
-  // Returns the uncommitted records in `range` that notices may have acknowledged already.
-  std::vector<RecordHeader> ListNoticedRecords(ByteRange range) const;
-  // Runs `callback` once the uncommitted record `seq` is published.
-  void NotifyOnCommit(Seq seq, Callback<> callback);
 
   Seq GetStableSeq() const { return commits_.GetStableSeq(); }
   Seq GetLastSeq() const { return commits_.GetLastSeq(); }
   // Returns the epoch of the last committed fence.
   WriterEpoch GetWriterEpoch() const { return requests_.GetWriterEpoch(); }
   bool HasUncommitted() const { return !uncommitted_.empty(); }
-  bool IsUncommitted(Seq seq) const { return uncommitted_.contains(seq); }
   size_t GetUncommittedCount() const { return uncommitted_.size(); }
   bool HasWaiting() const { return !waiting_.empty(); }
 
@@ -87,8 +81,6 @@ class Sequencer {
   struct Uncommitted {
     RecordHeader header;
     Waiters waiters;
-    bool has_notices = false;
-    std::vector<Callback<>> readers;
   };
 
   // A fence has request ID 0, so it sorts before the writes of its writer.

@@ -25,7 +25,7 @@ struct WriteRequest {
   // The writer's lowest incomplete request to this chunk, so at most `request_id`.
   RequestId completed_below = 0;
   uint32_t payload_crc = 0;
-  uint32_t accepts_notices = 0;
+  uint32_t reserved = 0;
 };
 
 struct FenceRequest {
@@ -71,23 +71,6 @@ struct ChargeResponse {
   Duration delay{};  // Until the buckets have tokens for the charge.
 };
 
-struct SubscribeMessage {
-  VolumeId volume;
-  WriterEpoch writer_epoch = 0;
-};
-
-// A write or discard is durable at one voter. Two of one record acknowledge its request.
-struct DurabilityNotice {
-  ChunkId chunk;
-  Epoch epoch = 0;
-  Seq seq = 0;
-  WriterEpoch writer_epoch = 0;
-  RequestId request_id = 0;
-  uint64_t voter_index = 0;  // The primary has 0.
-};
-
-inline constexpr Duration kSubscriptionLifetime = 10s;
-
 inline constexpr Method<WriteRequest, Empty> kWrite{1, kWriters};
 // Has no payload. The range then reads as zeros.
 inline constexpr Method<WriteRequest, Empty> kDiscard{2, kWriters};
@@ -106,9 +89,5 @@ inline constexpr Method<ReadRequest, LeadingRunResponse> kFindLeadingRun{7, kRea
 inline constexpr Method<WriteRequest, Empty> kWriteFromReserve{8, kWriters};
 // Fails with kNoSpace if kWrite would need the reserve.
 inline constexpr Method<ChunkId, Empty> kCheckSpace{9, kWriters};
-// Asks any member's shard for kNotice on this connection, for kSubscriptionLifetime.
-inline constexpr Notification<SubscribeMessage> kSubscribe{18, kWriters};
-// To the writer. It may be lost, and is never repeated.
-inline constexpr Notification<DurabilityNotice> kNotice{19, kChunkservers};
 
 }  // namespace cleat

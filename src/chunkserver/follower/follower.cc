@@ -52,8 +52,7 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
   const Status capacity = CheckCapacity(record);
   if (capacity.ok()) {
     if (record.header.seq <= received_seq_ + 1) ++ordered_append_count_;
-    std::string_view trailer = message.trailer.view();
-    appends_.Add(AppendRecord(channel, std::move(record), ConsumeStruct<uint8_t>(trailer)));
+    appends_.Add(AppendRecord(channel, std::move(record)));
   } else if (capacity.code() != StatusCode::kUnavailable) {
     SendStatus(*channel, 0);
   } else if (auto reservation =
@@ -140,11 +139,9 @@ Status Follower::CheckCapacity(const Record& record) {
       extends_prefix);
 }
 
-Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record,
-                              std::optional<uint8_t> voter_index) {
+Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
   CLEAT_CHECK(record.header.epoch == epoch_ && replica_.IsFollowing(epoch_));  // W3
-  const RecordHeader header = record.header;
-  const Seq seq = header.seq;
+  const Seq seq = record.header.seq;
   const Instant start_time = replica_.GetContext().Now();
   if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
   const ReplicaState& state = replica_.GetState();
@@ -154,7 +151,6 @@ Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record,
     acknowledged_prefix_ = state.contiguous_seq;
     SendStatus(*channel, is_image_consistent ? seq : 0);
   }
-  if (voter_index && is_image_consistent) replica_.SendNotice(header, *voter_index);
   ShardContext& context = replica_.GetContext();
   context.metrics.log_latency.Record(context.Now() - start_time);
 }

@@ -32,9 +32,7 @@ class Follower {
   Seq AdvanceReceivedSeq();
   bool IsWithinDistance(const RecordHeader& header) const;
   Status CheckCapacity(const Record& record);
-  // Sends a notice if there is a `voter_index`.
-  Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record,
-                      std::optional<uint8_t> voter_index = {});
+  Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record);
   Task<> DrainBacklog();
   // Returns whether a floor is being raised, which excludes `sync_task_`.
   bool ConsiderFloor(Floor offer);

@@ -79,7 +79,7 @@ bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant no
 }
 
 void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits limits,
-                              uint8_t voter_index, Instant now) {
+                              Instant now) {
   Channel& channel = *GetChannel(lane);
   // The status may be somewhat out of date, so the follower has the last word on the distance.
   if (!HasStarted() || !IsResponsive(now) || channel.GetQueuedBytes() > kMaxQueueBytes ||
@@ -87,11 +87,8 @@ void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits 
     return;
   }
   sent_complete_seq_ = GetCompleteSeq();
-  const Buffer trailer =
-      record.has_notices && is_voter_ ? Buffer::CopyFrom(ViewBytes(voter_index)) : Buffer();
-  SendNotification(
-      channel, kAppend,
-      {{address_, limits, record.header, 0, sent_complete_seq_}, record.payload, trailer});
+  SendNotification(channel, kAppend,
+                   {{address_, limits, record.header, 0, sent_complete_seq_}, record.payload});
   last_sent_seqs_[static_cast<size_t>(lane)] = record.header.seq;
   append_time_ = now;
   if (timed_seq_ == 0) std::tie(timed_seq_, timed_since_) = std::pair(record.header.seq, now);

@@ -49,7 +49,6 @@ ByteBudget::Reservation ReadService::ReserveMemory(uint64_t payload_bytes, Clien
 Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
                               ByteBudget::Reservation /*reservation*/) {
   const Task<> confirmed = NeedsConfirmation(context_) ? confirmer_.Confirm() : Task<>();
-  co_await WaitForNoticedRecords(range);
   Semaphore::Permit permit;
   if (range.length > kMaxSmallPayloadBytes) {
     permit = co_await context_.bulk_read_bytes.Acquire(range.length);
@@ -80,27 +79,10 @@ Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
 Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,
                                     ByteBudget::Reservation /*reservation*/) {
   if (NeedsConfirmation(context_)) co_await confirmer_.Confirm();
-  Result<LeadingRun> run = replica_.GetStored().FindLeadingRun(range);
+  const Result<LeadingRun> run = replica_.GetStored().FindLeadingRun(range);
   if (!run.ok()) co_return reply.SendStatus(Status(StatusCode::kUnavailable, "{}", run.status()));
-  for (const RecordHeader& record : sequencer_.ListNoticedRecords(range)) {
-    if (!run->is_hole || record.type != RecordType::kWrite) continue;
-    const ByteRange written = record.range.Intersect(range);
-    run->is_hole = written.offset > range.offset;
-    run->length =
-        run->is_hole ? std::min(run->length, written.offset - range.offset) : written.length;
-  }
   reply.SendResponse(
       Packet<LeadingRunResponse>{{run->length, run->is_hole, sequencer_.GetWriterEpoch()}});
-}
-
-Task<> ReadService::WaitForNoticedRecords(ByteRange range) {
-  std::vector<Task<>> commits;
-  for (const RecordHeader& record : sequencer_.ListNoticedRecords(range)) {
-    const Promise<> committed;
-    commits.push_back(committed.GetTask());
-    sequencer_.NotifyOnCommit(record.seq, [committed] { committed.Set(); });
-  }
-  for (const Task<>& commit : commits) co_await commit;
 }
 
 Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work_class) {

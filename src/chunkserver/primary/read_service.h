@@ -13,7 +13,8 @@ namespace cleat {
 // epoch (D1, D2). Damaged blocks are repaired first. Destroying it answers every open read.
 class ReadService {
  public:
-  ReadService(Replica& replica, const ReplicaGroup& group, Sequencer& sequencer, Verifier& verifier)
+  ReadService(Replica& replica, const ReplicaGroup& group, const Sequencer& sequencer,
+              Verifier& verifier)
       : replica_(replica),
         context_(replica.GetContext()),
         group_(group),
@@ -37,14 +38,12 @@ class ReadService {
   ByteBudget::Reservation ReserveMemory(uint64_t payload_bytes, ClientReply& reply);
   Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
   Task<> ServeLeadingRun(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
-  // Completes when the writes in `range` that notices may have acknowledged by now are visible.
-  Task<> WaitForNoticedRecords(ByteRange range);
   Task<Result<Buffer>> ReadWithRepair(ByteRange range, WorkClass work_class);
 
   Replica& replica_;
   ShardContext& context_;
   const ReplicaGroup& group_;
-  Sequencer& sequencer_;
+  const Sequencer& sequencer_;
   Verifier& verifier_;
   ReadConfirmer confirmer_;
   Status failure_;

@@ -187,13 +187,11 @@ void ServingPrimary::Replicate(const Record& record) {
   const CheckpointLimits limits = UpdateCheckpointLimits();
   const Instant now = context_.Now();
   const Lane lane = SelectLane(record.payload.size(), record.work_class == WorkClass::kForeground);
-  uint8_t voter_index = kLocalMember;
   for (const ReplicaGroup::Link& link : group_.GetLinks()) {
-    ++voter_index;
     if (group_.ShouldDeferAppend(*link, lane, now)) {
       CLEAT_COVER("append_deferred_on_congested_lane");
     } else {
-      link->SendAppend(record, lane, limits, voter_index, now);
+      link->SendAppend(record, lane, limits, now);
     }
   }
   tasks_.Add(AppendLocally(record, now));
@@ -212,16 +210,12 @@ bool ServingPrimary::IsLeaseUsable(Instant now) const {
 }
 
 Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
-  const RecordHeader header = record.header;
-  const bool has_notices = record.has_notices;
+  const Seq seq = record.header.seq;
   const Task<Status> append = replica_.GetStored().Append(std::move(record));
   // The sequencer is the caller, and must not be entered again from here.
   if (append.IsDone()) co_await context_.runtime.executor.Yield();
   if ((co_await append).ok()) {
-    sequencer_.MarkDurable(kLocalMember, header.seq, replica_.GetState().contiguous_seq);
-    // A committed record has had its reply.
-    if (has_notices && sequencer_.IsUncommitted(header.seq))
-      replica_.SendNotice(header, kLocalMember);
+    sequencer_.MarkDurable(kLocalMember, seq, replica_.GetState().contiguous_seq);
     context_.metrics.log_latency.Record(context_.Now() - admitted_at);
   }
 }

@@ -58,12 +58,6 @@ class Replica {
   bool CanVote() const { return can_vote_; }
   void SetCanVote(bool can_vote) { can_vote_ = can_vote; }
 
-  // Tells the writer that `record`, which came through its epoch's append path, is durable here.
-  void SendNotice(const RecordHeader& record, uint64_t voter_index) const {
-    if (!CanVote() || !IsFollowing(record.epoch)) return;
-    volume_->subscription.SendNotice(record, voter_index, context_.Now());
-  }
-
   // Whether a copy from this replica has met a damaged block, and no repair has followed.
   bool HasDamagedImage() const { return has_damaged_image_; }
   void SetDamagedImage(bool is_damaged) { has_damaged_image_ = is_damaged; }

@@ -32,7 +32,6 @@ Result<Submission> DecodeWrite(RecordType type, bool may_use_reserve, Packet<Wri
                                     .type = type},
                                    std::move(packet.payload)}};
   submission.record.may_use_reserve = may_use_reserve;
-  submission.record.has_notices = request.accepts_notices != 0;
   CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(submission.record));
   std::string_view trailer = packet.trailer.view();
   while (submission.depends_on.size() < kMaxDependencies) {
@@ -107,12 +106,6 @@ class Shard final : public ShardControl {
             });
       });
     }
-    context_.rpc.Listen(kSubscribe, [this](const std::shared_ptr<Channel>& channel,
-                                           const Packet<SubscribeMessage>& message) {
-      if (!CheckVolumeAccess(channel->GetPeer(), message.body.volume).ok()) return;
-      context_.volumes.GetVolume(message.body.volume)
-          ->subscription.Renew(channel, message.body.writer_epoch, context_.Now());
-    });
     ServeOrRelay(kFence, [this](const Packet<FenceRequest>& request, Responder responder) {
       Submit(Submission{.record = {{.chunk = request.body.chunk,
                                     .writer_epoch = request.body.writer_epoch,

@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "chunkserver/shard/notice_subscription.h"
 #include "chunkserver/shard/volume_limiter.h"
 #include "scheduling/priority_budget.h"
 
@@ -15,7 +14,6 @@ struct ShardVolume {
   VolumeLimiter limiter;
   // A client applies the budget too, but a volume has several, and none is trusted.
   PriorityBudget priority;
-  NoticeSubscription subscription;
 };
 
 // The volumes that have a replica on a shard. It must outlive them.
