@@ -1,4 +1,5 @@
 #include "store/image.h"
+#include "base/knob.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -38,7 +39,7 @@ ImageContext::ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, u
       disk(disk),
       scheduler(scheduler),
       files(kMaxOpenImageFiles),
-      pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
+      pages(getenv("SMALL_TABLE") ? 64 : std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
       pinned_pages(kMaxPinnedPages) {}
 
 Image::Image(ImageContext& context, uint64_t id, std::string file_name, ImageSummary summary,
