@@ -26,7 +26,7 @@ Instant PollingPolicy::GetSpinDeadline(Instant now, Instant next_timer) const {
   Instant deadline = data_deadline_;
   if (next_timer <= now + kNearTimerDelay) deadline = std::max(deadline, next_timer);
   if (mean_idle_time_ <= kLoadedIdleTime) {
-    deadline = std::max(deadline, now + std::min(kLoadedSpinTime, GetPollTime()));
+    deadline = std::max(deadline, now + std::min(kLoadedSpinTime, poll_time_));
   }
   return std::max(deadline, now);
 }

@@ -1,9 +1,6 @@
 #pragma once
 
 #include "base/units.h"
-#include "base/knob.h"
-#include <cerrno>
-#include <string_view>
 
 namespace cleat {
 
@@ -21,7 +18,7 @@ class PollingPolicy {
   Instant GetSpinDeadline(Instant now, Instant next_timer) const;
   bool IsSuspended(Instant now) const { return now < suspended_until_; }
   // Records that the loop sent or received a payload. Heartbeats and pings have none.
-  void RecordDataTransfer(Instant now) { data_deadline_ = now + GetPollTime(); }
+  void RecordDataTransfer(Instant now) { data_deadline_ = now + poll_time_; }
   // Records how long the loop waited for an event, spinning or sleeping.
   void RecordIdleTime(Duration idle_time);
   // Records that another thread had the CPU for `lost_time`, until `now`. Suspends polling if that
@@ -29,7 +26,6 @@ class PollingPolicy {
   void RecordPreemption(Instant now, Duration lost_time);
 
  private:
-  Duration GetPollTime() const { static const bool server = std::string_view(program_invocation_short_name) == "cleat"; return server && Knob(10) ? Knob(10) * 1us : poll_time_; }
   static constexpr Duration kMaxIdleSample = 50ms;
 
   const Duration poll_time_;

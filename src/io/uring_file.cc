@@ -7,12 +7,6 @@
 #include <cstring>
 
 #include "base/product_limits.h"
-#include "base/knob.h"
-#include "io/fd_watcher.h"
-#include <linux/aio_abi.h>
-#include <sys/syscall.h>
-#include <sys/eventfd.h>
-#include <poll.h>
 
 namespace cleat {
 namespace {
@@ -21,52 +15,7 @@ void CheckAligned(ByteRange range) {
   CLEAT_CHECK(range.offset % kBlockBytes == 0 && range.length % kBlockBytes == 0);
 }
 
-struct Aio {
-  aio_context_t context = 0;
-  int event = eventfd(0, EFD_NONBLOCK);
-  int dummy = open("/var/tmp/cleat-unchanged-file", O_CREAT | O_RDWR, 0600);
-  FdWatcher watcher;
-  explicit Aio(EventLoop& loop) : watcher(loop, event, POLLIN, [this](uint32_t) {
-    io_event events[256];
-    timespec zero{};
-    const long count = syscall(SYS_io_getevents, context, 0, 256, events, &zero);
-    for (long i = 0; i < count; ++i) {
-      auto* callback = reinterpret_cast<Callback<void(int32_t, uint32_t)>*>(events[i].data);
-      (*callback)(events[i].res, 0);
-      delete callback;
-    }
-  }) { CLEAT_CHECK(syscall(SYS_io_setup, 256, &context) == 0); }
-};
-
 }  // namespace
-
-void UringFile::KickSync() {
-  if (waiters_.empty() || sync_count_ >= Knob(8, 200) || std::exchange(scheduled_, true)) return;
-  loop_.Defer(EventLoop::Stage::kYield, [this, self = shared_from_this()] {
-    scheduled_ = false;
-    ++sync_count_;
-    Callback<void(int32_t, uint32_t)> done = [this, self, waiters = std::exchange(waiters_, {})](int32_t result, uint32_t) {
-      CLEAT_CHECK(result == 0);
-      --sync_count_;
-      for (auto& waiter : waiters) waiter.Set();
-      KickSync();
-    };
-    if (Knob(7) == 2) {
-      loop_.Submit([&](io_uring_sqe* entry) { io_uring_prep_fsync(entry, fd_.get(), IORING_FSYNC_DATASYNC); }, std::move(done));
-      return;
-    }
-    static thread_local Aio* aio = new Aio(loop_);
-    iocb request{};
-    request.aio_data = reinterpret_cast<uint64_t>(new Callback<void(int32_t, uint32_t)>(std::move(done)));
-    request.aio_lio_opcode = IOCB_CMD_FDSYNC;
-    request.aio_fildes = Knob(7) == 3 ? aio->dummy : fd_.get();
-    request.aio_flags = IOCB_FLAG_RESFD;
-    request.aio_resfd = aio->event;
-    iocb* pointer = &request;
-    CLEAT_CHECK(syscall(SYS_io_submit, aio->context, 1, &pointer) == 1);
-    if (Knob(9)) sched_yield();
-  });
-}
 
 void UringFile::Transfer::FillVectors(uint64_t max_bytes) {
   vectors.clear();
@@ -109,14 +58,6 @@ Task<Result<Buffer>> UringFile::Read(ByteRange range) {
 
 Task<Status> UringFile::Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) {
   const Promise<Status> promise;
-  if (durability == Durability::kDurable && Knob(7)) {
-    RunTransfer(Durability::kUnsyncedOverwrite, offset, std::move(buffers), [this, promise](Status status) {
-      CLEAT_CHECK(status.ok());
-      waiters_.push_back(promise);
-      KickSync();
-    });
-    return promise.GetTask();
-  }
   RunTransfer(durability, offset, std::move(buffers),
               [promise](Status status) { promise.Set(std::move(status)); });
   return promise.GetTask();

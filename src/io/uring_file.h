@@ -79,10 +79,6 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
   UniqueFd fd_;
   const std::string path_;
   size_t ring_operation_count_ = 0;
-  std::vector<Promise<Status>> waiters_;
-  int sync_count_ = 0;
-  bool scheduled_ = false;
-  void KickSync();
 };
 
 }  // namespace cleat

@@ -8,7 +8,6 @@
 
 #include "base/ids.h"
 #include "base/tuning.h"
-#include "base/knob.h"
 #include "scheduling/cost_model.h"
 #include "scheduling/fair_queue.h"
 
@@ -56,7 +55,7 @@ class DiskQueue {
   // a `cost` they are not paced, as is the case initially.
   void PaceCheckpoints(std::optional<int64_t> cost) {
     checkpoint_credit_ =
-        cost ? std::optional(std::min(checkpoint_credit_.value_or(0) + *cost, Knob(19,128)*1024))
+        cost ? std::optional(std::min(checkpoint_credit_.value_or(0) + *cost, kDiskQuantumCost))
              : std::nullopt;
     ReleasePacedEntries();
   }

@@ -1,5 +1,4 @@
 #include "scheduling/disk_window.h"
-#include "base/knob.h"
 
 #include <algorithm>
 #include <bit>
@@ -8,7 +7,6 @@
 namespace cleat {
 
 bool DiskWindow::HasRoom(Instant now) const {
-  if (Knob(3)) return operation_count_ < (uint64_t)Knob(3);
   return operation_count_ < kMinDiskQueueDepth || (window_.HasRoom() && !IsProbing(now));
 }
 

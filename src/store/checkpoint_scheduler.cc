@@ -138,9 +138,8 @@ Task<> CheckpointScheduler::WaitForRound() {
 
 void CheckpointScheduler::UpdatePace() {
   const uint64_t appended_bytes = log_.GetAppendedBytes();
-  uint64_t logged_cost = log_.GetAppendedCost() - paced_cost_;
-  if (log_.IsWritingForeground() && logged_cost < (uint64_t)Knob(18) * 1024) logged_cost = 0;
-  paced_cost_ += logged_cost;
+  const uint64_t logged_cost =
+      log_.GetAppendedCost() - std::exchange(paced_cost_, log_.GetAppendedCost());
   // A checkpoint starts one interval behind, and the cache overflows at two.
   const uint64_t backlog_bytes = running_.empty() ? 0 : GetBacklogBytes(std::ranges::min(running_));
   const uint64_t late_bytes = backlog_bytes - std::min(backlog_bytes, interval_bytes_);

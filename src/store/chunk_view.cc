@@ -1,5 +1,4 @@
 #include "store/chunk_view.h"
-#include "base/knob.h"
 
 #include <algorithm>
 #include <cstring>
@@ -137,7 +136,7 @@ std::optional<OverlayRun> ChunkView::FindOverlayRun(uint64_t offset) const {
   if (const ByteRange hole = GetDiscardedBlocks(*extent); hole.Overlaps({begin, kBlockBytes})) {
     return OverlayRun{{ByteRange::FromBounds(begin, hole.end()), extent->GetSeq()}};
   }
-  const uint64_t limit = std::min<uint64_t>(begin + Knob(1, kMaxRunBytes/1024)*1024, AlignUp(begin + 1, kTablePageSpanBytes));
+  const uint64_t limit = std::min(begin + kMaxRunBytes, AlignUp(begin + 1, kTablePageSpanBytes));
   uint64_t covered_end = begin;
   for (; extent != nullptr && extent->range.offset <= covered_end && covered_end < limit;
        extent = overlay_.FindNext(covered_end)) {

@@ -1,5 +1,4 @@
 #include "store/disk_scheduler.h"
-#include "base/knob.h"
 
 namespace cleat {
 
@@ -21,7 +20,6 @@ void DiskScheduler::PaceCheckpoints(std::optional<int64_t> cost) {
 }
 
 bool DiskScheduler::CanStartOperation() const {
-  if (Knob(4) && foreground_count_ > 0 && runtime_.clock.Now() - last_start_ < Knob(4) * 1us) return false;
   return queue_.HasReadyEntry() && window_.HasRoom(runtime_.clock.Now());
 }
 
@@ -32,14 +30,8 @@ void DiskScheduler::ScheduleDispatch() {
 // One operation starts in each slice, so a flow that queues one at a time keeps its turn. The queue
 // has divided the work among the classes already, so all slices have the highest weight.
 Task<> DiskScheduler::DispatchOperations() {
-  if (Knob(11) && foreground_count_ > 0) {
-    const Task<> written = written_.Wait();
-    co_await WaitWithTimeout(runtime_.clock, written, Knob(17, 1000) * 1us);
-  }
   while (CanStartOperation()) {
     co_await WaitForSlice(WorkClass::kReplication);
-    if (!CanStartOperation()) break;
-    last_start_ = runtime_.clock.Now();
     const auto [cost, promise] = queue_.Pop();
     promise.Set(Permit(this, Releaser(window_.AddOperation(cost, runtime_.clock.Now()))));
   }

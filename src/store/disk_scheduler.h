@@ -4,8 +4,6 @@
 #include <optional>
 
 #include "io/runtime.h"
-#include "base/knob.h"
-#include "base/synchronization.h"
 #include "scheduling/disk_queue.h"
 #include "scheduling/disk_window.h"
 
@@ -38,7 +36,7 @@ class DiskScheduler {
     T result = co_await operation;
     // A deeper queue costs commits latency, and raises the rate of a disk that is saturated.
     window_.RecordCompletion(permit.get_deleter().operation, runtime_.clock.Now(),
-                             queue_.AreCheckpointsPaced() ? Knob(16) * 1us : Knob(12, 3) * 1000us);
+                             queue_.AreCheckpointsPaced() ? 0ms : kUnpacedDiskQueueDelay);
     co_return result;
   }
 
@@ -47,12 +45,7 @@ class DiskScheduler {
 
   Task<> WaitForSlice(WorkClass work_class) { return runtime_.executor.WaitForSlice(work_class); }
 
-  void BeginForeground() { ++foreground_count_; }
-  void EndForeground() { --foreground_count_; if (Knob(11) != 2 || foreground_count_ == 0) written_.NotifyAll(); ScheduleDispatch(); }
  private:
-  int foreground_count_ = 0;
-  Instant last_start_;
-  Condition written_;
   bool CanStartOperation() const;
   void ScheduleDispatch();
   Task<> DispatchOperations();

@@ -1,5 +1,4 @@
 #include "store/image.h"
-#include "base/knob.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -39,7 +38,7 @@ ImageContext::ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, u
       disk(disk),
       scheduler(scheduler),
       files(kMaxOpenImageFiles),
-      pages(getenv("SMALL_TABLE") ? 64 : std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
+      pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
       pinned_pages(kMaxPinnedPages) {}
 
 Image::Image(ImageContext& context, uint64_t id, std::string file_name, ImageSummary summary,

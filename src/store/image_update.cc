@@ -1,5 +1,4 @@
 #include "store/image_update.h"
-#include "base/knob.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -170,7 +169,7 @@ Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blo
                             co_await GetTable(offset / kTablePageSpanBytes));
   for (Buffer& buffer : blocks.buffers) buffer = AlignBuffer(std::move(buffer));
   image_.context_.written_bytes += blocks.crcs.size() * kBlockBytes;
-  const Durability durability = Knob(5) ? Durability::kDurable : table->GetState(offset) == BlockState::kPrimarySlot
+  const Durability durability = table->GetState(offset) == BlockState::kPrimarySlot
                                     ? Durability::kUnsyncedOverwrite
                                     : Durability::kUnsynced;
   CLEAT_CO_RETURN_IF_ERROR(co_await file_->Write(GetFileOffset(offset, BlockState::kPrimarySlot),
@@ -291,7 +290,6 @@ Task<Status> ImageUpdate::RecountBlocks() {
 Task<Status> ImageUpdate::FreeOldSlots() {
   if (old_primary_slots_.empty() && old_alternate_slots_.empty()) co_return Status();
   co_await readers_.WaitForEarlierOperations();
-  if (Knob(6)) co_return Status();
   TaskWindow punches;
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
     for (const ByteRange range :

@@ -1,5 +1,4 @@
 #include "store/log.h"
-#include "base/knob.h"
 
 #include <algorithm>
 #include <iterator>
@@ -126,7 +125,7 @@ bool Log::CanStartBatch(const Lane& lane, bool is_full) const {
   if (&lane == &metadata_lane_) return lane.write_count == 0;
   if (lane.write_bytes >= limits_.max_batch_bytes) return false;  // See GetMaxUnfinishedBytes.
   if (&lane == &backlog_lane_) return !is_backlog_batch_waiting_;
-  return is_full || lane.write_count < (size_t)Knob(2, kMaxPartialBatches);
+  return is_full || lane.write_count < kMaxPartialBatches;
 }
 
 void Log::SubmitLane(Lane& lane) {
@@ -180,9 +179,7 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
   }
   ++lane.write_count;
   lane.write_bytes += batch_bytes;
-  if (&lane == &foreground_lane_) disk_.BeginForeground();
   co_await WriteBatch(std::move(items), is_requested, /*is_backlog=*/&lane == &backlog_lane_);
-  if (&lane == &foreground_lane_) disk_.EndForeground();
   lane.write_bytes -= batch_bytes;
   --lane.write_count;
   for (LogAppend& append : appends) {
@@ -237,11 +234,9 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_
 }
 
 Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool is_backlog) {
-  const uint64_t piece = is_backlog ? Knob(0, kMaxBlocksPerWrite) : kMaxBlocksPerWrite;
-  const uint64_t kMaxWriteBytes = piece * kBlockBytes;
+  constexpr uint64_t kMaxWriteBytes = kMaxBlocksPerWrite * kBlockBytes;
   TaskWindow writes;
   is_backlog_batch_waiting_ |= is_backlog;
-  const bool unsynced = Knob(13) && batch_bytes > kMaxWriteBytes;
   for (uint64_t offset = 0; offset < batch_bytes && !writes.HasFailed(); offset += kMaxWriteBytes) {
     DiskScheduler::Permit permit;
     // Only copy-forward has a batch of several writes outside the backlog.
@@ -250,7 +245,7 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
                                       std::min(batch_bytes - offset, kMaxWriteBytes));
     }
     const uint64_t position = encoder.GetPosition();
-    Task<Status> write = WriteTimed(position, encoder.EncodeBlocks(piece), unsynced ? Durability::kUnsyncedOverwrite : Durability::kDurable);
+    Task<Status> write = WriteTimed(position, encoder.EncodeBlocks(kMaxBlocksPerWrite));
     writes.Add(permit ? disk_.Track(std::move(permit), std::move(write)) : std::move(write));
     if (is_backlog && offset == 0) {
       is_backlog_batch_waiting_ = false;
@@ -258,15 +253,13 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
       ScheduleReclaim();
     }
   }
-  const Status status = co_await writes.Drain();
-  if (unsynced && status.ok()) co_return co_await file_.Sync();
-  co_return status;
+  co_return co_await writes.Drain();
 }
 
-Task<Status> Log::WriteTimed(uint64_t position, Buffer blocks, Durability durability) {
+Task<Status> Log::WriteTimed(uint64_t position, Buffer blocks) {
   const auto start_time = write_start_times_.insert(write_start_times_.end(), runtime_.clock.Now());
   written_bytes_ += blocks.size();
-  const Status status = co_await file_.Write(position, std::move(blocks), durability);
+  const Status status = co_await file_.Write(position, std::move(blocks));
   const Instant now = runtime_.clock.Now();
   // Weighs a sample by the time that it stands for, so that the average spans about a second.
   const double weight =

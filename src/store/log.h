@@ -119,7 +119,6 @@ class Log {
   uint64_t GetAppendedBytes() const { return appended_bytes_; }
   // The total GetCost of the records.
   uint64_t GetAppendedCost() const { return appended_cost_; }
-  bool IsWritingForeground() const { return foreground_lane_.write_count > 0 || !foreground_lane_.queue.empty(); }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
   Duration GetWriteLatency() const;
   // Estimates how long the entries that wait for a write will take to be submitted.
@@ -153,7 +152,7 @@ class Log {
   // Takes the next position before it first suspends. Moves the entries there on success.
   Task<> WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_backlog);
   Task<Status> WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool is_backlog);
-  Task<Status> WriteTimed(uint64_t position, Buffer blocks, Durability durability);
+  Task<Status> WriteTimed(uint64_t position, Buffer blocks);
   void Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);
   void AddToCache(LogEntry& entry);

@@ -117,10 +117,10 @@ ByteRange LogFile::MapUntilWrap(uint64_t position, uint64_t length) const {
   return {kSuperblockBytes + offset, std::min(length, GetCapacity() - offset)};
 }
 
-Task<Status> LogFile::Write(uint64_t position, Buffer blocks, Durability durability) {
+Task<Status> LogFile::Write(uint64_t position, Buffer blocks) {
   const ByteRange first = MapUntilWrap(position, blocks.size());
   if (first.length == blocks.size()) {
-    return file_->Write(first.offset, {std::move(blocks)}, durability);
+    return file_->Write(first.offset, {std::move(blocks)}, Durability::kDurable);
   }
   TaskWindow writes;
   writes.Add(Write(position, blocks.Slice(0, first.length)));
