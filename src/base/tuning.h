@@ -91,7 +91,7 @@ constexpr int GetWeight(WorkClass work_class) {
 }
 // A class may run slices for this long in each round, times its weight.
 inline constexpr Duration kSliceQuantum = 500us;
-// A burst of foreground work of this length is not interrupted by any slice.
+// A burst of foreground work of this length is not interrupted by any slice or disk operation.
 inline constexpr Duration kMaxForegroundLead = 1ms;
 // One slice copies or checksums this many bytes, and a flow may start disk operations of this cost
 // in each round. So no turn takes longer than the largest small request.
@@ -110,7 +110,7 @@ inline constexpr Duration kCongestedLaneDelay = 120ms;
 // This many background operations may always be in flight, so that one slow one blocks no other.
 inline constexpr uint64_t kMinDiskQueueDepth = 2;
 // While checkpoints are not paced, background operations may queue for this much longer.
-inline constexpr Duration kUnpacedDiskQueueDelay = 3ms;
+inline constexpr Duration kUnpacedDiskQueueDelay = 10ms;
 // The idle latency of a busy disk is measured this often.
 inline constexpr Duration kDiskProbePeriod = 500ms;
 
@@ -241,6 +241,8 @@ inline constexpr uint64_t kInboundPauseBytes = 4 * kMiB;
 inline constexpr uint64_t kMinProgressBytes = 512 * kKiB;
 // A payload of this size, as in an idle mount's journal reads, does not start a spin.
 inline constexpr size_t kMaxIdlePayloadBytes = 64;
+// A shard spins for this long after a payload by default, which covers a commit on a fast disk.
+inline constexpr Duration kShardPollTime = 1ms;
 // Each spinning thread needs this many usable cores. Spinning consumes a CPU quota even when it
 // yields, and an exhausted quota stops the whole control group for the rest of the period.
 inline constexpr int kCoresPerSpinningThread = 4;

@@ -19,12 +19,29 @@ void DiskScheduler::PaceCheckpoints(std::optional<int64_t> cost) {
   ScheduleDispatch();
 }
 
+void DiskScheduler::BeginForegroundWrite() {
+  if (foreground_write_count_++ == 0) gap_deadline_ = runtime_.clock.Now() + kMaxForegroundLead;
+}
+
+void DiskScheduler::EndForegroundWrite() {
+  if (--foreground_write_count_ > 0) return;
+  gap_timer_.Cancel();
+  ScheduleDispatch();
+}
+
 bool DiskScheduler::CanStartOperation() const {
   return queue_.HasReadyEntry() && window_.HasRoom(runtime_.clock.Now());
 }
 
+// A dispatcher that has started fills the window, however short the gap was.
 void DiskScheduler::ScheduleDispatch() {
-  if (!dispatcher_.IsRunning() && CanStartOperation()) dispatcher_ = DispatchOperations();
+  if (dispatcher_.IsRunning() || !CanStartOperation()) return;
+  const Duration delay = gap_deadline_ - runtime_.clock.Now();
+  if (foreground_write_count_ == 0 || delay <= 0ns) {
+    dispatcher_ = DispatchOperations();
+  } else if (!gap_timer_.IsPending()) {
+    gap_timer_.Start(delay, [this] { ScheduleDispatch(); });
+  }
 }
 
 // One operation starts in each slice, so a flow that queues one at a time keeps its turn. The queue

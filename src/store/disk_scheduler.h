@@ -10,7 +10,7 @@
 namespace cleat {
 
 // Starts the background I/O of one store, in the order of a DiskQueue and within a DiskWindow.
-// Foreground I/O does not use it. Not thread-safe.
+// Foreground I/O does not wait for it. Not thread-safe.
 class DiskScheduler {
   struct Releaser {
     Releaser() : operation() {}
@@ -24,7 +24,7 @@ class DiskScheduler {
   // another.
   using Permit = std::unique_ptr<DiskScheduler, Releaser>;
 
-  explicit DiskScheduler(Runtime& runtime) : runtime_(runtime) {}
+  explicit DiskScheduler(Runtime& runtime) : runtime_(runtime), gap_timer_(runtime.clock) {}
 
   // Completes in a slice of its own, in which the caller prepares and starts the operation.
   Task<Permit> Acquire(DiskFlow flow, uint64_t io_bytes);
@@ -40,6 +40,11 @@ class DiskScheduler {
     co_return result;
   }
 
+  // Call around each foreground log write. Its flush would have to cover whatever starts meanwhile,
+  // so operations wait for a gap between such writes, for up to kMaxForegroundLead.
+  void BeginForegroundWrite();
+  void EndForegroundWrite();
+
   // See DiskQueue::PaceCheckpoints.
   void PaceCheckpoints(std::optional<int64_t> cost);
 
@@ -53,6 +58,9 @@ class DiskScheduler {
   Runtime& runtime_;
   DiskQueue<Promise<Permit>> queue_;
   DiskWindow window_;
+  size_t foreground_write_count_ = 0;
+  Instant gap_deadline_;  // Valid while `foreground_write_count_` is not zero.
+  Timer gap_timer_;
   Task<> dispatcher_;
 };
 

@@ -179,7 +179,10 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
   }
   ++lane.write_count;
   lane.write_bytes += batch_bytes;
+  const bool is_foreground = &lane == &foreground_lane_;
+  if (is_foreground) disk_.BeginForegroundWrite();
   co_await WriteBatch(std::move(items), is_requested, /*is_backlog=*/&lane == &backlog_lane_);
+  if (is_foreground) disk_.EndForegroundWrite();
   lane.write_bytes -= batch_bytes;
   --lane.write_count;
   for (LogAppend& append : appends) {

@@ -125,6 +125,7 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   }
   options.controller_addresses = ReadAddresses(file, "controllers");
   config.io = ReadServerOptions(file);
+  config.io.poll_time = kShardPollTime;
   config.metrics = ReadMetricsOptions(file, kDefaultChunkserverMetricsAddress);
   ReadSettings(file, ListSettings(config));
   if (ReadObsoleteShardCount(file)) spdlog::info("{}", kShardCountNotice);

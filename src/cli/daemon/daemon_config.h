@@ -32,7 +32,7 @@ struct ChunkserverConfig {
   // Accepts tmpfs or ramfs, which takes the disk out of a measurement (journal/unsafe-defaults.md).
   // Off, because a reboot then loses acknowledged writes. Turn it on only for disposable data.
   bool allow_volatile_storage = false;
-  IoOptions io;
+  IoOptions io = {.poll_time = kShardPollTime};
   MetricsEndpoint::Options metrics;
   ChunkserverOptions options;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {
@@ -80,6 +81,21 @@ TEST_F(PacingTest, CheckpointsAdvanceWithLog) {
     AppendPagesSteadily(100, WorkClass::kForeground);
     ASSERT_LT(store_->GetStats().image_bytes_written - start_bytes, 300 * kPageBytes);
     ASSERT_LT(store_->GetStats().log_used_bytes, store_.GetOptions().cache_bytes);
+  }
+}
+
+TEST_F(PacingTest, BacklogWaitsForGapBetweenForegroundWrites) {
+  StartReplicas(2);
+  for (const Duration latency : {kMaxForegroundLead / 5, 50 * kMaxForegroundLead}) {
+    SetDiskLatency(latency);
+    const Task<Status> commit = AppendPage(0, WorkClass::kForeground);
+    const Task<Status> backlog = AppendPage(1, WorkClass::kReplication);
+    const Duration delay = std::min(latency, kMaxForegroundLead);
+    simulation_.RunFor(latency + delay / 2);
+    EXPECT_TRUE(commit.IsDone());
+    EXPECT_FALSE(backlog.IsDone());
+    simulation_.RunFor(delay);
+    EXPECT_TRUE(backlog.IsDone());
   }
 }
 
