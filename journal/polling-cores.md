@@ -1,8 +1,11 @@
 # Cores that follow the load
 
-**Not adopted.** Commits 1683784, 521a62f and 50b9944 let shards take turns to poll, and removed two allocator settings. The commit
+**Choice: one shard for each disk, which polls for 1 ms after a payload.** Three servers use 3 cores at the fleet's rate and 1.4 at a tenth
+of it. The last section has those figures; the rest is about an earlier design for four shards.
+
+**Polling turns were not adopted.** Commits 1683784, 521a62f and 50b9944 let shards take turns to poll, and removed two allocator settings. The commit
 "Remove the polling turns" undoes all three. Turns cut the cores from 12 to 0.9 and 3.5, but double the latency at depth 1, which is
-a regression for every commit log. One shard for each disk has the cores without that cost, so it should be built first. The allocator
+a regression for every commit log. One shard for each disk has the cores without that cost, so it was built instead. The allocator
 change was measured only on a busy machine, where huge pages were ahead in each round. Below, "now" means 50b9944.
 
 ## Problem
@@ -115,3 +118,17 @@ Peak 16 KiB writes on the emulated disk, one shard, five alternating runs of 2.5
   was the stall of 8 ms in [roofline.md](roofline.md).
 - **The replacement of `operator new` is removed.** It had lowered the allocator's share of a profile, but the rate does not show it.
 - **The delay before pages are returned stays.** It removes nearly all page faults, and roofline.md has its gain at the p99.9.
+
+## How long one shard polls
+
+The database mix on a disk, on an idle VM of 32 cores, with the method of [commit-path.md](commit-path.md). Commit p50 / p99 in ms, and the cores of three servers.
+The runs at 200/s lasted 2.5 s, so each p99 rests on a few samples.
+
+| `poll_time` | 200/s | Cores | 2,000/s | Cores |
+| --- | --- | --- | --- | --- |
+| 100 ms (before) | 0.52 / 1.06 | 3.00 | 0.49 / 1.18 | 3.02 |
+| 3 ms | 0.54 / 1.28 | 2.36 | | |
+| **1 ms** | 0.58 / 1.44 | 1.37 | 0.50 / 1.20 | 2.99 |
+| 0.4 ms | 0.62 / 1.59 | 0.63 | 0.50 / 1.15 | 2.83 |
+
+1 ms is the longest that meets the target of 1.5 cores. It costs about 0.4 ms of p99 at light load, and nothing at the fleet's rate.
