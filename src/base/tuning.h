@@ -256,6 +256,34 @@ inline constexpr size_t kMaxQueuedConnections = 4096;
 inline constexpr unsigned kSubmissionEntryCount = 256;
 inline constexpr unsigned kCompletionEntryCount = 2048;  // The kernel buffers any overflow.
 
+// ---- Network threads (journal/network-threads.md)
+
+// A shard is saturated before this many of its network threads are.
+inline constexpr uint32_t kMaxNetworkThreadCount = 3;
+// Longer than the gaps between the messages of a saturated loop, and far shorter than those between
+// occasional bulk frames.
+inline constexpr Duration kNetworkThreadPollTime = 300us;
+// An offloaded connection is not read while this much of it waits for its home loop.
+inline constexpr uint64_t kReceiveWindowBytes = 512 * kKiB;
+// In a batch, a message takes about as long as this many more bytes.
+inline constexpr uint64_t kMessageOverheadBytes = 4 * kKiB;
+inline constexpr Duration kOffloadSamplePeriod = 10ms;
+// A connection returns to its home loop once it has had no reason to stay for this many periods.
+inline constexpr int kReturnPeriodCount = 20;
+// A connection changes its network thread once that has been worthwhile for this many periods.
+inline constexpr int kRebalancePeriodCount = 3;
+// A closed loop at depth 1 stays below this, and would only lose by a hand-over.
+inline constexpr double kSaturatedUtilization = 0.85;
+// A loop is no longer saturated if, with the work of its connections, it would stay below this.
+inline constexpr double kLightUtilization = 0.7;
+// One more network thread is used above the first mean utilization, and one less if the others
+// would stay below the second.
+inline constexpr double kMaxNetworkUtilization = 0.75;
+inline constexpr double kMinNetworkUtilization = 0.45;
+
+static_assert(kLightUtilization < kSaturatedUtilization &&
+              kMinNetworkUtilization < kMaxNetworkUtilization);
+
 // ---- Heartbeats
 
 inline constexpr Duration kHeartbeatTimeout = 1500ms;

@@ -8,13 +8,25 @@
 
 namespace cleat {
 
-Connection::Connection(ConnectionResources& resources, EstablishedSocket socket, Owner& owner,
-                       FrameQueue& queue, uint64_t pause_threshold_bytes)
+std::shared_ptr<Connection> Connection::Start(ConnectionResources& resources, ConnectionState state,
+                                              Owner& owner, FrameQueue& queue) {
+  auto connection = std::make_shared<Connection>(resources, std::move(state), owner, queue);
+  if (connection->IsReceivingBulk()) connection->AcquireBudget();
+  connection->ScheduleSend();
+  connection->ScheduleReceive();
+  return connection;
+}
+
+Connection::Connection(ConnectionResources& resources, ConnectionState state, Owner& owner,
+                       FrameQueue& queue)
     : resources_(resources),
-      socket_(std::move(socket)),
+      socket_(std::move(state.socket)),
       owner_(&owner),
       queue_(queue),
-      pause_threshold_bytes_(pause_threshold_bytes),
+      pause_threshold_bytes_(state.pause_threshold_bytes),
+      unsent_bytes_(std::move(state.unsent_bytes)),
+      unparsed_bytes_(std::move(state.unparsed_bytes)),
+      parser_(std::move(state.parser)),
       due_timer_(resources.loop),
       expiration_timer_(resources.loop) {
   watcher_.emplace(resources.loop, socket_.fd.get(), POLLIN | POLLOUT | POLLRDHUP,
@@ -34,6 +46,13 @@ void Connection::Close() {
   due_timer_.Cancel();
   expiration_timer_.Cancel();
   ReleaseBudget();
+}
+
+ConnectionState Connection::Detach() {
+  ConnectionState state{std::move(socket_), pause_threshold_bytes_, std::move(parser_),
+                        std::move(unsent_bytes_), std::move(unparsed_bytes_)};
+  Close();
+  return state;
 }
 
 void Connection::Fail(const Status& reason) {
@@ -73,6 +92,7 @@ void Connection::ScheduleSend() {
     }
   }
   send_scheduled_ = true;
+  if (!queue_.IsEmpty() && queue_.IsNextFrameBulk()) owner_->HandleBulkTransfer();
   auto send = [self = shared_from_this()] { self->SendFrames(); };
   const WorkClass work_class = GetSendClass();
   if (work_class == WorkClass::kForeground)
@@ -90,6 +110,7 @@ void Connection::SendFrames() {
   do {
     SendSlice(now);
   } while (writable_ && HasDueBytes(now) && GetSendClass() == WorkClass::kForeground);
+  owner_->HandleSendProgress();
   ScheduleSend();
   ScheduleReceive();
 }
@@ -141,6 +162,7 @@ bool Connection::CanReceive() const {
 void Connection::ScheduleReceive() {
   if (receive_scheduled_ || !CanReceive()) return;
   receive_scheduled_ = true;
+  if (IsReceivingBulk()) owner_->HandleBulkTransfer();
   auto receive = [self = shared_from_this()] {
     self->receive_scheduled_ = false;
     self->ReceiveFrames();
@@ -151,8 +173,17 @@ void Connection::ScheduleReceive() {
       : resources_.loop.GetSlices().PushBack(work_class, std::move(receive));
 }
 
+void Connection::ResumeReceive() {
+  receive_scheduled_ = false;
+  ScheduleReceive();
+}
+
 void Connection::ReceiveFrames() {
   for (int slice_count = 0; slice_count < kMaxRoundsPerIteration && CanReceive(); ++slice_count) {
+    if (!owner_->PollReceiveWindow(GetReceiveClass())) {
+      receive_scheduled_ = true;
+      return;
+    }
     const bool was_foreground = GetReceiveClass() == WorkClass::kForeground;
     if (const Status status = ReceiveSlice(); !status.ok()) return Fail(status);
     if (!was_foreground || !IsOpen() || GetReceiveClass() != WorkClass::kForeground) break;

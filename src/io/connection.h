@@ -8,12 +8,17 @@
 #include "base/tuning.h"
 #include "io/frame.h"
 #include "io/handshake.h"
+#include "io/io_thread.h"
 #include "io/receive_budget.h"
 
 namespace cleat {
 
 // What the connections of one loop share. With shared buffers, an idle connection holds none.
 struct ConnectionResources {
+  ConnectionResources(EventLoop& loop, const TransportLimits& limits)
+      : loop(loop),
+        receive_budget(loop, limits.max_receive_bytes, limits.receive_progress_interval) {}
+
   EventLoop& loop;
   ReceiveBudget receive_budget;
   std::vector<char> receive_buffer = std::vector<char>(kSocketSliceBytes + kKiB);
@@ -22,28 +27,48 @@ struct ConnectionResources {
   std::string encryption_scratch;
 };
 
+// What a connection takes with it to another loop, besides its FrameQueue.
+struct ConnectionState {
+  EstablishedSocket socket;
+  // Receiving pauses while the queue holds more than this.
+  uint64_t pause_threshold_bytes = 0;
+  FrameParser parser;
+  std::string unsent_bytes;
+  std::string unparsed_bytes;  // Plaintext of a frame that waits for the receive budget.
+};
+
 // Moves frames between an established socket and its owner. Loop thread only.
 class Connection final : public std::enable_shared_from_this<Connection>,
                          private ReceiveBudget::Client {
  public:
-  // The handlers may call Close. None is called inline by a public method of Connection.
   class Owner {
    public:
     virtual ~Owner() = default;
     virtual WorkClass GetWorkClass() const = 0;
+    // These two may call Close, and are not called inline by a public method of Connection.
     virtual void HandleMessage(Message message) = 0;
     // The connection is already closed.
     virtual void HandleFailure(const Status& reason) = 0;
+    // Returning false pauses receiving until ResumeReceive.
+    virtual bool PollReceiveWindow(WorkClass /*work_class*/) { return true; }
+    // A frame over kMaxSmallFrameBytes is being sent or received.
+    virtual void HandleBulkTransfer() {}
+    virtual void HandleSendProgress() {}
   };
 
-  // Receiving pauses while `queue` holds more than `pause_threshold_bytes`. Call Close before
-  // `owner` or `queue` is destroyed.
-  Connection(ConnectionResources& resources, EstablishedSocket socket, Owner& owner,
-             FrameQueue& queue, uint64_t pause_threshold_bytes);
+  // Call Close or Detach before `owner` or `queue` is destroyed.
+  static std::shared_ptr<Connection> Start(ConnectionResources& resources, ConnectionState state,
+                                           Owner& owner, FrameQueue& queue);
+  // Only for Start.
+  Connection(ConnectionResources& resources, ConnectionState state, Owner& owner,
+             FrameQueue& queue);
 
   // Call after pushing to the queue. All frames of one iteration share one system call.
   void ScheduleSend();
+  void ResumeReceive();
   void Close();
+  // As Close, but keeps the socket open. Not from a method of the owner.
+  ConnectionState Detach();
   // Bytes popped from the queue that the socket has not accepted.
   size_t GetUnsentBytes() const { return unsent_bytes_.size(); }
 
@@ -92,7 +117,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
 
   bool readable_ = false;
   bool hung_up_ = false;  // The stream ends after the buffered bytes, with no further event.
-  bool receive_scheduled_ = false;
+  bool receive_scheduled_ = false;  // Also while it waits for ResumeReceive.
   BudgetState budget_state_ = BudgetState::kNone;
   uint64_t received_bytes_ = 0;
   std::string unparsed_bytes_;  // Plaintext of a frame that waits for the receive budget.

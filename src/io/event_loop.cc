@@ -214,6 +214,7 @@ void EventLoop::RunSlices(Instant iteration_start) {
     const Instant previous = std::exchange(now, Now());
     slices_.ChargeSlice(now - previous);
   }
+  busy_time_.store(GetBusyTime() + (now - iteration_start), std::memory_order_relaxed);
 }
 
 void EventLoop::ReapCompletions() {

@@ -26,7 +26,7 @@ namespace cleat {
 //   3. submits to the ring;
 //   4. runs slices of the other work classes until other work arrives;
 //   5. waits, if no work is left.
-// Only Post, RunAndWait and Stop may be called from other threads.
+// Only Post, RunAndWait, Stop and GetBusyTime may be called from other threads.
 class EventLoop final : public Clock, public Executor {
  public:
   enum class Stage : uint8_t { kNextIteration, kYield, kSend, kMemoryIo };
@@ -52,6 +52,9 @@ class EventLoop final : public Clock, public Executor {
 
   // Tells the loop that requests are in progress, so that it polls for the next event.
   void RecordDataTransfer() { has_transferred_data_ = true; }
+
+  // The total time of the finished iterations, without their waits.
+  Duration GetBusyTime() const { return busy_time_.load(std::memory_order_relaxed); }
 
   void Defer(Stage stage, Callback<> callback) {
     stages_[static_cast<size_t>(stage)].push_back(std::move(callback));
@@ -105,6 +108,7 @@ class EventLoop final : public Clock, public Executor {
   std::array<std::vector<Callback<>>, 4> stages_;
   std::vector<Callback<>> running_callbacks_;
   SliceQueue slices_;
+  std::atomic<Duration> busy_time_{};
 
   UniqueFd wakeup_event_;
   std::mutex posted_mutex_;

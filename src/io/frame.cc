@@ -26,10 +26,12 @@ Status FrameParser::Consume(std::string_view& bytes) {
     CLEAT_RETURN_IF_ERROR(ValidateFrameSize(prefix_.header_bytes, prefix_.payload_bytes));
     state_ = State::kNeedsAllocation;
   } else if (state_ == State::kReadingBody) {
-    const auto& [header, payload] = message_;
+    const Buffer& header = message_.header;
+    const Buffer& payload = message_.payload;
     FillSection({header.data(), header.size()}, sizeof(prefix_), bytes);
     FillSection({payload.data(), payload.size()}, sizeof(prefix_) + header.size(), bytes);
     UpdateBodyState();
+    if (computes_checksums_) UpdateChecksums();
   }
   return {};
 }
@@ -64,6 +66,16 @@ void FrameParser::UpdateBodyState() {
   state_ = received_bytes_ == GetFrameBytes() ? State::kComplete : State::kReadingBody;
 }
 
+void FrameParser::UpdateChecksums() {
+  const size_t payload_offset = sizeof(prefix_) + prefix_.header_bytes;
+  if (received_bytes_ <= payload_offset) return;
+  size_t end = received_bytes_ - payload_offset;
+  if (state_ != State::kComplete) end = AlignDown(end, kBlockBytes);
+  auto& [crc, block_crcs] = message_.checksums;
+  const size_t begin = block_crcs.size() * kBlockBytes;
+  crc = ComputeBlockCrcs(message_.payload.view().substr(begin, end - begin), block_crcs, crc);
+}
+
 void FrameQueue::Push(Message message, Instant due_time) {
   queued_bytes_ += GetFrameBytes(message);
   total_bytes_ += GetFrameBytes(message);
@@ -73,7 +85,8 @@ void FrameQueue::Push(Message message, Instant due_time) {
 size_t FrameQueue::Pop(std::span<char> output, Instant now, size_t max_copied_payload_bytes) {
   size_t size = 0;
   while (size < output.size() && !IsEmpty() && GetNextDueTime() <= now) {
-    const auto& [header, payload] = entries_.front().message;
+    const Buffer& header = entries_.front().message.header;
+    const Buffer& payload = entries_.front().message.payload;
     const FramePrefix prefix = {static_cast<uint32_t>(header.size()),
                                 static_cast<uint32_t>(payload.size())};
     const size_t remaining_bytes = GetFrameBytes(entries_.front().message) - front_offset_;
@@ -111,6 +124,16 @@ void FrameQueue::Advance(size_t byte_count) {
   if (front_offset_ < GetFrameBytes(entries_.front().message)) return;
   entries_.pop_front();
   front_offset_ = 0;
+}
+
+void FrameQueue::Prepend(FrameQueue& earlier) {
+  CLEAT_CHECK(front_offset_ == 0);
+  entries_.swap(earlier.entries_);
+  std::ranges::move(earlier.entries_, std::back_inserter(entries_));
+  front_offset_ = earlier.front_offset_;
+  queued_bytes_ += earlier.queued_bytes_;
+  total_bytes_ += earlier.queued_bytes_;
+  earlier.Clear();
 }
 
 void FrameQueue::Clear() {

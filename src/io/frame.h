@@ -37,6 +37,9 @@ class FrameParser {
     kComplete,  // Call TakeMessage.
   };
 
+  // With `computes_checksums`, a payload is checksummed as it arrives, while it is in the cache.
+  explicit FrameParser(bool computes_checksums = false) : computes_checksums_(computes_checksums) {}
+
   State GetState() const { return state_; }
   // The declared size of the current frame. Zero in kReadingPrefix.
   uint64_t GetFrameBytes() const;
@@ -50,7 +53,9 @@ class FrameParser {
   // Copies to the part of `target` that is not yet filled; `target` starts at `frame_offset`.
   void FillSection(std::span<char> target, size_t frame_offset, std::string_view& bytes);
   void UpdateBodyState();
+  void UpdateChecksums();
 
+  bool computes_checksums_;
   State state_ = State::kReadingPrefix;
   size_t received_bytes_ = 0;
   FramePrefix prefix_;
@@ -73,6 +78,8 @@ class FrameQueue {
   // If the next bytes of the stream belong to a payload, removes and returns up to `max_bytes` of
   // it.
   Buffer PopPayload(size_t max_bytes);
+  // Moves the frames of `earlier` in front of this queue's, of which no byte has been popped.
+  void Prepend(FrameQueue& earlier);
   void Clear();
 
   bool IsEmpty() const { return entries_.empty(); }

@@ -30,6 +30,8 @@ struct TransportLimits {
   uint64_t max_receive_bytes = kMaxChannelQueueBytes;            // For partly received bulk frames.
   // While a bulk frame waits for that memory, each sender must deliver 512 KiB in this interval.
   Duration receive_progress_interval = kStallTimeout / 2;
+  // The messages that one network thread has received and its home loop has not handled.
+  uint64_t max_undelivered_bytes = kMaxQueueBytes;
   bool is_server = false;  // Its outbound handshakes do not queue behind those of clients.
 };
 
@@ -47,6 +49,8 @@ struct IoOptions {
   bool polling = true;
   // How long it spins after it last sent or received a payload (journal/event-loop-waiting.md).
   Duration poll_time = kIdlePeriod;
+  // Threads that take over bulk transfers, and all connections while the loop is saturated.
+  uint32_t network_thread_count = 0;
   TransportLimits limits;
 };
 

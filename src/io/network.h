@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "base/crc32c.h"
 #include "base/product_limits.h"
 #include "base/status.h"
 #include "base/work_class.h"
@@ -33,6 +34,8 @@ constexpr uint32_t GetShardThreadIndex(uint32_t shard_index) { return shard_inde
 struct Message {
   Buffer header;
   Buffer payload;
+  // Of a received payload, if the transport has computed them. They are never sent.
+  PayloadChecksums checksums;
 };
 
 // A two-way path to one peer: one TCP connection at a time. Messages may be lost, duplicated or

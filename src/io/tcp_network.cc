@@ -15,27 +15,29 @@ constexpr size_t kMaxQueuedMessages = kMaxChannelQueueBytes / kQueueEntryBytes;
 
 }  // namespace
 
-// The send queue and the current connection, if any.
+// The send queue and the current connection, if any, which runs on this loop or is offloaded.
 class TcpNetwork::TcpChannel : public Channel,
                                public std::enable_shared_from_this<TcpChannel>,
-                               private Connection::Owner {
+                               private OffloadedConnection::Owner {
  public:
   TcpChannel(TcpNetwork& network, uint64_t& total_queued_bytes)
-      : network_(network), queue_(total_queued_bytes) {
+      : network_(network), total_queued_bytes_(total_queued_bytes), queue_(total_queued_bytes) {
     network_.channels_.insert(this);
   }
   ~TcpChannel() override {
     if (connection_) connection_->Close();
+    if (offloaded_) offloaded_->Close();
     network_.channels_.erase(this);
   }
 
   uint64_t GetQueuedBytes() const final {
-    return queue_.GetQueuedBytes() + (connection_ ? connection_->GetUnsentBytes() : 0);
+    return queue_.GetQueuedBytes() + (connection_ ? connection_->GetUnsentBytes() : 0) +
+           (offloaded_ ? offloaded_->GetQueuedBytes() : 0);
   }
   const PeerIdentity& GetPeer() const final { return peer_; }
 
   void Disconnect() final {
-    if (!connection_ && queue_.IsEmpty()) return;
+    if (!IsConnected() && queue_.IsEmpty()) return;
     const std::shared_ptr<TcpChannel> self = shared_from_this();
     const Status reason = CloseConnection({StatusCode::kUnavailable, "disconnected locally"});
     GetLoop().Defer(EventLoop::Stage::kNextIteration,
@@ -44,10 +46,8 @@ class TcpNetwork::TcpChannel : public Channel,
 
   void AttachSocket(EstablishedSocket socket, uint64_t pause_threshold_bytes) {
     peer_ = socket.peer;
-    connection_ =
-        std::make_shared<Connection>(network_.resources_, std::move(socket),
-                                     static_cast<Owner&>(*this), queue_, pause_threshold_bytes);
-    connection_->ScheduleSend();
+    StartConnection({std::move(socket), pause_threshold_bytes,
+                     FrameParser(/*computes_checksums=*/network_.pool_ != nullptr)});
   }
 
  protected:
@@ -56,18 +56,25 @@ class TcpNetwork::TcpChannel : public Channel,
 
   TcpNetwork& GetNetwork() const { return network_; }
   EventLoop& GetLoop() const { return network_.resources_.loop; }
-  bool IsConnected() const { return connection_ != nullptr; }
+  bool IsConnected() const { return connection_ || offloaded_; }
 
   bool Enqueue(Message message) {
+    const uint64_t message_count =
+        queue_.GetMessageCount() + (offloaded_ ? offloaded_->GetMessageCount() : 0);
     if (!ValidateFrameSize(message.header.size(), message.payload.size()).ok() ||
-        queue_.GetMessageCount() >= kMaxQueuedMessages ||
+        message_count >= kMaxQueuedMessages ||
         GetQueuedBytes() + GetFrameBytes(message) > network_.limits_.max_channel_queue_bytes) {
       return false;
     }
-    if (message.payload.size() > kMaxIdlePayloadBytes) GetLoop().RecordDataTransfer();
+    RecordTraffic(message);
     const Duration latency = network_.injected_latency_;
-    queue_.Push(std::move(message), latency == 0ns ? Instant() : GetLoop().Now() + latency);
-    if (connection_) connection_->ScheduleSend();
+    const Instant due_time = latency == 0ns ? Instant() : GetLoop().Now() + latency;
+    if (offloaded_ && offloaded_->IsRunning()) {
+      offloaded_->Send(std::move(message), due_time);
+    } else {
+      queue_.Push(std::move(message), due_time);
+      if (connection_) connection_->ScheduleSend();
+    }
     return true;
   }
 
@@ -81,12 +88,48 @@ class TcpNetwork::TcpChannel : public Channel,
 
   void HandleMessage(Message message) final {
     if (network_.receiver_ == nullptr) return;
-    if (message.payload.size() > kMaxIdlePayloadBytes) GetLoop().RecordDataTransfer();
+    RecordTraffic(message);
     network_.receiver_->HandleMessage(shared_from_this(), std::move(message));
+  }
+
+  void HandleBulkTransfer() final { ScheduleOffload(); }
+
+  void HandleReturn(ConnectionState state, FrameQueue& queue) final {
+    queue_.Prepend(queue);
+    offloaded_.reset();
+    StartConnection(std::move(state));
+  }
+
+  void StartConnection(ConnectionState state) {
+    connection_ = Connection::Start(network_.resources_, std::move(state), *this, queue_);
+  }
+
+  void RecordTraffic(const Message& message) {
+    NetworkThreadPool* pool = network_.pool_.get();
+    if (message.payload.size() > kMaxIdlePayloadBytes) {
+      GetLoop().RecordDataTransfer();
+      if (pool != nullptr) pool->StartSampling();
+    }
+    if (connection_ && pool != nullptr && pool->IsSaturated()) ScheduleOffload();
+  }
+
+  void ScheduleOffload() {
+    if (!network_.pool_ || std::exchange(is_offload_scheduled_, true)) return;
+    GetLoop().Defer(EventLoop::Stage::kNextIteration, [channel = weak_from_this()] {
+      if (const auto self = channel.lock()) self->Offload();
+    });
+  }
+
+  void Offload() {
+    is_offload_scheduled_ = false;
+    if (!connection_) return;
+    offloaded_ = network_.pool_->AddConnection(*this, total_queued_bytes_);
+    offloaded_->Start(std::exchange(connection_, nullptr)->Detach(), queue_);
   }
 
   Status CloseConnection(const Status& reason) {
     if (connection_) std::exchange(connection_, nullptr)->Close();
+    if (offloaded_) std::exchange(offloaded_, nullptr)->Close();
     queue_.Clear();
     return HandleClose(reason);
   }
@@ -96,9 +139,13 @@ class TcpNetwork::TcpChannel : public Channel,
   }
 
   TcpNetwork& network_;
+  uint64_t& total_queued_bytes_;
   FrameQueue queue_;
   PeerIdentity peer_;
+  // At most one of these is set.
   std::shared_ptr<Connection> connection_;
+  std::shared_ptr<OffloadedConnection> offloaded_;
+  bool is_offload_scheduled_ = false;
 };
 
 class TcpNetwork::InboundChannel final : public TcpChannel {
@@ -187,12 +234,15 @@ class TcpNetwork::OutboundChannel final : public TcpChannel {
   Timer reconnect_timer_;
 };
 
-TcpNetwork::TcpNetwork(EventLoop& loop, TlsContext* tls, const IoOptions& options)
+TcpNetwork::TcpNetwork(EventLoop& loop, std::vector<std::unique_ptr<EventLoop>> network_loops,
+                       TlsContext* tls, const IoOptions& options)
     : tls_(tls),
       limits_(options.limits),
       injected_latency_(options.network_latency),
-      resources_{loop,
-                 ReceiveBudget(loop, limits_.max_receive_bytes, limits_.receive_progress_interval)},
+      resources_(loop, limits_),
+      pool_(network_loops.empty()
+                ? nullptr
+                : std::make_unique<NetworkThreadPool>(loop, std::move(network_loops), limits_)),
       own_credential_(tls == nullptr ? nullptr
                                      : std::make_shared<OwnCredential>(tls->ReadOwnCredential())) {}
 

@@ -7,6 +7,7 @@
 #include "io/connection.h"
 #include "io/connector.h"
 #include "io/io_thread.h"
+#include "io/network_thread_pool.h"
 
 namespace cleat {
 
@@ -14,8 +15,10 @@ namespace cleat {
 // must be released before it is destroyed.
 class TcpNetwork final : public Network {
  public:
-  // `tls` is null in plaintext mode, and otherwise must outlive the network.
-  TcpNetwork(EventLoop& loop, TlsContext* tls, const IoOptions& options);
+  // `tls` is null in plaintext mode, and otherwise must outlive the network. `network_loops`
+  // become its network threads.
+  TcpNetwork(EventLoop& loop, std::vector<std::unique_ptr<EventLoop>> network_loops,
+             TlsContext* tls, const IoOptions& options);
   ~TcpNetwork() override;
 
   std::shared_ptr<Channel> Connect(const Endpoint& endpoint, Role expected_role) override;
@@ -25,6 +28,7 @@ class TcpNetwork final : public Network {
 
   // Creates an inbound channel, or closes the socket if the connection limit is reached.
   void AdoptSocket(EstablishedSocket socket);
+  size_t CountOffloadedConnections() const { return pool_ ? pool_->CountConnections() : 0; }
 
  private:
   class TcpChannel;
@@ -38,6 +42,7 @@ class TcpNetwork final : public Network {
   const TransportLimits limits_;
   const Duration injected_latency_;
   ConnectionResources resources_;
+  const std::unique_ptr<NetworkThreadPool> pool_;  // Null without network threads.
   MessageReceiver* receiver_ = nullptr;
   std::unique_ptr<Connector> connector_;
   absl::flat_hash_set<TcpChannel*> channels_;

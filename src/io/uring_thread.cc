@@ -28,16 +28,26 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(const std::string& name,
   if (options.tls) {
     CLEAT_ASSIGN_OR_RETURN(tls, TlsContext::Load(*options.tls));
   }
-  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start(name, GetPollTime(options)));
-  return std::make_unique<UringThread>(std::move(loop), std::move(tls), options);
+  const Duration poll_time = GetPollTime(options);
+  CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start(name, poll_time));
+  std::vector<std::unique_ptr<EventLoop>> network_loops(options.network_thread_count);
+  for (size_t index = 0; index < network_loops.size(); ++index) {
+    CLEAT_ASSIGN_OR_RETURN(network_loops[index],
+                           EventLoop::Start(fmt::format("{}-net-{}", name, index),
+                                            std::min(poll_time, kNetworkThreadPollTime)));
+  }
+  return std::make_unique<UringThread>(std::move(loop), std::move(network_loops), std::move(tls),
+                                       options);
 }
 
-UringThread::UringThread(std::unique_ptr<EventLoop> loop, std::shared_ptr<TlsContext> tls,
-                         IoOptions options)
+UringThread::UringThread(std::unique_ptr<EventLoop> loop,
+                         std::vector<std::unique_ptr<EventLoop>> network_loops,
+                         std::shared_ptr<TlsContext> tls, IoOptions options)
     : options_(std::move(options)),
       tls_(std::move(tls)),
       loop_(std::move(loop)),
-      network_(std::make_unique<TcpNetwork>(*loop_, tls_.get(), options_)),
+      network_(
+          std::make_unique<TcpNetwork>(*loop_, std::move(network_loops), tls_.get(), options_)),
       random_(CreateRandomGenerator()),
       runtime_{*loop_, *loop_, *network_, random_} {}
 

@@ -11,7 +11,9 @@ namespace cleat {
 // The only implementation of IoThread, with the additional access that Listener needs.
 class UringThread final : public IoThread {
  public:
-  UringThread(std::unique_ptr<EventLoop> loop, std::shared_ptr<TlsContext> tls, IoOptions options);
+  UringThread(std::unique_ptr<EventLoop> loop,
+              std::vector<std::unique_ptr<EventLoop>> network_loops,
+              std::shared_ptr<TlsContext> tls, IoOptions options);
   ~UringThread() override;
 
   Runtime& GetRuntime() override { return runtime_; }

@@ -50,7 +50,8 @@ template <typename Body>
 struct Packet {
   Body body;
   Buffer payload;
-  Buffer trailer;  // Header bytes after a fixed-layout body.
+  Buffer trailer;              // Header bytes after a fixed-layout body.
+  PayloadChecksums checksums;  // See Message.
 };
 
 // Returns a header that holds `envelope`, followed by `body_bytes` uninitialized bytes.
@@ -76,6 +77,7 @@ std::optional<Packet<Body>> DecodeMessage(Message message) {
   std::string_view bytes = message.header.view().substr(sizeof(Envelope));
   Packet<Body> packet;
   packet.payload = std::move(message.payload);
+  packet.checksums = std::move(message.checksums);
   if constexpr (FixedLayout<Body>) {
     const std::optional<Body> body = ConsumeStruct<Body>(bytes);
     if (!body) return std::nullopt;

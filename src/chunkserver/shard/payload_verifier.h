@@ -32,8 +32,13 @@ class PayloadVerifier {
 
   // Calls `handler(const Status&, BlockCrcs)`: inline for a small payload, and in order for large
   // ones. When too many wait, it verifies a large one inline too, which slows down the senders.
+  // If the transport has computed the `checksums`, it only compares them, inline.
   template <typename Handler>
-  void Verify(const Buffer& payload, uint32_t expected_crc, Handler handler) {
+  void Verify(const Buffer& payload, PayloadChecksums checksums, uint32_t expected_crc,
+              Handler handler) {
+    if (!checksums.block_crcs.empty()) {
+      return handler(CheckPayloadCrc(checksums.crc, expected_crc), std::move(checksums.block_crcs));
+    }
     auto memory = payload.size() > kBytesPerSlice ? budget_.TryReserve(payload.size()) : nullptr;
     if (memory) {
       tasks_.Add(VerifyInSlices(payload, expected_crc, std::move(handler), std::move(memory)));

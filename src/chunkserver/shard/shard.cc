@@ -96,8 +96,9 @@ class Shard final : public ShardControl {
                                                          Responder responder) {
         const Buffer payload = request.payload;
         const uint32_t crc = request.body.payload_crc;
+        PayloadChecksums checksums = std::move(request.checksums);
         payloads_.Verify(
-            payload, crc,
+            payload, std::move(checksums), crc,
             [this, decoded = DecodeWrite(type, may_use_reserve, std::move(request)),
              responder = std::move(responder)](const Status& status, BlockCrcs block_crcs) mutable {
               if (decoded.ok() && !status.ok()) decoded = status;
@@ -226,7 +227,8 @@ class Shard final : public ShardControl {
   void RouteAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message) {
     const Buffer payload = message.payload;
     const uint32_t crc = message.body.record.payload_crc;
-    payloads_.Verify(payload, crc,
+    PayloadChecksums checksums = std::move(message.checksums);
+    payloads_.Verify(payload, std::move(checksums), crc,
                      [this, channel, message = std::move(message)](const Status& status,
                                                                    BlockCrcs block_crcs) mutable {
                        Chunk* chunk = FindReplica(message.body.address);

@@ -32,6 +32,7 @@ class ChunkserverThreads {
   Status Start(const ChunkserverConfig& config) {
     IoOptions control_options = config.io;
     control_options.polling = false;
+    control_options.network_thread_count = 0;
     CLEAT_RETURN_IF_ERROR(AddThread("control", control_options, config.data_directory));
     return AddThread("shard", config.io, config.data_directory);
   }

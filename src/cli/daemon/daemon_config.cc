@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "base/cores.h"
 #include "base/parse.h"
 #include "client/client_config.h"
 
@@ -58,6 +61,11 @@ EtcdOptions ReadEtcdOptions(const ConfigTable& table) {
 
 }  // namespace
 
+uint32_t ChooseNetworkThreadCount(uint32_t core_count, uint64_t shard_count) {
+  const uint64_t cores_per_shard = core_count / std::max<uint64_t>(shard_count, 1);
+  return std::clamp<uint64_t>(cores_per_shard, 1, kMaxNetworkThreadCount + 1) - 1;
+}
+
 std::vector<Setting> ListSettings(ControllerConfig& config) {
   ControllerOptions& options = config.options;
   return {
@@ -80,6 +88,8 @@ std::vector<Setting> ListSettings(ChunkserverConfig& config) {
           {"scrub_rate", &shard.scrub_bytes_per_second, "Scrub bytes per second for each shard"},
           {"read_on_lease_alone", &shard.read_on_lease_alone,
            "Read without a backup's confirmation, trusting the clocks"},
+          {"network_threads", &config.io.network_thread_count,
+           "Most threads that take over a shard's connections under load"},
           {"polling", &config.io.polling, "Let a busy shard spin instead of sleeping"},
           {"poll_time", &config.io.poll_time, "How long a shard spins after its last request"},
           {"injection.disk_latency", &config.io.disk_latency,
@@ -129,6 +139,14 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   config.metrics = ReadMetricsOptions(file, kDefaultChunkserverMetricsAddress);
   ReadSettings(file, ListSettings(config));
   if (ReadObsoleteShardCount(file)) spdlog::info("{}", kShardCountNotice);
+  if (!file.Contains("network_threads")) {
+    // One core is left for the kernel's network and disk work.
+    config.io.network_thread_count =
+        ChooseNetworkThreadCount(CountUsableCores() - 1, /*shard_count=*/1);
+  } else if (config.io.network_thread_count > kMaxNetworkThreadCount) {
+    file.Reject("network_threads", fmt::format("expected 0 to {}, not {}", kMaxNetworkThreadCount,
+                                               config.io.network_thread_count));
+  }
   CLEAT_RETURN_IF_ERROR(file.Finish().WithContext("chunkserver configuration"));
   return config;
 }

@@ -18,6 +18,9 @@ namespace cleat {
 inline constexpr std::string_view kShardCountNotice =
     "the setting 'shards' is obsolete and is ignored: each disk has one shard";
 
+// For each of `shard_count` shards that share `core_count` cores.
+uint32_t ChooseNetworkThreadCount(uint32_t core_count, uint64_t shard_count);
+
 struct ControllerConfig {
   std::string listen_address;
   IoOptions io;

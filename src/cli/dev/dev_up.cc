@@ -49,6 +49,10 @@ void ChooseDefaults(DevSettings& settings, const std::vector<Setting>& flags) {
   const uint32_t core_count = CountUsableCores();
   const uint64_t shard_count = settings.chunkserver_count;
   if (!HasFlag(flags, "polling")) chunkserver.io.polling = shard_count < core_count;
+  if (!HasFlag(flags, "network_threads")) {
+    // Clients get as many cores as one shard.
+    chunkserver.io.network_thread_count = ChooseNetworkThreadCount(core_count, shard_count + 1);
+  }
   if (!HasFlag(flags, "log_size"))
     chunkserver.options.store.log_bytes = ChooseLogBytes(shard_count);
 }

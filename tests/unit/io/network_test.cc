@@ -3,11 +3,14 @@
 namespace cleat {
 namespace {
 
-// The parameter selects TLS.
-class NetworkTest : public testing::TestWithParam<bool> {
+// The parameters are whether TLS is used, and the number of network threads.
+class NetworkTest : public testing::TestWithParam<std::tuple<bool, uint32_t>> {
  protected:
+  static bool UsesTls() { return std::get<0>(GetParam()); }
+
   IoOptions MakeOptions(Role role, IoOptions options = {}) const {
-    if (GetParam()) options.tls = authority_.Issue({.role = role, .name = std::to_string(++id_)});
+    options.network_thread_count = std::get<1>(GetParam());
+    if (UsesTls()) options.tls = authority_.Issue({.role = role, .name = std::to_string(++id_)});
     return options;
   }
 
@@ -33,7 +36,7 @@ TEST_P(NetworkTest, MessagesOfAllSizesAreEchoedIntact) {
     const TestNode::Delivery actual = client_.WaitForMessage();
     EXPECT_TRUE(actual.message.header.view() == expected.header.view());
     EXPECT_TRUE(actual.message.payload.view() == expected.payload.view());
-    EXPECT_EQ(actual.peer.role, GetParam() ? Role::kChunkserver : Role::kUnrestricted);
+    EXPECT_EQ(actual.peer.role, UsesTls() ? Role::kChunkserver : Role::kUnrestricted);
   }
   client_.GetThread().RunAndWait([&] { EXPECT_EQ(channel.GetQueuedBytes(), 0); });
 }
@@ -154,7 +157,8 @@ TEST_P(NetworkTest, UnusableAddressesGiveClearErrors) {
               HasError(StatusCode::kIoError, "in use"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Tls, NetworkTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Tls, NetworkTest,
+                         testing::Combine(testing::Bool(), testing::Values(0, 2)));
 
 }  // namespace
 }  // namespace cleat
