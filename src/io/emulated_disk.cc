@@ -1,7 +1,5 @@
 #include "io/emulated_disk.h"
 
-#include <unistd.h>
-
 #include "base/product_limits.h"
 #include "base/tuning.h"
 #include "io/uring_disk.h"
@@ -11,13 +9,19 @@ namespace {
 
 constexpr Duration kInjectedLatencyPerKiB = 500ns;
 constexpr uint64_t kInjectedBulkWriteBytes = 512 * kKiB;
-// An inline copy of up to this size is one system call. A larger one runs in slices.
-constexpr uint64_t kMaxUnslicedBytes = kMaxSmallPayloadBytes + 64 * kKiB;
+// A larger copy does not run on the loop's thread.
+constexpr uint64_t kMaxInlineBytes = kMaxSmallPayloadBytes + 64 * kKiB;
+// The same while background work waits for the loop.
+constexpr uint64_t kMaxContendedInlineBytes = 8 * kKiB;
+// A write holds the file's lock, for which the loop's own writes wait.
+constexpr uint64_t kMaxBytesPerSystemCall = 64 * kKiB;
 
 class EmulatedFile final : public UringFile {
  public:
-  EmulatedFile(EventLoop& loop, UniqueFd fd, std::string path, InjectedDiskLatency latency)
+  EmulatedFile(EventLoop& loop, CopyThreads& copy_threads, UniqueFd fd, std::string path,
+               InjectedDiskLatency latency)
       : UringFile(loop, std::move(fd), std::move(path)),
+        copy_threads_(copy_threads),
         latency_(latency),
         is_on_tmpfs_(IsOnTmpfs(GetDescriptor())) {}
 
@@ -62,47 +66,64 @@ class EmulatedFile final : public UringFile {
   }
 
   void ContinueTransfer(std::unique_ptr<Transfer> transfer) override {
-    if (!is_on_tmpfs_) return UringFile::ContinueTransfer(std::move(transfer));
+    // A worker thread of the ring may hold the file's lock for long.
+    if (!is_on_tmpfs_ || (!transfer->IsRead() && HasRingOperations())) {
+      return UringFile::ContinueTransfer(std::move(transfer));
+    }
     const bool is_background = !transfer->IsRead() && transfer->durability != Durability::kDurable;
-    const bool is_sliced = is_background || transfer->remaining.length > kMaxUnslicedBytes;
-    auto copy = [self = GetSelf(), transfer = std::move(transfer), is_sliced]() mutable {
-      self->CopyInline(std::move(transfer), is_sliced ? kBytesPerSlice : kMaxUnslicedBytes);
+    const bool is_contended = !GetLoop().GetSlices().IsEmpty();
+    if (is_background ||
+        transfer->remaining.length > (is_contended ? kMaxContendedInlineBytes : kMaxInlineBytes)) {
+      return CopyOnThread(is_background ? copy_threads_.background : copy_threads_.foreground,
+                          std::move(transfer));
+    }
+    GetLoop().Defer(EventLoop::Stage::kMemoryIo,
+                    [self = GetSelf(), transfer = std::move(transfer)]() mutable {
+                      const int64_t result = self->CopyBytes(*transfer, kMaxInlineBytes);
+                      self->HandleTransferResult(std::move(transfer), result);
+                    });
+  }
+
+  void CopyOnThread(CopyThread& thread, std::unique_ptr<Transfer> transfer) {
+    // Returns at the last system call, or at one that fails or is short.
+    auto copy = [this, &state = *transfer] {
+      for (;; state.Advance(kMaxBytesPerSystemCall)) {
+        const int64_t result = CopyBytes(state, kMaxBytesPerSystemCall);
+        if (result != kMaxBytesPerSystemCall || state.remaining.length == kMaxBytesPerSystemCall) {
+          return result;
+        }
+      }
     };
-    is_sliced ? GetLoop().GetSlices().PushBack(WorkClass::kCheckpoint, std::move(copy))
-              : GetLoop().Defer(EventLoop::Stage::kMemoryIo, std::move(copy));
+    thread.Submit(copy, [self = GetSelf(), transfer = std::move(transfer)](int64_t result) mutable {
+      self->HandleTransferResult(std::move(transfer), result);
+    });
   }
 
-  bool CanCopyInline(const Transfer& transfer) const {
-    if (transfer.IsRead()) return true;
-    if (HasRingOperations()) return false;  // A worker thread may hold the inode lock.
-    if (transfer.durability != Durability::kUnsynced) return true;
-    // A background write to a hole allocates pages, which can take hundreds of microseconds.
-    const auto offset = static_cast<off_t>(transfer.remaining.offset);
-    return lseek(GetDescriptor(), offset, SEEK_DATA) == offset;
-  }
-
-  void CopyInline(std::unique_ptr<Transfer> transfer, uint64_t max_bytes) {
-    if (!CanCopyInline(*transfer)) return UringFile::ContinueTransfer(std::move(transfer));
-    transfer->FillVectors(max_bytes);
-    const auto copy = transfer->IsRead() ? preadv : pwritev;
+  // Returns a byte count or a negated error number. Thread-safe.
+  int64_t CopyBytes(Transfer& transfer, uint64_t max_bytes) const {
+    transfer.FillVectors(max_bytes);
+    const auto copy = transfer.IsRead() ? preadv : pwritev;
     const ssize_t result =
-        copy(GetDescriptor(), transfer->vectors.data(), static_cast<int>(transfer->vectors.size()),
-             static_cast<off_t>(transfer->remaining.offset));
-    HandleTransferResult(std::move(transfer), result >= 0 ? result : -errno);
+        copy(GetDescriptor(), transfer.vectors.data(), static_cast<int>(transfer.vectors.size()),
+             static_cast<off_t>(transfer.remaining.offset));
+    return result >= 0 ? result : -errno;
   }
 
+  CopyThreads& copy_threads_;
   const InjectedDiskLatency latency_;
   const bool is_on_tmpfs_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop,
+Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop, CopyThreads& copy_threads,
                                                const std::filesystem::path& directory,
                                                InjectedDiskLatency latency) {
-  return OpenUringDisk(loop, directory, [latency](EventLoop& loop, UniqueFd fd, std::string path) {
-    return std::make_shared<EmulatedFile>(loop, std::move(fd), std::move(path), latency);
-  });
+  return OpenUringDisk(loop, directory,
+                       [&copy_threads, latency](EventLoop& loop, UniqueFd fd, std::string path) {
+                         return std::make_shared<EmulatedFile>(loop, copy_threads, std::move(fd),
+                                                               std::move(path), latency);
+                       });
 }
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "io/copy_thread.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
 
@@ -14,10 +15,10 @@ struct InjectedDiskLatency {
 };
 
 // A Disk for experiments, which only the injection settings select. It delays each operation. On
-// tmpfs it also copies on the loop's thread, because the ring would hand each copy to a kernel
-// worker thread, which no NVMe device needs (journal/disk-submission.md). Otherwise as
-// OpenUringDisk.
-Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop,
+// tmpfs it also copies on the loop's thread or on `copy_threads`, because the ring would wake a
+// kernel worker thread for each copy, which no NVMe device needs (journal/disk-submission.md).
+// Otherwise as OpenUringDisk.
+Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop, CopyThreads& copy_threads,
                                                const std::filesystem::path& directory,
                                                InjectedDiskLatency latency);
 

@@ -52,15 +52,22 @@ UringThread::UringThread(std::unique_ptr<EventLoop> loop,
       runtime_{*loop_, *loop_, *network_, random_} {}
 
 UringThread::~UringThread() {
-  loop_->Stop([this] { network_.reset(); });
+  loop_->Stop([this] {
+    network_.reset();
+    copy_threads_.reset();
+  });
 }
 
 Result<std::unique_ptr<Disk>> UringThread::OpenDisk(const std::filesystem::path& directory) {
   if (options_.disk_latency == 0ns && options_.bulk_write_latency == 0ns) {
     return OpenUringDisk(*loop_, directory);
   }
+  if (!copy_threads_) {
+    CLEAT_ASSIGN_OR_RETURN(copy_threads_,
+                           CopyThreads::Start(*loop_, /*polling=*/GetPollTime(options_) > 0ns));
+  }
   return OpenEmulatedDisk(
-      *loop_, directory,
+      *loop_, *copy_threads_, directory,
       {.base = options_.disk_latency, .bulk_write = options_.bulk_write_latency});
 }
 

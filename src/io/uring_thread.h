@@ -3,6 +3,7 @@
 #include <memory>
 #include <random>
 
+#include "io/copy_thread.h"
 #include "io/io_thread.h"
 #include "io/tcp_network.h"
 
@@ -32,6 +33,7 @@ class UringThread final : public IoThread {
   const std::shared_ptr<TlsContext> tls_;  // Null in plaintext mode.
   const std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<TcpNetwork> network_;
+  std::unique_ptr<CopyThreads> copy_threads_;  // Only for an emulated disk.
   std::mt19937_64 random_;
   Runtime runtime_;
 };
