@@ -46,6 +46,7 @@ struct Grant {
   WriterEpoch min_writer_epoch = 0;  // Lower ones are fenced, whatever the log holds (F4).
   bool release_requested = false;    // Planned handover: finish writes in flight, then release.
   VolumeLimits limits;
+  std::string volume_name;  // For metrics. Empty if the controller has not sent it.
 };
 
 struct ChunkAssignment {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/wait_times.h"
 #include "metrics/bucket_counts.h"
 #include "store/store.h"
 
@@ -38,6 +39,16 @@ struct PrimaryLoad {
   uint64_t request_bytes = 0;
 };
 
+// Part of the meaning of the metrics: a wait is recent for one to two such periods.
+inline constexpr Duration kRecentWaitPeriod = 1min;
+
+struct VolumeMetrics {
+  VolumeId id;
+  std::string name;  // Empty if it is unknown.
+  VolumeWaits waits;
+  uint64_t recent_wait_us = 0;
+};
+
 // A snapshot of one shard.
 struct ShardMetrics {
   ShardCounters counters;
@@ -48,6 +59,7 @@ struct ShardMetrics {
   uint64_t serving_primary_count = 0;
   uint64_t max_follower_lag = 0;   // In records, among the voters of the serving primaries.
   std::vector<PrimaryLoad> loads;  // Lists the primaries that have had a request.
+  std::vector<VolumeMetrics> volumes;
 };
 
 }  // namespace cleat

@@ -81,6 +81,9 @@ void ChunkWriter::SendCandidates() {
 }
 
 Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
+  if (const std::optional<Instant> time = std::exchange(entry.write.issue_time, std::nullopt)) {
+    router_.AddQueueTime(router_.GetClock().Now() - *time);
+  }
   Status status;
   for (Duration no_space_duration{};;) {
     status = co_await CallPrimary(entry, /*may_use_reserve=*/false);

@@ -37,6 +37,9 @@ struct PrimaryCaller::PendingCall {
   RequestShape shape;
   RequestSender send;
   PriorityBudget::Ticket priority;
+  WaitTimes<ClientWait>* waits = nullptr;
+  Instant start_time;
+  std::optional<Instant> first_attempt_time;  // It is `start_time` if there was no server then.
   // A request without a payload is never held back.
   Lane lane = SelectLane(shape.payload_bytes, priority.is_foreground || shape.payload_bytes == 0);
   Promise<Status> result;
@@ -49,12 +52,16 @@ struct PrimaryCaller::PendingCall {
   absl::InlinedVector<Task<>, 1> attempts;
 };
 
-Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send) {
-  PendingCall call{next_call_index_++, shape, std::move(send), priority_.AddRequest(shape)};
-  if (calls_.empty()) oldest_call_since_ += clock_.Now() - idle_since_;
+Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send,
+                                 WaitTimes<ClientWait>* waits) {
+  const Instant now = clock_.Now();
+  PendingCall call{next_call_index_++,          shape, std::move(send),
+                   priority_.AddRequest(shape), waits, now};
+  if (!server_) call.first_attempt_time = now;
+  if (calls_.empty()) oldest_call_since_ += now - idle_since_;
   calls_.emplace_hint(calls_.end(), call.index, &call);
   const absl::Cleanup unregister = [this, &call] { Unregister(call); };
-  if (!unanswered_since_) unanswered_since_ = clock_.Now();
+  if (!unanswered_since_) unanswered_since_ = now;
   if (server_) {
     SendOrWait(call);
   } else if (calls_.size() == 1) {
@@ -191,13 +198,16 @@ Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
   }
   // A resend would add to a queue, so it also waits for a multiple of the latest latency.
   const Duration queue_allowance = std::min(2 * last_latency_, kMaxResendDelay);
-  call.resend_time = clock_.Now() + std::max(call.resend_delay, queue_allowance) +
-                     GetTransferAllowance(payload_bytes);
+  const Instant now = clock_.Now();
+  if (!call.first_attempt_time) call.first_attempt_time = now;
+  call.resend_time =
+      now + std::max(call.resend_delay, queue_allowance) + GetTransferAllowance(payload_bytes);
   const Result<Buffer> trailer = co_await call.send(server_->GetChannel(call.lane));
-  if (!call.result.IsSet()) HandleResponse(call, trailer);
+  if (!call.result.IsSet()) HandleResponse(call, trailer, now);
 }
 
-void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trailer) {
+void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trailer,
+                                   Instant attempt_time) {
   const Status& status = trailer.status();
   if (!IsDefinitive(status.code())) {
     call.resend_time.reset();
@@ -213,6 +223,13 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
     const Duration target_latency = kTargetQueueDelay + 2 * DecodeDiskLatency(*trailer) +
                                     GetTransferAllowance(call.shape.payload_bytes);
     flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), last_latency_, target_latency);
+  }
+  if (call.waits != nullptr) {
+    const Instant first_attempt_time = call.first_attempt_time.value_or(attempt_time);
+    call.waits->Add(ClientWait::kQueue, first_attempt_time - call.start_time);
+    call.waits->Add(ClientWait::kRetry, attempt_time - first_attempt_time);
+    call.waits->Add(ClientWait::kRoundTrip, now - attempt_time);
+    ++call.waits->request_count;
   }
   if (call.index == calls_.begin()->first) oldest_call_since_ = now;
   Unregister(call);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/tuning.h"
+#include "base/wait_times.h"
 #include "client/cluster_connections.h"
 #include "scheduling/congestion_window.h"
 #include "scheduling/priority_budget.h"
@@ -37,8 +38,9 @@ class PrimaryCaller {
   PrimaryCaller(const PrimaryCaller&) = delete;
 
   // A foreground request is sent at once. The others of one flow are first sent, and resent to a
-  // new primary, in the order of the calls. Never completes inline.
-  Task<Status> Call(RequestShape shape, RequestSender send);
+  // new primary, in the order of the calls. Never completes inline. The answer is counted in
+  // `waits`, unless that is null.
+  Task<Status> Call(RequestShape shape, RequestSender send, WaitTimes<ClientWait>* waits);
 
   // `primary` is null if the chunk has none. Ignores a route that is older than the current one.
   void UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> primary);
@@ -79,7 +81,7 @@ class PrimaryCaller {
   void SendInWindow(PendingCall& call);
   void Send(PendingCall& call);
   Task<> RunAttempt(PendingCall& call);
-  void HandleResponse(PendingCall& call, const Result<Buffer>& trailer);
+  void HandleResponse(PendingCall& call, const Result<Buffer>& trailer, Instant attempt_time);
   void ResendRefused(absl::btree_set<uint64_t>::iterator refused);
   void ResendRefusedInRotation();
   void ResendUnanswered(Instant now);

@@ -20,21 +20,23 @@ Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes, b
 
 Task<Status> Router::CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send) {
   if (!failure_.ok() || throttle_.TryAdmit(shape.payload_bytes)) {
-    return CallPrimaryUnthrottled(chunk_index, shape, std::move(send));
+    return CallPrimaryUnthrottled(chunk_index, shape, std::move(send), &waits_);
   }
+  const Instant start_time = GetClock().Now();
   return throttle_.RunWhenAdmitted(
       shape.payload_bytes, [=, this, send = std::move(send)]() mutable {
-        return CallPrimaryUnthrottled(chunk_index, shape, std::move(send));
+        waits_.Add(ClientWait::kVolumeLimit, GetClock().Now() - start_time);
+        return CallPrimaryUnthrottled(chunk_index, shape, std::move(send), &waits_);
       });
 }
 
 Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape,
-                                            RequestSender send) {
+                                            RequestSender send, WaitTimes<ClientWait>* waits) {
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   CLEAT_CHECK(chunk_index < chunks_.size());
   active_chunks_.insert(chunk_index);
   if (!tick_timer_.IsPending()) tick_timer_.Start(kRequestTickInterval, [this] { Tick(); });
-  return chunks_[chunk_index].Call(shape, std::move(send));
+  return chunks_[chunk_index].Call(shape, std::move(send), waits);
 }
 
 Task<Status> Router::RefreshSize(Duration timeout) {
@@ -71,18 +73,21 @@ void Router::HandleStall() {
 void Router::HandleFenced(const Status& status) { Fail(status); }
 
 Task<Result<ChargeResponse>> Router::ChargeLimits(LimitCost cost) {
-  const ChargeRequest request{volume_id_, cost, throttle_.GetLimits()};
+  const Packet<ChargeRequest> request{.body = {volume_id_, cost, throttle_.GetLimits()},
+                                      .trailer = Buffer::CopyFrom(ViewBytes(waits_))};
+  waits_ = {};
   ChargeResponse response;
   CLEAT_CO_RETURN_IF_ERROR(co_await CallPrimaryUnthrottled(
       0, {}, [&](const auto& channel) { return SendCharge(request, channel, response); }));
   co_return response;
 }
 
-Task<Result<Buffer>> Router::SendCharge(ChargeRequest request,
+Task<Result<Buffer>> Router::SendCharge(Packet<ChargeRequest> request,
                                         const std::shared_ptr<Channel>& channel,
                                         ChargeResponse& response) {
-  CLEAT_CO_ASSIGN_OR_RETURN(const Packet<ChargeResponse> packet,
-                            co_await GetRpc().Call(channel, kCharge, {request}, kNoTimeout));
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const Packet<ChargeResponse> packet,
+      co_await GetRpc().Call(channel, kCharge, std::move(request), kNoTimeout));
   response = packet.body;
   co_return packet.trailer;
 }

@@ -28,7 +28,10 @@ class Router final : private PrimaryCaller::Listener {
   // GetFailure.
   Task<Status> CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send);
   // As CallPrimary, for a request that the volume's limits do not count.
-  Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape, RequestSender send);
+  Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape, RequestSender send,
+                                      WaitTimes<ClientWait>* waits = nullptr);
+  // Counts the time for which a request was queued before CallPrimary.
+  void AddQueueTime(Duration time) { waits_.Add(ClientWait::kQueue, time); }
 
   Task<Status> RefreshSize(Duration timeout);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
@@ -46,7 +49,8 @@ class Router final : private PrimaryCaller::Listener {
   void HandleFenced(const Status& status) override;
 
   Task<Result<ChargeResponse>> ChargeLimits(LimitCost cost);
-  Task<Result<Buffer>> SendCharge(ChargeRequest request, const std::shared_ptr<Channel>& channel,
+  Task<Result<Buffer>> SendCharge(Packet<ChargeRequest> request,
+                                  const std::shared_ptr<Channel>& channel,
                                   ChargeResponse& response);
   void Fail(const Status& status);
   void Tick();
@@ -62,6 +66,7 @@ class Router final : private PrimaryCaller::Listener {
   Promise<> failed_;
   Status controller_error_;  // The result of the last call.
   PriorityBudget priority_;
+  WaitTimes<ClientWait> waits_;  // The next charge reports and resets them.
   std::deque<PrimaryCaller> chunks_;
   absl::btree_set<uint64_t> active_chunks_;  // Includes every chunk that has calls.
   std::optional<Instant> last_poll_time_;

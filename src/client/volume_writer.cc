@@ -19,7 +19,8 @@ Task<Status> VolumeWriter::Issue(ByteRange range, Buffer data, std::optional<uin
   }
   Request& request =
       requests_
-          .emplace_hint(requests_.end(), request_id, Request{range, std::move(data), data_crc})
+          .emplace_hint(requests_.end(), request_id,
+                        Request{range, std::move(data), data_crc, router_.GetClock().Now()})
           ->second;
   Task<Status> result = AddWaiter(request_id, request, timeout);
   queued_.insert(request_id);
@@ -129,7 +130,8 @@ void VolumeWriter::AdmitQueued() {
 void VolumeWriter::Admit(RequestId request_id, Request& request) {
   ChunkWriter::Listener& listener = *this;
   for (const ChunkPart& part : SplitIntoParts(request.range)) {
-    ChunkWrite write{request_id, part.range};
+    ChunkWrite write{
+        .request_id = request_id, .range = part.range, .issue_time = request.issue_time};
     if (!request.data.empty()) {
       write.payload = request.data.Slice(part.request_offset, part.range.length);
       const bool is_crc_known = request.data_crc && part.range.length == request.range.length;

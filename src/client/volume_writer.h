@@ -47,6 +47,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
     ByteRange range;
     Buffer data;
     std::optional<uint32_t> data_crc;
+    Instant issue_time;
     PartList parts;  // Empty until the request is admitted.
     size_t incomplete_part_count = 0;
     Status status;  // The first error of a part.

@@ -14,11 +14,17 @@ void SetName(proto::ReplicaName& name, ChunkId chunk, ReplicaId replica = {}) {
   name.set_replica_id(replica.value);
 }
 
-// Adds the chunk's record and its volume's limits, and its other nodes to `peers`.
+// The names fit in one message beside the records of kMaxReplicasPerNode chunks.
+constexpr int kMaxVolumeNames = 4096;
+
+// Adds the chunk's record and its volume's name and limits, and its other nodes to `peers`.
 void AddChunk(const VolumeState& volume, const ChunkState& chunk,
               proto::HeartbeatResponse& response, absl::btree_set<NodeId>& peers) {
   if (const VolumeLimits limits = DecodeLimits(volume.record); limits != VolumeLimits()) {
     EncodeLimits(limits, (*response.mutable_volume_limits())[volume.record.volume_id()]);
+  }
+  if (response.volume_names_size() < kMaxVolumeNames) {
+    (*response.mutable_volume_names())[volume.record.volume_id()] = volume.record.name();
   }
   response.mutable_assigned()->append(ViewBytes(chunk.record));
   for (const NodeState* peer : chunk.nodes) {

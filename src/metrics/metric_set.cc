@@ -38,6 +38,12 @@ void MetricSet::AddCounter(std::string_view name, std::string_view help, uint64_
       static_cast<double>(value);
 }
 
+void MetricSet::AddSecondsCounter(std::string_view name, std::string_view help, uint64_t value_us,
+                                  Labels labels) {
+  AddSample(name, help, prometheus::MetricType::Counter, std::move(labels)).counter.value =
+      std::chrono::duration<double, std::micro>(value_us) / 1s;
+}
+
 void MetricSet::AddLatencies(std::string_view name, std::string_view help,
                              const BucketCounts& latencies, Labels labels) {
   AddSample(name, help, prometheus::MetricType::Histogram, std::move(labels)).histogram =

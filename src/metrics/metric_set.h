@@ -21,7 +21,9 @@ class MetricSet {
         static_cast<double>(value);
   }
   void AddCounter(std::string_view name, std::string_view help, uint64_t value, Labels labels = {});
-  // Exports microseconds as seconds.
+  // These two export microseconds as seconds.
+  void AddSecondsCounter(std::string_view name, std::string_view help, uint64_t value_us,
+                         Labels labels);
   void AddLatencies(std::string_view name, std::string_view help, const BucketCounts& latencies,
                     Labels labels = {});
   void AddDepths(std::string_view name, std::string_view help, const BucketCounts& depths);

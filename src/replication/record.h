@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "base/wait_times.h"
 #include "base/work_class.h"
 
 namespace cleat {
@@ -38,6 +39,8 @@ struct Record {
   // The checksums from the pass that verified `header.payload_crc`. Not sent. If this is
   // empty, the store computes it.
   BlockCrcs block_crcs;
+  // What last delayed its admission, for metrics. Neither stored nor sent.
+  std::optional<PrimaryWait> wait_cause;
   bool may_use_reserve = false;  // For admission (kWriteFromReserve). Neither stored nor sent.
   WorkClass work_class = WorkClass::kForeground;  // Neither stored nor sent.
 };

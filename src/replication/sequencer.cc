@@ -127,20 +127,26 @@ std::optional<Status> Sequencer::FindResult(const RecordHeader& header) const {
   return std::nullopt;
 }
 
-bool Sequencer::IsBlocked(const Request& request) const {
+std::optional<PrimaryWait> Sequencer::FindBlocker(const Request& request) const {
   const RecordHeader& header = request.record.header;
   const auto is_incomplete = [&](RequestId id) {
     return id >= header.completed_below && !requests_.Contains(id);
   };
-  return std::ranges::any_of(request.depends_on, is_incomplete) ||
-         window_.Overlaps(GetConflictRange(header)) ||
-         !commits_.HasRoomFor(request.record.payload.size());
+  if (std::ranges::any_of(request.depends_on, is_incomplete) ||
+      window_.Overlaps(GetConflictRange(header))) {
+    return PrimaryWait::kOverlap;
+  }
+  if (!commits_.HasRoomFor(request.record.payload.size())) return PrimaryWait::kReplication;
+  return std::nullopt;
 }
 
 bool Sequencer::TryAdvance(Request& request) {
   std::optional<Status> result = FindResult(request.record.header);
   if (!result) {
-    if (IsBlocked(request)) return false;
+    if (const std::optional<PrimaryWait> cause = FindBlocker(request)) {
+      request.record.wait_cause = cause;
+      return false;
+    }
     result = host_.CheckAdmission(request.record);
     if (result->code() == StatusCode::kUnavailable) return false;
     if (result->ok()) {

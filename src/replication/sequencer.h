@@ -33,7 +33,8 @@ class Sequencer {
    public:
     virtual ~Host() = default;
     // Returns kUnavailable to hold the request until RetryWaiting, or another error to refuse it.
-    virtual Status CheckAdmission(const Record& record) = 0;
+    // It may set `record.wait_cause`.
+    virtual Status CheckAdmission(Record& record) = 0;
     // Sends the record to every log. The host reports durability through MarkDurable.
     virtual void Replicate(const Record& record) = 0;
     // Makes a committed record visible to reads. It is acknowledged next.
@@ -89,7 +90,8 @@ class Sequencer {
   static RequestKey GetKey(const RecordHeader& header);
   // Returns the result of a request that needs no new record.
   std::optional<Status> FindResult(const RecordHeader& header) const;
-  bool IsBlocked(const Request& request) const;
+  // Returns why the request cannot be admitted yet, if other records are the reason.
+  std::optional<PrimaryWait> FindBlocker(const Request& request) const;
   // Answers or admits the request. Returns false if it must wait.
   bool TryAdvance(Request& request);
   void Admit(Request& request);

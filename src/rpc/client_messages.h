@@ -81,6 +81,7 @@ inline constexpr Method<ReadRequest, ReadResponse> kRead{4, kReaders};
 // kCorruptData if they differ or one is damaged, and kUnavailable if one is absent or behind.
 inline constexpr Method<VerifyRequest, VerifyResponse> kVerify{5, kAdministrators};
 // Charges requests that were already sent to the volume's limits. Goes to the primary of chunk 0.
+// The optional trailer is the WaitTimes<ClientWait> since the handle's previous charge.
 inline constexpr Method<ChargeRequest, ChargeResponse> kCharge{6, kReaders};
 // As current as kRead. The range may exceed the request limit.
 inline constexpr Method<ReadRequest, LeadingRunResponse> kFindLeadingRun{7, kReaders};

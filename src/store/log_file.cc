@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kMaxBlocksPerRead = 66;
 
 Task<Status> WriteZeros(File& file, uint64_t file_bytes) {
-  const Buffer zeros = AllocateZeros(kSequentialIoBytes);
+  const Buffer zeros = AllocateZeros(kUrgentBatchBytes / kBackgroundDepth);
   TaskWindow writes;
   for (uint64_t offset = 0; offset < file_bytes && !writes.HasFailed(); offset += zeros.size()) {
     const Buffer part = zeros.Slice(0, std::min(zeros.size(), file_bytes - offset));

@@ -40,7 +40,9 @@ def test_every_alert_rule_passes_its_promtool_test():
     assert set(re.findall(r"alert: (\w+)", rules)) == set(re.findall(r"alertname: (\w+)", tests))
 
 
-def test_exposition_is_valid_and_has_every_documented_and_alerted_metric(shared_cluster):
+def test_exposition_is_valid_and_has_every_documented_and_alerted_metric(shared_cluster,
+                                                                         volume_name):
+    shared_cluster.create_volume(volume_name)  # Some metrics have a series for each volume.
     exported = set()
     for address in list_metrics_addresses(shared_cluster):
         text = get_page(address, "/metrics")[1]

@@ -41,7 +41,7 @@ Result<std::vector<AssignmentUpdate>> AssignmentTable::Apply(
   absl::btree_set<ChunkId> changed_chunks;
   for (const ChunkRecord& record : assigned) {
     Assign(record);
-    UpdateLimits(record.chunk, response);
+    UpdateVolume(record.chunk, response);
     changed_chunks.insert(record.chunk);
     if (!CanVote(record)) nonvoting_chunks_.insert(record.chunk);
   }
@@ -101,7 +101,10 @@ void AssignmentTable::Assign(const ChunkRecord& record) {
   AddReferences(entry, 1);
 }
 
-void AssignmentTable::UpdateLimits(ChunkId chunk, const proto::HeartbeatResponse& response) {
+void AssignmentTable::UpdateVolume(ChunkId chunk, const proto::HeartbeatResponse& response) {
+  if (response.volume_names().contains(chunk.volume.value)) {
+    volume_names_[chunk] = response.volume_names().at(chunk.volume.value);
+  }
   if (response.volume_limits().contains(chunk.volume.value)) {
     limits_[chunk] = DecodeLimits(response.volume_limits().at(chunk.volume.value));
   } else {
@@ -110,6 +113,7 @@ void AssignmentTable::UpdateLimits(ChunkId chunk, const proto::HeartbeatResponse
 }
 
 void AssignmentTable::Unassign(ChunkId chunk) {
+  volume_names_.erase(chunk);
   limits_.erase(chunk);
   nonvoting_chunks_.erase(chunk);
   const auto entry = records_.find(chunk);
@@ -163,6 +167,7 @@ Grant AssignmentTable::MakeGrant(const ChunkRecord& record) const {
               .min_writer_epoch = record.initial_writer_epoch,
               .release_requested = record.successor_index != kNoIndex};
   if (limits_.contains(record.chunk)) grant.limits = limits_.at(record.chunk);
+  if (volume_names_.contains(record.chunk)) grant.volume_name = volume_names_.at(record.chunk);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     grant.members.push_back(peers_.MakeMember(record.chunk, record.replicas[index]));
     if (record.IsRequiredMember(index)) {

@@ -24,7 +24,7 @@ class AssignmentTable {
   Status Validate(const proto::HeartbeatResponse& response,
                   const std::vector<ChunkRecord>& assigned) const;
   void Assign(const ChunkRecord& record);
-  void UpdateLimits(ChunkId chunk, const proto::HeartbeatResponse& response);
+  void UpdateVolume(ChunkId chunk, const proto::HeartbeatResponse& response);
   void Unassign(ChunkId chunk);
   void AddReferences(const ChunkRecord& record, int count);
   std::optional<uint8_t> FindOwnIndex(const ChunkRecord& record) const;
@@ -38,6 +38,7 @@ class AssignmentTable {
   RecordArchive& archive_;
   absl::btree_map<ChunkId, ChunkRecord> records_;
   absl::btree_map<ChunkId, VolumeLimits> limits_;  // Only for chunks of limited volumes.
+  absl::btree_map<ChunkId, std::string> volume_names_;
   absl::btree_set<ChunkId> nonvoting_chunks_;
   uint64_t shard_revocation_digest_ = 0;  // Summarizes the list that the shards have been sent.
 };

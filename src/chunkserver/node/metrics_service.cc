@@ -6,17 +6,23 @@
 namespace cleat {
 namespace {
 
-void AddCounts(const BucketCounts& histogram, google::protobuf::RepeatedField<uint64_t>& counts) {
-  counts.Resize(BucketCounts::kBucketCount, 0);
-  for (int index = 0; index < counts.size(); ++index) counts[index] += histogram.counts[index];
+void AddCounts(const auto& addends, google::protobuf::RepeatedField<uint64_t>& counts) {
+  counts.Resize(static_cast<int>(addends.size()), 0);
+  for (int index = 0; index < counts.size(); ++index) counts[index] += addends[index];
+}
+
+template <typename Cause>
+void AddWaitSums(const WaitTimes<Cause>& times, proto::WaitSums& sums) {
+  sums.set_request_count(sums.request_count() + times.request_count);
+  AddCounts(times.total_us, *sums.mutable_total_us());
 }
 
 void AddShardLoad(const ShardMetrics& shard, proto::NodeLoad& load) {
   const ShardCounters& counters = shard.counters;
-  AddCounts(counters.small_write_latency, *load.mutable_small_write_latency());
-  AddCounts(counters.bulk_write_latency, *load.mutable_bulk_write_latency());
-  AddCounts(counters.read_latency, *load.mutable_read_latency());
-  AddCounts(counters.log_latency, *load.mutable_log_latency());
+  AddCounts(counters.small_write_latency.counts, *load.mutable_small_write_latency());
+  AddCounts(counters.bulk_write_latency.counts, *load.mutable_bulk_write_latency());
+  AddCounts(counters.read_latency.counts, *load.mutable_read_latency());
+  AddCounts(counters.log_latency.counts, *load.mutable_log_latency());
   load.set_written_bytes(load.written_bytes() + counters.written_bytes);
   load.set_read_bytes(load.read_bytes() + counters.read_bytes);
   load.set_copied_bytes(load.copied_bytes() + counters.copied_bytes);
@@ -27,6 +33,12 @@ void AddShardLoad(const ShardMetrics& shard, proto::NodeLoad& load) {
     entry.set_epoch(primary.epoch);
     entry.set_request_count(primary.request_count);
     entry.set_request_bytes(primary.request_bytes);
+  }
+  for (const VolumeMetrics& volume : shard.volumes) {
+    if (volume.waits.client.request_count + volume.waits.primary.request_count == 0) continue;
+    proto::VolumeWaitSums& sums = (*load.mutable_volume_waits())[volume.id.value];
+    AddWaitSums(volume.waits.client, *sums.mutable_client());
+    AddWaitSums(volume.waits.primary, *sums.mutable_primary());
   }
 }
 

@@ -26,6 +26,8 @@ class ClientReply {
 
   const Channel& GetChannel() const { return *responder_.GetChannel(); }
 
+  // Whether it is a read or a write, and so part of the load.
+  bool IsDataRequest() const { return latency_ != nullptr; }
   Instant GetReceiveTime() const { return received_at_; }
 
   // Counts the request in `budget` until the answer, and returns whether it is foreground work. Its

@@ -35,6 +35,7 @@ void Primary::UpdateGrant(const Grant& grant) {
   if (phase_ == PrimaryPhase::kReleased) return;
   group_.Update(grant);
   replica_.GetVolume().limiter.SetLimits(grant.limits);
+  if (!grant.volume_name.empty()) replica_.GetVolume().name = grant.volume_name;
   if (phase_ == PrimaryPhase::kAwaitingMembers && !is_membership_stored_) {
     progress_time_ = context_.Now();
   }
@@ -71,9 +72,9 @@ void Primary::Release(const Status& reason) {
   SetPhase(PrimaryPhase::kReleased);
 }
 
-ServingPrimary* Primary::AcceptRequest(uint64_t payload_bytes) {
+ServingPrimary* Primary::AcceptRequest(uint64_t payload_bytes, bool is_data_request) {
   if (phase_ == PrimaryPhase::kReleased) return nullptr;
-  ++request_count_;
+  if (is_data_request) ++request_count_;
   request_bytes_ += payload_bytes;
   request_time_ = context_.Now();
   SchedulePoll(kRequestTickInterval);

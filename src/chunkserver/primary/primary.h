@@ -21,8 +21,9 @@ class Primary {
   // Final. Answers every open request with kNotPrimary. Not from one of this object's tasks.
   void Release(const Status& reason);
 
-  // Counts a client request, and returns the object that serves it, or null if there is none yet.
-  ServingPrimary* AcceptRequest(uint64_t payload_bytes);
+  // Returns the object that serves a client request, or null if there is none yet. Only a read or a
+  // write counts as load.
+  ServingPrimary* AcceptRequest(uint64_t payload_bytes, bool is_data_request);
   // Runs `request` once the primary serves. Destroys it instead if that will not happen, or if too
   // many requests are waiting.
   void HoldRequest(uint64_t payload_bytes, Request request);

@@ -49,6 +49,7 @@ ByteBudget::Reservation ReadService::ReserveMemory(uint64_t payload_bytes, Clien
 Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
                               ByteBudget::Reservation /*reservation*/) {
   const Task<> confirmed = NeedsConfirmation(context_) ? confirmer_.Confirm() : Task<>();
+  const Instant arrival_time = context_.Now();
   Semaphore::Permit permit;
   if (range.length > kMaxSmallPayloadBytes) {
     permit = co_await context_.bulk_read_bytes.Acquire(range.length);
@@ -62,18 +63,23 @@ Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
   const bool is_foreground = !permit && reply.GetChannel().GetWorkClass() == WorkClass::kForeground;
   Result<Buffer> data =
       co_await ReadWithRepair(range, is_foreground ? WorkClass::kForeground : WorkClass::kBacklog);
-  const Duration disk_latency = context_.Now() - start_time;
+  const Instant read_time = context_.Now();
   if (!data.ok()) {
     reply.SendStatus(data.status());
     co_return;
   }
   const uint32_t crc = co_await ComputeCrc32cInSlices(context_.runtime.executor, *data);
+  const Instant checksum_time = context_.Now();
   if (NeedsConfirmation(context_)) co_await confirmed;
   context_.metrics.read_bytes += range.length;
+  WaitTimes<PrimaryWait>& waits = replica_.GetVolume().waits.primary;
+  waits.Add(PrimaryWait::kDisk, read_time - arrival_time);
+  waits.Add(PrimaryWait::kReplication, context_.Now() - checksum_time);
+  ++waits.request_count;
   reply.SendResponse(
       Packet<ReadResponse>{{.payload_crc = crc, .writer_epoch = sequencer_.GetWriterEpoch()},
                            *std::move(data),
-                           EncodeDiskLatency(disk_latency)});
+                           EncodeDiskLatency(read_time - start_time)});
 }
 
 Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,

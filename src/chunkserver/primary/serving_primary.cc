@@ -62,6 +62,7 @@ void ServingPrimary::FindLeadingRun(ByteRange range, ClientReply reply) {
 }
 
 bool ServingPrimary::CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply) {
+  waits_.Add(PrimaryWait::kFailover, start_time_ - reply.GetReceiveTime());
   const Status status = replica_.GetVolume().limiter.AdmitRequest(payload_bytes, context_.Now());
   if (!status.ok()) reply.SendStatus(status);
   return status.ok();
@@ -84,9 +85,13 @@ void ServingPrimary::Verify(uint64_t offset, ClientReply reply) {
   tasks_.Add(ServeVerify(offset, std::move(reply), std::move(reservation)));
 }
 
-void ServingPrimary::Charge(const ChargeRequest& request, ClientReply reply) {
-  VolumeLimiter& limiter = replica_.GetVolume().limiter;
-  reply.SendResponse(Packet<ChargeResponse>{limiter.ChargeSharedBuckets(request, context_.Now())});
+void ServingPrimary::Charge(const Packet<ChargeRequest>& request, ClientReply reply) {
+  ShardVolume& volume = replica_.GetVolume();
+  std::string_view trailer = request.trailer.view();
+  if (const auto waits = ConsumeStruct<WaitTimes<ClientWait>>(trailer))
+    volume.waits.client += *waits;
+  reply.SendResponse(
+      Packet<ChargeResponse>{volume.limiter.ChargeSharedBuckets(request.body, context_.Now())});
 }
 
 void ServingPrimary::HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq) {
@@ -158,12 +163,13 @@ Status ServingPrimary::CheckSpace(ChunkId chunk) const {
   return {StatusCode::kNoSpace, "the disks that hold chunk {} are full", chunk};
 }
 
-Status ServingPrimary::CheckAdmission(const Record& record) {
+Status ServingPrimary::CheckAdmission(Record& record) {
   const RecordHeader& header = record.header;
   const Instant now = context_.Now();
   if (!is_admitting_) return Status(StatusCode::kNotPrimary);
   if (!IsLeaseUsable(now)) {
     lacked_support_ = true;
+    record.wait_cause = PrimaryWait::kFailover;
     return Status(StatusCode::kUnavailable);
   }
   // Discards free space, and a fence is needed to open the volume for them.
@@ -172,8 +178,10 @@ Status ServingPrimary::CheckAdmission(const Record& record) {
   }
   Status capacity = CheckCapacity(record.payload.size(), record.work_class);
   if (capacity.ok()) capacity = group_.CheckPayloadBytes(header.GetPayloadBytes());
-  if (capacity.code() == StatusCode::kUnavailable)
+  if (capacity.code() == StatusCode::kUnavailable) {
     refused_record_ = {record.payload.size(), record.work_class};
+    record.wait_cause = PrimaryWait::kLogSpace;
+  }
   return capacity;
 }
 
@@ -194,6 +202,9 @@ void ServingPrimary::Replicate(const Record& record) {
       link->SendAppend(record, lane, limits, now);
     }
   }
+  commit_timer_.RecordAdmission(record.header.seq, now);
+  if (record.wait_cause)
+    waits_.Add(*record.wait_cause, now - std::max(record.received_at, start_time_));
   tasks_.Add(AppendLocally(record, now));
   context_.metrics.admission_latency.Record(now - record.received_at);
   context_.metrics.window_depth.Record(sequencer_.GetUncommittedCount());
@@ -202,6 +213,8 @@ void ServingPrimary::Replicate(const Record& record) {
 
 void ServingPrimary::Publish(Seq seq) {
   ++commit_count_;
+  const Instant now = context_.Now();
+  commit_timer_.RecordCommit(seq, group_.GetQuorumDiskLatency(now), now);
   replica_.GetStored().Publish(seq);
 }
 
@@ -215,8 +228,10 @@ Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
   // The sequencer is the caller, and must not be entered again from here.
   if (append.IsDone()) co_await context_.runtime.executor.Yield();
   if ((co_await append).ok()) {
+    const Duration latency = context_.Now() - admitted_at;
+    context_.metrics.log_latency.Record(latency);
+    commit_timer_.RecordLocalWrite(seq, latency);
     sequencer_.MarkDurable(kLocalMember, seq, replica_.GetState().contiguous_seq);
-    context_.metrics.log_latency.Record(context_.Now() - admitted_at);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "chunkserver/primary/client_reply.h"
+#include "chunkserver/primary/commit_timer.h"
 #include "chunkserver/primary/read_service.h"
 #include "chunkserver/scrub/verifier.h"
 #include "replication/primary_health.h"
@@ -23,7 +24,7 @@ class ServingPrimary final : private Sequencer::Host {
   void Read(ByteRange range, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
   void Verify(uint64_t offset, ClientReply reply);
-  void Charge(const ChargeRequest& request, ClientReply reply);
+  void Charge(const Packet<ChargeRequest>& request, ClientReply reply);
   // Fails with kNoSpace if the disks of `chunk`, which is this one, have only their reserve left.
   Status CheckSpace(ChunkId chunk) const;
   // `voter_index` is into ReplicaGroup::GetVoters.
@@ -50,7 +51,7 @@ class ServingPrimary final : private Sequencer::Host {
   CheckpointLimits UpdateCheckpointLimits();
 
  private:
-  Status CheckAdmission(const Record& record) override;
+  Status CheckAdmission(Record& record) override;
   void Replicate(const Record& record) override;
   void Publish(Seq seq) override;
 
@@ -69,6 +70,9 @@ class ServingPrimary final : private Sequencer::Host {
   Sequencer sequencer_;
   Verifier verifier_;
   PrimaryHealth health_;
+  const Instant start_time_ = context_.Now();
+  WaitTimes<PrimaryWait>& waits_ = replica_.GetVolume().waits.primary;
+  CommitTimer commit_timer_{waits_};
   bool is_admitting_ = true;
   bool lacked_support_ = false;  // A request has been delayed for lack of it.
   // The payload size and the class of the last record that the log had no room for.

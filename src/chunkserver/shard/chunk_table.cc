@@ -103,7 +103,8 @@ ShardMetrics ChunkTable::CollectMetrics() const {
                        .store = context_.store.GetStats(),
                        .has_lease = context_.Now() < context_.lease_expiry,
                        .is_low_on_space = context_.store.IsLowOnSpace(),
-                       .replica_count = active_chunks_.size()};
+                       .replica_count = active_chunks_.size(),
+                       .volumes = context_.volumes.CollectMetrics(context_.Now())};
   for (const auto& [id, entry] : entries_) {
     const Primary* primary = entry.chunk ? entry.chunk->GetPrimary() : nullptr;
     if (primary != nullptr) primary->AddMetrics(metrics);

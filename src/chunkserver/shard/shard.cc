@@ -145,8 +145,8 @@ class Shard final : public ShardControl {
     });
     ServeOrRelay(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {
       RunOnPrimary(GetRequestChunk(request.body), {}, 0, {std::move(responder), context_, nullptr},
-                   [charge = request.body](ServingPrimary& primary, ClientReply reply) {
-                     primary.Charge(charge, std::move(reply));
+                   [request](ServingPrimary& primary, ClientReply reply) {
+                     primary.Charge(request, std::move(reply));
                    });
     });
   }
@@ -195,7 +195,8 @@ class Shard final : public ShardControl {
     } else if (primary == nullptr) {
       reply.SendStatus(
           Status(chunks_.IsAboutToServe(id) ? StatusCode::kUnavailable : StatusCode::kNotPrimary));
-    } else if (ServingPrimary* serving = primary->AcceptRequest(payload_bytes)) {
+    } else if (ServingPrimary* serving =
+                   primary->AcceptRequest(payload_bytes, reply.IsDataRequest())) {
       handler(*serving, std::move(reply));
     } else {
       primary->HoldRequest(

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "chunkserver/shard/volume_limiter.h"
+#include "chunkserver/shard_metrics.h"
 #include "scheduling/priority_budget.h"
 
 namespace cleat {
@@ -14,6 +15,10 @@ struct ShardVolume {
   VolumeLimiter limiter;
   // A client applies the budget too, but a volume has several, and none is trusted.
   PriorityBudget priority;
+  std::string name;  // Empty until a grant names it.
+  VolumeWaits waits;
+  // The sum of all waits at the last two rotations, the older one first.
+  std::array<uint64_t, 2> earlier_wait_us{};
 };
 
 // The volumes that have a replica on a shard. It must outlive them.
@@ -32,7 +37,11 @@ class VolumeTable {
     return volume;
   }
 
+  // Lists the volumes that have had a primary here.
+  std::vector<VolumeMetrics> CollectMetrics(Instant now);
+
  private:
+  Instant next_rotation_time_ = Instant::min();
   absl::flat_hash_map<VolumeId, std::weak_ptr<ShardVolume>> volumes_;
 };
 

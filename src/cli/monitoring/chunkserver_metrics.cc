@@ -1,9 +1,14 @@
+#include <set>
+
 #include "cli/monitoring/daemon_metrics.h"
+#include "cli/monitoring/volume_waits.h"
 
 namespace cleat {
 namespace {
 
 using Shards = std::vector<ShardMetrics>;
+
+constexpr size_t kMaxExportedVolumes = 10;
 
 // `get` takes a ShardMetrics.
 template <typename Getter>
@@ -44,6 +49,47 @@ void AddRequestMetrics(const Shards& shards, MetricSet& set) {
                  SumCounters(shards, &ShardCounters::written_bytes));
   set.AddCounter("read_bytes_total", "Bytes that clients read",
                  SumCounters(shards, &ShardCounters::read_bytes));
+}
+
+template <typename Cause, typename Names>
+void AddWaitTimes(const std::string& volume, const char* side, const WaitTimes<Cause>& times,
+                  const Names& names, MetricSet& set) {
+  set.AddCounter("volume_timed_requests_total", "Requests whose waits are counted",
+                 times.request_count, {{"volume", volume}, {"side", side}});
+  for (size_t index = 0; index < names.size(); ++index) {
+    set.AddSecondsCounter("volume_wait_seconds_total", "Time that requests have waited",
+                          times.total_us[index],
+                          {{"volume", volume}, {"side", side}, {"cause", names[index]}});
+  }
+}
+
+// Adds the volumes that have recently waited longest.
+void AddWaitMetrics(const Shards& shards, MetricSet& set) {
+  std::map<VolumeId, VolumeMetrics> sums;
+  for (const ShardMetrics& shard : shards) {
+    for (const VolumeMetrics& volume : shard.volumes) {
+      VolumeMetrics& sum = sums[volume.id];
+      sum.id = volume.id;
+      if (!volume.name.empty()) sum.name = volume.name;
+      sum.waits += volume.waits;
+      sum.recent_wait_us += volume.recent_wait_us;
+    }
+  }
+  std::vector<VolumeMetrics> volumes;
+  volumes.reserve(sums.size());
+  for (auto& [id, sum] : sums) volumes.push_back(std::move(sum));
+  std::ranges::sort(volumes, std::greater(), [](const VolumeMetrics& volume) {
+    return std::pair(volume.recent_wait_us, volume.id);
+  });
+  std::set<std::string> labels;
+  for (const VolumeMetrics& volume : volumes) {
+    if (labels.size() == kMaxExportedVolumes) break;
+    const std::string label = volume.name.empty() ? fmt::format("#{}", volume.id) : volume.name;
+    // The replicas of a deleted volume may briefly outlast the creation of another with its name.
+    if (!labels.insert(label).second) continue;
+    AddWaitTimes(label, "client", volume.waits.client, kClientWaitNames, set);
+    AddWaitTimes(label, "primary", volume.waits.primary, kPrimaryWaitNames, set);
+  }
 }
 
 void AddReplicationMetrics(const Shards& shards, MetricSet& set) {
@@ -93,6 +139,7 @@ Status CheckReadiness(const ChunkserverMetrics& metrics) {
 ProcessSnapshot DescribeChunkserver(const ChunkserverMetrics& metrics) {
   ProcessSnapshot snapshot{.readiness = CheckReadiness(metrics)};
   AddRequestMetrics(metrics.shards, snapshot.metrics);
+  AddWaitMetrics(metrics.shards, snapshot.metrics);
   AddReplicationMetrics(metrics.shards, snapshot.metrics);
   AddDiskMetrics(metrics, snapshot.metrics);
   return snapshot;

@@ -8,7 +8,7 @@
 
 namespace cleat {
 
-// The number of samples is constant.
+// The number of samples has a constant bound.
 ProcessSnapshot DescribeChunkserver(const ChunkserverMetrics& metrics);
 // The leader has a constant number of samples for each chunkserver, and none for a volume.
 ProcessSnapshot DescribeController(const ControllerMetrics& metrics);

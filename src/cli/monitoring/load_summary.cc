@@ -10,6 +10,17 @@ using Counts = google::protobuf::RepeatedField<uint64_t>;
 // A count restarts at zero when the shards stop, as after a disk failure.
 uint64_t GetIncrease(uint64_t earlier, uint64_t later) { return later - std::min(earlier, later); }
 
+template <typename Cause>
+void AddWaitIncrease(const proto::WaitSums& earlier, const proto::WaitSums& later,
+                     WaitTimes<Cause>& total) {
+  total.request_count += GetIncrease(earlier.request_count(), later.request_count());
+  for (int index = 0; index < std::min<int>(later.total_us_size(), total.total_us.size());
+       ++index) {
+    const uint64_t baseline = index < earlier.total_us_size() ? earlier.total_us(index) : 0;
+    total.total_us[index] += GetIncrease(baseline, later.total_us(index));
+  }
+}
+
 // Two samples of one process.
 class NodeInterval {
  public:
@@ -40,6 +51,12 @@ class NodeInterval {
       VolumeLoad& volume = volumes[VolumeId{primary.volume_id()}];
       volume.requests_per_second += GetRate(baseline.request_count(), primary.request_count());
       volume.bytes_per_second += GetRate(baseline.request_bytes(), primary.request_bytes());
+    }
+    auto earlier_waits = earlier_.volume_waits();  // A new volume gets zeros.
+    for (const auto& [id, sums] : later_.volume_waits()) {
+      VolumeWaits& waits = volumes[VolumeId{id}].waits;
+      AddWaitIncrease(earlier_waits[id].client(), sums.client(), waits.client);
+      AddWaitIncrease(earlier_waits[id].primary(), sums.primary(), waits.primary);
     }
   }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/wait_times.h"
 #include "metrics/bucket_counts.h"
 #include "rpc/load.pb.h"
 
@@ -39,12 +40,13 @@ struct ServerLoad {
 struct VolumeLoad {
   double requests_per_second = 0;
   double bytes_per_second = 0;
+  VolumeWaits waits;  // Covers the interval.
 };
 
 struct LoadSummary {
   ServerLoad total;
   std::map<std::string, ServerLoad> nodes;  // Those whose process is in both samples.
-  std::map<VolumeId, VolumeLoad> volumes;   // Those with requests.
+  std::map<VolumeId, VolumeLoad> volumes;   // Those that have had requests.
 };
 
 LoadSummary SummarizeLoad(const LoadSample& earlier, const LoadSample& later);

@@ -67,7 +67,7 @@ Status RunTop(const GlobalOptions& global, const TopOptions& options) {
 void DefineTop(Command cleat) {
   auto& options = cleat.MakeOptions<TopOptions>();
   const Command command = cleat.AddSubcommand(
-      "top", "Show live rates, latencies, the busiest volumes and the slowest disks", options,
+      "top", "Show live rates, latencies, what volumes wait for, and the slowest disks", options,
       RunTop);
   command.AddOption("--interval", options.interval, "Time that each report covers");
   options.count_option =

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/parse.h"
+#include "cli/monitoring/volume_waits.h"
 
 namespace cleat {
 namespace {
@@ -48,9 +49,17 @@ std::vector<ReportJson> DescribeVolumes(const proto::VolumeList& list, const Loa
   for (const proto::VolumeSummary& volume : list.volumes()) {
     const auto entry = load.volumes.find(VolumeId{volume.volume_id()});
     if (entry == load.volumes.end()) continue;
+    const std::map<std::string, double> waits = ComputeMeanWaits(entry->second.waits);
+    double latency_us = 0;
+    for (const auto& [cause, wait_us] : waits) latency_us += wait_us;
+    const auto longest =
+        std::ranges::max_element(waits, {}, [](const auto& wait) { return wait.second; });
     volumes.push_back({{"name", volume.name()},
                        {"requests_per_second", entry->second.requests_per_second},
-                       {"bytes_per_second", entry->second.bytes_per_second}});
+                       {"bytes_per_second", entry->second.bytes_per_second},
+                       {"mean_latency_us", latency_us},
+                       {"main_wait", latency_us > 0 ? ReportJson(longest->first) : ReportJson()},
+                       {"mean_waits_us", waits}});
   }
   return volumes;
 }
@@ -63,6 +72,20 @@ std::string FormatBytes(const ReportJson& bytes) {
 
 std::string FormatLatency(const ReportJson& latency_us) {
   return latency_us.is_null() ? "-" : fmt::format("{:.2f}ms", latency_us.get<double>() / 1000);
+}
+
+// Lists the causes that make up a tenth of the latency or more, the longest first.
+std::string FormatWaits(const ReportJson& volume) {
+  std::vector<std::pair<double, std::string>> shares;
+  for (const auto& [cause, wait_us] : volume["mean_waits_us"].items()) {
+    shares.emplace_back(wait_us.get<double>() / volume["mean_latency_us"].get<double>(), cause);
+  }
+  std::ranges::sort(shares, std::greater());
+  std::vector<std::string> parts;
+  for (const auto& [share, cause] : shares) {
+    if (share >= 0.1) parts.push_back(fmt::format("{} {:.0f}%", cause, 100 * share));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
 }
 
 ReportRows FormatHeading(const ReportJson& report) {
@@ -107,12 +130,13 @@ ReportJson BuildTopReport(const ClusterListing& listing, const LoadSummary& load
                           std::llround(entry->second.log_writes.latency.EstimateQuantile(0.99)))}});
     nodes.back().update(DescribeServer(entry->second));
   }
+  const std::vector<ReportJson> volumes = DescribeVolumes(listing.volumes, load);
   return {{"healthy", listing.status.ok() && listing.status->healthy()},
           {"measured_node_count", nodes.size()},
           {"unmeasured_nodes", unmeasured},
           {"total", DescribeServer(load.total)},
-          {"busiest_volumes", SelectHighest(DescribeVolumes(listing.volumes, load),
-                                            "/requests_per_second", row_count)},
+          {"busiest_volumes", SelectHighest(volumes, "/requests_per_second", row_count)},
+          {"slowest_volumes", SelectHighest(volumes, "/mean_latency_us", row_count)},
           {"busiest_nodes", SelectHighest(nodes, "/requests_per_second", row_count)},
           {"slowest_disks", SelectHighest(nodes, "/disk_latency_us", row_count)}};
 }
@@ -131,6 +155,11 @@ std::vector<ReportRows> FormatTopReport(const ReportJson& report) {
     volumes.push_back({volume["name"], FormatRate(volume["requests_per_second"]),
                        FormatBytes(volume["bytes_per_second"])});
   }
+  ReportRows waits = {{"SLOWEST VOLUMES", "REQUESTS/S", "MEAN LATENCY", "WAITS FOR"}};
+  for (const ReportJson& volume : report["slowest_volumes"]) {
+    waits.push_back({volume["name"], FormatRate(volume["requests_per_second"]),
+                     FormatLatency(volume["mean_latency_us"]), FormatWaits(volume)});
+  }
   ReportRows nodes = {{"BUSIEST NODES", "REQUESTS/S", "SMALL WRITE P99", "READ P99"}};
   for (const ReportJson& node : report["busiest_nodes"]) {
     nodes.push_back({node["name"], FormatRate(node["requests_per_second"]),
@@ -144,7 +173,7 @@ std::vector<ReportRows> FormatTopReport(const ReportJson& report) {
                      FormatLatency(node["disk_latency_us"]), node["disk_state"],
                      FormatBytes(node["available_bytes"])});
   }
-  return {FormatHeading(report), operations, volumes, nodes, disks};
+  return {FormatHeading(report), operations, volumes, waits, nodes, disks};
 }
 
 }  // namespace cleat

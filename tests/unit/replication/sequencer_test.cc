@@ -16,7 +16,7 @@ using ::testing::IsEmpty;
 
 class SequencerTest : public ::testing::Test, public Sequencer::Host {
  public:
-  Status CheckAdmission(const Record& /*record*/) override { return admission; }
+  Status CheckAdmission(Record& /*record*/) override { return admission; }
   void Replicate(const Record& record) override { replicated.push_back(record.header.request_id); }
   void Publish(Seq seq) override { published.push_back(seq); }
 

@@ -14,7 +14,7 @@ using testing::ElementsAre;
 
 class SequencerRulesTest : public testing::Test, public Sequencer::Host {
  public:
-  Status CheckAdmission(const Record& /*record*/) override { return {}; }
+  Status CheckAdmission(Record& /*record*/) override { return {}; }
   void Replicate(const Record& /*record*/) override {}
   void Publish(Seq /*seq*/) override {}
 
