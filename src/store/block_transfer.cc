@@ -45,7 +45,7 @@ Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, Overlay
   const UpdateMode mode = run.is_covered ? UpdateMode::kReplayable : UpdateMode::kAtomic;
   // A block that was discarded piece by piece is freed too.
   if (blocks.corrupt_ranges.empty() && run.has_discard && IsZero(blocks.bytes.view())) {
-    co_return co_await update.DiscardBlocks(run.range, run.seq, UpdateMode::kAtomic);
+    co_return co_await update.DiscardBlocks(run.range, run.seq);
   }
   co_return co_await update.WriteBlocks(run.range.offset, std::move(blocks), run.seq, mode);
 }
@@ -102,15 +102,20 @@ bool IsValidRun(const TransferRun& run, uint64_t min_offset, const ImageBlocks& 
 Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore& submission_lock) {
   std::vector<OverlayRun> data_runs;
   size_t run_count = 0;
-  for (auto run = view.FindOverlayRun(0); run; run = view.FindOverlayRun(run->range.end())) {
+  TaskWindow punches;
+  Status status;
+  for (auto run = view.FindOverlayRun(0); run && status.ok();
+       run = view.FindOverlayRun(run->range.end())) {
     if (++run_count % kItemsPerSlice == 0) co_await update.WaitForSlice();
     if (run->has_data) {
       data_runs.push_back(*run);
     } else {
-      CLEAT_CO_RETURN_IF_ERROR(
-          co_await update.DiscardBlocks(run->range, run->seq, UpdateMode::kReplayable));
+      status = co_await update.DiscardBlocks(run->range, run->seq, &punches);
     }
   }
+  // On a full disk, the writes need the space that this frees.
+  CLEAT_CO_RETURN_IF_ERROR(co_await punches.Drain());
+  CLEAT_CO_RETURN_IF_ERROR(status);
   TaskWindow writes;
   for (size_t index = 0; index < data_runs.size() && !writes.HasFailed();) {
     const Semaphore::Permit lock = co_await submission_lock.Acquire();
@@ -211,7 +216,7 @@ Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& upd
     co_await update.Schedule(writes, run.data.size(), [&] {
       return run.has_data
                  ? update.WriteBlocks(run.range.offset, {run.data}, run.seq, UpdateMode::kAtomic)
-                 : update.DiscardBlocks(run.range, run.seq, UpdateMode::kAtomic);
+                 : update.DiscardBlocks(run.range, run.seq);
     });
   }
   co_return co_await writes.Drain();

@@ -181,8 +181,8 @@ Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blo
   co_return Status();
 }
 
-Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, UpdateMode mode) {
-  const bool frees_now = mode == UpdateMode::kReplayable;
+Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, TaskWindow* punches) {
+  const bool frees_now = punches != nullptr;
   uint64_t page_count = 0;
   for (uint64_t index = range.offset / kTablePageSpanBytes;
        index * kTablePageSpanBytes < range.end(); ++index) {
@@ -196,8 +196,8 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, UpdateMode mod
   }
   if (!frees_now || page_count == 0) co_return Status();
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
-    CLEAT_CO_RETURN_IF_ERROR(
-        co_await file_->PunchHole({GetFileOffset(range.offset, slot), range.length}));
+    const ByteRange file_range{GetFileOffset(range.offset, slot), range.length};
+    co_await Schedule(*punches, 0, [&] { return file_->PunchHole(file_range); });
   }
   co_return Status();
 }

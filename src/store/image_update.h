@@ -50,8 +50,9 @@ class ImageUpdate {
   // As WriteBlocks with kReplayable, within the span of one table page. It reads no payload byte,
   // so one that was damaged in memory fails its checksum later.
   Task<Status> OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq);
-  // With kReplayable it frees the space at once, and needs none.
-  Task<Status> DiscardBlocks(ByteRange range, Seq seq, UpdateMode mode);
+  // Commit frees the space. With `punches`, the change is replayable, needs no space, and frees it
+  // at once, in tasks of that window.
+  Task<Status> DiscardBlocks(ByteRange range, Seq seq, TaskWindow* punches = nullptr);
   // Makes the changes durable and updates the image's summary.
   Task<Status> Commit();
   void Abort();

@@ -65,6 +65,20 @@ TEST_F(PacingTest, ForegroundWritesKeepUpOnSlowDisk) {
 
 TEST_F(PacingTest, BacklogKeepsUpOnSlowDisk) { ExpectToKeepUpOnSlowDisk(WorkClass::kReplication); }
 
+// As after mkfs: the writes split one discard into many ranges.
+TEST_F(PacingTest, CheckpointFreesManyRangesConcurrentlyOnSlowDisk) {
+  constexpr uint64_t kRangeCount = 1000;
+  const std::string bytes = MakeBytes(1, kBlockBytes);
+  replica_->SetRetainedSeq(0);
+  Discard(kWholeChunk);
+  for (uint64_t index = 0; index < kRangeCount; ++index) Write(2 * index * kBlockBytes, bytes);
+  SetDiskLatency(50ms);
+  const Duration start_time = simulation_.GetTime();
+  RunCheckpoint();
+  EXPECT_LT(simulation_.GetTime() - start_time, kRangeCount * 50ms / 5);
+  EXPECT_EQ(Read({0, 2 * kBlockBytes}), bytes + std::string(kBlockBytes, '\0'));
+}
+
 TEST_F(PacingTest, BacklogsOfVolumesTakeTurns) {
   StartReplicas(2);
   SetDiskLatency(1ms);
