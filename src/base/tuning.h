@@ -1,7 +1,7 @@
 #pragma once
 
 // The tuning constants of the data path, and the relationships that it relies on. No answer's
-// correctness depends on their values. Use an existing constant if its comment describes the case.
+// correctness depends on their values. Two uses share a constant only if they must change together.
 
 #include <algorithm>
 
@@ -21,8 +21,9 @@ inline constexpr Duration kRequestTickInterval = 10ms;
 inline constexpr Duration kIdlePeriod = 100ms;
 // State that changes without a notification (addresses, limits, files) is at most this old.
 inline constexpr Duration kStateRefreshInterval = 1s;
-// The same for state that every node exchanges with the controller, and for scrubs.
-inline constexpr Duration kSlowRefreshInterval = 5s;
+inline constexpr Duration kRevocationPollInterval = 5s;
+// A new client waits this long for the revocation lists of a majority of the controllers.
+inline constexpr Duration kFirstRevocationsTimeout = 1s;
 
 // ---- Retries
 
@@ -35,6 +36,10 @@ inline constexpr Duration kSharedRetryDelay = 100ms;
 inline constexpr Duration kMaxRetryDelay = 1s;
 // The delay after a failed background write, which usually lacks disk space.
 inline constexpr Duration kDiskRetryDelay = 500ms;
+inline constexpr Duration kRevocationSaveRetryDelay = 10s;
+inline constexpr Duration kScrubRetryDelay = 5s;
+// The delay after each controller has been tried once.
+inline constexpr Duration kControllerRoundDelay = 50ms;
 // An operation that fails this many times in a row does not fail by chance.
 inline constexpr int kMaxFailedAttempts = 3;
 
@@ -47,27 +52,40 @@ static_assert(kMinRetryDelay < kTransientRetryDelay && kTransientRetryDelay < kS
 inline constexpr Duration kPromptReplyTime = 50ms;
 // A client that has had no answer for this long continues without it, or refreshes its route.
 inline constexpr Duration kLateReplyTime = 2 * kPromptReplyTime;
-// An unanswered request or connection attempt is repeated after this long.
+// A client repeats an unanswered request after this long.
 inline constexpr Duration kResendDelay = 500ms;
-// A primary gives up on a follower, a disk write or a recovery without progress for this long. A
-// follower that stays behind for this long is not in sync.
+// A primary gives up on a follower, a disk write or a recovery without progress for this long.
 inline constexpr Duration kStallTimeout = 1s;
-// A server, or a disk read, that has not answered for this long is given up.
+// A follower that stays behind for this long is not in sync.
+inline constexpr Duration kMaxFollowerLag = 1s;
+// A disk read that spans one whole period has stalled.
+inline constexpr Duration kReadStallPeriod = 2s;
+// A primary serves for at least this long before it gives up because of a failed read.
+inline constexpr Duration kMinServingTime = 500ms;
+// A server that has not answered for this long is given up.
 inline constexpr Duration kUnusableServerTimeout = 2s;
-// The timeout for progress that can depend on a whole checkpoint, and for a disk that keeps
-// failing.
+// The timeout for progress that can depend on a whole checkpoint.
 inline constexpr Duration kCheckpointStallTimeout = 3s;
+// A disk whose opens or checks keep failing for this long has failed.
+inline constexpr Duration kDiskFailureTimeout = 3s;
+inline constexpr Duration kDiskCheckInterval = 500ms;
 // The timeout of a call that may wait behind a queue.
 inline constexpr Duration kQueuedCallTimeout = 5s;
 // A follower gets several probes before it is given up.
 inline constexpr Duration kMaxProbeInterval = kStallTimeout / 4;
 inline constexpr Duration kPingInterval = 100ms;
+inline constexpr Duration kMinPingTickDelay = 1ms;
+// A peer that has never answered a ping is unreachable after this long.
+inline constexpr Duration kNewPeerTimeout = 2s;
+// A primary repeats an unanswered read confirmation after at most this many polls.
+inline constexpr uint64_t kMaxPollsPerConfirmation = 16;
+// A record that is unacknowledged for this long may be lost, so its lane gets a barrier.
+inline constexpr Duration kBarrierDelay = 15ms;
+inline constexpr Duration kMinBarrierInterval = 20ms;
 
 // A primary that is stalled for all clients gives up by itself first.
 static_assert(kResendDelay < kStallTimeout && kStallTimeout < kUnusableServerTimeout);
-// A timed-out step of a copy is repeated before its epoch is given up.
-static_assert(kUnusableServerTimeout < kCheckpointStallTimeout &&
-              kCheckpointStallTimeout < kQueuedCallTimeout);
+static_assert(kMinServingTime < kStallTimeout && kStallTimeout < kCheckpointStallTimeout);
 // A paced checkpoint that writes are waiting for resumes after at most two idle periods, and an
 // idle primary polls as often.
 static_assert(2 * kIdlePeriod < kMaxProbeInterval);
@@ -128,11 +146,10 @@ inline constexpr uint64_t kMaxQueueBytes = 2 * kMaxRequestBytes;
 inline constexpr uint64_t kQueueEntryBytes = kKiB;
 // A channel drops messages beyond this. It also bounds the partly received frames of a thread.
 inline constexpr uint64_t kMaxChannelQueueBytes = 256 * kMiB;
-// Bounds the verifications that a shard holds, and the requests for its load.
-inline constexpr size_t kMaxDiagnosticRequests = 1024;
-
-// The copies of a full window fit in a channel.
-static_assert(kMaxFailedAttempts * kMaxQueueBytes < kMaxChannelQueueBytes);
+// Bounds a shard's payloads that are being checksummed in slices.
+inline constexpr uint64_t kMaxUnverifiedBytes = kMaxRequestBytes + 8 * kMiB;
+inline constexpr size_t kMaxPendingVerifications = 1024;
+inline constexpr size_t kMaxPendingLoadRequests = 32;
 
 // ---- Client
 
@@ -140,8 +157,11 @@ inline constexpr Duration kMaxResendDelay = 4s;
 inline constexpr Duration kMaxRouteCallTimeout = 3s;
 // A resend is postponed while the send queue holds more than this.
 inline constexpr uint64_t kCongestedQueueBytes = 256 * kKiB;
-// A postponed resend, or a poll that no controller answers, starts again after this long.
-inline constexpr Duration kMaxPostponement = 10s;
+inline constexpr Duration kMaxResendPostponement = 10s;
+// Responses to this many of a request's latest copies are accepted.
+inline constexpr size_t kMaxOpenAttempts = 3;
+inline constexpr Duration kRoutePollTimeout = 15s;
+inline constexpr Duration kMinNoSpaceRetryDelay = 10ms;
 // A client returns from a relay to the primary after this long.
 inline constexpr Duration kRelayDuration = 60s;
 // A chunk's primary avoids the members that its writer could not use for this long after the first
@@ -152,14 +172,18 @@ inline constexpr Duration kUnusableMemberDuration = 5min;
 inline constexpr Duration kLimitCredit = 20ms;
 // A volume may exceed its limits by their amount for this long.
 inline constexpr Duration kLimitBurstDuration = 100ms;
+// The same for the limits that each shard enforces by itself.
+inline constexpr Duration kShardBurstDuration = 1s;
 // The read buffers that a completion queue returns to the client's thread at once.
 inline constexpr size_t kMaxSpentReadBuffers = 128;
 
-static_assert(kResendDelay < kMaxResendDelay && kMaxResendDelay < kMaxPostponement);
+static_assert(kResendDelay < kMaxResendDelay && kMaxResendDelay < kMaxResendPostponement);
+// The copies of a full window fit in a channel.
+static_assert(kMaxOpenAttempts * kMaxQueueBytes < kMaxChannelQueueBytes);
 static_assert(kRelayDuration < kUnusableMemberDuration);
 // A shard's own bucket covers the shared burst, the credits, and requests that were delayed
 // together.
-static_assert(2 * (kLimitBurstDuration + kLimitCredit) < kStallTimeout);
+static_assert(2 * (kLimitBurstDuration + kLimitCredit) < kShardBurstDuration);
 
 // ---- Background transfers
 
@@ -171,24 +195,37 @@ inline constexpr size_t kUrgentDepth = 16;
 inline constexpr uint64_t kSequentialIoBytes = 512 * kKiB;
 // Work that writes wait for moves this much in each round trip to the disk.
 inline constexpr uint64_t kUrgentBatchBytes = 4 * kMiB;
-// One fetch, or one step of reclaiming the log, handles at most this many records.
-inline constexpr size_t kMaxStepRecords = 2048;
+inline constexpr size_t kMaxFetchRecords = 2048;
+// The first timeout of one fetch or one step of a block copy.
+inline constexpr Duration kTransferTimeout = 2s;
+// A replica waits this long for the records that a requested digest covers.
+inline constexpr Duration kDigestWaitTimeout = 1s;
+// Copies and scrubs may exceed their configured rates by the amount for this long.
+inline constexpr Duration kBackgroundBurstDuration = 10ms;
 // The bytes that one round trip to a disk of `latency` must carry for a rate of about 1 GB/s.
 constexpr uint64_t GetTransferWindowBytes(Duration latency) {
   return std::clamp<uint64_t>(latency / 1us * kKiB, kSequentialIoBytes, kMaxTransferBytes);
 }
-// A replica reads at most this much for one step of a block copy, a verification or a repair.
+// A replica reads at most this much for one step of a block copy or a verification.
 inline constexpr uint32_t kCopyStepBytes = 2 * kMiB;
+inline constexpr uint32_t kRepairStepBytes = kMiB;
 inline constexpr uint64_t kScrubStepBytes = 256 * kKiB;
 // The steps that share the snapshots and syncs of one image update.
 inline constexpr size_t kMaxCopyBatchSteps = 32;
 
 static_assert(kCopyStepBytes <= kMaxTransferBytes && kUrgentDepth <= kMaxCopyBatchSteps);
+// A timed-out step of a copy is repeated before its epoch is given up.
+static_assert(kTransferTimeout < kCheckpointStallTimeout);
 
 // ---- Primary changes and partial replicas
 
 // A quorum that has a damaged image waits this long for the third reply.
 inline constexpr Duration kThirdReplyTimeout = 300ms;
+inline constexpr Duration kRecoveryRetryDelay = 10ms;
+// A primary that hands over waits this long for its writes in flight.
+inline constexpr Duration kHandoverDrainTimeout = 20ms;
+// A handover counts against kMaxConcurrentHandovers for at most this long after its release.
+inline constexpr Duration kMaxHandoverDuration = 250ms;
 // More handovers of a shard at once would stall each for longer (journal/rolling-restart.md).
 inline constexpr size_t kMaxConcurrentHandovers = 8;
 // A primary offers a floor once its write quorum has made no progress for this long (P2).
@@ -211,10 +248,15 @@ static_assert(kThirdReplyTimeout < kStallTimeout && 2 * kFloorDelay < kStallTime
 inline constexpr uint64_t kMaxGroupCommitBytes = 160 * kKiB;
 // An idle log declares its durable position after this long.
 inline constexpr Duration kIdleMarkerDelay = 20ms;
+// Bounds the time that one step of reclaiming the log takes on the event loop.
+inline constexpr size_t kMaxReclaimStepBatches = 2048;
+inline constexpr Duration kSpaceSampleLifetime = 100ms;
 inline constexpr size_t kMaxOpenImageFiles = 512;
 inline constexpr size_t kRunsPerSubmissionLock = 256;
 inline constexpr size_t kPrefetchedRecordCount = 16;
-// A search steps through this many neighbors before it gives up, or starts from the root.
+// An insertion into a full cache examines at most this many entries for eviction.
+inline constexpr size_t kMaxEvictionSteps = 8;
+// A search steps through this many neighbors before it starts from the root.
 inline constexpr uint64_t kMaxLinearSearchSteps = 8;
 // Every file of a chunkserver is checked for existence once in this period.
 inline constexpr Duration kFileCheckPeriod = 10s;
@@ -229,8 +271,22 @@ static_assert(kMaxSmallPayloadBytes < kMaxGroupCommitBytes);
 
 // The most that one system call or one slice transfers on a socket.
 inline constexpr size_t kSocketSliceBytes = 63 * kKiB;
-// One connection's receives, and the output stages, repeat this often in one iteration of the loop.
-inline constexpr int kMaxRoundsPerIteration = 4;
+// Bounds the time that one connection's small frames take in one iteration of the loop.
+inline constexpr int kMaxReceiveSlices = 4;
+inline constexpr int kMaxOutputRounds = 4;
+// A thread polls without sleeping for this long after its last data transfer.
+inline constexpr Duration kPollingDuration = 100ms;
+inline constexpr Duration kConnectTimeout = 500ms;
+inline constexpr Duration kHandshakeTimeout = 5s;
+// The oldest handshake is aborted after this long if another connection needs its slot.
+inline constexpr Duration kContendedHandshakeTimeout = 1s;
+inline constexpr Duration kHandshakeSlotPollInterval = 10ms;
+// The delay after a failed bind or accept.
+inline constexpr Duration kListenerRetryDelay = 10ms;
+inline constexpr Duration kBindTimeout = 1s;
+// The least times between two warnings about failed handshakes, and about a reached limit.
+inline constexpr Duration kHandshakeWarningInterval = 1s;
+inline constexpr Duration kLimitWarningInterval = 10s;
 // A larger payload is encrypted from its own memory, into TLS records of its own.
 inline constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
 // A bulk frame lets other bulk work run after this many bytes.
@@ -239,6 +295,7 @@ inline constexpr size_t kBulkTurnBytes = 2 * kMiB;
 inline constexpr uint64_t kInboundPauseBytes = 4 * kMiB;
 // While a bulk frame waits for memory, each other sender must deliver this much in each interval.
 inline constexpr uint64_t kMinProgressBytes = 512 * kKiB;
+inline constexpr Duration kReceiveProgressInterval = 500ms;
 // A payload of this size, as in an idle mount's journal reads, does not start a spin.
 inline constexpr size_t kMaxIdlePayloadBytes = 64;
 // A shard spins for this long after a payload by default, which covers a commit on a fast disk.
@@ -286,6 +343,12 @@ static_assert(kLightUtilization < kSaturatedUtilization &&
 
 // ---- Heartbeats
 
+// The interval is a tenth of the lease duration, within these bounds.
+inline constexpr Duration kMinHeartbeatInterval = 100ms;
+inline constexpr Duration kMaxHeartbeatInterval = 1s;
+inline constexpr Duration kStoppingHeartbeatInterval = 50ms;
+// A chunkserver that stops or fails waits this long for its last report to be answered.
+inline constexpr Duration kFinalHeartbeatTimeout = 500ms;
 inline constexpr Duration kHeartbeatTimeout = 1500ms;
 // A whole assignment or report may have megabytes, and every node may be sending one.
 inline constexpr Duration kLargeHeartbeatTimeout = 4s;
@@ -297,6 +360,10 @@ inline constexpr Duration kUncertaintyPerSample = 200us;
 // A pause of the process inflates the write latency for this long, and is not the disk's fault.
 inline constexpr Duration kPausedLatencyLifetime = 3s;
 inline constexpr int kMaxIrregularReplicas = 16'384;
+// A size that has changed by less than half is sent no more often than this.
+inline constexpr Duration kSizeReportInterval = 5s;
+// A chunk's load is not estimated from a shorter period.
+inline constexpr Duration kMinLoadSamplePeriod = 50ms;
 inline constexpr size_t kBusiestChunkCount = 32;
 inline constexpr double kMinBusyRequestsPerSecond = 5;
 // For the balancing of primaries, this many bytes weigh as much as one more request.

@@ -108,7 +108,7 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
         break;
       }
     }
-    const Duration delay = std::clamp(no_space_duration / 2, kTransientRetryDelay, kMaxRetryDelay);
+    const Duration delay = std::clamp(no_space_duration / 2, kMinNoSpaceRetryDelay, kMaxRetryDelay);
     no_space_duration += delay;
     co_await Sleep(router_.GetClock(), delay);
   }

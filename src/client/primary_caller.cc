@@ -186,7 +186,7 @@ void PrimaryCaller::SendInWindow(PendingCall& call) {
 
 void PrimaryCaller::Send(PendingCall& call) {
   // Responses to several of the latest copies are accepted, so that a slow request completes.
-  if (call.attempts.size() == kMaxFailedAttempts) call.attempts.erase(call.attempts.begin());
+  if (call.attempts.size() == kMaxOpenAttempts) call.attempts.erase(call.attempts.begin());
   call.attempts.push_back(RunAttempt(call));
 }
 
@@ -260,7 +260,7 @@ void PrimaryCaller::ResendUnanswered(Instant now) {
   for (const auto& [index, call] : calls_) {
     if (!call->resend_time || now < *call->resend_time) continue;
     if (server_->GetChannel(call->lane)->GetQueuedBytes() > kCongestedQueueBytes &&
-        now < *call->resend_time + kMaxPostponement) {
+        now < *call->resend_time + kMaxResendPostponement) {
       continue;
     }
     CLEAT_COVER("client_resent_unanswered");

@@ -131,7 +131,7 @@ void Router::PollIfDue() {
   if (last_poll_time_ && now < *last_poll_time_ + delay) return;
   last_poll_time_ = now;
   // A poll that no leader answers starts again, with the chunks that are stalled by then.
-  poll_ = FetchRoutes(std::move(request), kMaxPostponement);
+  poll_ = FetchRoutes(std::move(request), kRoutePollTimeout);
 }
 
 Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeout) {

@@ -179,7 +179,7 @@ void Connection::ResumeReceive() {
 }
 
 void Connection::ReceiveFrames() {
-  for (int slice_count = 0; slice_count < kMaxRoundsPerIteration && CanReceive(); ++slice_count) {
+  for (int slice_count = 0; slice_count < kMaxReceiveSlices && CanReceive(); ++slice_count) {
     if (!owner_->PollReceiveWindow(GetReceiveClass())) {
       receive_scheduled_ = true;
       return;

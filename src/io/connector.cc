@@ -46,7 +46,8 @@ Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, R
     if (!status.ok()) continue;
     AsyncSocket socket(*loop_, *std::move(fd));
     // The timeout is shorter than TCP's first SYN retransmission, to notice a healed partition.
-    status = co_await CancelAfterTimeout(*loop_, socket.Connect(address), kResendDelay, "connect");
+    status =
+        co_await CancelAfterTimeout(*loop_, socket.Connect(address), kConnectTimeout, "connect");
     if (!status.ok()) continue;
     co_return co_await RunClientHandshake(socket, tls_, endpoint.thread_index, expected_role,
                                           limits_.is_server);

@@ -197,7 +197,7 @@ void EventLoop::RunTimers(Instant now) {
 
 void EventLoop::RunOutputStages() {
   // One stage can queue work for an earlier one. A task that always does must not starve I/O.
-  for (int round = 0; round < kMaxRoundsPerIteration; ++round) {
+  for (int round = 0; round < kMaxOutputRounds; ++round) {
     for (const Stage stage : {Stage::kYield, Stage::kSend, Stage::kMemoryIo}) {
       auto& callbacks = stages_[static_cast<size_t>(stage)];
       if (!callbacks.empty()) RunCallbacks(callbacks);

@@ -9,17 +9,17 @@
 namespace cleat {
 
 Task<> PendingHandshakes::WaitForSlot() {
-  for (;; co_await Sleep(clock_, kRequestTickInterval)) {
+  for (;; co_await Sleep(clock_, kHandshakeSlotPollInterval)) {
     std::erase_if(entries_, [](const Entry& entry) { return entry.task.IsDone(); });
     if (entries_.size() < max_count_) co_return;
-    if (clock_.Now() - entries_.front().start_time >= kStallTimeout) break;
+    if (clock_.Now() - entries_.front().start_time >= kContendedHandshakeTimeout) break;
   }
   entries_.pop_front();
 }
 
 void WarningLimiter::LogWarning(const Status& status) {
   if (clock_.Now() < next_warning_time_) return;
-  next_warning_time_ = clock_.Now() + kStateRefreshInterval;
+  next_warning_time_ = clock_.Now() + kHandshakeWarningInterval;
   spdlog::warn("{}", status);
 }
 

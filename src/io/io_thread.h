@@ -24,12 +24,12 @@ struct TlsFiles {
 struct TransportLimits {
   size_t max_inbound_connections = kMaxInboundConnections;
   size_t max_pending_handshakes = kMaxPendingHandshakes;
-  Duration handshake_timeout = kQueuedCallTimeout;
+  Duration handshake_timeout = kHandshakeTimeout;
   uint64_t max_channel_queue_bytes = kMaxChannelQueueBytes;      // For each channel.
   uint64_t max_inbound_queue_bytes = 2 * kMaxChannelQueueBytes;  // For all inbound channels.
   uint64_t max_receive_bytes = kMaxChannelQueueBytes;            // For partly received bulk frames.
   // While a bulk frame waits for that memory, each sender must deliver 512 KiB in this interval.
-  Duration receive_progress_interval = kStallTimeout / 2;
+  Duration receive_progress_interval = kReceiveProgressInterval;
   // The messages that one network thread has received and its home loop has not handled.
   uint64_t max_undelivered_bytes = kMaxQueueBytes;
   bool is_server = false;  // Its outbound handshakes do not queue behind those of clients.
@@ -48,7 +48,7 @@ struct IoOptions {
   // for threads off the data path. An idle loop never spins.
   bool polling = true;
   // How long it spins after it last sent or received a payload (journal/event-loop-waiting.md).
-  Duration poll_time = kIdlePeriod;
+  Duration poll_time = kPollingDuration;
   // Threads that take over bulk transfers, and all connections while the loop is saturated.
   uint32_t network_thread_count = 0;
   TransportLimits limits;

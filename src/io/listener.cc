@@ -11,14 +11,14 @@
 namespace cleat {
 namespace {
 
-constexpr int kMaxBindAttempts = kStallTimeout / kTransientRetryDelay;
+constexpr int kMaxBindAttempts = kBindTimeout / kListenerRetryDelay;
 
 // The kernel destroys a killed process's io_uring in the background, and its pending poll keeps the
 // listening socket open until then. Returns false, with errno set, on failure.
 bool BindWithRetries(int fd, const SocketAddress& local) {
   for (int attempt_count = 1; bind(fd, local.get(), local.length) != 0; ++attempt_count) {
     if (errno != EADDRINUSE || attempt_count == kMaxBindAttempts) return false;
-    std::this_thread::sleep_for(kTransientRetryDelay);
+    std::this_thread::sleep_for(kListenerRetryDelay);
   }
   return true;
 }
@@ -78,7 +78,7 @@ class Acceptor {
         co_await socket.WaitForEvent();
       } else {
         warnings_.LogWarning(MakeSocketError(errno, "accept"));
-        co_await Sleep(loop_, kTransientRetryDelay);
+        co_await Sleep(loop_, kListenerRetryDelay);
       }
     }
   }

@@ -283,7 +283,7 @@ void TcpNetwork::AdoptSocket(EstablishedSocket socket) {
     inbound_channels_.insert(channel);
     channel->AttachSocket(std::move(socket), kInboundPauseBytes);
   } else if (const Instant now = resources_.loop.Now(); now >= next_limit_warning_time_) {
-    next_limit_warning_time_ = now + kStateRefreshInterval;
+    next_limit_warning_time_ = now + kLimitWarningInterval;
     spdlog::warn("refusing connections: thread {} has reached the limit of {}", socket.thread_index,
                  limits_.max_inbound_connections);
   }

@@ -15,7 +15,7 @@ void FollowerProgress::UpdateState(bool has_started, Seq contiguous_seq, Seq las
   if (contiguous_seq >= deadline_seq_) {
     is_in_sync = state_ == State::kInSync || is_in_time || contiguous_seq >= last_seq;
     deadline_seq_ = last_seq;
-    deadline_ = now + kStallTimeout;
+    deadline_ = now + kMaxFollowerLag;
   }
   state_ = is_in_sync ? State::kInSync : State::kCatchingUp;
 }

@@ -13,7 +13,7 @@ class FollowerProgress {
  public:
   enum class State : uint8_t {
     kStarting,    // Its current process has not confirmed that it follows the epoch.
-    kCatchingUp,  // It lacks records that the primary had kStallTimeout ago.
+    kCatchingUp,  // It lacks records that the primary had kMaxFollowerLag ago.
     kInSync,
   };
 

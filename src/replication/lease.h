@@ -24,7 +24,7 @@ constexpr Instant ComputeGrantorExpiry(Instant replied_at, Duration lease_durati
 }
 
 constexpr Duration GetHeartbeatInterval(Duration lease_duration) {
-  return std::clamp<Duration>(lease_duration / 10, kPingInterval, kStateRefreshInterval);
+  return std::clamp<Duration>(lease_duration / 10, kMinHeartbeatInterval, kMaxHeartbeatInterval);
 }
 
 // Compares the holder's clock rate with the controller's. It reports only what message delays and
@@ -42,7 +42,7 @@ class ClockRateMonitor {
   bool IsRateWrong() const { return is_rate_wrong_; }
 
  private:
-  static constexpr Duration kMinWindow = 2 * kStateRefreshInterval;
+  static constexpr Duration kMinWindow = 2 * kMaxHeartbeatInterval;
 
   std::optional<Sample> reference_;
   bool is_rate_wrong_ = false;

@@ -23,7 +23,7 @@ Status PrimaryHealth::CheckProgress(const Sample& sample, Instant now) {
     return {StatusCode::kUnavailable, "the local disk makes no progress"};
   }
   // The delay limits the rate of new epochs if reads fail on every replica.
-  if (!sample.read_failure.ok() && now - start_time_ >= kStallTimeout / 2) {
+  if (!sample.read_failure.ok() && now - start_time_ >= kMinServingTime) {
     CLEAT_COVER("primary_released_after_failed_read");
     return {StatusCode::kUnavailable, "a local read failed: {}", sample.read_failure};
   }

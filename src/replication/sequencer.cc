@@ -9,7 +9,7 @@
 namespace cleat {
 namespace {
 
-constexpr size_t kMaxWaitersPerRequest = kMaxFailedAttempts + 1;
+constexpr size_t kMaxWaitersPerRequest = kMaxOpenAttempts + 1;
 
 // A fence conflicts with the whole chunk (W7).
 ByteRange GetConflictRange(const RecordHeader& header) {

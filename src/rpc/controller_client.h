@@ -45,7 +45,7 @@ class ControllerClient {
       if (failures[index].ok() || runtime_.clock.Now() < deadline)
         failures[index] = response.status();
       CLEAT_CO_RETURN_IF_ERROR(CheckNotAllRejected(failures));
-      if (attempt % channels_.size() == 0) co_await Sleep(runtime_.clock, kPromptReplyTime);
+      if (attempt % channels_.size() == 0) co_await Sleep(runtime_.clock, kControllerRoundDelay);
       if (runtime_.clock.Now() >= deadline) co_return MakeTimeoutError(total_timeout, failures);
     }
   }

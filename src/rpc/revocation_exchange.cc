@@ -25,7 +25,7 @@ RevocationPoller::RevocationPoller(Clock& clock, Rpc& rpc,
 
 Task<> RevocationPoller::WaitForFirstLists(Duration timeout) {
   const Task<> majority = WaitForMajority();
-  co_await WaitWithTimeout(clock_, majority, std::min(timeout, kStallTimeout));
+  co_await WaitWithTimeout(clock_, majority, std::min(timeout, kFirstRevocationsTimeout));
 }
 
 Task<> RevocationPoller::WaitForMajority() {
@@ -47,7 +47,7 @@ Task<> RevocationPoller::PollController(std::shared_ptr<Channel> channel) {
       ++(update.ok() ? first_answer_count_ : first_failure_count_);
       first_call_ended_.NotifyAll();
     }
-    co_await Sleep(clock_, kSlowRefreshInterval);
+    co_await Sleep(clock_, kRevocationPollInterval);
   }
 }
 

@@ -76,7 +76,7 @@ Task<Result<std::shared_ptr<File>>> Image::OpenFile(OpenMode mode) {
 }
 
 Status Image::CheckOpenFailure() const {
-  if (!open_failure_ || context_.clock.Now() - open_failure_->since < kCheckpointStallTimeout)
+  if (!open_failure_ || context_.clock.Now() - open_failure_->since < kDiskFailureTimeout)
     return {};
   CLEAT_COVER("store_could_not_open_image");
   return open_failure_->status;

@@ -98,7 +98,7 @@ std::vector<Log::BatchItem> Log::SelectOldestEntries() const {
   const uint64_t step_bytes = IsWaitingForSpace() ? kUrgentBatchBytes : limits_.group_commit_bytes;
   std::vector<BatchItem> items;
   uint64_t entry_bytes = 0;
-  for (size_t index = 0; index < std::min(batches_.size(), kMaxStepRecords); ++index) {
+  for (size_t index = 0; index < std::min(batches_.size(), kMaxReclaimStepBatches); ++index) {
     const Batch& batch = batches_[index];
     // Moving the entries behind a batch that must stay would free nothing.
     bool must_stay = !batch.is_durable || (batch.entry_count == 0 && batch.reader_count > 0);

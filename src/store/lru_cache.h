@@ -30,7 +30,7 @@ class LruCache {
   // Replaces any value under `key`.
   void Insert(const Key& key, std::shared_ptr<Value> value) {
     Erase(key);
-    for (size_t step = 0; step < kMaxLinearSearchSteps && entries_.size() >= capacity_; ++step) {
+    for (size_t step = 0; step < kMaxEvictionSteps && entries_.size() >= capacity_; ++step) {
       const Key oldest = entries_.front().first;
       if (!EraseUnlessPinned(oldest)) entries_.splice(entries_.end(), entries_, entries_.begin());
     }

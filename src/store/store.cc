@@ -295,7 +295,7 @@ bool LocalStore::HasReserveFor(uint64_t payload_bytes) const {
 
 bool LocalStore::IsLowOnSpace() const {
   const Instant now = runtime_.clock.Now();
-  if (!space_sample_time_ || now - *space_sample_time_ >= kIdlePeriod) {
+  if (!space_sample_time_ || now - *space_sample_time_ >= kSpaceSampleLifetime) {
     const Result<DiskSpace> space = images_.disk.GetSpace();
     is_low_on_space_ = !space.ok() || space->available_bytes < log_.GetLimits().capacity_bytes;
     space_sample_time_ = now;

@@ -29,7 +29,7 @@ std::vector<Task<Result<Record>>> StartRecordReads(StoredReplica& stored, const 
   for (const LogRun& run : runs) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
       const std::optional<RecordHeader> header = stored.FindHeader(run.epoch, seq);
-      if (!header || reads.size() == kMaxStepRecords) return reads;
+      if (!header || reads.size() == kMaxFetchRecords) return reads;
       total_bytes += header->GetPayloadBytes();
       if (total_bytes > max_bytes && !reads.empty()) return reads;
       reads.push_back(stored.ReadRecord(run.epoch, seq));
@@ -144,7 +144,7 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
   const DigestRequest request = packet.body;
   CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.range));
   Clock& clock = replica.GetContext().runtime.clock;
-  const Instant deadline = clock.Now() + kStallTimeout;
+  const Instant deadline = clock.Now() + kDigestWaitTimeout;
   while (!replica.IsFollowing(request.address.epoch) || replica.GetState().copy ||
          replica.GetState().IsPartial() || replica.GetState().contiguous_seq < request.seq) {
     if (clock.Now() >= deadline) {

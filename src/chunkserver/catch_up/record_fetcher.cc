@@ -28,7 +28,7 @@ Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool u
 }
 
 Task<Status> WaitForLogSpace(ShardContext& context, uint64_t payload_bytes) {
-  const Instant deadline = context.Now() + kUnusableServerTimeout;
+  const Instant deadline = context.Now() + kTransferTimeout;
   while (true) {
     const Status capacity = context.store.CheckCapacity(payload_bytes, /*extends_prefix=*/true);
     if (capacity.code() != StatusCode::kUnavailable || context.Now() >= deadline) {
@@ -47,7 +47,7 @@ LogRuns ListAbsentRecords(const StoredReplica& stored, const LogRuns& runs) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
       if (stored.FindRecord(run.epoch, seq) != RecordPresence::kAbsent) continue;
       AppendRun(absent, {seq, seq, run.epoch});
-      if (++count == kMaxStepRecords) return absent;
+      if (++count == kMaxFetchRecords) return absent;
     }
   }
   return absent;

@@ -48,9 +48,8 @@ class SyncSession {
   Task<Result<Packet<Body>>> CallSource(const SyncSource& source, Method<Request, Body> method,
                                         std::type_identity_t<Packet<Request>> request) {
     ShardContext& context = replica_.GetContext();
-    Task<Result<Packet<Body>>> call =
-        context.rpc.Call(source.channel, method, std::move(request),
-                         replica_.ScaleSyncTimeout(kUnusableServerTimeout));
+    Task<Result<Packet<Body>>> call = context.rpc.Call(source.channel, method, std::move(request),
+                                                       replica_.ScaleSyncTimeout(kTransferTimeout));
     while (source.support_expiry && !call.IsDone()) {
       co_await WaitWithTimeout(context.runtime.clock, call, kUnusableServerTimeout / 4);
       if (call.IsDone() || source.IsReachable(context.Now())) continue;

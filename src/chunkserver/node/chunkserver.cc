@@ -66,7 +66,7 @@ class RunningChunkserver final : public Chunkserver {
     co_await StopShards();
     if (is_serving && runner_.IsRunning()) {
       const Task<> report = heartbeats_->ReportStoppedShards({});
-      co_await WaitWithTimeout(clock, report, kResendDelay);
+      co_await WaitWithTimeout(clock, report, kFinalHeartbeatTimeout);
     }
     runner_ = {};
     failure_handler_ = {};
@@ -113,7 +113,7 @@ class RunningChunkserver final : public Chunkserver {
   Task<> ExitAfterFileLoss(Status status) {
     CLEAT_COVER("lost_file_detected");
     if (failure_handler_.IsRunning()) {
-      co_await WaitWithTimeout(context_.runtime.clock, failure_handler_, kResendDelay);
+      co_await WaitWithTimeout(context_.runtime.clock, failure_handler_, kFinalHeartbeatTimeout);
     }
     ReportFatalError(status);
   }

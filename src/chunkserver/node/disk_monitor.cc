@@ -10,8 +10,7 @@
 namespace cleat {
 namespace {
 
-constexpr Duration kCheckInterval = kStateRefreshInterval / 2;
-constexpr int kMaxReadFailures = kCheckpointStallTimeout / kCheckInterval;
+constexpr int kMaxReadFailures = kDiskFailureTimeout / kDiskCheckInterval;
 
 Status MakeDeletionError(std::string_view name) {
   return {StatusCode::kNotFound, "file \"{}\" was deleted from the data directory", name};
@@ -90,7 +89,7 @@ bool DiskMonitor::FileRegistry::Contains(const std::string& name) const {
 std::vector<std::string> DiskMonitor::FileRegistry::SelectNextNames() {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> selected(
-      std::min(names_.size(), CountFilesPerCheck(names_.size(), kCheckInterval)));
+      std::min(names_.size(), CountFilesPerCheck(names_.size(), kDiskCheckInterval)));
   for (std::string& name : selected) {
     const auto next = names_.upper_bound(last_selected_name_);
     name = last_selected_name_ = next == names_.end() ? *names_.begin() : *next;
@@ -116,7 +115,7 @@ Task<Status> DiskMonitor::TrackExistingFiles() {
 
 Task<Status> DiskMonitor::WaitForFailure() {
   while (true) {
-    co_await Sleep(clock_, kCheckInterval);
+    co_await Sleep(clock_, kDiskCheckInterval);
     CLEAT_CO_RETURN_IF_ERROR(co_await CheckIdentityFile());
     for (std::string& name : registry_.SelectNextNames()) {
       CLEAT_CO_RETURN_IF_ERROR(co_await CheckStoreFile(std::move(name)));

@@ -184,7 +184,7 @@ Task<> HeartbeatLoop::WaitForNextHeartbeat(Instant sent_at) {
   Clock& clock = context_.runtime.clock;
   const Task<> request = heartbeat_requested_.GetTask();
   const Duration delay =
-      conditions_.is_stopping() ? kPromptReplyTime : next_periodic_at_ - clock.Now();
+      conditions_.is_stopping() ? kStoppingHeartbeatInterval : next_periodic_at_ - clock.Now();
   if (delay > 0s) co_await WaitWithTimeout(clock, request, delay);
   const Instant earliest =
       sent_at + kReportSpacingPerChunk * static_cast<int64_t>(assignment_.GetChunkCount());

@@ -50,7 +50,7 @@ class HeartbeatLoop {
   bool is_handover_finished_ = false;
   size_t failure_count_ = 0;  // Consecutive.
   Instant lease_expiry_ = Instant::min();
-  Duration interval_ = kStateRefreshInterval;
+  Duration interval_ = kMaxHeartbeatInterval;
   Instant next_periodic_at_;
   Promise<> heartbeat_requested_;
   Condition heartbeat_finished_;

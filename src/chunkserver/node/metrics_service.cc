@@ -47,7 +47,7 @@ void AddShardLoad(const ShardMetrics& shard, proto::NodeLoad& load) {
 MetricsService::MetricsService(NodeContext& context) : context_(context) {
   context.rpc.Serve(kGetNodeLoad, [this](const Packet<Empty>&, Responder responder) {
     // Requests wait for as long as a shard's thread is stuck.
-    if (is_stopped_ || pending_request_count_ >= kMaxDiagnosticRequests) {
+    if (is_stopped_ || pending_request_count_ >= kMaxPendingLoadRequests) {
       responder.SendStatus({StatusCode::kUnavailable, "the chunkserver is stopping or is stuck"});
     } else {
       requests_.Add(ServeLoad(std::move(responder)));

@@ -40,7 +40,7 @@ bool PeerTable::Update(const proto::PeerInfo& info) {
   if (is_new) {
     // Two nodes learn of their first common chunk at different times, and must then connect.
     const Duration first_ping_timeout =
-        context_.applied_version == 0 ? kSupportDuration : kUnusableServerTimeout;
+        context_.applied_version == 0 ? kSupportDuration : kNewPeerTimeout;
     entry =
         peers_
             .emplace(id, Peer{.support = {context_.Now(), context_.identity.boot_count(),
@@ -172,7 +172,7 @@ void PeerTable::ScheduleTick() {
       tick_due_at_ = std::min(tick_due_at_, peer.support.GetWithdrawalDeadline());
     }
   }
-  timer_.Start(std::max<Duration>(tick_due_at_ - context_.Now(), kConditionPollInterval),
+  timer_.Start(std::max<Duration>(tick_due_at_ - context_.Now(), kMinPingTickDelay),
                [this] { Tick(); });
 }
 

@@ -101,7 +101,7 @@ void ReportBuilder::Update(ShardState& shard, ShardReport report) {
     const uint64_t size = size_entry == sizes.end() ? 0 : size_entry->second;
     const auto [smaller, larger] = std::minmax(size, state.allocated_bytes);
     if (TieState(primary) != TieState(state.report) || larger > 2 * smaller ||
-        (larger != smaller && now - state.sent_at >= kSlowRefreshInterval)) {
+        (larger != smaller && now - state.sent_at >= kSizeReportInterval)) {
       state.allocated_bytes = size;
       state.sent_at = now;
       shard.changed_primaries.insert(chunk);
@@ -121,7 +121,7 @@ void ReportBuilder::MeasureLoad() {
   for (ShardState& shard : shards_) {
     for (auto& [chunk, state] : shard.primaries) {
       const std::chrono::duration<double> elapsed = now - state.measured_at;
-      if (elapsed < kPromptReplyTime) continue;
+      if (elapsed < kMinLoadSamplePeriod) continue;
       const uint64_t count =
           state.report.request_count + state.report.request_bytes / kLoadBytesPerRequest;
       const double sample =

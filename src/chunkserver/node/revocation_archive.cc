@@ -54,7 +54,7 @@ Task<> RevocationArchive::Save() {
         context_.disk, GetRevocationFileName(next_file_index_), contents);
     if (!status.ok()) {
       spdlog::warn("saving the revocation list: {}", status);
-      co_return co_await Sleep(context_.runtime.clock, kSlowRefreshInterval);
+      co_return co_await Sleep(context_.runtime.clock, kRevocationSaveRetryDelay);
     }
     next_file_index_ = (next_file_index_ + 1) % kRevocationFileCount;
   }

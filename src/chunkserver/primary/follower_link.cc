@@ -8,12 +8,6 @@
 #include "rpc/disk_latency.h"
 
 namespace cleat {
-namespace {
-
-// A record that is unacknowledged for this long may be lost.
-constexpr Duration kBarrierDelay = 3 * kRequestTickInterval / 2;
-
-}  // namespace
 
 FollowerLink::FollowerLink(const Replica& primary, Epoch epoch, Member member, bool is_voter)
     : primary_(primary),

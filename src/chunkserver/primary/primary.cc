@@ -11,8 +11,6 @@ namespace cleat {
 namespace {
 
 constexpr Duration kIdlePollInterval = 2 * kIdlePeriod;
-constexpr Duration kHandoverDrainTimeout = 2 * kRequestTickInterval;
-constexpr Duration kMaxHandoverDuration = kStallTimeout / 4;
 
 }  // namespace
 

@@ -6,11 +6,6 @@
 #include "base/tuning.h"
 
 namespace cleat {
-namespace {
-
-constexpr uint64_t kMaxPollsPerRepeat = kMaxProbeInterval / kRequestTickInterval;
-
-}  // namespace
 
 Task<> ReadConfirmer::Confirm() {
   Task<> confirmed = pending_.emplace_back().GetTask();
@@ -41,7 +36,7 @@ void ReadConfirmer::HandleConfirmed(const ConfirmMessage& message) {
 void ReadConfirmer::Poll() {
   if (confirmed_round_ >= std::exchange(last_round_at_poll_, GetLastRound())) return;
   ++late_poll_count_;
-  if (std::has_single_bit(late_poll_count_) || late_poll_count_ % kMaxPollsPerRepeat == 0) {
+  if (std::has_single_bit(late_poll_count_) || late_poll_count_ % kMaxPollsPerConfirmation == 0) {
     CLEAT_COVER("confirmation_repeated");
     for (const ReplicaGroup::Link& voter : group_.GetVoters()) SendRound(*voter);
   }

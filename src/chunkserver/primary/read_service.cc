@@ -29,7 +29,7 @@ void ReadService::FindLeadingRun(ByteRange range, ClientReply reply) {
 
 bool ReadService::DetectStall(Instant now) {
   if (now < next_read_period_time_) return false;
-  next_read_period_time_ = now + kUnusableServerTimeout;
+  next_read_period_time_ = now + kReadStallPeriod;
   read_period_ ^= 1;
   return read_counts_[read_period_] > 0;
 }
@@ -93,7 +93,7 @@ Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,
 
 Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work_class) {
   // Each repair covers the first damaged step, so a large range may need several.
-  for (uint64_t attempts_left = kMaxFailedAttempts + range.length / kCopyStepBytes;;
+  for (uint64_t attempts_left = kMaxFailedAttempts + range.length / kRepairStepBytes;;
        --attempts_left) {
     uint32_t& read_count = read_counts_[read_period_];
     ++read_count;

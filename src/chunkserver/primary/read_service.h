@@ -29,7 +29,7 @@ class ReadService {
   ReadConfirmer& GetConfirmer() { return confirmer_; }
   // The error of a local read that another replica may be able to serve.
   const Status& GetFailure() const { return failure_; }
-  // Call periodically. Returns whether a disk read has outlasted a whole kUnusableServerTimeout.
+  // Call periodically. Returns whether a disk read has outlasted a whole kReadStallPeriod.
   bool DetectStall(Instant now);
   bool IsBusy() const;
 

@@ -43,7 +43,7 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
       break;
     }
     if (response.status().code() == StatusCode::kTimeout) timeout *= 2;
-    co_await Sleep(context.runtime.clock, kRequestTickInterval);
+    co_await Sleep(context.runtime.clock, kRecoveryRetryDelay);
   }
   round.changed.NotifyAll();
 }
@@ -182,7 +182,7 @@ bool ShouldDeclineGrant(const Replica& replica, const Grant& grant, const Merged
 Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync) {
   // F2. Otherwise a metadata restore could merge the forked log with those of the old members.
   while (grant.is_forced_recovery && !replica.CanVote()) {
-    co_await Sleep(replica.GetContext().runtime.clock, kRequestTickInterval);
+    co_await Sleep(replica.GetContext().runtime.clock, kRecoveryRetryDelay);
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
                             co_await SealQuorum(replica, epoch, grant));
@@ -244,7 +244,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     }
     CLEAT_COVER("recovery_retried_sync");
     spdlog::debug("chunk {}: recovery in epoch {} failed: {}", replica.GetChunk(), epoch, status);
-    co_await Sleep(replica.GetContext().runtime.clock, kRequestTickInterval);
+    co_await Sleep(replica.GetContext().runtime.clock, kRecoveryRetryDelay);
   }
 }
 

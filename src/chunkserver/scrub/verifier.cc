@@ -91,7 +91,7 @@ Task<Status> Verifier::RepairLocal(ByteRange range) {
     const Semaphore::Permit hold = co_await HoldCheckpoints();
     CLEAT_CO_ASSIGN_OR_RETURN(
         const RangeDigest digest,
-        co_await ComputeDigest(0, ByteRange::FromBounds(offset, end), kCopyStepBytes));
+        co_await ComputeDigest(0, ByteRange::FromBounds(offset, end), kRepairStepBytes));
     if (!digest.corrupt_ranges.empty()) {
       const Status status = co_await RepairBlocks(0, digest.corrupt_ranges);
       spdlog::error("chunk {} is damaged at offset {}; repair: {}", replica_.GetChunk(),
@@ -112,7 +112,7 @@ Task<> Verifier::RunScrubs() {
   while (true) {
     co_await Sleep(context.runtime.clock, delay);
     const Status status = co_await ScrubOnce();
-    delay = status.ok() ? interval : std::min(interval, 10 * kSlowRefreshInterval);
+    delay = status.ok() ? interval : std::min(interval, 10 * kScrubRetryDelay);
   }
 }
 
@@ -128,7 +128,7 @@ Task<Status> Verifier::ScrubOnce() {
     } else if (has_failed || offset == 0) {
       co_return step.status();
     } else {
-      co_await Sleep(context.runtime.clock, kSlowRefreshInterval);
+      co_await Sleep(context.runtime.clock, kScrubRetryDelay);
     }
     has_failed = !step.ok();
   }
@@ -213,7 +213,7 @@ Task<Result<uint64_t>> Verifier::CopyBlocks(size_t source, size_t target, ByteRa
                                           {{.range = range,
                                             .min_checkpoint_seq = checkpoint_limit_,
                                             .includes_unchanged = 1,
-                                            .max_read_bytes = kCopyStepBytes}}));
+                                            .max_read_bytes = kRepairStepBytes}}));
   CLEAT_CO_RETURN_IF_ERROR(
       co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, std::move(image.payload)}));
   co_return std::max(image.body.range.end(), range.offset + kBlockBytes);

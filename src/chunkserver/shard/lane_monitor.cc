@@ -9,7 +9,7 @@ namespace cleat {
 
 void LaneMonitor::RequestBarrier(Instant now) {
   if (now < next_send_time_) return;
-  next_send_time_ = now + std::clamp(GetDelay(now) / 2, kTransientRetryDelay, kMaxProbeInterval);
+  next_send_time_ = now + std::clamp(GetDelay(now) / 2, kMinBarrierInterval, kMaxProbeInterval);
   unanswered_send_times_.push_back(now);
   barriers_.Add(ExchangeBarrier(now));
 }

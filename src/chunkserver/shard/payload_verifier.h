@@ -60,7 +60,7 @@ class PayloadVerifier {
   }
 
   Executor& executor_;
-  ByteBudget budget_{kMaxQueueBytes};
+  ByteBudget budget_{kMaxUnverifiedBytes};
   Semaphore lock_{1};
   TaskGroup tasks_;
 };

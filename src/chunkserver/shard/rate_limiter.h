@@ -17,7 +17,7 @@ class RateLimiter {
   Task<> Consume(uint64_t bytes) {
     const Instant now = clock_.Now();
     const Duration cost(bytes * std::nano::den / bytes_per_second_);
-    next_admission_time_ = std::max(next_admission_time_, now - kRequestTickInterval) + cost;
+    next_admission_time_ = std::max(next_admission_time_, now - kBackgroundBurstDuration) + cost;
     if (next_admission_time_ > now) co_await Sleep(clock_, next_admission_time_ - now);
   }
 

@@ -58,7 +58,7 @@ struct ShardContext {
   ByteBudget waiting_requests{2 * kMaxQueueBytes};  // Held by a primary, not yet admitted.
   ByteBudget append_backlog{kMaxQueueBytes};        // Received by a follower whose log is full.
   ByteBudget reads{kMaxQueueBytes};
-  ByteBudget verify_requests{kMaxDiagnosticRequests * kQueueEntryBytes};
+  ByteBudget verify_requests{kMaxPendingVerifications * kQueueEntryBytes};
   Semaphore bulk_read_bytes{kMaxQueueBytes};
   TransferBudget background_transfers{Semaphore(kBackgroundDepth)};
   TransferBudget urgent_transfers{Semaphore(kUrgentDepth)};

@@ -38,7 +38,7 @@ class VolumeLimiter {
  private:
   VolumeLimits limits_;
   LimitBuckets shared_buckets_{kLimitBurstDuration};
-  LimitBuckets shard_buckets_{kStallTimeout};
+  LimitBuckets shard_buckets_{kShardBurstDuration};
 };
 
 }  // namespace cleat

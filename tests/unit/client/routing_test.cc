@@ -148,7 +148,7 @@ TEST_F(RoutingTest, IdleVolumeSchedulesOnlyTheRevocationPoll) {
   route_requests.clear();
   TakeReceivedIds();
   while (simulation.RunNextEvent() && simulation.GetTime() < 60s) {
-    ASSERT_LT(simulation.GetTime() % kSlowRefreshInterval, 20ms);
+    ASSERT_LT(simulation.GetTime() % kRevocationPollInterval, 20ms);
   }
   EXPECT_EQ(route_requests.size() + TakeReceivedIds().size(), 0);
 }

@@ -48,7 +48,7 @@ TEST_F(ServerCredentialTest, OpenDoesNotTrustRevokedLeader) {
 TEST_F(ServerCredentialTest, IdleVolumeLearnsThatItsPrimaryIsRevoked) {
   OpenVolume();
   RevokeAtStandbys(kFirstServerCredentialId);
-  simulation.RunFor(kSlowRefreshInterval + 100ms);
+  simulation.RunFor(kRevocationPollInterval + 100ms);
   Task<Status> write = Write({0, 10});
   simulation.RunFor(3s);
   EXPECT_FALSE(write.IsDone());
