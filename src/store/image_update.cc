@@ -41,6 +41,8 @@ Task<Status> FreeSlot(File& file, ByteRange range) {
   co_return status.code() == StatusCode::kNoSpace ? Status() : status;
 }
 
+Task<Status> WaitForTable(Task<Result<TablePage*>> table) { co_return (co_await table).status(); }
+
 }  // namespace
 
 void ImageUpdate::MarkWritten(ByteRange range) {
@@ -72,11 +74,22 @@ Task<Status> ImageUpdate::Begin() {
     CLEAT_CO_RETURN_IF_ERROR(
         co_await file_->Allocate({kImageFileBytes - kBlockBytes, kBlockBytes}));
   }
+  CLEAT_CO_RETURN_IF_ERROR(co_await LoadDiscardedPages());
   if (!image_.was_interrupted_) co_return Status();
   // A slot that the table no longer refers to may be overwritten only once that is durable.
   CLEAT_COVER("store_resumed_interrupted_image_update");
   needs_recount_ = true;
   co_return co_await Sync();
+}
+
+Task<Status> ImageUpdate::LoadDiscardedPages() {
+  if (discarded_pages_.none()) co_return Status();
+  TaskWindow loads;
+  for (uint64_t index = 0; index < kTablePageCount && !loads.HasFailed(); ++index) {
+    if (!discarded_pages_[index] || image_.context_.pages.Find({image_.id_, index})) continue;
+    co_await Schedule(loads, kBlockBytes, [&] { return WaitForTable(GetTable(index)); });
+  }
+  co_return co_await loads.Drain();
 }
 
 Task<Status> ImageUpdate::Sync() {

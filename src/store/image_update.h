@@ -64,6 +64,8 @@ class ImageUpdate {
     return written_pages_[page_index] || image_.IsMapped(page_index);
   }
   Task<Status> Sync();
+  // Reads concurrently the table pages that DiscardBlocks would read one at a time.
+  Task<Status> LoadDiscardedPages();
   Task<Result<TablePage*>> GetTable(uint64_t page_index);
   Task<Status> WriteWithinPage(ByteRange range, VerifiedBytes blocks, Seq seq, UpdateMode mode);
   // `is_freed`: the block's slots need no punching.

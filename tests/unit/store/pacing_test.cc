@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/tuning.h"
+#include "store/block_table.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {
@@ -77,6 +78,20 @@ TEST_F(PacingTest, CheckpointFreesManyRangesConcurrentlyOnSlowDisk) {
   RunCheckpoint();
   EXPECT_LT(simulation_.GetTime() - start_time, kRangeCount * 50ms / 5);
   EXPECT_EQ(Read({0, 2 * kBlockBytes}), bytes + std::string(kBlockBytes, '\0'));
+}
+
+TEST_F(PacingTest, CheckpointReadsDiscardedTablePagesConcurrentlyOnSlowDisk) {
+  constexpr uint64_t kPageCount = 500;
+  const std::string bytes = MakeBytes(1, kBlockBytes);
+  for (uint64_t index = 0; index < kPageCount; ++index) Write(index * kTablePageSpanBytes, bytes);
+  RunCheckpoint();
+  Restart();  // Empties the cache of table pages.
+  SetDiskLatency(50ms);
+  const Duration start_time = simulation_.GetTime();
+  Discard(kWholeChunk);
+  RunCheckpoint();
+  EXPECT_LT(simulation_.GetTime() - start_time, kPageCount * 50ms / 5);
+  EXPECT_EQ(Read({kTablePageSpanBytes, kBlockBytes}), std::string(kBlockBytes, '\0'));
 }
 
 TEST_F(PacingTest, BacklogsOfVolumesTakeTurns) {
