@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "store/block_transfer.h"
 #include "store/local_replica.h"
@@ -116,6 +117,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
                             (charge < max_charge || checkpoint.seq < next_.applying_seq);) {
     if (checkpoint.seq % kPrefetchedRecordCount == 0) records_.PrefetchAfter(checkpoint.seq);
     const std::shared_ptr<LoggedRecord> record = records_.GetLive(++checkpoint.seq);
+    CLEAT_CHECK(record != nullptr);  // P3: only a partial replica lacks a final record.
     const RecordHeader& header = record->header;
     checkpoint.request_table.Apply(header);
     overlay.Insert({header.range, record});
@@ -218,7 +220,8 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
   if (!runs.empty()) {
     ImageUpdate update(image_, reads_, WorkClass::kRepair);
     for (const ImportedRun& run : runs) {
-      run.has_data || run.seq > 0 ? update.MarkWritten(run.range) : update.MarkDiscarded(run.range);
+      if (run.has_data || run.seq > 0) update.MarkWritten(run.range);
+      if (!run.has_data) update.MarkDiscarded(run.range);
     }
     Status status = co_await BeginUpdate(update, /*is_requested=*/true);
     if (status.ok()) status = co_await ImportBlocks(runs, update);
