@@ -37,8 +37,7 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
   if (!noops.empty()) CLEAT_COVER("merge_filled_gap");
   log.records = UniteRuns(log.records, noops);
   // R2: the log has no gap above its checkpoint.
-  CLEAT_CHECK(log.IsValid() &&
-              FindGaps(log.records, log.checkpoint_seq + 1, log.last_seq, epoch).empty());
+  CLEAT_CHECK(FindGaps(log.records, log.checkpoint_seq + 1, log.last_seq, epoch).empty());
   return log;
 }
 

@@ -35,7 +35,7 @@ struct MergedLog {
   bool IsValid() const;
 };
 
-// `replies` are from a quorum of replicas that have sealed `epoch`, with no seq above kMaxSeq.
+// `replies` are from a quorum of replicas that have sealed `epoch`.
 MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch);
 
 struct StartPlan {

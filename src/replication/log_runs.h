@@ -10,8 +10,9 @@
 
 namespace cleat {
 
-// A peer that names a higher seq is faulty. Arithmetic on lower ones cannot overflow.
-inline constexpr Seq kMaxSeq = INT64_MAX;
+// A peer that names a higher seq is faulty. A log that continues from this one can still be
+// stored, and arithmetic on its seq values cannot overflow.
+inline constexpr Seq kMaxSeq = Seq{1} << 62;
 
 // The identities of consecutive records of one epoch. Stored and sent as is.
 struct LogRun {

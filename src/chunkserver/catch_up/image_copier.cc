@@ -35,6 +35,10 @@ Task<Status> ImageCopier::BeginCopy(SyncSource source) {
                                    {{session_.GetAddress(source), replica_.GetId()}}));
   std::optional<RequestTable> requests = RequestTable::Decode(response.payload.view());
   if (!requests) co_return Status(StatusCode::kInvalidArgument, "malformed request table");
+  if (response.body.checkpoint_seq > kMaxSeq) {
+    co_return Status(StatusCode::kInvalidArgument, "the source's checkpoint {} exceeds seq {}",
+                     response.body.checkpoint_seq, kMaxSeq);
+  }
   if (CLEAT_MUTATION("copy_without_request_table")) {
     requests = RequestTable(requests->GetWriterEpoch());
   }

@@ -174,6 +174,16 @@ TEST_F(CheckpointRulesTest, ReplicaIsNotRepairedDuringACopy) {
   EXPECT_EQ(PollCode(second_peer.Call(kRepair, repair)), StatusCode::kConflict);
 }
 
+TEST_F(CheckpointRulesTest, CopyTowardsAnOverflowingCheckpointDoesNotBegin) {
+  StartBackupWithImage();
+  first_peer.fetch_response = Status(StatusCode::kNotFound);
+  first_peer.begin_copy_response = Packet<BeginCopyResponse>{
+      .body = {UINT64_MAX}, .payload = Buffer::CopyFrom(RequestTable(1).Encode())};
+  SendProbe(1, {}, /*expected_seq=*/5);
+  EXPECT_FALSE(first_peer.copy_requests.empty());
+  EXPECT_TRUE(first_peer.image_requests.empty());
+}
+
 TEST_F(CheckpointRulesTest, StartEndsACopyOfAnEarlierEpoch) {
   StartBackupWithImage();
   BeginCopy(/*target_seq=*/5);

@@ -20,6 +20,12 @@ TEST(MergeLogsTest, RecordDroppedByEarlierMergeDoesNotReturn) {
   EXPECT_EQ(MergeLogs(replies, 3).records, (LogRuns{{1, 2, 1}}));
 }
 
+// A faulty peer can name kMaxSeq as a floor, and then append to it.
+TEST(MergeLogsTest, LocalLogMayContinuePastTheHighestSeqOfAMessage) {
+  const LogSummary replies[] = {{1, kMaxSeq, {{kMaxSeq + 1, kMaxSeq + 1, 1}}}, {1, 0, {}}};
+  EXPECT_EQ(MergeLogs(replies, 2).last_seq, kMaxSeq + 1);
+}
+
 const MergedLog kLog = {.epoch = 3,
                         .merged_epoch = 2,
                         .checkpoint_seq = 4,
