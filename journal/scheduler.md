@@ -73,6 +73,47 @@ The peak in memory has returned, and that on the disk is 15% lower. The old desi
 One run each of the three known cases: 3 to 6 s after a failover, a volume at 2,500 writes/s had a mean latency of 0.11 ms. Beside
 a 20 ms backup, 6,000 writes/s took 0.11 to 0.15 ms. When a 50 ms backup joined the quorum, 300 writes/s continued at 55 ms.
 
+## Constants and lines
+
+The aim was fewer lines in the data path and half its tuning constants. Both were missed.
+
+The data path is the `.h` and `.cc` files of `src/{chunkserver,client,io,replication,rpc,scheduling,store}` and `src/base/tuning.h`.
+Lines include comments and blank ones. A tuning constant is a chosen duration, size or count: a numeric `constexpr`, a literal with a
+unit, a semaphore's capacity or a default of `TransportLimits`. Formats, protocol limits, settings and hardware sizes are excluded, and
+so is a bare factor, as in `2 * latency`. A constant is derived if it scales or names another. Regular expressions did the counting, so
+each count may be off by a few.
+
+| | Independent constants | Files that have them | With derived ones | Lines |
+| --- | --- | --- | --- | --- |
+| 9f2d265 | 249 | 76 | 257 | 22,502 |
+| Before the merge, with the scheduler and most new features | 239 | 76 | 254 | 25,254 |
+| Every similar constant merged (f17c23d) | 116 | 10 | 157 | 25,271 |
+| Only those with one meaning merged (kept) | 166 | 13 | 201 | 25,990 |
+| With network threads, and background I/O between log writes | 183 | 15 | 218 | 27,004 |
+
+f17c23d reached half only by sharing equal values between unrelated uses. The connect timeout was the client's resend delay, a shard's
+burst allowance was the stall timeout, and nine values changed to fit: a warning came ten times as often, and an unanswered read
+confirmation was repeated every 250 ms instead of 160 ms. Those constants are separate again, with their former values. The one change
+that stays is that four polls of 200 µs or 1 ms now share 500 µs. The gain is that 152 of the 183 are in one header, with assertions.
+
+The net lines of each commit, by its purpose:
+
+| Cause | Lines |
+| --- | --- |
+| Network threads, and background I/O between log writes | +1,014 |
+| Partial replicas and batched block copies | +793 |
+| Expiration and revocation of credentials, and name lookups | +620 |
+| Other fault handling: restores, full or damaged disks, exhausted resources, volumes in use | +580 |
+| Splitting files by job, the header of constants, and assertions | +436 |
+| Merging the logs of several shards | +403 |
+| Relays around a primary that a client cannot use | +237 |
+| Waits by cause | +184 |
+| The scheduler: -225 for priorities instead of flood pacing, +340 for the disk's fair queue | +115 |
+| One I/O path on every file system, and concurrent discards | +120 |
+| Total | +4,502 |
+
+So the new features explain most of the growth, but the scheduler did not shrink the code either.
+
 ## Wrong guesses
 
 - I expected strict priority for admitted work to be free. A saturated shard then handles each append of an idle peer alone, with its
