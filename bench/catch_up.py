@@ -70,7 +70,7 @@ def main() -> None:
     parser.add_argument("--network-latency", default="0us", help="added to each message")
     parser.add_argument("--disk-latency", default="0us", help="added to each disk operation")
     arguments = parser.parse_args()
-    options = ["--shards", "1", "--log-size", f"{arguments.log_mib}MiB",
+    options = ["--log-size", f"{arguments.log_mib}MiB",
                "--network-latency", arguments.network_latency,
                "--disk-latency", arguments.disk_latency]
     with run_temporary_cluster(arguments, options) as cluster:

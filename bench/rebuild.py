@@ -98,7 +98,7 @@ def main() -> None:
     parser.add_argument("--log-mib", type=int, default=256)
     parser.add_argument("--rate", type=int, default=6000, help="foreground 16 KiB writes/s")
     arguments = parser.parse_args()
-    options = ["--chunkservers", str(MACHINE_COUNT), "--racks", str(MACHINE_COUNT), "--shards", "1",
+    options = ["--chunkservers", str(MACHINE_COUNT), "--racks", str(MACHINE_COUNT),
                "--log-size", f"{arguments.log_mib}MiB", "--copy-rate", f"{arguments.copy_mib_s}MiB",
                "--rebuild-delay", f"{REBUILD_DELAY_S}s",
                "--rack-rebuild-delay", f"{REBUILD_DELAY_S}s",

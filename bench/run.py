@@ -75,7 +75,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--baseline-bin-directory", type=Path, metavar="PATH",
                         help="the same for the baseline (default: build bench/BASELINE from Git)")
     parser.add_argument("--dev-options", type=shlex.split, default=[], metavar="TEXT",
-                        help="further options of `cleat dev up`, as in --dev-options='--shards 2'")
+                        help="further options of `cleat dev up`, as in --dev-options='--disks 2'")
     parser.add_argument("--merge", nargs="+", type=Path, metavar="RESULTS_JSON",
                         help="run nothing; combine the results of earlier runs")
     return parser.parse_args()

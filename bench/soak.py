@@ -20,7 +20,7 @@ from suite.cleat_cluster import CleatCluster, wait_for_phase
 from suite.processes import (Command, read_disk_usage_mib, read_max_resident_mib, run_command,
                              start_command)
 
-CLUSTER_OPTIONS = ["--chunkservers", "6", "--shards", "2", "--log-size", "64MiB"]
+CLUSTER_OPTIONS = ["--chunkservers", "6", "--log-size", "64MiB"]
 PERMANENT_CHUNK_COUNT = 2048
 SAMPLE_INTERVAL_S = 10
 RELATIVE_TOLERANCE = 0.1

@@ -76,7 +76,7 @@ class Experiment:
         # Balancing is off, so that every change of an epoch is due to a fault.
         start_s = measure_seconds(partial(
             cluster.run_dev_command, "up", "--chunkservers", options.nodes, "--racks",
-            options.racks, "--shards", options.shards, "--log-size", "4MiB", "--polling=false",
+            options.racks, "--log-size", "4MiB", "--polling=false",
             "--balance-interval", "1h", *(["--plaintext"] if options.plaintext else [])))
         largest, *others = plan_volumes(options.volumes, options.chunks, options.max_volume_chunks,
                                         options.write_rate)
@@ -206,7 +206,6 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=600)
     parser.add_argument("--racks", type=int, default=30)
-    parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--volumes", type=int, help="default: 20 for every 3 nodes")
     parser.add_argument("--chunks", type=int, help="default: 20 for each volume")
     parser.add_argument("--handles-per-volume", type=int, default=6)

@@ -47,5 +47,6 @@ With an old one, clients and peers open a set of connections for each former sha
 - `LogMigrationTest` crashes at every disk operation, with and without a power loss, and compares every replica, position and version. Before the
   rename it also opens the old logs.
 - While the code for several shards still existed, a third of 3,000 simulator seeds ran each node with two shards until its first restart. None failed.
+  Since its removal, those seeds start from two empty logs, so they cover the positions of a merged directory, and not its records.
 - A cluster of 0.1.0 with four shards ran 1,000 verified writes/s from its own client. Two chunkservers were upgraded (one after SIGKILL) under the old controllers, then the controllers, then
   the third, and then the controllers were downgraded. No replica was rebuilt, 152,416 reads had no mismatch, and the longest write stall was 462 ms on a busy machine.

@@ -87,12 +87,19 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is in state {{ $labels.fault }}"
           action: "Run `cleat status`, and see Failures in the runbook."
+      - alert: CleatDiskOutOfService
+        expr: cleat_disk_in_service == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} at {{ $labels.directory }} is out of service"
+          action: "Run `cleat status`, and see Disks in the runbook."
       - alert: CleatDiskAlmostFull
         expr: cleat_disk_available_bytes / cleat_disk_size_bytes < 0.15
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
+          summary: "{{ or $labels.node $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
           action: "Add chunkservers to its rack, or delete volumes."
       - alert: CleatBlocksRepaired
         expr: increase(cleat_block_repairs_total[1h]) > 0

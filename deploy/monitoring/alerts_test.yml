@@ -131,6 +131,19 @@ tests:
               action: "Add chunkservers to its rack, or delete volumes."
   - interval: 1m
     input_series:
+      - series: cleat_disk_in_service{node="s1/1", directory="/mnt/b"}
+        values: 1x9 0x99
+    alert_rule_test:
+      - {alertname: CleatDiskOutOfService, eval_time: 9m, exp_alerts: []}
+      - alertname: CleatDiskOutOfService
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: s1/1, directory: /mnt/b}
+            exp_annotations:
+              summary: "The disk of s1/1 at /mnt/b is out of service"
+              action: "Run `cleat status`, and see Disks in the runbook."
+  - interval: 1m
+    input_series:
       - series: cleat_block_repairs_total{instance="s1"}
         values: 0x9 1x99
     alert_rule_test:

@@ -47,6 +47,15 @@ struct Document {
   }
 };
 
+Result<std::filesystem::path> ResolveRelativeToFile(const std::filesystem::path& file,
+                                                    const std::string& text) {
+  if (text.empty()) return Status(StatusCode::kInvalidArgument, "the path is empty");
+  std::error_code error;
+  auto path = std::filesystem::absolute(file.parent_path() / text, error);
+  if (error) return Status::FromErrno(error.value(), "cannot get the working directory");
+  return path;
+}
+
 }  // namespace
 
 struct ConfigTable::Scope {
@@ -168,14 +177,21 @@ void ConfigTable::Read(std::string_view key, Duration& value) const {
 }
 
 void ConfigTable::Read(std::string_view key, std::filesystem::path& value) const {
-  const auto resolve = [this](const std::string& text) -> Result<std::filesystem::path> {
-    if (text.empty()) return Status(StatusCode::kInvalidArgument, "the path is empty");
-    std::error_code error;
-    auto path = std::filesystem::absolute(scope_->document->path.parent_path() / text, error);
-    if (error) return Status::FromErrno(error.value(), "cannot get the working directory");
-    return path;
-  };
-  scope_->ReadString(key, "a path in quotes", value, resolve);
+  scope_->ReadString(key, "a path in quotes", value, [this](const std::string& text) {
+    return ResolveRelativeToFile(scope_->document->path, text);
+  });
+}
+
+void ConfigTable::Read(std::string_view key, std::vector<std::filesystem::path>& value) const {
+  std::vector<std::string> texts;
+  Read(key, texts);
+  if (Contains(key)) value.assign(texts.size(), {});
+  for (size_t index = 0; index < texts.size(); ++index) {
+    if (texts[index].empty()) continue;
+    const auto path = ResolveRelativeToFile(scope_->document->path, texts[index]);
+    RejectIfError(key, path.status());
+    if (path.ok()) value[index] = *path;
+  }
 }
 
 void ConfigTable::ReadSize(std::string_view key, uint64_t& bytes) const {

@@ -31,6 +31,8 @@ class ConfigTable {
   void Read(std::string_view key, Duration& value) const;
   // The result is absolute. A relative path is relative to the file's directory.
   void Read(std::string_view key, std::filesystem::path& value) const;
+  // Likewise. An empty string gives an empty path.
+  void Read(std::string_view key, std::vector<std::filesystem::path>& value) const;
   void ReadSize(std::string_view key, uint64_t& bytes) const;
 
   template <typename T>

@@ -23,7 +23,7 @@ struct Id {
 
 // Never reused.
 using VolumeId = Id<struct VolumeTag>;
-// A chunkserver, for as long as it keeps its name.
+// One disk of a chunkserver, for as long as it keeps its name (rpc/node_name.h).
 using NodeId = Id<struct NodeTag>;
 // The contents of a data directory. An empty or rolled-back disk gets a new one (M2).
 using DiskId = Id<struct DiskTag>;
@@ -46,7 +46,7 @@ struct ChunkId {
   }
 };
 
-// Returns the shard that holds `chunk` on a chunkserver. Part of the stored and wire formats.
+// Returns the shard that holds `chunk` on a chunkserver of release 0.1.0. Later ones have one.
 constexpr uint32_t GetShardIndex(ChunkId chunk, uint32_t shard_count) {
   return static_cast<uint32_t>((chunk.volume.value + chunk.index) % shard_count);
 }

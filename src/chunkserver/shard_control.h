@@ -69,7 +69,7 @@ struct ReplicaDeletion {
   ReplicaId replica_id;
 };
 
-// One heartbeat reply, reduced to the chunks of one shard.
+// One heartbeat reply, reduced to what the shard needs.
 struct AssignmentUpdate {
   uint64_t version = 0;
   bool is_complete = false;  // If so, chunks that are not in `assigned` are unassigned.
@@ -143,7 +143,6 @@ struct ShardEvents {
 };
 
 struct ShardOptions {
-  uint32_t shard_count = 1;
   uint64_t boot_count = 0;
   // This shard's budget for receiving block copies. Copies that restore a write quorum ignore it.
   uint64_t copy_bytes_per_second = 512 * kMiB;

@@ -4,6 +4,7 @@
 #include "cli/admin_session.h"
 #include "cli/report.h"
 #include "rpc/admin_methods.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kProgressTimeout = 60s;
 
 struct NodeOptions {
   std::string name;
+  bool all_disks = false;
   bool no_wait = false;
   bool cancel = false;
 };
@@ -33,13 +35,38 @@ Status ListNodes(const GlobalOptions& global) {
   return {};
 }
 
+Result<std::vector<std::string>> SelectNodeNames(AdminSession& session,
+                                                 const NodeOptions& options) {
+  if (!options.all_disks) return std::vector{options.name};
+  CLEAT_ASSIGN_OR_RETURN(const proto::NodeList list, session.Call(kListNodes, {}));
+  std::vector<std::string> names;
+  for (const proto::NodeInfo& node : list.nodes()) {
+    if (GetChunkserverName(node.name()) == options.name) names.push_back(node.name());
+  }
+  if (!names.empty()) return names;
+  return Status(StatusCode::kNotFound, "chunkserver {} does not exist", options.name);
+}
+
 template <typename Request>
 Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
                       Method<Request, proto::NodeProgress> method, Request request,
                       std::string_view final_state) {
-  request.set_name(options.name);
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
-  CLEAT_ASSIGN_OR_RETURN(proto::NodeProgress progress, session->Call(method, request));
+  CLEAT_ASSIGN_OR_RETURN(const auto names, SelectNodeNames(*session, options));
+  const auto call_for_all_nodes = [&](auto... timeout) -> Result<proto::NodeProgress> {
+    proto::NodeProgress total;
+    total.set_done(true);
+    for (const std::string& name : names) {
+      request.set_name(name);
+      CLEAT_ASSIGN_OR_RETURN(const auto part, session->Call(method, request, timeout...));
+      total.set_done(total.done() && part.done());
+      total.set_remaining_replica_count(total.remaining_replica_count() +
+                                        part.remaining_replica_count());
+      total.set_remaining_bytes(total.remaining_bytes() + part.remaining_bytes());
+    }
+    return total;
+  };
+  CLEAT_ASSIGN_OR_RETURN(proto::NodeProgress progress, call_for_all_nodes());
   const auto describe_progress = [&] {
     if (progress.done() || options.cancel) return fmt::format("{} {}", options.name, final_state);
     return fmt::format("{}: {} replicas ({}) left to move", options.name,
@@ -50,7 +77,7 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
   while (!progress.done() && !options.no_wait && !options.cancel) {
     printer.Update(describe_progress());
     std::this_thread::sleep_for(kProgressInterval);
-    CLEAT_ASSIGN_OR_RETURN(progress, session->Call(method, request, kProgressTimeout));
+    CLEAT_ASSIGN_OR_RETURN(progress, call_for_all_nodes(kProgressTimeout));
   }
   PrintReport(global, ConvertToJson(progress), {{describe_progress()}});
   return {};
@@ -58,7 +85,8 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
 
 void DefineNode(Command cleat) {
   const Command node = cleat.AddSubcommand("node", "List, drain and remove chunkservers");
-  node.AddSubcommand("list", "List the chunkservers").SetAction(ListNodes);
+  node.AddSubcommand("list", "List the nodes: one for each disk of a chunkserver")
+      .SetAction(ListNodes);
 
   auto& options = node.MakeOptions<NodeOptions>();
   const Command drain = node.AddSubcommand("drain", "Move every replica off a chunkserver");
@@ -66,6 +94,8 @@ void DefineNode(Command cleat) {
       node.AddSubcommand("remove", "Move or rebuild a chunkserver's replicas, then forget it");
   for (const Command& command : {drain, remove}) {
     command.AddOption("NODE", options.name, "Node name").Require();
+    command.AddOption("--all-disks", options.all_disks,
+                      "Include the nodes of its other disks: NODE/1, NODE/2 and so on");
     command.AddOption("--no-wait", options.no_wait, "Return once the operation has started");
   }
   drain.AddOption("--cancel", options.cancel, "Return the node to service");

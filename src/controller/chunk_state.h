@@ -21,7 +21,6 @@ inline constexpr size_t kChunkHealthCount = 6;
 struct ChunkPlan {
   std::array<NodeState*, kReplicaCount> members{};
   NodeState* primary = nullptr;
-  uint32_t primary_shard_index = 0;
   NodeState* copy_source = nullptr;
   NodeState* copy_target = nullptr;
   int64_t copy_cost = 0;

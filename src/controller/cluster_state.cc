@@ -32,10 +32,7 @@ void CountAssignments(const ChunkState& chunk, int64_t sign) {
 }
 
 void AccountRoles(const ChunkPlan& plan, int64_t sign) {
-  if (plan.primary != nullptr) {
-    plan.primary->usage.primary_count += sign;
-    plan.primary->usage.primary_count_by_shard[plan.primary_shard_index] += sign;
-  }
+  if (plan.primary != nullptr) plan.primary->usage.primary_count += sign;
   if (plan.copy_source != nullptr) {
     plan.copy_source->usage.outgoing_copy_cost += sign * plan.copy_cost;
   }
@@ -259,7 +256,6 @@ void ClusterState::UpdatePlan(ChunkState& chunk, const ChunkRecord& record) {
   }
   plan.primary =
       find_node(record.successor_index != kNoIndex ? record.successor_index : record.primary_index);
-  if (plan.primary != nullptr) plan.primary_shard_index = plan.primary->GetShard(record.chunk);
   if (record.HasLearner()) {
     plan.copy_source = find_node(record.primary_index);
     plan.copy_target = find_node(kLearnerIndex);

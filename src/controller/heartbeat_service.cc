@@ -9,6 +9,7 @@
 #include "controller/chunk_rules.h"
 #include "controller/peer_positions.h"
 #include "replication/lease.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -189,7 +190,7 @@ bool IsHandoverFinished(const NodeState& node) {
 
 Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId node,
                         uint64_t cluster_id, uint64_t known_version) {
-  if (peer.role != Role::kUnrestricted && ComputeNodeId(peer.name) != node) {
+  if (!CanActAsNode(peer, node)) {
     return {StatusCode::kPermissionDenied, "the credential is for another node, \"{}\"", peer.name};
   }
   context.highest_reported_version = std::max(context.highest_reported_version, known_version);

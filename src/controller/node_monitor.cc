@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "controller/peer_positions.h"
 #include "controller/unusable_primaries.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -86,19 +87,23 @@ void NodeMonitor::MarkDown(NodeState& node) {
 
 void NodeMonitor::UpdateAbsence(Instant now) {
   struct RackCounts {
-    size_t node_count = 0;
+    std::string_view first_chunkserver_name;
+    bool has_several_chunkservers = false;
     size_t up_count = 0;
   };
   std::vector<RackCounts> racks(context_.state.GetRackCount());
   for (const NodeState* node : context_.state.GetNodes()) {
     if (node->IsRemoved()) continue;
-    ++racks[node->rack_index].node_count;
-    racks[node->rack_index].up_count += node->is_up ? 1 : 0;
+    RackCounts& rack = racks[node->rack_index];
+    const std::string_view name = GetChunkserverName(node->record.name());
+    if (rack.first_chunkserver_name.empty()) rack.first_chunkserver_name = name;
+    rack.has_several_chunkservers |= name != rack.first_chunkserver_name;
+    rack.up_count += node->is_up ? 1 : 0;
   }
   for (NodeState* node : context_.state.GetNodes()) {
     if (node->is_up || node->is_absent || node->IsRemoved()) continue;
     const RackCounts& rack = racks[node->rack_index];
-    if (rack.node_count > 1 && rack.up_count == 0) {
+    if (rack.has_several_chunkservers && rack.up_count == 0) {
       node->rack_down_at = now;
       if (now - node->liveness_changed_at < context_.options.rack_rebuild_delay) continue;
     } else if (now - std::max(node->liveness_changed_at, node->rack_down_at) <

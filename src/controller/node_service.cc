@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rpc/node_name.h"
+
 namespace cleat {
 namespace {
 
@@ -45,7 +47,7 @@ proto::NodeInfo DescribeNode(const NodeState& node) {
 }
 
 Result<NodeState*> FindNodeByName(const ClusterState& state, std::string_view name) {
-  CLEAT_RETURN_IF_ERROR(ValidateName("node", name));
+  CLEAT_RETURN_IF_ERROR(ValidateNodeName(name));
   const auto node = std::ranges::find_if(
       state.GetNodes(), [&](const NodeState* other) { return other->record.name() == name; });
   if (node == state.GetNodes().end()) {

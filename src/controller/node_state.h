@@ -49,7 +49,6 @@ struct AssignmentLog {
 struct PlannedUsage {
   int64_t replica_count = 0;
   int64_t primary_count = 0;
-  absl::btree_map<uint32_t, int64_t> primary_count_by_shard;
   int64_t allocated_bytes = 0;
   int64_t incoming_copy_count = 0;
   int64_t incoming_copy_cost = 0;
@@ -109,9 +108,6 @@ struct NodeState {
   bool IsActive() const { return record.state() == proto::NodeRecord::ACTIVE; }
   bool IsRemoved() const { return record.state() == proto::NodeRecord::REMOVED; }
   bool IsBeingRemoved() const { return record.state() == proto::NodeRecord::REMOVING; }
-  uint32_t GetShard(ChunkId chunk) const {
-    return GetShardIndex(chunk, std::max(record.shard_count(), 1U));
-  }
   bool HasRunningShards() const { return is_up && !session.stats.has_stopped_shards(); }
 };
 

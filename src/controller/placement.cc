@@ -139,14 +139,9 @@ std::optional<Copyset> SelectCopyset(const ClusterState& state) {
   return SelectNewCopyset(state, *anchor);
 }
 
-uint8_t SelectFirstPrimary(const Copyset& copyset, ChunkId chunk) {
-  // By count alone, nodes and shards both take turns. If their numbers share a factor, each node
-  // then gets its primaries on the same few shards.
-  const auto* primary = std::ranges::min_element(copyset, {}, [chunk](const NodeState* node) {
-    const auto& counts = node->usage.primary_count_by_shard;
-    const auto entry = counts.find(node->GetShard(chunk));
-    return std::tuple(GetImpairment(*node), node->usage.primary_count,
-                      entry == counts.end() ? 0 : entry->second);
+uint8_t SelectFirstPrimary(const Copyset& copyset) {
+  const auto* primary = std::ranges::min_element(copyset, {}, [](const NodeState* node) {
+    return std::pair(GetImpairment(*node), node->usage.primary_count);
   });
   return static_cast<uint8_t>(primary - copyset.begin());
 }

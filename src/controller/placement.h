@@ -23,7 +23,7 @@ std::optional<Copyset> SelectCopyset(const ClusterState& state);
 // The same, with `anchor` as the first node, and without regard to existing copysets.
 std::optional<Copyset> SelectNewCopyset(const ClusterState& state, NodeState& anchor);
 // Returns the index in `copyset` of the primary of a new chunk.
-uint8_t SelectFirstPrimary(const Copyset& copyset, ChunkId chunk);
+uint8_t SelectFirstPrimary(const Copyset& copyset);
 
 struct ReplacementTarget {
   NodeState* node = nullptr;  // Null if no node is eligible.

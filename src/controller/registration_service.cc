@@ -10,6 +10,7 @@
 #include "controller/heartbeat_service.h"
 #include "controller/peer_positions.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -20,7 +21,7 @@ constexpr Duration kWitnessDelay = 1200ms;
 
 Status ValidateRequest(const proto::RegisterRequest& request) {
   const proto::DiskIdentity& identity = request.identity();
-  CLEAT_RETURN_IF_ERROR(ValidateName("node", identity.node_name()));
+  CLEAT_RETURN_IF_ERROR(ValidateNodeName(identity.node_name()));
   CLEAT_RETURN_IF_ERROR(ValidateName("rack", request.rack()));
   if (request.address().empty() || request.address().size() > kMaxAddressBytes ||
       identity.disk_id() == 0 || identity.boot_count() == 0 || identity.shard_count() == 0 ||
@@ -54,6 +55,22 @@ Status CheckSameNode(const NodeState& node, const proto::RegisterRequest& reques
       !node.session.stats.has_stopped_shards()) {
     return {StatusCode::kUnavailable, "waiting for the leases of the process at {} to expire",
             record.address()};
+  }
+  return {};
+}
+
+// A chunk's replicas are on different racks, and so on different machines only if this holds.
+Status CheckDisksShareRack(const ClusterState& state, const proto::RegisterRequest& request) {
+  const std::string& name = request.identity().node_name();
+  for (const NodeState* other : state.GetNodes()) {
+    const proto::NodeRecord& record = other->record;
+    if (record.name() == name || GetChunkserverName(record.name()) != GetChunkserverName(name) ||
+        record.rack() == request.rack() || (other->chunks.empty() && !other->HasRunningShards())) {
+      continue;
+    }
+    return {StatusCode::kInvalidArgument,
+            "node {} of the same chunkserver is on rack {}; drain it before the move to rack {}",
+            record.name(), record.rack(), request.rack()};
   }
   return {};
 }
@@ -118,6 +135,7 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, NodeStat
   proto::RegisterResponse response;
   const bool has_history = node != nullptr && node->record.boot_count() != 0;
   if (has_history) CLEAT_RETURN_IF_ERROR(CheckSameNode(*node, request, context.Now()));
+  CLEAT_RETURN_IF_ERROR(CheckDisksShareRack(context.state, request));
   if (request.is_damaged()) {
     if (node != nullptr) {
       node->has_damaged_store = true;

@@ -231,6 +231,20 @@ void AddNodes(const LeaderContext& context, proto::ClusterStatus& status) {
   for (const NodeState* node : context.state.GetNodes()) AddCopies(context.state, *node, status);
 }
 
+void AddDiskFaults(const ClusterState& state, proto::ClusterStatus& status) {
+  absl::btree_map<std::string_view, std::string_view> causes;  // Several nodes report each.
+  for (const NodeState* node : state.GetNodes()) {
+    if (!node->is_up) continue;
+    for (const proto::DiskFault& fault : node->session.stats.other_disk_faults()) {
+      causes[fault.node_name()] = fault.cause();
+    }
+  }
+  for (const auto& [name, cause] : causes) {
+    AddMessage(*status.mutable_warnings(),
+               fmt::format("the disk of node {} is out of service: {}", name, cause));
+  }
+}
+
 void AddExpirations(const ClusterState& state, proto::ClusterStatus& status) {
   CertificateList certificates;
   for (const NodeState* node : state.GetNodes()) {
@@ -265,6 +279,7 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   status.set_healthy(status.reasons().empty());
   status.set_live_rack_count(CountAcceptingRacks(state));
   AddNodes(context, status);
+  AddDiskFaults(state, status);
   if (status.live_rack_count() < kReplicaCount) {
     status.add_warnings(fmt::format(
         "{} racks can take replicas, but a new chunk needs {}; start or add chunkservers",

@@ -64,8 +64,7 @@ def try_operations_once(cluster, config, volume):
         BUILD_DIRECTORY / "bin" / "try_operations", config, volume,
         cluster.get_report("volume", "info", volume)["volume_id"],
         cluster.get_node(cluster.get_report("status")["controller_leader"]).address,
-        cluster.get_node(cluster.get_primary(volume)).address,
-        cluster.get_report("node", "list")["nodes"][0]["shard_count"]).stdout)
+        cluster.get_node(cluster.get_primary(volume)).address).stdout)
 
 
 def write_config(cluster, directory, security_keys):

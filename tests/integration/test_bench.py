@@ -105,7 +105,7 @@ def test_suite_measures_cleat_and_a_peer(directory: Path) -> None:
         "first", "--targets", "T5", "T12", "--profiles", "memory", "--systems", "cleat",
         "--repeats", 1, "--duration-s", 2, "--warmup-s", 0.2, "--working-set-mib", 32,
         "--bin-directory", BUILD_DIRECTORY / "bin", "--memory-directory", directory,
-        "--dev-options=--shards 1 --log-size 64MiB --polling=false",
+        "--dev-options=--log-size 64MiB --polling=false",
         "--peer", "File", script)
     assert "| Cleat | File |" in table and "primary paused" in table
     results = directory / "first" / "results.json"
@@ -121,7 +121,7 @@ def test_suite_measures_cleat_and_a_peer(directory: Path) -> None:
         "--duration-s", 0.8, "--warmup-s", 0.1, "--working-set-mib", 32,
         "--bin-directory", BUILD_DIRECTORY / "bin", "--memory-directory", directory,
         "--baseline-bin-directory", BUILD_DIRECTORY / "bin",
-        "--dev-options=--shards 1 --log-size 64MiB --polling=false")
+        "--dev-options=--log-size 64MiB --polling=false")
     header, _, *rows = table.splitlines()
     assert header.endswith("| Cleat | Baseline | Cleat ÷ Baseline |") and len(rows) == 10
     assert all(float(row.split("|")[-2]) > 0 for row in rows)
@@ -133,7 +133,7 @@ def test_suite_measures_commits_through_each_front_end(directory: Path) -> None:
                 "--targets", "T16", "--profiles", "reference", "--systems", "cleat",
                 "--repeats", 1, "--duration-s", 0.3, "--warmup-s", 0.1, "--working-set-mib", 32,
                 "--bin-directory", BUILD_DIRECTORY / "bin", "--memory-directory", directory,
-                "--dev-options=--shards 1 --log-size 64MiB --polling=false")
+                "--dev-options=--log-size 64MiB --polling=false")
     values = json.loads((directory / "results.json").read_text())["values"]
     p50_values = [systems["Cleat"][0] for key, systems in values.items() if "commit p50" in key]
     # Four network legs and a disk write are injected.

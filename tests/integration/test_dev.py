@@ -52,7 +52,7 @@ def test_start_restarts_one_node(cluster):
 
 
 def test_concurrent_clusters_get_distinct_stable_ports(start_cluster):
-    flags = ("--controllers", 1, "--chunkservers", 1, "--shards", 1)
+    flags = ("--controllers", 1, "--chunkservers", 1)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         clusters = list(executor.map(lambda _: start_cluster(*flags), range(3)))
     ports = [get_port(node.address) for cluster in clusters for node in cluster.list_nodes()]

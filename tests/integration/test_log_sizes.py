@@ -29,7 +29,7 @@ def reformat_with_large_logs(cluster: Cluster, nodes: list[Node]) -> None:
 
 @pytest.fixture
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
-    return start_cluster("--shards", "1", "--log-size", "16MiB")
+    return start_cluster("--log-size", "16MiB")
 
 
 def test_write_that_exceeds_the_backups_logs_is_refused(cluster: Cluster) -> None:

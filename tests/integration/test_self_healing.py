@@ -253,7 +253,7 @@ def test_mount_frees_full_disks(cluster):
 
 
 def test_absent_machine_is_rebuilt_on_its_rack(start_cluster):
-    cluster = start_cluster("--chunkservers", 6, "--shards", 1, "--rebuild-delay", "2s",
+    cluster = start_cluster("--chunkservers", 6, "--rebuild-delay", "2s",
                             "--lease-duration", "3s")
     write_pattern(cluster.config, cluster.create_volume("v", "40GiB"), chunk_count=4)
     racks = {node.name: node.rack for node in cluster.list_nodes()}
@@ -342,7 +342,7 @@ def test_drain_is_started_without_waiting_and_cancelled(start_cluster):
     def get_state():
         return cluster.get_report("node", "list")["nodes"][0]["state"]
 
-    cluster = start_cluster("--chunkservers", 4, "--shards", 1)
+    cluster = start_cluster("--chunkservers", 4)
     cluster.create_volume("v", "40GiB")
     cluster.run("node", "drain", "chunkserver-1", "--no-wait")
     wait_until(lambda: get_state() == "drained", "the drain")
@@ -382,7 +382,7 @@ def test_chunk_that_lost_two_replicas_is_recovered_only_by_force(cluster):
 
 
 def test_forced_recovery_gives_up_a_damaged_store_only_by_name(start_cluster):
-    cluster = start_cluster("--chunkservers", 4, "--shards", 1)
+    cluster = start_cluster("--chunkservers", 4)
     write_pattern(cluster.config, cluster.create_volume("v"))
     cluster.run("volume", "verify", "v")
     racks = {node["name"]: node["rack"] for node in cluster.get_report("node", "list")["nodes"]}

@@ -1,29 +1,15 @@
 """A chunkserver whose block device stops completing writes."""
 
-import contextlib
 import os
 import signal
 from pathlib import Path
-from typing import Iterator
-
-import pytest
 
 from harness.cluster import Cluster
 from harness.command import run_program, wait_until
+from harness.loop_devices import freeze_file_system, mount_ext4, needs_loop_devices
 from harness.nbd_server import serve_nbd
 
-pytestmark = pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK),
-                                reason="needs loop devices")
-
-
-@contextlib.contextmanager
-def mount_ext4(image: Path, size: str, mount_point: Path) -> Iterator[None]:
-    run_program("mkfs.ext4", "-q", "-b", 4096, image, size)
-    run_program("mount", "-o", "loop", image, mount_point)
-    try:
-        yield
-    finally:
-        run_program("umount", "--lazy", mount_point)
+pytestmark = needs_loop_devices
 
 
 def count_writes_in_flight(path: Path) -> int:
@@ -33,7 +19,7 @@ def count_writes_in_flight(path: Path) -> int:
 
 
 def test_killed_chunkserver_holds_its_lock_until_its_writes_end(start_cluster, directory):
-    cluster: Cluster = start_cluster("--shards", "1", "--log-size", "16MiB")
+    cluster: Cluster = start_cluster("--log-size", "16MiB")
     node = cluster.get_node("chunkserver-1")
     cluster.kill_node(node.name)
     backing = directory / "backing"  # While it is frozen, the device in it completes no write.
@@ -47,16 +33,13 @@ def test_killed_chunkserver_holds_its_lock_until_its_writes_end(start_cluster, d
             handle.pwrite(b"first", 0)
             cluster.wait_until_healthy()
             run_program("sync", "--file-system", node.data_directory)
-            run_program("fsfreeze", "--freeze", backing)
-            try:
+            with freeze_file_system(backing):
                 handle.pwrite(b"second", 0)
                 wait_until(lambda: count_writes_in_flight(node.data_directory), "a stalled write")
                 os.kill(cluster.get_node(node.name).pid, signal.SIGKILL)
                 lock = run_program("flock", "--wait", 1, node.data_directory / "lock", "true",
                                    check=False)
                 assert lock.returncode == 1
-            finally:
-                run_program("fsfreeze", "--unfreeze", backing)
         wait_until(lambda: not cluster.get_node(node.name).running, "the process to exit")
         cluster.start_node_and_wait_until_healthy(node.name)
         cluster.run("volume", "verify", "data")

@@ -121,29 +121,19 @@ void SimulatedNetwork::ReleaseHeldMessages() {
   }
 }
 
-std::vector<Endpoint> NetworkPort::ListEndpoints() const {
-  std::vector<Endpoint> endpoints(alias_count + 1, endpoint);
-  for (uint32_t index = 0; index <= alias_count; ++index) endpoints[index].thread_index += index;
-  return endpoints;
-}
-
 std::unique_ptr<Network> SimulatedNetwork::AttachPort(std::shared_ptr<NetworkPort> port) {
   if (!port->endpoint.address.empty()) {
-    for (const Endpoint& endpoint : port->ListEndpoints()) {
-      const bool endpoint_is_free = !std::exchange(listeners_[endpoint], port);
-      CLEAT_CHECK(endpoint_is_free);
-    }
+    const bool endpoint_is_free = !std::exchange(listeners_[port->endpoint], port);
+    CLEAT_CHECK(endpoint_is_free);
   }
   return std::make_unique<PortNetwork>(*this, std::move(port));
 }
 
 void SimulatedNetwork::DetachPort(const NetworkPort& port, bool notify_peers) {
-  for (const Endpoint& endpoint : port.ListEndpoints()) {
-    if (notify_peers) {
-      listeners_.erase(endpoint);
-    } else {
-      listeners_[endpoint] = nullptr;
-    }
+  if (notify_peers) {
+    listeners_.erase(port.endpoint);
+  } else {
+    listeners_[port.endpoint] = nullptr;
   }
   for (const auto& socket : std::vector(open_sockets_)) {
     if (socket->port.get() == &port) CloseSocket(*socket, notify_peers);

@@ -38,9 +38,6 @@ struct NetworkPort {
   Endpoint endpoint;
   PeerIdentity identity;
   std::shared_ptr<SimulatedLoop> loop;
-  uint32_t alias_count = 0;  // It also has this many of the following thread indexes.
-
-  std::vector<Endpoint> ListEndpoints() const;
   MessageReceiver* receiver = nullptr;
 };
 

@@ -8,11 +8,7 @@ struct SimulatedProcess::Thread {
       : loop(std::make_shared<SimulatedLoop>(simulation, machine.GetClock(),
                                              fmt::format("{}/{}", machine.GetName(), index))),
         port(std::make_shared<NetworkPort>(
-            NetworkPort{machine.GetName(),
-                        {options.address, index},
-                        options.identity,
-                        loop,
-                        index + 1 == options.thread_count ? options.alias_count : 0})),
+            NetworkPort{machine.GetName(), {options.address, index}, options.identity, loop})),
         network(simulation.GetNetwork().AttachPort(port)),
         disk(machine.GetDrive().OpenDisk(loop)),
         random(simulation.GetRandom().DrawBits()),

@@ -30,7 +30,6 @@ struct ProcessOptions {
   std::string address;  // Thread i listens on Endpoint{address, i}. Empty for a client.
   uint32_t thread_count = 1;
   PeerIdentity identity = {.role = Role::kUnrestricted};
-  uint32_t alias_count = 0;  // The last thread also listens on this many further indexes.
 };
 
 // One incarnation of a program. Its Runtimes and Disks stay valid, and inert, after a crash.

@@ -11,23 +11,18 @@ ChunkId GetChunkId(const proto::ReplicaName& name) {
 
 }  // namespace
 
-Result<std::vector<AssignmentUpdate>> AssignmentTable::Apply(
-    const proto::HeartbeatResponse& response) {
+Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& response) {
   CLEAT_ASSIGN_OR_RETURN(const auto assigned, DecodeChunkRecords(response.assigned()));
   CLEAT_RETURN_IF_ERROR(Validate(response, assigned));
 
-  AssignmentUpdate common{.version = response.assignment_version(),
+  AssignmentUpdate update{.version = response.assignment_version(),
                           .is_complete = response.is_complete()};
-  common.extra_copy_rate_percent = response.extra_copy_rate_percent();
+  update.extra_copy_rate_percent = response.extra_copy_rate_percent();
   context_.rpc.AddRevocations(response.revoked().credential_ids());
   const RevocationList& revocations = context_.rpc.GetRevocations();
   const auto new_ids =
       revocations.GetIdsSince(std::exchange(shard_revocation_digest_, revocations.GetDigest()));
-  common.revoked_credentials.assign(new_ids.begin(), new_ids.end());
-  std::vector<AssignmentUpdate> updates(context_.shards.size(), common);
-  const auto get_update = [&](ChunkId chunk) -> AssignmentUpdate& {
-    return updates[GetShardIndex(chunk, updates.size())];
-  };
+  update.revoked_credentials.assign(new_ids.begin(), new_ids.end());
 
   absl::btree_set<NodeId> changed_peers;
   for (const proto::PeerInfo& info : response.peers()) {
@@ -36,7 +31,7 @@ Result<std::vector<AssignmentUpdate>> AssignmentTable::Apply(
   while (response.is_complete() && !records_.empty()) Unassign(records_.begin()->first);
   for (const proto::ReplicaName& name : response.unassigned()) {
     Unassign(GetChunkId(name));
-    get_update(GetChunkId(name)).unassigned.push_back(GetChunkId(name));
+    update.unassigned.push_back(GetChunkId(name));
   }
   absl::btree_set<ChunkId> changed_chunks;
   for (const ChunkRecord& record : assigned) {
@@ -64,12 +59,12 @@ Result<std::vector<AssignmentUpdate>> AssignmentTable::Apply(
   peers_.RemoveUnreferenced();
 
   for (const ChunkId chunk : changed_chunks) {
-    get_update(chunk).assigned.push_back(MakeAssignment(records_.at(chunk)));
+    update.assigned.push_back(MakeAssignment(records_.at(chunk)));
   }
   for (const proto::ReplicaName& name : response.deletions()) {
-    get_update(GetChunkId(name)).deletions.push_back({GetChunkId(name), {name.replica_id()}});
+    update.deletions.push_back({GetChunkId(name), {name.replica_id()}});
   }
-  return updates;
+  return update;
 }
 
 Status AssignmentTable::Validate(const proto::HeartbeatResponse& response,

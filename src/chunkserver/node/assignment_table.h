@@ -8,15 +8,15 @@
 
 namespace cleat {
 
-// The node's assignment, from which it derives each shard's. Not thread-safe.
+// The node's assignment, from which it derives the shard's. Not thread-safe.
 class AssignmentTable {
  public:
   AssignmentTable(NodeContext& context, PeerTable& peers, RecordArchive& archive)
       : context_(context), peers_(peers), archive_(archive) {}
 
-  // Returns one update for each shard, without a lease expiry. After an error the assignment is
+  // Returns an update without a lease expiry. After an error the assignment is
   // unchanged, and the whole of it must be requested.
-  Result<std::vector<AssignmentUpdate>> Apply(const proto::HeartbeatResponse& response);
+  Result<AssignmentUpdate> Apply(const proto::HeartbeatResponse& response);
   bool Contains(ChunkId chunk) const { return records_.contains(chunk); }
   size_t GetChunkCount() const { return records_.size(); }
 
@@ -40,7 +40,7 @@ class AssignmentTable {
   absl::btree_map<ChunkId, VolumeLimits> limits_;  // Only for chunks of limited volumes.
   absl::btree_map<ChunkId, std::string> volume_names_;
   absl::btree_set<ChunkId> nonvoting_chunks_;
-  uint64_t shard_revocation_digest_ = 0;  // Summarizes the list that the shards have been sent.
+  uint64_t shard_revocation_digest_ = 0;  // Summarizes the list that the shard has been sent.
 };
 
 }  // namespace cleat

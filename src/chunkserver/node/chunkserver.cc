@@ -10,40 +10,31 @@
 #include "chunkserver/node/metrics_service.h"
 #include "chunkserver/node/startup.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
 
-Status ValidateOptions(const ChunkserverOptions& options, size_t shard_count) {
-  CLEAT_RETURN_IF_ERROR(ValidateName("node", options.name));
+Status ValidateOptions(const ChunkserverOptions& options) {
+  CLEAT_RETURN_IF_ERROR(ValidateNodeName(options.name));
   CLEAT_RETURN_IF_ERROR(ValidateName("rack", options.rack));
   if (options.advertised_address.empty() || options.controller_addresses.empty()) {
     return {StatusCode::kInvalidArgument,
             "a chunkserver needs its own address and at least one controller address"};
-  }
-  if (shard_count == 0 || shard_count > kMaxShardCount) {
-    return {StatusCode::kInvalidArgument, "the shard count must be from 1 to {}, not {}",
-            kMaxShardCount, shard_count};
   }
   return {};
 }
 
 class RunningChunkserver final : public Chunkserver {
  public:
-  RunningChunkserver(ChunkserverThread control, const std::vector<ChunkserverThread>& shards,
-                     ChunkserverOptions options, ChunkserverEvents events)
+  RunningChunkserver(ChunkserverThread control, ChunkserverThread shard, ChunkserverOptions options,
+                     ChunkserverEvents events)
       : events_(std::move(events)),
         disk_monitor_(control.runtime->clock, *control.disk),
-        context_(control, std::move(options)) {
-    StoreOptions store_options = context_.options.store;
-    for (const ChunkserverThread& thread : shards) {
-      store_options.shard_index = context_.shards.size();
-      context_.shards.emplace_back(
-          context_.runtime,
-          ChunkserverThread{thread.runtime, &disk_monitor_.TrackDisk(*thread.disk)}, store_options,
-          ShardEvents{[this] { heartbeats_->RequestHeartbeat(); },
-                      [this](const Status& status) { HandleDiskFault(status); }});
-    }
+        context_(control, {shard.runtime, &disk_monitor_.TrackDisk(*shard.disk)},
+                 std::move(options),
+                 {[this] { heartbeats_->RequestHeartbeat(); },
+                  [this](const Status& status) { HandleDiskFault(status); }}) {
     heartbeats_.emplace(context_, revocations_);
     context_.rpc.Serve(kGetReplicaLogs, [this](auto request, const Responder& responder) {
       log_queries_.Add(SendReplicaLogs(std::move(request.body), responder));
@@ -63,15 +54,15 @@ class RunningChunkserver final : public Chunkserver {
     } else {
       runner_ = {};
     }
-    co_await StopShards();
+    co_await StopShard();
     if (is_serving && runner_.IsRunning()) {
       const Task<> report = heartbeats_->ReportStoppedShards({});
       co_await WaitWithTimeout(clock, report, kFinalHeartbeatTimeout);
     }
     runner_ = {};
     failure_handler_ = {};
-    // Calls take effect in order, so no shard's thread uses its host after this.
-    co_await StopShards();
+    // Calls take effect in order, so the shard's thread does not use its host after this.
+    co_await StopShard();
   }
 
   Task<ChunkserverMetrics> CollectMetrics() override { return metrics_.Collect(); }
@@ -86,18 +77,14 @@ class RunningChunkserver final : public Chunkserver {
       disk_checks_ = MonitorDisk();
       status = co_await heartbeats_->Run(std::move(events_.on_ready));
     }
-    co_await StopShards();
+    co_await StopShard();
     ReportFatalError(status);
   }
 
   Task<> SendReplicaLogs(proto::ReplicaLogsRequest request, Responder responder) {
-    Packet<proto::ReplicaLogs> response;
-    for (ShardHost& shard : context_.shards) {
-      const Result<proto::ReplicaLogs> logs = co_await shard.ListReplicaLogs(request);
-      if (!logs.ok()) co_return responder.SendStatus(logs.status());
-      response.body.MergeFrom(*logs);
-    }
-    responder.SendResponse(std::move(response));
+    Result<proto::ReplicaLogs> logs = co_await context_.shard.ListReplicaLogs(std::move(request));
+    if (!logs.ok()) co_return responder.SendStatus(logs.status());
+    responder.SendResponse(Packet<proto::ReplicaLogs>{*std::move(logs)});
   }
 
   Task<> MonitorDisk() { HandleDiskFault(co_await disk_monitor_.WaitForFailure()); }
@@ -122,15 +109,12 @@ class RunningChunkserver final : public Chunkserver {
     if (events_.on_fatal_error) std::exchange(events_.on_fatal_error, nullptr)(status);
   }
 
-  Task<> StopShards() {
+  Task<> StopShard() {
     context_.is_stopping_shards = true;
-    std::vector<Task<>> tasks;
-    tasks.reserve(context_.shards.size());
-    for (ShardHost& shard : context_.shards) tasks.push_back(shard.Stop());
-    for (const Task<>& task : tasks) co_await task;
+    return context_.shard.Stop();
   }
 
-  // The shards share the disk, so all of them stop. The node stays up to report the failure.
+  // The node stays up to report the failure.
   void HandleDiskFailure(const Status& status) {
     if (context_.is_stopping_shards) return;
     CLEAT_COVER("disk_taken_out_of_service");
@@ -140,7 +124,7 @@ class RunningChunkserver final : public Chunkserver {
   }
 
   Task<> ReportDiskFailure(Status status) {
-    co_await StopShards();
+    co_await StopShard();
     co_await heartbeats_->ReportStoppedShards(status);
   }
 
@@ -159,11 +143,12 @@ class RunningChunkserver final : public Chunkserver {
 
 }  // namespace
 
-Result<std::unique_ptr<Chunkserver>> Chunkserver::Create(
-    ChunkserverThread control, const std::vector<ChunkserverThread>& shards,
-    ChunkserverOptions options, ChunkserverEvents events) {
-  CLEAT_RETURN_IF_ERROR(ValidateOptions(options, shards.size()));
-  return std::make_unique<RunningChunkserver>(control, shards, std::move(options),
+Result<std::unique_ptr<Chunkserver>> Chunkserver::Create(ChunkserverThread control,
+                                                         ChunkserverThread shard,
+                                                         ChunkserverOptions options,
+                                                         ChunkserverEvents events) {
+  CLEAT_RETURN_IF_ERROR(ValidateOptions(options));
+  return std::make_unique<RunningChunkserver>(control, shard, std::move(options),
                                               std::move(events));
 }
 

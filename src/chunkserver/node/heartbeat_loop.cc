@@ -144,12 +144,12 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   interval_ = GetHeartbeatInterval(lease_duration);
   next_periodic_at_ = std::min(next_periodic_at_, sent_at + interval_);
 
-  Result<std::vector<AssignmentUpdate>> updates = assignment_.Apply(response);
-  needs_whole_assignment_ = !updates.ok();
-  if (!updates.ok()) {
+  Result<AssignmentUpdate> update = assignment_.Apply(response);
+  needs_whole_assignment_ = !update.ok();
+  if (!update.ok()) {
     CLEAT_COVER("whole_assignment_requested");
     if (!response.is_complete()) RequestHeartbeat();
-    co_return response.is_complete() ? updates.status() : Status();
+    co_return response.is_complete() ? update.status() : Status();
   }
   if (response.is_lease_renewed() && !clock_rate_.IsRateWrong()) {
     if (lease_expiry_ != Instant::min() && context_.Now() > lease_expiry_) {
@@ -157,22 +157,17 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
     }
     lease_expiry_ = std::max(lease_expiry_, ComputeHolderExpiry(sent_at, lease_duration));
   }
-  CLEAT_CO_RETURN_IF_ERROR(co_await UpdateShards(*std::move(updates)));
+  CLEAT_CO_RETURN_IF_ERROR(co_await UpdateShard(*std::move(update)));
   is_handover_finished_ = response.is_handover_finished();
   co_return Status();
 }
 
-Task<Status> HeartbeatLoop::UpdateShards(std::vector<AssignmentUpdate> updates) {
-  const uint64_t version = updates.front().version;
-  std::vector<Task<Status>> tasks;
-  for (size_t index = 0; index < updates.size(); ++index) {
-    AssignmentUpdate& update = updates[index];
-    update.lease_expiry = lease_expiry_;
-    // The replicas that it leaves behind are reported, and then deleted, without a delay.
-    if (!update.unassigned.empty() || update.is_complete) RequestHeartbeat();
-    tasks.push_back(context_.shards[index].ApplyAssignment(std::move(update)));
-  }
-  CLEAT_CO_RETURN_IF_ERROR(co_await WaitForAll(std::move(tasks)));
+Task<Status> HeartbeatLoop::UpdateShard(AssignmentUpdate update) {
+  const uint64_t version = update.version;
+  update.lease_expiry = lease_expiry_;
+  // The replicas that it leaves behind are reported, and then deleted, without a delay.
+  if (!update.unassigned.empty() || update.is_complete) RequestHeartbeat();
+  CLEAT_CO_RETURN_IF_ERROR(co_await context_.shard.ApplyAssignment(std::move(update)));
   if (std::exchange(context_.applied_version, version) != version) {
     peers_.PingUnsupportivePeers();
     if (peers_.IsAwaitingRelease()) RequestHeartbeat();

@@ -8,21 +8,21 @@
 
 namespace cleat {
 
-// Sends one heartbeat at a time to the controller leader, and applies each response to the shards.
-// It waits for the shards, so the leases of a node with a stuck shard expire. Not thread-safe.
+// Sends one heartbeat at a time to the controller leader, and applies each response to the shard.
+// It waits for the shard, so the leases of a node with a stuck shard expire. Not thread-safe.
 class HeartbeatLoop {
  public:
   HeartbeatLoop(NodeContext& context, RevocationArchive& revocations);
 
-  // For a node that has registered. Returns only a fatal error. `on_ready` runs once the shards
-  // have their first assignment.
+  // For a node that has registered. Returns only a fatal error. `on_ready` runs once the shard
+  // has its first assignment.
   Task<Status> Run(Callback<> on_ready);
   // Sends the next heartbeat at once.
   void RequestHeartbeat();
 
   // Completes once the controller has moved the primaries that it can, or is unreachable.
   Task<> HandOverPrimaries();
-  // Tells the controller that the shards are destroyed, and so have released every grant.
+  // Tells the controller that the shard is destroyed, and so has released every grant.
   // Completes once it has answered, or is unreachable.
   Task<> ReportStoppedShards(const Status& disk_failure);
 
@@ -30,7 +30,7 @@ class HeartbeatLoop {
   proto::HeartbeatRequest BuildRequest();
   Task<Status> HandleFailure(Status status);
   Task<Status> HandleResponse(proto::HeartbeatResponse response, Instant sent_at);
-  Task<Status> UpdateShards(std::vector<AssignmentUpdate> updates);
+  Task<Status> UpdateShard(AssignmentUpdate update);
   Task<> WaitForNextHeartbeat(Instant sent_at);
   bool IsControllerUnreachable() const;
 

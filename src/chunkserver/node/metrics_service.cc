@@ -56,12 +56,9 @@ MetricsService::MetricsService(NodeContext& context) : context_(context) {
 }
 
 Task<ChunkserverMetrics> MetricsService::Collect() {
-  std::vector<Task<ShardMetrics>> tasks;
-  tasks.reserve(context_.shards.size());
-  for (ShardHost& shard : context_.shards) tasks.push_back(shard.CollectMetrics());
   ChunkserverMetrics metrics{.has_assignment = context_.applied_version != 0,
                              .has_failed_disk = has_failed_disk_};
-  for (const Task<ShardMetrics>& task : tasks) metrics.shards.push_back(co_await task);
+  metrics.shard = co_await context_.shard.CollectMetrics();
   if (const Result<DiskSpace> space = context_.disk.GetSpace(); space.ok()) metrics.space = *space;
   co_return metrics;
 }
@@ -73,7 +70,7 @@ Task<> MetricsService::ServeLoad(Responder responder) {
   Packet<proto::NodeLoad> response;
   response.body.set_process_token(context_.process_token);
   response.body.set_clock_ns(context_.Now().time_since_epoch().count());
-  for (const ShardMetrics& shard : metrics.shards) AddShardLoad(shard, response.body);
+  AddShardLoad(metrics.shard, response.body);
   responder.SendResponse(std::move(response));
 }
 

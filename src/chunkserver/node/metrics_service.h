@@ -5,14 +5,14 @@
 
 namespace cleat {
 
-// Gathers the shards' metrics for the HTTP endpoints, and serves kGetNodeLoad. Control thread only.
+// Gathers the shard's metrics for the HTTP endpoints, and serves kGetNodeLoad. Control thread only.
 class MetricsService {
  public:
   explicit MetricsService(NodeContext& context);
 
   Task<ChunkserverMetrics> Collect();
   void NoteDiskFailure() { has_failed_disk_ = true; }
-  // Refuses further requests, so that none is on a shard's thread once the shards have stopped.
+  // Refuses further requests, so that none is on the shard's thread once the shard has stopped.
   void Stop() { is_stopped_ = true; }
 
  private:

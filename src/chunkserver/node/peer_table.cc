@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -69,17 +70,21 @@ void PeerTable::RemoveUnreferenced() {
 }
 
 Member PeerTable::MakeMember(ChunkId chunk, const ReplicaRecord& replica) const {
-  const auto make_endpoint = [&](const std::string& address, uint32_t shard_count) {
-    return Endpoint{address, GetShardThreadIndex(GetShardIndex(chunk, std::max(shard_count, 1U)))};
-  };
   if (replica.node == context_.id) {
-    return {replica.id, replica.node,
-            make_endpoint(context_.options.advertised_address, context_.identity.shard_count()),
-            context_.identity.boot_count(), no_support_};
+    return {replica.id,
+            replica.node,
+            {context_.options.advertised_address, GetShardThreadIndex(0)},
+            context_.identity.boot_count(),
+            no_support_};
   }
   const Peer& peer = peers_.at(replica.node);
-  return {replica.id, replica.node, make_endpoint(peer.info.address(), peer.info.shard_count()),
-          peer.info.boot_count(), peer.support_expiry};
+  // A peer of release 0.1.0 may have several shards.
+  const uint32_t shard_index = GetShardIndex(chunk, std::max(peer.info.shard_count(), 1U));
+  return {replica.id,
+          replica.node,
+          {peer.info.address(), GetShardThreadIndex(shard_index)},
+          peer.info.boot_count(),
+          peer.support_expiry};
 }
 
 void PeerTable::AddWithdrawals(proto::HeartbeatRequest& request) {
@@ -188,7 +193,7 @@ void PeerTable::SendPing(Peer& peer) {
 void PeerTable::HandlePing(const PeerIdentity& sender, const Packet<Ping>& ping) {
   const auto entry = peers_.find(ping.body.sender);
   if (entry == peers_.end() || ping.trailer.size() > kMaxShardCount * sizeof(uint64_t) ||
-      (sender.role != Role::kUnrestricted && ComputeNodeId(sender.name) != ping.body.sender)) {
+      !CanActAsNode(sender, ping.body.sender)) {
     return;
   }
   Peer& peer = entry->second;

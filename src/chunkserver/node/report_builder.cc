@@ -55,12 +55,8 @@ auto TieState(const PrimaryReport& report) {
 }  // namespace
 
 Task<> ReportBuilder::Collect(bool is_periodic) {
-  std::vector<std::pair<size_t, Task<ShardReport>>> reports;
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    ShardHost& host = context_.shards[index];
-    if (is_periodic || host.HasReportChanged()) reports.emplace_back(index, host.BuildReport());
-  }
-  for (const auto& [index, report] : reports) Update(shards_[index], co_await report);
+  ShardHost& shard = context_.shard;
+  if (is_periodic || shard.HasReportChanged()) Update(co_await shard.BuildReport());
   if (!is_periodic) co_return;
   MeasureLoad();
   resources_.StartProbe();
@@ -70,11 +66,11 @@ Task<> ReportBuilder::Collect(bool is_periodic) {
   }
 }
 
-void ReportBuilder::Update(ShardState& shard, ShardReport report) {
+void ReportBuilder::Update(ShardReport report) {
   const Instant now = context_.Now();
-  shard.copies = std::move(report.copies);
-  shard.log_write_latency = report.store.log_write_latency;
-  shard.is_low_on_space = report.is_low_on_space;
+  copies_ = std::move(report.copies);
+  log_write_latency_ = report.store.log_write_latency;
+  is_low_on_space_ = report.is_low_on_space;
 
   absl::flat_hash_map<ChunkId, uint64_t> sizes;
   sizes.reserve(report.replicas.size());
@@ -86,15 +82,15 @@ void ReportBuilder::Update(ShardState& shard, ShardReport report) {
       sizes[replica.chunk] = replica.allocated_bytes;
     }
   }
-  has_irregular_changed_ |= irregular != shard.irregular;
-  shard.irregular = std::move(irregular);
+  has_irregular_changed_ |= irregular != irregular_;
+  irregular_ = std::move(irregular);
 
   absl::btree_map<ChunkId, PrimaryState> primaries;
   for (PrimaryReport& primary : report.primaries) {
     const ChunkId chunk = primary.chunk;
     PrimaryState state{.measured_at = now};
-    if (const auto old = shard.primaries.find(chunk);
-        old != shard.primaries.end() && old->second.report.epoch == primary.epoch) {
+    if (const auto old = primaries_.find(chunk);
+        old != primaries_.end() && old->second.report.epoch == primary.epoch) {
       state = std::move(old->second);
     }
     const auto size_entry = sizes.find(chunk);
@@ -104,37 +100,34 @@ void ReportBuilder::Update(ShardState& shard, ShardReport report) {
         (larger != smaller && now - state.sent_at >= kSizeReportInterval)) {
       state.allocated_bytes = size;
       state.sent_at = now;
-      shard.changed_primaries.insert(chunk);
+      changed_primaries_.insert(chunk);
     }
     state.report = std::move(primary);
     primaries.emplace_hint(primaries.end(), chunk, std::move(state));
   }
-  shard.primaries = std::move(primaries);
-  absl::erase_if(shard.changed_primaries,
-                 [&](ChunkId id) { return !shard.primaries.contains(id); });
+  primaries_ = std::move(primaries);
+  absl::erase_if(changed_primaries_, [&](ChunkId id) { return !primaries_.contains(id); });
 }
 
 void ReportBuilder::MeasureLoad() {
   const Instant now = context_.Now();
   std::vector<std::pair<double, ChunkId>> loads;
   double total = 0;
-  for (ShardState& shard : shards_) {
-    for (auto& [chunk, state] : shard.primaries) {
-      const std::chrono::duration<double> elapsed = now - state.measured_at;
-      if (elapsed < kMinLoadSamplePeriod) continue;
-      const uint64_t count =
-          state.report.request_count + state.report.request_bytes / kLoadBytesPerRequest;
-      const double sample =
-          static_cast<double>(count - std::min(count, state.measured_request_count)) /
-          elapsed.count();
-      const double previous = state.requests_per_second.value_or(sample);
-      const double rate = previous + kLoadSmoothingFactor * (sample - previous);
-      state.requests_per_second = rate;
-      state.measured_request_count = count;
-      state.measured_at = now;
-      total += rate;
-      if (rate >= kMinBusyRequestsPerSecond) loads.emplace_back(rate, chunk);
-    }
+  for (auto& [chunk, state] : primaries_) {
+    const std::chrono::duration<double> elapsed = now - state.measured_at;
+    if (elapsed < kMinLoadSamplePeriod) continue;
+    const uint64_t count =
+        state.report.request_count + state.report.request_bytes / kLoadBytesPerRequest;
+    const double sample =
+        static_cast<double>(count - std::min(count, state.measured_request_count)) /
+        elapsed.count();
+    const double previous = state.requests_per_second.value_or(sample);
+    const double rate = previous + kLoadSmoothingFactor * (sample - previous);
+    state.requests_per_second = rate;
+    state.measured_request_count = count;
+    state.measured_at = now;
+    total += rate;
+    if (rate >= kMinBusyRequestsPerSecond) loads.emplace_back(rate, chunk);
   }
   std::ranges::sort(loads, std::greater());
   loads.resize(std::min(loads.size(), kBusiestChunkCount));
@@ -154,26 +147,20 @@ void ReportBuilder::AddReport(proto::HeartbeatRequest& request) {
   const auto add_primary = [&](const PrimaryState& state) {
     EncodePrimary(state.report, state.allocated_bytes, *request.add_primaries());
   };
-  for (ShardState& shard : shards_) {
-    if (is_complete) {
-      for (const auto& [chunk, state] : shard.primaries) add_primary(state);
-    } else {
-      for (const ChunkId chunk : shard.changed_primaries) add_primary(shard.primaries.at(chunk));
-    }
-    shard.changed_primaries.clear();
+  if (is_complete) {
+    for (const auto& [chunk, state] : primaries_) add_primary(state);
+  } else {
+    for (const ChunkId chunk : changed_primaries_) add_primary(primaries_.at(chunk));
   }
+  changed_primaries_.clear();
   if (std::exchange(has_irregular_changed_, false) || is_complete) {
     AddIrregularReplicas(*request.mutable_irregular());
   }
 }
 
-// In chunk order across the shards, so that the truncated lists of different nodes overlap.
+// In chunk order, so that the truncated lists of different nodes overlap.
 void ReportBuilder::AddIrregularReplicas(proto::IrregularReplicas& list) const {
-  absl::btree_map<ChunkId, IrregularReplica> replicas;
-  for (const ShardState& shard : shards_) {
-    replicas.insert(shard.irregular.begin(), shard.irregular.end());
-  }
-  for (const auto& [chunk, replica] : replicas) {
+  for (const auto& [chunk, replica] : irregular_) {
     if (!replica.is_lost && list.replicas_size() >= kMaxIrregularReplicas) {
       list.set_is_truncated(true);
       continue;
@@ -194,22 +181,30 @@ void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   stats.set_saved_records_version(archive_.GetSavedVersion());
   stats.set_disk_replacement_version(context_.identity.replacement_version());
   const bool was_paused = context_.Now() < context_.last_paused_at + kPausedLatencyLifetime;
-  for (const ShardState& shard : shards_) {
-    if (shard.is_low_on_space) stats.set_is_low_on_space(true);
-    for (const CopyReport& copy : shard.copies) EncodeCopy(copy, *stats.add_copies());
-    if (was_paused) continue;
-    stats.set_log_write_latency_us(
-        std::max<uint64_t>(stats.log_write_latency_us(), shard.log_write_latency / 1us));
-  }
+  stats.set_is_low_on_space(is_low_on_space_);
+  for (const CopyReport& copy : copies_) EncodeCopy(copy, *stats.add_copies());
+  if (!was_paused) stats.set_log_write_latency_us(log_write_latency_ / 1us);
   if (!stats.is_low_on_space() && !resources_.GetExhaustedResource().empty()) {
     stats.set_is_low_on_space(true);
     stats.set_exhausted_resource(resources_.GetExhaustedResource());
   }
   for (const uint64_t position : context_.GetPositions()) stats.add_positions(position);
+  if (context_.options.describe_other_disks) AddOtherDisks(stats);
 }
 
-bool ReportBuilder::IsUnassigned(ChunkId chunk) const {
-  return shards_[GetShardIndex(chunk, shards_.size())].irregular.contains(chunk);
+void ReportBuilder::AddOtherDisks(proto::NodeStats& stats) const {
+  const OtherDisks others = context_.options.describe_other_disks();
+  // Otherwise placement and `cleat status` would count the same space several times.
+  const uint64_t share_count = others.same_file_system_count + 1;
+  stats.set_total_bytes(stats.total_bytes() / share_count);
+  stats.set_available_bytes(stats.available_bytes() / share_count);
+  for (const auto& [node_name, cause] : others.faults) {
+    proto::DiskFault& fault = *stats.add_other_disk_faults();
+    fault.set_node_name(node_name);
+    fault.set_cause(cause);
+  }
 }
+
+bool ReportBuilder::IsUnassigned(ChunkId chunk) const { return irregular_.contains(chunk); }
 
 }  // namespace cleat

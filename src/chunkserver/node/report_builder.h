@@ -8,14 +8,13 @@
 
 namespace cleat {
 
-// Turns the shards' reports into the differences that a heartbeat carries. Not thread-safe.
+// Turns the shard's reports into the differences that a heartbeat carries. Not thread-safe.
 class ReportBuilder {
  public:
   ReportBuilder(NodeContext& context, const RecordArchive& archive)
-      : context_(context), archive_(archive), shards_(context.shards.size()) {}
+      : context_(context), archive_(archive) {}
 
-  // Fetches the reports of the shards that changed. If `is_periodic`, fetches all and measures
-  // load.
+  // Fetches the shard's report if it changed. If `is_periodic`, does so anyway and measures load.
   Task<> Collect(bool is_periodic);
   // Adds what changed since the last call, or everything, according to `request.report_kind`.
   void AddReport(proto::HeartbeatRequest& request);
@@ -39,22 +38,19 @@ class ReportBuilder {
     bool operator==(const IrregularReplica&) const = default;
   };
 
-  struct ShardState {
-    absl::btree_map<ChunkId, PrimaryState> primaries;
-    absl::btree_set<ChunkId> changed_primaries;
-    absl::btree_map<ChunkId, IrregularReplica> irregular;
-    std::vector<CopyReport> copies;
-    Duration log_write_latency{};
-    bool is_low_on_space = false;
-  };
-
-  void Update(ShardState& shard, ShardReport report);
+  void Update(ShardReport report);
   void MeasureLoad();
+  void AddOtherDisks(proto::NodeStats& stats) const;
   void AddIrregularReplicas(proto::IrregularReplicas& list) const;
 
   NodeContext& context_;
   const RecordArchive& archive_;
-  std::vector<ShardState> shards_;
+  absl::btree_map<ChunkId, PrimaryState> primaries_;
+  absl::btree_set<ChunkId> changed_primaries_;
+  absl::btree_map<ChunkId, IrregularReplica> irregular_;
+  std::vector<CopyReport> copies_;
+  Duration log_write_latency_{};
+  bool is_low_on_space_ = false;
   bool has_irregular_changed_ = false;
   proto::NodeStats periodic_stats_;
   ResourceMonitor resources_{context_.disk};

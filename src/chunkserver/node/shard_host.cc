@@ -24,6 +24,12 @@ struct ShardHost::Remote {
   std::unique_ptr<ShardControl> shard;
   TaskGroup tasks;
 
+  Task<Status> FormatStore() {
+    store.reset();
+    CLEAT_CO_RETURN_IF_ERROR(co_await RemoveShardFiles(*thread.disk));
+    co_return co_await Store::Format(*thread.disk, options);
+  }
+
   Task<Result<std::vector<uint64_t>>> OpenStore(uint32_t log_count) {
     CLEAT_CO_RETURN_IF_ERROR(co_await MergeShardLogs(*thread.disk, log_count, options.log_bytes));
     CLEAT_CO_ASSIGN_OR_RETURN(store, co_await Store::Open(*thread.runtime, *thread.disk, options));
@@ -139,15 +145,8 @@ Task<T> ShardHost::Call(Function function) {
   return AwaitPromise(std::move(promise));
 }
 
-Task<Status> ShardHost::RemoveFiles() {
-  return Call<Status>([](Remote& remote) { return RemoveShardFiles(*remote.thread.disk); });
-}
-
 Task<Status> ShardHost::FormatStore() {
-  return Call<Status>([](Remote& remote) {
-    remote.store.reset();
-    return Store::Format(*remote.thread.disk, remote.options);
-  });
+  return Call<Status>([](Remote& remote) { return remote.FormatStore(); });
 }
 
 Task<Status> ShardHost::OpenStore(uint32_t log_count) {
@@ -196,14 +195,5 @@ Task<Result<proto::ReplicaLogs>> ShardHost::ListReplicaLogs(proto::ReplicaLogsRe
 bool ShardHost::HasReportChanged() const { return remote_->has_report_changed; }
 uint64_t ShardHost::GetPosition() const { return remote_->position; }
 uint64_t ShardHost::GetStoredVersion() const { return remote_->stored_version; }
-
-Task<Status> WaitForAll(std::vector<Task<Status>> tasks) {
-  Status first_error;
-  for (const Task<Status>& task : tasks) {
-    const Status status = co_await task;
-    if (first_error.ok()) first_error = status;
-  }
-  co_return first_error;
-}
 
 }  // namespace cleat

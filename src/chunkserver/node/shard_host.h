@@ -7,13 +7,13 @@
 
 namespace cleat {
 
-// The control thread's handle on one shard's store and ShardControl, which live on the shard's
+// The control thread's handle on the shard's store and ShardControl, which live on the shard's
 // thread. Calls take effect in order. Control thread only, as are the callbacks of `events`.
 class ShardHost {
  public:
   ShardHost(Runtime& control, ChunkserverThread thread, StoreOptions options, ShardEvents events);
 
-  Task<Status> RemoveFiles();
+  // Also removes the files of any earlier stores.
   Task<Status> FormatStore();
   // First merges the logs of `log_count` shards.
   Task<Status> OpenStore(uint32_t log_count);
@@ -48,8 +48,5 @@ class ShardHost {
   std::shared_ptr<Remote> remote_;
   std::vector<uint64_t> position_offsets_;
 };
-
-// Waits for all of `tasks`, and returns the first error.
-Task<Status> WaitForAll(std::vector<Task<Status>> tasks);
 
 }  // namespace cleat

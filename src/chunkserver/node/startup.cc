@@ -20,7 +20,7 @@ constexpr Duration kAttemptTimeout = kQueuedCallTimeout / 2;
 proto::RegisterRequest MakeRequest(const NodeContext& context) {
   proto::RegisterRequest request;
   *request.mutable_identity() = context.identity;
-  request.set_has_one_shard(context.shards.size() == 1);
+  request.set_has_one_shard(true);
   request.set_rack(context.options.rack);
   request.set_address(context.options.advertised_address);
   request.set_process_token(context.process_token);
@@ -36,34 +36,25 @@ class Startup {
 
   Task<Status> Run() {
     CLEAT_CO_RETURN_IF_ERROR(co_await LoadIdentity());
-    if (damaged_shards_.empty()) {
+    if (!is_damaged_) {
       // M3: the disk has the new boot count before etcd does.
       if (identity_.registered_boot_count() == identity_.boot_count()) {
         identity_.set_boot_token(context_.runtime.random());
       }
       identity_.set_boot_count(identity_.boot_count() + 1);
       CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
-      if (!identity_.is_formatted()) CLEAT_CO_RETURN_IF_ERROR(co_await FormatStores(ListShards()));
-      CLEAT_CO_RETURN_IF_ERROR(co_await OpenStores(ListShards()));
+      if (!identity_.is_formatted()) CLEAT_CO_RETURN_IF_ERROR(co_await FormatStore());
+      CLEAT_CO_RETURN_IF_ERROR(co_await OpenStore());
     }
     CLEAT_CO_RETURN_IF_ERROR(co_await Register());
 
     ShardOptions options = context_.options.shard;
-    options.shard_count = identity_.shard_count();
     options.boot_count = identity_.boot_count();
-    for (ShardHost& shard : context_.shards) co_await shard.StartShard(options);
+    co_await context_.shard.StartShard(options);
     co_return Status();
   }
 
  private:
-  using ShardList = std::vector<ShardHost*>;
-
-  ShardList ListShards() const {
-    ShardList shards;
-    for (ShardHost& shard : context_.shards) shards.push_back(&shard);
-    return shards;
-  }
-
   Task<Status> LoadIdentity() {
     const Result<std::string> contents =
         co_await ReadCheckedFile(context_.disk, std::string(kIdentityFileName));
@@ -72,16 +63,16 @@ class Startup {
                               ? co_await CheckDirectoryIsEmpty()
                               : contents.status();
     if (contents.ok() || status.code() == StatusCode::kCorruptData) {
-      // Nothing then shows whose data the stores hold.
+      // Nothing then shows whose data the store holds.
       spdlog::error("the identity file is damaged");
-      damaged_shards_ = ListShards();
+      is_damaged_ = true;
     } else {
       CLEAT_CO_RETURN_IF_ERROR(status);
     }
     identity_.Clear();
     identity_.set_node_name(context_.options.name);
-    identity_.set_shard_count(context_.shards.size());
-    identity_.set_boot_count(damaged_shards_.empty() ? 0 : 1);
+    identity_.set_shard_count(1);
+    identity_.set_boot_count(is_damaged_ ? 1 : 0);
     GenerateDiskId();
     co_return Status();
   }
@@ -90,10 +81,6 @@ class Startup {
     if (identity_.node_name() != context_.options.name) {
       return {StatusCode::kConflict, "the data directory belongs to node {}, not {}",
               identity_.node_name(), context_.options.name};
-    }
-    if (context_.shards.size() != 1 && identity_.shard_count() != context_.shards.size()) {
-      return {StatusCode::kConflict, "the data directory was formatted for {} shards, not {}",
-              identity_.shard_count(), context_.shards.size()};
     }
     return {};
   }
@@ -129,45 +116,35 @@ class Startup {
     co_return status.WithContext("writing the identity file");
   }
 
-  Task<Status> FormatStores(ShardList shards) {
-    if (identity_.shard_count() != context_.shards.size()) {
-      identity_.set_shard_count(context_.shards.size());
+  Task<Status> FormatStore() {
+    // The controller has no positions for this disk ID, so their number may change.
+    if (identity_.shard_count() != 1) {
+      identity_.set_shard_count(1);
       identity_.set_is_formatted(false);
       CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
     }
-    if (context_.shards.size() == 1) {
-      CLEAT_CO_RETURN_IF_ERROR(co_await context_.shards.front().RemoveFiles());
-    }
-    std::vector<Task<Status>> tasks;
-    for (ShardHost* shard : shards) tasks.push_back(shard->FormatStore());
-    CLEAT_CO_RETURN_IF_ERROR(
-        (co_await WaitForAll(std::move(tasks))).WithContext("formatting the data directory"));
+    const Status status = co_await context_.shard.FormatStore();
+    CLEAT_CO_RETURN_IF_ERROR(status.WithContext("formatting the data directory"));
     identity_.set_is_formatted(true);
     co_return co_await StoreIdentity();
   }
 
-  Task<Status> OpenStores(ShardList shards) {
-    std::vector<Task<Status>> tasks;
-    for (ShardHost* shard : shards)
-      tasks.push_back(shard->OpenStore(identity_.shard_count() / context_.shards.size()));
-    for (size_t index = 0; index < shards.size(); ++index) {
-      const Status status = co_await tasks[index];
-      if (status.code() == StatusCode::kCorruptData) {
-        spdlog::error("a store is damaged: {}", status);
-        damaged_shards_.push_back(shards[index]);
-      } else {
-        CLEAT_CO_RETURN_IF_ERROR(status.WithContext("opening the data directory"));
-      }
-      context_.known_version = std::max(context_.known_version, shards[index]->GetStoredVersion());
+  Task<Status> OpenStore() {
+    const Status status = co_await context_.shard.OpenStore(identity_.shard_count());
+    is_damaged_ = status.code() == StatusCode::kCorruptData;
+    if (is_damaged_) {
+      spdlog::error("a store is damaged: {}", status);
+      co_return Status();
     }
-    co_return Status();
+    context_.known_version = std::max(context_.known_version, context_.shard.GetStoredVersion());
+    co_return status.WithContext("opening the data directory");
   }
 
   Task<Status> Register() {
     for (;;) {
       proto::RegisterRequest request = MakeRequest(context_);
       request.set_is_new_disk(is_new_disk_);
-      request.set_is_damaged(!damaged_shards_.empty());
+      request.set_is_damaged(is_damaged_);
       request.set_can_raise_boot_count(true);
       request.set_erased_disk_id(erased_disk_id_);
       const auto response = co_await context_.controllers.Call(kRegister, request,
@@ -194,21 +171,20 @@ class Startup {
     co_return co_await StoreIdentity();
   }
 
-  // Intact stores keep their files: a replica that returns here copies only what it lacks.
+  // An intact store keeps its files, for a forced recovery.
   Task<Status> ResetDisk(uint64_t boot_count) {
     CLEAT_COVER("disk_identity_replaced");
     spdlog::warn("the controller treats this disk as new: its replicas will be rebuilt");
-    if (!damaged_shards_.empty()) erased_disk_id_ = identity_.disk_id();
+    if (is_damaged_) erased_disk_id_ = identity_.disk_id();
     GenerateDiskId();
     identity_.set_boot_count(boot_count);
     identity_.set_registered_boot_count(0);
     CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
-    if (damaged_shards_.empty()) co_return Status();
+    if (!is_damaged_) co_return Status();
     CLEAT_COVER("damaged_store_erased");
-    const ShardList shards = std::exchange(damaged_shards_, {});
-    CLEAT_CO_RETURN_IF_ERROR(co_await FormatStores(shards));
-    CLEAT_CO_RETURN_IF_ERROR(co_await OpenStores(shards));
-    if (damaged_shards_.empty()) co_return Status();
+    CLEAT_CO_RETURN_IF_ERROR(co_await FormatStore());
+    CLEAT_CO_RETURN_IF_ERROR(co_await OpenStore());
+    if (!is_damaged_) co_return Status();
     co_return Status(StatusCode::kIoError, "a store is damaged just after it was formatted");
   }
 
@@ -216,7 +192,7 @@ class Startup {
   proto::DiskIdentity& identity_;
   bool is_new_disk_ = false;
   uint64_t erased_disk_id_ = 0;
-  ShardList damaged_shards_;
+  bool is_damaged_ = false;
 };
 
 }  // namespace

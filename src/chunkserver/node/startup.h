@@ -4,7 +4,7 @@
 
 namespace cleat {
 
-// Formats or opens the data directory, registers with the controller and starts the shards.
+// Formats or opens the data directory, registers with the controller and starts the shard.
 // Retries for as long as no controller answers. An error is fatal.
 Task<Status> StartNode(NodeContext& context);
 

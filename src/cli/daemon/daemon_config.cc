@@ -1,12 +1,16 @@
 #include "cli/daemon/daemon_config.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/cores.h"
 #include "base/parse.h"
 #include "client/client_config.h"
+#include "rpc/chunk_record.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -59,6 +63,62 @@ EtcdOptions ReadEtcdOptions(const ConfigTable& table) {
   return options;
 }
 
+// An empty path is the index of a disk that was removed.
+std::vector<std::filesystem::path> ReadDataDirectories(const ConfigTable& file) {
+  constexpr std::string_view kKey = "data_directories";
+  std::vector<std::filesystem::path> directories(1);
+  if (!file.Contains(kKey)) {
+    file.ReadRequired("data_directory", directories.front());
+    return directories;
+  }
+  if (file.Contains("data_directory")) {
+    file.Read("data_directory", directories.front());
+    file.Reject(kKey, "expected either this key or data_directory, not both");
+  }
+  file.Read(kKey, directories);
+  std::set<std::filesystem::path> distinct;
+  for (const std::filesystem::path& directory : directories) {
+    if (directory.empty() || distinct.insert((directory / "").lexically_normal()).second) continue;
+    file.Reject(kKey, fmt::format("{} is listed twice", directory.string()));
+  }
+  if (distinct.empty() || directories.size() > kMaxDiskCount) {
+    file.Reject(kKey, fmt::format("expected 1 to {} directories", kMaxDiskCount));
+  }
+  return directories;
+}
+
+// Disk N has the port of `key` plus N.
+std::string ReadDiskAddress(const ConfigTable& file, std::string_view key, uint32_t disk_index) {
+  std::string address = ReadAddress(file, key);
+  const size_t port_offset = address.rfind(':') + 1;
+  uint32_t port = 0;
+  if (disk_index == 0 || !absl::SimpleAtoi(address.substr(port_offset), &port)) return address;
+  address.replace(port_offset, std::string::npos, fmt::to_string(port + disk_index));
+  file.RejectIfError(key, ValidateAddress(address).WithContext(fmt::format("disk {}", disk_index)));
+  return address;
+}
+
+std::vector<DiskConfig> ReadDisks(const ConfigTable& file, std::string_view chunkserver_name) {
+  const std::vector<std::filesystem::path> directories = ReadDataDirectories(file);
+  const std::string_view advertise_key = file.Contains("advertise") ? "advertise" : "listen";
+  ReadAddress(file, "listen");
+  if (const std::string address = ReadAddress(file, advertise_key);
+      address.starts_with("0.0.0.0:") || address.starts_with("[::]:")) {
+    file.Reject("advertise", "an address that clients can reach is required, not a wildcard");
+  }
+  std::vector<DiskConfig> disks;
+  for (uint32_t index = 0; index < directories.size(); ++index) {
+    if (directories[index].empty()) continue;
+    disks.push_back({.index = index,
+                     .node_name = GetNodeName(chunkserver_name, index),
+                     .directory = directories[index],
+                     .creates_directory = file.Contains("data_directory"),
+                     .listen_address = ReadDiskAddress(file, "listen", index),
+                     .advertised_address = ReadDiskAddress(file, advertise_key, index)});
+  }
+  return disks;
+}
+
 }  // namespace
 
 uint32_t ChooseNetworkThreadCount(uint32_t core_count, uint64_t shard_count) {
@@ -81,11 +141,11 @@ std::vector<Setting> ListSettings(ControllerConfig& config) {
 std::vector<Setting> ListSettings(ChunkserverConfig& config) {
   StoreOptions& store = config.options.store;
   ShardOptions& shard = config.options.shard;
-  return {{"log_size", &store.log_bytes, "Write-ahead log size for each shard"},
-          {"cache_size", &store.cache_bytes, "Memory for logged payloads, for each shard"},
-          {"copy_rate", &shard.copy_bytes_per_second, "Rebuild bytes per second for each shard"},
+  return {{"log_size", &store.log_bytes, "Write-ahead log size for each disk"},
+          {"cache_size", &store.cache_bytes, "Memory for logged payloads, for each disk"},
+          {"copy_rate", &shard.copy_bytes_per_second, "Rebuild bytes per second for each disk"},
           {"scrub_interval", &shard.scrub_interval, "Interval between scrubs of a chunk"},
-          {"scrub_rate", &shard.scrub_bytes_per_second, "Scrub bytes per second for each shard"},
+          {"scrub_rate", &shard.scrub_bytes_per_second, "Scrub bytes per second for each disk"},
           {"read_on_lease_alone", &shard.read_on_lease_alone,
            "Read without a backup's confirmation, trusting the clocks"},
           {"network_threads", &config.io.network_thread_count,
@@ -124,15 +184,9 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   ChunkserverOptions& options = config.options;
   file.ReadRequired("name", options.name);
   file.ReadRequired("rack", options.rack);
-  file.ReadRequired("data_directory", config.data_directory);
+  file.RejectIfError("name", ValidateName("node", options.name));
+  config.disks = ReadDisks(file, options.name);
   file.Read("allow_volatile_storage", config.allow_volatile_storage);
-  config.listen_address = ReadAddress(file, "listen");
-  options.advertised_address =
-      file.Contains("advertise") ? ReadAddress(file, "advertise") : config.listen_address;
-  if (options.advertised_address.starts_with("0.0.0.0:") ||
-      options.advertised_address.starts_with("[::]:")) {
-    file.Reject("advertise", "an address that clients can reach is required, not a wildcard");
-  }
   options.controller_addresses = ReadAddresses(file, "controllers");
   config.io = ReadServerOptions(file);
   config.io.poll_time = kShardPollTime;
@@ -142,7 +196,7 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   if (!file.Contains("network_threads")) {
     // One core is left for the kernel's network and disk work.
     config.io.network_thread_count =
-        ChooseNetworkThreadCount(CountUsableCores() - 1, /*shard_count=*/1);
+        ChooseNetworkThreadCount(CountUsableCores() - 1, config.disks.size());
   } else if (config.io.network_thread_count > kMaxNetworkThreadCount) {
     file.Reject("network_threads", fmt::format("expected 0 to {}, not {}", kMaxNetworkThreadCount,
                                                config.io.network_thread_count));

@@ -29,15 +29,24 @@ struct ControllerConfig {
   ControllerOptions options;
 };
 
-struct ChunkserverConfig {
+struct DiskConfig {
+  uint32_t index = 0;
+  std::string node_name;
+  std::filesystem::path directory;
+  // False in a list of directories: one that is absent is a disk that is not mounted.
+  bool creates_directory = false;
   std::string listen_address;
-  std::filesystem::path data_directory;
+  std::string advertised_address;
+};
+
+struct ChunkserverConfig {
+  std::vector<DiskConfig> disks;  // Not empty.
   // Accepts tmpfs or ramfs, which takes the disk out of a measurement (journal/unsafe-defaults.md).
   // Off, because a reboot then loses acknowledged writes. Turn it on only for disposable data.
   bool allow_volatile_storage = false;
   IoOptions io = {.poll_time = kShardPollTime};
   MetricsEndpoint::Options metrics;
-  ChunkserverOptions options;
+  ChunkserverOptions options;  // Each disk replaces `name` and `advertised_address`.
 };
 
 // If `path` is empty, each reads the file that CLEAT_CONFIG names.

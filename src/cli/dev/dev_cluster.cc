@@ -37,6 +37,7 @@ std::string_view GetNodeRoleName(NodeRole role) {
 std::vector<Setting> ListSettings(DevSettings& settings) {
   std::vector<Setting> list = {
       {"chunkservers", &settings.chunkserver_count, "Number of chunkservers"},
+      {"disks", &settings.disk_count, "Number of disks of each chunkserver"},
       {"racks", &settings.rack_count, "Number of racks"},
       {"controllers", &settings.controller_count, "Number of controllers"},
       {"plaintext", &settings.plaintext, "Turn off authentication and encryption"},

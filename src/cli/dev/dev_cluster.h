@@ -22,7 +22,7 @@ struct DevNode {
   std::string name;
   NodeRole role = NodeRole::kChunkserver;
   std::string rack;           // Chunkservers only.
-  uint32_t port = 0;          // Zero until it is assigned.
+  uint32_t port = 0;          // Zero until it is assigned. See GetDiskCount.
   uint32_t peer_port = 0;     // Etcd only.
   uint32_t metrics_port = 0;  // Except etcd.
 };
@@ -30,6 +30,7 @@ struct DevNode {
 // What the flags of `cleat dev up` set.
 struct DevSettings {
   uint32_t chunkserver_count = 3;
+  uint32_t disk_count = 1;  // Of each chunkserver.
   uint32_t rack_count = 3;
   uint32_t controller_count = 3;
   bool plaintext = false;  // ReadTlsChoice states its gain and its risk; journal/tls-cost.md.
@@ -56,8 +57,12 @@ struct DevCluster {
   std::filesystem::path GetNodeDirectory(const DevNode& node) const {
     return directory / node.name;
   }
-  std::filesystem::path GetDataDirectory(const DevNode& node) const {
-    return GetNodeDirectory(node) / "data";
+  std::filesystem::path GetDataDirectory(const DevNode& node, uint32_t disk_index = 0) const {
+    return GetNodeDirectory(node) / (disk_index == 0 ? "data" : fmt::format("data-{}", disk_index));
+  }
+  // Also the number of its consecutive ports.
+  uint32_t GetDiskCount(const DevNode& node) const {
+    return node.role == NodeRole::kChunkserver ? settings.disk_count : 1;
   }
   std::filesystem::path GetLogPath(const DevNode& node) const {
     return GetNodeDirectory(node) / "log";

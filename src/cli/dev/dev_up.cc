@@ -13,6 +13,7 @@
 #include "cli/dev/node_launcher.h"
 #include "cli/dev/ports.h"
 #include "rpc/admin_methods.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -47,7 +48,7 @@ uint64_t ChooseLogBytes(uint64_t total_shard_count) {
 void ChooseDefaults(DevSettings& settings, const std::vector<Setting>& flags) {
   ChunkserverConfig& chunkserver = settings.chunkserver;
   const uint32_t core_count = CountUsableCores();
-  const uint64_t shard_count = settings.chunkserver_count;
+  const uint64_t shard_count = uint64_t{settings.chunkserver_count} * settings.disk_count;
   if (!HasFlag(flags, "polling")) chunkserver.io.polling = shard_count < core_count;
   if (!HasFlag(flags, "network_threads")) {
     // Clients get as many cores as one shard.
@@ -69,6 +70,7 @@ Result<DevCluster> PlanNewCluster(const fs::path& directory, const std::vector<S
   }
   CLEAT_RETURN_IF_ERROR(
       CheckCount("--chunkservers", settings.chunkserver_count, kMaxChunkserverCount));
+  CLEAT_RETURN_IF_ERROR(CheckCount("--disks", settings.disk_count, kMaxDiskCount));
   CLEAT_RETURN_IF_ERROR(CheckCount("--racks", settings.rack_count, kMaxChunkserverCount));
   CLEAT_RETURN_IF_ERROR(
       CheckCount("--controllers", settings.controller_count, kMaxControllerCount));
@@ -92,7 +94,7 @@ Status ApplyFlags(DevCluster& cluster, const std::vector<Setting>& flags, bool i
     const auto flag = std::ranges::find(flags, setting.key, &Setting::key);
     if (flag == flags.end() || flag->FormatValue() == setting.FormatValue()) continue;
     constexpr auto kFixedKeys = std::to_array<std::string_view>(
-        {"chunkservers", "racks", "controllers", "plaintext", "log_size"});
+        {"chunkservers", "disks", "racks", "controllers", "plaintext", "log_size"});
     const bool is_fixed = std::ranges::count(kFixedKeys, setting.key) > 0;
     if (is_fixed || !is_stopped) {
       return {StatusCode::kConflict,
@@ -110,13 +112,13 @@ Status ApplyFlags(DevCluster& cluster, const std::vector<Setting>& flags, bool i
 
 // An etcd member's peer port cannot change: the other members have stored it.
 void ReleaseOccupiedPorts(DevCluster& cluster) {
-  const auto is_free = [](const DevNode& node) {
-    return IsPortFree(node.port) && IsPortFree(node.metrics_port);
+  const auto is_free = [&](const DevNode& node) {
+    return ArePortsFree(node.port, cluster.GetDiskCount(node)) && IsPortFree(node.metrics_port);
   };
   if (std::ranges::all_of(cluster.nodes, is_free)) return;
   std::this_thread::sleep_for(1s);  // The kernel may still be closing a killed node's socket.
   for (DevNode& node : cluster.nodes) {
-    if (!IsPortFree(node.port)) node.port = 0;
+    if (!ArePortsFree(node.port, cluster.GetDiskCount(node))) node.port = 0;
     if (!IsPortFree(node.metrics_port)) node.metrics_port = 0;
   }
 }

@@ -65,6 +65,15 @@ logger: zap
   return text;
 }
 
+std::string FormatDataDirectoryKey(const DevCluster& cluster, const DevNode& node) {
+  std::vector<std::string> names(cluster.GetDiskCount(node));
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    names[index] = cluster.GetDataDirectory(node, index).filename();
+  }
+  if (names.size() == 1) return fmt::format("data_directory = {}\n", QuoteTomlString(names[0]));
+  return fmt::format("data_directories = {}\n", FormatStringArray(names));
+}
+
 std::string FormatDaemonConfig(const DevCluster& cluster, const DevNode& node) {
   DevSettings settings = cluster.settings;
   std::string text =
@@ -77,9 +86,10 @@ std::string FormatDaemonConfig(const DevCluster& cluster, const DevNode& node) {
         settings.plaintext ? "etcd.plaintext = true\n" : FormatTlsKeys("etcd.tls", "", kEtcdFiles),
         FormatSettings(ListSettings(settings.controller)));
   } else {
-    text += fmt::format("rack = {}\ndata_directory = \"data\"\nallow_volatile_storage = true\n{}{}",
-                        QuoteTomlString(node.rack), FormatControllersKey(cluster),
-                        FormatSettings(ListSettings(settings.chunkserver)));
+    text +=
+        fmt::format("rack = {}\n{}allow_volatile_storage = true\n{}{}", QuoteTomlString(node.rack),
+                    FormatDataDirectoryKey(cluster, node), FormatControllersKey(cluster),
+                    FormatSettings(ListSettings(settings.chunkserver)));
   }
   return text + FormatNetworkKeys(settings, "");
 }
@@ -118,7 +128,9 @@ Status WriteClientFiles(const DevCluster& cluster) {
 
 Status WriteNodeFiles(const DevCluster& cluster, const DevNode& node) {
   CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(cluster.GetNodeDirectory(node)));
-  CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(cluster.GetDataDirectory(node)));
+  for (uint32_t index = 0; index < cluster.GetDiskCount(node); ++index) {
+    CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(cluster.GetDataDirectory(node, index)));
+  }
   if (!cluster.settings.plaintext) CLEAT_RETURN_IF_ERROR(IssueMissingBundle(cluster, node));
   const auto format_config = node.role == NodeRole::kEtcd ? FormatEtcdConfig : FormatDaemonConfig;
   return WriteWholeFile(cluster.GetConfigPath(node),

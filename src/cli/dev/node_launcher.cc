@@ -75,7 +75,8 @@ Result<NodeLauncher> NodeLauncher::Create(const DevCluster& cluster) {
 Status NodeLauncher::StartNode(const DevNode& node) {
   // The kernel closes a dead process's io_uring, and the sockets that it holds, asynchronously. If
   // the port stays in use, the node reports that.
-  PollUntil([&] { return IsPortFree(node.port); }, kPortReleaseTimeout);
+  PollUntil([&] { return ArePortsFree(node.port, cluster_->GetDiskCount(node)); },
+            kPortReleaseTimeout);
   const uint64_t log_offset = GetFileSize(cluster_->GetLogPath(node));
   Result<NodeProcess> process = NodeProcess::Start(*cluster_, node, socket_name_);
   CLEAT_RETURN_IF_ERROR(process.status().WithContext(node.name));

@@ -38,8 +38,12 @@ Result<fs::path> OpenRegistry() {
 }
 
 void CollectPorts(const DevCluster& cluster, std::set<uint32_t>& ports) {
-  for (const DevNode& node : cluster.nodes)
-    ports.insert({node.port, node.peer_port, node.metrics_port});
+  for (const DevNode& node : cluster.nodes) {
+    ports.insert({node.peer_port, node.metrics_port});
+    for (uint32_t index = 0; index < cluster.GetDiskCount(node); ++index) {
+      ports.insert(node.port + index);
+    }
+  }
 }
 
 // Also removes the links of deleted clusters.
@@ -71,12 +75,17 @@ std::vector<uint32_t> ListCandidatePorts(const std::set<uint32_t>& reserved) {
   return ports;
 }
 
-Status AssignPort(std::vector<uint32_t>& candidates, uint32_t& port) {
-  while (port == 0) {
+Status AssignPorts(std::vector<uint32_t>& candidates, std::set<uint32_t>& reserved,
+                   uint32_t& first_port, uint32_t port_count) {
+  while (first_port == 0) {
     if (candidates.empty()) return {StatusCode::kUnavailable, "no port on 127.0.0.1 is free"};
-    if (IsPortFree(candidates.back())) port = candidates.back();
+    const uint32_t port = candidates.back();
     candidates.pop_back();
+    const auto next_reserved = reserved.lower_bound(port);
+    const uint32_t end_port = next_reserved == reserved.end() ? kMaxPort + 1 : *next_reserved;
+    if (port + port_count <= end_port && ArePortsFree(port, port_count)) first_port = port;
   }
+  for (uint32_t index = 0; index < port_count; ++index) reserved.insert(first_port + index);
   return {};
 }
 
@@ -90,6 +99,13 @@ bool IsPortFree(uint32_t port) {
   return bind(socket_fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
+bool ArePortsFree(uint32_t first_port, uint32_t port_count) {
+  for (uint32_t index = 0; index < port_count; ++index) {
+    if (!IsPortFree(first_port + index)) return false;
+  }
+  return true;
+}
+
 Status AssignPortsAndSave(DevCluster& cluster) {
   CLEAT_ASSIGN_OR_RETURN(const fs::path registry, OpenRegistry());
   CLEAT_ASSIGN_OR_RETURN(const UniqueFd lock, LockFile(registry / "lock", kRegistryLockTimeout));
@@ -97,9 +113,10 @@ Status AssignPortsAndSave(DevCluster& cluster) {
   CollectPorts(cluster, reserved);
   std::vector<uint32_t> candidates = ListCandidatePorts(reserved);
   for (DevNode& node : cluster.nodes) {
-    CLEAT_RETURN_IF_ERROR(AssignPort(candidates, node.port));
+    CLEAT_RETURN_IF_ERROR(AssignPorts(candidates, reserved, node.port, cluster.GetDiskCount(node)));
     CLEAT_RETURN_IF_ERROR(
-        AssignPort(candidates, node.role == NodeRole::kEtcd ? node.peer_port : node.metrics_port));
+        AssignPorts(candidates, reserved,
+                    node.role == NodeRole::kEtcd ? node.peer_port : node.metrics_port, 1));
   }
   CLEAT_RETURN_IF_ERROR(cluster.Save());
   const fs::path link = registry / fmt::format("{:016x}", fs::hash_value(cluster.directory));

@@ -110,10 +110,7 @@ void AddReplicationMetrics(const Shards& shards, MetricSet& set) {
                  SumCounters(shards, &ShardCounters::scrub_count));
 }
 
-void AddDiskMetrics(const ChunkserverMetrics& metrics, MetricSet& set) {
-  const Shards& shards = metrics.shards;
-  set.AddGauge("disk_size_bytes", "Size of the data file system", metrics.space.total_bytes);
-  set.AddGauge("disk_available_bytes", "Its free space", metrics.space.available_bytes);
+void AddStoreMetrics(const Shards& shards, MetricSet& set) {
   set.AddGauge("log_used_bytes", "Log space that is not yet reusable",
                SumStores(shards, &StoreStats::log_used_bytes));
   for (const auto& [target, member] : {std::pair("log", &StoreStats::log_bytes_written),
@@ -123,25 +120,48 @@ void AddDiskMetrics(const ChunkserverMetrics& metrics, MetricSet& set) {
   }
 }
 
-Status CheckReadiness(const ChunkserverMetrics& metrics) {
+Status CheckReadiness(const DiskMetrics& disk) {
+  CLEAT_RETURN_IF_ERROR(disk.metrics);
+  const ChunkserverMetrics& metrics = *disk.metrics;
   if (metrics.has_failed_disk) return {StatusCode::kIoError, "the disk has failed"};
   if (!metrics.has_assignment) {
-    return {StatusCode::kUnavailable, "starting: opening the logs, or waiting for a controller"};
+    return {StatusCode::kUnavailable, "starting: opening the log, or waiting for a controller"};
   }
-  if (!std::ranges::all_of(metrics.shards, &ShardMetrics::has_lease)) {
+  if (!metrics.shard.has_lease) {
     return {StatusCode::kUnavailable, "the lease has expired: no controller leader renews it"};
   }
   return {};
 }
 
+void AddDiskMetrics(const DiskMetrics& disk, MetricSet& set) {
+  const MetricSet::Labels labels = {{"node", disk.node_name}, {"directory", disk.directory}};
+  const ChunkserverMetrics metrics = disk.metrics.ok() ? *disk.metrics : ChunkserverMetrics();
+  set.AddGauge("disk_in_service", "Whether the disk's node has started, answers and has not failed",
+               metrics.has_assignment && !metrics.has_failed_disk, labels);
+  set.AddGauge("disk_size_bytes", "Size of the data file system", metrics.space.total_bytes,
+               labels);
+  set.AddGauge("disk_available_bytes", "Its free space", metrics.space.available_bytes, labels);
+}
+
 }  // namespace
 
-ProcessSnapshot DescribeChunkserver(const ChunkserverMetrics& metrics) {
-  ProcessSnapshot snapshot{.readiness = CheckReadiness(metrics)};
-  AddRequestMetrics(metrics.shards, snapshot.metrics);
-  AddWaitMetrics(metrics.shards, snapshot.metrics);
-  AddReplicationMetrics(metrics.shards, snapshot.metrics);
-  AddDiskMetrics(metrics, snapshot.metrics);
+Result<ProcessSnapshot> DescribeChunkserver(const std::vector<DiskMetrics>& disks) {
+  const auto is_stuck = [](const DiskMetrics& disk) {
+    return disk.metrics.status().code() == StatusCode::kTimeout;
+  };
+  if (std::ranges::all_of(disks, is_stuck)) return disks.front().metrics.status();
+  ProcessSnapshot snapshot{.readiness = CheckReadiness(disks.front())};
+  Shards shards;
+  for (const DiskMetrics& disk : disks) {
+    if (CheckReadiness(disk).ok()) snapshot.readiness = {};
+    if (disk.metrics.ok()) shards.push_back(disk.metrics->shard);
+    AddDiskMetrics(disk, snapshot.metrics);
+  }
+  if (shards.empty()) shards.emplace_back();
+  AddRequestMetrics(shards, snapshot.metrics);
+  AddWaitMetrics(shards, snapshot.metrics);
+  AddReplicationMetrics(shards, snapshot.metrics);
+  AddStoreMetrics(shards, snapshot.metrics);
   return snapshot;
 }
 

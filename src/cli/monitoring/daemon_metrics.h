@@ -8,8 +8,14 @@
 
 namespace cleat {
 
-// The number of samples has a constant bound.
-ProcessSnapshot DescribeChunkserver(const ChunkserverMetrics& metrics);
+struct DiskMetrics {
+  std::string node_name;
+  std::string directory;
+  Result<ChunkserverMetrics> metrics;  // kTimeout if a thread of the disk is stuck.
+};
+
+// The number of samples has a constant bound for each disk. Fails if every disk is stuck.
+Result<ProcessSnapshot> DescribeChunkserver(const std::vector<DiskMetrics>& disks);
 // The leader has a constant number of samples for each chunkserver, and none for a volume.
 ProcessSnapshot DescribeController(const ControllerMetrics& metrics);
 

@@ -10,12 +10,9 @@
 namespace cleat {
 namespace {
 
-constexpr Duration kCollectionTimeout = 2s;
-
 Task<Result<ProcessSnapshot>> WaitForSnapshot(Clock& clock, Task<ProcessSnapshot> task) {
   if (co_await WaitWithTimeout(clock, task, kCollectionTimeout)) co_return task.TakeResult();
-  co_return Status(StatusCode::kTimeout, "a thread did not answer within {}",
-                   FormatDuration(kCollectionTimeout));
+  co_return MakeCollectionTimeoutError();
 }
 
 void AddProcessMetrics(const MetricsEndpoint::Identity& identity, MetricSet& set) {
@@ -41,6 +38,11 @@ void AddProcessMetrics(const MetricsEndpoint::Identity& identity, MetricSet& set
 
 }  // namespace
 
+Status MakeCollectionTimeoutError() {
+  return {StatusCode::kTimeout, "a thread did not answer within {}",
+          FormatDuration(kCollectionTimeout)};
+}
+
 void AddExpirationMetric(const std::string& kind, std::chrono::sys_seconds time, MetricSet& set) {
   set.AddGauge("certificate_expiration_timestamp_seconds",
                "When the first certificate of this kind expires", time.time_since_epoch() / 1s,
@@ -49,15 +51,20 @@ void AddExpirationMetric(const std::string& kind, std::chrono::sys_seconds time,
 
 Status MetricsEndpoint::Start(const Options& options, IoThread& thread,
                               std::function<Task<ProcessSnapshot>()> collect) {
+  return Start(options, [&thread, collect = std::move(collect)] {
+    return RunTaskAndWait(thread,
+                          [&] { return WaitForSnapshot(thread.GetRuntime().clock, collect()); });
+  });
+}
+
+Status MetricsEndpoint::Start(const Options& options, MetricsServer::Collector collect) {
   if (options.address == kOff) return {};
   CLEAT_RETURN_IF_ERROR(ValidateAddress(options.address));
-  auto server =
-      MetricsServer::Start(options.address, [this, &thread, collect = std::move(collect)] {
-        Result<ProcessSnapshot> snapshot = RunTaskAndWait(
-            thread, [&] { return WaitForSnapshot(thread.GetRuntime().clock, collect()); });
-        if (snapshot.ok()) AddProcessMetrics(identity_, snapshot->metrics);
-        return snapshot;
-      });
+  auto server = MetricsServer::Start(options.address, [this, collect = std::move(collect)] {
+    Result<ProcessSnapshot> snapshot = collect();
+    if (snapshot.ok()) AddProcessMetrics(identity_, snapshot->metrics);
+    return snapshot;
+  });
   if (server.ok()) {
     server_ = *std::move(server);
     spdlog::info("serving metrics on {}", options.address);

@@ -10,6 +10,9 @@
 
 namespace cleat {
 
+inline constexpr Duration kCollectionTimeout = 2s;
+
+Status MakeCollectionTimeoutError();
 void AddExpirationMetric(const std::string& kind, std::chrono::sys_seconds time, MetricSet& set);
 
 // The HTTP endpoints of one daemon, with the metrics that every daemon has.
@@ -35,6 +38,8 @@ class MetricsEndpoint {
   explicit MetricsEndpoint(Identity identity) : identity_(std::move(identity)) {}
   MetricsEndpoint(const MetricsEndpoint&) = delete;
 
+  // `collect` runs on a thread of the endpoint.
+  Status Start(const Options& options, MetricsServer::Collector collect);
   // `collect` runs on `thread`, and its Task is destroyed there if it takes too long.
   Status Start(const Options& options, IoThread& thread,
                std::function<Task<ProcessSnapshot>()> collect);

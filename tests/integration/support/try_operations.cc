@@ -1,7 +1,7 @@
 // Sends every kind of message to a running cluster with one credential, and prints the status code
 // of each as JSON, for test_access_control.py.
 //
-// Usage: try_operations CONFIG VOLUME_NAME VOLUME_ID CONTROLLER_ADDRESS PRIMARY_ADDRESS SHARD_COUNT
+// Usage: try_operations CONFIG VOLUME_NAME VOLUME_ID CONTROLLER_ADDRESS PRIMARY_ADDRESS
 
 #include <nlohmann/json.hpp>
 
@@ -9,6 +9,7 @@
 #include "cli/admin_session.h"
 #include "rpc/admin_methods.h"
 #include "rpc/client_messages.h"
+#include "rpc/heartbeat_methods.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
@@ -97,7 +98,8 @@ Task<nlohmann::json> TryOperations(AdminSession::Context& context, Targets targe
 
 void Run(const std::vector<std::string>& arguments) {
   const ChunkId chunk{{std::stoull(arguments.at(2))}};
-  const uint32_t shard_index = GetShardIndex(chunk, std::stoul(arguments.at(5)));
+  // As a route from a controller of release 0.1.0 may have it, after a merge of logs.
+  const uint32_t shard_index = kMaxShardCount - 1;
   const Targets targets{arguments[1],
                         chunk,
                         {arguments[3]},

@@ -3,15 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/test_hooks.h"
-#include "store/log_file.h"
 
 namespace cleat {
 namespace {
 
-// The stores on a copy of one chunkserver's drive.
+// The store on a copy of one chunkserver's drive.
 class OfflineDrive {
  public:
   OfflineDrive(const ClusterOptions& options, Node& node)
@@ -20,16 +18,12 @@ class OfflineDrive {
   }
 
   Result<std::shared_ptr<StoredReplica>> OpenReplica(ChunkId chunk) {
-    StoreOptions store_options = options_.store;
-    if (machine_.GetDrive().FindFile(GetLogFileName(1)) != nullptr && !IsMerged()) {
-      store_options.shard_index = GetShardIndex(chunk, options_.shard_count);
+    if (!store_) {
+      CLEAT_ASSIGN_OR_RETURN(
+          store_, simulation_.RunUntilDone(
+                      Store::Open(process_.GetRuntime(), process_.GetDisk(), options_.store)));
     }
-    std::unique_ptr<Store>& store = stores_[store_options.shard_index];
-    if (!store) {
-      CLEAT_ASSIGN_OR_RETURN(store, simulation_.RunUntilDone(Store::Open(
-                                        process_.GetRuntime(), process_.GetDisk(), store_options)));
-    }
-    if (std::shared_ptr<StoredReplica> replica = store->FindReplica(chunk)) return replica;
+    if (std::shared_ptr<StoredReplica> replica = store_->FindReplica(chunk)) return replica;
     return Status(StatusCode::kNotFound, "the drive has no replica of chunk {}", chunk);
   }
 
@@ -58,16 +52,11 @@ class OfflineDrive {
   }
 
  private:
-  bool IsMerged() {
-    const auto log = simulation_.RunUntilDone(LogFile::Open(process_.GetDisk(), 0));
-    return log.ok() && log->GetSuperblock().merged_log_count != 0;
-  }
-
   const ClusterOptions& options_;
   Simulation simulation_;
   SimulatedMachine& machine_;
   SimulatedProcess& process_ = machine_.StartProcess();
-  std::map<uint32_t, std::unique_ptr<Store>> stores_;
+  std::unique_ptr<Store> store_;
 };
 
 void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& record, Node& node) {

@@ -119,7 +119,7 @@ Task<> PauseThread(FaultContext& context) {
   Node& node = context.DrawChunkserver();
   if (!node.IsRunning()) co_return;
   SimulatedProcess& process = *node.process;
-  const auto index = context.random.DrawInteger(0, node.shard_count);
+  const auto index = context.random.DrawInteger(0, 1);
   spdlog::info("fault: pausing thread {} of {}", index, node.GetName());
   process.PauseThread(static_cast<uint32_t>(index));
   co_await context.simulation.Sleep(context.DrawDuration());

@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "chunkserver/node/checked_file.h"
+#include "chunkserver/node/disk_monitor.h"
 #include "controller/metadata_keys.h"
+#include "rpc/heartbeat.pb.h"
+#include "rpc/node_name.h"
 #include "simulation/harness/message_decoding.h"
 
 namespace cleat {
@@ -19,6 +23,25 @@ void ScheduleCrash(Simulation& simulation, SimulatedProcess& process) {
 Task<> CrashAfter(Task<> shutdown, Simulation& simulation, SimulatedProcess& process) {
   co_await shutdown;
   ScheduleCrash(simulation, process);
+}
+
+DriveSnapshot FormatShardedDrive(const std::string& node_name, const ClusterOptions& options) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.AddMachine(node_name);
+  Disk& disk = machine.StartProcess().GetDisk();
+  proto::DiskIdentity identity;
+  identity.set_node_name(node_name);
+  identity.set_disk_id(ComputeNodeId(node_name).value);
+  identity.set_shard_count(options.shard_count);
+  identity.set_is_formatted(true);
+  const Status status = simulation.RunUntilDone(
+      OverwriteCheckedFile(disk, std::string(kIdentityFileName), identity.SerializeAsString()));
+  CLEAT_CHECK(status.ok());
+  for (uint32_t index = 0; index < options.shard_count; ++index) {
+    CLEAT_CHECK(
+        simulation.RunUntilDone(Store::Format(disk, {index, options.store.log_bytes})).ok());
+  }
+  return machine.GetDrive().TakeSnapshot();
 }
 
 }  // namespace
@@ -76,8 +99,17 @@ Node* Cluster::FindNode(NodeId id) {
 Node& Cluster::AddClientNode() { return AddNode(NodeKind::kClient, "client"); }
 
 Node& Cluster::AddChunkserver(size_t rack_index) {
-  Node& node = AddNode(NodeKind::kChunkserver, "server");
-  node.rack = fmt::format("rack{}", rack_index);
+  const std::string rack = fmt::format("rack{}", rack_index);
+  std::string name = fmt::format("server{}", ListNodes(NodeKind::kChunkserver).size());
+  if (const auto first = std::ranges::find(nodes_, rack, &Node::rack);
+      options_.has_several_disks && first != nodes_.end()) {
+    name = GetNodeName(first->GetName(), std::ranges::count(nodes_, rack, &Node::rack));
+  }
+  Node& node =
+      nodes_.emplace_back(Node{NodeKind::kChunkserver, simulation_.AddMachine(name), rack});
+  if (options_.shard_count > 1) {
+    node.machine.GetDrive().RestoreSnapshot(FormatShardedDrive(name, options_));
+  }
   StartNode(node);
   return node;
 }
@@ -124,20 +156,12 @@ Node& Cluster::AddNode(NodeKind kind, std::string_view name_prefix) {
 void Cluster::StartChunkserver(Node& node) {
   ShardOptions shard_options = options_.shard;
   shard_options.supports_floors = options_.first_boot_supports_floors || node.process != nullptr;
-  const uint32_t shard_count = node.process == nullptr ? options_.shard_count : 1;
   floor_monitor_.ObserveRelease(ComputeNodeId(node.GetName()), shard_options.supports_floors);
-  SimulatedProcess& process =
-      node.machine.StartProcess({.address = MakeAddress(node),
-                                 .thread_count = GetShardThreadIndex(shard_count),
-                                 .identity = {.role = Role::kChunkserver, .name = node.GetName()},
-                                 .alias_count = options_.shard_count - shard_count});
+  const PeerIdentity identity = {.role = Role::kChunkserver,
+                                 .name = std::string(GetChunkserverName(node.GetName()))};
+  SimulatedProcess& process = node.machine.StartProcess(
+      {.address = MakeAddress(node), .thread_count = 2, .identity = identity});
   node.process = &process;
-  node.shard_count = shard_count;
-  std::vector<ChunkserverThread> shards;
-  for (uint32_t shard_index = 0; shard_index < shard_count; ++shard_index) {
-    const uint32_t thread_index = GetShardThreadIndex(shard_index);
-    shards.push_back({&process.GetRuntime(thread_index), &process.GetDisk(thread_index)});
-  }
   ChunkserverEvents events = {.on_ready = [&node] { node.is_ready = true; },
                               .on_fatal_error =
                                   [this, &node, &process](const Status& status) {
@@ -145,7 +169,8 @@ void Cluster::StartChunkserver(Node& node) {
                                     node.fatal_error = status;
                                     ScheduleCrash(simulation_, process);
                                   }};
-  auto chunkserver = Chunkserver::Create({&process.GetRuntime(), &process.GetDisk()}, shards,
+  auto chunkserver = Chunkserver::Create({&process.GetRuntime(), &process.GetDisk()},
+                                         {&process.GetRuntime(1), &process.GetDisk(1)},
                                          {.name = node.GetName(),
                                           .rack = node.rack,
                                           .advertised_address = MakeAddress(node),

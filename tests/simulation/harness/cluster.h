@@ -21,7 +21,11 @@ struct ClusterOptions {
   size_t chunkserver_count = 3;
   size_t rack_count = 3;
   size_t controller_count = 1;
-  uint32_t shard_count = 1;  // Of each chunkserver's first process. The next merges the logs.
+  // Above 1, each drive starts with that many logs, as release 0.1.0 formatted it.
+  uint32_t shard_count = 1;
+  // If true, the nodes of a rack are the disks of one chunkserver, and share its credential. Each
+  // still has a SimulatedMachine, so they fail both separately and together.
+  bool has_several_disks = false;
   ControllerOptions controller;
   StoreOptions store = {.log_bytes = 8 * kMiB, .cache_bytes = 1 * kMiB};
   ShardOptions shard;
@@ -41,7 +45,6 @@ struct Node {
   std::string rack;
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.
-  uint32_t shard_count = 1;
   bool is_ready = false;
   Status fatal_error;
   Chunkserver* chunkserver = nullptr;

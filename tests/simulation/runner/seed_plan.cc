@@ -14,6 +14,7 @@ ClusterOptions DrawClusterOptions(Random& random) {
   options.rack_count = random.DrawInteger(3, options.chunkserver_count);
   options.controller_count = random.DrawChoice({1, 2, 3});
   options.shard_count = random.DrawChoice({1, 1, 2});
+  options.has_several_disks = options.chunkserver_count % 2 == 0;
   options.controller.lease_duration = random.DrawChoice<Duration>({2s, 3s, 10s});
   options.controller.rebuild_delay = random.DrawChoice<Duration>({1s, 2s, 10min});
   options.controller.rack_rebuild_delay = options.controller.rebuild_delay;

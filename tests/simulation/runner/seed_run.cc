@@ -249,7 +249,7 @@ class SeedRun {
 
   // Restored chunks also wait if several nodes have new disks. Every real disk is mounted by now.
   Status WaiveReplacedDisks() {
-    const std::regex advice("may have later writes: ([a-z0-9]+)");
+    const std::regex advice("may have later writes: ([a-z0-9/]+)");
     const Duration deadline = simulation_.GetTime() + kVerificationTimeout;
     while (simulation_.GetTime() < deadline) {
       const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));

@@ -8,7 +8,7 @@ namespace {
 using FencingTest = ScenarioTest;
 
 TEST_F(FencingTest, EveryChunkOfTheLargestVolumeRefusesTheOldWriter) {
-  StartCluster({.chunkserver_count = 6, .shard_count = 2}, 1, 4 * kKiB, kMaxVolumeBytes);
+  StartCluster({.chunkserver_count = 6, .has_several_disks = true}, 1, 4 * kKiB, kMaxVolumeBytes);
   RecordedClient& old_writer = OpenClient(AccessMode::kWriter);
   ASSERT_TRUE(IsOk(cluster->RunTask(old_writer.Write({0, 1}))));
   const WriterEpoch old_epoch = GetVolumeInfo().volume().writer_epoch();

@@ -15,7 +15,6 @@ class PlacementTest : public testing::Test {
       proto::NodeRecord record;
       record.set_node_id(ComputeNodeId(std::to_string(state_.GetNodes().size())).value);
       record.set_rack(std::to_string(index % rack_count));
-      record.set_shard_count(4);
       NodeState& node = state_.ApplyNode(record, 1);
       node.is_up = true;
       node.session.stats.set_total_bytes(total_bytes);
@@ -26,7 +25,7 @@ class PlacementTest : public testing::Test {
     for (size_t count = 0; count < chunk_count; ++count) {
       const Copyset copyset = *SelectCopyset(state_);
       ChunkRecord record{.chunk = {{1}, count}};
-      record.primary_index = SelectFirstPrimary(copyset, record.chunk);
+      record.primary_index = SelectFirstPrimary(copyset);
       std::set<uint32_t> racks;
       for (size_t index = 0; index < kReplicaCount; ++index) {
         record.replicas[index].node = copyset[index]->id;
@@ -68,14 +67,11 @@ TEST_F(PlacementTest, ChunksOfANodeAreSpreadOverItsPeers) {
   }
 }
 
-TEST_F(PlacementTest, PrimariesOfANodeAreSpreadOverItsShards) {
+TEST_F(PlacementTest, PrimariesAreSpreadOverNodes) {
   AddNodes(4, 4);
   PlaceChunks(160);
   for (const NodeState* node : state_.GetNodes()) {
     EXPECT_NEAR(node->usage.primary_count, 40, 1);
-    for (const auto& [shard_index, count] : node->usage.primary_count_by_shard) {
-      EXPECT_LE(count, 15) << "shard " << shard_index;
-    }
   }
 }
 

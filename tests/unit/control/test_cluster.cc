@@ -9,7 +9,6 @@ namespace cleat {
 namespace {
 
 constexpr size_t kControllerCount = 3;
-constexpr uint32_t kShardCount = 2;
 
 }  // namespace
 
@@ -67,7 +66,7 @@ void ClusterTest::StartNode(TestNode& node) {
   const std::string address = node.machine->GetName() + ":1";
   node.process = &node.machine->StartProcess(
       {.address = address,
-       .thread_count = kShardCount + 1,
+       .thread_count = 2,
        .identity = {.role = Role::kChunkserver, .name = node.name, .credential_id = 4}});
   const auto get_thread = [&](uint32_t index) {
     return ChunkserverThread{&node.process->GetRuntime(index), &node.process->GetDisk(index)};
@@ -76,7 +75,7 @@ void ClusterTest::StartNode(TestNode& node) {
   node.server =
       node.process
           ->Emplace<std::unique_ptr<Chunkserver>>(*Chunkserver::Create(
-              get_thread(0), {get_thread(1), get_thread(2)},
+              get_thread(0), get_thread(1),
               {node.name, node.rack, address, controller_addresses_, {.log_bytes = 8 * kMiB}},
               {.on_fatal_error = [&node](const Status& status) { node.fatal_error = status; }}))
           .get();
