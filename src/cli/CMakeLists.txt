@@ -9,7 +9,6 @@ target_link_libraries(cleat_program PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,cleat_c
 # glibc's allocator took 12% of a chunkserver's CPU (journal/data-path-profile.md). A sanitizer needs
 # its own allocator, and libcleat leaves the choice to the application.
 if(NOT CLEAT_SANITIZERS)
-  target_sources(cleat_program PRIVATE allocator_main.cc)
   target_link_libraries(cleat_program PRIVATE ${mimalloc_library})
 endif()
 set_target_properties(cleat_program PROPERTIES OUTPUT_NAME cleat)
