@@ -1,12 +1,12 @@
 # Cores that follow the load
 
 **Choice: one shard for each disk, which polls for 1 ms after a payload.** Three servers use 3 cores at the fleet's rate and 1.4 at a tenth
-of it. The last section has those figures; the rest is about an earlier design for four shards.
+of it. "How long one shard polls" has those figures; the rest is about an earlier design for four shards.
 
 **Polling turns were not adopted.** Commits 1683784, 521a62f and 50b9944 let shards take turns to poll, and removed two allocator settings. The commit
 "Remove the polling turns" undoes all three. Turns cut the cores from 12 to 0.9 and 3.5, but double the latency at depth 1, which is
-a regression for every commit log. One shard for each disk has the cores without that cost, so it was built instead. The allocator
-change was measured only on a busy machine, where huge pages were ahead in each round. Below, "now" means 50b9944.
+a regression for every commit log. One shard for each disk has the cores without that cost, so it was built instead.
+Below, "now" means 50b9944.
 
 ## Problem
 
@@ -132,3 +132,15 @@ The runs at 200/s lasted 2.5 s, so each p99 rests on a few samples.
 | 0.4 ms | 0.62 / 1.59 | 0.63 | 0.50 / 1.15 | 2.83 |
 
 1 ms is the longest that meets the target of 1.5 cores. It costs about 0.4 ms of p99 at light load, and nothing at the fleet's rate.
+
+## The allocator, with one shard and network threads
+
+Huge pages and the replacement of `operator new` are removed, because no gain could be shown. Peak 16 KiB writes of four clients on the emulated
+disk, in thousands a second, in three alternating runs of 3 s on a busy host:
+
+| | Huge pages | Ordinary pages |
+| --- | --- | --- |
+| The replacement | 27, 30, 46 | 42, 47, 30 |
+| mimalloc's own | 14, 45, 29 | **22, 29, 37** |
+
+These runs cannot resolve less than about 30%. The first touch of a huge page is a known stall of 8 ms, which decided it.

@@ -1,4 +1,3 @@
-#include "cli/allocator.h"
 #include "cli/command.h"
 #include "cli/daemon/disk_supervisor.h"
 
@@ -6,7 +5,6 @@ namespace cleat {
 namespace {
 
 Status RunChunkserver(const GlobalOptions& global) {
-  UseHugePagesForHeap();
   DaemonProcess process;
   CLEAT_ASSIGN_OR_RETURN(const ChunkserverConfig config, LoadChunkserverConfig(global.config));
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kChunkserver, config.options.name));
