@@ -1,17 +1,16 @@
 #include "io/event_loop.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <ctime>
 #include <future>
 
 #include "base/spin_lock.h"
+#include "base/thread.h"
 #include "base/tuning.h"
 #include "io/fd_watcher.h"
 #include "io/preemption.h"
@@ -21,25 +20,6 @@ namespace {
 
 constexpr Duration kMaxSleepTime = 1h;
 constexpr size_t kMaxThreadNameBytes = 15;
-
-// Starts a thread that receives no asynchronous signals: those belong to the application.
-Result<std::thread> StartThread(Callback<> body) {
-  sigset_t blocked;
-  sigset_t previous;
-  sigfillset(&blocked);
-  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) sigdelset(&blocked, signal);
-  pthread_sigmask(SIG_SETMASK, &blocked, &previous);
-  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous, nullptr); };
-  try {
-    return std::thread(std::move(body));
-  } catch (const std::system_error& error) {
-    return Status(
-        StatusCode::kIoError,
-        "cannot start a thread ({}); check RLIMIT_NPROC, the control group's pids.max and "
-        "free memory",
-        error.what());
-  }
-}
 
 // The tolerated errors leave entries in the submission queue, for the next iteration.
 void CheckEnterResult(int result) {

@@ -2,9 +2,9 @@
 
 #include <chrono>
 #include <mutex>
-#include <system_error>
 #include <thread>
 
+#include "base/thread.h"
 #include "base/tuning.h"
 
 namespace cleat {
@@ -35,14 +35,15 @@ std::optional<NameResolver::Addresses> NameResolver::PollAddresses(const std::st
   const std::lock_guard lock(entry->mutex);
   if (LookupClock::now() < entry->next_lookup_time) return entry->addresses;
   entry->next_lookup_time = LookupClock::time_point::max();
-  try {
-    std::thread([entry, address] {
-      Addresses result = ResolveAddress(address, NameLookup::kBlocking);
-      const std::lock_guard result_lock(entry->mutex);
-      entry->StoreResult(std::move(result));
-    }).detach();
-  } catch (const std::system_error& error) {
-    entry->StoreResult(Status::FromErrno(error.code().value(), "start a thread for a name lookup"));
+  Result<std::thread> thread = StartThread([entry, address] {
+    Addresses result = ResolveAddress(address, NameLookup::kBlocking);
+    const std::lock_guard result_lock(entry->mutex);
+    entry->StoreResult(std::move(result));
+  });
+  if (thread.ok()) {
+    thread->detach();
+  } else {
+    entry->StoreResult(thread.status().WithContext("name lookup"));
   }
   return entry->addresses;
 }

@@ -2,41 +2,51 @@
 
 #include <httplib.h>
 
-#include <csignal>
+#include <future>
 #include <mutex>
 #include <semaphore>
-#include <thread>
+
+#include "base/thread.h"
 
 namespace cleat {
 namespace {
 
-constexpr size_t kThreadCount = 3;
 // Further connections wait in the kernel's backlog, and take none of the daemon's descriptors.
 constexpr ptrdiff_t kMaxConnectionCount = 8;
 constexpr Duration kSocketTimeout = 1s;
 constexpr int kHttpOk = 200;
 constexpr int kHttpUnavailable = 503;
 
-class BoundedThreadPool final : public httplib::ThreadPool {
+// A thread for each connection. The library's pool aborts the process if a thread does not start.
+class ConnectionThreads final : public httplib::TaskQueue {
  public:
-  BoundedThreadPool() : ThreadPool(kThreadCount) {}
-
   void enqueue(std::function<void()> job) override {
     free_slots_.acquire();
-    ThreadPool::enqueue([this, job = std::move(job)] {
+    std::erase_if(connections_, [](const std::future<void>& connection) {
+      return connection.wait_for(0s) == std::future_status::ready;
+    });
+    const auto serve = [this, job = std::move(job)] {
       job();
       free_slots_.release();
-    });
+    };
+    // Without a thread, the job is deferred, and the acceptor runs it. `serve` must be copied: the
+    // failed attempt to start a thread would consume an rvalue.
+    std::future<void> connection = std::async(serve);
+    if (connection.wait_for(0s) == std::future_status::deferred) connection.wait();
+    connections_.push_back(std::move(connection));
   }
+
+  void shutdown() override { connections_.clear(); }
 
  private:
   std::counting_semaphore<kMaxConnectionCount> free_slots_{kMaxConnectionCount};
+  std::vector<std::future<void>> connections_;
 };
 
 class HttpMetricsServer final : public MetricsServer {
  public:
   explicit HttpMetricsServer(Collector collect) : collect_(std::move(collect)) {
-    server_.new_task_queue = [] { return new BoundedThreadPool; };
+    server_.new_task_queue = [] { return new ConnectionThreads; };
     // The library's default is SO_REUSEPORT, with which two daemons would share one port.
     server_.set_socket_options([](int socket_fd) {
       const int enabled = 1;
@@ -65,13 +75,9 @@ class HttpMetricsServer final : public MetricsServer {
     if (!server_.bind_to_port(host, std::stoi(address.substr(colon_index + 1)))) {
       return Status::FromErrno(errno, fmt::format("cannot serve metrics on {}", address));
     }
-    acceptor_ = std::thread([this] {
-      // Signals are for the main thread. The pool's threads inherit this mask.
-      sigset_t signals;
-      sigfillset(&signals);
-      pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-      server_.listen_after_bind();
-    });
+    Result<std::thread> thread = StartThread([this] { server_.listen_after_bind(); });
+    CLEAT_RETURN_IF_ERROR(thread.status().WithContext("cannot serve metrics"));
+    acceptor_ = *std::move(thread);
     while (!server_.is_running()) std::this_thread::sleep_for(100us);  // Else `stop` is ignored.
     return {};
   }

@@ -1,5 +1,6 @@
 """Configuration errors, malformed input, shutdown and crash recovery of the daemons."""
 
+import os
 import random
 import re
 import socket
@@ -7,11 +8,13 @@ import ssl
 import subprocess
 import tempfile
 import time
+import urllib.request
 
 import pytest
 
 from harness.background_load import run_background_load
-from harness.command import BUILD_DIRECTORY, CLEAT, get_error, run_cleat, run_program, wait_until
+from harness.command import (BUILD_DIRECTORY, CLEAT, COMMAND_TIMEOUT_S, get_error, run_cleat,
+                             run_program, wait_until)
 from harness.nbd_server import serve_nbd
 from harness.volume_data import assert_pattern, write_pattern
 
@@ -108,6 +111,41 @@ def test_io_uring_unavailable(directory, occupied_port):
     result = run_program(BUILD_DIRECTORY / "bin" / "run_without_system_call", "io_uring_setup",
                          CLEAT, "chunkserver", "--config", config, check=False)
     assert result.returncode == 1 and "io_uring" in result.stderr
+
+
+def test_controller_reports_each_thread_that_does_not_start(directory, occupied_port):
+    config, log = directory / "config.toml", directory / "log"
+    with socket.create_server(("127.0.0.1", 0)) as first, \
+            socket.create_server(("127.0.0.1", 0)) as second:
+        address, metrics_address = (f"127.0.0.1:{s.getsockname()[1]}" for s in (first, second))
+    config.write_text(f'''name = "a"
+listen = "{address}"
+plaintext = true
+etcd.addresses = ["127.0.0.1:{occupied_port}"]
+etcd.plaintext = true
+metrics.listen = "{metrics_address}"
+''')
+    errors = ""
+    for thread_limit in range(20):
+        environment = {**os.environ, "THREAD_LIMIT": str(thread_limit),
+                       "LD_PRELOAD": str(BUILD_DIRECTORY / "lib/libthread_limit.so")}
+        with log.open("w") as output:
+            process = subprocess.Popen([CLEAT, "controller", "--config", config], stderr=output,
+                                       env=environment)
+        try:
+            wait_until(lambda: process.poll() is not None or " ready\n" in log.read_text(),
+                       "the controller to exit or start")
+            if process.poll() is None:  # It has no thread left for the connection.
+                url = f"http://{metrics_address}/healthz"
+                with urllib.request.urlopen(url, timeout=COMMAND_TIMEOUT_S) as response:
+                    assert response.status == 200
+                break
+            assert process.returncode == 1 and "cannot start a thread" in log.read_text()
+            errors += log.read_text()
+        finally:
+            process.kill()
+            process.wait()
+    assert "etcd client" in errors and "cannot serve metrics" in errors
 
 
 def test_data_directory_in_use(shared_cluster):

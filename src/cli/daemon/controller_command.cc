@@ -24,7 +24,7 @@ Status RunController(const GlobalOptions& global) {
   std::unique_ptr<MetadataStore> store;
   std::unique_ptr<Controller> controller;
   Status status = CallAndWait(*thread, [&]() -> Status {
-    store = CreateEtcdStore(runtime, config.etcd);
+    CLEAT_ASSIGN_OR_RETURN(store, CreateEtcdStore(runtime, config.etcd));
     CLEAT_ASSIGN_OR_RETURN(controller, Controller::Create(runtime, *store, config.options));
     return {};
   });

@@ -82,10 +82,11 @@ class EtcdChangeStream final : public ChangeStream {
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(Runtime& runtime, EtcdOptions options)
-      : clock_(runtime.clock),
-        codec_(std::move(options.prefix)),
-        router_(runtime, options.addresses, options.tls) {}
+  EtcdStore(Clock& clock, std::string prefix) : clock_(clock), codec_(std::move(prefix)) {}
+
+  Status Connect(Executor& executor, const EtcdOptions& options) {
+    return router_.Start(executor, options.addresses, options.tls);
+  }
 
   std::vector<std::string> ListProblems() const override { return router_.ListProblems(); }
   MetadataSpace GetSpace() const override { return space_keeper_.GetSpace(); }
@@ -192,15 +193,18 @@ class EtcdStore final : public MetadataStore {
 
   Clock& clock_;
   GatewayCodec codec_;
-  MemberRouter router_;
+  MemberRouter router_{clock_};
   SpaceKeeper space_keeper_{clock_, router_};
 };
 
 }  // namespace
 
-std::unique_ptr<MetadataStore> CreateEtcdStore(Runtime& runtime, EtcdOptions options) {
+Result<std::unique_ptr<MetadataStore>> CreateEtcdStore(Runtime& runtime,
+                                                       const EtcdOptions& options) {
   CLEAT_CHECK(!options.addresses.empty() && options.prefix.ends_with('/'));
-  return std::make_unique<EtcdStore>(runtime, std::move(options));
+  auto store = std::make_unique<EtcdStore>(runtime.clock, options.prefix);
+  CLEAT_RETURN_IF_ERROR(store->Connect(runtime.executor, options).WithContext("etcd client"));
+  return store;
 }
 
 }  // namespace cleat

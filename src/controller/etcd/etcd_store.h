@@ -18,6 +18,7 @@ struct EtcdOptions {
 
 // Returns a MetadataStore on etcd 3.4 or later, which connects in the background. Create, call and
 // destroy it on the runtime's thread. Its tasks must not outlive it.
-std::unique_ptr<MetadataStore> CreateEtcdStore(Runtime& runtime, EtcdOptions options);
+Result<std::unique_ptr<MetadataStore>> CreateEtcdStore(Runtime& runtime,
+                                                       const EtcdOptions& options);
 
 }  // namespace cleat

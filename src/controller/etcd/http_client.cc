@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/thread.h"
 #include "io/name_resolver.h"
 #include "io/openssl_support.h"
 
@@ -193,13 +194,17 @@ class CurlClient final : public HttpClient {
          {"Content-Type: application/grpc", "TE: trailers", "Hasleader: true"}) {
       grpc_headers_ = curl_slist_append(grpc_headers_, header);
     }
-    worker_ = std::thread([this] { RunWorker(); });
+  }
+
+  Status StartWorker() {
+    CLEAT_ASSIGN_OR_RETURN(worker_, StartThread([this] { RunWorker(); }));
+    return {};
   }
 
   ~CurlClient() override {
     is_stopping_ = true;
     curl_multi_wakeup(multi_);
-    worker_.join();
+    if (worker_.joinable()) worker_.join();
     for (const auto& [handle, transfer] : active_) CloseHandle(handle);
     curl_multi_cleanup(multi_);
     curl_slist_free_all(headers_);
@@ -362,9 +367,12 @@ class CurlClient final : public HttpClient {
 
 }  // namespace
 
-std::unique_ptr<HttpClient> HttpClient::Start(Executor& executor, std::optional<TlsFiles> tls,
-                                              Callback<> on_progress) {
-  return std::make_unique<CurlClient>(executor, std::move(tls), std::move(on_progress));
+Result<std::unique_ptr<HttpClient>> HttpClient::Start(Executor& executor,
+                                                      std::optional<TlsFiles> tls,
+                                                      Callback<> on_progress) {
+  auto client = std::make_unique<CurlClient>(executor, std::move(tls), std::move(on_progress));
+  CLEAT_RETURN_IF_ERROR(client->StartWorker());
+  return client;
 }
 
 }  // namespace cleat

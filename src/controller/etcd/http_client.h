@@ -48,8 +48,8 @@ class HttpExchange {
 class HttpClient {
  public:
   // `on_progress` runs on `executor` after any exchange has made progress.
-  static std::unique_ptr<HttpClient> Start(Executor& executor, std::optional<TlsFiles> tls,
-                                           Callback<> on_progress);
+  static Result<std::unique_ptr<HttpClient>> Start(Executor& executor, std::optional<TlsFiles> tls,
+                                                   Callback<> on_progress);
   virtual ~HttpClient() = default;
 
   // `address` is HOST:PORT. The exchange must not outlive the client.

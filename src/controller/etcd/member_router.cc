@@ -24,16 +24,16 @@ constexpr Duration kWarningInterval = 30s;
 
 }  // namespace
 
-MemberRouter::MemberRouter(Runtime& runtime, const std::vector<std::string>& addresses,
-                           const std::optional<TlsFiles>& tls)
-    : clock_(runtime.clock),
-      http_(HttpClient::Start(runtime.executor, tls, [this] { event_.NotifyAll(); })) {
+Status MemberRouter::Start(Executor& executor, const std::vector<std::string>& addresses,
+                           const std::optional<TlsFiles>& tls) {
+  CLEAT_ASSIGN_OR_RETURN(http_, HttpClient::Start(executor, tls, [this] { event_.NotifyAll(); }));
   for (const std::string& address : addresses) members_.push_back({address});
   tasks_.Add(NotifyPeriodically());
   for (size_t index = 0; index < members_.size(); ++index) {
     tasks_.Add(ProbeMember(index));
     if (tls) tasks_.Add(ProbeCertificates(index));
   }
+  return {};
 }
 
 MemberRouter::Route MemberRouter::SelectReadRoute() {

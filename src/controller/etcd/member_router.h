@@ -25,7 +25,10 @@ class MemberRouter {
     bool operator==(const Route&) const = default;
   };
 
-  MemberRouter(Runtime& runtime, const std::vector<std::string>& addresses,
+  explicit MemberRouter(Clock& clock) : clock_(clock) {}
+
+  // Call once. There is no route until it has succeeded.
+  Status Start(Executor& executor, const std::vector<std::string>& addresses,
                const std::optional<TlsFiles>& tls);
 
   // Absent while no member responds and has a leader.

@@ -66,8 +66,8 @@ class EtcdStoreTest : public ::testing::Test {
 
   void OpenStore(const TlsFiles& tls, const std::string& prefix = "/test/") {
     thread_->RunAndWait([&] {
-      store_ = CreateEtcdStore(thread_->GetRuntime(),
-                               {cluster_.ListAddresses(NodeRole::kEtcd), prefix, tls});
+      store_ = *CreateEtcdStore(thread_->GetRuntime(),
+                                {cluster_.ListAddresses(NodeRole::kEtcd), prefix, tls});
     });
   }
 
