@@ -22,5 +22,8 @@ about 32 MiB, against a reserve of 512 MiB with the default log. New writes to t
 primary with `kCheckSpace`, and fail with `ENOSPC`. An ordinary write cannot be that probe, because it cannot be
 withdrawn. A chunkserver that knows neither method leaves the mount waiting, as before.
 
+The wait was counted for each chunk, and its last retry came at 5.6 s. An append whose data is in another chunk than the
+journal waited twice, for 11.2 s. The chunks of a volume now share the wait, and it ends at 5 s.
+
 The cost is that a database on a full cluster stops with an error, as on a local disk, where it used to stall.
 The reserve does not extend the log: if a disk has no free block and its log is full, the journal still waits.

@@ -156,9 +156,9 @@ Each failure was the check's own:
   that one rule for 250 ms. The recorded history of the mount, with its `stat` calls relabelled, has no violation. The run was not repeated.
 - **Run 4.** Twenty writes of 16 to 32 MiB got the documented `CLEAT_TOO_LARGE`: the log was too small for the default workload.
 
-In run 1 an append to a full cluster took 11.2 s, where the manual says that writes wait for 5 s. Its data and its journal
-entry probably wait in turn. In run 3, the slow backup stalled writes for 7 to 8 s with the default log, and in runs 4 and 5 for
-at most 4.1 s with small logs. Neither was traced.
+In run 1 an append to a full cluster took 11.2 s, where the manual says that writes wait for 5 s. That is twice the
+[wait of one chunk](filesystem-full-cluster.md), which is now shared. In run 3, the slow backup stalled writes for 7 to 8 s with the default log, and in runs 4 and 5 for
+at most 4.1 s with small logs. That was not traced.
 
 **Not covered,** beyond the list of the next section: a forced recovery that really loses writes, killed NBD clients over TCP, locks and
 names on a mount other than the lookup in `stat`, and credentials. Nothing outside confirms that the slow backup took a floor.

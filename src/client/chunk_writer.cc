@@ -16,11 +16,12 @@ constexpr Duration kNoSpaceTimeout = 5s;
 }  // namespace
 
 ChunkWriter::ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index,
-                         WriterEpoch writer_epoch)
+                         WriterEpoch writer_epoch, bool& volume_needs_reserve)
     : router_(router),
       listener_(listener),
       chunk_{router.GetVolumeId(), chunk_index},
-      writer_epoch_(writer_epoch) {}
+      writer_epoch_(writer_epoch),
+      volume_needs_reserve_(volume_needs_reserve) {}
 
 ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   const WriteIndex index = first_index_ + entries_.size();
@@ -88,19 +89,19 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
   for (Duration no_space_duration{};;) {
     status = co_await CallPrimary(entry, /*may_use_reserve=*/false);
     if (!status.ok() && !router_.GetFailure().ok()) co_return;  // The owner fails every write.
-    if (status.ok() && !entry.write.payload.empty()) needs_reserve_ = false;
+    if (status.ok() && !entry.write.payload.empty()) volume_needs_reserve_ = needs_reserve_ = false;
     if (status.code() != StatusCode::kNoSpace) break;
 
     CLEAT_COVER("client_write_found_no_space");
     if (std::exchange(entry.state, State::kNoSpace) == State::kSent) HoldDependents(entry);
-    if (no_space_duration >= kNoSpaceTimeout || needs_reserve_) {
+    if (no_space_duration >= kNoSpaceTimeout || needs_reserve_ || volume_needs_reserve_) {
       const std::optional<WriteIndex> discard_index = FindLastHeldDiscardAfter(index);
       ReportNoSpace(entry, status, /*includes_discards=*/!discard_index);
       if (discard_index) {
         status = CancelDependentWrites(entry, *discard_index);
         break;
       }
-      needs_reserve_ = !listener_.MayCancelWrites();
+      volume_needs_reserve_ = needs_reserve_ = !listener_.MayCancelWrites();
       // After any failure, the next attempt without the reserve decides the result.
       if (needs_reserve_ && !entry.write.payload.empty() &&
           (co_await CallPrimary(entry, /*may_use_reserve=*/true)).ok()) {
@@ -108,7 +109,10 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
         break;
       }
     }
-    const Duration delay = std::clamp(no_space_duration / 2, kMinNoSpaceRetryDelay, kMaxRetryDelay);
+    Duration delay = std::clamp(no_space_duration / 2, kMinNoSpaceRetryDelay, kMaxRetryDelay);
+    if (no_space_duration < kNoSpaceTimeout) {
+      delay = std::min(delay, kNoSpaceTimeout - no_space_duration);
+    }
     no_space_duration += delay;
     co_await Sleep(router_.GetClock(), delay);
   }

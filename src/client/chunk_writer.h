@@ -38,7 +38,10 @@ class ChunkWriter {
     virtual bool MayCancelWrites() const = 0;
   };
 
-  ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index, WriterEpoch writer_epoch);
+  // The volume's chunks share `volume_needs_reserve`, so that writes to several chunks in turn wait
+  // for space only once.
+  ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index, WriterEpoch writer_epoch,
+              bool& volume_needs_reserve);
   ChunkWriter(const ChunkWriter&) = delete;
 
   // Fixes the write's position in the order. It is sent only after Release.
@@ -100,6 +103,7 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> discards_;    // The incomplete ones.
   WriteIndex first_index_ = 0;
   bool needs_reserve_ = false;  // From a report of kNoSpace until a write succeeds without it.
+  bool& volume_needs_reserve_;  // The same, for writes to any chunk.
   // From the oldest incomplete write on. Complete writes are null.
   std::deque<std::unique_ptr<Entry>> entries_;
   Task<> finished_task_;  // A task cannot destroy itself.

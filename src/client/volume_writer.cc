@@ -137,10 +137,10 @@ void VolumeWriter::Admit(RequestId request_id, Request& request) {
       const bool is_crc_known = request.data_crc && part.range.length == request.range.length;
       write.payload_crc = is_crc_known ? *request.data_crc : ComputeCrc32c(write.payload.view());
     }
-    ChunkWriter& writer =
-        chunk_writers_
-            .try_emplace(part.chunk_index, router_, listener, part.chunk_index, writer_epoch_)
-            .first->second;
+    ChunkWriter& writer = chunk_writers_
+                              .try_emplace(part.chunk_index, router_, listener, part.chunk_index,
+                                           writer_epoch_, needs_reserve_)
+                              .first->second;
     request.parts.push_back({&writer, writer.Add(std::move(write))});
   }
   request.incomplete_part_count = request.parts.size();

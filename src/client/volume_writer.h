@@ -81,6 +81,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   // A complete request succeeded, unless it is listed here or is below `forgotten_below_`.
   absl::btree_map<RequestId, Status> failures_;
   RequestId forgotten_below_ = 1;
+  bool needs_reserve_ = false;  // See ChunkWriter.
   std::map<uint64_t, ChunkWriter> chunk_writers_;
   TaskGroup size_checks_;
   Task<> failure_watcher_;

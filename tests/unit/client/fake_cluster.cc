@@ -91,6 +91,9 @@ void FakeClusterTest::StartServer(size_t index) {
     if (on_write) on_write(writes.back());
   };
   rpc.Serve(kWrite, record_write);
+  rpc.Serve(kWriteFromReserve, [this](const Packet<WriteRequest>&, const Responder& responder) {
+    responder.SendStatus(has_reserve ? Status() : Status(StatusCode::kNoSpace));
+  });
   rpc.Serve(kDiscard, record_write);
   rpc.Serve(kFence, [this](const Packet<FenceRequest>& packet, const Responder& responder) {
     responder.SendStatus(on_fence(packet.body));

@@ -57,6 +57,7 @@ class FakeClusterTest : public testing::Test {
   Epoch epoch = 1;
   size_t primary_index = 0;
   bool is_deleted = false;
+  bool has_reserve = false;                             // Whether kWriteFromReserve succeeds.
   std::vector<proto::GetRoutesRequest> route_requests;  // Those that the leader received.
 
   std::deque<ReceivedWrite> writes;

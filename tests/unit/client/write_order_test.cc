@@ -157,6 +157,20 @@ TEST_F(FullDiskTest, DiscardWaitsIfCancellationIsDisabled) {
   EXPECT_EQ(WaitForCode(volume->Retry(1)), StatusCode::kOk);
 }
 
+// As an append to a file does: its data, and then its journal entry.
+TEST_F(FullDiskTest, WritesToTwoChunksInTurnWaitOnceForTheReserve) {
+  has_reserve = true;
+  volume->DisableWriteCancellation();
+  const Duration start_time = simulation.GetTime();
+  for (const uint64_t offset : {kChunkBytes, uint64_t{0}}) {
+    const RequestId id = volume->GetNextRequestId();
+    EXPECT_EQ(WaitForCode(Write({offset, 10})), StatusCode::kNoSpace);
+    EXPECT_EQ(WaitForCode(volume->Retry(id)), StatusCode::kOk);
+  }
+  EXPECT_GE(simulation.GetTime() - start_time, 5s);
+  EXPECT_LT(simulation.GetTime() - start_time, 5100ms);
+}
+
 TEST_F(FullDiskTest, DiscardPassesTheLimitOnOutstandingWrites) {
   for (uint64_t index = 0; index < kMaxOutstandingRequests; ++index) std::ignore = Write({0, 1});
   EXPECT_EQ(WaitForCode(volume->Discard({100, 100}, 7s)), StatusCode::kOk);
