@@ -37,7 +37,41 @@ lease. It checks again after the reply, and invalidates the attributes of the in
 stops the use of the name, because `default_permissions` needs the parent's mode, and unlike the notification
 for a name it takes no lock.
 
-Pages of a paused mount stay usable. Only refusing every mapping and program on the writer would end that.
+## Pages of a paused or dead mount
+
+The mount dropped its own pages, so after `SIGSTOP`, `SIGKILL` or even `SIGTERM`, open files and mappings kept them for ever.
+In the source of Linux 6.12.124, nothing makes the kernel ask or fail:
+
+| Candidate | Why not |
+| --- | --- |
+| Attribute timeouts, `FUSE_AUTO_INVAL_DATA` | Only `fuse_cache_read_iter` looks at them. Faults and `filemap_splice_read` take any valid page, and a mapped one needs no fault |
+| The end of the connection | `fuse_abort_conn` ends requests, and touches no page |
+| `FOPEN_DIRECT_IO` | `fuse_file_mmap` gives a private mapping to `generic_file_mmap` |
+| A size of zero | Needs a reply, and a splice would report the end of the file |
+
+So a second process sends `FUSE_NOTIFY_INVAL_INODE`. The mount tells it the lease and each inode before it answers a read for
+the cache. Those pages are locked until the answer, so a drop cannot come too early.
+
+**Locked pages.** `invalidate_inode_pages2_range` goes through a range in order and waits for each lock, and a paused mount
+leaves the pages of every new fault locked. One such page kept all later ones cached.
+
+| Option | Verdict |
+| --- | --- |
+| The watchdog fails the pending reads | A stall of 200 ms would kill programs with `SIGBUS`, although nobody was fenced |
+| Drop only the ranges that the mount filled | `open`, `mmap` and reclaim evict pages unseen, and a refill locks them again |
+| **A notification that runs for 1 ms is repeated for 16 parts of its range, each in a thread** | Chosen. It needs no knowledge of locks. Only threads of locked pages and of their enclosing ranges stay blocked |
+
+**The end of the mount.** The watchdog has a cloned descriptor, so `fuse_dev_release` fails the requests that the mount had received.
+The watchdog fails the others with `ENOTCONN` until its notifications have returned, and its exit aborts the connection.
+
+**What cannot be closed.**
+
+- Only a running process can send the notification, so pausing or killing both leaves the pages. If the watchdog is killed while
+  it waits for a page of a paused mount, its thread keeps the connection open until `umount -f`.
+- A dirty page of an `-shm` file is unmapped at once, but `fuse_launder_folio` then waits for the mount to take it. The page stays valid
+  meanwhile, and `filemap_read` takes no lock for a valid page. Its bytes are this machine's own.
+- A mount that is paused between its message and its answer gives that answer later. The blocked notification drops the page
+  right afterwards, but a thread that waits for the same page can be first.
 
 ## The reader
 

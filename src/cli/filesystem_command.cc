@@ -141,6 +141,8 @@ void DefineFileSystemCommands(Command cleat) {
       "mount", "Mount a volume's file system, in the foreground", options, RunMount);
   const Command fsck =
       cleat.AddSubcommand("fsck", "Check a volume's file system, mounted or not", options, RunFsck);
+  cleat.AddSubcommand(std::string(cleatfs::kPageWatchdogCommand), "")
+      .SetAction([](const GlobalOptions&) { return cleatfs::RunPageWatchdog(); });
   for (const Command& command : {mkfs, mount, fsck}) {
     command.AddOption("NAME", options.volume_name, "Volume name").Require();
   }

@@ -17,6 +17,7 @@ class CacheLease {
   Task<Errno> Confirm();
   // Starts a renewal if half of the lease has elapsed.
   void RenewIfDue();
+  Instant GetExpiryTime() const { return expiry_time_; }
   // Negative once the lease has expired.
   Duration GetRemainingTime() const { return expiry_time_ - clock_.Now(); }
 

@@ -9,61 +9,37 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 from typing import Callable
 
 import pytest
 
 from harness.cluster import Cluster
-from harness.command import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, run_program, wait_until
+from harness.command import (BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, pause_processes,
+                             run_program, wait_until)
 from harness.files import get_errno, open_descriptor, sync_path, write_durably
 from harness.mount import CAN_MOUNT, Mount, mount_volume
 from harness.nbd_server import serve_nbd
+from harness.page_transfers import PAGE_BYTES, Transfer, read_through_pipe, send_page
 
 pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse")
 
 MIB = 1 << 20
-PAGE_BYTES = 4096
 STALENESS_TIMEOUT_S = 20  # Far above the bound, for a loaded machine.
 DURABLE_WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
 # The mount then cannot create its block device, as without root.
 WITHOUT_DEVICE = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "memfd_create")
-# Copies the first page of a file to a pipe, or to another file.
-Transfer = Callable[[int, int], int]
-
-
-def send_page(source: int, target: int) -> int:
-    return os.sendfile(target, source, 0, PAGE_BYTES)
 
 
 def splice_page(source: int, target: int) -> int:
     return os.splice(source, target, PAGE_BYTES, offset_src=0)
 
 
-def read_through_pipe(transfer: Transfer, descriptor: int) -> bytes | int | None:
-    """Return the first page of the file, or errno."""
-    read_end, write_end = os.pipe()
-    try:
-        return os.read(read_end, transfer(descriptor, write_end))
-    except OSError as error:
-        return error.errno
-    finally:
-        os.close(read_end)
-        os.close(write_end)
-
-
 def read_asynchronously(method: str, descriptor: int, offset: int) -> bytes:
     command = [str(word) for word in (BUILD_DIRECTORY / "bin" / "read_asynchronously", method,
                                       descriptor, offset, MIB)]
     return subprocess.check_output(command, pass_fds=[descriptor], timeout=COMMAND_TIMEOUT_S)
-
-
-def pause_process(pid: int) -> None:
-    """A thread keeps running until the one that takes SIGSTOP has been scheduled."""
-    os.kill(pid, signal.SIGSTOP)
-    wait_until(lambda: all("State:\tT" in path.read_text()
-                           for path in Path(f"/proc/{pid}/task").glob("*/status")),
-               f"every thread of process {pid} to stop")
 
 
 @pytest.mark.parametrize("transfer", [send_page, splice_page])
@@ -254,7 +230,7 @@ def test_paused_writer_leaves_no_attributes_in_kernel(shared_cluster: Cluster, v
     write_durably(path, b"old")
     path.stat()
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        pause_process(writer.process.pid)
+        pause_processes(writer.process.pid)
         try:
             with mount_volume(shared_cluster.config, volume):
                 result = executor.submit(get_errno, path.stat)
@@ -322,8 +298,7 @@ def test_syncfs_waits_for_changes(cluster: Cluster, launcher: tuple[Argument, ..
         write_durably(mount.path / "file", b"old")
         with open_descriptor(mount.path / "file") as descriptor:
             for change in changes:
-                for node in chunkservers:
-                    pause_process(node.pid)
+                pause_processes(*(node.pid for node in chunkservers))
                 sync = executor.submit(change_and_sync, change)
                 finished, _ = concurrent.futures.wait([sync], timeout=0.5)
                 for node in chunkservers:
@@ -337,8 +312,22 @@ def test_syncfs_waits_for_changes(cluster: Cluster, launcher: tuple[Argument, ..
 
 def test_ignore_syncfs_writes_behind(cluster: Cluster) -> None:
     cluster.run("mkfs", cluster.create_volume("data"))
+    pids = [node.pid for node in cluster.list_nodes("chunkserver")]
+
+    def make_directory_while_paused() -> bool:
+        """The lookup before mkdir needs the lease, which may expire first on a loaded machine."""
+        os.statvfs(mount.path)
+        pause_processes(*pids)
+        creation = executor.submit(tempfile.mkdtemp, dir=mount.path)
+        finished, _ = concurrent.futures.wait([creation], timeout=0.3)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        assert os.path.isdir(creation.result(COMMAND_TIMEOUT_S))
+        return bool(finished)
+
     with concurrent.futures.ThreadPoolExecutor() as executor, \
             mount_volume(cluster.config, "data", "--ignore-syncfs") as mount:
+        wait_until(make_directory_while_paused, "mkdir to return before it is durable")
         with open_descriptor(mount.path / "file") as descriptor:
             cluster.kill_all_nodes()
             executor.submit(os.write, descriptor, b"data").result(COMMAND_TIMEOUT_S)

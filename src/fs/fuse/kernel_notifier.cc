@@ -7,6 +7,8 @@
 
 #include <array>
 
+#include "base/thread.h"
+
 namespace cleat::cleatfs {
 
 // FUSE has no notification for a size, but storing a byte in the page cache extends the file. The
@@ -22,13 +24,10 @@ Task<Errno> KernelNotifier::RaiseSize(InodeNumber number, uint64_t size_bytes) {
   });
 }
 
-Task<Errno> KernelNotifier::DropPages(InodeNumber number, std::vector<ByteRange> ranges) {
-  if (ranges.empty()) return MakeCompletedTask(0);
-  return RunInThread([this, number, ranges = std::move(ranges)] {
-    for (const ByteRange& range : ranges) {
-      fuse_lowlevel_notify_inval_inode(session_, number, static_cast<off_t>(range.offset),
-                                       static_cast<off_t>(range.length));
-    }
+Task<Errno> KernelNotifier::DropPages(InodeNumber number, ByteRange range) {
+  return RunInThread([=, this] {
+    fuse_lowlevel_notify_inval_inode(session_, number, static_cast<off_t>(range.offset),
+                                     static_cast<off_t>(range.length));
   });
 }
 
@@ -42,11 +41,14 @@ Task<Errno> KernelNotifier::RunInThread(Callback<> notify) {
   if (is_stopped_) co_return EIO;
   Promise<> finished;
   const Task<> completion = finished.GetTask();
-  notification_ = std::async(std::launch::async, [this, notify = std::move(notify),
-                                                  finished = std::move(finished)]() mutable {
-    notify();
-    executor_.Post([finished = std::move(finished)] { finished.Set(); });
-  });
+  Result<std::thread> thread =
+      StartThread([this, notify = std::move(notify), finished = std::move(finished)]() mutable {
+        notify();
+        executor_.Post([finished = std::move(finished)] { finished.Set(); });
+      });
+  if (!thread.ok()) co_return EIO;
+  if (thread_.joinable()) thread_.join();
+  thread_ = *std::move(thread);
   co_await completion;
   co_return 0;
 }

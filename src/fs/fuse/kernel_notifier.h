@@ -2,8 +2,7 @@
 
 #include <fuse_lowlevel.h>
 
-#include <future>
-#include <vector>
+#include <thread>
 
 #include "base/synchronization.h"
 #include "fs/file_system.h"
@@ -17,10 +16,14 @@ class KernelNotifier {
  public:
   KernelNotifier(fuse_session* session, Executor& executor)
       : session_(session), executor_(executor) {}
+  KernelNotifier(const KernelNotifier&) = delete;
+  ~KernelNotifier() {
+    if (thread_.joinable()) thread_.join();
+  }
 
   // Does not lower the size.
   Task<Errno> RaiseSize(InodeNumber number, uint64_t size_bytes);
-  Task<Errno> DropPages(InodeNumber number, std::vector<ByteRange> ranges);
+  Task<Errno> DropPages(InodeNumber number, ByteRange range);
   // Waits for the notification in progress, which may need replies. Later ones fail with EIO.
   Task<> StopNotifications();
 
@@ -31,7 +34,7 @@ class KernelNotifier {
   Executor& executor_;
   bool is_stopped_ = false;
   Semaphore thread_limit_{1};
-  std::future<void> notification_;
+  std::thread thread_;  // Of the last notification.
 };
 
 }  // namespace cleat::cleatfs

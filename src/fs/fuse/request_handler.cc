@@ -46,7 +46,7 @@ struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
 }  // namespace
 
 RequestHandler::RequestHandler(fuse_session* session, Runtime& runtime, FileSystem& file_system,
-                               Writer* writer)
+                               Writer* writer, const WatchdogProcess* watchdog)
     : session_(session),
       executor_(runtime.executor),
       file_system_(file_system),
@@ -54,7 +54,7 @@ RequestHandler::RequestHandler(fuse_session* session, Runtime& runtime, FileSyst
       notifier_(session, runtime.executor),
       size_notifier_(notifier_, runtime.clock, file_system),
       lease_(file_system, runtime.clock),
-      page_invalidator_(notifier_, runtime.clock, lease_) {}
+      page_invalidator_(notifier_, watchdog, runtime.clock, lease_) {}
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
 void RequestHandler::StartRequest(const fuse_buf& request) {

@@ -21,12 +21,15 @@ class RequestHandler {
   // The session's user data is a RequestHandler**.
   static fuse_lowlevel_ops MakeOperations();
 
-  // `writer` is `file_system`, or null for a read-only mount. Destruction cancels the requests.
-  RequestHandler(fuse_session* session, Runtime& runtime, FileSystem& file_system, Writer* writer);
+  // `writer` is `file_system`. It and `watchdog` are null for a read-only mount. Destruction
+  // cancels the requests.
+  RequestHandler(fuse_session* session, Runtime& runtime, FileSystem& file_system, Writer* writer,
+                 const WatchdogProcess* watchdog);
 
   // `request` is as the kernel sent it.
   void StartRequest(const fuse_buf& request);
   Task<> WaitForActiveCountAtMost(size_t count);
+  Task<> DropAllPages() { return page_invalidator_.DropAllPages(); }
   // Must complete before the last StartRequest.
   Task<> StopNotifications() { return notifier_.StopNotifications(); }
 

@@ -24,7 +24,8 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
     size_notifier_.RecordOpen(number);
   } else {
     page_invalidator_.RecordOpen(number);
-    if (file.keep_cache) page_invalidator_.RecordPages(number);
+    if (!file.keep_cache) return;
+    page_invalidator_.RecordPages(number, GetMetadata().FindInode(number)->attributes.size_bytes);
   }
 }
 
@@ -122,7 +123,8 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
     co_return error;
   }
   if (cached_inodes_.contains(number)) {
-    page_invalidator_.RecordPages(number);
+    if (const Errno error = page_invalidator_.RecordPages(number, offset + data_bytes))
+      co_return error;
   } else if (const Errno error =
                  co_await page_invalidator_.DropOverwrittenPages(number, {offset, data_bytes})) {
     co_return error;

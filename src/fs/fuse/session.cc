@@ -71,6 +71,8 @@ fuse_session* CreateSession(const MountOptions& options, const std::string& devi
 
 FuseSession::~FuseSession() {
   if (session_ == nullptr) return;
+  // The watchdog keeps the connection open, and an unmount may wait for a reply.
+  if (watchdog_) watchdog_->Disconnect();
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
@@ -83,6 +85,9 @@ Result<std::unique_ptr<FuseSession>> FuseSession::Mount(MountOptions options) {
   auto session = std::make_unique<FuseSession>(std::move(options));
   if (needs_device) session->device_status_ = session->MountOnPlaceholderDevice();
   if (session->session_ == nullptr) CLEAT_RETURN_IF_ERROR(session->MountOnDevice(""));
+  if (session->options_.read_only) return session;
+  CLEAT_ASSIGN_OR_RETURN(session->watchdog_,
+                         WatchdogProcess::Start(fuse_session_fd(session->session_)));
   return session;
 }
 
@@ -124,11 +129,12 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
 
 Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
                                           Callback<> report_ready, Promise<Status> stop) {
-  RequestHandler handler(session_, thread.GetRuntime(), file_system, writer);
+  RequestHandler handler(session_, thread.GetRuntime(), file_system, writer, watchdog_.get());
   handler_ = &handler;
   const absl::Cleanup detach = [this] { handler_ = nullptr; };
   Task<> receiver = ReceiveRequests(thread, stop);
   Task<> startup = ChooseWriteMode(thread, std::move(report_ready));
+  const Task<> supervisor = SuperviseWatchdog(thread, stop);
   const Status status = co_await stop.GetTask();
   startup = {};
   Clock& clock = thread.GetRuntime().clock;
@@ -154,6 +160,14 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, Promise<Status> stop) {
   } while (result > 0 || result == -EAGAIN || result == -EINTR);
   if (stop.IsSet()) co_return;
   stop.Set(result == 0 ? Status() : Status::FromErrno(-result, "cannot receive a FUSE request"));
+}
+
+Task<> FuseSession::SuperviseWatchdog(IoThread& thread, Promise<Status> stop) {
+  if (!watchdog_) co_return;
+  co_await thread.WaitForDescriptor(watchdog_->GetSocket(), POLLIN);
+  co_await handler_->DropAllPages();
+  if (stop.IsSet()) co_return;
+  stop.Set(Status(StatusCode::kIoError, "the mount's watchdog process has ended"));
 }
 
 Task<> FuseSession::ChooseWriteMode(IoThread& thread, Callback<> report_ready) {

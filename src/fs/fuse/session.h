@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "fs/fuse/watchdog_process.h"
 #include "fs/writer.h"
 #include "io/io_thread.h"
 
@@ -48,6 +49,8 @@ class FuseSession {
                                Callback<> report_ready, Promise<Status> stop);
   // Sets `stop` when the connection ends.
   Task<> ReceiveRequests(IoThread& thread, Promise<Status> stop);
+  // Sets `stop` if a writer's watchdog ends.
+  Task<> SuperviseWatchdog(IoThread& thread, Promise<Status> stop);
   // Finds out whether the kernel passes on syncfs(2), and then calls `report_ready`.
   Task<> ChooseWriteMode(IoThread& thread, Callback<> report_ready);
 
@@ -55,6 +58,7 @@ class FuseSession {
   Status device_status_;               // Why a writer's mount has no block device, if so.
   RequestHandler* handler_ = nullptr;  // While ServeFileSystem runs.
   fuse_session* session_ = nullptr;
+  std::unique_ptr<WatchdogProcess> watchdog_;  // Null for a read-only mount.
 };
 
 }  // namespace cleat::cleatfs

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -43,10 +44,20 @@ def get_error(*arguments: Argument) -> str:
     return result.stderr
 
 
-def wait_until(get_value: Callable[[], T | None], description: str, timeout_s: float = 120) -> T:
+def wait_until(get_value: Callable[[], T | None], description: str, timeout_s: float = 120,
+               interval_s: float = 0.1) -> T:
     """Poll `get_value` until it returns a true value, and return that value."""
     deadline = time.monotonic() + timeout_s
     while not (value := get_value()):
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s waiting for {description}"
-        time.sleep(0.1)
+        time.sleep(interval_s)
     return value
+
+
+def pause_processes(*pids: int) -> None:
+    """A thread keeps running until the one that takes SIGSTOP has been scheduled."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all("State:\tT" in path.read_text() for pid in pids
+                           for path in Path(f"/proc/{pid}/task").glob("*/status")),
+               f"every thread of processes {pids} to stop", interval_s=0.001)

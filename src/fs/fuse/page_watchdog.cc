@@ -1,0 +1,158 @@
+#include "fs/fuse/page_watchdog.h"
+
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <map>
+
+#include "base/synchronization.h"
+#include "base/task_group.h"
+#include "base/thread.h"
+#include "io/io_thread.h"
+#include "io/run_task.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+// Pages are dropped when less of the lease remains.
+constexpr Duration kMinLeaseForPages = 60ms;
+// A read that took longer than the lease has this long to use its pages.
+constexpr Duration kMinPageLifetime = 2ms;
+// A notification that runs for this long is probably waiting for a locked page.
+constexpr Duration kBlockedNotificationTime = 1ms;
+constexpr uint64_t kPartCount = 16;
+// The kernel reads a request only into a buffer that holds the largest write, and its headers.
+constexpr size_t kMaxRequestPageCount = 257;
+
+enum class NotificationState : uint8_t { kStarting, kRunning, kDone };
+
+// Fails only if the kernel has dropped the inode or the connection.
+void SendInvalidation(InodeNumber inode, ByteRange range) {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out body;
+  } message = {{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE},
+               {inode, static_cast<int64_t>(range.offset), static_cast<int64_t>(range.length)}};
+  std::ignore = write(kWatchdogDeviceFd, &message, sizeof(message));
+}
+
+class PageWatchdog {
+ public:
+  explicit PageWatchdog(IoThread& thread) : thread_(thread) {}
+
+  Task<> Run() {
+    while (ReceiveMessages()) co_await thread_.WaitForDescriptor(kWatchdogSocketFd, POLLIN);
+    DropAllPages();
+    const Task<> refusals = RefuseRequests();
+    while (notification_count_ > 0) co_await notification_finished_.Wait();
+  }
+
+ private:
+  // Returns false once the mount has closed the socket.
+  bool ReceiveMessages() {
+    WatchdogMessage message;
+    ssize_t result = 0;
+    while ((result = recv(kWatchdogSocketFd, &message, sizeof(message), MSG_DONTWAIT)) > 0) {
+      if (message.end_offset == 0) {
+        end_offsets_.erase(message.inode);
+      } else {
+        end_offsets_[message.inode] = std::max(end_offsets_[message.inode], message.end_offset);
+      }
+      const Duration delay = message.lease_expiry_time - kMinLeaseForPages - clock_.Now();
+      if (delay < kMinPageLifetime && lease_timer_.IsPending()) continue;
+      lease_timer_.Start(std::max(delay, kMinPageLifetime), [this] { DropAllPages(); });
+    }
+    return result < 0 && errno == EAGAIN;
+  }
+
+  void DropAllPages() {
+    for (const auto& [inode, end_offset] : std::exchange(end_offsets_, {})) {
+      drops_.Add(DropPages(inode, {0, AlignUp(end_offset, page_bytes_)}));
+    }
+  }
+
+  // The kernel goes through `range` in order, and waits for each locked page. A page stays locked
+  // until the mount answers its read, so the parts of a blocked range are dropped concurrently.
+  Task<> DropPages(InodeNumber inode, ByteRange range) {
+    ++notification_count_;
+    std::atomic<NotificationState> state = NotificationState::kStarting;
+    Task<> completion;
+    const auto start_thread = [&] {
+      Promise<> finished;
+      completion = finished.GetTask();
+      return StartThread([&, finished = std::move(finished)]() mutable {
+        state = NotificationState::kRunning;
+        SendInvalidation(inode, range);
+        state = NotificationState::kDone;
+        thread_.GetRuntime().executor.Post([finished = std::move(finished)] { finished.Set(); });
+      });
+    };
+    Result<std::thread> notifier = start_thread();
+    for (; !notifier.ok(); notifier = start_thread()) co_await Sleep(clock_, kMinPageLifetime);
+
+    for (bool was_running = false; !was_running && !completion.IsDone();) {
+      was_running = state != NotificationState::kStarting;
+      co_await WaitWithTimeout(clock_, completion, kBlockedNotificationTime);
+    }
+    if (state == NotificationState::kRunning && range.length > page_bytes_) {
+      const uint64_t part_bytes = AlignUp(range.length / kPartCount, page_bytes_);
+      for (uint64_t offset = range.offset; offset < range.end(); offset += part_bytes) {
+        drops_.Add(DropPages(inode, range.Intersect({offset, part_bytes})));
+      }
+    }
+    co_await completion;
+    notifier->join();
+    --notification_count_;
+    notification_finished_.NotifyAll();
+  }
+
+  // Unlocks the pages that wait for requests which the mount never received. The kernel has failed
+  // the others, and fails all later ones once this process has exited.
+  Task<> RefuseRequests() {
+    const Buffer request = Buffer::Allocate(kMaxRequestPageCount * page_bytes_);
+    while (true) {
+      co_await thread_.WaitForDescriptor(kWatchdogDeviceFd, POLLIN);
+      if (read(kWatchdogDeviceFd, request.data(), request.size()) < 0) {
+        if (errno == EAGAIN) continue;
+        co_return;
+      }
+      const fuse_out_header reply = {
+          .len = sizeof(reply),
+          .error = -ENOTCONN,
+          .unique = reinterpret_cast<const fuse_in_header*>(request.data())->unique};
+      // Fails for a request that takes no reply.
+      std::ignore = write(kWatchdogDeviceFd, &reply, sizeof(reply));
+    }
+  }
+
+  IoThread& thread_;
+  Clock& clock_ = thread_.GetRuntime().clock;
+  const uint64_t page_bytes_ = getpagesize();
+  std::map<InodeNumber, uint64_t> end_offsets_;  // Of the inodes that may have pages.
+  Timer lease_timer_{clock_};
+  size_t notification_count_ = 0;
+  Condition notification_finished_;
+  TaskGroup drops_;
+};
+
+Task<Status> WatchMount(IoThread& thread) {
+  PageWatchdog watchdog(thread);
+  co_await watchdog.Run();
+  co_return Status();
+}
+
+}  // namespace
+
+Status RunPageWatchdog() {
+  prctl(PR_SET_NAME, "cleat-watchdog");  // Otherwise "exe".
+  CLEAT_ASSIGN_OR_RETURN(const auto thread, IoThread::Start("watchdog", {.polling = false}));
+  if (send(kWatchdogSocketFd, "", 1, MSG_NOSIGNAL) < 0) {
+    return Status::FromErrno(errno, "only `cleat mount` runs this command");
+  }
+  return RunTaskAndWait(*thread, [&] { return WatchMount(*thread); });
+}
+
+}  // namespace cleat::cleatfs
