@@ -65,12 +65,28 @@ are matched block by block, only where a partly copied write explains it.
 
 That combination also failed 4 of 20,000 seeds. In one, the simulated operator waited for the resize before it removed a
 damaged node. In three, the restore came before two nodes had created a new chunk, which then stays unverified: its
-absent replicas look like lost ones. No data exists there, but no writer can open the volume. This is open, and the
-simulator starts no restore at that moment. Verifying such a chunk once all nodes have reported would probably do.
+absent replicas look like lost ones. No data exists there, but no writer can open the volume.
+[restore-missing-replicas.md](restore-missing-replicas.md) has the fix.
 
 Seed 13908 then failed in the simulator itself: ten writers that an outage had held in their opens fenced the final
 writer more than the three times allowed. The bound is now the number of earlier writers.
 
-[Testing](../docs/testing.md#faults) lists what remains. One case has no design: if both old members return with their
-replicas, the survivor is rolled back to before the recovery, and a backup from before it is restored, then three
-consistent replicas hide the fork unless a new member reports first.
+[Testing](../docs/testing.md#faults) lists what remains.
+
+## A fork that the members hide
+
+If both old members return with their replicas, the survivor is rolled back to before the recovery, and a backup from before it
+is restored, then three consistent replicas agree with the backup. Only the two new members know of the fork. Verification
+used to finish at the third report, so a new member that started 5 s later was ignored, and its replica, with the only copy of
+the later writes, was deleted as obsolete. `HiddenForkRestoreTest` showed both.
+
+| The new members | Now |
+| --- | --- |
+| Run, or start within the first lease | Verification always waits that long, and adopts their record. A restore takes about 10 s longer |
+| Start later | The chunk has served the old history. Their record lacks a current member that is older than one of theirs, which no earlier record can. They keep their replicas, and the status names them |
+| Are stopped | Not detected until they start |
+
+The last case cannot be detected. The backup and the three disks are byte for byte what they would be if the five nodes had simply
+stopped before the recovery: B and C were down, and A has been set back to that moment. If the backup lists the new members,
+verification could wait for them, but only by waiting for every stopped node, since nothing marks these two. One dead node would then
+stop every chunk after each restore, to cover two lost members, a rollback of the third, a lost etcd and two stopped nodes together.

@@ -28,7 +28,9 @@ quorum. A disk that was away and passes the checks is then the same as a node th
 - **Adding a learner erased the replaced member's disk ID**, so a disk that returned during the copy did
   not count. That is now done only for a replica that the current disk has lost.
 - **A detected rollback does not forget the disk**: an old snapshot may be mounted by mistake, and the real
-  disk afterwards. Only the erasure of a damaged store does.
+  disk afterwards. The erasure of a damaged store did, and that was wrong: the next rule admits unknown disks, as long as any chunk
+  is unverified. `OldCopyOfAnErasedDiskDoesNotVote` restores a deleted volume, erases a member of another one, and mounts an old
+  copy of it, which formed a quorum. An erased ID now stays in the list, with a mark.
 - **A restored record may not know the disk at all**, and empty directories may have raised its boot count.
   While chunks are unverified, a disk that has stored no version since the restore is admitted. The first
   recovery merges all logs, as for any other disk after a restore.

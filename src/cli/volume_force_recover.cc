@@ -20,7 +20,7 @@ void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& pla
   ReportRows rows = {{"CHUNK", "FIRST BYTE", "SOURCE"}};
   for (const proto::ForcedRecoveryPlan::Chunk& chunk : plan.chunks()) {
     rows.push_back({fmt::to_string(chunk.index()), fmt::to_string(chunk.index() * kChunkBytes),
-                    chunk.source()});
+                    chunk.source().empty() ? "none: the chunk becomes empty" : chunk.source()});
   }
   if (is_forced) rows.push_back({"These chunks are being rebuilt from their most recent replicas"});
   ReportJson report = ConvertToJson(plan);

@@ -88,7 +88,7 @@ bool IsReplicaObsolete(ClusterState& state, const NodeState& node, ChunkId id) {
   const ChunkState* chunk = state.FindChunk(id);
   if (chunk == nullptr) return state.IsVolumeDeleted(id.volume);
   return !chunk->has_pending_write && !chunk->IsAssignedTo(node) &&
-         ComputeHealth(*chunk) == ChunkHealth::kHealthy;
+         ComputeHealth(*chunk) == ChunkHealth::kHealthy && !HasReplicaOfMissedMembers(node, *chunk);
 }
 
 }  // namespace

@@ -105,6 +105,23 @@ const NodeState* FindAwaitedMember(const ChunkState& chunk) {
   return nullptr;
 }
 
+bool HasReplicaOfMissedMembers(const NodeState& node, const ChunkState& chunk) {
+  const auto late = node.session.late_records.find(chunk.record.chunk);
+  if (late == node.session.late_records.end() || chunk.record.is_unverified) return false;
+  const auto& late_replicas = late->second.replicas;
+  const uint64_t last_added_version =
+      std::ranges::max(std::span(late_replicas).first(kReplicaCount), {},
+                       &ReplicaRecord::added_version)
+          .added_version;
+  // An earlier membership lacks only replicas that were added after all of its own.
+  return CountMembers([&](uint8_t index) {
+           const ReplicaRecord& member = chunk.record.replicas[index];
+           return member.added_version != ReplicaRecord::kRecoverySourceVersion &&
+                  member.added_version < last_added_version &&
+                  std::ranges::count(late_replicas, member.id, &ReplicaRecord::id) == 0;
+         }) > 0;
+}
+
 bool CanCommunicate(const NodeState& first, const NodeState& second) {
   return !first.HasWithdrawnFrom(second) && !second.HasWithdrawnFrom(first);
 }

@@ -26,6 +26,9 @@ bool IsReplicaIntact(const ChunkState& chunk, uint8_t index);
 bool IsReplicaOnline(const ChunkState& chunk, uint8_t index);
 // Whether the serving primary reaches the replica's current process, and reports it in sync.
 bool IsReplicaInSync(const ChunkState& chunk, uint8_t index);
+// Whether `node` has a replica of a membership that was later than the one that verification
+// adopted after a restore. It may be the only copy of some writes.
+bool HasReplicaOfMissedMembers(const NodeState& node, const ChunkState& chunk);
 bool CanCommunicate(const NodeState& first, const NodeState& second);
 
 // The administrator has removed the node, and it does not run.

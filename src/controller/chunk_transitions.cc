@@ -12,6 +12,12 @@ ReplicaRecord MakeReplica(LeaderContext& context, const NodeState& node) {
   return {.id = {context.GenerateId()}, .node = node.id, .disk = node.GetDisk()};
 }
 
+// A restored record may be out of date, so only its chunk's ID is kept.
+ChunkRecord GetTrustedRecord(const LeaderContext& context, const ChunkState& chunk) {
+  if (!chunk.record.is_unverified) return chunk.record;
+  return {.chunk = chunk.record.chunk, .epoch = context.state.cluster.record.restore_floor()};
+}
+
 void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const NodeState& node) {
   ++record.epoch;
   record.primary_index = index;
@@ -24,7 +30,7 @@ void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const 
 
 void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copyset) {
   // The volume's size was stored first, so a writer that opens later fences this chunk too (W7).
-  ChunkRecord record = chunk.record;
+  ChunkRecord record = GetTrustedRecord(context, chunk);
   record.initial_writer_epoch =
       context.state.FindVolume(record.chunk.volume)->record.writer_epoch();
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -64,13 +70,14 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
 
 void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId source,
                         const Copyset& copyset) {
-  ChunkRecord record = chunk.record;
+  ChunkRecord record = GetTrustedRecord(context, chunk);
   const auto listed = std::ranges::find(record.replicas, source, &ReplicaRecord::id);
   const auto survivor_index =
       static_cast<uint8_t>((listed - record.replicas.begin()) % kReplicaCount);
-  // The lowest version is one that its shard has stored, so the shard never creates it again (M2).
-  record.replicas[survivor_index] = {
-      .id = source, .node = copyset[0]->id, .disk = copyset[0]->GetDisk(), .added_version = 1};
+  record.replicas[survivor_index] = {.id = source,
+                                     .node = copyset[0]->id,
+                                     .disk = copyset[0]->GetDisk(),
+                                     .added_version = ReplicaRecord::kRecoverySourceVersion};
   record.RemoveLearner();
   for (size_t offset = 1; offset < kReplicaCount; ++offset) {
     record.replicas[(survivor_index + offset) % kReplicaCount] =

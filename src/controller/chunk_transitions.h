@@ -8,7 +8,7 @@
 
 namespace cleat {
 
-// Stores the first record, with a grant of the first epoch.
+// Stores a record with three empty replicas and a grant, for a new or an unverified chunk.
 void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copyset);
 // Grants the next epoch, which changes the membership if the learner is ready (M1). Returns false
 // if no member could serve it.

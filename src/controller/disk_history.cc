@@ -38,8 +38,9 @@ bool PassesRollbackChecks(const proto::DiskRecord& disk, const proto::RegisterRe
          CLEAT_MUTATION("ignore_log_position");
 }
 
-// A restored record may lack the disk. It has not voted since, and the first recovery after a
-// restore merges the logs of all members, so a rollback is harmless.
+// A restored record may lack the disk. One that has voted since is in the record, even if it was
+// erased, so this one has not. The first recovery after a restore merges the logs of all members,
+// so a rollback is harmless.
 bool IsDiskFromBeforeRestore(const ClusterState& state, const proto::RegisterRequest& request) {
   return request.identity().registered_boot_count() != 0 &&
          request.known_version() < state.cluster.record.restore_floor() &&
@@ -60,7 +61,7 @@ bool IsDiskCurrent(const ClusterState& state, const NodeState& node,
     return PassesRollbackChecks(DescribeCurrentDisk(node), request, peer_positions);
   }
   if (const proto::DiskRecord* disk = FindFormerDisk(node, {identity.disk_id()})) {
-    return PassesRollbackChecks(*disk, request, peer_positions) ||
+    return (!disk->is_erased() && PassesRollbackChecks(*disk, request, peer_positions)) ||
            CLEAT_MUTATION("trust_former_disk");
   }
   if (IsDiskFromBeforeRestore(state, request)) return true;
@@ -75,16 +76,19 @@ google::protobuf::RepeatedPtrField<proto::DiskRecord> ListFormerDisks(
   const auto add_disk = [&](const proto::DiskRecord& disk) {
     const uint64_t id = disk.disk_id();
     const auto names_disk = [id](const auto& entry) { return HasReplicaOnDisk(*entry.second, id); };
-    if (id != 0 && id != request.identity().disk_id() && id != request.erased_disk_id() &&
+    if (id != 0 && id != request.identity().disk_id() &&
+        std::ranges::count(disks, id, &proto::DiskRecord::disk_id) == 0 &&
         (disks.size() < kRecentDiskCount || std::ranges::any_of(node.chunks, names_disk))) {
       *disks.Add() = disk;
     }
   };
+  proto::DiskRecord erased_disk;
+  erased_disk.set_disk_id(request.erased_disk_id());
+  erased_disk.set_is_erased(true);
+  add_disk(erased_disk);
+  // Before the list, which a controller of release 0.1.0 does not update.
   add_disk(DescribeCurrentDisk(node));
-  for (const proto::DiskRecord& disk : node.record.former_disks()) {
-    // A controller of release 0.1.0 changes the current disk without updating the list.
-    if (disk.disk_id() != node.record.disk_id()) add_disk(disk);
-  }
+  for (const proto::DiskRecord& disk : node.record.former_disks()) add_disk(disk);
   return disks;
 }
 
@@ -96,7 +100,7 @@ const proto::DiskRecord* FindFormerDisk(const NodeState& node, DiskId disk) {
 
 bool IsFormerDiskNeeded(const NodeState& node) {
   return std::ranges::any_of(node.record.former_disks(), [&](const proto::DiskRecord& disk) {
-    return std::ranges::any_of(node.chunks, [&](const auto& entry) {
+    return !disk.is_erased() && std::ranges::any_of(node.chunks, [&](const auto& entry) {
       return entry.second->health == ChunkHealth::kQuorumLost &&
              HasReplicaOnDisk(*entry.second, disk.disk_id());
     });

@@ -36,7 +36,23 @@ std::optional<uint8_t> FindSoleSurvivor(const ChunkState& chunk) {
   return survivor;
 }
 
+bool IsRecoverable(RestoreVerifier& verifier, const ChunkState& chunk) {
+  return FindSoleSurvivor(chunk) || verifier.LacksReplicas(chunk);
+}
+
+Status CreateChunkAgain(LeaderContext& context, ChunkState& chunk) {
+  const std::optional<Copyset> copyset = SelectCopyset(context.state);
+  if (!copyset) {
+    return {StatusCode::kConflict, "chunk {} needs nodes on three racks; add them first",
+            chunk.record.chunk.index};
+  }
+  spdlog::warn("creating chunk {} again, as no running node has data of it", chunk.record.chunk);
+  CreateChunk(context, chunk, *copyset);
+  return {};
+}
+
 Status RecoverChunk(LeaderContext& context, ChunkState& chunk, const RecoverySource& source) {
+  if (source.node == nullptr) return CreateChunkAgain(context, chunk);
   NodeState& node = *source.node;
   if (!node.HasRunningShards()) {
     return {StatusCode::kConflict, "start node {}, which has the last replica of chunk {}",
@@ -60,7 +76,8 @@ Status RecoverChunk(LeaderContext& context, ChunkState& chunk, const RecoverySou
 }
 
 // With no `chunk_indexes`, only lists the chunks.
-Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, VolumeState& volume,
+Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreVerifier& verifier,
+                                                VolumeState& volume,
                                                 const proto::ForceRecoveryRequest& request,
                                                 const ReplicaSurvey& survey) {
   const absl::btree_set<uint64_t> accepted(request.chunk_indexes().begin(),
@@ -71,20 +88,20 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, VolumeSt
   plan.set_volume_id(volume.record.volume_id());
   std::vector<std::pair<ChunkState*, RecoverySource>> recoveries;
   for (ChunkState& chunk : volume.chunks) {
-    const std::optional<uint8_t> survivor_index = FindSoleSurvivor(chunk);
-    if (!survivor_index) continue;
+    if (!IsRecoverable(verifier, chunk)) continue;
     CLEAT_ASSIGN_OR_RETURN(const RecoverySource source,
-                           survey.SelectSource(chunk, *survivor_index, discarded_nodes));
+                           survey.SelectSource(chunk, FindSoleSurvivor(chunk), discarded_nodes));
     proto::ForcedRecoveryPlan::Chunk& entry = *plan.add_chunks();
     entry.set_index(chunk.record.chunk.index);
-    entry.set_source(source.node->record.name());
+    if (source.node != nullptr) entry.set_source(source.node->record.name());
     if (source.blocking_node != nullptr) {
       entry.set_blocking_node(source.blocking_node->record.name());
       entry.set_refusal(fmt::format(
-          "node {0} may have writes to chunk {1} that node {2} lacks, and cannot be the source "
+          "node {0} may have writes to chunk {1} that {2} lacks, and cannot be the source "
           "({3}); save its copy with `cleat inspect --export` while it is stopped, and then pass "
           "--discard-replicas-on {0} to give them up",
-          entry.blocking_node(), entry.index(), entry.source(), source.obstacle));
+          entry.blocking_node(), entry.index(),
+          source.node == nullptr ? "an empty chunk" : "node " + entry.source(), source.obstacle));
     }
     if (!accepted.contains(entry.index())) continue;
     if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
@@ -100,6 +117,7 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, VolumeSt
 }  // namespace
 
 Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
+                                                      RestoreVerifier& verifier,
                                                       proto::ForceRecoveryRequest request) {
   // A new leader has not heard yet which of the removed nodes still run.
   if (context.Now() < context.inherited_lease_expiry) {
@@ -108,7 +126,7 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
   CLEAT_CO_ASSIGN_OR_RETURN(VolumeState * volume, FindWritableVolume(context, request.name()));
   std::vector<const ChunkState*> chunks;
   for (const ChunkState& chunk : volume->chunks) {
-    if (FindSoleSurvivor(chunk)) chunks.push_back(&chunk);
+    if (IsRecoverable(verifier, chunk)) chunks.push_back(&chunk);
   }
   ReplicaSurvey survey(context);
   co_await survey.QueryNodes(std::move(chunks));
@@ -118,7 +136,8 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
     co_return Status(StatusCode::kConflict, "volume {} has ID {}, not {}", request.name(), id,
                      request.volume_id());
   }
-  Result<proto::ForcedRecoveryPlan> plan = RecoverChunks(context, *volume, request, survey);
+  Result<proto::ForcedRecoveryPlan> plan =
+      RecoverChunks(context, verifier, *volume, request, survey);
   for (; volume != nullptr && volume->pending_chunk_write_count > 0;
        volume = context.state.FindVolume(id)) {
     co_await context.transactions.WaitForCommit();

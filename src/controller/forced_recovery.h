@@ -1,13 +1,16 @@
 #pragma once
 
 #include "controller/leader_context.h"
+#include "controller/restore_verifier.h"
 #include "rpc/admin.pb.h"
 
 namespace cleat {
 
 // Serves kForceRecovery. The two lost members of a chunk are replaced at once by new replicas, and
-// until the chunk serves, every recovery must merge the log of the remaining member.
+// until the chunk serves, every recovery must merge the log of the remaining member. A restored
+// chunk that lacks replicas is recovered likewise, or created empty if no replica has data.
 Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
+                                                      RestoreVerifier& verifier,
                                                       proto::ForceRecoveryRequest request);
 
 }  // namespace cleat

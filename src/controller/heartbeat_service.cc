@@ -56,6 +56,11 @@ void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats)
     context.state.QueueForReview(node);
   }
   RaisePositions(node.positions, stats.positions());
+  // The first creation or deletion after a restore raises a shard's version above all earlier ones.
+  if (stats.has_stored_version() &&
+      stats.stored_version() < context.state.cluster.record.restore_floor()) {
+    node.session.stored_version_before_restore = stats.stored_version();
+  }
   node.session.stats = std::move(stats);
 }
 
@@ -126,6 +131,7 @@ void ApplyIrregularReplicas(ClusterState& state, RestoreVerifier& verifier, Node
                             const proto::IrregularReplicas& irregular) {
   absl::btree_set<ReplicaId> lost_replicas;
   node.session.unassigned_replicas.clear();
+  node.session.late_records.clear();
   node.session.is_replica_list_truncated = irregular.is_truncated();
   for (const proto::IrregularReplica& replica : irregular.replicas()) {
     if (replica.is_lost()) {
@@ -133,7 +139,7 @@ void ApplyIrregularReplicas(ClusterState& state, RestoreVerifier& verifier, Node
     } else {
       const ChunkId chunk{{replica.volume_id()}, replica.chunk_index()};
       node.session.unassigned_replicas[chunk] = {replica.replica_id()};
-      verifier.AddEvidence(chunk, replica.last_record());
+      verifier.AddEvidence(node, chunk, replica.last_record());
     }
   }
   if (lost_replicas != node.session.lost_replicas) {

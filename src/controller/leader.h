@@ -22,6 +22,7 @@ class Leader {
                                                      MetadataSnapshot snapshot);
 
   LeaderContext& GetContext() { return context_; }
+  RestoreVerifier& GetRestoreVerifier() { return verifier_; }
   BackupService& GetBackupService() { return backups_; }
   RevocationService& GetRevocationService() { return revocations_; }
   // Lets pending reviews of chunks finish first.

@@ -36,6 +36,11 @@ struct NodeSession {
   absl::btree_set<ReplicaId> lost_replicas;
   absl::btree_map<ChunkId, ReplicaId> unassigned_replicas;
   bool is_replica_list_truncated = false;
+  // The last NodeStats::stored_version that was from before the restore.
+  std::optional<uint64_t> stored_version_before_restore;
+  // The last records of unassigned replicas that were reported too late for verification, and whose
+  // members differ from the chunk's.
+  absl::btree_map<ChunkId, ChunkRecord> late_records;
 };
 
 // The chunks whose assignment to a node changed after `start_version`.

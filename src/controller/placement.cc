@@ -162,7 +162,8 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
       [&](const NodeState& node) {
         // The primary's withdrawal proves nothing: a new disk has no peers, and so sends no pings.
         return node.rack_index != first.rack_index && node.rack_index != second.rack_index &&
-               !(is_intact && &node == &replaced) && !node.HasWithdrawnFrom(*chunk.GetPrimary());
+               !(is_intact && &node == &replaced) && !node.HasWithdrawnFrom(*chunk.GetPrimary()) &&
+               !HasReplicaOfMissedMembers(node, chunk);
       },
       [&](const NodeState& node) {
         const bool exceeds_copyset_limit =

@@ -85,17 +85,22 @@ Result<std::string> ReplicaSurvey::DescribeUnknownReplicas(const NodeState& node
 }
 
 Result<RecoverySource> ReplicaSurvey::SelectSource(
-    const ChunkState& chunk, uint8_t survivor_index,
+    const ChunkState& chunk, std::optional<uint8_t> survivor_index,
     const absl::btree_set<std::string>& discarded_nodes) const {
   const auto surveyed = chunks_.find(chunk.record.chunk);
-  if (surveyed == chunks_.end() || surveyed->second.version != chunk.record.version) {
+  if (surveyed == chunks_.end() || surveyed->second.version != chunk.record.version ||
+      (!survivor_index && chunk.has_pending_write)) {
     return Status(StatusCode::kUnavailable, "chunk {} has just changed", chunk.record.chunk.index);
   }
   const std::vector<AttachedReplica>& replicas = surveyed->second.replicas;
-  const ReplicaId survivor_id = chunk.record.replicas[survivor_index].id;
+  const ReplicaId survivor_id =
+      survivor_index ? chunk.record.replicas[*survivor_index].id : ReplicaId();
   const auto is_blocking = [&](const AttachedReplica& source, const AttachedReplica& other) {
     return !CoversLog(source.log, other.log) &&
            !discarded_nodes.contains(other.node->record.name());
+  };
+  const auto has_data = [](const AttachedReplica& replica) {
+    return !replica.is_damaged && !CoversLog({}, replica.log);
   };
   const auto get_rank = [&](const AttachedReplica& source) {
     return std::tuple(
@@ -106,14 +111,16 @@ Result<RecoverySource> ReplicaSurvey::SelectSource(
         source.id != survivor_id, source.id);
   };
   // A last member whose log is unknown is not given up for another replica.
-  AttachedReplica best{chunk.nodes[survivor_index], survivor_id, {}};
-  if (std::ranges::count(replicas, survivor_id, &AttachedReplica::id) > 0) {
+  AttachedReplica best{survivor_index ? chunk.nodes[*survivor_index] : nullptr, survivor_id, {}};
+  if (survivor_index ? std::ranges::count(replicas, survivor_id, &AttachedReplica::id) > 0
+                     : std::ranges::any_of(replicas, has_data)) {
     best = std::ranges::min(replicas, {}, get_rank);
   }
   if (best.id != survivor_id) CLEAT_COVER("forced_recovery_found_later_replica");
 
   RecoverySource source{best.node, best.id, nullptr, {}};
-  if (!best.node->HasRunningShards()) return source;  // It must be started first.
+  // It must be started first.
+  if (best.node != nullptr && !best.node->HasRunningShards()) return source;
   for (const AttachedReplica& other : replicas) {
     if (!is_blocking(best, other)) continue;
     source.blocking_node = other.node;

@@ -139,7 +139,9 @@ void ServeVolumeMethods(Router& router) {
       kReportUse, [](Leader& leader, const auto& request, const Responder& responder) {
         responder.SendStatus(ReportUse(leader.GetContext(), request, responder.GetPeer()));
       });
-  router.ServeChange(kForceRecovery, ForceRecovery);
+  router.ServeTask(kForceRecovery, [](Leader& leader, const auto& request, const auto&) {
+    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request);
+  });
   router.ServeChange(kCreateVolume, CreateVolume);
   router.ServeChange(kResizeVolume, ResizeVolume);
   router.ServeChange(kLimitVolume, LimitVolume);

@@ -25,44 +25,51 @@ void RemoveUnknownVolumeId(proto::ClusterRecord& cluster, VolumeId id) {
 
 }  // namespace
 
-void RestoreVerifier::AddEvidence(ChunkId id, std::string_view record) {
+void RestoreVerifier::AddEvidence(NodeState& node, ChunkId id, std::string_view record) {
   ClusterState& state = context_.state;
-  if (id.volume.value >= state.cluster.record.restore_floor() || state.IsVolumeDeleted(id.volume)) {
+  if (id.volume.value >= state.cluster.record.restore_floor() || state.IsVolumeDeleted(id.volume) ||
+      id.index >= kMaxVolumeBytes / kChunkBytes) {
     return;
   }
   ChunkState* chunk = state.FindChunk(id);
-  if (chunk != nullptr && (!chunk->record.is_unverified || chunk->has_pending_write)) return;
+  // Even without a record: a node saves that of a new chunk only after a delay.
+  if (chunk == nullptr) {
+    uint64_t& chunk_count = required_chunk_counts_[id.volume];
+    chunk_count = std::max(chunk_count, id.index + 1);
+    if (!recovery_.IsRunning()) recovery_ = RecoverVolumes();
+  }
   const Result<std::vector<ChunkRecord>> decoded = DecodeChunkRecords(record);
-  if (!decoded.ok() || decoded->size() != 1 || decoded->front().chunk != id ||
-      decoded->front().is_unverified) {
+  if (!decoded.ok() || decoded->size() != 1) return;
+  const ChunkRecord& reported = decoded->front();
+  if (reported.chunk != id || reported.is_unverified) return;
+  if (chunk != nullptr && (!chunk->record.is_unverified || chunk->has_pending_write)) {
+    if (!reported.HasSameMembers(chunk->record)) node.session.late_records[id] = reported;
     return;
   }
   ChunkRecord& latest = latest_records_[id];
-  if (decoded->front().version > latest.version) latest = decoded->front();
-  if (chunk != nullptr) {
-    state.QueueForReview(*chunk);
-    return;
-  }
-  uint64_t& chunk_count = required_chunk_counts_[id.volume];
-  chunk_count = std::max(chunk_count, id.index + 1);
-  if (!recovery_.IsRunning()) recovery_ = RecoverVolumes();
+  if (reported.version > latest.version) latest = reported;
+  if (chunk != nullptr) state.QueueForReview(*chunk);
 }
 
 bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
-  ChunkRecord record = chunk.record;
-  const auto latest = latest_records_.find(record.chunk);
-  if (latest != latest_records_.end() && latest->second.version > record.version &&
-      !CLEAT_MUTATION("trust_restored_members")) {
-    if (!record.HasSameMembers(latest->second)) CLEAT_COVER("restored_members_were_stale");
-    record = latest->second;
-  } else if (!chunk.IsStored()) {
+  ChunkRecord record = GetLatestRecord(chunk);
+  const Verdict verdict = CheckRecord(record);
+  if (verdict == Verdict::kAwaitsNodes) return false;
+  if (verdict == Verdict::kLacksReplicas) {
+    chunk_lacking_replicas_ = record.chunk;
+    std::ignore = MayOtherDisksHaveLaterRecord(record);  // The status report names those nodes too.
     return false;
   }
-  const bool has_evidence = latest != latest_records_.end();
-  // A backup's record has no learner.
-  if (has_evidence) record.replicas[kLearnerIndex] = latest->second.replicas[kLearnerIndex];
-  if (!IsFinal(record)) return false;
-  if (has_evidence) latest_records_.erase(latest);
+  if (!record.HasSameMembers(chunk.record)) CLEAT_COVER("restored_members_were_stale");
+  if (verdict == Verdict::kNeedsEmptyMembers) {
+    CLEAT_COVER("verification_added_empty_members");
+    // A shard creates a replica only for a version above its own, which may have risen since.
+    for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
+      if (CheckReport(record.chunk, member) != ReplicaReport::kNeverCreated) continue;
+      member = {.id = {context_.GenerateId()}, .node = member.node, .disk = member.disk};
+    }
+  }
+  latest_records_.erase(record.chunk);
   record.RemoveLearner();
   record.is_unverified = 0;
   record.required_member_mask &= ChunkRecord::kForcedRecoveryBit;
@@ -81,32 +88,67 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   return true;
 }
 
+bool RestoreVerifier::LacksReplicas(const ChunkState& chunk) {
+  return chunk.record.is_unverified &&
+         CheckRecord(GetLatestRecord(chunk)) == Verdict::kLacksReplicas;
+}
+
 std::span<const NodeState* const> RestoreVerifier::GetNodesOnOtherDisks() const {
-  const ChunkState* chunk = context_.state.FindChunk(chunk_awaiting_disks_);
-  if (chunk == nullptr || !chunk->record.is_unverified) return {};
+  if (FindUnverified(chunk_awaiting_disks_) == nullptr) return {};
   return nodes_on_other_disks_;
 }
 
-bool RestoreVerifier::IsFinal(const ChunkRecord& record) {
+const ChunkState* RestoreVerifier::FindUnverified(ChunkId id) const {
+  const ChunkState* chunk = context_.state.FindChunk(id);
+  return chunk != nullptr && chunk->record.is_unverified ? chunk : nullptr;
+}
+
+ChunkRecord RestoreVerifier::GetLatestRecord(const ChunkState& chunk) const {
+  ChunkRecord record = chunk.record;
+  const auto latest = latest_records_.find(record.chunk);
+  if (latest == latest_records_.end()) return record;
+  if (latest->second.version > record.version &&
+      !(chunk.IsStored() && CLEAT_MUTATION("trust_restored_members"))) {
+    return latest->second;
+  }
+  // A backup's record has no learner.
+  record.replicas[kLearnerIndex] = latest->second.replicas[kLearnerIndex];
+  return record;
+}
+
+RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record) {
   size_t holder_count = 0;
+  size_t uncreated_count = 0;
   bool is_member_awaited = false;
   for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
-    const ReplicaReport report = CheckReport(record.chunk, member);
+    const ReplicaReport report =
+        member.node ? CheckReport(record.chunk, member) : ReplicaReport::kAbsent;
     holder_count += report == ReplicaReport::kHeld ? 1 : 0;
+    uncreated_count += report == ReplicaReport::kNeverCreated ? 1 : 0;
     if (report != ReplicaReport::kAwaited) continue;
     is_member_awaited = true;
     // The status report should name a known node rather than a placeholder.
     if (awaited_node_ != nullptr && awaited_node_->record.boot_count() != 0) break;
   }
-  if (is_member_awaited) return false;
+  if (is_member_awaited) return Verdict::kAwaitsNodes;
   const ReplicaRecord& learner = record.replicas[kLearnerIndex];
   const ReplicaReport learner_report =
       learner.node ? CheckReport(record.chunk, learner) : ReplicaReport::kHeld;
-  if (learner_report == ReplicaReport::kAwaited) return false;
-  if (holder_count == kReplicaCount && learner_report == ReplicaReport::kHeld) return true;
+  if (learner_report == ReplicaReport::kAwaited) return Verdict::kAwaitsNodes;
+  // Running nodes have reported by then. After a forced recovery, only they may know its members.
+  if (context_.Now() < context_.inherited_lease_expiry) return Verdict::kAwaitsNodes;
+  if (holder_count == kReplicaCount && learner_report == ReplicaReport::kHeld) {
+    return Verdict::kFinal;
+  }
   CLEAT_COVER("verification_awaited_all_nodes");
-  return HaveAllNodesReported(record.chunk) && !MayOtherDisksHaveLaterRecord(record) &&
-         holder_count >= kQuorumSize;
+  if (!HaveAllNodesReported(record.chunk)) return Verdict::kAwaitsNodes;
+  // A member that seems never to have created its replica may have been rolled back, so no other
+  // may be absent.
+  if (holder_count < kQuorumSize && holder_count + uncreated_count < kReplicaCount) {
+    return Verdict::kLacksReplicas;
+  }
+  if (MayOtherDisksHaveLaterRecord(record)) return Verdict::kAwaitsNodes;
+  return holder_count < kQuorumSize ? Verdict::kNeedsEmptyMembers : Verdict::kFinal;
 }
 
 // Two disks have saved each membership that has served. Removing a node excuses it, but a removed
@@ -136,8 +178,6 @@ bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
 }
 
 bool RestoreVerifier::HaveAllNodesReported(ChunkId chunk) {
-  // Running nodes that joined after the backup have registered by then.
-  if (context_.Now() < context_.inherited_lease_expiry) return false;
   return std::ranges::none_of(context_.state.GetNodes(), [&](const NodeState* node) {
     return CheckReport(chunk, {.node = node->id}) == ReplicaReport::kAwaited;
   });
@@ -167,8 +207,12 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
     SetAwaitedNode(*node);
     return ReplicaReport::kAwaited;
   }
-  return has_reported && is_listed && listed->second == replica.id ? ReplicaReport::kHeld
-                                                                   : ReplicaReport::kAbsent;
+  if (!has_reported) return ReplicaReport::kAbsent;
+  if (is_listed && listed->second == replica.id) return ReplicaReport::kHeld;
+  const bool is_uncreated = replica.disk == node->GetDisk() &&
+                            session.stored_version_before_restore &&
+                            *session.stored_version_before_restore < replica.added_version;
+  return is_uncreated ? ReplicaReport::kNeverCreated : ReplicaReport::kAbsent;
 }
 
 // Gives a node that joined after the backup a name by which it can be listed and removed.

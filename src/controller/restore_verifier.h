@@ -15,15 +15,25 @@ namespace cleat {
 // If one of them lacks the replica, a later record may be anywhere, and every node must report.
 // A disk that has replaced another since that record cannot report what the other held, so at most
 // one node may have done so.
+//
+// A chunk with fewer than two replicas is verified only if the other members have never created
+// theirs. Otherwise its data may be on stopped nodes that no record names, or have been deleted or
+// lost, and it waits for those nodes or for a forced recovery.
 // Not thread-safe.
 class RestoreVerifier {
  public:
   explicit RestoreVerifier(LeaderContext& context) : context_(context) {}
 
   // `record` is untrusted, and may be empty.
-  void AddEvidence(ChunkId chunk, std::string_view record);
+  void AddEvidence(NodeState& node, ChunkId chunk, std::string_view record);
   // Stores the chunk's verified record, or returns false if it must wait.
   bool VerifyChunk(ChunkState& chunk);
+  // Whether the chunk is unverified although every node has reported, as it has too few replicas.
+  bool LacksReplicas(const ChunkState& chunk);
+  // Returns the last chunk that waited for that reason, or null once it is verified or deleted.
+  const ChunkState* GetChunkLackingReplicas() const {
+    return FindUnverified(chunk_lacking_replicas_);
+  }
   // The node that the last waiting chunk needed, for the status report. May be null.
   const NodeState* GetAwaitedNode() const { return awaited_node_; }
   void SetAwaitedNode(const NodeState& node) {
@@ -34,9 +44,13 @@ class RestoreVerifier {
   std::span<const NodeState* const> GetNodesOnOtherDisks() const;
 
  private:
-  enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kHeld };
+  enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kNeverCreated, kHeld };
+  enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kNeedsEmptyMembers, kFinal };
 
-  bool IsFinal(const ChunkRecord& record);
+  const ChunkState* FindUnverified(ChunkId id) const;
+  // Returns a record without members if neither the backup nor a node has one.
+  ChunkRecord GetLatestRecord(const ChunkState& chunk) const;
+  Verdict CheckRecord(const ChunkRecord& record);
   bool HaveAllNodesReported(ChunkId chunk);
   bool MayOtherDisksHaveLaterRecord(const ChunkRecord& record);
   // A replica on a node that is declared lost is kAbsent.
@@ -52,6 +66,7 @@ class RestoreVerifier {
   const NodeState* awaited_node_ = nullptr;
   std::vector<const NodeState*> nodes_on_other_disks_;
   ChunkId chunk_awaiting_disks_;
+  ChunkId chunk_lacking_replicas_;
   absl::btree_map<NodeId, Task<>> placeholder_writes_;
   Task<> recovery_;
 };

@@ -45,7 +45,8 @@ HealthSummary SummarizeHealth(const ClusterState& state, ChunkHealth health) {
 
 std::string DescribeVerification(const RestoreVerifier& verifier) {
   std::string text = "were restored from a backup and wait for their replicas to be reported";
-  if (const NodeState* node = verifier.GetAwaitedNode(); node != nullptr && !node->is_up) {
+  if (const NodeState* node = verifier.GetAwaitedNode();
+      node != nullptr && !node->is_up && !IsDeclaredLost(*node)) {
     return fmt::format("{0}; start node {1}, or run `cleat node remove {1}` if it is lost", text,
                        node->record.name());
   }
@@ -60,10 +61,32 @@ std::string DescribeVerification(const RestoreVerifier& verifier) {
         "each on its earlier disk, or run `cleat node remove` for it if that disk is lost",
         text, fmt::join(names, ", "));
   }
-  return text + "; if a volume was deleted after the backup, delete it again";
+  return text;
 }
 
-void AddChunkHealth(const ClusterState& state, const RestoreVerifier& verifier,
+void AddMissingReplicas(ClusterState& state, const ChunkState& chunk,
+                        proto::ClusterStatus& status) {
+  status.add_reasons(fmt::format(
+      "restored chunk {0} of {1} has fewer than two known replicas; if the volume was deleted "
+      "after the backup, delete it again; otherwise start every chunkserver that joined after the "
+      "backup, and if that does not help, see `cleat volume force-recover {1}`",
+      chunk.record.chunk.index, state.FindVolume(chunk.record.chunk.volume)->record.name()));
+}
+
+void AddMissedMembers(ClusterState& state, const NodeState& node, proto::ClusterStatus& status) {
+  for (const auto& [id, record] : node.session.late_records) {
+    const ChunkState* chunk = state.FindChunk(id);
+    if (chunk == nullptr || !HasReplicaOfMissedMembers(node, *chunk)) continue;
+    AddMessage(
+        *status.mutable_warnings(),
+        fmt::format("node {} started too late for the restore, and may have writes that chunk "
+                    "{} of {} now lacks; save its copy with `cleat inspect --export`, and then "
+                    "drain the node and empty its data directory",
+                    node.record.name(), id.index, state.FindVolume(id.volume)->record.name()));
+  }
+}
+
+void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
                     proto::ClusterStatus& status) {
   const auto report = [&](ChunkHealth health, std::string_view description) {
     const HealthSummary summary = SummarizeHealth(state, health);
@@ -86,6 +109,9 @@ void AddChunkHealth(const ClusterState& state, const RestoreVerifier& verifier,
                            node->record.name()));
   }
   unavailable_count += report(ChunkHealth::kUnverified, DescribeVerification(verifier));
+  if (const ChunkState* chunk = verifier.GetChunkLackingReplicas()) {
+    AddMissingReplicas(state, *chunk, status);
+  }
   unavailable_count += report(ChunkHealth::kUnavailable,
                               "have no serving primary; each needs two of its nodes to be up, so "
                               "start them with their disks and do not wipe or remove them");
@@ -221,6 +247,7 @@ void AddNodes(const LeaderContext& context, proto::ClusterStatus& status) {
                  fmt::format("node {} {}", node->record.name(), fault));
     }
     AddOperations(*node, status);
+    AddMissedMembers(context.state, *node, status);
     status.set_moving_chunk_count(status.moving_chunk_count() + node->usage.incoming_copy_count);
     for (const auto& queue : node->repair_queues) waiting_repair_count += queue.size();
   }
@@ -275,7 +302,7 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   if (!space.alarm.empty()) status.add_reasons(space.alarm);
   if (!space.warning.empty()) status.add_warnings(space.warning);
   AddForeignNodes(context, status);
-  AddChunkHealth(state, verifier, status);
+  AddChunkHealth(context.state, verifier, status);
   status.set_healthy(status.reasons().empty());
   status.set_live_rack_count(CountAcceptingRacks(state));
   AddNodes(context, status);

@@ -21,6 +21,10 @@ inline constexpr uint8_t kReplicaSlotCount = kReplicaCount + 1;
 inline constexpr uint8_t kNoIndex = UINT8_MAX;
 
 struct ReplicaRecord {
+  // The `added_version` of a forced recovery's source. Its shard has stored a version at least this
+  // high, so it never creates the replica again (M2).
+  static constexpr uint64_t kRecoverySourceVersion = 1;
+
   ReplicaId id;  // Zero in an unused slot.
   NodeId node;
   DiskId disk;  // The replica counts only while this is the node's disk.

@@ -78,6 +78,7 @@ struct ShardHost::Remote {
     if (!shard) return {};
     ShardReport report = shard->BuildReport();
     position = report.store.position;
+    stored_version = store->GetAssignmentVersion();
     return report;
   }
 

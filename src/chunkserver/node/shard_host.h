@@ -34,7 +34,7 @@ class ShardHost {
   uint64_t GetPosition() const;
   // Empty until OpenStore has succeeded.
   const std::vector<uint64_t>& GetPositionOffsets() const { return position_offsets_; }
-  // The assignment version that the store had when it was opened.
+  // The durable assignment version of the store, as of its opening or the last report.
   uint64_t GetStoredVersion() const;
 
  private:

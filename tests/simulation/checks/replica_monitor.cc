@@ -75,6 +75,16 @@ void ReplicaMonitor::ObserveRecord(const ChunkRecord& record) {
     return;
   }
   if (record.IsForcedRecovery()) return;  // It replaces two members at once.
+  // After a restore, a chunk that the backup lacked may get new members for those that had no data.
+  const auto is_kept_or_empty = [&](const ReplicaRecord& old_member) {
+    const ReplicaHistory& replica = replicas_[old_member.id];
+    return std::ranges::count(members, old_member.id, &ReplicaRecord::id) > 0 ||
+           replica.started_epoch == 0 || replica.is_rolled_back;
+  };
+  if (record.epoch > previous->epoch + 1 &&
+      std::ranges::all_of(std::span(previous->replicas).first(kReplicaCount), is_kept_or_empty)) {
+    return;
+  }
   const auto promotion = chunk.promotions.extract(previous->epoch);
   if (!promotion || std::ranges::none_of(members, [&](const ReplicaRecord& member) {
         return promotion.mapped().started_followers.contains(member.id);

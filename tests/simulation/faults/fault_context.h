@@ -77,7 +77,6 @@ class FaultContext {
   std::map<std::string, uint64_t> truncated_file_sizes;
   bool has_truncated_file = false;
   bool has_unmounted_disks = false;        // No drive may be damaged or audited meanwhile.
-  bool is_creating_chunks = false;         // Some may not have their replicas yet.
   std::set<std::string> recovery_sources;  // The nodes that a plan of a forced recovery has listed.
   bool has_failed_drive = false;
   bool has_removed_node = false;

@@ -148,14 +148,10 @@ Task<> LoseOtherNodes(FaultContext& context, LostNodes nodes) {
   co_await LoseTwoMembers(context, /*survivor_lags=*/true);
 }
 
-// A chunk that has only one replica during a restore stays unavailable, so each must serve first.
+// The new members may not have created their replicas yet.
 Task<> RestoreOldMembers(FaultContext& context, proto::BackupPage backup) {
   co_await WaitForForcedRecord(context);
-  while (true) {
-    const auto status = co_await context.cluster.GetAdministrator().Call(kGetClusterStatus, {});
-    if (status.ok() && status->unavailable_chunk_count() == 0) break;
-    co_await context.simulation.Sleep(10ms);
-  }
+  co_await context.simulation.Sleep(context.random.DrawLogUniformDuration({100us, 2s}));
   StartRestore(context, backup);
 }
 

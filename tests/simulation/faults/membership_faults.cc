@@ -132,7 +132,6 @@ Task<> RestoreStaleMetadata(FaultContext& context) {
 
 void StartRestore(FaultContext& context, const proto::BackupPage& backup) {
   if (context.restore.IsRunning() || context.restore.IsDone()) return;
-  if (context.is_creating_chunks) return;  // One with under two replicas would stay unverified.
   // A chunk that is created after the restore starts with the raised writer epoch.
   const bool may_grow = context.volume.acknowledged_size_bytes != UINT64_MAX;
   if (may_grow) ++context.volume.writer_count;

@@ -133,7 +133,7 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
       plan.faults.push_back({&type, type.weight * random.DrawChoice({0.3, 1.0, 3.0})});
     }
   }
-  // A restore hides rollbacks, and leaves a chunk with one replica unavailable for good.
+  // A restore hides rollbacks, of which it tolerates one.
   if (plan.forces_recovery || plan.has_unlimited_damage) std::erase_if(plan.faults, IsRestore);
   if (plan.has_unlimited_damage) {
     for (const FaultType& type : ListFaultTypes()) {

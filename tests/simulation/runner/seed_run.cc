@@ -66,7 +66,7 @@ class SeedRun {
     if (growth_.IsRunning() || plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitForTask(faults_->restore, "the restore"));
     if (has_restored) CLEAT_RETURN_IF_ERROR(WaiveDamagedNode());
-    if (has_restored) CLEAT_RETURN_IF_ERROR(WaiveReplacedDisks());
+    if (has_restored) CLEAT_RETURN_IF_ERROR(FollowRestoreAdvice());
     // A resize waits for the restored chunks, and for three racks.
     if (growth_.IsRunning()) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitForTask(growth_, "the resize"));
@@ -127,19 +127,13 @@ class SeedRun {
     request.set_name(volume_->name);
     request.set_size_bytes(plan_.chunk_count * kChunkBytes);
     while (faults_->restore.IsRunning()) co_await simulation_.Sleep(200ms);
-    faults_->is_creating_chunks = true;
     // It is refused while fewer than three racks are up.
     while (!(co_await administrator_.Call(kResizeVolume, request)).ok()) {
       co_await simulation_.Sleep(200ms);
     }
-    faults_->StartFault(WaitForCreatedChunks());
     // A restore brings back the old size, until the nodes have reported the later chunks.
     if (HasFault(RestoreStaleMetadata) || HasFault(RollBackBeforeRestore)) co_return;
     volume_->acknowledged_size_bytes = request.size_bytes();
-  }
-
-  Task<> WaitForCreatedChunks() {
-    faults_->is_creating_chunks = !(co_await administrator_.WaitUntilHealthy(kHealthTimeout)).ok();
   }
 
   // Returns false after a violation.
@@ -247,8 +241,9 @@ class SeedRun {
     return {};
   }
 
-  // Restored chunks also wait if several nodes have new disks. Every real disk is mounted by now.
-  Status WaiveReplacedDisks() {
+  // Restored chunks also wait if several nodes have new disks, or if they lack replicas. Every node
+  // runs on its real disk by now. The checks accept no loss of a write to the forced recovery.
+  Status FollowRestoreAdvice() {
     const std::regex advice("may have later writes: ([a-z0-9/]+)");
     const Duration deadline = simulation_.GetTime() + kVerificationTimeout;
     while (simulation_.GetTime() < deadline) {
@@ -259,6 +254,12 @@ class SeedRun {
         CLEAT_COVER("operator_excused_replaced_disk");
         faults_->has_removed_node = true;
         CLEAT_RETURN_IF_ERROR(cluster_.RunTask(administrator_.RemoveNode(match[1])).status());
+      } else if (text.find("fewer than two known replicas") != std::string::npos &&
+                 !forced_recoveries_.IsRunning()) {
+        CLEAT_COVER("operator_recovered_restored_chunk");
+        CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
+        AuditForcedRecoveries(cluster_, *volume_);
+        forced_recoveries_ = ForceRecoveries(*faults_);
       }
       if (!RunFor(1s)) break;
     }
@@ -292,7 +293,7 @@ class SeedRun {
     // Each earlier writer, forced recovery or restore can fence one attempt. So can the forced
     // recovery of each chunk that is still to come.
     const size_t max_retry_count =
-        volume_->writer_count + (plan_.forces_recovery ? plan_.chunk_count : 0);
+        volume_->writer_count + (forced_recoveries_.IsRunning() ? plan_.chunk_count : 0);
     WriterEpoch fenced_epoch = 0;
     for (size_t retry_count = 0;; ++retry_count) {
       Status status;
@@ -303,7 +304,7 @@ class SeedRun {
       }
       // Whatever fenced the previous attempt has taken a writer epoch, unless it was a forced
       // recovery.
-      if (!plan_.forces_recovery && fenced_epoch != 0 &&
+      if (!forced_recoveries_.IsRunning() && fenced_epoch != 0 &&
           writer->GetWriterEpoch() == fenced_epoch + 1) {
         return {StatusCode::kFenced, "writer epoch {} was fenced before a later one existed",
                 fenced_epoch};

@@ -24,6 +24,37 @@ class RestoreTest : public ClusterTest {
     return status;
   }
 
+  void RemoveNode(const std::string& name) {
+    proto::RemoveNodeRequest removal;
+    removal.set_name(name);
+    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  }
+
+  // Recovers every chunk of volume "v" that the plan lists, and returns the plan.
+  proto::ForcedRecoveryPlan ForceRecovery() {
+    proto::ForceRecoveryRequest request;
+    request.set_name("v");
+    proto::ForcedRecoveryPlan plan = *Call(kForceRecovery, request);
+    request.set_volume_id(plan.volume_id());
+    for (const auto& chunk : plan.chunks()) request.add_chunk_indexes(chunk.index());
+    EXPECT_TRUE(Call(kForceRecovery, request).ok());
+    return plan;
+  }
+
+  // Removes node0 and node1, which keep their disks. Forces the recovery from node2 to two new
+  // nodes, and writes "new".
+  void ForkHistory() {
+    for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+    for (const size_t index : {0, 1}) {
+      StartNode(AddNode(nodes_[index].name + "-next", nodes_[index].rack));
+      simulation_.RunFor(5s);
+      RemoveNode(nodes_[index].name);
+    }
+    ASSERT_EQ(ForceRecovery().chunks_size(), 1);
+    OpenWriter();
+    ASSERT_TRUE(WriteToEachChunk("new").ok());
+  }
+
   void ReplaceNode(const std::string& name) {
     StartNode(AddNode(name + "-next", GetNode(name).rack));
     simulation_.RunFor(1s);

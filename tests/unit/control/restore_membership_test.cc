@@ -161,12 +161,6 @@ class EmptyDirectoryRestoreTest : public PromotionRestoreTest {
     OpenWriter();
     EXPECT_TRUE(EachChunkContains("new"));
   }
-
-  void RemoveNode(const std::string& name) {
-    proto::RemoveNodeRequest removal;
-    removal.set_name(name);
-    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
-  }
 };
 
 TEST_F(EmptyDirectoryRestoreTest, VerificationWaitsForTheRealDisks) {
@@ -210,21 +204,7 @@ TEST_F(EmptyDirectoryRestoreTest, EachNodeMustBeExcused) {
 TEST_F(RestoreTest, VerificationWaitsForTheDisksOfNodesThatNoRecordNames) {
   StartWithVolume(3, 3);
   const proto::RestoreRequest backup = BackUp();
-  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
-  for (const size_t index : {0, 1}) {
-    StartNode(AddNode(nodes_[index].name + "-next", nodes_[index].rack));
-    proto::RemoveNodeRequest removal;
-    removal.set_name(nodes_[index].name);
-    simulation_.RunFor(5s);
-    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
-  }
-  proto::ForceRecoveryRequest recovery;
-  recovery.set_name("v");
-  recovery.set_volume_id(Call(kForceRecovery, recovery)->volume_id());
-  recovery.add_chunk_indexes(0);
-  ASSERT_TRUE(Call(kForceRecovery, recovery).ok());
-  OpenWriter();
-  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  ForkHistory();
   std::map<size_t, DriveSnapshot> real_disks;
   for (const size_t index : {2, 3, 4}) {
     nodes_[index].machine->LosePower();
@@ -268,9 +248,7 @@ TEST_F(RestoreTest, NodeThatIsNoMemberCanBeExcusedOnTheLastThreeRacks) {
   for (TestNode* node : {&other, &nodes_[3]}) StartNode(*node);
   for (TestNode* node : {&other, &nodes_[3]}) {
     simulation_.RunFor(20s);
-    proto::RemoveNodeRequest removal;
-    removal.set_name(node->name);
-    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+    RemoveNode(node->name);
   }
   EXPECT_TRUE(EachChunkContains("old"));
 }
@@ -353,9 +331,7 @@ TEST_F(RestoreTest, RemovingALostNodeUnblocksVerification) {
   nodes_[0].machine->LosePower();
   LoseEtcd();
   ASSERT_TRUE(Restore(backup).ok());
-  proto::RemoveNodeRequest removal;
-  removal.set_name("node0");
-  ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  RemoveNode("node0");
   EXPECT_TRUE(WaitUntil([&] { return GetClusterStatus().degraded_chunk_count() == 1; }));
   EXPECT_TRUE(EachChunkContains("old"));
 }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/metadata_keys.h"
+#include "store/log_file.h"
 #include "unit/control/restore_fixture.h"
 
 namespace cleat {
@@ -54,9 +55,7 @@ TEST_F(RollbackRestoreTest, RolledBackMemberAndLaggingMemberAreNoQuorum) {
 }
 
 TEST_F(RollbackRestoreTest, RemovedMemberThatReturnsReplacesNoOther) {
-  proto::RemoveNodeRequest removal;
-  removal.set_name("node0");
-  ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  RemoveNode("node0");
   StartNode(nodes_[1]);
   StartNode(nodes_[2]);
   simulation_.RunFor(30s);
@@ -69,10 +68,106 @@ TEST_F(RollbackRestoreTest, RemovedMemberThatReturnsReplacesNoOther) {
 TEST_F(RollbackRestoreTest, MemberThatStopsAfterVerificationCanBeRemoved) {
   for (TestNode& node : nodes_) StartNode(node);
   simulation_.RunFor(30s);
-  proto::RemoveNodeRequest removal;
-  removal.set_name("node2");
-  ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  RemoveNode("node2");
   EXPECT_TRUE(WaitUntil([&] { return GetClusterStatus().degraded_chunk_count() == 1; }));
+}
+
+// Only the two new members know of the forced recovery. The other three agree with the backup.
+class HiddenForkRestoreTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    StartWithVolume(3, 3);
+    const proto::RestoreRequest backup = BackUp();
+    nodes_[2].machine->LosePower();
+    StartNode(nodes_[2]);
+    simulation_.RunFor(5s);
+    const DriveSnapshot snapshot = nodes_[2].machine->GetDrive().TakeSnapshot();
+    ForkHistory();
+    ASSERT_TRUE(WaitUntilHealthy());
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    nodes_[2].machine->GetDrive().RestoreSnapshot(snapshot);
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup).ok());
+    for (const size_t index : {0, 1, 2}) StartNode(nodes_[index]);
+  }
+
+  void StartNewMembersAfter(Duration delay) {
+    simulation_.RunFor(delay);
+    for (const size_t index : {3, 4}) StartNode(nodes_[index]);
+  }
+};
+
+TEST_F(HiddenForkRestoreTest, NewMembersThatReportLastRevealIt) {
+  StartNewMembersAfter(5s);
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(HiddenForkRestoreTest, NewMembersThatStartAfterVerificationKeepTheirReplicas) {
+  StartNewMembersAfter(30s);
+  proto::DrainNodeRequest drain;
+  drain.set_name("node0");
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(Call(kDrainNode, drain).ok());
+  simulation_.RunFor(60s);
+  EXPECT_THAT(GetStatusText(), testing::AllOf(HasSubstr("node0-next started too late"),
+                                              HasSubstr("node1-next started too late")));
+}
+
+TEST_F(RestoreTest, EarlierMemberThatStartsAfterVerificationDeletesItsReplica) {
+  options_.balance_interval = 1h;
+  StartWithVolume(3, 3);
+  simulation_.RunFor(2s);
+  nodes_[0].machine->LosePower();
+  ReplaceNode("node0");
+  const proto::RestoreRequest backup = BackUp();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  const uint64_t used_bytes = nodes_[0].machine->GetDrive().GetUsedBytes();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(30s);
+  EXPECT_THAT(GetStatusText(), testing::Not(HasSubstr("too late")));
+  EXPECT_LT(nodes_[0].machine->GetDrive().GetUsedBytes(), used_bytes);
+}
+
+// The chunk of a volume that was deleted after the backup stays unverified, so a disk that the
+// metadata does not know is admitted.
+TEST_F(RestoreTest, OldCopyOfAnErasedDiskDoesNotVote) {
+  options_.balance_interval = 1h;
+  StartWithVolume(3, 3);
+  for (const TestNode& node : {nodes_[0], nodes_[1], nodes_[2]}) {
+    StartNode(AddNode(node.name + "-other", node.rack));
+  }
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(CreateVolume("deleted", 1).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("deleted");
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(Restore(backup).ok());
+  OpenWriter();
+  simulation_.RunFor(5s);
+
+  TestNode &primary = GetPrimary(), &erased = GetBackup(0), &lagging = GetBackup(1);
+  const DriveSnapshot old_copy = erased.machine->GetDrive().TakeSnapshot();
+  erased.machine->LosePower();
+  erased.machine->GetDrive().FindFile(GetLogFileName(0))->Truncate(0);
+  // No rebuild finishes, so the chunk's record keeps naming the erased disk.
+  for (size_t index = 3; index < nodes_.size(); ++index) nodes_[index].machine->LosePower();
+  Isolate(erased.name, /*from_controllers=*/false, /*from_nodes=*/true);
+  StartNode(erased);
+  ASSERT_TRUE(WaitUntil([&] { return DescribeNode(erased.name).state() == "up"; }));
+  simulation_.RunFor(2s);
+  for (TestNode* node : {&erased, &primary}) node->machine->LosePower();
+  simulation_.GetNetwork().HealAllPartitions();
+  erased.machine->GetDrive().RestoreSnapshot(old_copy);
+  StartNode(erased);
+  EXPECT_FALSE(simulation_.RunUntilDone(volume_->Read({0, 3}, 30s)).ok()) << lagging.name;
+  EXPECT_THAT(GetStatusText(), testing::Not(HasSubstr("has started on another disk")));
 }
 
 }  // namespace

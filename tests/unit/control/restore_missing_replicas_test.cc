@@ -1,0 +1,172 @@
+// Restored chunks that have fewer than two replicas.
+
+#include <gmock/gmock.h>
+
+#include "chunkserver/node/record_archive.h"
+#include "controller/metadata_keys.h"
+#include "unit/control/restore_fixture.h"
+
+namespace cleat {
+namespace {
+
+using testing::HasSubstr;
+
+class MissingReplicasRestoreTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    StartWithVolume(3, 3);
+    simulation_.RunFor(2s);
+    backup_ = BackUp();
+  }
+
+  Status Resize(uint64_t chunk_count) {
+    proto::ResizeVolumeRequest request;
+    request.set_name("v");
+    request.set_size_bytes(chunk_count * kChunkBytes);
+    return Call(kResizeVolume, request).status();
+  }
+
+  // The first `node_count` nodes stop before they learn of the new chunks.
+  void GrowWithoutNodes(size_t node_count, uint64_t chunk_count) {
+    etcds_.back().SetCommitObserver([this, node_count](const Transaction& commit) {
+      if (std::ranges::none_of(
+              commit.puts, [](const auto& put) { return put.key.starts_with(kChunkKeyPrefix); }))
+        return;
+      simulation_.Schedule(0s, [this, node_count] {
+        for (size_t index = 0; index < node_count; ++index) nodes_[index].machine->LosePower();
+      });
+    });
+    ASSERT_TRUE(Resize(chunk_count).ok());
+    simulation_.RunFor(3s);
+  }
+
+  void RestartAfterRestore() {
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup_).ok());
+    for (TestNode& node : nodes_) StartNode(node);
+  }
+
+  void ExpectAdviceToForceRecovery() {
+    simulation_.RunFor(60s);
+    EXPECT_THAT(GetStatusText(), HasSubstr("cleat volume force-recover v"));
+  }
+
+  void ExpectUsableVolume(uint64_t chunk_count) {
+    ASSERT_TRUE(WaitUntilHealthy());
+    OpenWriter();
+    EXPECT_EQ(volume_->GetSizeBytes(), chunk_count * kChunkBytes);
+    EXPECT_EQ(simulation_.RunUntilDone(volume_->Read({0, 3}))->view(), "old");
+    EXPECT_TRUE(WriteToEachChunk("new").ok());
+    EXPECT_TRUE(EachChunkContains("new"));
+    EXPECT_TRUE(Resize(chunk_count + 1).ok());
+  }
+
+  proto::RestoreRequest backup_;
+};
+
+TEST_F(MissingReplicasRestoreTest, ChunksThatOneNodeCreatedServeWithoutAnOperator) {
+  GrowWithoutNodes(2, 4);
+  RestartAfterRestore();
+  ExpectUsableVolume(4);
+}
+
+TEST_F(MissingReplicasRestoreTest, ChunksThatOnlyTheBackupHasServeWithoutAnOperator) {
+  GrowWithoutNodes(3, 4);
+  backup_ = BackUp();
+  RestartAfterRestore();
+  ExpectUsableVolume(4);
+}
+
+TEST_F(MissingReplicasRestoreTest, RollbackToBeforeTheCreationLosesNoWrite) {
+  nodes_[1].machine->LosePower();
+  StartNode(nodes_[1]);
+  simulation_.RunFor(5s);
+  const DriveSnapshot snapshot = nodes_[1].machine->GetDrive().TakeSnapshot();
+  GrowWithoutNodes(1, 2);
+  ASSERT_TRUE(WriteToEachChunk("old").ok());
+  ASSERT_TRUE(
+      simulation_.RunUntilDone(volume_->Write(kChunkBytes, Buffer::CopyFrom("old"), 30s)).ok());
+  nodes_[1].machine->LosePower();
+  nodes_[1].machine->GetDrive().RestoreSnapshot(snapshot);
+  RestartAfterRestore();
+  ASSERT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  EXPECT_EQ(volume_->GetSizeBytes(), 2 * kChunkBytes);
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
+TEST_F(MissingReplicasRestoreTest, DeletedVolumeDoesNotReturnEmpty) {
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_force(true);
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  simulation_.RunFor(5s);
+  RestartAfterRestore();
+  simulation_.RunFor(60s);
+  EXPECT_EQ(DescribeFirstChunk().primary(), "");
+  EXPECT_THAT(GetStatusText(), HasSubstr("delete it again"));
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(MissingReplicasRestoreTest, ChunkWithoutAnyRecordIsCreatedByAForcedRecovery) {
+  GrowWithoutNodes(3, 2);
+  backup_ = BackUp();
+  // As a backup from between the resize and the placement of its chunk.
+  auto& entries = *backup_.mutable_entries();
+  entries.erase(std::ranges::find(entries, MakeChunkKey({{1}, 1}), &proto::MetadataEntry::key));
+  RestartAfterRestore();
+  ExpectAdviceToForceRecovery();
+  const proto::ForcedRecoveryPlan plan = ForceRecovery();
+  ASSERT_EQ(plan.chunks_size(), 1);
+  EXPECT_EQ(plan.chunks(0).source(), "");
+  ExpectUsableVolume(2);
+}
+
+TEST_F(MissingReplicasRestoreTest, LastReplicaIsTheSourceOfAForcedRecovery) {
+  for (const size_t index : {0, 1}) {
+    nodes_[index].machine->LosePower();
+    nodes_[index].machine->GetDrive().Wipe();
+  }
+  RestartAfterRestore();
+  ExpectAdviceToForceRecovery();
+  const proto::ForcedRecoveryPlan plan = ForceRecovery();
+  ASSERT_EQ(plan.chunks_size(), 1);
+  EXPECT_EQ(plan.chunks(0).source(), "node2");
+  ExpectUsableVolume(1);
+}
+
+TEST_F(MissingReplicasRestoreTest, ForcedRecoveryWaitsForAStoppedMember) {
+  nodes_[0].machine->LosePower();
+  nodes_[0].machine->GetDrive().Wipe();
+  RestartAfterRestore();
+  nodes_[1].machine->LosePower();
+  simulation_.RunFor(60s);
+  EXPECT_EQ(ForceRecovery().chunks_size(), 0);
+}
+
+TEST_F(MissingReplicasRestoreTest, WriteToAChunkWhoseRecordNoNodeSavedIsRecovered) {
+  for (TestNode& node : nodes_) {
+    node.machine->GetDrive().SetFilter([](const DiskOperation& operation) {
+      return operation.file_name.starts_with(kRecordArchiveFileName);
+    });
+  }
+  ASSERT_TRUE(Resize(2).ok());
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("two").ok());
+  simulation_.RunFor(100ms);
+  for (TestNode& node : nodes_) {
+    node.machine->LosePower();
+    node.machine->GetDrive().SetFilter(nullptr);
+  }
+  RestartAfterRestore();
+  ExpectAdviceToForceRecovery();
+  ASSERT_EQ(ForceRecovery().chunks_size(), 1);
+  OpenWriter();
+  EXPECT_EQ(volume_->GetSizeBytes(), 2 * kChunkBytes);
+  EXPECT_TRUE(EachChunkContains("two"));
+}
+
+}  // namespace
+}  // namespace cleat
