@@ -102,13 +102,13 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   plan.workload = DrawWorkloadOptions(random);
   plan.network.latency.usual.max = random.DrawChoice<Duration>({100us, 100us, 1500us});
   plan.checks_failover_bound =
-      fault_names.empty() ? random.DrawBool(0.12) : fault_names.front() == kSingleFaultsName;
+      fault_names.empty() ? random.DrawBool(0.13) : fault_names.front() == kSingleFaultsName;
   plan.fault_phase = random.DrawDuration({4s, 16s});
-  plan.mean_fault_interval = random.DrawLogUniformDuration({200ms, 1500ms});
+  plan.mean_fault_interval = random.DrawLogUniformDuration({180ms, 1350ms});
   plan.max_fault_duration = random.DrawChoice<Duration>({1s, 2s, 2s, 5s, 12s});
   if (plan.checks_failover_bound) {
     plan.workload.short_timeout_probability = 0;
-    plan.has_lagging_survivor = random.DrawBool(0.4);
+    plan.has_lagging_survivor = random.DrawBool(0.37);
     if (plan.has_lagging_survivor) {
       // The bound excludes an upgrade or a membership change that is in progress.
       plan.cluster.first_boot_supports_floors = true;

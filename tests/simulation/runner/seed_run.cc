@@ -197,13 +197,16 @@ class SeedRun {
       const RecordedClient* writer = workload_->FindWriter();
       return writer ? writer->GetOldestWriteAge() : Duration();
     };
-    for (uint64_t remaining = random_.DrawInteger(1, 3); remaining > 0; --remaining) {
+    const uint64_t node_fault_count = random_.DrawInteger(1, 3);
+    const uint64_t client_fault_count = random_.DrawBool(0.3) ? 1 : 0;
+    for (uint64_t remaining = node_fault_count + client_fault_count; remaining > 0; --remaining) {
       CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
       workload_->StartBurst();
       RunFor(random_.DrawLogUniformDuration({20us, 100ms}));
       const Duration duration = random_.DrawBool(0.3) ? bound + 1s : faults_->DrawDuration();
       const bool is_last_rollback = remaining == 1 && random_.DrawBool(0.3);
-      const auto disable_node = random_.DrawBool(0.2) ? CutOffClients : DisableNode;
+      const auto disable_node = remaining > node_fault_count ? CutOffClients : DisableNode;
+      if (!is_last_rollback && disable_node == DisableNode) CLEAT_COVER("single_node_disabled");
       faults_->StartFault(is_last_rollback
                               ? RollBackWithinBoot(*faults_)
                               : disable_node(*faults_, faults_->DrawChunkserver(), duration));
