@@ -38,3 +38,11 @@ the third cause.
 A node saves the record of a new chunk after 1 s, and a replica without a record was no evidence. After a power loss in that second,
 the restored volume lacked a chunk that had acknowledged writes, and the next resize would have replaced it. Any reported
 replica now brings its chunk back, and a forced recovery takes the most recent one.
+
+## In the simulator
+
+A random restore rarely met a creation, so a resize now often disables the new chunk's nodes and restores at once.
+`ReplicaMonitor` rejected the result, because members may change only by a promotion. Across a restore it now also accepts the
+replacement of members that never reported a record or were rolled back, and of all three only if no follower ever held one. The first
+form required that they had not started an epoch. Seed 497 refuted that: a chunk started its epoch, took no write, and lost its unsaved
+record to a power cut. The history checks accept no lost write in these seeds.

@@ -76,13 +76,17 @@ void ReplicaMonitor::ObserveRecord(const ChunkRecord& record) {
   }
   if (record.IsForcedRecovery()) return;  // It replaces two members at once.
   // After a restore, a chunk that the backup lacked may get new members for those that had no data.
+  // It must keep a member if two of them have held a record.
+  const auto old_members = std::span(previous->replicas).first(kReplicaCount);
+  const auto is_kept = [&](const ReplicaRecord& old_member) {
+    return std::ranges::count(members, old_member.id, &ReplicaRecord::id) > 0;
+  };
   const auto is_kept_or_empty = [&](const ReplicaRecord& old_member) {
     const ReplicaHistory& replica = replicas_[old_member.id];
-    return std::ranges::count(members, old_member.id, &ReplicaRecord::id) > 0 ||
-           replica.started_epoch == 0 || replica.is_rolled_back;
+    return is_kept(old_member) || replica.contiguous_seq == 0 || replica.is_rolled_back;
   };
-  if (record.epoch > previous->epoch + 1 &&
-      std::ranges::all_of(std::span(previous->replicas).first(kReplicaCount), is_kept_or_empty)) {
+  if (record.epoch > previous->epoch + 1 && std::ranges::all_of(old_members, is_kept_or_empty) &&
+      (chunk.replicated_seq == 0 || std::ranges::any_of(old_members, is_kept))) {
     return;
   }
   const auto promotion = chunk.promotions.extract(previous->epoch);

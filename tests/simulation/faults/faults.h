@@ -109,7 +109,9 @@ Task<> AddChunkserver(FaultContext& context);
 Task<> CreateAndDeleteVolume(FaultContext& context);
 Task<> ChangeVolumeLimits(FaultContext& context);
 Task<> RestoreStaleMetadata(FaultContext& context);
-// Does nothing if the run has had its one restore, or while a resize creates chunks.
+// Restores the metadata while the nodes of the volume's next new chunk are disabled.
+Task<> RestoreDuringCreation(FaultContext& context);
+// Does nothing if the run has had its one restore.
 void StartRestore(FaultContext& context, const proto::BackupPage& backup);
 
 // ---- Partial replicas (partial_replica_faults.cc)

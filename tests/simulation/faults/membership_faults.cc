@@ -130,6 +130,20 @@ Task<> RestoreStaleMetadata(FaultContext& context) {
   StartRestore(context, *backup);
 }
 
+Task<> RestoreDuringCreation(FaultContext& context) {
+  Administrator& administrator = context.cluster.GetAdministrator();
+  auto backup = co_await administrator.Call(kBackUpMetadata, {});
+  ChunkRecord record;
+  while (record.chunk.index == 0) record = co_await context.cluster.WaitForChunkRecord();
+  for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
+    if (!context.random.DrawBool(0.75)) continue;
+    context.StartFault(
+        DisableNode(context, *context.cluster.FindNode(member.node), 2 * context.DrawDuration()));
+  }
+  if (context.random.DrawBool()) backup = co_await administrator.Call(kBackUpMetadata, {});
+  if (backup.ok()) StartRestore(context, *backup);
+}
+
 void StartRestore(FaultContext& context, const proto::BackupPage& backup) {
   if (context.restore.IsRunning() || context.restore.IsDone()) return;
   // A chunk that is created after the restore starts with the raised writer epoch.

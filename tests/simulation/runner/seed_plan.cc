@@ -146,6 +146,8 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
     // Otherwise the first node is rebuilt before the second is lost.
     plan.cluster.controller.rebuild_delay = plan.cluster.controller.rack_rebuild_delay = 5s;
   }
+  if (std::ranges::any_of(plan.faults, IsRestore) && random.DrawBool(0.3))
+    plan.initial_chunk_count = 1;
   // A chunk that is created on empty directories is lost with them.
   const bool unmounts_disks = std::ranges::any_of(
       plan.faults, [](const WeightedFault& fault) { return fault.type->run == StartWithoutDisks; });

@@ -127,6 +127,11 @@ class SeedRun {
     request.set_name(volume_->name);
     request.set_size_bytes(plan_.chunk_count * kChunkBytes);
     while (faults_->restore.IsRunning()) co_await simulation_.Sleep(200ms);
+    if (HasFault(RestoreStaleMetadata) && random_.DrawBool(0.7) &&
+        simulation_.GetTime() < plan_.fault_phase) {
+      faults_->StartFault(RestoreDuringCreation(*faults_));
+      co_await simulation_.Sleep(10ms);  // Its first backup precedes the resize.
+    }
     // It is refused while fewer than three racks are up.
     while (!(co_await administrator_.Call(kResizeVolume, request)).ok()) {
       co_await simulation_.Sleep(200ms);
@@ -260,7 +265,10 @@ class SeedRun {
       } else if (text.find("fewer than two known replicas") != std::string::npos &&
                  !forced_recoveries_.IsRunning()) {
         CLEAT_COVER("operator_recovered_restored_chunk");
-        CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
+        // The restored chunks would wait again for a node whose damaged store cannot report.
+        const Node* damaged = faults_->damaged_node;
+        CLEAT_RETURN_IF_ERROR(
+            ReturnNodesToService(damaged != nullptr && !damaged->is_ready ? damaged : nullptr));
         AuditForcedRecoveries(cluster_, *volume_);
         forced_recoveries_ = ForceRecoveries(*faults_);
       }
@@ -278,8 +286,9 @@ class SeedRun {
   }
 
   // Drains, removals and restores together can leave fewer than three racks in service.
-  Status ReturnNodesToService() {
+  Status ReturnNodesToService(const Node* excluded_node = nullptr) {
     for (Node* node : cluster_.ListNodes(NodeKind::kChunkserver)) {
+      if (node == excluded_node) continue;
       const Status status =
           cluster_.RunTask(administrator_.SetDraining(node->GetName(), false)).status();
       if (status.code() != StatusCode::kNotFound) CLEAT_RETURN_IF_ERROR(status);
