@@ -46,3 +46,6 @@ A random restore rarely met a creation, so a resize now often disables the new c
 replacement of members that never reported a record or were rolled back, and of all three only if no follower ever held one. The first
 form required that they had not started an epoch. Seed 497 refuted that: a chunk started its epoch, took no write, and lost its unsaved
 record to a power cut. The history checks accept no lost write in these seeds.
+
+The new fault then failed 18 of 3,651 seeds. No node had created the chunk and the backup lacked it, so the repeated resize created it
+again, and granted epoch 1 a second time to other replicas. A new chunk of a restored volume now starts above the restore's epoch floor.

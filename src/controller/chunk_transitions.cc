@@ -31,6 +31,9 @@ void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const 
 void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copyset) {
   // The volume's size was stored first, so a writer that opens later fences this chunk too (W7).
   ChunkRecord record = GetTrustedRecord(context, chunk);
+  // A restored volume may have had this chunk after its backup, and an epoch is granted only once.
+  const uint64_t restore_floor = context.state.cluster.record.restore_floor();
+  if (record.chunk.volume.value < restore_floor) record.epoch = restore_floor;
   record.initial_writer_epoch =
       context.state.FindVolume(record.chunk.volume)->record.writer_epoch();
   for (size_t index = 0; index < kReplicaCount; ++index) {

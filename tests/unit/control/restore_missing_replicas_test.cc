@@ -78,6 +78,17 @@ TEST_F(MissingReplicasRestoreTest, ChunksThatOnlyTheBackupHasServeWithoutAnOpera
   ExpectUsableVolume(4);
 }
 
+TEST_F(MissingReplicasRestoreTest, ChunkThatAResizeCreatesAgainReusesNoEpoch) {
+  GrowWithoutNodes(3, 2);
+  const Epoch granted_epoch = ListEpochs().at(1);
+  RestartAfterRestore();
+  ASSERT_TRUE(WaitUntilHealthy());
+  ASSERT_EQ(ListEpochs().size(), 1);
+  ASSERT_TRUE(Resize(2).ok());
+  EXPECT_GT(ListEpochs().at(1), granted_epoch);
+  ExpectUsableVolume(2);
+}
+
 TEST_F(MissingReplicasRestoreTest, RollbackToBeforeTheCreationLosesNoWrite) {
   nodes_[1].machine->LosePower();
   StartNode(nodes_[1]);
