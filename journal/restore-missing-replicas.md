@@ -49,3 +49,5 @@ record to a power cut. The history checks accept no lost write in these seeds.
 
 The new fault then failed 18 of 3,651 seeds. No node had created the chunk and the backup lacked it, so the repeated resize created it
 again, and granted epoch 1 a second time to other replicas. A new chunk of a restored volume now starts above the restore's epoch floor.
+Others stalled because the simulated operator left a damaged store in one of three racks, where the forced recovery asks for a usable
+node. It now replaces that drive.

@@ -249,6 +249,15 @@ class SeedRun {
     return {};
   }
 
+  // A forced recovery needs three racks, and a damaged store keeps its node from registering.
+  void ReplaceDamagedDrive() {
+    Node* node = faults_->damaged_node;
+    if (node == nullptr || node->is_ready) return;
+    KillNode(*faults_, *node);
+    node->machine.GetDrive().Wipe();
+    faults_->RestartNode(*node);
+  }
+
   // Restored chunks also wait if several nodes have new disks, or if they lack replicas. Every node
   // runs on its real disk by now. The checks accept no loss of a write to the forced recovery.
   Status FollowRestoreAdvice() {
@@ -265,10 +274,8 @@ class SeedRun {
       } else if (text.find("fewer than two known replicas") != std::string::npos &&
                  !forced_recoveries_.IsRunning()) {
         CLEAT_COVER("operator_recovered_restored_chunk");
-        // The restored chunks would wait again for a node whose damaged store cannot report.
-        const Node* damaged = faults_->damaged_node;
-        CLEAT_RETURN_IF_ERROR(
-            ReturnNodesToService(damaged != nullptr && !damaged->is_ready ? damaged : nullptr));
+        ReplaceDamagedDrive();
+        CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
         AuditForcedRecoveries(cluster_, *volume_);
         forced_recoveries_ = ForceRecoveries(*faults_);
       }
@@ -286,9 +293,8 @@ class SeedRun {
   }
 
   // Drains, removals and restores together can leave fewer than three racks in service.
-  Status ReturnNodesToService(const Node* excluded_node = nullptr) {
+  Status ReturnNodesToService() {
     for (Node* node : cluster_.ListNodes(NodeKind::kChunkserver)) {
-      if (node == excluded_node) continue;
       const Status status =
           cluster_.RunTask(administrator_.SetDraining(node->GetName(), false)).status();
       if (status.code() != StatusCode::kNotFound) CLEAT_RETURN_IF_ERROR(status);
