@@ -374,7 +374,10 @@ class SeedRun {
     for (const auto& [name, size_bytes] : faults_->truncated_file_sizes) {
       const auto is_replaced = [&] {
         const FileContents* file = faults_->damaged_node->machine.GetDrive().FindFile(name);
-        return file == nullptr || file->GetSize() >= size_bytes;
+        // A merged log may have been larger than the one that replaces it.
+        const uint64_t new_log_bytes = plan_.cluster.store.log_bytes + kBlockBytes;
+        return file == nullptr || file->GetSize() >= size_bytes ||
+               (name.ends_with(".log") && file->GetSize() == new_log_bytes);
       };
       if (cluster_.RunUntil(is_replaced, kHealthTimeout)) continue;
       return {StatusCode::kTimeout, "the truncated file {} was not replaced", name};
