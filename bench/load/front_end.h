@@ -32,6 +32,9 @@ class FrontEnd {
   virtual uint64_t GetSizeBytes() const = 0;
   // Called on the thread of the request's class, and may block it.
   virtual void StartRequest(const FrontEndRequest& request) = 0;
+  // Called on the generator's thread. Returns the part of `timeout` for which that should still
+  // wait for completions from the other threads.
+  virtual Duration ReceiveReplies(Duration timeout) { return timeout; }
 };
 
 using FrontEndFactory =

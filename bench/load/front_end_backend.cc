@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -15,6 +17,10 @@ namespace {
 
 // A database's log writer is running when a commit begins, so no sample includes its wake-up.
 constexpr Duration kLogThreadSpinTime = 100ms;
+// Waking a thread for each request of a burst would slow the generator.
+constexpr Duration kDataThreadSpinTime = 100us;
+// As in cleat_poll.
+constexpr Duration kPollSpinTime = 2ms;
 
 class FrontEndBackend final : public Backend {
  public:
@@ -27,7 +33,7 @@ class FrontEndBackend final : public Backend {
                            }));
     for (size_t index = 0; index < kRequestClassCount; ++index) {
       const Duration spin_time =
-          RequestClass(index) == RequestClass::kLog ? kLogThreadSpinTime : 0s;
+          RequestClass(index) == RequestClass::kLog ? kLogThreadSpinTime : kDataThreadSpinTime;
       threads_.emplace_back([=, this](const std::stop_token& stop) {
         StartRequests(stop, queues_[index], spin_time);
       });
@@ -55,6 +61,13 @@ class FrontEndBackend final : public Backend {
   }
 
   void Poll(Duration timeout, std::vector<Completion>& completions) override {
+    const TimePoint start = BenchClock::now();
+    while (!has_completions_ && BenchClock::now() - start < std::min(timeout, kPollSpinTime)) {
+      front_end_->ReceiveReplies(0ns);
+      std::this_thread::yield();
+    }
+    timeout = std::max(timeout - kPollSpinTime, 0ns);
+    timeout = front_end_->ReceiveReplies(has_completions_ ? 0ns : timeout);
     if (timeout == 0ns && !has_completions_) return;
     auto lock = LockWithSpinning(mutex_);
     completed_.wait_for(lock, timeout, [this] { return has_completions_.load(); });
@@ -132,6 +145,9 @@ class FrontEndBackend final : public Backend {
 
 Result<std::unique_ptr<Backend>> CreateFrontEndBackend(const FrontEndFactory& open_front_end,
                                                        uint64_t log_end_offset) {
+  // Otherwise glibc returns the payloads of each burst to the kernel, and faults them in again.
+  mallopt(M_TRIM_THRESHOLD, kMaxOutstandingBytes);
+  mallopt(M_MMAP_THRESHOLD, kMaxRequestBytes);
   auto backend = std::make_unique<FrontEndBackend>(log_end_offset);
   CLEAT_RETURN_IF_ERROR(backend->Start(open_front_end));
   return backend;

@@ -1,11 +1,12 @@
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <deque>
 #include <map>
 #include <mutex>
-#include <thread>
 
+#include "base/spin_lock.h"
 #include "io/unique_fd.h"
 #include "load/front_end.h"
 #include "nbd/protocol.h"
@@ -17,11 +18,12 @@ constexpr size_t kGreetingBytes = 18;
 constexpr size_t kExportInfoBytes = 10;
 constexpr size_t kSimpleReplyBytes = 16;
 
-// A blocking socket, with a thread that receives the replies.
+// A blocking socket.
 class NbdConnection {
  public:
   explicit NbdConnection(FrontEnd::CompletionHandler complete) : complete_(std::move(complete)) {}
-  ~NbdConnection() { shutdown(fd_.get(), SHUT_RDWR); }
+
+  int GetFd() const { return fd_.get(); }
 
   // Returns the size of the export.
   Result<uint64_t> Connect(const std::string& path) {
@@ -37,7 +39,6 @@ class NbdConnection {
                                     nbd::kOptionMagic, nbd::OptionType::kExportName, uint32_t{0})));
     input.resize(kExportInfoBytes);
     CLEAT_RETURN_IF_ERROR(ReceiveBytes(input));
-    receiver_ = std::jthread([this] { FailRequests(ReceiveReplies()); });
     std::string_view fields = input;
     return nbd::ConsumeField<uint64_t>(fields);
   }
@@ -46,7 +47,7 @@ class NbdConnection {
   void SendRequest(const FrontEndRequest& request) {
     const std::lock_guard send_lock(send_mutex_);
     {
-      const std::lock_guard lock(requests_mutex_);
+      const auto lock = LockWithSpinning(requests_mutex_);
       if (!failure_.ok()) return complete_(request, failure_);
       requests_[++last_cookie_] = &request;
     }
@@ -58,6 +59,10 @@ class NbdConnection {
         nbd::EncodeFields(nbd::kRequestMagic, flags, type, last_cookie_, request.range.offset,
                           static_cast<uint32_t>(request.range.length));
     if (!SendParts(header, payload.view()).ok()) shutdown(fd_.get(), SHUT_RDWR);
+  }
+
+  void ReceiveReply() {
+    if (const Status status = CompleteNextRequest(); !status.ok()) FailRequests(status);
   }
 
  private:
@@ -79,24 +84,23 @@ class NbdConnection {
     return {StatusCode::kUnavailable, "the NBD server closed the connection"};
   }
 
-  Status ReceiveReplies() {
-    std::string reply(kSimpleReplyBytes, '\0');
-    while (true) {
-      CLEAT_RETURN_IF_ERROR(ReceiveBytes(reply));
-      std::string_view fields = reply;
-      const auto magic = nbd::ConsumeField<uint32_t>(fields);
-      const auto error = nbd::ConsumeField<uint32_t>(fields);
-      std::unique_lock lock(requests_mutex_);
-      const auto entry = requests_.extract(nbd::ConsumeField<uint64_t>(fields));
-      lock.unlock();
-      CLEAT_CHECK(magic == nbd::kSimpleReplyMagic && entry);
-      const FrontEndRequest& request = *entry.mapped();
-      Status status = error == 0 ? Status() : Status(StatusCode::kIoError, "NBD error {}", error);
-      if (status.ok() && request.operation == Operation::kRead) {
-        status = ReceiveBytes({request.read_output, request.range.length});
-      }
-      complete_(request, status);
+  Status CompleteNextRequest() {
+    std::array<char, kSimpleReplyBytes> reply;
+    CLEAT_RETURN_IF_ERROR(ReceiveBytes(reply));
+    std::string_view fields(reply.data(), reply.size());
+    const auto magic = nbd::ConsumeField<uint32_t>(fields);
+    const auto error = nbd::ConsumeField<uint32_t>(fields);
+    std::unique_lock lock = LockWithSpinning(requests_mutex_);
+    const auto entry = requests_.extract(nbd::ConsumeField<uint64_t>(fields));
+    lock.unlock();
+    CLEAT_CHECK(magic == nbd::kSimpleReplyMagic && entry);
+    const FrontEndRequest& request = *entry.mapped();
+    Status status = error == 0 ? Status() : Status(StatusCode::kIoError, "NBD error {}", error);
+    if (status.ok() && request.operation == Operation::kRead) {
+      status = ReceiveBytes({request.read_output, request.range.length});
     }
+    complete_(request, status);
+    return {};
   }
 
   void FailRequests(const Status& status) {
@@ -112,7 +116,6 @@ class NbdConnection {
   std::mutex requests_mutex_;
   std::map<uint64_t, const FrontEndRequest*> requests_;  // By cookie.
   Status failure_;
-  std::jthread receiver_;
 };
 
 struct NbdFrontEnd final : FrontEnd {
@@ -120,6 +123,18 @@ struct NbdFrontEnd final : FrontEnd {
   void StartRequest(const FrontEndRequest& request) override {
     const size_t index = static_cast<size_t>(request.request_class) % connections.size();
     connections[index].SendRequest(request);
+  }
+  Duration ReceiveReplies(Duration timeout) override {
+    std::array<pollfd, kRequestClassCount> entries{};
+    for (size_t index = 0; index < connections.size(); ++index) {
+      entries[index] = {.fd = connections[index].GetFd(), .events = POLLIN};
+    }
+    const timespec time{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    ppoll(entries.data(), connections.size(), &time, nullptr);
+    for (size_t index = 0; index < connections.size(); ++index) {
+      if (entries[index].revents != 0) connections[index].ReceiveReply();
+    }
+    return 0ns;
   }
 
   uint64_t size_bytes = 0;

@@ -66,7 +66,8 @@ void LoadGenerator::DrawNextRequest(Source& source) {
 void LoadGenerator::ScheduleSource(size_t source_index, TimePoint now) {
   Source& source = sources_[source_index];
   if (!source.arrivals) source.next_due_at = now;
-  if (source.next_due_at < end_) schedule_.emplace(source.next_due_at, source_index);
+  // Sources that are due take turns, so a commit does not wait in the generator behind a burst.
+  if (source.next_due_at < end_) schedule_.emplace(std::max(source.next_due_at, now), source_index);
 }
 
 void LoadGenerator::SubmitDueRequests() {
