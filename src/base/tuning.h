@@ -97,7 +97,7 @@ inline constexpr uint64_t kRequestOverheadCost = 16 * kKiB;
 // The cost of reading or writing a database page.
 inline constexpr uint64_t kPageCost = kRequestOverheadCost + 16 * kKiB;
 // A volume's small writes are foreground work while less than this is in progress, and likewise its
-// small reads.
+// serial writes and its small reads.
 inline constexpr uint64_t kPriorityBudgetCost = 512 * kKiB;
 // The weight of admitted work against new requests, on a thread and on a disk. Otherwise a
 // saturated shard would fall behind as a backup without limit, since the others commit without it.

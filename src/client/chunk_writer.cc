@@ -121,10 +121,12 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
 }
 
 Task<Status> ChunkWriter::CallPrimary(const Entry& entry, bool may_use_reserve) {
-  return router_.CallPrimary(chunk_.index, {entry.write.payload.size()},
-                             [this, &entry, may_use_reserve](const auto& channel) {
-                               return SendOnce(entry, may_use_reserve, channel);
-                             });
+  return router_.CallPrimary(
+      chunk_.index,
+      {.payload_bytes = entry.write.payload.size(), .is_serial = entry.write.is_serial},
+      [this, &entry, may_use_reserve](const auto& channel) {
+        return SendOnce(entry, may_use_reserve, channel);
+      });
 }
 
 Task<Result<Buffer>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,

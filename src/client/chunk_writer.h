@@ -18,6 +18,7 @@ struct ChunkWrite {
   Buffer payload;
   uint32_t payload_crc = 0;
   std::optional<Instant> issue_time;  // Reset once it has been sent.
+  bool is_serial = false;
 };
 
 // The incomplete writes of one chunk, in issue order (W1, W5, W6). It decides when each may be

@@ -30,12 +30,12 @@ class RemoteVolume final : public Volume {
   RequestId GetNextRequestId() const override { return writer_.GetNextRequestId(); }
 
   Task<Status> Write(uint64_t offset, Buffer data, Duration timeout,
-                     std::optional<uint32_t> data_crc) override {
+                     WriteOptions options) override {
     const ByteRange range{offset, data.size()};
-    return writer_.Issue(range, std::move(data), data_crc, timeout);
+    return writer_.Issue(range, std::move(data), options, timeout);
   }
   Task<Status> Discard(ByteRange range, Duration timeout) override {
-    return writer_.Issue(range, {}, std::nullopt, timeout);
+    return writer_.Issue(range, {}, {}, timeout);
   }
   Task<Status> Retry(RequestId request_id, Duration timeout) override {
     return writer_.Retry(request_id, timeout);

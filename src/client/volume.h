@@ -22,6 +22,13 @@ inline constexpr Duration kCacheLeaseDuration = 250ms;
 inline constexpr uint64_t kMaxOutstandingBytes = 256 * kMiB;
 inline constexpr size_t kMaxOutstandingRequests = 16384;
 
+struct WriteOptions {
+  std::optional<uint32_t> data_crc;  // The data's CRC32C, if the caller has already computed that.
+  // Its source (a completion queue, an NBD connection or a file) has no other write in progress, as
+  // is usual for a commit log. Such writes have a PriorityBudget of their own.
+  bool is_serial = false;
+};
+
 // An open volume. Requests are retried through failovers. Once the writer is fenced (kFenced) or
 // the volume is deleted (kNotFound), every request fails with that error.
 //
@@ -41,7 +48,7 @@ class Volume {
   virtual RequestId GetNextRequestId() const = 0;
 
   // Overlapping writes and discards take effect in the order of the calls (W1). `data` must not
-  // change afterwards. `data_crc` is its CRC32C, if the caller has already computed that.
+  // change afterwards.
   //
   // Neither kTimeout, kNoSpace nor destroying the Task ends a write that was sent (W6). A write
   // whose timeout elapses while it waits for the limits above fails with kUnavailable, and is
@@ -49,7 +56,7 @@ class Volume {
   // cancelled: Retry returns kCancelled, and it is applied before the discard or not at all.
   virtual Task<Status> Write(uint64_t offset, Buffer data,
                              Duration timeout = kDefaultRequestTimeout,
-                             std::optional<uint32_t> data_crc = std::nullopt) = 0;
+                             WriteOptions options = {}) = 0;
   virtual Task<Status> Discard(ByteRange range, Duration timeout = kDefaultRequestTimeout) = 0;
   // Returns the result of an earlier write or discard, waiting for it again if it is incomplete.
   // The request is applied at most once (W5).

@@ -3,14 +3,13 @@
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "client/chunk_parts.h"
-#include "client/volume.h"
 
 namespace cleat {
 
 VolumeWriter::VolumeWriter(Router& router, WriterEpoch writer_epoch)
     : router_(router), writer_epoch_(writer_epoch), failure_watcher_(FailRequestsWithVolume()) {}
 
-Task<Status> VolumeWriter::Issue(ByteRange range, Buffer data, std::optional<uint32_t> data_crc,
+Task<Status> VolumeWriter::Issue(ByteRange range, Buffer data, WriteOptions options,
                                  Duration timeout) {
   const RequestId request_id = next_request_id_++;
   if (Status status = Validate(range, data); !status.ok() || range.empty()) {
@@ -20,7 +19,7 @@ Task<Status> VolumeWriter::Issue(ByteRange range, Buffer data, std::optional<uin
   Request& request =
       requests_
           .emplace_hint(requests_.end(), request_id,
-                        Request{range, std::move(data), data_crc, router_.GetClock().Now()})
+                        Request{range, std::move(data), options, router_.GetClock().Now()})
           ->second;
   Task<Status> result = AddWaiter(request_id, request, timeout);
   queued_.insert(request_id);
@@ -129,13 +128,16 @@ void VolumeWriter::AdmitQueued() {
 
 void VolumeWriter::Admit(RequestId request_id, Request& request) {
   ChunkWriter::Listener& listener = *this;
+  const auto [data_crc, is_serial] = request.options;
   for (const ChunkPart& part : SplitIntoParts(request.range)) {
-    ChunkWrite write{
-        .request_id = request_id, .range = part.range, .issue_time = request.issue_time};
+    ChunkWrite write{.request_id = request_id,
+                     .range = part.range,
+                     .issue_time = request.issue_time,
+                     .is_serial = is_serial};
     if (!request.data.empty()) {
       write.payload = request.data.Slice(part.request_offset, part.range.length);
-      const bool is_crc_known = request.data_crc && part.range.length == request.range.length;
-      write.payload_crc = is_crc_known ? *request.data_crc : ComputeCrc32c(write.payload.view());
+      const bool is_crc_known = data_crc && part.range.length == request.range.length;
+      write.payload_crc = is_crc_known ? *data_crc : ComputeCrc32c(write.payload.view());
     }
     ChunkWriter& writer = chunk_writers_
                               .try_emplace(part.chunk_index, router_, listener, part.chunk_index,

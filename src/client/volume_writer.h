@@ -9,6 +9,7 @@
 
 #include "base/task_group.h"
 #include "client/chunk_writer.h"
+#include "client/volume.h"
 
 namespace cleat {
 
@@ -25,8 +26,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
 
   RequestId GetNextRequestId() const { return next_request_id_; }
   // `data` is empty for a discard.
-  Task<Status> Issue(ByteRange range, Buffer data, std::optional<uint32_t> data_crc,
-                     Duration timeout);
+  Task<Status> Issue(ByteRange range, Buffer data, WriteOptions options, Duration timeout);
   Task<Status> Retry(RequestId request_id, Duration timeout);
   void DisableWriteCancellation() { may_cancel_writes_ = false; }
 
@@ -46,7 +46,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   struct Request {
     ByteRange range;
     Buffer data;
-    std::optional<uint32_t> data_crc;
+    WriteOptions options;
     Instant issue_time;
     PartList parts;  // Empty until the request is admitted.
     size_t incomplete_part_count = 0;

@@ -47,13 +47,17 @@ Task<Status> WriteQueue::WriteAndWait(uint64_t offset, Buffer data) {
 
 Task<> WriteQueue::RunRequest(ByteRange range, Buffer data, Dependents dependents) {
   if (!failure_.ok()) co_return;
-  const auto request = requests_.insert(requests_.end(), {range, dependents});
+  const bool is_serial = std::ranges::none_of(requests_, [&](const Request& other) {
+    return other.has_payload && other.dependents.inode == dependents.inode;
+  });
   const uint64_t data_bytes = data.size();
+  const auto request = requests_.insert(requests_.end(), {range, dependents, data_bytes > 0});
   payload_bytes_ += data_bytes;
   const RequestId request_id = volume_.GetNextRequestId();
-  const Task<Status> first_attempt = data.empty()
-                                         ? volume_.Discard(range, kNoTimeout)
-                                         : volume_.Write(range.offset, std::move(data), kNoTimeout);
+  const Task<Status> first_attempt =
+      data.empty()
+          ? volume_.Discard(range, kNoTimeout)
+          : volume_.Write(range.offset, std::move(data), kNoTimeout, {.is_serial = is_serial});
   Status status = co_await first_attempt;
   while (status.code() == StatusCode::kNoSpace) {
     if (clock_.Now() >= next_warning_time_) {

@@ -52,6 +52,7 @@ class WriteQueue {
   struct Request {
     ByteRange range;
     Dependents dependents;
+    bool has_payload = false;
     Condition completed;
   };
 

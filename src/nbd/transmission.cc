@@ -130,16 +130,26 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
 Task<Status> Transmission::IssueModification(const Request& request, Buffer payload,
                                              uint32_t payload_crc) {
   if (request.type == CommandType::kWrite) {
-    return WriteData(request.range.offset, std::move(payload), payload_crc);
+    return WritePayload(request, std::move(payload), payload_crc);
   }
   return WritesZeroData(request) ? WriteZeros(request.range)
                                  : volume_.Discard(request.range, kNoTimeout);
 }
 
+// Writes with the FUA flag are a source of their own, for clients that have one connection.
+Task<Status> Transmission::WritePayload(const Request& request, Buffer payload,
+                                        uint32_t payload_crc) {
+  size_t& write_count = write_counts_[(request.flags & kCommandFlagFua) != 0 ? 1 : 0];
+  const WriteOptions options{payload_crc, /*is_serial=*/write_count++ == 0};
+  const Status status = co_await WriteData(request.range.offset, std::move(payload), options);
+  --write_count;
+  co_return status;
+}
+
 // A chunkserver with a small log accepts less than the advertised maximum. NBD does not promise
 // atomicity, so such a write is repeated in halves.
-Task<Status> Transmission::WriteData(uint64_t offset, Buffer data, std::optional<uint32_t> crc) {
-  const Status status = co_await volume_.Write(offset, data, kNoTimeout, crc);
+Task<Status> Transmission::WriteData(uint64_t offset, Buffer data, WriteOptions options) {
+  const Status status = co_await volume_.Write(offset, data, kNoTimeout, options);
   if (status.code() != StatusCode::kTooLarge || data.size() <= kMaxUnrepeatedBytes)
     co_return status;
   const uint64_t half_bytes = AlignUp(data.size() / 2, kBlockBytes);

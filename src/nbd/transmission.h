@@ -45,7 +45,8 @@ class Transmission {
   Task<Status> SkipPayload(uint64_t length);
   Task<> Execute(Request request, Buffer payload, uint32_t payload_crc, Semaphore::Permit permit);
   Task<Status> IssueModification(const Request& request, Buffer payload, uint32_t payload_crc);
-  Task<Status> WriteData(uint64_t offset, Buffer data, std::optional<uint32_t> crc = std::nullopt);
+  Task<Status> WritePayload(const Request& request, Buffer payload, uint32_t payload_crc);
+  Task<Status> WriteData(uint64_t offset, Buffer data, WriteOptions options = {});
   Task<Status> WriteZeros(ByteRange range);
   std::string EncodeHeader(const Request& request, ErrorCode error) const;
   void QueueReply(Reply reply);
@@ -59,6 +60,7 @@ class Transmission {
   const ExportInfo export_;
   Callback<void(const Status&)> log_failure_;
   Semaphore memory_{kMaxBufferedBytes};
+  std::array<size_t, 2> write_counts_{};  // Of those in progress, without and with the FUA flag.
   std::vector<Reply> replies_;
   bool is_reply_prefix_queued_ = false;  // The next reply omits it.
   Status send_status_;

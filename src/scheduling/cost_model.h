@@ -17,6 +17,7 @@ struct RequestShape {
 
   uint64_t payload_bytes = 0;  // The larger of the request's payload and the response's.
   bool is_read = false;
+  bool is_serial = false;  // See WriteOptions.
 
   bool IsBulk() const { return payload_bytes > kMaxSmallPayloadBytes; }
   size_t GetFlowIndex() const { return (is_read ? 2 : 0) + (IsBulk() ? 1 : 0); }

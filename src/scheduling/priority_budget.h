@@ -7,10 +7,10 @@
 
 namespace cleat {
 
-// Selects the requests of one volume that are foreground work: a small read or write, if the volume
-// has few others in progress. The rest do not wait for it; they run as WorkClass::kBacklog. The
-// choice depends only on what is in progress now, so a backlog has no effect once it has drained.
-// Not thread-safe.
+// Selects the requests of one volume that are foreground work: a small read, serial write or other
+// write, if the volume has few others of that kind in progress. The rest do not wait for it; they
+// run as WorkClass::kBacklog. The choice depends only on what is in progress now, so a backlog has
+// no effect once it has drained. Not thread-safe.
 class PriorityBudget {
   struct Releaser {
     Releaser() : cost(0) {}
@@ -26,20 +26,24 @@ class PriorityBudget {
     std::unique_ptr<uint64_t, Releaser> charge;
   };
 
-  PriorityBudget() = default;
+  explicit PriorityBudget(uint64_t max_write_cost = kPriorityBudgetCost)
+      : max_write_cost_(max_write_cost) {}
   PriorityBudget(const PriorityBudget&) = delete;
 
   Ticket AddRequest(RequestShape request) {
     if (request.IsBulk()) return {};
-    uint64_t& used_cost = used_costs_[request.is_read ? 1 : 0];
-    const bool is_foreground = used_cost < kPriorityBudgetCost;
+    uint64_t& used_cost = request.is_read ? read_cost_ : write_costs_[request.is_serial ? 1 : 0];
+    const bool is_foreground =
+        used_cost < (request.is_read ? kPriorityBudgetCost : max_write_cost_);
     const uint64_t cost = GetCost(request.payload_bytes);
     used_cost += cost;
     return {is_foreground, {&used_cost, Releaser(cost)}};
   }
 
  private:
-  std::array<uint64_t, 2> used_costs_{};  // By small writes, and by small reads.
+  uint64_t max_write_cost_;
+  uint64_t read_cost_ = 0;
+  std::array<uint64_t, 2> write_costs_{};  // Indexed by `is_serial`.
 };
 
 }  // namespace cleat

@@ -13,8 +13,9 @@ namespace cleat {
 // What the replicas of one volume on one shard share.
 struct ShardVolume {
   VolumeLimiter limiter;
-  // A client applies the budget too, but a volume has several, and none is trusted.
-  PriorityBudget priority;
+  // A client applies the budget too, but a volume has several, and none is trusted. Requests do
+  // not say whether they are serial, so writes have the sum of the client's two budgets.
+  PriorityBudget priority{2 * kPriorityBudgetCost};
   std::string name;  // Empty until a grant names it.
   VolumeWaits waits;
   // The sum of all waits at the last two rotations, the older one first.

@@ -21,9 +21,9 @@ class MeasuredVolume final : public Volume {
   }
 
   Task<Status> Write(uint64_t offset, Buffer data, Duration timeout,
-                     std::optional<uint32_t> data_crc) override {
+                     WriteOptions options) override {
     return Measure(counters_.write_latency,
-                   volume_->Write(offset, std::move(data), timeout, data_crc));
+                   volume_->Write(offset, std::move(data), timeout, options));
   }
   Task<Status> Discard(ByteRange range, Duration timeout) override {
     return Measure(counters_.discard_latency, volume_->Discard(range, timeout));

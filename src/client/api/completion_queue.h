@@ -40,6 +40,7 @@ class CompletionQueue {
   // Each successful reservation is ended by Push or by CancelReservation.
   Status Reserve();
   void CancelReservation() { --reserved_count_; }
+  size_t GetReservedCount() const { return reserved_count_; }
   void Push(Completion completion);
 
   // Waits up to `timeout` for a completion, then appends up to `max_count` to `completions`.

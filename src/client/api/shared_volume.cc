@@ -57,7 +57,8 @@ Result<RequestId> SharedVolume::Submit(const Operation& operation,
   Submission submission{operation, *timeout, std::move(queue), operation.retried_id};
   if (operation.type == Operation::Type::kWrite) {
     submission.data = Buffer::Allocate(payload_bytes);
-    submission.data_crc = CopyWithCrc(
+    submission.write_options.is_serial = submission.queue->GetReservedCount() == 1;
+    submission.write_options.data_crc = CopyWithCrc(
         {static_cast<const char*>(operation.write_source), payload_bytes}, submission.data.data());
   }
   return Enqueue(std::move(submission));
@@ -147,7 +148,7 @@ Task<Status> SharedVolume::StartWrite(Submission& submission) {
     return volume_->Discard(operation.range, submission.timeout);
   }
   return volume_->Write(operation.range.offset, std::move(submission.data), submission.timeout,
-                        submission.data_crc);
+                        submission.write_options);
 }
 
 }  // namespace cleat

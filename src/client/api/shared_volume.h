@@ -51,7 +51,7 @@ class SharedVolume {
     std::shared_ptr<CompletionQueue> queue;
     RequestId request_id = 0;
     Buffer data;
-    uint32_t data_crc = 0;
+    WriteOptions write_options;
   };
 
   // Returns what remains of `timeout`.

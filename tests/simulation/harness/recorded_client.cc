@@ -57,9 +57,9 @@ Task<Status> RecordedClient::Open(Duration timeout) {
   co_return Status();
 }
 
-Task<Status> RecordedClient::Write(CellSpan span, Duration timeout) {
+Task<Status> RecordedClient::Write(CellSpan span, Duration timeout, WriteOptions options) {
   const size_t size = volume_.layout.GetRange(span).length;
-  return Submit(span, DrawPayload(cluster_.GetSimulation().GetRandom(), size), timeout);
+  return Submit(span, DrawPayload(cluster_.GetSimulation().GetRandom(), size), timeout, options);
 }
 
 Task<Status> RecordedClient::Discard(CellSpan span, Duration timeout) {
@@ -114,7 +114,8 @@ Duration RecordedClient::GetOldestWriteAge(uint64_t chunk_index) const {
   return {};
 }
 
-Task<Status> RecordedClient::Submit(CellSpan span, Buffer data, Duration timeout) {
+Task<Status> RecordedClient::Submit(CellSpan span, Buffer data, Duration timeout,
+                                    WriteOptions options) {
   const RequestId id = handle_->GetNextRequestId();
   const ByteRange range = volume_.layout.GetRange(span);
   spdlog::debug("{} {}:{} to chunk index {}, range {}+{}", data.empty() ? "discard" : "write",
@@ -124,8 +125,8 @@ Task<Status> RecordedClient::Submit(CellSpan span, Buffer data, Duration timeout
   if (range.end() > volume_.acknowledged_size_bytes) writes_beyond_end_.insert(id);
   unresolved_writes_[id] = {span, cluster_.GetSimulation().GetTime()};
   cancellations_->RecordIssued(id, span, data.empty(), unresolved_writes_[id].issue_time);
-  const Task<Status> request =
-      data.empty() ? handle_->Discard(range, timeout) : handle_->Write(range.offset, data, timeout);
+  const Task<Status> request = data.empty() ? handle_->Discard(range, timeout)
+                                            : handle_->Write(range.offset, data, timeout, options);
   co_return RecordOutcome(id, co_await request);
 }
 

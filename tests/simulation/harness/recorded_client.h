@@ -48,7 +48,8 @@ class RecordedClient {
   // Zero until Open has succeeded.
   WriterEpoch GetWriterEpoch() const { return handle_ ? handle_->GetWriterEpoch() : 0; }
   // Writes bytes that no other write has.
-  Task<Status> Write(CellSpan span, Duration timeout = kDefaultRequestTimeout);
+  Task<Status> Write(CellSpan span, Duration timeout = kDefaultRequestTimeout,
+                     WriteOptions options = {});
   Task<Status> Discard(CellSpan span, Duration timeout = kDefaultRequestTimeout);
   Task<Status> Retry(RequestId id, Duration timeout = kDefaultRequestTimeout);
   // Retries every write whose outcome is unknown, until one stays unknown.
@@ -70,7 +71,7 @@ class RecordedClient {
     Duration issue_time{};
   };
 
-  Task<Status> Submit(CellSpan span, Buffer data, Duration timeout);
+  Task<Status> Submit(CellSpan span, Buffer data, Duration timeout, WriteOptions options = {});
   Task<Result<Buffer>> ReadAndCheck(CellSpan span, Duration timeout);
   Status RecordOutcome(RequestId id, Status status);
   void ResolveWrite(RequestId id, const Status& status);

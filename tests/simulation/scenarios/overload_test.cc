@@ -1,6 +1,7 @@
 // Transfers that outlast the default timeouts, and floods of requests.
 
 #include "chunkserver/peer_messages.h"
+#include "chunkserver/shard/volume_table.h"
 #include "rpc/client_messages.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
@@ -60,6 +61,36 @@ TEST_F(OverloadTest, BacklogOnASlowNetworkWaitsInTheClient) {
   EXPECT_EQ(fetch_count, 0);
   EXPECT_EQ(GetVolumeInfo().chunks(0).epoch(), epoch);
   cluster->SetMessageFilter(nullptr);
+}
+
+TEST_F(OverloadTest, SerialWriteIsReplicatedInTheForegroundBesideABurst) {
+  constexpr size_t kPageCount = 64;
+  StartCluster({}, kPageCount + 1, 16 * kKiB);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  size_t foreground_count = 0;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& message) {
+    if (!MatchMessage(message, kAppend)) return FilterAction::kDeliver;
+    if (GetEnvelope(message).work_class == WorkClass::kForeground) ++foreground_count;
+    return FilterAction::kDrop;
+  });
+  std::vector<Task<Status>> writes;
+  while (writes.size() < kPageCount)
+    writes.push_back(writer.Write({writes.size(), writes.size() + 1}));
+  writes.push_back(writer.Write({kPageCount, kPageCount + 1}, kNoTimeout, {.is_serial = true}));
+  simulation.RunFor(10ms);
+  EXPECT_EQ(foreground_count, 2 * (kPriorityBudgetCost / kPageCost + 1));  // To two backups.
+  cluster->SetMessageFilter(nullptr);
+  for (Task<Status>& write : writes) EXPECT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+}
+
+TEST(ShardVolumeTest, BoundsTheForegroundRequestsOfAllClients) {
+  ShardVolume volume;
+  for (const auto& [is_read, expected_count] : {std::pair{true, 16}, {false, 32}}) {
+    std::vector<PriorityBudget::Ticket> tickets(64);
+    for (auto& ticket : tickets) ticket = volume.priority.AddRequest({16 * kKiB, is_read});
+    EXPECT_EQ(std::ranges::count(tickets, true, &PriorityBudget::Ticket::is_foreground),
+              expected_count);
+  }
 }
 
 TEST_F(OverloadTest, DelayedBackupGetsNoMoreAppendsAndCatchesUp) {

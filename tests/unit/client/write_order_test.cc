@@ -178,7 +178,7 @@ TEST_F(FullDiskTest, DiscardPassesTheLimitOnOutstandingWrites) {
 
 TEST_F(WriteOrderTest, SplitsAtChunkBoundary) {
   const Buffer data = Buffer::CopyFrom("abcde");
-  Task<Status> write = volume->Write(kChunkBytes - 2, data, kNoTimeout, ComputeCrc32c("abcde"));
+  Task<Status> write = volume->Write(kChunkBytes - 2, data, kNoTimeout, {ComputeCrc32c("abcde")});
   ASSERT_THAT(TakeReceivedIds(), ElementsAre(1, 1));
   EXPECT_EQ(writes[0].request.range, (ByteRange{kChunkBytes - 2, 2}));
   EXPECT_EQ(writes[0].request.payload_crc, ComputeCrc32c("ab"));

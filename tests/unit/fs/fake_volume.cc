@@ -29,7 +29,8 @@ Task<Status> FakeVolume::RefreshSize(Duration /*timeout*/) {
 }
 
 Task<Status> FakeVolume::Write(uint64_t offset, Buffer data, Duration /*timeout*/,
-                               std::optional<uint32_t> /*data_crc*/) {
+                               WriteOptions options) {
+  if (options.is_serial) ++storage_.serial_write_count;
   return StartRequest({{offset, data.size()}, data});
 }
 

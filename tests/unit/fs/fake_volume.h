@@ -15,7 +15,8 @@ struct FakeStorage {
   WriterEpoch writer_epoch = 0;
   uint64_t payload_bytes = 0;  // Counts writes only.
   uint64_t read_count = 0;
-  uint64_t write_count = 0;   // With discards.
+  uint64_t write_count = 0;  // With discards.
+  uint64_t serial_write_count = 0;
   ByteRange full_range;       // Writes that overlap it report kNoSpace, and stay incomplete.
   bool reports_full = false;  // The result of IsChunkFull.
 };
@@ -32,8 +33,7 @@ class FakeVolume : public Volume {
   uint64_t GetSizeBytes() const override { return size_bytes_; }
   Task<Status> RefreshSize(Duration timeout) override;
   RequestId GetNextRequestId() const override { return next_request_id_; }
-  Task<Status> Write(uint64_t offset, Buffer data, Duration timeout,
-                     std::optional<uint32_t> data_crc) override;
+  Task<Status> Write(uint64_t offset, Buffer data, Duration timeout, WriteOptions options) override;
   Task<Status> Discard(ByteRange range, Duration timeout) override;
   Task<Status> Retry(RequestId request_id, Duration timeout) override;
   Task<bool> IsChunkFull(uint64_t /*chunk_index*/) override { co_return storage_.reports_full; }

@@ -54,6 +54,19 @@ TEST(FileSystemTest, AllocatingAppendCostsOneDataWriteAndOneJournalWrite) {
   EXPECT_EQ(system.storage.write_count - initial_count, 2);
 }
 
+TEST(FileSystemTest, WriteIsSerialIfItsFileHasNoOtherInProgress) {
+  TestFileSystem system;
+  const InodeNumber table = system.CreateFile("table", "aaaa");
+  const InodeNumber log = system.CreateFile("log", "aaaa");
+  std::vector<uint64_t> counts;
+  for (const InodeNumber file : {table, table, log}) {
+    system.storage.serial_write_count = 0;
+    ASSERT_EQ(system.Run(system.writer->Write(file, counts.size(), Buffer::CopyFrom("b"))), 0);
+    counts.push_back(system.storage.serial_write_count);
+  }
+  EXPECT_THAT(counts, testing::ElementsAre(1, 0, 1));
+}
+
 TEST(FileSystemTest, OnlyZerosAreWrittenWithoutPayload) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", std::string(8 * kKiB, 'a'));

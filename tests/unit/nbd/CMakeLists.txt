@@ -1,1 +1,1 @@
-cleat_add_test(nbd_test cleat_nbd)
+cleat_add_test(nbd_test cleat_nbd cleat_test_support)
