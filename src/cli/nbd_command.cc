@@ -5,7 +5,6 @@
 #include "cli/monitoring/volume_monitor.h"
 #include "client/client_thread.h"
 #include "io/run_task.h"
-#include "nbd/forwarding_volume.h"
 #include "nbd/listening_socket.h"
 #include "nbd/server.h"
 
@@ -88,14 +87,7 @@ Status RunNbd(const GlobalOptions& global, NbdOptions options) {
   // Created only now, so that a signal interrupts the open. The I/O thread blocks all signals.
   DaemonProcess process;
   IoThread& thread = client->GetIoThread();
-  Status status;
-  if (getenv("KNOB_THREAD")) {
-    CLEAT_ASSIGN_OR_RETURN(const auto gateway, IoThread::Start("cleat-nbd", {}));
-    nbd::ForwardingVolume forwarded(*gateway, thread, *volume);
-    status = ServeUntilTerminated(process, *gateway, forwarded, *socket, options.server);
-  } else {
-    status = ServeUntilTerminated(process, thread, *volume, *socket, options.server);
-  }
+  Status status = ServeUntilTerminated(process, thread, *volume, *socket, options.server);
   thread.RunAndWait([&] { volume.reset(); });
   return status;
 }

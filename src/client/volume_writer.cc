@@ -128,13 +128,12 @@ void VolumeWriter::AdmitQueued() {
 
 void VolumeWriter::Admit(RequestId request_id, Request& request) {
   ChunkWriter::Listener& listener = *this;
-  static const bool knob = getenv("KNOB_NOSERIAL");
   const auto [data_crc, is_serial] = request.options;
   for (const ChunkPart& part : SplitIntoParts(request.range)) {
     ChunkWrite write{.request_id = request_id,
                      .range = part.range,
                      .issue_time = request.issue_time,
-                     .is_serial = is_serial && !knob};
+                     .is_serial = is_serial};
     if (!request.data.empty()) {
       write.payload = request.data.Slice(part.request_offset, part.range.length);
       const bool is_crc_known = data_crc && part.range.length == request.range.length;

@@ -1,7 +1,5 @@
 #include "nbd/connection_order.h"
 
-#include <absl/container/inlined_vector.h>
-
 namespace cleat::nbd {
 namespace {
 
@@ -35,13 +33,6 @@ void ConnectionOrder::MarkOvertakenConnections(const SocketStream& stream) {
 // Of two closed connections the older one goes first, so they never wait for each other.
 const ConnectionOrder::Connection* ConnectionOrder::FindPredecessor(
     const SocketStream& stream) const {
-  static const bool knob = getenv("KNOB_POLL");
-  if (knob) {
-    if (connections_.size() == 1) return nullptr;
-    absl::InlinedVector<pollfd, 16> queries;
-    for (const Connection* other : connections_) queries.push_back(other->stream.MakeHangupQuery());
-    if (poll(queries.data(), queries.size(), 0) == 0) return nullptr;
-  }
   bool is_older = true;
   for (const Connection* connection : connections_) {
     if (&connection->stream == &stream) {

@@ -164,13 +164,6 @@ Task<Status> SocketStream::WaitForAcknowledgment() {
 Task<Result<size_t>> SocketStream::ReceiveSome(std::span<char> output) {
   while (true) {
     co_await thread_.WaitForDescriptor(fd_.get(), POLLIN);
-    static const bool knob = getenv("KNOB_SLICE");
-    if (knob && is_backlog) {
-      co_await thread_.GetRuntime().executor.WaitForSlice(WorkClass::kBacklog);
-      output = output.first(std::min<size_t>(output.size(), atoi(getenv("KNOB_SLICE")) * kKiB + 256));
-    }
-    static const bool spin = getenv("KNOB_THREAD");
-    if (spin) dynamic_cast<EventLoop&>(thread_.GetRuntime().executor).RecordDataTransfer();
     is_hangup_suspected_ = MayHaveHiddenHangup();
     last_read_at_ = thread_.GetRuntime().clock.Now();
     const ssize_t size = recv(fd_.get(), output.data(), std::min(output.size(), kSliceBytes), 0);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <poll.h>
 #include <sys/uio.h>
 
 #include <memory>
@@ -45,8 +44,6 @@ class SocketStream {
   // Whether the peer has closed its side or reset the connection, even if input is still unread.
   // Over TCP this shows only once all of the peer's data has arrived.
   bool HasInputEnded() const;
-  pollfd MakeHangupQuery() const { return {.fd = fd_.get(), .events = POLLRDHUP}; }
-  bool is_backlog = false;
   // Whether the TCP peer may have closed its socket, with the FIN behind data that is still unread:
   // since the last WaitForAcknowledgment, input has stalled or SuspectHangup was called.
   bool MayHaveHiddenHangup() const;

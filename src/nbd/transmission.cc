@@ -49,7 +49,6 @@ Task<Status> Transmission::ReceiveRequests() {
   const auto registration = connection_order_.Register(connection);
   while (true) {
     std::array<char, kRequestHeaderBytes> header;
-    stream_.is_backlog = write_counts_[0] > 0;
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive(header));
     CLEAT_CO_ASSIGN_OR_RETURN(const Request request, ParseRequest({header.data(), header.size()}));
     if (request.type == CommandType::kDisconnect) co_return Status();
@@ -66,7 +65,6 @@ Task<Status> Transmission::ReceiveRequests() {
     }
     Buffer payload = Buffer::Allocate(payload_bytes);
     uint32_t crc = 0;
-    stream_.is_backlog |= payload_bytes > kMaxSmallPayloadBytes;
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive({payload.data(), payload.size()}, &crc));
     if (ModifiesVolume(request)) {
       co_await connection_order_.WaitForClosedConnections(stream_);

@@ -152,8 +152,7 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, Promise<Status> stop) {
   do {
     co_await handler_->WaitForActiveCountAtMost(kMaxActiveRequests - kMaxRequestBatch);
     co_await thread.WaitForDescriptor(fuse_session_fd(session_), POLLIN);
-    static const bool knob = getenv("KNOB_SLICE");
-    for (int index = 0; index < (knob ? 1 : kMaxRequestBatch); ++index) {
+    for (int index = 0; index < kMaxRequestBatch; ++index) {
       result = fuse_session_receive_buf(session_, &buffer.value);
       if (result <= 0) break;
       handler_->StartRequest(buffer.value);
