@@ -1,5 +1,7 @@
 #include "nbd/connection_order.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace cleat::nbd {
 namespace {
 
@@ -33,13 +35,15 @@ void ConnectionOrder::MarkOvertakenConnections(const SocketStream& stream) {
 // Of two closed connections the older one goes first, so they never wait for each other.
 const ConnectionOrder::Connection* ConnectionOrder::FindPredecessor(
     const SocketStream& stream) const {
-  bool is_older = true;
+  if (connections_.size() == 1) return nullptr;
+  absl::InlinedVector<pollfd, 16> queries;
+  for (const Connection* other : connections_) queries.push_back(other->stream.MakeHangupQuery());
+  while (poll(queries.data(), queries.size(), 0) < 0) {
+    CLEAT_CHECK(errno == ENOMEM || errno == EINTR);
+  }
+  auto query = queries.begin();
   for (const Connection* connection : connections_) {
-    if (&connection->stream == &stream) {
-      is_older = false;
-    } else if (connection->stream.HasInputEnded()) {
-      return is_older || !stream.HasInputEnded() ? connection : nullptr;
-    }
+    if (query++->revents != 0) return &connection->stream == &stream ? nullptr : connection;
   }
   return nullptr;
 }

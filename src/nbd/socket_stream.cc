@@ -131,8 +131,6 @@ void SocketStream::StopReceiving() { shutdown(fd_.get(), SHUT_RD); }
 
 void SocketStream::Disconnect() { shutdown(fd_.get(), SHUT_RDWR); }
 
-bool SocketStream::HasInputEnded() const { return HasPollEvent(fd_.get(), POLLRDHUP); }
-
 bool SocketStream::MayHaveHiddenHangup() const { return is_hangup_suspected_ || IsInputStalled(); }
 
 bool SocketStream::IsInputStalled() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <poll.h>
 #include <sys/uio.h>
 
 #include <memory>
@@ -41,9 +42,9 @@ class SocketStream {
   // Ends both directions, so the peer cannot go on sending.
   void Disconnect();
 
-  // Whether the peer has closed its side or reset the connection, even if input is still unread.
-  // Over TCP this shows only once all of the peer's data has arrived.
-  bool HasInputEnded() const;
+  // For poll(2). It has an event if the peer has closed its side or reset the connection, even if
+  // input is still unread. Over TCP this shows only once all of the peer's data has arrived.
+  pollfd MakeHangupQuery() const { return {.fd = fd_.get(), .events = POLLRDHUP}; }
   // Whether the TCP peer may have closed its socket, with the FIN behind data that is still unread:
   // since the last WaitForAcknowledgment, input has stalled or SuspectHangup was called.
   bool MayHaveHiddenHangup() const;
