@@ -12,7 +12,7 @@ last write was still unread. A new client's write to the same block was acknowle
 | Drop unread requests at a hangup | Rejected. `NBD_CMD_DISC` may follow them, and the specification then requires that they are handled. A half-close after it is normal |
 | A new connection waits until the older ones have no unread input | Rejected. A live client that reads no replies would block every writer, and a client that retries on an existing connection is not covered |
 | Read a closed connection to its end at once | Rejected. A 28-byte request can need 32 MiB |
-| **A write waits for the unread requests of closed connections** | Chosen. It costs one `poll` for each other connection, and none with one connection. The cost was not measured |
+| **A write waits for the unread requests of closed connections** | Chosen. It costs one `poll` of all connections for each write, and none with one connection ([measurements](front-ends.md)) |
 
 `POLLRDHUP` is not enough for TCP: the FIN of a closed socket waits behind the data that the server does not read.
 A closed socket answers data with a reset, so a reply that is acknowledged (`SIOCOUTQ` is 0) shows that the client exists.
