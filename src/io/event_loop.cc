@@ -123,6 +123,23 @@ Task<> EventLoop::WaitForSlice(WorkClass work_class) {
   return task;
 }
 
+Task<> EventLoop::RunBulkWork(uint64_t byte_count, Callback<> work) {
+  EventLoop* helper = select_helper_ ? select_helper_(byte_count) : nullptr;
+  if (helper == nullptr) return Executor::RunBulkWork(byte_count, std::move(work));
+  // The helper only moves the promise, and the captures of `work` are destroyed on this thread.
+  Promise<> promise;
+  Task<> task = promise.GetTask();
+  auto slice = [this, helper, work = std::move(work), promise = std::move(promise)]() mutable {
+    helper->RecordDataTransfer();
+    work();
+    Post([work = std::move(work), promise = std::move(promise)] { promise.Set(); });
+  };
+  helper->Post([helper, slice = std::move(slice)]() mutable {
+    helper->slices_.PushBack(WorkClass::kReplication, std::move(slice));
+  });
+  return task;
+}
+
 void EventLoop::Run() {
   {
     // Edge-triggered, so the counter needs no read.

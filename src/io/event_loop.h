@@ -49,6 +49,11 @@ class EventLoop final : public Clock, public Executor {
   void Post(Callback<> callback) override;
   Task<> Yield() override;
   Task<> WaitForSlice(WorkClass work_class) override;
+  Task<> RunBulkWork(uint64_t byte_count, Callback<> work) override;
+  // `selector` returns the loop for RunBulkWork of that many bytes, or null to run it inline.
+  void SetHelperSelector(Callback<EventLoop*(uint64_t)> selector) {
+    select_helper_ = std::move(selector);
+  }
 
   // Tells the loop that requests are in progress, so that it polls for the next event.
   void RecordDataTransfer() { has_transferred_data_ = true; }
@@ -109,6 +114,7 @@ class EventLoop final : public Clock, public Executor {
   std::vector<Callback<>> running_callbacks_;
   SliceQueue slices_;
   std::atomic<Duration> busy_time_{};
+  Callback<EventLoop*(uint64_t)> select_helper_;
 
   UniqueFd wakeup_event_;
   std::mutex posted_mutex_;

@@ -20,6 +20,13 @@ class Executor {
   // Loop thread only. Completes when `work_class`, which is not the foreground, may run for tens of
   // microseconds. The loop submits I/O and handles new events between slices.
   virtual Task<> WaitForSlice(WorkClass work_class) = 0;
+  // Loop thread only. Runs `work`, which processes `byte_count` bytes for WorkClass::kReplication,
+  // inline or on another thread. It must own all that it uses: destroying the Task does not stop
+  // it.
+  virtual Task<> RunBulkWork(uint64_t /*byte_count*/, Callback<> work) {
+    work();
+    co_return;
+  }
 };
 
 }  // namespace cleat

@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace cleat {
+namespace {
+
+// More than a group commit of small writes.
+constexpr uint64_t kMinHelperBytes = kMaxGroupCommitBytes + 3 * kBlockBytes;
+// Less work costs the home loop no more than handing it over.
+constexpr uint64_t kMinSaturatedHelperBytes = 32 * kKiB;
+
+}  // namespace
 
 NetworkThreadPool::NetworkThreadPool(EventLoop& home, std::vector<std::unique_ptr<EventLoop>> loops,
                                      const TransportLimits& limits)
@@ -10,6 +18,7 @@ NetworkThreadPool::NetworkThreadPool(EventLoop& home, std::vector<std::unique_pt
   for (std::unique_ptr<EventLoop>& loop : loops) {
     threads_.push_back(std::make_unique<NetworkThread>(home, std::move(loop), limits));
   }
+  home.SetHelperSelector([this](uint64_t byte_count) { return SelectHelper(byte_count); });
 }
 
 std::shared_ptr<OffloadedConnection> NetworkThreadPool::AddConnection(
@@ -27,9 +36,15 @@ size_t NetworkThreadPool::CountConnections() const {
                                [](const Entry& entry) { return entry.connection->IsRunning(); });
 }
 
+EventLoop* NetworkThreadPool::SelectHelper(uint64_t byte_count) {
+  if (byte_count < (IsSaturated() ? kMinSaturatedHelperBytes : kMinHelperBytes)) return nullptr;
+  helper_index_ = (helper_index_ + 1) % policy_.GetActiveThreadCount();
+  return &threads_[helper_index_]->GetLoop();
+}
+
 Duration NetworkThreadPool::GetNetworkBusyTime() const {
   Duration total{};
-  for (const auto& thread : threads_) total += thread->GetBusyTime();
+  for (const auto& thread : threads_) total += thread->GetLoop().GetBusyTime();
   return total;
 }
 

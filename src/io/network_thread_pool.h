@@ -15,6 +15,7 @@ class NetworkThreadPool {
   // `loops` is not empty.
   NetworkThreadPool(EventLoop& home, std::vector<std::unique_ptr<EventLoop>> loops,
                     const TransportLimits& limits);
+  ~NetworkThreadPool() { home_.SetHelperSelector(nullptr); }
 
   // Call for each payload. An idle loop takes no samples.
   void StartSampling() {
@@ -33,6 +34,7 @@ class NetworkThreadPool {
     int unneeded_period_count = 0;
   };
 
+  EventLoop* SelectHelper(uint64_t byte_count);
   Duration GetNetworkBusyTime() const;
   void StartSamplePeriod();
   void FinishSamplePeriod();
@@ -41,6 +43,7 @@ class NetworkThreadPool {
   std::vector<std::unique_ptr<NetworkThread>> threads_;
   OffloadPolicy policy_;
   std::vector<Entry> entries_;
+  size_t helper_index_ = 0;
   // At the start of the period.
   Instant sample_time_;
   Duration home_busy_time_{};

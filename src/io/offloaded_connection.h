@@ -53,7 +53,7 @@ class NetworkThread {  // NOLINT(clang-analyzer-optin.performance.Padding)
   // Each of its connections must have been closed or recalled.
   ~NetworkThread();
 
-  Duration GetBusyTime() const { return loop_->GetBusyTime(); }
+  EventLoop& GetLoop() const { return *loop_; }
 
  private:
   friend class OffloadedConnection;

@@ -196,22 +196,25 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
 
 Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_backlog) {
   BatchHeader header{.durable_position = GetDurablePosition()};
-  std::string directory;
   for (const BatchItem& item : items) {
-    const LogEntry& entry = *item.entry;
-    directory += ViewBytes(EntryHeader{static_cast<uint32_t>(entry.descriptor_.size()),
-                                       entry.payload_bytes_, entry.is_damaged_});
-    directory += entry.descriptor_;
+    header.directory_bytes += sizeof(EntryHeader) + item.entry->descriptor_.size();
   }
-  header.directory_bytes = directory.size();
-  std::vector<std::string_view> parts;
-  parts.reserve(items.size() + 2);
-  parts.insert(parts.end(), {ViewBytes(header), directory});
-  uint64_t data_bytes = sizeof(header) + directory.size();
+  uint64_t data_bytes = sizeof(header) + header.directory_bytes;
+  std::vector<Buffer> parts;
+  parts.reserve(items.size() + 1);
+  char* directory = parts.emplace_back(Buffer::Allocate(data_bytes)).data();
+  const auto add_to_directory = [&](std::string_view bytes) {
+    directory += bytes.copy(directory, bytes.size());
+  };
+  add_to_directory(ViewBytes(header));
   for (BatchItem& item : items) {
+    const LogEntry& entry = *item.entry;
+    add_to_directory(ViewBytes(EntryHeader{static_cast<uint32_t>(entry.descriptor_.size()),
+                                           entry.payload_bytes_, entry.is_damaged_}));
+    add_to_directory(entry.descriptor_);
     item.payload_offset = static_cast<uint32_t>(data_bytes);
     data_bytes += item.payload.size();
-    parts.push_back(item.payload.view());
+    parts.push_back(std::move(item.payload));
   }
 
   Batch& batch = batches_.emplace_back(Batch{.position = head_position_});
@@ -247,8 +250,15 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
       permit = co_await disk_.Acquire({WorkClass::kReplication},
                                       std::min(batch_bytes - offset, kMaxWriteBytes));
     }
-    const uint64_t position = encoder.GetPosition();
-    Task<Status> write = WriteTimed(position, encoder.EncodeBlocks(kMaxBlocksPerWrite));
+    Task<Status> write;
+    if (is_backlog) {
+      const Buffer blocks = encoder.AllocateBlocks(kMaxBlocksPerWrite);
+      write = EncodeAndWrite(encoder, blocks);
+      encoder.SkipBlocks(blocks);
+    } else {
+      const uint64_t position = encoder.GetPosition();
+      write = WriteTimed(position, encoder.EncodeBlocks(kMaxBlocksPerWrite));
+    }
     writes.Add(permit ? disk_.Track(std::move(permit), std::move(write)) : std::move(write));
     if (is_backlog && offset == 0) {
       is_backlog_batch_waiting_ = false;
@@ -257,6 +267,14 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
     }
   }
   co_return co_await writes.Drain();
+}
+
+Task<Status> Log::EncodeAndWrite(BatchEncoder encoder, Buffer blocks) {
+  const uint64_t position = encoder.GetPosition();
+  co_await runtime_.executor.RunBulkWork(
+      blocks.size(),
+      [encoder = std::move(encoder), blocks]() mutable { encoder.FillBlocks(blocks); });
+  co_return co_await WriteTimed(position, std::move(blocks));
 }
 
 Task<Status> Log::WriteTimed(uint64_t position, Buffer blocks) {

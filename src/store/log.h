@@ -152,6 +152,7 @@ class Log {
   // Takes the next position before it first suspends. Moves the entries there on success.
   Task<> WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_backlog);
   Task<Status> WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool is_backlog);
+  Task<Status> EncodeAndWrite(BatchEncoder encoder, Buffer blocks);
   Task<Status> WriteTimed(uint64_t position, Buffer blocks);
   void Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);

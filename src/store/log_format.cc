@@ -88,11 +88,10 @@ bool HasValidLogChecksum(std::string_view block) {
   return ParseLogBlockHeader(block).crc == ComputeCrc32c(block.substr(sizeof(LogBlockHeader::crc)));
 }
 
-BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position,
-                           std::vector<std::string_view> parts)
+BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position, std::vector<Buffer> parts)
     : parts_(std::move(parts)) {
   uint64_t data_bytes = 0;
-  for (const std::string_view part : parts_) data_bytes += part.size();
+  for (const Buffer& part : parts_) data_bytes += part.size();
   header_ = {.crc = kNeutralCrcPrefix,
              .generation = static_cast<uint32_t>(generation),
              .position = position,
@@ -100,12 +99,20 @@ BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position,
 }
 
 Buffer BatchEncoder::EncodeBlocks(uint64_t max_block_count) {
+  Buffer blocks = AllocateBlocks(max_block_count);
+  FillBlocks(blocks);
+  return blocks;
+}
+
+Buffer BatchEncoder::AllocateBlocks(uint64_t max_block_count) const {
   const uint64_t block_count =
       std::min<uint64_t>(max_block_count, header_.batch_block_count - header_.index_in_batch);
   // With few distinct sizes, the memory of a recent batch is reused while it is in the cache.
   const uint64_t allocated_count = block_count > 8 ? AlignUp(block_count, 8) : block_count;
-  Buffer blocks =
-      Buffer::AllocateAligned(allocated_count * kBlockBytes).Slice(0, block_count * kBlockBytes);
+  return Buffer::AllocateAligned(allocated_count * kBlockBytes).Slice(0, block_count * kBlockBytes);
+}
+
+void BatchEncoder::FillBlocks(const Buffer& blocks) {
   for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
     char* block = blocks.data() + offset;
     std::memcpy(block, &header_, sizeof(header_));
@@ -116,17 +123,30 @@ Buffer BatchEncoder::EncodeBlocks(uint64_t max_block_count) {
     header_.position += kBlockBytes;
     ++header_.index_in_batch;
   }
-  return blocks;
+}
+
+void BatchEncoder::SkipBlocks(const Buffer& blocks) {
+  const size_t block_count = blocks.size() / kBlockBytes;
+  header_.position += blocks.size();
+  header_.index_in_batch += block_count;
+  size_t data_bytes = block_count * kLogBlockDataBytes;
+  while (data_bytes > 0 && part_index_ < parts_.size()) data_bytes -= TakeData(data_bytes).size();
+}
+
+std::string_view BatchEncoder::TakeData(size_t max_bytes) {
+  const Buffer& part = parts_[part_index_];
+  const std::string_view data = part.view().substr(part_offset_, max_bytes);
+  part_offset_ += data.size();
+  if (part_offset_ == part.size()) {
+    ++part_index_;
+    part_offset_ = 0;
+  }
+  return data;
 }
 
 void BatchEncoder::FillBlock(std::span<char> data) {
   while (!data.empty() && part_index_ < parts_.size()) {
-    std::string_view& part = parts_[part_index_];
-    const size_t length = std::min(data.size(), part.size());
-    std::copy_n(part.data(), length, data.data());
-    data = data.subspan(length);
-    part.remove_prefix(length);
-    if (part.empty()) ++part_index_;
+    data = data.subspan(TakeData(data.size()).copy(data.data(), data.size()));
   }
   std::ranges::fill(data, 0);
 }

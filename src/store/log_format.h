@@ -80,20 +80,27 @@ bool HasValidLogChecksum(std::string_view block);
 // Splits the data of one batch into blocks, a few at a time.
 class BatchEncoder {
  public:
-  // The memory of `parts` outlives the encoder.
-  BatchEncoder(uint64_t generation, uint64_t position, std::vector<std::string_view> parts);
+  BatchEncoder(uint64_t generation, uint64_t position, std::vector<Buffer> parts);
 
   bool IsDone() const { return header_.index_in_batch == header_.batch_block_count; }
   // Returns the position of the next block.
   uint64_t GetPosition() const { return header_.position; }
   Buffer EncodeBlocks(uint64_t max_block_count);
 
+  // The steps of EncodeBlocks. A copy of the encoder can fill the blocks that this one skips.
+  Buffer AllocateBlocks(uint64_t max_block_count) const;
+  void FillBlocks(const Buffer& blocks);
+  void SkipBlocks(const Buffer& blocks);
+
  private:
+  // Removes up to `max_bytes` from the current part.
+  std::string_view TakeData(size_t max_bytes);
   void FillBlock(std::span<char> data);
 
   LogBlockHeader header_;
-  std::vector<std::string_view> parts_;
+  std::vector<Buffer> parts_;
   size_t part_index_ = 0;
+  size_t part_offset_ = 0;
 };
 
 }  // namespace cleat

@@ -171,11 +171,9 @@ class LogMerger {
     }
     for (const Task<Result<Buffer>>& read : reads) co_await read.WaitUntilDone();
     const BatchHeader header{superblock_.durable_position, directory.size()};
-    std::vector<std::string_view> parts = {ViewBytes(header), directory};
-    std::vector<Buffer> payloads;
+    std::vector<Buffer> parts = {Buffer::CopyFrom(ViewBytes(header)), Buffer::CopyFrom(directory)};
     for (Task<Result<Buffer>>& read : reads) {
-      CLEAT_CO_ASSIGN_OR_RETURN(payloads.emplace_back(), read.TakeResult());
-      parts.push_back(payloads.back().view());
+      CLEAT_CO_ASSIGN_OR_RETURN(parts.emplace_back(), read.TakeResult());
     }
     BatchEncoder encoder(superblock_.generation, header.durable_position, std::move(parts));
     const Buffer blocks = encoder.EncodeBlocks(UINT64_MAX);

@@ -211,7 +211,7 @@ Task<Status> FillHole(LogFile& file, ByteRange hole) {
         Buffer::AllocateAligned(std::min(kSequentialIoBytes, hole.end() - position));
     for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
       BatchEncoder encoder(file.GetSuperblock().generation, position + offset,
-                           {ViewBytes(empty_batch)});
+                           {Buffer::CopyFrom(ViewBytes(empty_batch))});
       std::ranges::copy(encoder.EncodeBlocks(1).view(), blocks.data() + offset);
     }
     CLEAT_CO_RETURN_IF_ERROR(co_await file.Write(position, blocks));

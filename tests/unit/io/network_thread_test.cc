@@ -118,6 +118,24 @@ TEST_F(NetworkThreadTest, MessagesKeepTheirOrderAndChecksumsAcrossMoves) {
   client_.SetHandler(nullptr);
 }
 
+TEST_F(NetworkThreadTest, OnlyLargeBulkWorkLeavesTheHomeLoop) {
+  IoThread& home = server_.GetThread();
+  for (const uint64_t byte_count : {kKiB, kMiB}) {
+    std::thread::id home_id;
+    std::thread::id worker_id;
+    Task<> task;
+    home.RunAndWait([&] {
+      home_id = std::this_thread::get_id();
+      task = home.GetRuntime().executor.RunBulkWork(
+          byte_count, [&] { worker_id = std::this_thread::get_id(); });
+    });
+    ASSERT_TRUE(WaitUntil(home, [&] { return task.IsDone(); }));
+    EXPECT_NE(worker_id, std::thread::id());
+    EXPECT_EQ(worker_id == home_id, byte_count == kKiB);
+    home.RunAndWait([&] { task = {}; });
+  }
+}
+
 TEST_F(NetworkThreadTest, StalledHomeLoopStopsTheReceiving) {
   constexpr size_t kMessageCount = 200;
   std::promise<void> client_disconnected;

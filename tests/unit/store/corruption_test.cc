@@ -329,7 +329,8 @@ TEST_F(CorruptionTest, PayloadThatImitatesBatchIsOnlyData) {
     const uint64_t position = AlignUp(store_->GetStats().position, kBlockBytes);
     std::string payload(kBlockBytes - shift, 'x');
     for (uint64_t index = 1; index < 6; ++index) {
-      BatchEncoder encoder(1, position + index * kBlockBytes, {ViewBytes(header)});
+      BatchEncoder encoder(1, position + index * kBlockBytes,
+                           {Buffer::CopyFrom(ViewBytes(header))});
       payload += encoder.EncodeBlocks(1).view();
     }
     Write(0, payload);
