@@ -50,15 +50,17 @@ experiments on the gateways", and the next one removes them.
 - **Slices.** An NBD connection with writes in progress is read in backlog slices of 64 KiB. A mount reads one request for each iteration.
 - **Second thread.** NBD's sockets, copies and checksums get a polling thread of their own, which posts requests to the client's.
 
-These runs had a load average above 100 on 32 cores, and do not even resolve the gain above. Commit p95 in ms:
+These runs had a load average of 65 to 140 on 32 cores, and do not even resolve the gain above. Commit p95 in ms:
 
 | Interface | One budget | Serial writes | With slices | With a second thread |
 | --- | --- | --- | --- | --- |
 | NBD | 7.4, 3.2, 7.4 | 4.8, 9.7 | 3.3, 6.1 | 4.7, 7.8 |
+| NBD, later | 2.9, 3.2, 1.8 | 2.6, 2.5, 2.1 | 1.5, 2.1, 1.7 | |
 | Mount | 6.3, 3.1, 5.7 | 6.8, 2.9, 5.1 | 4.5, 5.0, 5.8 | |
 
-Neither is kept, since neither has a demonstrated gain. Both deserve another run on an idle machine. Slices should also delay a commit
-that shares its connection with pages, and the thread costs a core.
+The second thread showed no gain, and costs a core. Through NBD, slices lowered the p95 in all five pairs, so **they are the next
+thing to try** on an idle machine. They are not kept yet, because their cost was not measured: they should delay a commit that shares its
+connection with pages, and may slow bulk writes.
 
 ## NBD's write rate
 
