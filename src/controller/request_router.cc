@@ -143,7 +143,9 @@ void ServeVolumeMethods(Router& router) {
     return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request);
   });
   router.ServeChange(kCreateVolume, CreateVolume);
-  router.ServeChange(kResizeVolume, ResizeVolume);
+  router.ServeTask(kResizeVolume, [](Leader& leader, const auto& request, const auto&) {
+    return ResizeVolume(leader.GetContext(), leader.GetRestoreVerifier(), request);
+  });
   router.ServeChange(kLimitVolume, LimitVolume);
   router.ServeChange(kDeleteVolume, DeleteVolume);
   router.ServeQuery(kListVolumes, [](LeaderContext& context, Empty, const auto&) {

@@ -88,6 +88,21 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   return true;
 }
 
+Status RestoreVerifier::CheckCanAddChunks(const VolumeState& volume) {
+  const ClusterState& state = context_.state;
+  if (volume.GetId().value >= state.cluster.record.restore_floor()) return {};
+  if (state.HasUnverifiedChunks() || recovery_.IsRunning()) {
+    return {StatusCode::kConflict, "restored chunks are still being verified"};
+  }
+  // A volume that has grown since the restore has passed this check before.
+  if (volume.chunks.size() > volume.record.recovered_chunk_count()) return {};
+  if (HaveAllNodesReported({volume.GetId(), volume.chunks.size()})) return {};
+  return {StatusCode::kConflict,
+          "volume {} was restored from a backup, and node {} may hold chunks that were added after "
+          "it; start that node, or remove it if it is lost",
+          volume.record.name(), awaited_node_->record.name()};
+}
+
 bool RestoreVerifier::LacksReplicas(const ChunkState& chunk) {
   return chunk.record.is_unverified &&
          CheckRecord(GetLatestRecord(chunk)) == Verdict::kLacksReplicas;

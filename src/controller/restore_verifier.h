@@ -28,6 +28,9 @@ class RestoreVerifier {
   void AddEvidence(NodeState& node, ChunkId chunk, std::string_view record);
   // Stores the chunk's verified record, or returns false if it must wait.
   bool VerifyChunk(ChunkState& chunk);
+  // Fails while a restored volume may have chunks that were added after the backup and that no
+  // node has reported yet. New chunks would replace them.
+  Status CheckCanAddChunks(const VolumeState& volume);
   // Whether the chunk is unverified although every node has reported, as it has too few replicas.
   bool LacksReplicas(const ChunkState& chunk);
   // Returns the last chunk that waited for that reason, or null once it is verified or deleted.

@@ -156,12 +156,6 @@ Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
           volume.record.name()};
 }
 
-bool HasUnverifiedChunks(const ClusterState& state) {
-  return std::ranges::any_of(state.GetVolumesByName(), [](const auto& entry) {
-    return entry.second->health_counts[static_cast<size_t>(ChunkHealth::kUnverified)] > 0;
-  });
-}
-
 // The primary that a client should try, or null.
 const NodeState* GetRoutablePrimary(const ChunkState& chunk) {
   return GetGrantStatus(chunk) == GrantStatus::kEnded ? nullptr : chunk.GetPrimary();
@@ -259,7 +253,7 @@ Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
   co_return co_await WaitForChunks(context, id);
 }
 
-Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context,
+Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreVerifier& verifier,
                                                 proto::ResizeVolumeRequest request) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateSize(request.size_bytes()));
   co_await WaitForNodes(context);
@@ -273,11 +267,7 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context,
                      FormatSize(record.size_bytes()), FormatSize(request.size_bytes()));
   }
   if (const uint64_t count = GetChunkCount(request.size_bytes()) - volume->chunks.size()) {
-    // The volume may have grown after the backup, and the nodes have yet to report those chunks.
-    if (id.value < context.state.cluster.record.restore_floor() &&
-        HasUnverifiedChunks(context.state)) {
-      co_return Status(StatusCode::kConflict, "restored chunks are still being verified");
-    }
+    CLEAT_CO_RETURN_IF_ERROR(verifier.CheckCanAddChunks(*volume));
     CLEAT_CO_RETURN_IF_ERROR(CheckCapacity(context.state, count));
   }
   if (request.size_bytes() > record.size_bytes()) {

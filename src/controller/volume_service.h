@@ -3,6 +3,7 @@
 // The leader's handlers for requests about volumes. The methods are described in rpc/.
 
 #include "controller/leader_context.h"
+#include "controller/restore_verifier.h"
 #include "rpc/admin.pb.h"
 #include "rpc/routing.pb.h"
 
@@ -14,7 +15,7 @@ Result<VolumeState*> FindWritableVolume(LeaderContext& context, std::string_view
 
 Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
                                                 proto::CreateVolumeRequest request);
-Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context,
+Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreVerifier& verifier,
                                                 proto::ResizeVolumeRequest request);
 Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
                                                proto::LimitVolumeRequest request);

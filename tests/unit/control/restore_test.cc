@@ -43,6 +43,39 @@ TEST_F(RestoreTest, NoEpochOrIdIsReusedAndLaterVolumesAreRecovered) {
   EXPECT_TRUE(EachChunkContains("late"));
 }
 
+TEST_F(RestoreTest, ResizeDoesNotReplaceAGrownChunkWhoseNodesAreStopped) {
+  StartWithVolume(6, 3);
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  const std::set<std::string> first_members = ListReplicaNodes();
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  ASSERT_TRUE(Call(kResizeVolume, resize).ok());
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("two").ok());
+  simulation_.RunFor(2s);
+  for (TestNode& node : nodes_) {
+    if (!first_members.contains(node.name)) node.machine->LosePower();
+  }
+  ASSERT_TRUE(Restore(backup).ok());
+  simulation_.RunFor(30s);
+  ASSERT_EQ(ListEpochs().size(), 1);
+
+  const Status refusal = Call(kResizeVolume, resize).status();
+  EXPECT_EQ(refusal.code(), StatusCode::kConflict);
+  EXPECT_THAT(refusal.message(), testing::HasSubstr("start that node"));
+  for (TestNode& node : nodes_) {
+    if (!first_members.contains(node.name)) StartNode(node);
+  }
+  ASSERT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  EXPECT_EQ(volume_->GetSizeBytes(), 2 * kChunkBytes);
+  EXPECT_TRUE(EachChunkContains("two"));
+  resize.set_size_bytes(3 * kChunkBytes);
+  EXPECT_TRUE(Call(kResizeVolume, resize).ok());
+}
+
 TEST_F(RestoreTest, WriterThatOpensBeforeAGrownChunkReturnsFencesIt) {
   StartWithVolume(6, 3);
   const std::set<std::string> first_members = ListReplicaNodes();
