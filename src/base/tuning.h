@@ -244,6 +244,8 @@ static_assert(kThirdReplyTimeout < kStallTimeout && 2 * kFloorDelay < kStallTime
 
 // ---- Store
 
+// A store that opens keeps this much I/O in flight: a failover may be waiting for it.
+inline constexpr uint64_t kRecoveryWindowBytes = 128 * kMiB;
 // A batch of several log entries is at most this large. Log recovery relies on it not falling.
 inline constexpr uint64_t kMaxGroupCommitBytes = 160 * kKiB;
 // An idle log declares its durable position after this long.

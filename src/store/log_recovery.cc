@@ -9,10 +9,13 @@
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "store/concurrency.h"
 #include "store/log_limits.h"
 
 namespace cleat {
 namespace {
+
+constexpr size_t kRecoveryDepth = kRecoveryWindowBytes / kSequentialIoBytes;
 
 // A batch whose first block is intact.
 struct ScannedBatch {
@@ -130,7 +133,7 @@ Task<Status> ScanRing(LogFile& file, LogScanner& scanner) {
   uint64_t read_position = position;
   std::deque<Task<Result<Buffer>>> reads;
   while (position < end_position) {
-    while (reads.size() < kBackgroundDepth && read_position < end_position) {
+    while (reads.size() < kRecoveryDepth && read_position < end_position) {
       const uint64_t length = std::min(kSequentialIoBytes, end_position - read_position);
       reads.push_back(file.Read(read_position, length));
       read_position += length;
@@ -203,7 +206,7 @@ Result<std::vector<RecoveredBatch>> SelectBatches(const LogScanner& scanner, Byt
 }
 
 // Writes one empty batch per block, so that any subset of the writes leaves a valid log.
-Task<Status> FillHole(LogFile& file, ByteRange hole) {
+Task<> FillHole(LogFile& file, ByteRange hole, TaskWindow& writes) {
   const BatchHeader empty_batch;
   for (uint64_t position = hole.offset; position < hole.end(); position += kSequentialIoBytes) {
     CLEAT_COVER("store_filled_log_hole");
@@ -214,9 +217,9 @@ Task<Status> FillHole(LogFile& file, ByteRange hole) {
                            {Buffer::CopyFrom(ViewBytes(empty_batch))});
       std::ranges::copy(encoder.EncodeBlocks(1).view(), blocks.data() + offset);
     }
-    CLEAT_CO_RETURN_IF_ERROR(co_await file.Write(position, blocks));
+    writes.Add(file.Write(position, blocks));
+    co_await writes.WaitUntilBelow(kRecoveryDepth);
   }
-  co_return Status();
 }
 
 }  // namespace
@@ -228,13 +231,14 @@ Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file) {
   CLEAT_CO_ASSIGN_OR_RETURN(std::vector<RecoveredBatch> batches,
                             SelectBatches(scanner, {superblock.tail_position, file.GetCapacity()}));
   uint64_t head_position = superblock.tail_position;
+  TaskWindow writes;
   for (const RecoveredBatch& batch : batches) {
     if (batch.position > head_position) {
-      CLEAT_CO_RETURN_IF_ERROR(
-          co_await FillHole(file, ByteRange::FromBounds(head_position, batch.position)));
+      co_await FillHole(file, ByteRange::FromBounds(head_position, batch.position), writes);
     }
     head_position = batch.end_position;
   }
+  CLEAT_CO_RETURN_IF_ERROR(co_await writes.Drain());
   ++superblock.generation;
   superblock.generation_position = head_position;
   superblock.durable_position = head_position;

@@ -176,10 +176,13 @@ Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
 Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
                                  absl::btree_set<std::string> files) {
   CLEAT_CO_RETURN_IF_ERROR(RebuildReplicas(std::move(entries)));
+  TaskWindow overflow_reads;
   for (const std::string& name : files) {
     if (!IsOwnFile(name, kOverflowFileSuffix)) continue;
-    CLEAT_CO_RETURN_IF_ERROR(co_await RecoverOverflowFile(name));
+    overflow_reads.Add(RecoverOverflowFile(name));
+    co_await overflow_reads.WaitUntilBelow(kRecoveryWindowBytes / kUrgentBatchBytes);
   }
+  CLEAT_CO_RETURN_IF_ERROR(co_await overflow_reads.Drain());
   std::vector<ChunkId> damaged_chunks;
   for (const auto& [chunk, replica] : replicas_) {
     const Status status = replica->FinishRecovery(files.erase(replica->GetFileName()) > 0);

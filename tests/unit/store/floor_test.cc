@@ -98,6 +98,17 @@ TEST_F(FloorTest, RecordsMoveToOverflowFilesAndReachTheImageAfterTheCopy) {
   }
 }
 
+TEST_F(FloorTest, RecoveryReadsOverflowFilesConcurrently) {
+  AppendAboveFloor();
+  const auto file_count = std::ssize(ListOverflowFiles());
+  ASSERT_GE(file_count, 30);
+  store_.GetDrive().GetOptions().latency = {.usual = {1s, 1s}};
+  const Duration start_time = simulation_.GetTime();
+  Restart();
+  EXPECT_LT((simulation_.GetTime() - start_time) / 1s, file_count);
+  EXPECT_EQ(replica_->GetState().contiguous_seq, kLastSeq);
+}
+
 TEST_F(FloorTest, DamagedOverflowFileDropsItsReplicaAtRecovery) {
   AppendAboveFloor();
   store_.GetDrive().CorruptByte(ListOverflowFiles().front(), 5000);
