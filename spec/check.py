@@ -43,6 +43,7 @@ def configure_replication(name: str, parameters: str, is_large: bool = False) ->
 
 
 REQUESTS = Configuration("requests", "requests.pml")
+TAKEOVER = Configuration("takeover", "takeover.pml")
 FAILOVER = configure_replication("failover", "EPOCH_COUNT=3 SEQ_COUNT=2")
 MEMBERSHIP = configure_replication(
     "membership", "EPOCH_COUNT=3 SEQ_COUNT=1 MEMBERSHIP=1 BLOCK_COPY=0"
@@ -64,6 +65,7 @@ CONFIGURATIONS = [
     configure_replication("three_records", "EPOCH_COUNT=2 SEQ_COUNT=3"),
     LEARNER,
     REQUESTS,
+    TAKEOVER,
     configure_replication("large_failover", "EPOCH_COUNT=4 SEQ_COUNT=2", is_large=True),
     configure_replication("large_floors", "EPOCH_COUNT=4 SEQ_COUNT=2 FLOORS=1", is_large=True),
     configure_replication(
@@ -120,6 +122,9 @@ MUTATIONS = {
     "FLOOR_WITHOUT_TRUST": FLOORS,
     "FLOOR_SOURCE_OF_MERGED_EPOCH": FLOORS,
     "ANY_COPY_CLEARS_FLOOR": FLOORS,
+    "TAKEOVER_ON_RESET": TAKEOVER,
+    "EXIT_OF_ANY_PROCESS": TAKEOVER,
+    "WATCHER_TIMEOUT": TAKEOVER,
 }
 
 

@@ -1,4 +1,4 @@
-/* Definitions shared by both models. */
+/* Definitions shared by the models. */
 
 #include "mutations.pml"
 

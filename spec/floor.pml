@@ -6,6 +6,9 @@
    (SEALED.members == SEALED.old_members || SEALED.phase == SERVING ||    \
     MUTATED(FLOOR_IN_PROMOTION)))
 
+/* A learner takes a floor only after its start, and completes its image before the next one. */
+#define IS_STARTED_LEARNER (self == LEARNER && !CONTAINS(SEALED.members, self) && IS_STARTED(self))
+
 #define HIGHEST_FLOOR                                                     \
   (MUTATED(FLOOR_AT_END) -> SEALED.end_seq                                \
    : (MUTATED(FLOOR_AT_STABLE) -> SEALED.stable_seq : complete_seq))
@@ -16,7 +19,8 @@
 /* P2. A follower, started or not, gives up its records through `seq`. A copy may be in progress. */
 inline raise_floor(seq) {
   d_step {
-    SELF.exists && SEALED.started != 0 && ALLOWS_FLOOR && seq <= HIGHEST_FLOOR &&
+    SELF.exists && SEALED.started != 0 && (ALLOWS_FLOOR || IS_STARTED_LEARNER) &&
+    seq <= HIGHEST_FLOOR &&
     commit_epoch[seq] <= SELF.sealed_epoch && /* Its primary knows of no later epoch. */
     seq > SELF.checkpoint_seq && seq > SELF.floor_seq &&
     (!PREFIX_REACHES(seq) || MUTATED(FLOOR_ON_HOLDER)) ->

@@ -230,6 +230,9 @@ inline constexpr Duration kMaxHandoverDuration = 250ms;
 inline constexpr size_t kMaxConcurrentHandovers = 8;
 // A primary offers a floor once its write quorum has made no progress for this long (P2).
 inline constexpr Duration kFloorDelay = 400ms;
+// A follower that needs more copy rounds than this gets a floor (P7). The second round is long
+// because `copy_rate` has limited the first.
+inline constexpr int kMaxRoundsWithoutFloor = 2;
 // A follower that the write quorum does not need keeps its log's queue this short, because a seal
 // and the first needed record wait behind that queue.
 inline constexpr Duration kMaxLaggingQueueDelay = 150ms;

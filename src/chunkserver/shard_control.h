@@ -78,6 +78,7 @@ struct AssignmentUpdate {
   std::vector<ReplicaDeletion> deletions;     // Obeyed only for unassigned replicas.
   Instant lease_expiry;                       // Applies to every grant, less the drift margin (L2).
   uint32_t extra_copy_rate_percent = 0;       // Raises ShardOptions::copy_bytes_per_second.
+  bool allows_floors = false;                 // The whole cluster has been upgraded (P2).
   std::vector<uint64_t> revoked_credentials;  // Those that no earlier update had.
 };
 
@@ -150,8 +151,9 @@ struct ShardOptions {
   // Each chunk is scrubbed about this often, at no more than this rate for each shard.
   Duration scrub_interval = 24h * 7;
   uint64_t scrub_bytes_per_second = 32 * kMiB;
-  // Only for the simulator, which shortens the delay, and runs members that are not upgraded yet.
+  // Only for the simulator, which offers floors sooner, and runs members that are not upgraded yet.
   Duration floor_delay = kFloorDelay;
+  int max_rounds_without_floor = kMaxRoundsWithoutFloor;
   bool supports_floors = true;
   // Skips the backup's confirmation of each read (D2), which saves up to one network round trip.
   // Off, because a primary whose clock stops or runs slow could then return stale data. Turn it on

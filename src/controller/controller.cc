@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/test_hooks.h"
 #include "controller/metadata_keys.h"
 #include "controller/node_service.h"
 #include "controller/request_router.h"
 #include "rpc/admin_methods.h"
+#include "rpc/heartbeat_methods.h"
 
 namespace cleat {
 namespace {
@@ -45,6 +47,11 @@ class ElectedController final : public Controller {
     rpc_.Serve(kGetControllerState, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendResponse(Packet<proto::ControllerState>{DescribeState()});
     });
+    if (options_.supports_floors || CLEAT_MUTATION("floor_before_controller_upgrade")) {
+      rpc_.Serve(kCheckFloorSupport, [](const Packet<Empty>&, const Responder& responder) {
+        responder.SendStatus({});
+      });
+    }
     runner_ = Run();
   }
 

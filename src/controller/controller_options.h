@@ -19,6 +19,8 @@ struct ControllerOptions {
   uint32_t max_copies_per_node = 4;
   // How often one round of balancing moves replicas by space and primaries by load.
   Duration balance_interval = 10s;
+  // Only for the simulator, which runs controllers that are not upgraded yet.
+  bool supports_floors = true;
 };
 
 }  // namespace cleat

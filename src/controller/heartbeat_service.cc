@@ -216,6 +216,31 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
   return context.CheckCanChangeMetadata();
 }
 
+Status HandleExitReport(LeaderContext& context, const proto::ExitReport& report,
+                        const PeerIdentity& peer) {
+  CLEAT_RETURN_IF_ERROR(CheckNodeRequest(context, peer, {report.node_id()}, 0, 0));
+  NodeState* node = context.state.FindNode({report.node_id()});
+  // A registration resets the session, so its token is that of the process that holds the grants.
+  if (node == nullptr || report.exit_token() == 0 ||
+      (node->session.stats.exit_token() != report.exit_token() &&
+       !CLEAT_MUTATION("exit_of_any_process"))) {
+    return {};
+  }
+  CLEAT_COVER("exit_reported");
+  spdlog::warn("the process of node {} has exited", node->record.name());
+  node->session.sequence = UINT64_MAX;  // Its last heartbeat may still be on its way.
+  node->session.stats.set_has_stopped_shards(true);
+  context.state.QueueForReview(*node);
+  return {};
+}
+
+const NodeState* FindOutdatedNode(const ClusterState& state) {
+  const auto outdated = std::ranges::find_if(state.GetNodes(), [](const NodeState* node) {
+    return (node->is_up || !node->chunks.empty()) && !node->session.stats.is_upgrade_complete();
+  });
+  return outdated == state.GetNodes().end() ? nullptr : *outdated;
+}
+
 Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, RestoreVerifier& verifier,
                                                  const proto::HeartbeatRequest& request,
                                                  const std::shared_ptr<Channel>& channel) {
@@ -242,6 +267,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_clock_ns(context.Now().time_since_epoch().count());
   response.set_lease_duration_ns(context.options.lease_duration.count());
   response.set_extra_copy_rate_percent(context.extra_copy_rate_percent);
+  response.set_allows_floors(context.state.cluster.record.allows_floors());
   response.set_is_lease_renewed(RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
   response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));

@@ -12,6 +12,14 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
                                                  const proto::HeartbeatRequest& request,
                                                  const std::shared_ptr<Channel>& channel);
 
+// Ends every grant of the process that `report` names (L6).
+Status HandleExitReport(LeaderContext& context, const proto::ExitReport& report,
+                        const PeerIdentity& peer);
+
+// Returns a node that is up or has replicas, and has not reported that it and its controllers know
+// floors, or null.
+const NodeState* FindOutdatedNode(const ClusterState& state);
+
 // Checks the credential and the cluster of a chunkserver's request. If the node has seen a later
 // version than this leader has, the metadata store was rolled back: this freezes the metadata.
 Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId node,

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/test_hooks.h"
 #include "controller/heartbeat_service.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
@@ -49,6 +50,7 @@ Task<> Leader::BeginTerm() {
     cluster.set_format_version(kMetadataFormatVersion);
     cluster.set_cluster_id(context_.GenerateId());
     cluster.set_next_volume_id(1);
+    cluster.set_allows_floors(context_.options.supports_floors);
   }
   const Duration lease_duration =
       std::max(Duration(cluster.lease_duration_ns()), context_.options.lease_duration);
@@ -126,7 +128,8 @@ void Leader::CheckOwnClock() {
                            disagreeing_count, up_count});
 }
 
-// Stores a freeze, and a shorter lease duration once the longer leases have expired.
+// Stores a freeze, the end of an upgrade, and a shorter lease duration once the longer leases have
+// expired.
 Task<> Leader::UpdateClusterRecord() {
   const proto::ClusterRecord& stored = state_->cluster.record;
   const int64_t lease_duration_ns = context_.options.lease_duration.count();
@@ -134,12 +137,20 @@ Task<> Leader::UpdateClusterRecord() {
     co_await Sleep(context_.runtime.clock, NodeMonitor::kTickInterval);
     const bool has_shorter_leases = stored.lease_duration_ns() != lease_duration_ns &&
                                     context_.Now() >= context_.inherited_lease_expiry;
-    if (!context_.is_frozen && !has_shorter_leases) continue;
+    const bool is_upgraded = !stored.allows_floors() && !context_.is_frozen &&
+                             std::ranges::any_of(state_->GetNodes(), &NodeState::is_up) &&
+                             FindOutdatedNode(*state_) == nullptr;
+    if (!context_.is_frozen && !has_shorter_leases && !is_upgraded) continue;
     const Semaphore::Permit lock = co_await state_->cluster.write_lock.Acquire();
     if (backups_.IsRestoring()) continue;
     proto::ClusterRecord cluster = stored;
     cluster.set_needs_restore(context_.is_frozen);
     if (has_shorter_leases) cluster.set_lease_duration_ns(lease_duration_ns);
+    if (is_upgraded) {
+      CLEAT_COVER("floors_allowed_after_upgrade");
+      spdlog::info("every chunkserver and controller is upgraded: allowing partial replicas");
+      cluster.set_allows_floors(true);
+    }
     co_await writer_.WriteCluster(std::move(cluster));
   }
 }

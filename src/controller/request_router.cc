@@ -1,6 +1,7 @@
 #include "controller/request_router.h"
 
 #include "controller/forced_recovery.h"
+#include "controller/heartbeat_service.h"
 #include "controller/node_service.h"
 #include "controller/registration_service.h"
 #include "controller/volume_service.h"
@@ -124,6 +125,10 @@ void ServeNodeMethods(Router& router) {
   router.ServeOnLeader(
       kHeartbeat, [](Leader& leader, proto::HeartbeatRequest request, const Responder& responder) {
         leader.ServeHeartbeat(std::move(request), responder);
+      });
+  router.ServeOnLeader(
+      kReportExit, [](Leader& leader, const auto& report, const Responder& responder) {
+        responder.SendStatus(HandleExitReport(leader.GetContext(), report, responder.GetPeer()));
       });
   router.ServeQuery(kListNodes, [](LeaderContext& context, Empty, const auto&) {
     return ListNodes(context.state);

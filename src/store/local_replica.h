@@ -67,7 +67,7 @@ class LocalReplica final : public StoredReplica,
   void SetStableSeq(Seq seq) override;
   Seq GetStableSeq() const override { return records_.GetStableSeq(); }
   void SetRetainedSeq(Seq seq) override;
-  Task<Result<Checkpoint>> CheckpointNow() override;
+  Task<Result<Checkpoint>> CheckpointThrough(Seq last_seq) override;
   void Publish(Seq seq) override;
   void PublishAll() override;
   Task<Result<Buffer>> Read(ByteRange range, WorkClass work_class) override;
@@ -146,7 +146,7 @@ class LocalReplica final : public StoredReplica,
   // In local_replica_updates.cc: checkpoints and copies, which exclude each other.
   Task<ImageLock> LockImage();
   Seq GetCheckpointLimit() const;
-  Task<Result<Checkpoint>> WaitForCheckpoint();
+  Task<Result<Checkpoint>> WaitForCheckpoint(Seq last_seq);
   Task<Checkpoint> CollectRecords(uint64_t max_charge, ExtentMap& overlay, ImageUpdate& update);
   Task<Status> BeginUpdate(ImageUpdate& update, bool is_requested);
   Status FinishUpdate(ImageUpdate& update, const Status& status);

@@ -59,12 +59,17 @@ CheckpointSource::Need LocalReplica::GetCheckpointNeed() const {
   return is_awaited ? Need::kUrgent : Need::kEventual;
 }
 
-Task<Result<Checkpoint>> LocalReplica::CheckpointNow() { return Detach(WaitForCheckpoint()); }
+Task<Result<Checkpoint>> LocalReplica::CheckpointThrough(Seq last_seq) {
+  return Detach(WaitForCheckpoint(last_seq));
+}
 
-Task<Result<Checkpoint>> LocalReplica::WaitForCheckpoint() {
-  const Seq seq = records_.GetFinalSeq();
+Task<Result<Checkpoint>> LocalReplica::WaitForCheckpoint(Seq last_seq) {
+  const Seq seq = std::min(last_seq, records_.GetFinalSeq());
   const uint64_t failed_count = failed_checkpoint_count_;
-  if (!next_.copy_target) OverrideRetention();
+  if (!next_.copy_target) {
+    required_seq_ = std::clamp(required_seq_, seq, records_.GetFinalSeq());
+    context_.scheduler.Update(shared_from_this());
+  }
   while (CheckUsable().ok() && durable_.checkpoint.seq < std::min(seq, records_.GetFinalSeq()) &&
          !next_.copy_target && required_seq_ >= seq && failed_checkpoint_count_ == failed_count) {
     co_await changed_.Wait();

@@ -122,7 +122,9 @@ class StoredReplica {
   virtual void SetRetainedSeq(Seq seq) = 0;
   // Checkpoints all that may be checkpointed at the time of the call, and returns the checkpoint.
   // During a copy, or when the disk is full, it returns the present one.
-  virtual Task<Result<Checkpoint>> CheckpointNow() = 0;
+  Task<Result<Checkpoint>> CheckpointNow() { return CheckpointThrough(UINT64_MAX); }
+  // As CheckpointNow, but the records after `last_seq` stay retained.
+  virtual Task<Result<Checkpoint>> CheckpointThrough(Seq last_seq) = 0;
 
   // ---- Reads. Read first waits for a checkpoint through `image_valid_at`. That one ignores
   // retention, but like any other it needs SetStableSeq.

@@ -28,7 +28,7 @@ METHODS = {
         120: ADMINISTRATORS,  # Node load.
     },
     "controller": {
-        **dict.fromkeys([50, 51], CHUNKSERVERS),  # Register, heartbeat.
+        **dict.fromkeys([50, 51, 56, 57], CHUNKSERVERS),  # Register, heartbeat, floors, exit.
         **dict.fromkeys([70, 71, 75, 84], READERS),  # Open, routes, use, volume info.
         **dict.fromkeys([80, 81, 82, 83, 85, 86], ADMINISTRATORS),  # Other volume commands.
         **dict.fromkeys([90, 91, 92, 93, 100, 101, 110, 111, 121], ADMINISTRATORS),

@@ -87,9 +87,9 @@ Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
   co_return EncodeRecords(records);
 }
 
-Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Packet<BeginCopyRequest> /*request*/) {
+Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
-                            co_await replica.GetStored().CheckpointNow());
+                            co_await replica.GetStored().CheckpointThrough(target_seq));
   co_return Packet<BeginCopyResponse>{{checkpoint.seq},
                                       Buffer::CopyFrom(checkpoint.request_table.Encode())};
 }
@@ -107,8 +107,9 @@ Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> 
       CLEAT_COVER("source_aborted_its_own_copy");
       CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::AbortCopy));
     }
-    CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
-                              co_await replica.GetStored().CheckpointNow());
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const Checkpoint checkpoint,
+        co_await replica.GetStored().CheckpointThrough(request.min_checkpoint_seq));
     if (checkpoint.seq < request.min_checkpoint_seq) {
       co_return Status(StatusCode::kConflict, "the source's checkpoint {} is below {}",
                        checkpoint.seq, request.min_checkpoint_seq);

@@ -12,7 +12,8 @@ using Response = Task<Result<Packet<Body>>>;
 
 Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> request);
 Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request);
-Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Packet<BeginCopyRequest> request);
+// First checkpoints as far as it may, through `target_seq`.
+Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq);
 Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request);
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request);
 Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> request);

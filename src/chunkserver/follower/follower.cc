@@ -94,7 +94,8 @@ void Follower::HandleProbe(const std::shared_ptr<Channel>& channel,
     const bool is_in_backlog = std::ranges::any_of(backlog_, [&](const BacklogEntry& entry) {
       return entry.record.header.seq == received_seq + 1;
     });
-    if (received_seq >= expected_seq_ && !sync_task_.IsRunning() && !sync_.IsCopying()) {
+    if (received_seq >= expected_seq_ && !sync_task_.IsRunning() && !sync_.IsCopying() &&
+        !replica_.GetState().IsPartial()) {
       replica_.GetCopyRounds() = {};
     }
     const bool has_gap = received_seq < expected_seq_ && is_stuck && !is_in_backlog;

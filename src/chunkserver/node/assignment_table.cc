@@ -17,6 +17,7 @@ Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& 
 
   AssignmentUpdate update{.version = response.assignment_version(),
                           .is_complete = response.is_complete()};
+  update.allows_floors = response.allows_floors();
   update.extra_copy_rate_percent = response.extra_copy_rate_percent();
   context_.rpc.AddRevocations(response.revoked().credential_ids());
   const RevocationList& revocations = context_.rpc.GetRevocations();

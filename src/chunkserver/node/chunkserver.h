@@ -25,6 +25,8 @@ struct ChunkserverOptions {
   // process's, registration waits for that process's leases to expire.
   std::string advertised_address;
   std::vector<std::string> controller_addresses;
+  // Identifies the OS process in ReportExit, across restarts of its nodes. Zero without a watcher.
+  uint64_t exit_token = 0;
   StoreOptions store;                                // `shard_index` is ignored.
   ShardOptions shard;                                // `boot_count` is ignored.
   std::function<OtherDisks()> describe_other_disks;  // Runs on the control thread. May be empty.

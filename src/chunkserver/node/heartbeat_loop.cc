@@ -84,6 +84,7 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.set_revocation_digest(context_.rpc.GetRevocations().GetDigest());
   request.set_report_kind(next_report_kind_);
   *request.mutable_stats() = conditions_;
+  request.mutable_stats()->set_exit_token(context_.options.exit_token);
   reports_.AddStats(*request.mutable_stats());
   if (const std::optional<OwnCredential> own = context_.runtime.network.PollOwnCredential()) {
     proto::NodeStats& stats = *request.mutable_stats();
@@ -128,6 +129,10 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
                                                        : proto::HeartbeatRequest::DIFFERENCE;
   if (response.needs_complete_report()) RequestHeartbeat();
   peers_.ApplyReleases(response);
+  if (!response.allows_floors() && context_.options.shard.supports_floors &&
+      !release_check_.IsRunning()) {
+    release_check_ = CheckControllerReleases();
+  }
 
   const ClockRateMonitor::Sample sample{sent_at, context_.Now(),
                                         Instant(Duration(response.clock_ns()))};
@@ -160,6 +165,19 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   CLEAT_CO_RETURN_IF_ERROR(co_await UpdateShard(*std::move(update)));
   is_handover_finished_ = response.is_handover_finished();
   co_return Status();
+}
+
+// A standby of 0.1.0 leaves no trace in etcd, so only the nodes know which controllers exist.
+Task<> HeartbeatLoop::CheckControllerReleases() {
+  bool are_upgraded = true;
+  for (const std::shared_ptr<Channel>& channel : context_.controllers.GetChannels()) {
+    const auto response =
+        co_await context_.rpc.Call(channel, kCheckFloorSupport, {}, kHeartbeatTimeout);
+    are_upgraded = response.ok();
+    if (!are_upgraded) break;
+  }
+  conditions_.set_is_upgrade_complete(are_upgraded);
+  co_await Sleep(context_.runtime.clock, interval_ / 2);
 }
 
 Task<Status> HeartbeatLoop::UpdateShard(AssignmentUpdate update) {

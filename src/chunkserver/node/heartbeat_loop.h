@@ -30,6 +30,7 @@ class HeartbeatLoop {
   proto::HeartbeatRequest BuildRequest();
   Task<Status> HandleFailure(Status status);
   Task<Status> HandleResponse(proto::HeartbeatResponse response, Instant sent_at);
+  Task<> CheckControllerReleases();
   Task<Status> UpdateShard(AssignmentUpdate update);
   Task<> WaitForNextHeartbeat(Instant sent_at);
   bool IsControllerUnreachable() const;
@@ -54,6 +55,7 @@ class HeartbeatLoop {
   Instant next_periodic_at_;
   Promise<> heartbeat_requested_;
   Condition heartbeat_finished_;
+  Task<> release_check_;
 };
 
 }  // namespace cleat

@@ -60,7 +60,7 @@ bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant no
     floorless_seq_ = std::max(floorless_seq_, status.contiguous_seq);
   }
   if (IsInSync() && status.boot_count != previous.boot_count) context_.events.on_report_changed();
-  if (!IsResponsive(now)) next_probe_time_ = now;
+  if (!IsResponsive(now) || status.is_partial > previous.is_partial) next_probe_time_ = now;
   progress_.RecordAnswer();
   if (timed_seq_ != 0 &&
       (status.durable_seq == timed_seq_ || status_.contiguous_seq >= timed_seq_)) {
@@ -101,7 +101,8 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
                       status_.is_low_on_space != 0 || !IsInSync() || is_silent;
   if (!is_due || now < next_probe_time_) return false;
   progress_.ExpectAnswer(now);
-  const bool is_waiting = status_.is_copying != 0 || status_.is_low_on_space != 0;
+  // A partial replica logs records while it copies, and only probes show it the gaps.
+  const bool is_waiting = (status_.is_copying != 0 && !IsPartial()) || status_.is_low_on_space != 0;
   const Duration interval = is_waiting ? kPromptReplyTime : progress_.GetSilence(now) / 4;
   const Duration round_trip = lanes_->GetMonitor(Lane::kForeground).GetRoundTrip(now);
   next_probe_time_ = now + std::min(std::max(interval, round_trip / 2), kMaxProbeInterval);
@@ -153,7 +154,9 @@ void FollowerLink::UpdateInSync(Instant now) {
   const bool was_in_sync = IsInSync();
   progress_.UpdateState(IsConfirmed() && !IsPartial(), status_.contiguous_seq, last_seq_at_poll_,
                         now);
-  if (IsInSync() != was_in_sync) context_.events.on_report_changed();
+  if (IsInSync() == was_in_sync) return;
+  if (IsInSync()) copy_round_count_ = 0;
+  context_.events.on_report_changed();
 }
 
 }  // namespace cleat

@@ -44,6 +44,9 @@ class FollowerLink {
   Seq GetNeededSeq() const { return needed_seq_; }
   void RaiseNeededSeq(Seq seq) { needed_seq_ = std::max(needed_seq_, seq); }
 
+  // Returns the number of copy rounds that it has begun since it was in sync, this one included.
+  int CountCopyRound() { return ++copy_round_count_; }
+
   // `message` is for this epoch, and the follower has sealed no higher one. Returns whether it
   // shows that catch-up has made progress.
   bool HandleStatus(const Packet<StatusMessage>& message, Instant now);
@@ -78,6 +81,7 @@ class FollowerLink {
   FollowerProgress progress_;
   Seq needed_seq_;
   Seq floorless_seq_ = 0;
+  int copy_round_count_ = 0;
   // The records through `expected_seq_` are no longer on their way. `candidate_seq_`, which was the
   // last at `candidate_time_`, is its next value.
   Seq expected_seq_ = 0;

@@ -108,13 +108,27 @@ void Primary::HandleConfirmed(const Packet<ConfirmMessage>& message) {
   if (serving_) serving_->HandleConfirmed(message.body);
 }
 
-void Primary::HandleBeginCopy(ReplicaId follower) {
+Seq Primary::PrepareCopy(ReplicaId follower) {
   const std::optional<size_t> index = group_.FindLink(follower);
-  if (!index || !serving_) return;
-  const Seq stable_seq = serving_->UpdateCheckpointLimits().stable_seq;
-  group_.GetLinks()[*index]->RaiseNeededSeq(
-      std::min(stable_seq, replica_.GetState().contiguous_seq));
-  replica_.SetCheckpointLimits({stable_seq, group_.GetRetainedSeq()});
+  if (!index || !serving_) return UINT64_MAX;
+  FollowerLink& link = *group_.GetLinks()[*index];
+  // It logs the later records while it copies, and may still have to fetch them.
+  if (link.IsPartial() && link.GetNeededSeq() >= replica_.GetState().checkpoint_seq) {
+    return link.GetNeededSeq();
+  }
+  const CheckpointLimits limits = serving_->UpdateCheckpointLimits();
+  Seq target_seq = std::min(limits.stable_seq, replica_.GetState().contiguous_seq);
+  // P7. The log has not held the records of one round, and later rounds may be no shorter.
+  if (link.CountCopyRound() > context_.options.max_rounds_without_floor && !link.IsPartial()) {
+    if (const FloorTerms terms = MakeFloorTerms(link, FindFloor()); terms.offer.seq != 0) {
+      CLEAT_COVER(link.IsVoter() ? "floor_offered_to_end_copy" : "floor_offered_to_learner");
+      link.SendProbe(limits, group_.IsUrgent(link, context_.Now()), terms);
+      target_seq = terms.offer.seq;
+    }
+  }
+  link.RaiseNeededSeq(target_seq);
+  replica_.SetCheckpointLimits({limits.stable_seq, group_.GetRetainedSeq()});
+  return target_seq;
 }
 
 void Primary::HandleDamagedImage(uint64_t offset) {
@@ -263,15 +277,11 @@ bool Primary::PollFollowers(Instant now) {
   const CheckpointLimits limits =
       serving_ ? serving_->UpdateCheckpointLimits() : CheckpointLimits();
   const Floor offer = UpdateFloorOffer(now);
-  // A partial replica could never complete its image from a damaged one.
-  const bool allows_floor = context_.options.supports_floors && is_membership_stored_ &&
-                            !has_required_seals_ && !replica_.HasDamagedImage();
   bool is_settled = true;
   for (const ReplicaGroup::Link& link : group_.GetLinks()) {
     is_settled = is_settled && link->IsSettled(last_seq, limits);
     if (!link->Poll(last_seq, limits, now)) continue;
-    const FloorTerms terms{.offer = allows_floor && link->SupportsFloor() ? offer : Floor(),
-                           .allows_floor = allows_floor && link->IsVoter()};
+    const FloorTerms terms = MakeFloorTerms(*link, link->IsVoter() ? offer : Floor());
     if (!link->HasStarted()) SendStart(*link, terms, now);
     if (link->HasStarted() || CLEAT_MUTATION("stable_seq_from_other_epoch")) {
       link->SendProbe(limits, group_.IsUrgent(*link, now), terms);
@@ -289,11 +299,26 @@ Floor Primary::UpdateFloorOffer(Instant now) {
     if (stable_seq == serving_->GetLastSeq()) quorum_wait_time_.reset();
   }
   if (!quorum_wait_time_ || now - *quorum_wait_time_ < context_.options.floor_delay) return {};
+  return FindFloor();
+}
+
+Floor Primary::FindFloor() const {
   Floor offer = replica_.GetCompletePrefix();
   if (CLEAT_MUTATION("floor_at_end")) offer = {replica_.GetState().contiguous_seq, epoch_};
   // The local log must have every record above the floor, and be the source of the rest.
   offer.seq = std::min(offer.seq, replica_.GetState().contiguous_seq);
   return offer.seq >= replica_.GetState().checkpoint_seq ? offer : Floor();
+}
+
+FloorTerms Primary::MakeFloorTerms(const FollowerLink& link, Floor offer) const {
+  // A partial replica could never complete its image from a damaged one.
+  const bool allows_floor = context_.options.supports_floors && is_membership_stored_ &&
+                            !has_required_seals_ && !replica_.HasDamagedImage();
+  // A learner does not report its release. One that knows no floors ignores the offer.
+  const bool is_upgraded = (context_.allows_floors || CLEAT_MUTATION("floor_before_upgrade")) &&
+                           (link.SupportsFloor() || !link.IsVoter());
+  return {.offer = allows_floor && is_upgraded ? offer : Floor(),
+          .allows_floor = allows_floor && link.IsVoter()};
 }
 
 void Primary::SendStart(const FollowerLink& link, FloorTerms terms, Instant now) {

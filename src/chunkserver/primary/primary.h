@@ -30,8 +30,8 @@ class Primary {
 
   void HandleStatus(const Packet<StatusMessage>& message);
   void HandleConfirmed(const Packet<ConfirmMessage>& message);
-  // Keeps the log from the checkpoint that `follower` is about to copy (C3).
-  void HandleBeginCopy(ReplicaId follower);
+  // Returns the checkpoint that `follower` should copy, and keeps the log from there (C3, P7).
+  Seq PrepareCopy(ReplicaId follower);
   void HandleDamagedImage(uint64_t offset);
 
   PrimaryReport BuildReport() const;
@@ -56,6 +56,10 @@ class Primary {
   bool PollFollowers(Instant now);
   // Returns the floor that a lagging voter may take now, if any (P2).
   Floor UpdateFloorOffer(Instant now);
+  // Returns the highest floor that a follower could take, if any.
+  Floor FindFloor() const;
+  // The result lacks `offer` if `link` must not take a floor.
+  FloorTerms MakeFloorTerms(const FollowerLink& link, Floor offer) const;
   void SendStart(const FollowerLink& link, FloorTerms terms, Instant now);
 
   Replica& replica_;

@@ -53,10 +53,12 @@ void Chunk::HandleFetch(Packet<ReplicaAddress> request, Responder responder) {
 
 void Chunk::HandleBeginCopy(Packet<BeginCopyRequest> request, Responder responder) {
   const Epoch epoch = request.body.address.epoch;
-  if (primary_ && primary_->GetEpoch() == epoch) {
-    primary_->HandleBeginCopy(request.body.requester_id);
-  }
-  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeBeginCopy);
+  const Seq target_seq = primary_ && primary_->GetEpoch() == epoch
+                             ? primary_->PrepareCopy(request.body.requester_id)
+                             : UINT64_MAX;
+  ServeInEpoch(
+      epoch, std::move(request), std::move(responder),
+      [target_seq](Replica& replica, const auto&) { return ServeBeginCopy(replica, target_seq); });
 }
 
 void Chunk::HandleReadImage(Packet<ReadImageRequest> request, Responder responder) {

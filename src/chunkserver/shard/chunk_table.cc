@@ -51,6 +51,7 @@ Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
   }
   applied_version_ = update.version;
   context_.lease_expiry = update.lease_expiry;
+  context_.allows_floors = update.allows_floors;
   context_.extra_copy_rate_percent = update.extra_copy_rate_percent;
   context_.rpc.AddRevocations(update.revoked_credentials);
   return {};

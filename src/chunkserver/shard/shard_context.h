@@ -53,6 +53,7 @@ struct ShardContext {
   VolumeTable volumes;
   Instant lease_expiry = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
+  bool allows_floors = false;  // See AssignmentUpdate.
   ShardCounters metrics;
 
   ByteBudget waiting_requests{2 * kMaxQueueBytes};  // Held by a primary, not yet admitted.

@@ -1,13 +1,37 @@
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "chunkserver/node/exit_report.h"
 #include "cli/command.h"
 #include "cli/daemon/disk_supervisor.h"
+#include "cli/daemon/exit_watcher.h"
+#include "io/run_task.h"
 
 namespace cleat {
 namespace {
 
+// Runs in the watcher's process.
+void SendExitReport(const ChunkserverConfig& config) {
+  ExitedProcess process{.exit_token = config.options.exit_token,
+                        .controller_addresses = config.options.controller_addresses};
+  for (const DiskConfig& disk : config.disks) process.node_names.push_back(disk.node_name);
+  IoOptions options = config.io;
+  options.polling = false;
+  options.network_thread_count = 0;
+  const Result<std::unique_ptr<IoThread>> thread = IoThread::Start("exit-report", options);
+  if (!thread.ok()) return spdlog::warn("cannot report the exit: {}", thread.status());
+  RunTaskAndWait(**thread, [&] { return ReportExit((*thread)->GetRuntime(), process); });
+}
+
 Status RunChunkserver(const GlobalOptions& global) {
   DaemonProcess process;
-  CLEAT_ASSIGN_OR_RETURN(const ChunkserverConfig config, LoadChunkserverConfig(global.config));
+  CLEAT_ASSIGN_OR_RETURN(ChunkserverConfig config, LoadChunkserverConfig(global.config));
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kChunkserver, config.options.name));
+  std::random_device device;
+  config.options.exit_token = std::uniform_int_distribution<uint64_t>(1)(device);
+  CLEAT_ASSIGN_OR_RETURN(const auto exit_watcher,
+                         ExitWatcher::Start([&config] { SendExitReport(config); }));
   MetricsEndpoint metrics({"chunkserver", config.options.name, config.io.tls});
   DiskSupervisor disks(config, process);
   CLEAT_RETURN_IF_ERROR(disks.WaitForFirstListener());

@@ -24,11 +24,12 @@ void FloorMonitor::ObserveMessage(const Message& message) {
   }
 }
 
-void FloorMonitor::ObserveRelease(NodeId node, bool supports_floors) {
+void FloorMonitor::ObserveRelease(NodeId node, bool is_controller, bool supports_floors) {
+  std::set<NodeId>& outdated = is_controller ? outdated_controllers_ : outdated_nodes_;
   if (supports_floors) {
-    outdated_nodes_.erase(node);
+    outdated.erase(node);
   } else {
-    outdated_nodes_.insert(node);
+    outdated.insert(node);
   }
 }
 
@@ -40,10 +41,17 @@ void FloorMonitor::CheckOffer(const ReplicaAddress& address, const Buffer& terms
         "chunk {} has an offer of floor {}, but two complete members have held only seq {}",
         address.chunk, floor_seq, chunk.complete_seq);
   }
+  if (floor_seq != 0 && !outdated_controllers_.empty()) {
+    verdict_.ReportViolation(
+        "chunk {} has an offer of floor {} before all controllers are upgraded", address.chunk,
+        floor_seq);
+  }
   // A replica ignores an offer that it has reached.
   if (floor_seq <= contiguous_seqs_[address.replica_id] || chunk.record.epoch != address.epoch)
     return;
   const auto members = std::span(chunk.record.replicas).first(kReplicaCount);
+  // A learner takes part in no merge.
+  if (std::ranges::count(members, address.replica_id, &ReplicaRecord::id) == 0) return;
   if (std::ranges::any_of(members, [&](const ReplicaRecord& member) {
         return outdated_nodes_.contains(member.node);
       })) {

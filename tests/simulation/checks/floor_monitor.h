@@ -12,7 +12,7 @@ namespace cleat {
 // Checks the floors that primaries offer:
 //
 // - Two members have held the log through the floor, and neither had a floor itself (P1).
-// - No member runs a release without floors.
+// - No controller runs a release without floors, and no member if the recipient is one.
 class FloorMonitor {
  public:
   explicit FloorMonitor(Verdict& verdict) : verdict_(verdict) {}
@@ -21,7 +21,7 @@ class FloorMonitor {
   // `record` has been written to etcd.
   void ObserveRecord(const ChunkRecord& record) { chunks_[record.chunk].record = record; }
   // A process has started on `node`.
-  void ObserveRelease(NodeId node, bool supports_floors);
+  void ObserveRelease(NodeId node, bool is_controller, bool supports_floors);
 
  private:
   struct ChunkHistory {
@@ -35,6 +35,7 @@ class FloorMonitor {
   std::map<ChunkId, ChunkHistory> chunks_;
   std::map<ReplicaId, Seq> contiguous_seqs_;
   std::set<NodeId> outdated_nodes_;
+  std::set<NodeId> outdated_controllers_;
 };
 
 }  // namespace cleat

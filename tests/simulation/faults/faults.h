@@ -25,6 +25,10 @@ Task<> IsolateNode(FaultContext& context, Node& node, std::vector<Node*> others,
 void KillNode(FaultContext& context, Node& node);
 Task<> DisableServer(FaultContext& context);
 Task<> StopServerGracefully(FaultContext& context);
+// Restarts most of the servers that act as the release before floors, one after another.
+Task<> UpgradeServers(FaultContext& context);
+// Kills and restarts a primary. The report of its exit may arrive after the next registration.
+Task<> DelayExitReport(FaultContext& context);
 Task<> CutPowerOfSeveral(FaultContext& context);
 // Disables the sender or the receiver of a message of recovery, catch-up or repair.
 Task<> InterruptProtocolStep(FaultContext& context);

@@ -44,7 +44,11 @@ Task<> IsolateNode(FaultContext& context, Node& node, std::vector<Node*> others,
 }
 
 void KillNode(FaultContext& context, Node& node) {
-  if (context.random.DrawBool()) {
+  const double choice = context.random.DrawFraction();
+  if (choice < 0.3 && node.kind == NodeKind::kChunkserver) {
+    spdlog::info("fault: killing {} but not its watcher", node.GetName());
+    context.cluster.KillChunkserver(node);
+  } else if (choice < 0.5) {
     spdlog::info("fault: crashing {}", node.GetName());
     node.machine.CrashProcesses();
   } else {
@@ -72,6 +76,29 @@ Task<> StopServerGracefully(FaultContext& context) {
   context.cluster.StopNodeGracefully(node);
   co_await context.simulation.Sleep(context.DrawDuration());
   node.machine.CrashProcesses();
+  context.RestartNode(node);
+}
+
+Task<> UpgradeServers(FaultContext& context) {
+  std::vector<Node*> nodes = context.cluster.ListAllNodes();
+  while (!nodes.empty()) {
+    Node* node = nodes[context.random.DrawIndex(nodes.size())];
+    std::erase(nodes, node);
+    if (!node->is_outdated || context.random.DrawBool(0.15)) continue;
+    spdlog::info("fault: upgrading {}", node->GetName());
+    co_await KillAndRestart(context, *node, context.random.DrawDuration({1ms, 200ms}));
+    co_await context.simulation.Sleep(context.random.DrawDuration({1ms, 300ms}));
+  }
+}
+
+Task<> DelayExitReport(FaultContext& context) {
+  co_await context.WaitForLoad();
+  Node& node = context.DrawPrimary();
+  if (!node.IsRunning()) co_return;
+  const Duration delay = context.random.DrawLogUniformDuration({10ms, 4s});
+  spdlog::info("fault: killing {}, and pausing its watcher for {} ms", node.GetName(), delay / 1ms);
+  context.cluster.KillChunkserver(node, delay);
+  co_await context.simulation.Sleep(context.random.DrawLogUniformDuration({1ms, 100ms}));
   context.RestartNode(node);
 }
 

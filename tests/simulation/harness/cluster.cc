@@ -4,6 +4,7 @@
 
 #include "chunkserver/node/checked_file.h"
 #include "chunkserver/node/disk_monitor.h"
+#include "chunkserver/node/exit_report.h"
 #include "controller/metadata_keys.h"
 #include "rpc/heartbeat.pb.h"
 #include "rpc/node_name.h"
@@ -42,6 +43,11 @@ DriveSnapshot FormatShardedDrive(const std::string& node_name, const ClusterOpti
         simulation.RunUntilDone(Store::Format(disk, {index, options.store.log_bytes})).ok());
   }
   return machine.GetDrive().TakeSnapshot();
+}
+
+Task<> ReportExitAfter(Duration delay, Runtime& runtime, ExitedProcess process) {
+  co_await Sleep(runtime.clock, delay);
+  co_await ReportExit(runtime, std::move(process));
 }
 
 }  // namespace
@@ -119,6 +125,9 @@ void Cluster::StartNode(Node& node) {
   spdlog::info("starting {}", node.GetName());
   node.is_ready = false;
   node.fatal_error = {};
+  node.is_outdated = !options_.first_boot_supports_floors && node.process == nullptr;
+  floor_monitor_.ObserveRelease(ComputeNodeId(node.GetName()), node.kind == NodeKind::kController,
+                                !node.is_outdated);
   if (node.kind == NodeKind::kChunkserver) StartChunkserver(node);
   if (node.kind == NodeKind::kController) StartController(node);
 }
@@ -133,6 +142,17 @@ void Cluster::StopNodeGracefully(Node& node) {
         CrashAfter(chunkserver ? chunkserver->Stop(kHandoverTimeout) : controller->Resign(),
                    simulation_, process));
   });
+}
+
+void Cluster::KillChunkserver(Node& node, Duration report_delay) {
+  if (!node.IsRunning()) return;
+  node.process->Crash();
+  SimulatedProcess& watcher = node.machine.StartProcess(
+      {.identity = {.role = Role::kChunkserver,
+                    .name = std::string(GetChunkserverName(node.GetName()))}});
+  watcher.Emplace<Task<>>(
+      ReportExitAfter(report_delay, watcher.GetRuntime(),
+                      {node.exit_token, {node.GetName()}, controller_addresses_}));
 }
 
 void Cluster::Isolate(const Node& node, const std::vector<Node*>& others, PartitionMode mode) {
@@ -155,8 +175,8 @@ Node& Cluster::AddNode(NodeKind kind, std::string_view name_prefix) {
 
 void Cluster::StartChunkserver(Node& node) {
   ShardOptions shard_options = options_.shard;
-  shard_options.supports_floors = options_.first_boot_supports_floors || node.process != nullptr;
-  floor_monitor_.ObserveRelease(ComputeNodeId(node.GetName()), shard_options.supports_floors);
+  shard_options.supports_floors = !node.is_outdated;
+  node.exit_token = ++chunkserver_process_count_;
   const PeerIdentity identity = {.role = Role::kChunkserver,
                                  .name = std::string(GetChunkserverName(node.GetName()))};
   SimulatedProcess& process = node.machine.StartProcess(
@@ -175,6 +195,7 @@ void Cluster::StartChunkserver(Node& node) {
                                           .rack = node.rack,
                                           .advertised_address = MakeAddress(node),
                                           .controller_addresses = controller_addresses_,
+                                          .exit_token = node.exit_token,
                                           .store = options_.store,
                                           .shard = shard_options},
                                          std::move(events));
@@ -192,6 +213,7 @@ void Cluster::StartController(Node& node) {
   node.process = &process;
   ControllerOptions options = options_.controller;
   options.name = node.GetName();
+  options.supports_floors = !node.is_outdated;
   auto controller =
       Controller::Create(process.GetRuntime(), etcd_.Connect(process, node.GetName()), options);
   if (!controller.ok()) {

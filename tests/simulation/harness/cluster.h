@@ -29,7 +29,7 @@ struct ClusterOptions {
   ControllerOptions controller;
   StoreOptions store = {.log_bytes = 8 * kMiB, .cache_bytes = 1 * kMiB};
   ShardOptions shard;
-  // If false, each chunkserver acts as the release before floors until it restarts.
+  // If false, each server acts as the release before floors until it restarts.
   bool first_boot_supports_floors = true;
 };
 
@@ -46,6 +46,8 @@ struct Node {
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.
   bool is_ready = false;
+  bool is_outdated = false;  // It acts as the release before floors.
+  uint64_t exit_token = 0;
   Status fatal_error;
   Chunkserver* chunkserver = nullptr;
   Controller* controller = nullptr;
@@ -80,6 +82,9 @@ class Cluster {
   void StartNode(Node& node);
   // Hands over primaries or leadership, and then ends the process. Returns at once.
   void StopNodeGracefully(Node& node);
+  // As SIGKILL for a chunkserver alone: its watcher reports the exit after `report_delay`.
+  // SimulatedMachine::CrashProcesses ends both.
+  void KillChunkserver(Node& node, Duration report_delay = {});
   // Blocks both directions between `node` and each of `others`.
   void Isolate(const Node& node, const std::vector<Node*>& others,
                PartitionMode mode = PartitionMode::kDrop);
@@ -125,6 +130,7 @@ class Cluster {
   std::deque<Node> nodes_;
   std::vector<std::string> controller_addresses_;
   Administrator* administrator_ = nullptr;
+  uint64_t chunkserver_process_count_ = 0;
   MessageFilter filter_;
   Callback<void(const ChunkRecord&, Node&)> forced_recovery_observer_;
   std::map<ChunkId, ChunkRecord> unsealed_forced_records_;

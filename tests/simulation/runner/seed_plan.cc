@@ -27,6 +27,7 @@ ClusterOptions DrawClusterOptions(Random& random) {
       random.DrawChoice<uint32_t>({16 * kKiB, 64 * kKiB, kCopyStepBytes});
   options.shard.scrub_interval = random.DrawChoice<Duration>({4s, 24h, 24h});
   options.shard.floor_delay = random.DrawChoice<Duration>({0ms, 20ms, kFloorDelay});
+  options.shard.max_rounds_without_floor = random.DrawChoice({0, 1, kMaxRoundsWithoutFloor});
   options.first_boot_supports_floors = random.DrawBool(0.85);
   return options;
 }

@@ -70,6 +70,22 @@ TEST_F(ConvergenceTest, BackupWithSlowDiskCatchesUpUnderLoad) {
   CheckContents();
 }
 
+// The source keeps about 100 ms of these writes, which is less than the shortest round.
+TEST_F(ConvergenceTest, BackupCatchesUpWhenEveryRoundOutlastsTheLog) {
+  PrepareStaleBackup({});
+  RestartBackup(5ms);
+  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 1ms, 10s));
+  CheckContents();
+}
+
+TEST_F(ConvergenceTest, RebuildEndsWhenEveryRoundOutlastsTheLog) {
+  PrepareStaleBackup({.controller = {.rebuild_delay = 1s, .rack_rebuild_delay = 1s}});
+  Node& learner = cluster->AddChunkserver(/*rack_index=*/3);
+  learner.machine.GetDrive().GetOptions().latency.usual = {5ms, 5ms};
+  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 1ms, 20s));
+  CheckContents();
+}
+
 TEST_F(ConvergenceTest, CopyRateLimitsTheBacklogButNotLaterWrites) {
   PrepareStaleBackup({.shard = {.copy_bytes_per_second = 8 * kMiB}});
   RestartBackup(100us);

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "chunkserver/peer_messages.h"
+#include "replication/peer_support.h"
 #include "rpc/client_messages.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
@@ -51,6 +52,42 @@ TEST_F(FailoverTest, PrimaryDiesWithSixtyWritesScatteredOverTheBackups) {
   for (Task<Status>& write : writes) EXPECT_TRUE(IsOk(write.TakeResult()));
   ASSERT_TRUE(IsOk(cluster->RunTask(writer.ReadAll()).status()));
   cluster->StartNode(primary);
+  CheckContents();
+}
+
+TEST_F(FailoverTest, KilledPrimaryIsReplacedBeforeItsSupportExpires) {
+  StartCluster({.controller_count = 3}, 1);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  simulation.RunFor(2s);
+  Node& primary = FindPrimary();
+  cluster->KillChunkserver(primary);
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}), kPingInterval)));
+  cluster->StartNode(primary);
+  CheckContents();
+}
+
+TEST_F(FailoverTest, ResetConnectionsDeposeNoPrimary) {
+  StartCluster({}, 1);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  const Epoch epoch = GetVolumeInfo().chunks(0).epoch();
+  cluster->Isolate(FindPrimary(), cluster->ListAllNodes(), PartitionMode::kDisconnect);
+  simulation.RunFor(2 * kPingInterval);
+  simulation.GetNetwork().HealAllPartitions();
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  simulation.RunFor(2s);
+  EXPECT_EQ(GetVolumeInfo().chunks(0).epoch(), epoch);
+}
+
+TEST_F(FailoverTest, LateExitReportDoesNotDeposeTheNextProcess) {
+  StartCluster({}, 1);
+  for (Node* node : FindMembers()) {
+    cluster->KillChunkserver(*node, /*report_delay=*/20s);
+    cluster->StartNode(*node);
+  }
+  simulation.RunFor(10s);
+  const Epoch epoch = GetVolumeInfo().chunks(0).epoch();
+  simulation.RunFor(20s);
+  EXPECT_EQ(GetVolumeInfo().chunks(0).epoch(), epoch);
   CheckContents();
 }
 

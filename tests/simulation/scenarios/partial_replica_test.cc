@@ -1,6 +1,8 @@
 // Failures beside a replica that is far behind (P1 to P6). Its copy is blocked, which stands for a
 // lag of any size.
 
+#include <gmock/gmock.h>
+
 #include <functional>
 
 #include "chunkserver/peer_messages.h"
@@ -155,6 +157,18 @@ TEST_P(PartialStallTest, IsBoundedWithSlowDisk) {
   RepairAndCheck();
 }
 
+// Its recovery scans the whole log.
+TEST_P(PartialStallTest, IsBoundedWhileSlowDiskRestarts) {
+  StartMembers({.store = {.log_bytes = 128 * kMiB, .cache_bytes = kMiB}});
+  lagging->machine.LosePower();
+  for (int count = 0; count < 4; ++count) WriteAllCells();
+  is_copy_blocked = true;
+  lagging->machine.GetDrive().GetOptions().latency = {.usual = {50ms, 50ms}};
+  cluster->StartNode(*lagging);
+  ExpectBoundedStall(GetVictim());
+  RepairAndCheck();
+}
+
 TEST_F(PartialReplicaTest, RestartKeepsFloorAndRecords) {
   WriteWithoutCurrentBackup();
   lagging->machine.LosePower();
@@ -237,18 +251,59 @@ TEST_F(PartialReplicaTest, DamagedPrimaryIsRepairedFromOutdatedMemberAndPartialR
   EXPECT_TRUE(IsOk(cluster->RunTask(reader->ReadAll()).status()));
 }
 
-TEST_F(PartialReplicaTest, FloorWaitsUntilEveryMemberIsUpgraded) {
-  StartMembers({.first_boot_supports_floors = false});
+// The parameter is the kind of the server that is upgraded last: a member, or a standby.
+class FloorUpgradeTest : public PartialReplicaTest, public testing::WithParamInterface<NodeKind> {
+ protected:
+  void Restart(Node& node) {
+    node.machine.CrashProcesses();
+    cluster->StartNode(node);
+    simulation.RunFor(5s);
+    WaitUntilHealthy();
+    primary = &FindPrimary();
+    current = FindBackups()[0];
+    lagging = FindBackups()[1];
+  }
+
+  Node& FindStandby() {
+    const std::vector<Node*> nodes = cluster->ListNodes(NodeKind::kController);
+    return *nodes[nodes[0]->controller->IsLeader() ? 1 : 0];
+  }
+
+  bool HasUpgradeWarning() {
+    return testing::Value(
+        cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {}))->warnings(),
+        testing::Contains(testing::HasSubstr("the upgrade from 0.1.0 is incomplete")));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, FloorUpgradeTest,
+                         testing::Values(NodeKind::kChunkserver, NodeKind::kController),
+                         [](const auto& entry) {
+                           return entry.param == NodeKind::kController ? "Standby" : "Member";
+                         });
+
+TEST_P(FloorUpgradeTest, FloorWaitsForTheLastServer) {
+  StartMembers({.controller_count = 2, .first_boot_supports_floors = false});
+  Node& last = GetParam() == NodeKind::kController ? FindStandby() : *primary;
+  for (Node* node : cluster->ListAllNodes()) {
+    if (node->is_outdated && node != &last) Restart(*node);
+  }
+  if (lagging == &last) std::swap(lagging, current);
   MissWrites();
-  current->machine.LosePower();
-  const Task<Status> write = writer->Write({0, 1});
+  (current == &last ? primary : current)->machine.LosePower();
+  writes.push_back(writer->Write({0, 1}));
   simulation.RunFor(2 * kPartialStallBound);
   EXPECT_FALSE(has_seen_floor);
+  EXPECT_TRUE(HasUpgradeWarning());
   RepairAndCheck();
 
-  primary->machine.CrashProcesses();
-  cluster->StartNode(*primary);
-  WaitUntilHealthy();
+  Restart(last);
+  EXPECT_FALSE(HasUpgradeWarning());
+  // The switch is durable: it needs no answer from a controller that is lost later.
+  FindStandby().machine.LosePower();
+  for (Node* node : cluster->ListAllNodes()) {
+    if (node->kind != NodeKind::kClient && node->IsRunning()) Restart(*node);
+  }
   MissWrites();
   ExpectBoundedStall(*current);
   RepairAndCheck();
