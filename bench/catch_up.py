@@ -1,58 +1,77 @@
 #!/usr/bin/python3
-"""Measures how fast one replica of one chunk catches up after an absence under load.
+"""Measures a failover beside a lagging replica of one chunk, or the time that it needs to catch up.
 
-By default the primary is killed as the replica returns, which then serves as a partial replica.
 See docs/benchmarking.md.
 """
 
 import argparse
 import json
-import math
 import signal
+import tempfile
 import time
+from pathlib import Path
 
 from suite.cleat_cluster import (CleatCluster, add_cluster_arguments, run_temporary_cluster,
                                  wait_for_phase)
+from suite.cleat_faults import set_disk_latency
 from suite.processes import finish_command, run_command, start_command, wait_until
 
-WRITES_PER_MIB = 64
-TIMEOUT_S = 120
+TIMEOUT_S = 300
+STATUS_INTERVAL_S = 1
+WORKLOAD = """
+stream = [{ name = "write", size = "16KiB", depth = 256 },
+          { name = "read", size = "16KiB", share = 0.02, operation = "read" }]
+"""
 
 
-def estimate_changed_mib(arguments: argparse.Namespace) -> float:
-    """The distinct blocks among uniformly random writes."""
-    written_mib = arguments.rate * arguments.absence_s / WRITES_PER_MIB
-    return float(-arguments.data_mib * math.expm1(-written_mib / arguments.data_mib))
+def wait_until_in_sync(cluster: CleatCluster) -> None:
+    """Prints what `cleat status` says about the copy meanwhile."""
+    start_time = next_print_time = time.monotonic()
+
+    def is_healthy() -> bool:
+        nonlocal next_print_time
+        status = cluster.query_json("status")
+        if time.monotonic() >= next_print_time:
+            next_print_time += STATUS_INTERVAL_S
+            for message in status["operations"] + status["warnings"]:
+                print(f"{time.monotonic() - start_time:5.1f} s: {message}", flush=True)
+        return bool(status["healthy"])
+
+    wait_until(is_healthy, "the replica is in sync", TIMEOUT_S)
+    print(f"In sync after {time.monotonic() - start_time:.1f} s")
 
 
-def measure_catch_up(cluster: CleatCluster, arguments: argparse.Namespace) -> None:
+def measure_catch_up(cluster: CleatCluster, arguments: argparse.Namespace, workload: Path) -> None:
     [name] = cluster.create_volumes(1, 1)
     cluster.wait_until_healthy()
-    duration_s = TIMEOUT_S if arguments.keep_primary else arguments.absence_s + 1
-    with start_command([*cluster.client_command, "bench", name, "--workload", "t1", "--json",
+    chunk = cluster.query_json("volume", "info", name)["chunks"][0]
+    lagging, backup = sorted(set(chunk["replicas"]) - {chunk["primary"]})
+    victim = {"primary": chunk["primary"], "backup": backup}.get(arguments.kill)
+    duration_s = arguments.lag_s + (arguments.after_s if victim else TIMEOUT_S)
+    if arguments.miss_prefill:
+        cluster.stop_node(lagging, signal.SIGKILL)
+    with start_command([*cluster.client_command, "bench", name, "--workload", workload, "--json",
                         "--rate", arguments.rate, "--working-set", f"{arguments.data_mib}MiB",
                         "--warmup", "2s", "--duration", f"{duration_s}s"]) as process:
         wait_for_phase(process, "measure")
-        if not cluster.query_json("status")["healthy"]:
-            print("A replica still lags after the prefill, so it lacks more than is estimated")
-        chunk = cluster.query_json("volume", "info", name)["chunks"][0]
-        backup = min(set(chunk["replicas"]) - {chunk["primary"]})
-        cluster.stop_node(backup, signal.SIGKILL)
-        time.sleep(arguments.absence_s)
-        if not arguments.keep_primary:
-            cluster.stop_node(chunk["primary"], signal.SIGKILL)
-        cluster.start_node(backup)
-        start_time = time.monotonic()
-        if arguments.keep_primary:
-            wait_until(lambda: bool(cluster.query_json("status")["healthy"]),
-                       "the backup is in sync", TIMEOUT_S - arguments.absence_s)
-            print(f"In sync after {time.monotonic() - start_time:.1f} s")
+        if not arguments.miss_prefill:
+            cluster.stop_node(lagging, signal.SIGKILL)
+        if arguments.slow_disk:
+            set_disk_latency(cluster, lagging, arguments.slow_disk)
+        lag_end_time = time.monotonic() + arguments.lag_s
+        if not arguments.slow_disk:
+            time.sleep(arguments.lag_s)
+        cluster.start_node(lagging)
+        if not victim:
+            wait_until_in_sync(cluster)
             return
-        stall_s = json.loads(finish_command(process, TIMEOUT_S))["longest_write_stall_ms"] / 1000
-    changed_mib = estimate_changed_mib(arguments)
-    print(f"Lacked about {changed_mib:.0f} MiB; writes stalled for {stall_s:.2f} s")
+        time.sleep(max(0, lag_end_time - time.monotonic()))
+        cluster.stop_node(victim, signal.SIGKILL)
+        totals = json.loads(finish_command(process, TIMEOUT_S))["totals"]
+    for kind in ("writes", "reads"):
+        print(f"Longest wait of {kind}: {totals[kind]['service_time_us']['max'] / 1e6:.2f} s")
     if arguments.verify:
-        cluster.start_node(chunk["primary"])
+        cluster.start_node(victim)
         cluster.wait_until_healthy()
         run_command(*cluster.client_command, "volume", "verify", name)
 
@@ -60,21 +79,27 @@ def measure_catch_up(cluster: CleatCluster, arguments: argparse.Namespace) -> No
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.add_argument("--data-mib", type=int, default=2048, help="takes three times this space")
-    parser.add_argument("--log-mib", type=int, default=256)
-    parser.add_argument("--rate", type=int, default=12000, help="16 KiB writes/s")
-    parser.add_argument("--absence-s", type=int, default=7)
-    parser.add_argument("--keep-primary", action="store_true",
-                        help="measure the time to catch up while the writes continue")
-    parser.add_argument("--verify", action="store_true", help="compare the replicas afterwards")
-    parser.add_argument("--network-latency", default="0us", help="added to each message")
-    parser.add_argument("--disk-latency", default="0us", help="added to each disk operation")
+    add = parser.add_argument
+    add("--data-mib", type=int, default=2048, help="takes three times this space")
+    add("--log-mib", type=int, default=1024)
+    add("--rate", type=int, default=12000, help="16 KiB writes/s, with at most 256 open")
+    add("--lag-s", type=int, default=7, help="for which the replica is absent, or slow")
+    add("--miss-prefill", action="store_true", help="the replica lacks all of the data")
+    add("--slow-disk", metavar="LATENCY", help="the replica returns at once, on such a disk")
+    add("--kill", choices=["primary", "backup", "none"], default="primary",
+        help="with none, measure the time to catch up while the writes continue")
+    add("--after-s", type=int, default=8, help="of load after the kill")
+    add("--verify", action="store_true", help="compare the replicas afterwards")
+    add("--network-latency", default="0us", help="added to each message")
+    add("--disk-latency", default="0us", help="added to each disk operation")
     arguments = parser.parse_args()
     options = ["--log-size", f"{arguments.log_mib}MiB",
                "--network-latency", arguments.network_latency,
                "--disk-latency", arguments.disk_latency]
-    with run_temporary_cluster(arguments, options) as cluster:
-        measure_catch_up(cluster, arguments)
+    with (tempfile.NamedTemporaryFile("w", suffix=".toml") as workload,
+          run_temporary_cluster(arguments, options) as cluster):
+        print(WORKLOAD, file=workload, flush=True)
+        measure_catch_up(cluster, arguments, Path(workload.name))
 
 
 if __name__ == "__main__":

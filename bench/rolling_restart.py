@@ -6,24 +6,19 @@ The controller leader and then each chunkserver get SIGTERM. See docs/benchmarki
 
 import argparse
 import json
-import os
 import signal
 import time
 
 from suite.cleat_cluster import (CHUNK_GIB, CleatCluster, add_cluster_arguments,
                                  run_temporary_cluster, wait_for_phase)
 from suite.model import BenchmarkError
-from suite.processes import finish_command, run_command, start_command, wait_until
+from suite.processes import finish_command, run_command, start_command
 
 LOAD_TIMEOUT_S = 120
 
 
 def restart_node(cluster: CleatCluster, arguments: argparse.Namespace, name: str) -> None:
-    def get_node() -> dict[str, int]:
-        return next(node for node in cluster.list_nodes() if node["name"] == name)
-
-    os.kill(get_node()["pid"], signal.SIGTERM)
-    wait_until(lambda: not get_node()["running"], f"{name} has exited")
+    cluster.stop_node(name, signal.SIGTERM)
     time.sleep(arguments.downtime_s)
     cluster.start_node(name)
     cluster.wait_until_healthy()

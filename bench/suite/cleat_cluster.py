@@ -72,8 +72,11 @@ class CleatCluster:
         self._run_dev("start", name)
 
     def stop_node(self, name: str, signal_number: signal.Signals) -> None:
-        os.kill(self.list_chunkservers()[name]["pid"], signal_number)
-        wait_until(lambda: not self.list_chunkservers()[name]["running"], f"{name} has exited")
+        os.kill(self.get_node(name)["pid"], signal_number)
+        wait_until(lambda: not self.get_node(name)["running"], f"{name} has exited")
+
+    def get_node(self, name: str) -> Any:
+        return next(node for node in self.list_nodes() if node["name"] == name)
 
     def wait_until_healthy(self) -> None:
         wait_until(lambda: bool(self.query_json("status")["healthy"]), "Cleat is healthy")
