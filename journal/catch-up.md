@@ -160,3 +160,12 @@ it was converging, because the rate limit had stretched the first round. The com
 
 The simulator's chunks fitted into one step, so no seed had batched anything. Seeds now draw the step size, and
 46% of them write a batch.
+
+## Rounds that outlast the source's log
+
+The case that did not converge above, 12,000 writes/s with a 64 MiB log, needs no faster copy: the follower must log the new
+records while it copies. A partial replica does exactly that, so a follower that begins a third round is now offered a floor
+(P7), and the source checkpoints only through it. The first two rounds run without one, because a floor keeps the follower from
+checkpointing, and a long first round would fill overflow files. A learner takes a floor too, which added 26,000 states to its model.
+
+With a 5 ms disk and 1 GiB of data, after 5 s of absence, the follower was in sync after 8.8 and 8.7 s, in the third round.

@@ -65,9 +65,9 @@ The floor is 400 to 500 ms: the support period, less the time since the last pin
 could signal a killed process sooner, but it proves nothing about a partition that resets connections, so it
 only marks the node as down in `cleat status`.
 
-## Why a killed primary still takes 0.5 s
+## A killed primary in 0.15 s
 
-The target is 0.15 s. Measured with `cleat bench --workload t1 --rate 12000` on tmpfs and a busy machine, alternating:
+With support alone it took 0.5 s. Measured with `cleat bench --workload t1 --rate 12000` on tmpfs and a busy machine, alternating:
 
 | | Runs |
 | --- | --- |
@@ -82,7 +82,25 @@ So a failover without any wait already uses 40 to 95% of the target, and the wai
 | Withdraw when the connection is reset or refused | A firewall sends both while the primary lives and still counts the support |
 | Support of 80 ms for everybody | Any pause of about 60 ms deposes a machine, where 400 ms is needed today |
 | Each ping names the time for which its sender will count the echo, 80 ms. The supporter withdraws after that time if the connection has also closed, and otherwise after 500 ms | Safe, compatible, and a pause deposes nobody. But it needs a ping every 20 ms, five times the [idle cost](fleet-pings.md) of 1.2% of a core. A control thread that is 30 ms late then stops admission on all its shards, as does a round trip of 30 ms, so it also needs a fallback to long pings |
-| A second process that waits for the chunkserver's exit, takes the lock on its directory and tells the controller | Safe, with no timer. It needs its own connection and credential, and must outlive a kill of the service's control group |
+| A second process that waits for the chunkserver's exit and tells the controller | Built. Safe, with no timer, and idle while the primary runs |
 
-The last two help only when a process dies and its machine lives. A lost machine closes no connection. Neither was built,
-and the support stays at 500 ms. The last is the better candidate, since it costs nothing while the primary runs.
+The last two help only when a process dies and its machine lives. A lost machine closes no connection, so the
+support stays at 500 ms, and a pause deposes nobody sooner than before.
+
+The watcher is a fork that reads from a pipe. The end of file proves that every thread has ended. It does not wait for the
+directory's lock, as was first planned: disk writes that are still in flight admit no request, and the lock still keeps
+them from the node's next process. It blocks `SIGTERM`, so it outlives systemd's cleanup of the control group.
+`spec/takeover.pml` finds two primaries if a reset counts as an exit, if the watcher has a timeout, or if the report names
+no process. The simulator delays reports past the next registration.
+
+Wrong guess: that the report could carry the registration's `process_token`. The node of one disk restarts within a running
+process, and needs a new token each time. The process therefore has an `exit_token` of its own, which heartbeats
+carry. A leader that was elected after the exit has not seen it, and waits for the withdrawals.
+
+| Longest write stall at 12,000 writes/s of 16 KiB, on tmpfs and 8 reserved cores, alternating | Runs |
+| --- | --- |
+| `SIGKILL` for the chunkserver | 65, 112, 60 ms |
+| `SIGKILL` for its watcher too | 447, 501, 451 ms |
+
+On a machine with a load average above 100, the watcher and the new epoch wait for a core like everything else, and the
+outside check saw 0.6 to 1.8 s.

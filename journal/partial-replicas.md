@@ -82,8 +82,24 @@ only the lagging node's log took version 2, and 0.1.0 then refused that director
 The model with floors has 3.6 million states at three epochs and two records, 52 million at four epochs, and 12 million with a
 membership change.
 
+## A survivor that is still starting
+
+The outside check stalled for 7.4 to 8.2 s when the primary died as a backup returned on a 20 ms disk. Wrong guess: the flood that
+the backup had missed. The time passed before the node registered. Recovery scans the whole log, and kept four reads of 512 KiB in
+flight: 256 round trips for 512 MiB, or 5.1 s. It now keeps 128 MiB in flight, also when it fills holes and reads overflow files.
+The median stall is then 2.2 s and the longest 3.0 s, in 4 faults on 8 reserved cores with a 1 GiB log. Under a load average of 130 it was 3.1 and 4.0 s.
+
+## The switch after an upgrade
+
+The first rule, that all three members report support, ignored the controllers. Now the leader stores one flag in etcd. A standby of
+0.1.0 leaves no trace there, so each node asks every controller in its configuration, and reports the result in its heartbeats.
+`bench/upgrade.py` runs the upgrade with the released program.
+
 ## Left open
 
+- Beside a 200 ms disk under 3,000 writes/s, reads resumed 1.3 to 1.5 s after the primary was killed, but the oldest of the 256 queued writes took 2.7, 3.1 and
+  3.2 s. They are a backlog, whose windows in the client and on the disk grow once in each round trip, and the disk's is shared with the copy. That
+  is the suspected cause, and has not been isolated.
 - Once the log of a 200 ms disk is full, writes wait for its checkpoints, with or without a floor. With logs of 1 and 4 MiB that
   exceeded 3 s in 3 of 6,000 and 6 of 8,000 seeds with single faults, so the seeds with a slow survivor have a 32 MiB log.
   That makes it rarer and does not end it. Measured for each chunk, seeds 92 and 439 of the first 1,200 with `--faults single_faults`
