@@ -52,6 +52,10 @@ The database mix at 2,000/s on a disk, on 8 cores: the nine network threads toge
 The servers used 2.8, 3.0 and 3.0 cores without them, and 3.1, 3.0 and 2.5 with them. The commit p50 was 1.70, 0.71 and 0.59 ms without, and
 0.62, 0.77 and 0.72 with; the p99 was 8.1, 5.6 and 4.8 ms, and 10, 6.5 and 49. The p99 is worse in each pair, but the disk was shared with other work, so this needs a quiet machine.
 
+The mix at 6,000/s on the reference profile, with the final code: the commit p50 was 379, 342 and 344 µs without network threads, and 340, 365 and 299 with. The p99 was 1.4, 1.2 and 1.5 ms,
+and 1.4, 1.7 and 2.8. The network threads used 0.1 to 0.2 cores in five of six runs. In one they used 1.1, probably because a shard counted as saturated, so that rate is near the threshold.
+The copy threads used 0.8 cores. With all copies up to 192 KiB on the shard instead, the network threads used 1.3 to 1.4 cores in every run, and the p99 was 0.9, 13 and 8.3 ms against 5.9, 2.2 and 2.0.
+
 ### Further changes
 
 Emulated memory profile, with network and copy threads. An uncommitted patch switched the changes at run time.
