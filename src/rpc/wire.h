@@ -57,6 +57,8 @@ struct Packet {
 // Returns a header that holds `envelope`, followed by `body_bytes` uninitialized bytes.
 Buffer AllocateHeader(const Envelope& envelope, size_t body_bytes);
 Buffer EncodeHeader(const Envelope& envelope, std::string_view body, std::string_view trailer);
+// Equal bodies give equal bytes, map fields included, because the simulator's trace hashes them.
+Buffer EncodeHeader(const Envelope& envelope, const google::protobuf::MessageLite& body);
 
 template <typename Body>
 Message EncodeMessage(const Envelope& envelope, Packet<Body> packet) {
@@ -64,10 +66,7 @@ Message EncodeMessage(const Envelope& envelope, Packet<Body> packet) {
     return {EncodeHeader(envelope, ViewBytes(packet.body), packet.trailer.view()),
             std::move(packet.payload)};
   } else {
-    Buffer header = AllocateHeader(envelope, packet.body.ByteSizeLong());
-    packet.body.SerializeWithCachedSizesToArray(
-        reinterpret_cast<uint8_t*>(header.data() + sizeof(Envelope)));
-    return {std::move(header), std::move(packet.payload)};
+    return {EncodeHeader(envelope, packet.body), std::move(packet.payload)};
   }
 }
 
