@@ -56,9 +56,10 @@ void Chunk::HandleBeginCopy(Packet<BeginCopyRequest> request, Responder responde
   const Seq target_seq = primary_ && primary_->GetEpoch() == epoch
                              ? primary_->PrepareCopy(request.body.requester_id)
                              : UINT64_MAX;
-  ServeInEpoch(
-      epoch, std::move(request), std::move(responder),
-      [target_seq](Replica& replica, const auto&) { return ServeBeginCopy(replica, target_seq); });
+  ServeInEpoch(epoch, std::move(request), std::move(responder),
+               [target_seq](Replica& replica, Packet<BeginCopyRequest>&& /*request*/) {
+                 return ServeBeginCopy(replica, target_seq);
+               });
 }
 
 void Chunk::HandleReadImage(Packet<ReadImageRequest> request, Responder responder) {
