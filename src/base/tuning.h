@@ -102,10 +102,9 @@ inline constexpr uint64_t kPriorityBudgetCost = 512 * kKiB;
 // The weight of admitted work against new requests, on a thread and on a disk. Otherwise a
 // saturated shard would fall behind as a backup without limit, since the others commit without it.
 inline constexpr int kAdmittedWorkWeight = 8;
+// On a thread, repair counts as admitted work: a replica catches up only if it outruns the writes.
 constexpr int GetWeight(WorkClass work_class) {
-  const bool is_admitted =
-      work_class == WorkClass::kReplication || work_class == WorkClass::kCheckpoint;
-  return is_admitted ? kAdmittedWorkWeight : 1;
+  return work_class == WorkClass::kBacklog ? 1 : kAdmittedWorkWeight;
 }
 // A class may run slices for this long in each round, times its weight.
 inline constexpr Duration kSliceQuantum = 500us;
@@ -117,8 +116,10 @@ inline constexpr uint64_t kBytesPerSlice = kMaxSmallPayloadBytes;
 // One slice handles this many records, extents, table pages or connections.
 inline constexpr uint64_t kItemsPerSlice = 32;
 
-// A client lets its backlog queue for this long in the cluster, beyond the latency of the disks.
+// A client lets its backlog queue for this long in the cluster, beyond the latency of the path.
 inline constexpr Duration kTargetQueueDelay = 50ms;
+// A longer latency of foreground requests is a queue or a fault, which a window must not fill.
+inline constexpr Duration kMaxPathLatency = 5 * kTargetQueueDelay;
 inline constexpr uint64_t kInitialWindowCost = 640 * kKiB;
 // In bytes per second. A transfer at this rate does not count as queueing.
 inline constexpr uint64_t kMinTransferRate = 64 * kMiB;

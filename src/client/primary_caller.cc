@@ -30,6 +30,17 @@ bool IsDefinitive(StatusCode code) {
   }
 }
 
+Duration GetTargetLatency(RequestShape shape, Duration path_latency, Duration disk_latency) {
+  if (CLEAT_MUTATION("schedule_without_window")) return 1h;
+  if (CLEAT_MUTATION("schedule_ignores_network_latency")) path_latency = {};
+  if (CLEAT_MUTATION("schedule_ignores_disk_latency")) disk_latency = {};
+  // A record can wait for one write of the log before its own begins.
+  const Duration disk_target = kTargetQueueDelay + 2 * disk_latency;
+  // A short path has no effect, since flows get equal shares only if their targets are equal.
+  const Duration path_target = path_latency + std::min(path_latency, kTargetQueueDelay);
+  return std::max(disk_target, path_target) + GetTransferAllowance(shape.payload_bytes);
+}
+
 }  // namespace
 
 struct PrimaryCaller::PendingCall {
@@ -46,7 +57,8 @@ struct PrimaryCaller::PendingCall {
   // Requested in the order of the calls, and held until the route changes. Otherwise the requests
   // that depend on this one could fill the connection's window and exclude it.
   Task<Semaphore::Permit> window_permit;
-  std::optional<Instant> send_time;  // Set while it counts in its CongestionWindow.
+  // Set while it counts in its CongestionWindow, or on the foreground lane measures the path.
+  std::optional<Instant> send_time;
   Duration resend_delay = kResendDelay;
   std::optional<Instant> resend_time;  // Set while the latest copy is unanswered.
   absl::InlinedVector<Task<>, 1> attempts;
@@ -162,7 +174,11 @@ PrimaryCaller::Flow& PrimaryCaller::GetFlow(const PendingCall& call) {
 }
 
 void PrimaryCaller::SendOrWait(PendingCall& call) {
-  if (call.lane == Lane::kForeground) return Send(call);
+  if (call.lane == Lane::kForeground) {
+    // The last requests of a burst would measure their wait behind the first ones.
+    if (2 * calls_.size() * kPageCost <= kPriorityBudgetCost) call.send_time = clock_.Now();
+    return Send(call);
+  }
   call.window_permit = server_->AcquireWindow(call.lane, call.shape.payload_bytes);
   Flow& flow = GetFlow(call);
   if (flow.waiting_calls.empty() && flow.window.HasRoom()) return SendInWindow(call);
@@ -217,11 +233,13 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
   }
   const Instant now = clock_.Now();
   Flow& flow = GetFlow(call);
-  if (call.send_time && trailer.ok()) {
+  if (call.send_time && trailer.ok() && call.lane == Lane::kForeground) {
+    path_latency_ = std::min(now - *call.send_time, kMaxPathLatency);
+  } else if (call.send_time && trailer.ok()) {
     last_latency_ = now - *call.send_time;
-    // A record can wait for one write of the log before its own begins.
-    const Duration target_latency = kTargetQueueDelay + 2 * DecodeDiskLatency(*trailer) +
-                                    GetTransferAllowance(call.shape.payload_bytes);
+    path_latency_ = std::min(path_latency_, last_latency_);
+    const Duration target_latency =
+        GetTargetLatency(call.shape, path_latency_, DecodeDiskLatency(*trailer));
     flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), last_latency_, target_latency);
   }
   if (call.waits != nullptr) {
@@ -271,7 +289,7 @@ void PrimaryCaller::ResendUnanswered(Instant now) {
 
 void PrimaryCaller::Unregister(PendingCall& call) {
   Flow& flow = GetFlow(call);
-  if (std::exchange(call.send_time, std::nullopt)) {
+  if (std::exchange(call.send_time, std::nullopt) && call.lane != Lane::kForeground) {
     flow.window.RemoveRequest(GetCost(call.shape.payload_bytes));
   }
   call.priority = {};

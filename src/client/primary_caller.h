@@ -103,6 +103,9 @@ class PrimaryCaller {
   absl::btree_map<uint64_t, PendingCall*> calls_;
   std::array<Flow, RequestShape::kFlowCount> flows_;  // For `server_`.
   Duration last_latency_{};                           // Measured for a request in one of `flows_`.
+  // The latency of the last foreground request that had few others before it, or of any faster
+  // request since. It shows how long the path takes without this chunk's backlog.
+  Duration path_latency_ = kMaxPathLatency;
   // Calls whose last response was a transient error. While the primary refuses, the oldest is
   // resent once per retry delay; each definitive answer then releases two, so the rate follows the
   // primary's. The oldest has priority, since later writes may depend on it. The others are resent

@@ -99,8 +99,9 @@ void Connection::ScheduleSend() {
     return resources_.loop.Defer(EventLoop::Stage::kSend, std::move(send));
   // A write needs one backup, which has it sooner if the two sends are not interleaved.
   const bool continues_frame = queue_.GetPoppedBytes() % kBulkTurnBytes >= kSocketSliceBytes;
-  continues_frame ? resources_.loop.GetSlices().PushFront(work_class, std::move(send))
-                  : resources_.loop.GetSlices().PushBack(work_class, std::move(send));
+  continues_frame
+      ? resources_.loop.GetSlices().PushFront(work_class, std::move(send), socket_.peer.volume)
+      : resources_.loop.GetSlices().PushBack(work_class, std::move(send), socket_.peer.volume);
 }
 
 void Connection::SendFrames() {
@@ -170,7 +171,7 @@ void Connection::ScheduleReceive() {
   const WorkClass work_class = GetReceiveClass();
   work_class == WorkClass::kForeground
       ? resources_.loop.Defer(EventLoop::Stage::kNextIteration, std::move(receive))
-      : resources_.loop.GetSlices().PushBack(work_class, std::move(receive));
+      : resources_.loop.GetSlices().PushBack(work_class, std::move(receive), socket_.peer.volume);
 }
 
 void Connection::ResumeReceive() {

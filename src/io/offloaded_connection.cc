@@ -135,10 +135,12 @@ void OffloadedConnection::ReceiveBatch(std::vector<MessageBatcher::Item>& batch)
 
 void OffloadedConnection::ScheduleDelivery() {
   if (std::exchange(is_delivery_scheduled_, true)) return;
-  thread_.home_.GetSlices().PushBack(owner_->GetWorkClass(), [self = shared_from_this()] {
+  auto deliver = [self = shared_from_this()] {
     self->is_delivery_scheduled_ = false;
     self->DeliverMessages();
-  });
+  };
+  thread_.home_.GetSlices().PushBack(owner_->GetWorkClass(), std::move(deliver),
+                                     owner_->GetPeer().volume);
 }
 
 void OffloadedConnection::DeliverMessages() {

@@ -88,6 +88,7 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   // The handlers may call Close. None is called inline by a public method.
   class Owner : public Connection::Owner {
    public:
+    virtual const PeerIdentity& GetPeer() const = 0;
     // Ends a Recall, after the last message. `queue` has the frames that were not sent.
     virtual void HandleReturn(ConnectionState state, FrameQueue& queue) = 0;
   };

@@ -16,6 +16,7 @@ void CongestionWindow::RecordAnswer(uint64_t cost, Duration latency, Duration ta
   if (growth < 0) CLEAT_COVER("congestion_window_reduced");
   const double change = growth * std::min(static_cast<double>(cost), window);
   window_cost_ = std::max(static_cast<uint64_t>(window + change), GetCost(0));
+  if (CLEAT_MUTATION("schedule_one_request_at_a_time")) window_cost_ = GetCost(0);
 }
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 
+#include "base/test_hooks.h"
 #include "scheduling/cost_model.h"
 
 namespace cleat {
@@ -31,12 +32,13 @@ class PriorityBudget {
   PriorityBudget(const PriorityBudget&) = delete;
 
   Ticket AddRequest(RequestShape request) {
-    if (request.IsBulk()) return {};
+    if (request.IsBulk() || CLEAT_MUTATION("schedule_without_priority")) return {};
     uint64_t& used_cost = request.is_read ? read_cost_ : write_costs_[request.is_serial ? 1 : 0];
     const bool is_foreground =
         used_cost < (request.is_read ? kPriorityBudgetCost : max_write_cost_);
     const uint64_t cost = GetCost(request.payload_bytes);
     used_cost += cost;
+    if (!is_foreground && CLEAT_MUTATION("schedule_remembers_backlog")) return {};
     return {is_foreground, {&used_cost, Releaser(cost)}};
   }
 

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <array>
+
 #include "base/callback.h"
+#include "base/ids.h"
+#include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "scheduling/fair_queue.h"
 
@@ -11,19 +15,25 @@ namespace cleat {
 // is. It does no I/O and reads no clock.
 class SliceQueue {
  public:
-  bool IsEmpty() const { return slices_.IsEmpty(); }
+  bool IsEmpty() const { return classes_.IsEmpty(); }
 
-  // The slices of one class run in order.
-  void PushBack(WorkClass work_class, Callback<> slice) {
-    slices_.PushBack(work_class, GetQuantum(work_class), std::move(slice));
+  // The volumes of one class take turns, and the slices of one volume run in order. `volume` is
+  // that of a client's credential.
+  void PushBack(WorkClass work_class, Callback<> slice, VolumeId volume = {}) {
+    if (CLEAT_MUTATION("schedule_by_connection")) volume = {};
+    AddTurn(work_class).PushBack(volume, kVolumeQuantum, std::move(slice));
   }
-  void PushFront(WorkClass work_class, Callback<> slice) {
-    slices_.PushFront(work_class, GetQuantum(work_class), std::move(slice));
+  void PushFront(WorkClass work_class, Callback<> slice, VolumeId volume = {}) {
+    AddTurn(work_class).PushFront(volume, kVolumeQuantum, std::move(slice));
   }
 
   // Accounts for foreground work that has just run.
   void ChargeForeground(Duration time) {
-    foreground_lead_ = std::min(foreground_lead_ + time, 2 * kMaxForegroundLead);
+    // A longer time is a pause of the whole thread. One busy iteration may take many milliseconds.
+    const Duration max_lead = CLEAT_MUTATION("schedule_forgets_long_iterations")
+                                  ? 2 * kMaxForegroundLead
+                                  : kTargetQueueDelay;
+    foreground_lead_ = std::min(foreground_lead_ + time, max_lead);
   }
   // Call after all foreground work and after each slice, also if the queue is empty.
   bool PollSlice(bool has_foreground_work) {
@@ -31,20 +41,37 @@ class SliceQueue {
     return !IsEmpty() && (!has_foreground_work || foreground_lead_ > kMaxForegroundLead);
   }
   // Requires !IsEmpty(). Run the slice, and then call ChargeSlice.
-  Callback<> PopSlice() { return slices_.Pop(); }
+  Callback<> PopSlice() {
+    running_class_ = classes_.Pop();
+    return GetSlices(running_class_).Pop();
+  }
   void ChargeSlice(Duration time) {
     // A longer time is a pause of the whole thread, and no fault of the class.
     time = std::clamp(time, 1ns, kMaxForegroundLead);
-    slices_.Charge(time.count());
+    classes_.Charge(time.count());
+    GetSlices(running_class_).Charge(time.count());
     foreground_lead_ = std::max(foreground_lead_ - 2 * time, 0ns);
   }
 
  private:
-  static int64_t GetQuantum(WorkClass work_class) {
-    return (kSliceQuantum * GetWeight(work_class)).count();
+  using VolumeSlices = FairQueue<VolumeId, Callback<>>;
+
+  // A volume's turn is about one slice.
+  static constexpr int64_t kVolumeQuantum = (kSliceQuantum / 16).count();
+
+  VolumeSlices& GetSlices(WorkClass work_class) { return slices_[static_cast<size_t>(work_class)]; }
+  // Returns the queue to which the caller pushes the turn's slice.
+  VolumeSlices& AddTurn(WorkClass work_class) {
+    const bool is_demoted =
+        work_class == WorkClass::kRepair && CLEAT_MUTATION("schedule_repair_as_backlog");
+    const int weight = GetWeight(is_demoted ? WorkClass::kBacklog : work_class);
+    classes_.PushBack(work_class, (kSliceQuantum * weight).count(), work_class);
+    return GetSlices(work_class);
   }
 
-  FairQueue<WorkClass, Callback<>> slices_;
+  FairQueue<WorkClass, WorkClass> classes_;  // One item for each slice.
+  std::array<VolumeSlices, static_cast<size_t>(WorkClass::kRepair) + 1> slices_;
+  WorkClass running_class_ = WorkClass::kBacklog;
   // How far the foreground has exceeded its share since it last had no work.
   Duration foreground_lead_{};
 };

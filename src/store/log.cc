@@ -243,6 +243,7 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
   constexpr uint64_t kMaxWriteBytes = kMaxBlocksPerWrite * kBlockBytes;
   TaskWindow writes;
   is_backlog_batch_waiting_ |= is_backlog;
+  const Instant start_time = is_backlog ? runtime_.clock.Now() : Instant();
   for (uint64_t offset = 0; offset < batch_bytes && !writes.HasFailed(); offset += kMaxWriteBytes) {
     DiskScheduler::Permit permit;
     // Only copy-forward has a batch of several writes outside the backlog.
@@ -261,6 +262,7 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
     }
     writes.Add(permit ? disk_.Track(std::move(permit), std::move(write)) : std::move(write));
     if (is_backlog && offset == 0) {
+      backlog_turn_delay_ += (runtime_.clock.Now() - start_time - backlog_turn_delay_) / 4;
       is_backlog_batch_waiting_ = false;
       SubmitLane(backlog_lane_);
       ScheduleReclaim();

@@ -121,6 +121,8 @@ class Log {
   uint64_t GetAppendedCost() const { return appended_cost_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
   Duration GetWriteLatency() const;
+  // The typical wait of one backlog batch for its turn on the disk, whatever is queued behind it.
+  Duration GetBacklogTurnDelay() const { return backlog_turn_delay_; }
   // Estimates how long the entries that wait for a write will take to be submitted.
   Duration GetQueueDelay() const;
 
@@ -201,6 +203,7 @@ class Log {
   uint64_t appended_cost_ = 0;
   uint64_t written_bytes_ = 0;
   Duration average_latency_{};
+  Duration backlog_turn_delay_{};
   Instant last_completion_time_;
   bool is_submission_scheduled_ = false;
   bool is_backlog_batch_waiting_ = false;  // For the DiskScheduler to start its first write.

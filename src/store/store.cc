@@ -307,10 +307,12 @@ bool LocalStore::IsLowOnSpace() const {
 }
 
 StoreStats LocalStore::GetStats() const {
+  const Duration write_latency = log_.GetWriteLatency();
   return {.position = log_.GetRequestedPosition(),
           .log_used_bytes = log_.GetLiveBytes(),
           .queued_bytes = log_.GetQueuedBytes(),
-          .log_write_latency = log_.GetWriteLatency(),
+          .log_write_latency = write_latency,
+          .backlog_write_latency = write_latency + log_.GetBacklogTurnDelay(),
           .log_queue_delay = log_.GetQueueDelay(),
           .log_bytes_written = log_.GetWrittenBytes(),
           .image_bytes_written = images_.written_bytes,

@@ -25,6 +25,8 @@ struct StoreStats {
   uint64_t queued_bytes = 0;  // Appended and not yet durable.
   // Typical over the last second or so, or the age of the oldest write in progress if that is more.
   Duration log_write_latency{};
+  // That latency, plus the wait of a batch of backlog records for its turn on the disk.
+  Duration backlog_write_latency{};
   Duration log_queue_delay{};  // Estimated wait of a new append, before its write begins.
   uint64_t log_bytes_written = 0;
   uint64_t image_bytes_written = 0;

@@ -238,7 +238,7 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.is_copying = sync_.IsCopying();
   // Its prefix may pass the floor before that is durable, and must not count as complete (P1).
   if (floor_task_.IsRunning()) status.is_partial = 1;
-  const Duration disk_latency = replica_.GetContext().store.GetStats().log_write_latency;
+  const Duration disk_latency = replica_.GetContext().store.GetStats().backlog_write_latency;
   SendNotification(channel, kStatus, {.body = status, .trailer = EncodeDiskLatency(disk_latency)});
 }
 

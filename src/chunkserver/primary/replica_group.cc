@@ -106,7 +106,7 @@ bool ReplicaGroup::ShouldDeferAppend(FollowerLink& link, Lane lane, Instant now)
 
 Duration ReplicaGroup::GetQuorumDiskLatency(Instant now) const {
   std::array<Duration, kReplicaCount> latencies = {
-      replica_.GetContext().store.GetStats().log_write_latency};
+      replica_.GetContext().store.GetStats().backlog_write_latency};
   const Duration highest =
       std::max({latencies[0], GetVoters()[0]->GetDiskLatency(), GetVoters()[1]->GetDiskLatency()});
   for (size_t index = 1; index < kReplicaCount; ++index) {

@@ -176,6 +176,9 @@ Status ServingPrimary::CheckAdmission(Record& record) {
   if (header.type == RecordType::kWrite && !record.may_use_reserve) {
     CLEAT_RETURN_IF_ERROR(CheckSpace(header.chunk));
   }
+  if (CLEAT_MUTATION("schedule_waits_for_slowest") && group_.GetRetainedSeq() + 64 < GetLastSeq()) {
+    return Status(StatusCode::kUnavailable);
+  }
   Status capacity = CheckCapacity(record.payload.size(), record.work_class);
   if (capacity.ok()) capacity = group_.CheckPayloadBytes(header.GetPayloadBytes());
   if (capacity.code() == StatusCode::kUnavailable) {

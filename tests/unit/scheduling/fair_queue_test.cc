@@ -100,5 +100,36 @@ TEST(SliceQueueTest, SlicesGetAThirdOfABusyThreadAndShareItByWeight) {
               GetWeight(WorkClass::kReplication), 0.1);
 }
 
+TEST(SliceQueueTest, SlicesGetAThirdOfAThreadWithLongIterations) {
+  SliceQueue queue;
+  queue.PushBack(WorkClass::kCheckpoint, [] {});
+  queue.ChargeForeground(20ms);
+  Duration slice_time{};
+  for (; queue.PollSlice(/*has_foreground_work=*/true); slice_time += 50us) {
+    queue.PopSlice();
+    queue.PushBack(WorkClass::kCheckpoint, [] {});
+    queue.ChargeSlice(50us);
+  }
+  EXPECT_EQ(slice_time, (20ms - kMaxForegroundLead) / 2);
+}
+
+TEST(SliceQueueTest, VolumesShareAClassWhateverTheirConnectionCounts) {
+  SliceQueue queue;
+  VolumeId last_volume;
+  const auto push = [&](VolumeId volume) {
+    queue.PushBack(WorkClass::kBacklog, [&last_volume, volume] { last_volume = volume; }, volume);
+  };
+  push(VolumeId{1});
+  for (int count = 0; count < 8; ++count) push(VolumeId{2});
+  int first_volume_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    queue.PopSlice()();
+    push(last_volume);
+    queue.ChargeSlice(40us);
+    first_volume_count += last_volume == VolumeId{1} ? 1 : 0;
+  }
+  EXPECT_NEAR(first_volume_count, 500, 2);
+}
+
 }  // namespace
 }  // namespace cleat
