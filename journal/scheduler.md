@@ -123,5 +123,4 @@ So the new features explain most of the growth, but the scheduler did not shrink
 
 ## Not done
 
-The simulator has no model of CPU time or of shared bandwidth, so it cannot yet sweep loads for lasting slowdowns. Overload has not
-been repeated on separate machines with the new window.
+Overload has not been repeated on separate machines with the new window. [load-sweep.md](load-sweep.md) has the slowdowns that remain.

@@ -7,7 +7,7 @@ target_link_libraries(cleat_simulation PUBLIC cleat_test_support cleat_chunkserv
 add_subdirectory(scenarios)
 
 if(CLEAT_TEST_HOOKS)
-  file(GLOB runner_sources CONFIGURE_DEPENDS runner/*.cc)
+  file(GLOB runner_sources CONFIGURE_DEPENDS runner/*.cc sweep/*.cc)
   add_executable(cleat-simulator ${runner_sources})
   target_link_libraries(cleat-simulator PRIVATE cleat_simulation CLI11::CLI11
                                                 nlohmann_json::nlohmann_json)
@@ -21,4 +21,16 @@ elseif(CLEAT_TEST_HOOKS)
            COMMAND cleat-simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt)
   add_test(NAME simulator_mutations
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.sh $<TARGET_FILE:cleat-simulator>)
+  add_test(NAME simulator_sweep
+           COMMAND cleat-simulator --sweep --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/sweep/seeds.txt)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS sweep/mutations.txt)
+  file(STRINGS sweep/mutations.txt sweep_mutations REGEX "^schedule_")
+  foreach(line IN LISTS sweep_mutations)
+    separate_arguments(fields UNIX_COMMAND "${line}")
+    list(POP_FRONT fields mutation invariant seed)
+    add_test(NAME simulator_${mutation}
+             COMMAND cleat-simulator --sweep --mutation ${mutation} --replay ${seed})
+    set_tests_properties(simulator_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION
+                                                          "FAILED ${invariant}:")
+  endforeach()
 endif()

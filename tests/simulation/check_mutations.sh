@@ -1,6 +1,7 @@
 #!/bin/sh
 # Usage: check_mutations.sh SIMULATOR
 # Fails unless, for each CLEAT_MUTATION in src/, some seed fails with it and passes without it.
+# Those in sweep/mutations.txt have tests of their own.
 set -eu
 simulator=$1
 directory=$(dirname "$0")
@@ -11,6 +12,7 @@ mutations=$(grep -rhoE --include='*.cc' 'CLEAT_MUTATION\("[a-z_]+' "$directory/.
 [ -n "$mutations" ]
 exit_status=0
 for mutation in $mutations; do
+  grep -q "^$mutation " "$directory/sweep/mutations.txt" && continue
   faults=$(sed -n "s/^$mutation //p" "$directory/mutations.txt")
   set --
   [ -z "$faults" ] || set -- --faults "$faults"

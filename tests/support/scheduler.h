@@ -14,6 +14,10 @@
 
 namespace cleat {
 
+constexpr Duration ScalePerKib(Duration time_per_kib, uint64_t byte_count) {
+  return time_per_kib * static_cast<int64_t>(byte_count) / static_cast<int64_t>(kKiB);
+}
+
 // The event queue and the true time of one simulation. Events run in order of time, then in order
 // of scheduling, and RunReadyTasks follows each. Not thread-safe and not reentrant.
 class Scheduler {

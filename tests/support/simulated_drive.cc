@@ -345,12 +345,19 @@ void SimulatedDrive::LosePower() {
 }
 
 void SimulatedDrive::ScheduleCompletion(uint64_t id) {
-  const DiskOperation& description = operations_.at(id).description;
-  Duration latency = options_.latency.DrawLatency(scheduler_.GetRandom());
-  if (description.type == DiskOperationType::kRead ||
-      description.type == DiskOperationType::kWrite) {
-    latency += options_.transfer_time_per_kib * (description.range.length / kKiB);
+  const PendingOperation& operation = operations_.at(id);
+  const DiskOperationType type = operation.description.type;
+  const bool transfers_data = type == DiskOperationType::kRead || type == DiskOperationType::kWrite;
+  const uint64_t byte_count = transfers_data ? operation.description.range.length : 0;
+  if (SimulatedCpu* cpu = operation.loop->GetCpu()) {
+    cpu->ChargeTime(cpu->GetModel().GetDiskCallTime(byte_count));
   }
+  const Duration now = scheduler_.GetTime();
+  service_end_time_ = std::max(service_end_time_, now) + options_.service_time_per_operation +
+                      ScalePerKib(options_.service_time_per_kib, byte_count);
+  const Duration latency = service_end_time_ - now +
+                           options_.latency.DrawLatency(scheduler_.GetRandom()) +
+                           ScalePerKib(options_.transfer_time_per_kib, byte_count);
   scheduler_.Schedule(latency, [weak_self = std::weak_ptr(self_), id] {
     const auto self = weak_self.lock();
     if (!self) return;

@@ -18,6 +18,9 @@ namespace cleat {
 struct DriveOptions {
   LatencyModel latency = {.usual = {20us, 200us}};
   Duration transfer_time_per_kib = 400ns;
+  // Operations take these times one after another, before the latency above, which they overlap.
+  Duration service_time_per_operation{};
+  Duration service_time_per_kib{};
   uint64_t capacity_bytes = 1 * kTiB;  // Beyond it, writes to holes fail with kNoSpace.
   size_t max_file_count = SIZE_MAX;    // Beyond it, creations fail with kNoSpace.
   bool fails_creations = false;        // With kIoError.
@@ -139,6 +142,7 @@ class SimulatedDrive {
   std::vector<DirectoryChange> directory_changes_;
   size_t synced_change_count_ = 0;
   uint64_t next_operation_id_ = 0;
+  Duration service_end_time_{};  // Of the last operation.
   std::map<uint64_t, PendingOperation> operations_;
   std::vector<uint64_t> held_ids_;
   // Completion events refer to it weakly, so the drive may be destroyed before the scheduler.

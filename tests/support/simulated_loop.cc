@@ -9,6 +9,13 @@ constexpr DurationRange kSliceLatency = {1us, 10us};
 
 }  // namespace
 
+SimulatedLoop::SimulatedLoop(Scheduler& scheduler, MachineClock& clock, std::string name,
+                             std::optional<CpuModel> cpu_model)
+    : scheduler_(scheduler),
+      clock_(clock),
+      name_(std::move(name)),
+      cpu_(cpu_model ? std::make_shared<SimulatedCpu>(scheduler, *cpu_model, name_) : nullptr) {}
+
 Clock::TimerId SimulatedLoop::Schedule(Duration delay, Callback<> callback) {
   const TimerId id = next_timer_id_++;
   if (stopped_) return id;
@@ -32,19 +39,25 @@ void SimulatedLoop::Post(Callback<> callback) {
 
 Task<> SimulatedLoop::Yield() {
   const Promise<> promise;
-  DispatchAfter(scheduler_.GetRandom().DrawDuration(kYieldLatency), [promise] { promise.Set(); });
+  Callback<> resume = [promise] { promise.Set(); };
+  cpu_ ? cpu_->PushOutput(std::move(resume))
+       : DispatchAfter(scheduler_.GetRandom().DrawDuration(kYieldLatency), std::move(resume));
   return promise.GetTask();
 }
 
-Task<> SimulatedLoop::WaitForSlice(WorkClass /*work_class*/) {
+Task<> SimulatedLoop::WaitForSlice(WorkClass work_class) {
   const Promise<> promise;
-  DispatchAfter(scheduler_.GetRandom().DrawDuration(kSliceLatency), [promise] { promise.Set(); });
+  Callback<> resume = [promise] { promise.Set(); };
+  cpu_ ? cpu_->PushSlice(work_class, std::move(resume))
+       : DispatchAfter(scheduler_.GetRandom().DrawDuration(kSliceLatency), std::move(resume));
   return promise.GetTask();
 }
 
 void SimulatedLoop::Dispatch(Callback<> callback) {
   if (stopped_) return;
-  if (paused_ || !deferred_.empty()) {
+  if (cpu_ && !cpu_->IsRunningCallback()) {
+    cpu_->PushEvent(std::move(callback));
+  } else if (paused_ || !deferred_.empty()) {
     deferred_.push_back(std::move(callback));
   } else {
     RunCallback(callback);
@@ -58,7 +71,13 @@ void SimulatedLoop::DispatchAfter(Duration delay, Callback<> callback) {
   });
 }
 
+void SimulatedLoop::Pause() {
+  paused_ = true;
+  if (cpu_) cpu_->SetPaused(true);
+}
+
 void SimulatedLoop::Resume() {
+  if (cpu_) cpu_->SetPaused(false);
   paused_ = false;
   scheduler_.Schedule(scheduler_.GetRandom().DrawDuration(kPostLatency),
                       [self = shared_from_this()] { self->RunDeferredCallback(); });
@@ -66,6 +85,7 @@ void SimulatedLoop::Resume() {
 
 void SimulatedLoop::Stop() {
   stopped_ = true;
+  if (cpu_) cpu_->Stop();
   for (const auto& [id, timer] : std::exchange(timers_, {})) scheduler_.Cancel(timer.event);
   std::exchange(deferred_, {}).clear();
 }

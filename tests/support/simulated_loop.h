@@ -4,12 +4,14 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "io/clock.h"
 #include "io/executor.h"
 #include "support/machine_clock.h"
 #include "support/scheduler.h"
+#include "support/simulated_cpu.h"
 
 namespace cleat {
 
@@ -19,8 +21,12 @@ class SimulatedLoop final : public Clock,
                             public Executor,
                             public std::enable_shared_from_this<SimulatedLoop> {
  public:
-  SimulatedLoop(Scheduler& scheduler, MachineClock& clock, std::string name)
-      : scheduler_(scheduler), clock_(clock), name_(std::move(name)) {}
+  // Without a `cpu_model`, callbacks take no time, and slices run after a random delay.
+  SimulatedLoop(Scheduler& scheduler, MachineClock& clock, std::string name,
+                std::optional<CpuModel> cpu_model);
+
+  // Null without a CpuModel.
+  SimulatedCpu* GetCpu() const { return cpu_.get(); }
 
   Instant Now() const override { return clock_.Now(); }
   TimerId Schedule(Duration delay, Callback<> callback) override;
@@ -29,13 +35,13 @@ class SimulatedLoop final : public Clock,
   Task<> Yield() override;
   Task<> WaitForSlice(WorkClass work_class) override;
 
-  // Runs `callback` on this loop: inline, or after a pause and the callbacks that it delayed.
-  // Call it only from an event of the scheduler.
+  // Runs `callback` on this loop: inline, or after a pause and the callbacks that it delayed, or
+  // when the SimulatedCpu is free. Call it only from an event of the scheduler.
   void Dispatch(Callback<> callback);
   // As Dispatch, after `delay` of true time. Callable from anywhere.
   void DispatchAfter(Duration delay, Callback<> callback);
 
-  void Pause() { paused_ = true; }
+  void Pause();
   void Resume();
   void Stop();
   bool IsStopped() const { return stopped_; }
@@ -56,6 +62,7 @@ class SimulatedLoop final : public Clock,
   Scheduler& scheduler_;
   MachineClock& clock_;
   std::string name_;
+  std::shared_ptr<SimulatedCpu> cpu_;
   bool paused_ = false;
   bool stopped_ = false;
   TimerId next_timer_id_ = 1;

@@ -1,6 +1,7 @@
 #include "support/simulated_network.h"
 
 #include "base/crc32c.h"
+#include "support/simulated_stream.h"
 
 namespace cleat {
 
@@ -12,6 +13,7 @@ struct SimulatedNetwork::Socket : std::enable_shared_from_this<Socket> {
   std::shared_ptr<Socket> peer;
   std::weak_ptr<SimulatedChannel> channel;
   std::shared_ptr<SimulatedChannel> inbound_channel;
+  std::shared_ptr<SimulatedStream> stream;  // What this end sends, if threads have a SimulatedCpu.
   bool open = true;
   Duration last_arrival_time{};  // Covers what this end sent in order.
   uint64_t in_flight_bytes = 0;
@@ -95,6 +97,13 @@ SimulatedNetwork::~SimulatedNetwork() {
   while (!open_sockets_.empty()) CloseSocket(*open_sockets_.back(), /*notify_peer=*/false);
 }
 
+SimulatedNetwork::MachineLinks& SimulatedNetwork::GetLinks(const std::string& machine) {
+  const Duration time_per_kib = options_.transfer_time_per_kib;
+  return links_
+      .try_emplace(machine, MachineLinks{{scheduler_, time_per_kib}, {scheduler_, time_per_kib}})
+      .first->second;
+}
+
 void SimulatedNetwork::Partition(const std::string& from, const std::string& to,
                                  PartitionMode mode) {
   blocked_links_[{from, to}].mode = mode;
@@ -169,7 +178,26 @@ bool SimulatedNetwork::OpenConnection(SimulatedChannel& channel) {
   channel.socket->channel = channel.weak_from_this();
   channel.socket->peer = inbound->socket;
   inbound->socket->peer = channel.socket;
+  if (server->loop->GetCpu() != nullptr) {
+    CreateStream(*channel.socket);
+    CreateStream(*inbound->socket);
+  }
   return true;
+}
+
+void SimulatedNetwork::CreateStream(Socket& sender) {
+  const auto make_end = [](const Socket& socket, SimulatedLink& link) {
+    return SimulatedStream::End{socket.port->loop, link, socket.peer->port->identity.volume,
+                                [weak_channel = socket.channel] {
+                                  const auto channel = weak_channel.lock();
+                                  return channel ? channel->GetWorkClass() : WorkClass::kForeground;
+                                }};
+  };
+  const Socket& receiver = *sender.peer;
+  sender.stream = std::make_shared<SimulatedStream>(
+      scheduler_, next_stream_id_++, make_end(sender, GetLinks(sender.port->machine).egress),
+      make_end(receiver, GetLinks(receiver.port->machine).ingress), options_.latency,
+      options_.socket_buffer_bytes);
 }
 
 void SimulatedNetwork::Send(Transmission transmission) {
@@ -194,16 +222,24 @@ void SimulatedNetwork::Send(Transmission transmission) {
 void SimulatedNetwork::Transmit(Transmission transmission, bool in_order) {
   Random& random = scheduler_.GetRandom();
   Socket& sender = *transmission.from;
+  const uint64_t byte_count = transmission.GetSize();
+  sender.in_flight_bytes += byte_count;
+  if (sender.stream && in_order) {
+    const bool is_bulk = transmission.message.payload.size() > kMaxSmallPayloadBytes;
+    return sender.stream->SendMessage(byte_count, is_bulk,
+                                      [this, transmission = std::move(transmission)]() mutable {
+                                        Arrive(std::move(transmission));
+                                      });
+  }
   const Duration now = scheduler_.GetTime();
   Duration arrival_time = now + options_.latency.DrawLatency(random);
   if (in_order) {
-    const auto size_kib = static_cast<int64_t>(transmission.GetSize() / kKiB);
+    const auto size_kib = static_cast<int64_t>(byte_count / kKiB);
     arrival_time = sender.last_arrival_time = std::max(arrival_time, sender.last_arrival_time) +
                                               options_.transfer_time_per_kib * size_kib;
   } else {
     arrival_time += random.DrawLogUniformDuration(options_.reorder_delay);
   }
-  sender.in_flight_bytes += transmission.GetSize();
   scheduler_.Schedule(arrival_time - now, [this, transmission = std::move(transmission)]() mutable {
     Arrive(std::move(transmission));
   });
@@ -249,6 +285,7 @@ void SimulatedNetwork::Deliver(Transmission transmission) {
 void SimulatedNetwork::CloseSocket(Socket& socket, bool notify_peer) {
   const std::shared_ptr<Socket> closed = socket.shared_from_this();
   closed->open = false;
+  closed->stream = nullptr;
   std::erase(open_sockets_, closed);
   std::shared_ptr<Socket> peer = std::move(closed->peer);
   if (notify_peer && peer->open) {

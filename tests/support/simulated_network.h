@@ -9,6 +9,7 @@
 
 #include "io/network.h"
 #include "support/scheduler.h"
+#include "support/simulated_link.h"
 #include "support/simulated_loop.h"
 
 namespace cleat {
@@ -16,6 +17,7 @@ namespace cleat {
 // The defaults lose nothing and keep each connection in order.
 struct NetworkOptions {
   LatencyModel latency = {.usual = {20us, 100us}};
+  // Of each connection, or with Simulation::LimitCapacity initially of each link.
   Duration transfer_time_per_kib = 400ns;
   double loss_probability = 0;        // Without a disconnect hint.
   double disconnect_probability = 0;  // The message is lost, and both ends get a hint.
@@ -59,7 +61,14 @@ class SimulatedNetwork {
   SimulatedNetwork(const SimulatedNetwork&) = delete;
   ~SimulatedNetwork();
 
+  struct MachineLinks {
+    SimulatedLink egress;
+    SimulatedLink ingress;
+  };
+
   NetworkOptions& GetOptions() { return options_; }
+  // They carry traffic only with Simulation::LimitCapacity.
+  MachineLinks& GetLinks(const std::string& machine);
 
   // Blocks one direction between two machines.
   void Partition(const std::string& from, const std::string& to,
@@ -102,6 +111,7 @@ class SimulatedNetwork {
 
   std::shared_ptr<Socket> CreateSocket(std::shared_ptr<NetworkPort> port);
   bool OpenConnection(SimulatedChannel& channel);
+  void CreateStream(Socket& sender);
   void Send(Transmission transmission);
   void Transmit(Transmission transmission, bool in_order);
   void Arrive(Transmission transmission);
@@ -114,6 +124,8 @@ class SimulatedNetwork {
   MessageFilter filter_;
   std::map<Endpoint, std::shared_ptr<NetworkPort>> listeners_;  // Null after a power loss.
   std::map<Link, BlockedLink> blocked_links_;
+  std::map<std::string, MachineLinks> links_;
+  uint64_t next_stream_id_ = 0;
   std::vector<Transmission> held_;
   std::vector<std::shared_ptr<Socket>> open_sockets_;
 };

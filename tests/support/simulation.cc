@@ -6,7 +6,8 @@ struct SimulatedProcess::Thread {
   Thread(Simulation& simulation, SimulatedMachine& machine, const ProcessOptions& options,
          uint32_t index)
       : loop(std::make_shared<SimulatedLoop>(simulation, machine.GetClock(),
-                                             fmt::format("{}/{}", machine.GetName(), index))),
+                                             fmt::format("{}/{}", machine.GetName(), index),
+                                             simulation.GetCpuModel())),
         port(std::make_shared<NetworkPort>(
             NetworkPort{machine.GetName(), {options.address, index}, options.identity, loop})),
         network(simulation.GetNetwork().AttachPort(port)),
@@ -87,6 +88,12 @@ void SimulatedMachine::LosePower() {
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception here should end the test.
 Simulation::~Simulation() {
   for (const auto& machine : machines_) machine->CrashProcesses();
+}
+
+void Simulation::LimitCapacity(CpuModel cpu_model, Duration link_time_per_kib) {
+  CLEAT_CHECK(machines_.empty());
+  cpu_model_ = cpu_model;
+  network_.GetOptions().transfer_time_per_kib = link_time_per_kib;
 }
 
 SimulatedMachine& Simulation::AddMachine(std::string name) {

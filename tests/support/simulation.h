@@ -11,6 +11,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <random>
 #include <string>
 #include <vector>
@@ -107,11 +108,17 @@ class Simulation : public Scheduler {
   explicit Simulation(uint64_t seed = 1) : Scheduler(seed), network_(*this) {}
   ~Simulation();
 
+  // Gives each thread a SimulatedCpu, and each machine two SimulatedLinks, which its connections
+  // share. Call it before AddMachine. DriveOptions limits the capacity of a drive.
+  void LimitCapacity(CpuModel cpu_model, Duration link_time_per_kib);
+  const std::optional<CpuModel>& GetCpuModel() const { return cpu_model_; }
+
   SimulatedNetwork& GetNetwork() { return network_; }
   // The result is valid for the lifetime of the simulation.
   SimulatedMachine& AddMachine(std::string name);
 
  private:
+  std::optional<CpuModel> cpu_model_;
   SimulatedNetwork network_;
   std::vector<std::unique_ptr<SimulatedMachine>> machines_;
 };

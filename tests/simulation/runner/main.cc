@@ -12,6 +12,7 @@
 #include "simulation/runner/seed_plan.h"
 #include "simulation/runner/seed_pool.h"
 #include "simulation/runner/seed_run.h"
+#include "simulation/sweep/sweep_run.h"
 
 namespace cleat {
 namespace {
@@ -23,6 +24,8 @@ struct Arguments {
   std::optional<uint64_t> replayed_seed;
   std::string log_level = "info";
   std::string mutation;
+  std::vector<std::string> fault_names;  // See DrawSeedPlan.
+  bool runs_sweep = false;
   bool prints_coverage = false;
   PoolOptions pool = {.job_count = std::max(1U, std::thread::hardware_concurrency())};
 };
@@ -41,9 +44,12 @@ void DeclareOptions(CLI::App& app, Arguments& arguments) {
                                           std::string(kForcedRecoveryName),
                                           std::string(kUnlimitedDamageName)};
   for (const FaultType& type : ListFaultTypes()) fault_names.emplace_back(type.name);
-  app.add_option("--faults", arguments.pool.fault_names, "Use only these faults")
+  app.add_option("--faults", arguments.fault_names, "Use only these faults")
       ->delimiter(',')
       ->check(CLI::IsMember(fault_names));
+  app.add_flag("--sweep", arguments.runs_sweep,
+               "Check the scheduler on machines of finite capacity")
+      ->excludes("--faults");
   app.add_option("--jobs", arguments.pool.job_count, "Parallel processes")
       ->check(CLI::PositiveNumber);
   app.add_option("--max-failures", arguments.pool.max_failures, "Stop after this many failures")
@@ -66,7 +72,11 @@ std::vector<uint64_t> ListSeeds(const Arguments& arguments) {
 
 int ReplaySeed(const Arguments& arguments) {
   spdlog::set_level(spdlog::level::from_str(arguments.log_level));
-  const SeedResult result = RunSeed(*arguments.replayed_seed, arguments.pool.fault_names);
+  const SeedResult result = arguments.pool.run_seed(*arguments.replayed_seed);
+  if (arguments.prints_coverage) {
+    for (const auto& [name, count] : GetTestHooks().coverage_counts)
+      fmt::print("{:40} {:14}\n", name, count);
+  }
   fmt::print("seed {}, trace hash {:016x}: {}\n", *arguments.replayed_seed, result.trace_hash,
              result.violation.empty() ? "passed" : result.violation);
   return result.violation.empty() ? 0 : 1;
@@ -93,6 +103,9 @@ int RunProgram(int argument_count, char** argument_values) {
   DeclareOptions(app, arguments);
   CLI11_PARSE(app, argument_count, argument_values);
   GetTestHooks().mutation = arguments.mutation;
+  arguments.pool.run_seed = [&arguments](uint64_t seed) {
+    return arguments.runs_sweep ? RunSweepSeed(seed) : RunSeed(seed, arguments.fault_names);
+  };
   // Each seed reuses the memory of the one before, without page faults.
   mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 1 * kGiB);

@@ -18,7 +18,6 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "io/unique_fd.h"
-#include "simulation/runner/seed_run.h"
 
 namespace cleat {
 namespace {
@@ -38,11 +37,11 @@ struct Worker {
 };
 
 std::string RunAndRepeat(uint64_t seed, const PoolOptions& options) {
-  const SeedResult result = RunSeed(seed, options.fault_names);
+  const SeedResult result = options.run_seed(seed);
   if (!result.violation.empty() || seed % options.determinism_interval != 0) {
     return result.violation;
   }
-  const bool is_deterministic = RunSeed(seed, options.fault_names).trace_hash == result.trace_hash;
+  const bool is_deterministic = options.run_seed(seed).trace_hash == result.trace_hash;
   return is_deterministic ? "" : "nondeterminism: two runs have different trace hashes";
 }
 

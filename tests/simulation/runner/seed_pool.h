@@ -1,14 +1,17 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
 
+#include "simulation/runner/seed_run.h"
+
 namespace cleat {
 
 struct PoolOptions {
-  std::vector<std::string> fault_names;  // See DrawSeedPlan.
+  std::function<SeedResult(uint64_t seed)> run_seed;
   size_t job_count = 1;
   size_t max_failures = 20;  // No further seed starts after this many.
   // Every seed that is a multiple of this runs twice, and must give the same trace hash.
