@@ -13,6 +13,7 @@ from typing import Any
 from harness.command import Argument, run_cleat, wait_until
 from outside.clocks import FalseClock
 from outside.deployment import ETCD, Deployment
+from outside.load import list_child_process_ids
 from outside.network import Network
 from outside.volatile_disk import VolatileDisk
 
@@ -77,6 +78,8 @@ class Cluster:
         for name in names:
             self.volatile_disks[name].cut_power()
         for name in names:
+            for process_id in list_child_process_ids(self.get_process_id(name)):
+                os.kill(process_id, signal.SIGKILL)  # Or the watcher would report the exit.
             self.signal_node(name, signal.SIGKILL)
         for name in names:
             self.volatile_disks[name].fail_requests()

@@ -37,6 +37,8 @@ class Deployment:
     data_directory: Path
     nodes: list[Node]
     settings: dict[str, list[str]] = field(default_factory=dict)
+    # By chunkserver name, the data directories after the first.
+    further_directories: dict[str, list[Path]] = field(default_factory=dict)
 
     @property
     def client_config(self) -> Path:
@@ -91,9 +93,13 @@ class Deployment:
                 "etcd.addresses": [member.address for member in self.list_nodes(ETCD)],
                 "etcd.tls.authority": "etcd-authority.pem",
                 "etcd.tls.certificate": "etcd-credential.pem"}
+        directory = self.get_data_directory(node)
+        if further_directories := self.further_directories.get(node.name):
+            config["data_directories"] = [str(path) for path in (directory, *further_directories)]
+        else:
+            config["data_directory"] = str(directory)
         return config | {
             "rack": node.rack or f"rack-of-{node.name}",
-            "data_directory": str(self.get_data_directory(node)),
             "allow_volatile_storage": True,
             "controllers": [controller.address for controller in self.list_nodes(CONTROLLER)]}
 

@@ -5,19 +5,24 @@ status reports is recorded as a read of zeros. So is the range after a file's si
 
 On SIGUSR1, an NBD writer starts a second client of its server, which is killed with queued writes,
 and then overwrites the same pages. The history has both as one writer, so that a late write of the
-killed client violates the issue order."""
+killed client violates the issue order.
+
+On SIGUSR1, a mount's writer stops writing, and two more threads read through the kernel's page
+cache. On SIGUSR2 it kills its mount, after which every error counts as a timeout."""
 
 import argparse
 import contextlib
 import errno
+import mmap
 import os
 import random
 import signal
 import struct
 import threading
 import time
+import traceback
 from pathlib import Path
-from typing import TextIO
+from typing import Callable, TextIO
 
 import nbd
 
@@ -28,6 +33,7 @@ from outside.load import CHUNK_BYTES, get_time_us
 PAGE_BYTES = 8192
 BLOCK_STATUS_UNIT_BYTES = 2 << 20
 HOT_PAGE_COUNT = 8
+KERNEL_PAGE_BYTES = 4096
 MAX_NBD_REQUEST_BYTES = 32 << 20
 NEW_PAGE_INTERVAL_US = 100_000
 RUN_TIME_AFTER_FENCE_US = 1_000_000
@@ -114,12 +120,14 @@ class NbdFrontEnd:
 class MountFrontEnd:
     """The pages are in one file, so the first write of each is an append."""
 
-    STATUS_BY_ERRNO = {errno.EIO: STATUS_FENCED, errno.ENOSPC: STATUS_NO_SPACE}
+    STATUS_BY_ERRNO = {errno.EIO: STATUS_FENCED, errno.EFAULT: STATUS_FENCED,
+                       errno.ENOSPC: STATUS_NO_SPACE}
 
     def __init__(self, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         flags = [] if arguments.writer else ["--read-only"]
         mount = stack.enter_context(mount_volume(arguments.config, arguments.volume, *flags))
         stack.callback(mount.kill)  # A fenced mount exits with an error on SIGTERM.
+        self.process = mount.process
         self._path = mount.path / "pages"
         self._descriptor = os.open(self._path, os.O_RDWR if arguments.writer else os.O_RDONLY)
         stack.callback(self._close_file)
@@ -139,6 +147,14 @@ class MountFrontEnd:
     def get_file_size(self) -> int:
         return self._path.stat().st_size
 
+    def list_page_cache_transfers(self) -> list[Callable[[int, int], int]]:
+        """Each copies the kernel page at an offset to a pipe. The kernel does the access to the
+        mapping, and so reports EFAULT instead of SIGBUS."""
+        mapping = memoryview(
+            mmap.mmap(self._descriptor, HOT_PAGE_COUNT * PAGE_BYTES, access=mmap.ACCESS_COPY))
+        return [lambda pipe, offset: os.sendfile(pipe, self._descriptor, offset, KERNEL_PAGE_BYTES),
+                lambda pipe, offset: os.write(pipe, mapping[offset:offset + KERNEL_PAGE_BYTES])]
+
     def _close_file(self) -> None:
         with contextlib.suppress(OSError):  # EIO if the mount is fenced.
             os.close(self._descriptor)
@@ -155,24 +171,39 @@ class Workload:
         self._random = random.Random(arguments.seed)
         self._write_count = 0
         self._stop_time_us = float("inf")
-        self.must_kill_nbd_client = False
+        self._history_lock = threading.Lock()
+        self._page_cache_readers: list[threading.Thread] = []
+        self._is_mount_killed = False
+        self.has_pending_signal = False  # SIGUSR1.
 
     def run(self, stopping: threading.Event) -> None:
         while (now_us := get_time_us()) < self._stop_time_us:
             self._record_event("progress", now_us, now_us)
             if stopping.wait(self._random.expovariate(self._arguments.rate)):
-                return
+                break
+            if self.has_pending_signal:
+                self.has_pending_signal = False
+                if isinstance(self._front_end, MountFrontEnd):
+                    self._start_page_cache_readers(self._front_end, stopping)
+                else:
+                    self._overwrite_killed_client(self._front_end)
             if isinstance(self._front_end, MountFrontEnd):
                 self._read_file_size(self._front_end)
-            elif self.must_kill_nbd_client:
-                self.must_kill_nbd_client = False
-                self._overwrite_killed_client(self._front_end)
-            if self._arguments.writer and self._random.random() < 0.7:
+            may_write = self._arguments.writer and not self._page_cache_readers
+            if may_write and self._random.random() < 0.7:
                 is_new = self._random.random() < 0.5
                 self._write_page(self._get_newest_page_index() if is_new
                                  else self._random.randrange(HOT_PAGE_COUNT))
             else:
                 self._read_page(self._pick_page_to_read())
+        stopping.set()
+        for thread in self._page_cache_readers:
+            thread.join()
+
+    def kill_mount(self) -> None:
+        assert isinstance(self._front_end, MountFrontEnd), "SIGUSR2 needs a mount"
+        self._is_mount_killed = True
+        self._front_end.process.kill()
 
     def read_all_pages(self) -> None:
         for page_index in range(self._get_newest_page_index() + 1):
@@ -207,6 +238,29 @@ class Workload:
         time.sleep(0.1)
         for page_index in page_indexes:
             self._read_page(page_index)
+
+    def _start_page_cache_readers(self, front_end: MountFrontEnd,
+                                  stopping: threading.Event) -> None:
+        for transfer in front_end.list_page_cache_transfers():
+            thread = threading.Thread(target=self._read_page_cache, args=(transfer, stopping),
+                                      daemon=True)
+            self._page_cache_readers.append(thread)
+            thread.start()
+
+    def _read_page_cache(self, transfer: Callable[[int, int], int],
+                         stopping: threading.Event) -> None:
+        read_end, write_end = os.pipe()
+        while not stopping.wait(0.005):
+            offset = self._front_end.get_offset(self._random.randrange(HOT_PAGE_COUNT))
+            start_us = get_time_us()
+            try:
+                data = os.read(read_end, transfer(write_end, offset))
+                # Both halves of a page are equal.
+                result = f"{STATUS_OK} {KERNEL_PAGE_BYTES}:{decode_page(offset, data * 2)}"
+            except OSError as error:
+                result = str(self._handle_error(error))
+            self._record_event("leased_read", start_us, get_time_us(), offset, KERNEL_PAGE_BYTES,
+                               result)
 
     def _record_write(self, page_index: int) -> tuple[int, int, int]:
         """Return the write's index, offset and start time."""
@@ -248,6 +302,8 @@ class Workload:
 
     def _handle_error(self, error: Exception) -> int:
         """Return the status that `error` stands for. An undocumented error ends the process."""
+        if self._is_mount_killed:
+            return STATUS_TIMEOUT
         number = error.errnum if isinstance(error, nbd.Error) else getattr(error, "errno")
         if number not in self._front_end.STATUS_BY_ERRNO:
             raise error
@@ -257,7 +313,8 @@ class Workload:
         return status
 
     def _record_event(self, *fields: object) -> None:
-        self._history.write(" ".join(map(str, fields)) + "\n")
+        with self._history_lock:
+            self._history.write(" ".join(map(str, fields)) + "\n")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -278,9 +335,15 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def exit_after_thread_error(arguments: threading.ExceptHookArgs) -> None:
+    traceback.print_exception(arguments.exc_value)
+    os._exit(1)
+
+
 def main() -> None:
     arguments = parse_arguments()
     stopping = threading.Event()
+    threading.excepthook = exit_after_thread_error
     signal.signal(signal.SIGTERM, lambda *_: stopping.set())
     with arguments.history.open("w", buffering=1) as history, contextlib.ExitStack() as stack:
         role = "writer" if arguments.writer else "reader"
@@ -290,7 +353,8 @@ def main() -> None:
                                else MountFrontEnd(arguments, stack))
         history.write(f"opened {get_time_us()} {STATUS_OK}\n")
         workload = Workload(arguments, front_end, history)
-        signal.signal(signal.SIGUSR1, lambda *_: setattr(workload, "must_kill_nbd_client", True))
+        signal.signal(signal.SIGUSR1, lambda *_: setattr(workload, "has_pending_signal", True))
+        signal.signal(signal.SIGUSR2, lambda *_: workload.kill_mount())
         if arguments.command == "scan":
             workload.read_all_pages()
         else:

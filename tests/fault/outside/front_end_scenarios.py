@@ -1,9 +1,10 @@
 """Requests that outlive their client or their writer epoch in an NBD server or a mount."""
 
+import os
 import signal
 
 from outside.front_end_load import MOUNT, NBD
-from outside.load import VolumeLoad
+from outside.load import Client, VolumeLoad, list_child_process_ids
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -43,3 +44,34 @@ def fence_running_and_paused_mount(nemesis: Nemesis) -> None:
         writer.process.send_signal(signal.SIGCONT)
         nemesis.hold_fault(1)
         writer.signal_group(signal.SIGCONT)
+
+
+def start_page_cache_readers(nemesis: Nemesis, load: VolumeLoad) -> Client:
+    nemesis.count_fault("page_cache_readers", load.volume)
+    load.writer.process.send_signal(signal.SIGUSR1)  # See front_end_client.py.
+    nemesis.wait_for_progress()
+    return load.writer
+
+
+@register_scenario(needs_namespaces=True)
+def fence_mount_with_cached_pages(nemesis: Nemesis) -> None:
+    """An application uses `sendfile` and a mapping, on a running, a paused and a killed mount.
+    The mount's watchdog keeps running, as the lease requires."""
+    for load in list_loads(nemesis, MOUNT):
+        start_page_cache_readers(nemesis, load)
+        nemesis.replace_writer(load)
+        nemesis.hold_fault(1)
+
+        (mount_id,) = list_child_process_ids(start_page_cache_readers(nemesis, load).process.pid)
+        nemesis.count_fault("pause_mount", load.volume)
+        os.kill(mount_id, signal.SIGSTOP)
+        nemesis.replace_writer(load)
+        nemesis.hold_fault(1)
+        os.kill(mount_id, signal.SIGCONT)
+
+        writer = start_page_cache_readers(nemesis, load)
+        nemesis.count_fault("kill_mount", load.volume)
+        writer.process.send_signal(signal.SIGUSR2)
+        nemesis.replace_writer(load)
+        nemesis.hold_fault(1)
+        writer.process.terminate()

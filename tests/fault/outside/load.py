@@ -26,6 +26,12 @@ def get_time_us() -> int:
     return time.monotonic_ns() // 1000
 
 
+def list_child_process_ids(process_id: int) -> list[int]:
+    """Only those that the main thread started."""
+    path = Path(f"/proc/{process_id}/task/{process_id}/children")
+    return [int(word) for word in path.read_text().split()]
+
+
 @dataclass(frozen=True)
 class LoadOptions:
     chunk_count: int

@@ -1,8 +1,11 @@
 """Failovers while requests wait for a volume's limits or for its window."""
 
 import contextlib
+import signal
 import time
+from pathlib import Path
 
+from harness.command import wait_until
 from outside.load import READER_COUNT, VolumeLoad, get_time_us
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
@@ -58,6 +61,45 @@ def fail_primary_during_flood(nemesis: Nemesis) -> None:
     with nemesis.stop_or_pause_nodes(nemesis.pick_chunk().primary):
         nemesis.hold_fault(1)
     nemesis.replace_writer(load)
+
+
+def get_network_thread_times_ns(process_id: int) -> list[int]:
+    """The CPU time of each. A chunkserver with fewer than three cores has none."""
+    return [int((task / "schedstat").read_text().split()[0])
+            for task in Path(f"/proc/{process_id}/task").iterdir()
+            if "-net-" in (task / "comm").read_text()]
+
+
+def wait_for_busy_network_threads(nemesis: Nemesis, name: str) -> None:
+    process_id = nemesis.cluster.get_process_id(name)
+    if initial_times_ns := get_network_thread_times_ns(process_id):
+        min_time_ns = sum(initial_times_ns) + 50_000_000
+        wait_until(lambda: sum(get_network_thread_times_ns(process_id)) > min_time_ns,
+                   f"the network threads of {name} to run for 50 ms")
+        nemesis.count_fault("busy_network_threads", name)
+
+
+@register_scenario(weight=2)
+def fail_nodes_during_bursts(nemesis: Nemesis) -> None:
+    """All writers flood, with pauses in which the connections return from the network threads.
+    In each burst, a replica fails while those threads are in use."""
+    for load in nemesis.library_loads:
+        nemesis.count_fault("flood", load.volume)
+        nemesis.replace_writer(load, floods=True)
+    for _ in range(2):
+        chunk = nemesis.pick_chunk()
+        name = nemesis.random.choice([chunk.primary, *chunk.replicas])
+        for load in nemesis.library_loads:
+            load.writer.signal_group(signal.SIGSTOP)
+        nemesis.sleep_between(0.2, 0.6)
+        for load in nemesis.library_loads:
+            load.writer.signal_group(signal.SIGCONT)
+        wait_for_busy_network_threads(nemesis, name)
+        with nemesis.stop_or_pause_nodes(name):
+            nemesis.hold_fault(0.5)
+        nemesis.cluster.wait_until_healthy()
+    for load in nemesis.library_loads:
+        nemesis.replace_writer(load)
 
 
 @register_scenario()

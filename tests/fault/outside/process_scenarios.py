@@ -1,10 +1,11 @@
 """Crashes, pauses and false clocks of daemons and writers."""
 
+import os
 import signal
 import time
 
 from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD
-from outside.load import SITES
+from outside.load import SITES, list_child_process_ids
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -12,6 +13,22 @@ from outside.scenario import register_scenario
 @register_scenario(weight=3)
 def kill_primary(nemesis: Nemesis) -> None:
     with nemesis.stop_nodes(nemesis.pick_chunk().primary):
+        nemesis.hold_fault()
+
+
+@register_scenario()
+def delay_exit_report(nemesis: Nemesis) -> None:
+    """The failover gets no report. It arrives when the chunkserver's next process is running."""
+    name = nemesis.pick_chunk().primary
+    (watcher_id,) = list_child_process_ids(nemesis.cluster.get_process_id(name))
+    nemesis.count_fault("pause_watcher", name)
+    os.kill(watcher_id, signal.SIGSTOP)
+    with nemesis.stop_nodes(name):
+        nemesis.hold_fault()
+    nemesis.cluster.wait_until_healthy()
+    with nemesis.stop_or_pause_nodes(nemesis.pick_node(CHUNKSERVER, [name])):
+        nemesis.hold_fault(0)
+        os.kill(watcher_id, signal.SIGCONT)
         nemesis.hold_fault()
 
 
