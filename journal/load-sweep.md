@@ -27,7 +27,8 @@ Faster disks should meet the limits below less often, which was not measured.
 | A volume with eight readers got up to eight times the thread time of one with one | Slices took turns by connection. They now do by volume |
 | Beside bulk writes on a saturated disk, a backlog's window shrank although the queue was not its own | The reported disk latency omitted the log's wait for its turn, and now includes it. Seed 11's median had stayed at 60 ms after a pause |
 
-The last fix has no mutation of its own, and was not measured alone.
+The last fix has no mutation of its own, and was not measured alone. Nor has the weight of repair: at weight 1, seed 57 needs 18 s or
+more to catch up, which violates its bound only in some executions.
 
 ## The path's latency
 

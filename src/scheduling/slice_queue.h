@@ -62,10 +62,10 @@ class SliceQueue {
   VolumeSlices& GetSlices(WorkClass work_class) { return slices_[static_cast<size_t>(work_class)]; }
   // Returns the queue to which the caller pushes the turn's slice.
   VolumeSlices& AddTurn(WorkClass work_class) {
-    const bool is_demoted =
-        work_class == WorkClass::kRepair && CLEAT_MUTATION("schedule_repair_as_backlog");
-    const int weight = GetWeight(is_demoted ? WorkClass::kBacklog : work_class);
-    classes_.PushBack(work_class, (kSliceQuantum * weight).count(), work_class);
+    const bool is_starved =
+        work_class == WorkClass::kRepair && CLEAT_MUTATION("schedule_starves_repair");
+    const Duration quantum = is_starved ? 10us : kSliceQuantum * GetWeight(work_class);
+    classes_.PushBack(work_class, quantum.count(), work_class);
     return GetSlices(work_class);
   }
 
