@@ -26,6 +26,9 @@ proto::NodeLoad MakeLoad(const NodeCounts& counts) {
   primary.set_volume_id(counts.volume_id);
   primary.set_epoch(counts.epoch);
   primary.set_request_count(counts.write_count);
+  proto::WaitSums& waits = *(*load.mutable_volume_waits())[counts.volume_id].mutable_primary();
+  waits.set_request_count(counts.write_count);
+  waits.add_total_us(counts.write_count * counts.latency_us);
   return load;
 }
 
@@ -66,12 +69,13 @@ TEST(TopReportTest, ShowsTheOutliersOf600NodesOnOneScreen) {
   }
   const ReportJson report = BuildTopReport(listing, SummarizeLoad(earlier, later), 5);
   EXPECT_EQ(report["busiest_volumes"][0]["name"], "v77");
+  EXPECT_EQ(report["slowest_volumes"][0]["name"], "v301");
   EXPECT_EQ(report["busiest_nodes"][0]["name"], "s77");
   EXPECT_EQ(report["slowest_disks"][0]["name"], "s301");
   EXPECT_EQ(report["unmeasured_nodes"].size(), 10);
   size_t line_count = 0;
   for (const ReportRows& table : FormatTopReport(report)) line_count += table.size() + 1;
-  EXPECT_EQ(line_count, 30);
+  EXPECT_EQ(line_count, 37);
 }
 
 }  // namespace
