@@ -184,7 +184,11 @@ bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
       nodes.push_back(node);
     }
   }
-  if (nodes.empty() || nodes.size() + excused_count < kQuorumSize) return false;
+  if (nodes.empty() || nodes.size() + excused_count < kQuorumSize) {
+    // The chunk may stay unverified for another reason.
+    if (chunk_awaiting_disks_ == record.chunk) nodes_on_other_disks_.clear();
+    return false;
+  }
   CLEAT_COVER("verification_awaited_other_disks");
   awaited_node_ = nullptr;
   nodes_on_other_disks_ = std::move(nodes);
