@@ -76,7 +76,11 @@ void ClusterTest::StartNode(TestNode& node) {
       node.process
           ->Emplace<std::unique_ptr<Chunkserver>>(*Chunkserver::Create(
               get_thread(0), get_thread(1),
-              {node.name, node.rack, address, controller_addresses_, {.log_bytes = 8 * kMiB}},
+              {.name = node.name,
+               .rack = node.rack,
+               .advertised_address = address,
+               .controller_addresses = controller_addresses_,
+               .store = {.log_bytes = 8 * kMiB}},
               {.on_fatal_error = [&node](const Status& status) { node.fatal_error = status; }}))
           .get();
 }
