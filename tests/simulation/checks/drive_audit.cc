@@ -95,6 +95,22 @@ void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& r
       record.chunk, record.epoch, contents.has_copied_blocks ? last_seq : state.contiguous_seq);
 }
 
+// The loss of the whole chunk is accepted only after the loss of two members beside a lagging one,
+// and only if no running node has a record of the chunk.
+void AuditRecreation(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& record) {
+  if (!volume.may_lose_writes) return;
+  for (Node* node : cluster.ListNodes(NodeKind::kChunkserver)) {
+    if (!node->IsRunning() || !node->is_ready) continue;
+    OfflineDrive drive(cluster.GetOptions(), *node);
+    const auto replica = drive.OpenReplica(record.chunk);
+    if (!replica.ok()) continue;
+    if ((*replica)->GetState().checkpoint_seq > 0 || !(*replica)->ListRecords().empty()) return;
+  }
+  volume.history.RecordForcedRecovery(record.chunk.index, record.initial_writer_epoch, {});
+  cluster.GetMonitor().ObserveForcedRecovery(record.chunk, record.epoch);
+  cluster.GetReplicaMonitor().ObserveForcedRecovery(record.chunk, record.epoch, 0);
+}
+
 void AuditRegion(Cluster& cluster, const CheckedVolume& volume, const proto::VolumeInfo& info,
                  const Node& node, OfflineDrive& drive, CellSpan region, std::string_view expected,
                  bool may_be_corrupt) {
@@ -146,6 +162,9 @@ void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* 
 void AuditForcedRecoveries(Cluster& cluster, CheckedVolume& volume) {
   cluster.SetForcedRecoveryObserver([&cluster, &volume](const ChunkRecord& record, Node& survivor) {
     if (record.chunk.volume == volume.id) AuditSurvivor(cluster, volume, record, survivor);
+  });
+  cluster.SetRecreationObserver([&cluster, &volume](const ChunkRecord& record) {
+    if (record.chunk.volume == volume.id) AuditRecreation(cluster, volume, record);
   });
 }
 

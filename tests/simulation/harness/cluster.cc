@@ -234,6 +234,13 @@ void Cluster::ObserveTransaction(const Transaction& transaction) {
         record.is_unverified == 0) {
       unsealed_forced_records_[record.chunk] = record;
     }
+    // A verification grants no epoch.
+    const bool was_unverified =
+        std::exchange(is_unverified_[record.chunk], record.is_unverified != 0);
+    if (was_unverified && record.primary_index != kNoIndex && !record.IsForcedRecovery() &&
+        recreation_observer_) {
+      recreation_observer_(record);
+    }
     for (const Promise<ChunkRecord>& waiter : std::exchange(record_waiters_, {}))
       waiter.Set(record);
   }

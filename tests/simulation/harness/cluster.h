@@ -98,6 +98,11 @@ class Cluster {
     forced_recovery_observer_ = std::move(observer);
   }
 
+  // `observer` runs when a forced recovery creates a restored chunk again, without a source.
+  void SetRecreationObserver(Callback<void(const ChunkRecord&)> observer) {
+    recreation_observer_ = std::move(observer);
+  }
+
   // Completes when the next chunk record is written to etcd.
   Task<ChunkRecord> WaitForChunkRecord() { return record_waiters_.emplace_back().GetTask(); }
 
@@ -134,6 +139,8 @@ class Cluster {
   MessageFilter filter_;
   Callback<void(const ChunkRecord&, Node&)> forced_recovery_observer_;
   std::map<ChunkId, ChunkRecord> unsealed_forced_records_;
+  Callback<void(const ChunkRecord&)> recreation_observer_;
+  std::map<ChunkId, bool> is_unverified_;
   std::vector<Promise<ChunkRecord>> record_waiters_;
 };
 
