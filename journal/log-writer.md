@@ -1,5 +1,8 @@
 # One log writer for each disk
 
+**Choice: a shard is a disk**, with [network threads](network-threads.md) under load. Its cost is the peak on storage as fast as memory:
+44,000 to 53,000 writes/s, where four separate logs reached over 100,000.
+
 **Shards that share a writer were not adopted.** Commit d7823b8 is the prototype, and 9695fff removes it. On a disk, one shard has
 a lower commit latency at every rate, on fewer cores, and the same peak. Sharing wins only the peak on storage as fast as memory.
 
