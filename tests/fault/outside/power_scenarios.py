@@ -62,6 +62,28 @@ def cut_power_while_backup_is_down(nemesis: Nemesis) -> None:
         nemesis.hold_fault()
 
 
+@register_scenario(weight=2, needs_volatile_disks=True)
+def cut_power_beside_partial_replica(nemesis: Nemesis) -> None:
+    """A backup misses a flood, and copies slowly while the other backup is down. The second copy of
+    each new write is then in the log of a replica whose image is incomplete."""
+    chunk = nemesis.pick_chunk()
+    load = next(load for load in nemesis.library_loads if load.volume == chunk.volume)
+    deployment = nemesis.cluster.deployment
+    partial_name, absent_name = nemesis.random.sample(chunk.backups, 2)
+    others = [name for name in nemesis.cluster.list_names(CHUNKSERVER) if name != absent_name]
+    with nemesis.stop_nodes(partial_name):
+        nemesis.count_fault("flood", load.volume)
+        nemesis.replace_writer(load, floods=True)
+        nemesis.sleep_between(3, 5)
+        nemesis.replace_writer(load)
+        deployment.write_config(nemesis.cluster.nodes[partial_name], 'copy_rate = "4MiB"')
+    with nemesis.cut_power(absent_name):
+        nemesis.hold_fault(1)
+        deployment.write_config(nemesis.cluster.nodes[partial_name])
+        cut_power_of_all(nemesis, others)
+        nemesis.hold_fault()
+
+
 @register_scenario(weight=2, needs_volatile_disks=True, min_chunkserver_count=4)
 def cut_power_during_drain(nemesis: Nemesis) -> None:
     name = nemesis.random.choice(nemesis.pick_chunk().replicas)

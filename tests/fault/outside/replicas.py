@@ -4,8 +4,15 @@ import json
 import tempfile
 from pathlib import Path
 
-from harness.command import run_cleat, run_program
+from harness.command import BUILD_DIRECTORY, run_cleat, run_program
 from outside.load import CHUNK_BYTES, CLEAT_HISTORY, LoadOptions
+
+CLEAT_EXPORT_INCOMPLETE = BUILD_DIRECTORY / "bin" / "cleat_export_incomplete"
+
+
+def is_incomplete(replica: dict[str, int]) -> bool:
+    """Whether its block copy is unfinished. It may be a member, and acknowledge writes."""
+    return replica["floor_seq"] != 0 or replica["checkpoint_seq"] < replica["image_valid_at"]
 
 
 def record_copies(data_directory: Path, history_directories: dict[int, Path], options: LoadOptions,
@@ -16,16 +23,23 @@ def record_copies(data_directory: Path, history_directories: dict[int, Path], op
     region_bytes = options.region_mib << 20
     histories = {}
     with tempfile.TemporaryDirectory(dir=data_directory.parent) as export_directory:
-        # A replica that cannot be exported is an error, and counts as no copy.
+        # A replica that cannot be exported is an error. A damaged one counts as no copy.
         result = run_cleat("inspect", data_directory, "--json", "--export", export_directory,
                            "--range", f"0B+{region_bytes}B",
                            f"{CHUNK_BYTES - region_bytes}B+{region_bytes}B", check=False)
         assert result.returncode in (0, 1) and result.stdout, f"{result}"
         print(result.stderr, end="")
         for replica in json.loads(result.stdout)["replicas"]:
-            if "export_file" not in replica or replica["volume_id"] not in history_directories:
-                continue
             volume_id, index = replica["volume_id"], replica["chunk_index"]
+            if volume_id not in history_directories:
+                continue
+            if is_incomplete(replica):
+                print(f"{time_us} {data_directory.name} has an incomplete replica: {replica}")
+                replica["export_file"] = Path(export_directory) / f"incomplete-{volume_id}-{index}"
+                run_program(CLEAT_EXPORT_INCOMPLETE, data_directory, volume_id, index,
+                            replica["export_file"])
+            if "export_file" not in replica:
+                continue
             history = (history_directories[volume_id] /
                        f"copy-{time_us}-{data_directory.name}-{index}.history")
             run_program(CLEAT_HISTORY, "copy", replica["export_file"], f"--chunk-index={index}",
