@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "controller/chunk_rules.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -91,6 +92,15 @@ Result<RecoverySource> ReplicaSurvey::SelectSource(
   if (surveyed == chunks_.end() || surveyed->second.version != chunk.record.version ||
       (!survivor_index && chunk.has_pending_write)) {
     return Status(StatusCode::kUnavailable, "chunk {} has just changed", chunk.record.chunk.index);
+  }
+  // A restored record may not name the nodes with the latest replicas, so none is left out.
+  for (const NodeState* node : context_.state.GetNodes()) {
+    if (chunk.record.is_unverified && !node->HasRunningShards() && !IsDeclaredLost(*node) &&
+        node->session.unassigned_replicas.contains(chunk.record.chunk)) {
+      return Status(StatusCode::kConflict,
+                    "node {} has a replica of chunk {}; start it, or remove it if it is lost",
+                    node->record.name(), chunk.record.chunk.index);
+    }
   }
   const std::vector<AttachedReplica>& replicas = surveyed->second.replicas;
   const ReplicaId survivor_id =

@@ -157,6 +157,28 @@ TEST_F(MissingReplicasRestoreTest, ForcedRecoveryWaitsForAStoppedMember) {
   EXPECT_EQ(ForceRecovery().chunks_size(), 0);
 }
 
+TEST_F(MissingReplicasRestoreTest, ForcedRecoveryWaitsForAHolderThatStopsAfterItsReport) {
+  StartNode(AddNode("spare", nodes_[2].rack));
+  simulation_.RunFor(2s);
+  for (const size_t index : {0, 1}) {
+    nodes_[index].machine->LosePower();
+    nodes_[index].machine->GetDrive().Wipe();
+  }
+  RestartAfterRestore();
+  ExpectAdviceToForceRecovery();
+  nodes_[2].machine->LosePower();
+  simulation_.RunFor(10s);
+  proto::ForceRecoveryRequest request;
+  request.set_name("v");
+  EXPECT_THAT(Call(kForceRecovery, request).status().message(), HasSubstr("node2 has a replica"));
+
+  StartNode(nodes_[2]);
+  simulation_.RunFor(10s);
+  ASSERT_EQ(ForceRecovery().chunks_size(), 1);
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
 TEST_F(MissingReplicasRestoreTest, WriteToAChunkWhoseRecordNoNodeSavedIsRecovered) {
   for (TestNode& node : nodes_) {
     node.machine->GetDrive().SetFilter([](const DiskOperation& operation) {
