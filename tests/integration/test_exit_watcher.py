@@ -18,8 +18,8 @@ def is_running(process_directory):
         return False
 
 
-def is_exit_reported(cluster, node):
-    return any(f"the process of node {node.name} has exited" in controller.log.read_text()
+def is_exit_reported(cluster, node_name):
+    return any(f"the process of node {node_name} has exited" in controller.log.read_text()
                for controller in cluster.list_nodes("controller"))
 
 
@@ -28,11 +28,26 @@ def test_only_an_exit_is_reported(cluster):
     watcher = find_watcher(node)
     cluster.signal_node(node.name, signal.SIGSTOP)
     wait_until(lambda: cluster.get_primary("v") != node.name, "a failover")
-    assert not is_exit_reported(cluster, node)
+    assert not is_exit_reported(cluster, node.name)
 
     cluster.kill_node(node.name)
-    wait_until(lambda: is_exit_reported(cluster, node), "the exit report")
+    wait_until(lambda: is_exit_reported(cluster, node.name), "the exit report")
     wait_until(lambda: not is_running(watcher), "the watcher to exit")
+
+
+def test_exit_is_reported_for_every_disk(start_cluster):
+    cluster = start_cluster("--disks", 2, "--controllers", 1, "--log-size", "16MiB")
+    cluster.create_volume("v", "40GiB")
+    cluster.wait_until_healthy()
+    watcher = find_watcher(cluster.get_node("chunkserver-1"))
+
+    cluster.kill_node("chunkserver-1")
+    wait_until(lambda: not is_running(watcher), "the watcher to exit")
+    killed_names = {"chunkserver-1", "chunkserver-1/1"}
+    wait_until(lambda: all(is_exit_reported(cluster, name) for name in killed_names),
+               f"the exit reports for {killed_names}")
+    node_names = {node["name"] for node in cluster.get_report("node", "list")["nodes"]}
+    assert {name for name in node_names if is_exit_reported(cluster, name)} == killed_names
 
 
 def test_shutdown_leaves_no_watcher(cluster):
