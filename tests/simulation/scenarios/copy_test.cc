@@ -70,19 +70,20 @@ TEST_F(ConvergenceTest, BackupWithSlowDiskCatchesUpUnderLoad) {
   CheckContents();
 }
 
-// The source keeps about 100 ms of these writes, which is less than the shortest round.
+// P7. The source keeps under 1 s of these writes, which is less than the shortest round.
 TEST_F(ConvergenceTest, BackupCatchesUpWhenEveryRoundOutlastsTheLog) {
-  PrepareStaleBackup({});
-  RestartBackup(5ms);
-  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 1ms, 10s));
+  PrepareStaleBackup({.store = {.log_bytes = 64 * kMiB, .cache_bytes = 8 * kMiB}});
+  RestartBackup(40ms);
+  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 800us, 10s));
   CheckContents();
 }
 
 TEST_F(ConvergenceTest, RebuildEndsWhenEveryRoundOutlastsTheLog) {
-  PrepareStaleBackup({.controller = {.rebuild_delay = 1s, .rack_rebuild_delay = 1s}});
+  PrepareStaleBackup({.controller = {.rebuild_delay = 1s, .rack_rebuild_delay = 1s},
+                      .store = {.log_bytes = 64 * kMiB, .cache_bytes = 8 * kMiB}});
   Node& learner = cluster->AddChunkserver(/*rack_index=*/3);
-  learner.machine.GetDrive().GetOptions().latency.usual = {5ms, 5ms};
-  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 1ms, 20s));
+  learner.machine.GetDrive().GetOptions().latency.usual = {40ms, 40ms};
+  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 800us, 15s));
   CheckContents();
 }
 
