@@ -169,3 +169,20 @@ records while it copies. A partial replica does exactly that, so a follower that
 checkpointing, and a long first round would fill overflow files. A learner takes a floor too, which added 26,000 states to its model.
 
 With a 5 ms disk and 1 GiB of data, after 5 s of absence, the follower was in sync after 8.8 and 8.7 s, in the third round.
+
+The first tests of P7 passed without it. They now use a 40 ms disk, a 64 MiB log and 1,250 writes/s. A returning backup is in sync after 4.2 s
+of simulated time and a rebuild after 6.8 s, and without P7 neither is within the tests' 10 and 15 s.
+
+## What P7 does not end
+
+Simulated rebuilds with an 8 MiB log, a disk of 8 to 40 ms and 1,000 to 2,500 writes/s of 16 KiB stayed unhealthy for 15 s, for two reasons.
+
+**A log that is too small for the disk's latency.** A source keeps about a quarter of its log for a follower, and a floor needs it to
+keep the records of two or three of the follower's disk round trips. 2 MiB are 125 ms at 1,000 writes/s and 50 ms at 2,500. With a 40 ms disk
+at 1,000 writes/s, the source had checkpointed past the follower's prefix 106 ms after the offer. A backup that was in sync also needed
+copies once its disk took 40 ms, from 250 writes/s. With a 64 MiB log, the 40 ms disk converges at 1,600 writes/s, and not within 10 s at 2,500.
+The default log of 1 GiB keeps 6.5 s at 2,500 writes/s, by arithmetic.
+
+**A voter that has not started the epoch.** A promoted learner must start the next epoch, and copies again if the source has checkpointed
+the records that this needs. The offer was only in a probe, which a follower ignores until it has started. With an 8 ms disk at 2,500
+writes/s it ran 28 rounds in 5 s, and never took a floor.

@@ -95,11 +95,34 @@ The first rule, that all three members report support, ignored the controllers. 
 0.1.0 leaves no trace there, so each node asks every controller in its configuration, and reports the result in its heartbeats.
 `bench/upgrade.py` runs the upgrade with the released program.
 
+## The stall beside a 200 ms disk
+
+With the primary killed under 3,000 writes/s, `bench/catch_up.py` gave 2.8, 3.9 and 2.5 s for writes, and 1.4 s for reads each time. The target
+is 3 s. Eleven traced runs of a similar load took 2.5 to 4.5 s. Ten of them ran three or four clusters at once on 8 cores. A run of 2.5 s:
+
+| Until | Step |
+| --- | --- |
+| 0.1 s | The controller has the exit report |
+| 0.55 s | The new primary has waited 400 ms for the slow survivor, and offers the floor |
+| 1.6 s | Five disk round trips in series. By the code, they are the superblock, the floor, the fetched records, the start and the first append. 37 writes complete |
+| 2.6 s | Five more round trips drain the 256 open writes, with 10, 20, 40, 80 and 160 completions |
+
+The last row is the client's congestion window. It starts at 20 writes, and is halved first, because their latency includes the wait for the failover.
+
+Wrong guess: that this slow start was the whole excess. The longer runs lose their time in the survivor's disk window, which the log's backlog
+shares with the copy. Every 8 s on this disk, the window closes to two operations to measure the idle latency. The copy has up to 400 operations of
+600 ms in flight, so the probe takes 1.2 to 1.4 s. In the two longest runs, both 4.5 s, it overlapped the drain, and no backlog write completed for 1.2 and 1.6 s.
+In two runs of 3.3 and 3.7 s the probe had ended earlier, and the drain had several round trips with 3 to 20 completions. That cause was not isolated.
+
+| Option, not built | Expected effect |
+| --- | --- |
+| The client ignores the latency of requests that waited for a failover | Saves one round trip, which does not reach the target |
+| The log's backlog bypasses a probe | Saves up to 1.4 s, but a flood would then inflate the idle latency, and with it every queue |
+| A partial replica pauses its copy while its log has a backlog | Shortens the probe's drain, but a sustained backlog would keep the chunk degraded |
+
 ## Left open
 
-- Beside a 200 ms disk under 3,000 writes/s, reads resumed 1.3 to 1.5 s after the primary was killed, but the oldest of the 256 queued writes took 2.7, 3.1 and
-  3.2 s. They are a backlog, whose windows in the client and on the disk grow once in each round trip, and the disk's is shared with the copy. That
-  is the suspected cause, and has not been isolated.
+- The stall beside a 200 ms disk exceeds 3 s in some runs, as described above.
 - Once the log of a 200 ms disk is full, writes wait for its checkpoints, with or without a floor. With logs of 1 and 4 MiB that
   exceeded 3 s in 3 of 6,000 and 6 of 8,000 seeds with single faults, so the seeds with a slow survivor have a 32 MiB log.
   That makes it rarer and does not end it. Measured for each chunk, seeds 92 and 439 of the first 1,200 with `--faults single_faults`
