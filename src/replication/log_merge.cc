@@ -45,9 +45,12 @@ StartPlan PlanStart(const MergedLog& log, const LogSummary& local, Seq image_val
   StartPlan plan{.last_seq = std::max({log.last_seq, image_valid_at, local.checkpoint_seq})};
   LogRuns records = log.records;
   // So an epoch that one replica started alone does not make the others copy its image.
-  if (local.started_epoch >= log.stable_epoch || CLEAT_MUTATION("trust_log_before_stable_epoch")) {
-    records = UniteRuns(records, ClipRuns(local.records, 1, log.checkpoint_seq));
-  }
+  const bool agrees_through_checkpoint =
+      local.started_epoch >= log.stable_epoch || CLEAT_MUTATION("trust_log_before_stable_epoch");
+  // Final records are as valid as the local checkpoint, which could include them at any time.
+  const Seq trusted_seq = agrees_through_checkpoint ? log.checkpoint_seq
+                                                    : std::min(local.final_seq, log.checkpoint_seq);
+  records = UniteRuns(records, ClipRuns(local.records, 1, trusted_seq));
   if (plan.last_seq > log.last_seq) {
     AppendRun(records, {log.last_seq + 1, plan.last_seq, log.epoch});
   }

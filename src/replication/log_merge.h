@@ -17,6 +17,8 @@ struct LogSummary {
   LogRuns records;
   // `checkpoint_seq` became stable in this epoch or an earlier one.
   Epoch stable_epoch = std::numeric_limits<Epoch>::max();
+  // The records through it are stable, so a checkpoint may apply them. Not sent to peers.
+  Seq final_seq = 0;
 };
 
 // The log that `epoch` begins with.

@@ -1,5 +1,7 @@
 #include "chunkserver/shard/replica.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace cleat {
@@ -34,7 +36,8 @@ Task<Status> Replica::Seal(Epoch epoch) {
 LogSummary Replica::SummarizeLog() const {
   const ReplicaState& state = GetState();
   if (!state.IsPartial()) {
-    return {state.started_epoch, state.checkpoint_seq, stored_->ListRecords(), state.stable_epoch};
+    return {state.started_epoch, state.checkpoint_seq, stored_->ListRecords(), state.stable_epoch,
+            std::min(GetStableSeq(), state.contiguous_seq)};
   }
   return {state.started_epoch, state.floor.seq, stored_->ListRecords(), state.floor.epoch};
 }

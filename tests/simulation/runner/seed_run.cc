@@ -267,12 +267,15 @@ class SeedRun {
       const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
       if (status.ok() && status->unavailable_chunk_count() == 0) break;
       const std::string text = status.ok() ? status->DebugString() : "";
+      const bool lacks_replicas = text.find("fewer than two known replicas") != std::string::npos;
       if (std::smatch match; std::regex_search(text, match, advice)) {
         CLEAT_COVER("operator_excused_replaced_disk");
         faults_->has_removed_node = true;
         CLEAT_RETURN_IF_ERROR(cluster_.RunTask(administrator_.RemoveNode(match[1])).status());
-      } else if (text.find("fewer than two known replicas") != std::string::npos &&
-                 !forced_recoveries_.IsRunning()) {
+      } else if (lacks_replicas && forced_recoveries_.IsRunning()) {
+        // The removals above may have left fewer than the three racks that a recovery needs.
+        CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
+      } else if (lacks_replicas) {
         CLEAT_COVER("operator_recovered_restored_chunk");
         ReplaceDamagedDrive();
         CLEAT_RETURN_IF_ERROR(ReturnNodesToService());

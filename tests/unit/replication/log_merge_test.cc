@@ -43,6 +43,17 @@ TEST(PlanStartTest, ReplicaOfOlderEpochMustCopy) {
   EXPECT_TRUE(PlanStart(kLog, {1, 1, {{2, 6, 1}}}, 0).needs_copy);
 }
 
+TEST(PlanStartTest, ReplicaOfOlderEpochKeepsItsFinalRecords) {
+  LogSummary older = {1, 1, {{2, 4, 1}}};
+  const LogSummary replies[] = {{2, 4, {}, /*stable_epoch=*/2}, older};
+  const MergedLog log = MergeLogs(replies, 3);
+  older.final_seq = 3;
+  EXPECT_TRUE(PlanStart(log, older, 0).needs_copy);
+  older.final_seq = 4;
+  EXPECT_FALSE(PlanStart(log, older, 0).needs_copy);
+  EXPECT_TRUE(PlanStart(log, older, 0).missing.empty());
+}
+
 TEST(PlanStartTest, EpochThatMadeNothingStableLeavesOlderLogsValid) {
   const LogSummary older = {3, 1, {{2, 4, 3}}, /*stable_epoch=*/1};
   const LogSummary replies[] = {{5, 4, {}, /*stable_epoch=*/3}, older};
