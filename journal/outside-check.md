@@ -133,6 +133,83 @@ Six new scenarios ran once each against release 9f2d265, and all failed:
 | `force_recovery_with_real_disks` | The command was accepted |
 | `force_recovery_beside_lagging_survivor` | Acknowledged writes were lost |
 
+## Replicas with an unfinished copy
+
+The power-loss run of 134136a reported 3,606 ranges as being on one disk, all in one of its snapshots. No read was wrong,
+and the history passes without that snapshot. `cleat inspect` had refused to export two members of one chunk, because their block
+copies were unfinished, and the check counted such a replica as no copy. That was right while it could not be part of a quorum. One of
+the two had taken a floor a second earlier, and was acknowledging writes.
+
+| Option | Verdict |
+| --- | --- |
+| Count a replica that cannot be exported as a copy | Accepts a partial replica that acknowledges without logging |
+| Skip the chunk in that snapshot | The same |
+| **Export its image blocks and logged records with a test program, and compare every byte** | Chosen (`export_incomplete/`) |
+
+The disks of that run were gone, so its snapshot could not be checked again. `cut_power_beside_partial_replica` provokes a partial
+replica instead: five faults gave 12 incomplete replicas, 8 of them with a floor. The history passes with their bytes, and has 2,627 such
+reports without them. Two incomplete members of one chunk did not occur again.
+
+## Runs of commit 134136a
+
+The local runs shared 32 cores with other work, at a load average of 45 to 85. Runs 3 to 5 have the new durability check.
+
+| Run | Flags of `run_check.py` | Scenarios | Faults | Acknowledged writes | Stall | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `--duration 780 --seed 817` | 90, of 62 kinds | 400 | 1,790,496 | 13.1 s | Passed |
+| 2 | `--duration 300 --seed 818 --power-loss --write-rate 500`, 128 MiB log | 25, of 6 kinds | 58 | 99,120 | | Failed, as described above |
+| 3 | The same | 24, of 6 kinds | 56 | 97,612 | 2.9 s | Passed |
+| 4 | Seed 819, three chunkservers, 1,500 writes/s, only losses of all nodes | 26, of 3 kinds | 47 | 191,282 | 2.0 s | Passed |
+| 5 | Seed 820, 120 s, only `cut_power_beside_partial_replica` | 5 | 30 | 94,286 | 5.2 s | Passed |
+| 6 | 6.7 minutes on ten machines | | 15 | 634,497 | 4.8 s | Passed |
+
+A restore now makes every chunk wait for a lease, so `restore_stale_metadata` is within 2 s of the stall limit.
+
+New in run 1 were a second disk that is wiped, hangs, fails or is absent, a late exit report, failures while the network
+threads were measurably busy, and `sendfile` and a mapping on a fenced mount. On a build without the watchdog, the last one reported
+stale reads at once. A simulated power loss now kills the watcher too, which would otherwise report the exit.
+
+**Run 6** had six chunkservers on ext4 with four cores each, three machines with a controller and an etcd member, and one client
+machine. Its two volumes had 12 chunks, and writers at 1,000 requests/s that were replaced every 23 s. The chunkservers began on
+release 9f2d265 with three shards, and each came back from its first power loss upgraded. Two later got a second disk.
+
+| Power loss of | Count |
+| --- | --- |
+| One chunkserver | 7: six held primaries, one was merging its logs, one was cut off first, and one was receiving a drain |
+| Two chunkservers, with primaries | 1 |
+| A controller, an etcd member and a chunkserver with primaries | 2, one with the leader |
+| All chunkservers | 3, one of them 3 s after a restart; and once at the end |
+| All servers, while a chunkserver had been down for 17 s | 1 |
+
+In four snapshots after total losses, every acknowledged byte was on two disks. That power loss [keeps unflushed direct writes](#power-loss).
+
+**Not covered:** a merge of logs on a disk that drops unflushed writes, a power loss of one of two disks, `-shm` files and programs on a
+fenced mount, and a failure while the shard is known to be saturated: the busy network threads may have had only bulk frames.
+
+### Overload on separate machines
+
+The six storage machines of run 6 then ran `bench/machines.py load` on new data. [The main figures](../docs/scale.md#overload) are from runs of 30 s;
+those of the release came four minutes later. The peak was taken from three runs of 8 s, which completed 2,001, 2,262 and 1,978
+writes/s a machine when offered 2,000, 3,000 and 4,000. The last had 19 new epochs: mostly, one machine's disk made no progress. That machine
+also released 7 epochs under the release. Its replicas may still have been catching up in the run at 2,300.
+
+Runs of 15 s at 4,600 writes/s, all with the servers of 134136a, located the loss:
+
+| Client; servers' settings | Completed writes/s a machine |
+| --- | --- |
+| 134136a | 2,426; 2,578 |
+| Release 9f2d265, alternating with the row above | 3,575; 3,496 |
+| 134136a with `polling = false` | 2,413 |
+| 134136a; `network_threads = 0`, just after a restart | 2,569 |
+| The same, and `poll_time = "100ms"` and a 192 MiB cache | 2,404 |
+| A build from about 9ffb40a, just after a restart | 1,615 |
+
+So the cause is in the library or in the load generator, and is neither polling nor the network threads. It was not traced. The suspect is the
+chunk's window: the release let latency rise 50 ms above the fastest answer, and it now aims at about 50 ms in all.
+
+An earlier trial, on machines of two cores with an intermediate build, completed 1,042 of 6,000 writes/s, and 60 chunks changed their epoch
+in the first seconds after their creation. Its logs were not kept. On other four-core machines, cc2f011 completed 2,536 of 2,500 and 2,802 of 12,000, with no new epoch.
+
 ## Runs of commit 7c60f9f
 
 All shared a 32-core machine with other work, at a load average of about 40. The stalls are the longest unexcused ones.
