@@ -70,6 +70,8 @@ class SeedRun {
     // A resize waits for the restored chunks, and for three racks.
     if (growth_.IsRunning()) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitForTask(growth_, "the resize"));
+    if (has_restored && plan_.initial_chunk_count < plan_.chunk_count)
+      CLEAT_RETURN_IF_ERROR(RepeatUndoneResize().WithContext("the restored volume is too small"));
     CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress after the faults"));
     CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitUntilTruncatedFilesAreReplaced());
@@ -139,6 +141,31 @@ class SeedRun {
     // A restore brings back the old size, until the nodes have reported the later chunks.
     if (HasFault(RestoreStaleMetadata) || HasFault(RollBackBeforeRestore)) co_return;
     volume_->acknowledged_size_bytes = request.size_bytes();
+  }
+
+  // A restore undoes a resize that is later than the backup, but only for the last chunks of which
+  // no node has a replica. The history checks accept no loss of a write to them.
+  Status RepeatUndoneResize() {
+    proto::ResizeVolumeRequest request;
+    request.set_name(volume_->name);
+    request.set_size_bytes(plan_.chunk_count * kChunkBytes);
+    const Duration deadline = simulation_.GetTime() + kProgressTimeout;
+    while (true) {
+      CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info,
+                             cluster_.RunTask(administrator_.GetVolume(volume_->name)));
+      const uint64_t size_bytes = info.volume().size_bytes();
+      if (size_bytes == request.size_bytes()) return {};
+      if (size_bytes < faults_->backup_size_bytes)
+        return {StatusCode::kCorruptData, "its {} bytes are fewer than in the backup", size_bytes};
+      Status status =
+          CheckChunksAreAbsent(cluster_, *volume_, size_bytes / kChunkBytes, plan_.chunk_count);
+      if (status.ok()) {
+        CLEAT_COVER("operator_repeated_resize");
+        CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
+        status = cluster_.RunTask(administrator_.Call(kResizeVolume, request)).status();
+      }
+      if (status.ok() || simulation_.GetTime() >= deadline || !RunFor(1s)) return status;
+    }
   }
 
   // Returns false after a violation.
