@@ -185,4 +185,5 @@ The default log of 1 GiB keeps 6.5 s at 2,500 writes/s, by arithmetic.
 
 **A voter that has not started the epoch.** A promoted learner must start the next epoch, and copies again if the source has checkpointed
 the records that this needs. The offer was only in a probe, which a follower ignores until it has started. With an 8 ms disk at 2,500
-writes/s it ran 28 rounds in 5 s, and never took a floor.
+writes/s it ran 28 rounds in 5 s, and never took a floor. A start message now carries the offer too, and that rebuild is healthy after 2.4 s.
+With so small a log, the replica still falls behind again later.

@@ -122,6 +122,8 @@ Seq Primary::PrepareCopy(ReplicaId follower) {
   if (link.CountCopyRound() > context_.options.max_rounds_without_floor && !link.IsPartial()) {
     if (const FloorTerms terms = MakeFloorTerms(link, FindFloor()); terms.offer.seq != 0) {
       CLEAT_COVER(link.IsVoter() ? "floor_offered_to_end_copy" : "floor_offered_to_learner");
+      // A follower ignores probes until it has started the epoch.
+      if (link.IsVoter() && !link.HasStarted()) SendStart(link, terms, context_.Now());
       link.SendProbe(limits, group_.IsUrgent(link, context_.Now()), terms);
       target_seq = terms.offer.seq;
     }

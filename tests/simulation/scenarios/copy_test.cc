@@ -87,6 +87,16 @@ TEST_F(ConvergenceTest, RebuildEndsWhenEveryRoundOutlastsTheLog) {
   CheckContents();
 }
 
+// The learner is promoted, and its start of the next epoch needs records that the source has
+// checkpointed. It copies again, and must get the floor before that start.
+TEST_F(ConvergenceTest, VoterThatHasNotStartedGetsAFloorInItsThirdRound) {
+  PrepareStaleBackup({.controller = {.rebuild_delay = 1s, .rack_rebuild_delay = 1s}});
+  Node& learner = cluster->AddChunkserver(/*rack_index=*/3);
+  learner.machine.GetDrive().GetOptions().latency.usual = {12ms, 12ms};
+  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 400us, 10s));
+  CheckContents();
+}
+
 TEST_F(ConvergenceTest, CopyRateLimitsTheBacklogButNotLaterWrites) {
   PrepareStaleBackup({.shard = {.copy_bytes_per_second = 8 * kMiB}});
   RestartBackup(100us);
