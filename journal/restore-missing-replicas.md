@@ -30,6 +30,9 @@ recovery merges, and no member may be absent for another reason. The empty membe
 the restore raises a shard's version above the old `added_version`. That also erases the evidence, so the leader remembers the last
 earlier value. If the leader or the node restarts just then, the chunk needs the forced recovery.
 
+At first only a chunk with fewer than two replicas got new IDs. Beside two holders, the third member then reported its replica as missing
+from the disk, and was rebuilt. Two of 100,000 simulator seeds found that, and now every member that never created its replica gets one.
+
 A chunk that has no record at all, in the backup or on a node, always needs it: nothing names its members, so it looks exactly like
 the third cause.
 

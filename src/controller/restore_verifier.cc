@@ -61,13 +61,11 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     return false;
   }
   if (!record.HasSameMembers(chunk.record)) CLEAT_COVER("restored_members_were_stale");
-  if (verdict == Verdict::kNeedsEmptyMembers) {
+  // A shard creates a replica only for a version above its own, which may have risen since.
+  for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
+    if (CheckReport(record.chunk, member) != ReplicaReport::kNeverCreated) continue;
     CLEAT_COVER("verification_added_empty_members");
-    // A shard creates a replica only for a version above its own, which may have risen since.
-    for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
-      if (CheckReport(record.chunk, member) != ReplicaReport::kNeverCreated) continue;
-      member = {.id = {context_.GenerateId()}, .node = member.node, .disk = member.disk};
-    }
+    member = {.id = {context_.GenerateId()}, .node = member.node, .disk = member.disk};
   }
   latest_records_.erase(record.chunk);
   record.RemoveLearner();
@@ -162,8 +160,7 @@ RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record)
   if (holder_count < kQuorumSize && holder_count + uncreated_count < kReplicaCount) {
     return Verdict::kLacksReplicas;
   }
-  if (MayOtherDisksHaveLaterRecord(record)) return Verdict::kAwaitsNodes;
-  return holder_count < kQuorumSize ? Verdict::kNeedsEmptyMembers : Verdict::kFinal;
+  return MayOtherDisksHaveLaterRecord(record) ? Verdict::kAwaitsNodes : Verdict::kFinal;
 }
 
 // Two disks have saved each membership that has served. Removing a node excuses it, but a removed

@@ -48,7 +48,7 @@ class RestoreVerifier {
 
  private:
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kNeverCreated, kHeld };
-  enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kNeedsEmptyMembers, kFinal };
+  enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kFinal };
 
   const ChunkState* FindUnverified(ChunkId id) const;
   // Returns a record without members if neither the backup nor a node has one.
