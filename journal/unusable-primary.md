@@ -43,6 +43,11 @@ closed after a reset for as long as the chunk is idle.
 
 The cost: during a lasting fault, a relayed client stalls for 2 s each minute, when it tries the primary again.
 
+## A full primary
+
+A reported member first ranked below a full one. Three of 100,000 simulator seeds had two reported members and a full third, which stayed
+primary and refused writes until the reports expired. A relay reaches a reported member, and nothing helps a full one, so the order is now the reverse.
+
 ## Results
 
 In simulated time (`unusable_primary_test.cc`) a request waits under 2.25 s for each server that it tries in vain.

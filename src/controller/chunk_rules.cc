@@ -8,7 +8,9 @@
 namespace cleat {
 namespace {
 
-constexpr int kUnusableImpairment = 4;
+constexpr int kUnusableImpairment = 3;
+constexpr int kFullImpairment = 4;
+constexpr int kStoppingImpairment = 6;  // Above a member that is both full and unusable.
 
 template <typename Predicate>
 size_t CountMembers(Predicate predicate) {
@@ -49,12 +51,12 @@ int64_t CountOtherPrimaries(const ChunkState& chunk, const NodeState& node) {
   return node.usage.primary_count - (chunk.plan.primary == &node ? 1 : 0);
 }
 
-// As GetImpairment, for one chunk. Only a node that must give up its grants is worse than one that
-// the writer cannot use.
+// As GetImpairment, for one chunk. The writer reaches an unusable primary through a relay, whereas
+// a full one refuses every write once its log is full.
 int GetMemberImpairment(const ChunkState& chunk, uint8_t index) {
   const int impairment = GetImpairment(*chunk.nodes[index]);
   const bool is_unusable = (chunk.unusable_member_mask >> index & 1) != 0;
-  return is_unusable ? std::max(impairment, kUnusableImpairment) : impairment;
+  return is_unusable ? std::max(impairment + 1, kUnusableImpairment) : impairment;
 }
 
 }  // namespace
@@ -209,8 +211,8 @@ std::optional<uint8_t> SelectEvacuationTarget(const ChunkState& chunk) {
 }
 
 int GetImpairment(const NodeState& node) {
-  if (node.session.stats.is_stopping() || node.has_wrong_clock) return kUnusableImpairment + 1;
-  if (node.IsFull()) return 3;
+  if (node.session.stats.is_stopping() || node.has_wrong_clock) return kStoppingImpairment;
+  if (node.IsFull()) return kFullImpairment;
   if (node.is_slow) return 2;
   return node.IsActive() ? 0 : 1;
 }

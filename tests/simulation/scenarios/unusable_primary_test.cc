@@ -119,6 +119,17 @@ TEST_F(UnusablePrimaryTest, FalseReportsCauseTwoHandoversAndTheWriterThenUsesARe
   CheckContents();
 }
 
+TEST_F(UnusablePrimaryTest, FullPrimaryMovesToAReportedMemberThatTheWriterReachesByRelay) {
+  for (const Node* node : {primary, backups[0]}) cluster->Isolate(*node, {writer_node});
+  ASSERT_TRUE(WriteWithin(2 * kStallPerServer));
+  ASSERT_EQ(&FindPrimary(), backups[1]);
+  SimulatedDrive& drive = backups[1]->machine.GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+  simulation.RunFor(5s);
+  EXPECT_NE(&FindPrimary(), backups[1]);
+  EXPECT_TRUE(WriteWithin(3 * kStallPerServer));
+}
+
 TEST_F(UnusablePrimaryTest, RelaysAndReportsRespectTheClientsCredential) {
   const ReadRequest request{{volume->id, 0}, {0, 1}};
   for (const VolumeId allowed_volume : {volume->id, VolumeId{volume->id.value + 1}}) {
