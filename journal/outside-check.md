@@ -163,6 +163,9 @@ The local runs shared 32 cores with other work, at a load average of 45 to 85. R
 | 5 | Seed 820, 120 s, only `cut_power_beside_partial_replica` | 5 | 30 | 94,286 | 5.2 s | Passed |
 | 6 | 6.7 minutes on ten machines | | 15 | 634,497 | 4.8 s | Passed |
 
+After two more fixes, to the start of an epoch and to forced recovery, commit 6aeb173 passed `--duration 300 --seed 846` (33 scenarios, 136 faults,
+671,541 writes, a stall of 13.1 s) and 240 s of `--power-loss` with seed 847 (17 scenarios, 45 faults, 120,458 writes, 5.9 s).
+
 A restore now makes every chunk wait for a lease, so `restore_stale_metadata` is within 2 s of the stall limit.
 
 New in run 1 were a second disk that is wiped, hangs, fails or is absent, a late exit report, failures while the network
