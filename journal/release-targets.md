@@ -1,12 +1,12 @@
 # The targets at release 0.1.0
 
 The verdicts on commit `30dd2b4` against the targets of that time, and the causes of the misses. The baseline was `341f002`.
-[docs/performance.md](../docs/performance.md) has the runs.
+[release-figures.md](release-figures.md) has the runs.
 
 ## Verdicts
 
-The [whole suite](../docs/performance.md#the-whole-suite) ran on a busy host, which decides the tails, so this table also gives
-[shorter runs](../docs/performance.md#cleat-alone-on-quieter-hosts) on quieter ones. Targets that name a peer are judged [beside Vitastor](../docs/performance.md#vitastor).
+The [whole suite](release-figures.md#the-whole-suite) ran on a busy host, which decides the tails, so this table also gives
+[shorter runs](release-figures.md#cleat-alone-on-quieter-hosts) on quieter ones. Targets that name a peer are judged [beside Vitastor](release-figures.md#vitastor).
 
 | # | Measure | Target | Result | Verdict |
 | --- | --- | --- | --- | --- |

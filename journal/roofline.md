@@ -3,7 +3,7 @@
 Unless stated, figures are from 14 reserved cores of a 32-core virtual machine that was otherwise busy, on tmpfs, with TLS.
 The same binary's depth-1 p50 varied from 76 to 146 µs within minutes, so most timings resolve only large
 changes. Counts and profile shares were stable. The machine has no cycle or cache-miss counters.
-[docs/performance.md](../docs/performance.md) has the figures from an idle machine.
+[release-figures.md](release-figures.md) has the figures of that time from an idle machine.
 
 ## Counts
 

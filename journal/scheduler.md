@@ -73,6 +73,35 @@ The peak in memory has returned, and that on the disk is 15% lower. The old desi
 One run each of the three known cases: 3 to 6 s after a failover, a volume at 2,500 writes/s had a mean latency of 0.11 ms. Beside
 a 20 ms backup, 6,000 writes/s took 0.11 to 0.15 ms. When a 50 ms backup joined the quorum, 300 writes/s continued at 55 ms.
 
+## The final runs
+
+Commit 7da2014, with one shard and network threads, on the reference profile with 2 GiB. Each round had a new cluster, and measured
+each load for 30 s after a warm-up of 2 s. Time ran out before the fifth round's T18 and T19.
+
+| Round | 1 | 2 | 3 | 4 | 5 | 9f2d265, in the short runs above |
+| --- | --- | --- | --- | --- | --- | --- |
+| The vCPUs' wait for the host, s | 21.9 | 2.4 | 4.7 | 0.8 | 0.4 | |
+| T11: small writes' p99 beside a flood, ms | 25.3 | 39.1 | 18.9 | 73.9 | 55.3 | 0.66 to 1.58 |
+| Its median over intervals of 250 ms | 3.0 | 2.5 | 2.1 | 8.0 | 1.9 | |
+| T11: with one disk at 50 ms | 0.98 | 0.98 | 0.91 | 1.18 | 0.95 | 0.69 to 1.06; seconds when trapped |
+| T11: during a rebuild | 1.12 | 2.02 | 1.41 | 1.03 | 1.32 | 0.69 to 0.92 |
+| T18: a bulk writer beside a light volume, % of alone | 101 | 99 | 96 | 88 | | 12 to 16 |
+| T19: until the usual p99 after a burst, s | 0.5 | 0.5 | 0.5 | 0.5 | | |
+| T19: after a primary is killed, s | 0.25 | 0.25 | 0.25 | 0.25 | | |
+
+T18 and T19 hold in all four runs. T11 is missed:
+
+| Miss | Cause | Attempts |
+| --- | --- | --- |
+| Beside a flood, in every run | Not traced. It is not the host, since the quietest rounds are the worst. The p50 stays at 0.5 ms, with episodes of up to a second at 100 to 400 ms. That fits a busy volume that enters the backlog class, the weakness named above. With four shards the p99 was 0.8 to 7.7 ms in short runs | The three priority rules and the turn lengths above; the fixes and the four failed cures of [load-sweep.md](load-sweep.md) |
+| One slow disk, in one run | The mix alone has a p99 of 0.84 to 1.08 ms on one shard, so there is no margin | Network threads, without which it is 1.9 ms or more; a [shared log writer](log-writer.md) |
+| A rebuild, in every run | The same, and most of the worst intervals are in the first 4 s. The copy probably ends early in a run, so the p99 while it lasts is higher | Repair as a class of its own. Its weight rose from 1 to 8 so that it finishes; that cost was not measured |
+
+Against the old design [on the same traffic](performance-runs.md#alternating-with-9f2d265-f6c6540), the lasting slowdowns of T18 and T19 are gone, but
+**T2, T4 and T6 are worse**: a commit p99 of 1.1 against 0.68 ms, 25,000 against 50,000 writes/s under 1 ms, and a peak of 49,000 against
+88,000 on emulated memory and 13,900 against 16,400 on the disk. Only T4 on one chunk gains. With four shards the scheduler had the old
+T2 and the old peak in memory, so those losses came with later changes, most probably one shard for each disk.
+
 ## Constants and lines
 
 The aim was fewer lines in the data path and half its tuning constants. Both were missed.

@@ -1,6 +1,6 @@
 # The fleet on separate machines
 
-The results are in [docs/scale.md](../docs/scale.md#separate-machines). This is what the machines found that one
+The method is in [docs/scale.md](../docs/scale.md#separate-machines), and the results are [below](#all-runs). This is what the machines found that one
 machine had not. Every figure is from one run, with three cores a machine unless stated.
 
 ## A floor that can be compared
@@ -67,3 +67,38 @@ did not, probably because each client has chunks on the slowest machine, and wai
 A mistake: volumes were created before all chunkservers had joined, so I deleted and created them again, and left the earlier
 histories in place. The checker then reported about 1,270 stale reads on each of the four machines that had one, and none on the
 other two. In all 40 that it printed, the missing write was to the deleted volume.
+
+## All runs
+
+| Machines | Offered writes/s a machine | Completed | p50, ms | p99, ms | The floor's p99, ms | Ratio (target: 1.5) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | 1,000 | 1,004 | 8.0 | 28 | 17 | 1.7 |
+| 30 | 1,000 | 997 | 13 | 47 | 28 | 1.7 |
+| 120 † | 1,000 | 1,002 | 29 | 228 | 72 | 3.2 |
+| 600 † | 1,000 | 1,001 | 24 | 118 | Not obtained | |
+| 6 | 2,000 | 1,993 | 21 | 79 | 44 | 1.8 |
+| 30 | 2,000 | 1,874 | 50 | 15,569 | 173 | Overloaded |
+| 120 | 2,000 | 1,578 | 826 | 20,804 | 200 | Overloaded |
+| 600 † | 2,000 | 1,458 | 1,619 | 18,925 | Not obtained | Overloaded |
+| 6 | 4,000 | 3,295 | 1,661 | 16,173 | Not run | Overloaded |
+| 30 | 4,000 | 2,227 | 10,066 | 26,038 | Not run | Overloaded |
+| 6, with 8 cores † | 1,000 | 1,009 | 5.7 | 19 | 14 | 1.4 |
+| 6, with 8 cores † | 2,000 | 2,006 | 9.8 | 37 | 40 | 0.9 |
+| 6, with 8 cores † | 3,000 | 2,996 | 14 | 70 | Not run | |
+
+- No verified read was wrong. No history broke a rule on data, except that the check is void for four machines of the
+  rows of six, whose volumes were [deleted between two runs](#after-overload-control).
+- An overloaded client queues its own requests, which is the p99 above. A light client beside it waited for at
+  most 0.9 s, and at 120 machines 9 of 16,000 chunks failed over.
+- **The rows of 600 predate [overload control](overload.md), and were not repeated.** In the overloaded one 24,834 of 78,000
+  chunks changed epoch, and the history check failed its 15 s stall limit on 5 machines, with stalls of up to 33 s.
+- The row of 600 machines at 1,000 writes/s includes a chunkserver that was killed while 525 of the clients ran; at
+  most 587 ran at once. The controller leader and its successor were killed in the run before, while 152 ran. The
+  longest stalls were 10.8 and 8.3 s, and 7.9 s with no fault, so they cannot be attributed to the faults. Killing
+  the leader of 6 and of 30 machines under full load changed neither the p99 nor the longest stall for the worse.
+- At 600 machines a chunkserver used 0.5 cores, 185 MiB (at most 615) and 540 descriptors. Creating the 4,200
+  volumes took 59 s. The results of two machines could not be collected.
+
+Each row is one run of 10 to 20 s with default settings. The rows marked † and all floors are from commit `ff7dda9`, or
+`2beb8ad` for 120 machines, whose floor lacks up to 18 of them. The others are from `259ca68`, or `e32317b` for 120, on other
+machines than their floors. Machines differ in speed by up to a factor of two, so those ratios are approximate.
