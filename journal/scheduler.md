@@ -93,7 +93,7 @@ T18 and T19 hold in all four runs. T11 is missed:
 
 | Miss | Cause | Attempts |
 | --- | --- | --- |
-| Beside a flood, in every run | Not traced. It is not the host, since the quietest rounds are the worst. The p50 stays at 0.5 ms, with episodes of up to a second at 100 to 400 ms. That fits a busy volume that enters the backlog class, the weakness named above. With four shards the p99 was 0.8 to 7.7 ms in short runs | The three priority rules and the turn lengths above; the fixes and the four failed cures of [load-sweep.md](load-sweep.md) |
+| Beside a flood, in every run | Not traced. It is not the host, since the quietest rounds are the worst. The p50 stays at 0.5 ms, with episodes of up to a second at 100 to 400 ms. That fits a busy volume that enters the backlog class, the weakness named above. With four shards the p99 was 0.8 to 7.7 ms in short runs | The three priority rules and the turn lengths above; the fixes of [load-sweep.md](load-sweep.md) |
 | One slow disk, in one run | The mix alone has a p99 of 0.84 to 1.08 ms on one shard, so there is no margin | Network threads, without which it is 1.9 ms or more; a [shared log writer](log-writer.md) |
 | A rebuild, in every run | The same, and most of the worst intervals are in the first 4 s. The copy probably ends early in a run, so the p99 while it lasts is higher | Repair as a class of its own. Its weight rose from 1 to 8 so that it finishes; that cost was not measured |
 
