@@ -393,3 +393,18 @@ One short check failed because a chunkserver, started 4 ms after its predecessor
 "Address already in use" while another node was down. The likely cause is that the kernel destroys a dead process's
 io_uring in the background, and a pending poll holds the listening socket until then. It was seen once and not
 reproduced. A daemon now retries `bind` for one second.
+
+## Three failures that are not explained
+
+Commit dab259f passed 100,000 seeds and a 4-minute power-loss form. On a machine with a load average of 40 to 100, it failed three other runs, none of them with a wrong answer:
+
+| Run | Failure |
+| --- | --- |
+| Long form, seed 151 | A stall of 17.7 s in `split_primary_with_clients`, one second after a node's rebuild and six after two restarts. For three chunks, the two connected members released one epoch after another with "recovery makes no progress", until the third returned. One node was in every such pair |
+| Short form | The same for 16 s in `delete_volume_in_use`, right after `rebuild_dead_chunkserver`, until the killed member returned |
+| Short form | After `isolate_primary`, three chunks stayed degraded for 120 s, and the status listed no copy. The node that had been isolated took two floors for one chunk, and then logged nothing |
+
+Eight other short forms that had ended by then passed, as did six runs of 100 s with only `isolate_primary` and `kill_primary_of_lagging_backup`.
+
+Commit 134136a had passed the long form, so the first suspects are 0dc5cbd and 7c407c0, which change how a follower starts an epoch. But the fault is rare, and no seed
+shows it, which points to what the simulator lacks: connections that move to network threads, and the event loop's slices. None of these has been tested.
