@@ -394,7 +394,7 @@ One short check failed because a chunkserver, started 4 ms after its predecessor
 io_uring in the background, and a pending poll holds the listening socket until then. It was seen once and not
 reproduced. A daemon now retries `bind` for one second.
 
-## Three failures that are not explained
+## Stalls that are not explained
 
 Commit dab259f passed 100,000 seeds and a 4-minute power-loss form. On a machine with a load average of 40 to 100, it failed three other runs, none of them with a wrong answer:
 
@@ -404,7 +404,14 @@ Commit dab259f passed 100,000 seeds and a 4-minute power-loss form. On a machine
 | Short form | The same for 16 s in `delete_volume_in_use`, right after `rebuild_dead_chunkserver`, until the killed member returned |
 | Short form | After `isolate_primary`, three chunks stayed degraded for 120 s, and the status listed no copy. The node that had been isolated took two floors for one chunk, and then logged nothing |
 
-Eight other short forms that had ended by then passed, as did six runs of 100 s with only `isolate_primary` and `kill_primary_of_lagging_backup`.
+A further short form stalled one chunk in the same way, with epochs that ended at the 3 s timeout of a copy. Six runs of 100 s with only `isolate_primary` and
+`kill_primary_of_lagging_backup` passed.
 
-Commit 134136a had passed the long form, so the first suspects are 0dc5cbd and 7c407c0, which change how a follower starts an epoch. But the fault is rare, and no seed
-shows it, which points to what the simulator lacks: connections that move to network threads, and the event loop's slices. None of these has been tested.
+| Short forms, several at once | Failed |
+| --- | --- |
+| dab259f | 3 of 13 |
+| Without 0dc5cbd and 7c407c0, the last changes to how a follower starts an epoch | 1 of 16: degraded for 120 s |
+| dab259f with `network_threads = 0` | 0 of 12 |
+
+So those two commits are not the only cause. No seed shows the fault, which points to what the simulator lacks: network threads and the event loop's slices. The last
+row fits the former, but twelve passes also occur by chance about one time in six.
