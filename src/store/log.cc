@@ -221,7 +221,7 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_
   unfinished_batches_.push_back(&batch);
   head_position_ += GetBatchBytes(data_bytes - sizeof(header));
   CLEAT_CHECK(GetUsedBytes() <= limits_.capacity_bytes);
-  BatchEncoder encoder(GetGeneration(), batch.position, std::move(parts));
+  BatchEncoder encoder(GetGeneration(), batch.position, std::move(parts), file_.GetSectorCrcs());
   const Status status = co_await WriteBlocks(encoder, head_position_ - batch.position, is_backlog);
   if (!status.ok()) Fail(status);
   if (!failure_.ok()) co_return;

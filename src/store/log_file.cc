@@ -78,8 +78,10 @@ Task<Result<LogFile>> LogFile::Create(Disk& disk, std::string name, uint32_t sha
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.Open(name, OpenMode::kCreate));
   CLEAT_CO_RETURN_IF_ERROR(co_await file->Allocate({0, log_bytes + kBlockBytes}));
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteZeros(*file, log_bytes));
-  LogFile log_file(
-      file, {.shard_index = shard_index, .log_bytes = log_bytes, .guard_bytes = kBlockBytes});
+  LogFile log_file(file, {.shard_index = shard_index,
+                          .log_bytes = log_bytes,
+                          .guard_bytes = kBlockBytes,
+                          .has_sector_crcs = 1});
   CLEAT_CO_RETURN_IF_ERROR(co_await log_file.WriteSuperblock(log_file.superblock_));
   CLEAT_CO_RETURN_IF_ERROR(co_await disk.SyncDirectory());
   co_return log_file;
@@ -142,8 +144,10 @@ Task<Result<Buffer>> LogFile::Read(uint64_t position, uint64_t length) {
 }
 
 Task<Status> LogFile::ReadBatchData(uint64_t batch_position, ByteRange data_range, char* output) {
-  const uint64_t end_index = AlignUp(data_range.end(), kLogBlockDataBytes) / kLogBlockDataBytes;
-  for (uint64_t index = data_range.offset / kLogBlockDataBytes; index < end_index;) {
+  const uint64_t data_offset = superblock_.GetBlockDataOffset(batch_position);
+  const uint64_t data_bytes = kBlockBytes - data_offset;
+  const uint64_t end_index = AlignUp(data_range.end(), data_bytes) / data_bytes;
+  for (uint64_t index = data_range.offset / data_bytes; index < end_index;) {
     const uint64_t length = std::min(end_index - index, kMaxBlocksPerRead) * kBlockBytes;
     CLEAT_CO_ASSIGN_OR_RETURN(const Buffer blocks,
                               co_await Read(batch_position + index * kBlockBytes, length));
@@ -154,9 +158,9 @@ Task<Status> LogFile::ReadBatchData(uint64_t batch_position, ByteRange data_rang
         co_return Status(StatusCode::kCorruptData, "the log block at position {} is damaged",
                          position);
       }
-      const ByteRange block_range{index * kLogBlockDataBytes, kLogBlockDataBytes};
+      const ByteRange block_range{index * data_bytes, data_bytes};
       const ByteRange part = block_range.Intersect(data_range);
-      const size_t skipped_bytes = sizeof(LogBlockHeader) + part.offset - block_range.offset;
+      const size_t skipped_bytes = data_offset + part.offset - block_range.offset;
       output = std::copy_n(block.data() + skipped_bytes, part.length, output);
     }
   }

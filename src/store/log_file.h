@@ -25,6 +25,8 @@ class LogFile {
 
   const Superblock& GetSuperblock() const { return superblock_; }
   uint64_t GetCapacity() const { return superblock_.log_bytes - kSuperblockBytes; }
+  // RecoverLog fills it, and each BatchEncoder keeps it current.
+  const std::shared_ptr<SectorCrcTable>& GetSectorCrcs() const { return sector_crcs_; }
 
   // Fails with kCorruptData if another process has resized the file.
   Task<Status> CheckSize();
@@ -45,6 +47,7 @@ class LogFile {
 
   std::shared_ptr<File> file_;
   Superblock superblock_;
+  std::shared_ptr<SectorCrcTable> sector_crcs_ = std::make_shared<SectorCrcTable>(GetCapacity());
 };
 
 std::string GetLogFileName(uint32_t shard_index);

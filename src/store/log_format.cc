@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "base/crc32c.h"
@@ -28,6 +29,7 @@ uint32_t ComputeSuperblockCrc(const char* copy) {
 }
 
 uint32_t GetLogVersion(const Superblock& superblock) {
+  if (superblock.has_sector_crcs != 0) return kSectorCrcLogVersion;
   if (superblock.merged_log_count != 0) return kMergedLogVersion;
   return superblock.allows_floors != 0 ? kFloorLogVersion : kStoreFormatVersion;
 }
@@ -42,6 +44,11 @@ Buffer AllocateZeros(size_t size) {
   Buffer zeros = Buffer::AllocateAligned(size);
   std::memset(zeros.data(), 0, size);
   return zeros;
+}
+
+uint64_t Superblock::GetBlockDataOffset(uint64_t position) const {
+  return has_sector_crcs != 0 && position >= sector_crc_position ? kLogBlockDataOffset
+                                                                 : sizeof(LogBlockHeader);
 }
 
 Buffer EncodeSuperblock(const Superblock& superblock) {
@@ -63,11 +70,11 @@ Result<Superblock> DecodeSuperblock(std::string_view bytes) {
     const uint32_t crc = ComputeSuperblockCrc(copy.data());
     const SuperblockPrefix prefix = *ConsumeStruct<SuperblockPrefix>(copy);
     if (prefix.magic != kSuperblockMagic || prefix.crc != crc) continue;
-    if (prefix.version < kStoreFormatVersion || prefix.version > kMergedLogVersion) {
+    if (prefix.version < kStoreFormatVersion || prefix.version > kSectorCrcLogVersion) {
       return Status(
           StatusCode::kUnsupportedVersion,
           "store format version {} is not supported; this program reads versions {} to {}",
-          prefix.version, kStoreFormatVersion, kMergedLogVersion);
+          prefix.version, kStoreFormatVersion, kSectorCrcLogVersion);
     }
     const Superblock superblock = *ConsumeStruct<Superblock>(copy);
     if (!newest || superblock.write_count > newest->write_count) newest = superblock;
@@ -88,8 +95,35 @@ bool HasValidLogChecksum(std::string_view block) {
   return ParseLogBlockHeader(block).crc == ComputeCrc32c(block.substr(sizeof(LogBlockHeader::crc)));
 }
 
-BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position, std::vector<Buffer> parts)
-    : parts_(std::move(parts)) {
+SectorCrcs ComputeSectorCrcs(std::string_view block) {
+  SectorCrcs crcs;
+  for (size_t index = 0; index < crcs.size(); ++index) {
+    crcs[index] = ComputeCrc32c(block.substr((index + 1) * kSectorBytes, kSectorBytes));
+  }
+  return crcs;
+}
+
+bool HasUnwrittenSector(std::string_view block) {
+  std::string_view stored = block.substr(sizeof(LogBlockHeader));
+  return !std::ranges::equal(*ConsumeStruct<SectorCrcs>(stored), ComputeSectorCrcs(block),
+                             std::not_equal_to());
+}
+
+void ConvertToEmptyBatch(std::span<char> block, uint64_t generation, uint64_t position) {
+  // In the layout of each version, zeros after the header are a BatchHeader without a directory.
+  std::ranges::fill(block.first(kSectorBytes), 0);
+  LogBlockHeader header{.crc = kNeutralCrcPrefix,
+                        .generation = static_cast<uint32_t>(generation),
+                        .position = position,
+                        .batch_block_count = 1};
+  std::memcpy(block.data(), &header, sizeof(header));
+  header.crc = ComputeCrc32c({block.data(), block.size()});
+  std::memcpy(block.data(), &header, sizeof(header));
+}
+
+BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position, std::vector<Buffer> parts,
+                           std::shared_ptr<SectorCrcTable> sector_crcs)
+    : sector_crcs_(std::move(sector_crcs)), parts_(std::move(parts)) {
   uint64_t data_bytes = 0;
   for (const Buffer& part : parts_) data_bytes += part.size();
   header_ = {.crc = kNeutralCrcPrefix,
@@ -116,13 +150,25 @@ void BatchEncoder::FillBlocks(const Buffer& blocks) {
   for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
     char* block = blocks.data() + offset;
     std::memcpy(block, &header_, sizeof(header_));
-    FillBlock({block + sizeof(header_), kLogBlockDataBytes});
+    FillBlock({block + kLogBlockDataOffset, kLogBlockDataBytes});
+    const SectorCrcs old_crcs = ExchangeSectorCrcs({block, kBlockBytes});
+    std::memcpy(block + sizeof(header_), &old_crcs, sizeof(old_crcs));
     // A whole aligned block takes half as long as its last 4,092 bytes.
     const uint32_t crc = ComputeCrc32c({block, kBlockBytes});
     std::memcpy(block, &crc, sizeof(crc));
     header_.position += kBlockBytes;
     ++header_.index_in_batch;
   }
+}
+
+SectorCrcs BatchEncoder::ExchangeSectorCrcs(std::string_view block) {
+  if (!sector_crcs_) return {};
+  const SectorCrcs new_crcs = ComputeSectorCrcs(block);
+  SectorCrcs old_crcs = std::exchange(sector_crcs_->GetCrcs(header_.position), new_crcs);
+  for (size_t index = 0; index < old_crcs.size(); ++index) {
+    if (old_crcs[index] == new_crcs[index]) old_crcs[index] = ~old_crcs[index];
+  }
+  return old_crcs;
 }
 
 void BatchEncoder::SkipBlocks(const Buffer& blocks) {

@@ -2,7 +2,9 @@
 
 // The stored format of the log (docs/storage.md).
 
+#include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -11,6 +13,7 @@
 #include "base/buffer.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "io/disk.h"
 
 namespace cleat {
 
@@ -21,6 +24,8 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 inline constexpr uint32_t kFloorLogVersion = 2;
 // The version of a log that has replaced those of several shards (log_migration.h).
 inline constexpr uint32_t kMergedLogVersion = 3;
+// The version of a log whose newer blocks have SectorCrcs. Every log that a store opens gets it.
+inline constexpr uint32_t kSectorCrcLogVersion = 4;
 
 // Aligned for direct I/O.
 Buffer AllocateZeros(size_t size);
@@ -36,8 +41,13 @@ struct Superblock {
   uint64_t durable_position = 0;     // Every batch below was durable.
   // Follow the ring and are never written, so no write restores the size of a truncated file.
   uint64_t guard_bytes = 0;
-  uint64_t allows_floors = 0;     // Set before the first floor, and selects kFloorLogVersion.
-  uint64_t merged_log_count = 0;  // If not zero, selects kMergedLogVersion.
+  uint64_t allows_floors = 0;        // Set before the first floor, and selects kFloorLogVersion.
+  uint64_t merged_log_count = 0;     // If not zero, selects kMergedLogVersion.
+  uint64_t has_sector_crcs = 0;      // Selects kSectorCrcLogVersion, whatever the other fields say.
+  uint64_t sector_crc_position = 0;  // Blocks below it were written by an earlier version.
+
+  // Returns the offset of the batch's data in the block at `position`.
+  uint64_t GetBlockDataOffset(uint64_t position) const;
 };
 
 inline constexpr uint64_t kSuperblockBytes = 2 * kBlockBytes;
@@ -55,7 +65,26 @@ struct LogBlockHeader {
   uint32_t batch_block_count = 0;
 };
 
-inline constexpr uint64_t kLogBlockDataBytes = kBlockBytes - sizeof(LogBlockHeader);
+// One checksum for each sector of a block but the first. Those of the contents that a block has
+// overwritten follow its LogBlockHeader, so that recovery can tell a torn write from damage. The
+// value for a sector that the write does not change is inverted.
+using SectorCrcs = std::array<uint32_t, kBlockBytes / kSectorBytes - 1>;
+
+SectorCrcs ComputeSectorCrcs(std::string_view block);
+
+// The SectorCrcs of what each block of the ring holds. Threads may use different blocks at once.
+class SectorCrcTable {
+ public:
+  explicit SectorCrcTable(uint64_t capacity_bytes) : crcs_(capacity_bytes / kBlockBytes) {}
+
+  SectorCrcs& GetCrcs(uint64_t position) { return crcs_[position / kBlockBytes % crcs_.size()]; }
+
+ private:
+  std::vector<SectorCrcs> crcs_;
+};
+
+inline constexpr uint64_t kLogBlockDataOffset = sizeof(LogBlockHeader) + sizeof(SectorCrcs);
+inline constexpr uint64_t kLogBlockDataBytes = kBlockBytes - kLogBlockDataOffset;
 
 // The data of a batch's blocks, concatenated, is a BatchHeader, then an EntryHeader and a
 // descriptor for each entry (the directory), and then the entries' payloads.
@@ -76,11 +105,17 @@ uint64_t GetBatchBytes(uint64_t entry_bytes);
 // Does not validate the block.
 LogBlockHeader ParseLogBlockHeader(std::string_view block);
 bool HasValidLogChecksum(std::string_view block);
+// Returns whether a sector still holds what the write of the block's first sector was to replace.
+bool HasUnwrittenSector(std::string_view block);
+// Makes `block` a batch without entries. Only its first sector changes, so its write cannot tear.
+void ConvertToEmptyBatch(std::span<char> block, uint64_t generation, uint64_t position);
 
 // Splits the data of one batch into blocks, a few at a time.
 class BatchEncoder {
  public:
-  BatchEncoder(uint64_t generation, uint64_t position, std::vector<Buffer> parts);
+  // Updates `sector_crcs`, which may be null if no recovery can see a torn write of the batch.
+  BatchEncoder(uint64_t generation, uint64_t position, std::vector<Buffer> parts,
+               std::shared_ptr<SectorCrcTable> sector_crcs = nullptr);
 
   bool IsDone() const { return header_.index_in_batch == header_.batch_block_count; }
   // Returns the position of the next block.
@@ -96,7 +131,10 @@ class BatchEncoder {
   // Removes up to `max_bytes` from the current part.
   std::string_view TakeData(size_t max_bytes);
   void FillBlock(std::span<char> data);
+  // Returns the SectorCrcs to store in `block`, which is the next one.
+  SectorCrcs ExchangeSectorCrcs(std::string_view block);
 
+  std::shared_ptr<SectorCrcTable> sector_crcs_;
   LogBlockHeader header_;
   std::vector<Buffer> parts_;
   size_t part_index_ = 0;

@@ -30,7 +30,7 @@ struct LogLimits {
     const uint64_t padding_bytes = std::min(entry_bytes / 4, kBlockBytes);
     // Capped, so that a log which is large enough takes the entries of any number of others.
     const uint64_t min_charge = std::min(capacity_bytes / (256 * kKiB), 2 * kKiB);
-    return std::max(entry_bytes + entry_bytes / 128 + padding_bytes, min_charge);
+    return std::max(entry_bytes + entry_bytes / 64 + padding_bytes, min_charge);
   }
 
   // An upper bound on the total size of the batches that have a position and are not durable.

@@ -55,7 +55,8 @@ class LogMerger {
   Task<Status> ReadShardLog(uint32_t shard_index) {
     CLEAT_CO_ASSIGN_OR_RETURN(LogFile opened, co_await LogFile::Open(disk_, shard_index));
     LogFile& file = old_logs_.emplace_back(std::move(opened));
-    CLEAT_CO_ASSIGN_OR_RETURN(const auto batches, co_await RecoverLog(file));
+    CLEAT_CO_ASSIGN_OR_RETURN(const auto batches,
+                              co_await RecoverLog(file, /*keeps_version=*/true));
     if (file.GetSuperblock().generation >= kMaxMergeableGeneration) {
       co_return Status(StatusCode::kOutOfRange, "generation {} is above the limit of {}",
                        file.GetSuperblock().generation, kMaxMergeableGeneration);

@@ -20,6 +20,7 @@ constexpr size_t kRecoveryDepth = kRecoveryWindowBytes / kSequentialIoBytes;
 // A batch whose first block is intact.
 struct ScannedBatch {
   LogBlockHeader first_block;
+  uint64_t block_data_bytes = 0;
   uint64_t directory_bytes = 0;
   std::string directory;           // Shorter than `directory_bytes` if one of its blocks is bad.
   uint32_t next_block_index = 0;   // After the last intact block.
@@ -33,7 +34,7 @@ struct ScannedBatch {
   }
   bool IsIntact(ByteRange data) const {
     return data.empty() ||
-           (data.end() <= next_block_index * kLogBlockDataBytes &&
+           (data.end() <= next_block_index * block_data_bytes &&
             std::ranges::none_of(missing, [&](ByteRange range) { return range.Overlaps(data); }));
   }
 };
@@ -41,15 +42,24 @@ struct ScannedBatch {
 // Assembles batches from the blocks of one lap.
 class LogScanner {
  public:
-  explicit LogScanner(const Superblock& superblock)
-      : superblock_(superblock),
-        limits_(superblock.log_bytes - kSuperblockBytes),
-        durable_position_(superblock.durable_position) {}
+  explicit LogScanner(const LogFile& file)
+      : superblock_(file.GetSuperblock()),
+        limits_(file.GetCapacity()),
+        sector_crcs_(*file.GetSectorCrcs()),
+        durable_position_(superblock_.durable_position) {}
 
   Status AddBlock(uint64_t position, std::string_view block) {
+    sector_crcs_.GetCrcs(position) = ComputeSectorCrcs(block);
     const LogBlockHeader header = ParseLogBlockHeader(block);
     const bool is_unused = header.position < position || header.generation == 0;
-    if (is_unused || !HasValidLogChecksum(block)) return {};
+    if (is_unused || !HasValidLogChecksum(block)) {
+      if (position >= durable_position_ && IsDamaged(position, block)) {
+        CLEAT_COVER("store_found_damaged_tail");
+        spdlog::warn("the log block at position {} is damaged", position);
+        AddUnreadableBlock(position);
+      }
+      return {};
+    }
     if (header.position > position || header.generation > superblock_.generation) {
       return {StatusCode::kCorruptData, "the block at position {} is newer than the superblock",
               position};
@@ -59,18 +69,21 @@ class LogScanner {
       return {};
     }
     intact_end_position_ = position + kBlockBytes;
-    std::string_view data = block.substr(sizeof(header));
+    std::string_view data = block.substr(superblock_.GetBlockDataOffset(position));
     if (header.index_in_batch == 0 && header.batch_block_count > 0) {
+      const uint64_t block_data_bytes = data.size();
       const BatchHeader batch = *ConsumeStruct<BatchHeader>(data);
       durable_position_ = std::max(durable_position_, batch.durable_position);
-      batches_.push_back({.first_block = header, .directory_bytes = batch.directory_bytes});
+      batches_.push_back({.first_block = header,
+                          .block_data_bytes = block_data_bytes,
+                          .directory_bytes = batch.directory_bytes});
     }
     if (ContinuesLastBatch(header)) ExtendLastBatch(header.index_in_batch, data);
     return {};
   }
 
-  // Unlike a torn block, an unreadable one may belong to an acknowledged batch. So it counts as
-  // durable, and thus as damage, unless no append can have reached it.
+  // Unlike a torn block, an unreadable or damaged one may belong to an acknowledged batch. So it
+  // counts as durable, and thus as damage, unless no append can have reached it.
   void AddUnreadableBlock(uint64_t position) {
     // Only unfinished batches leave no intact block. The ring's last part takes only copies, whose
     // originals stay until a superblock declares the copies durable.
@@ -85,6 +98,28 @@ class LogScanner {
   const std::deque<ScannedBatch>& GetBatches() const { return batches_; }
 
  private:
+  // For a block that is not intact at `position`, in the current generation: returns whether it is
+  // neither the old contents nor a mixture of their sectors and those of a new block.
+  bool IsDamaged(uint64_t position, std::string_view block) const {
+    if (superblock_.has_sector_crcs == 0 || CLEAT_MUTATION("damaged_tail_is_torn")) return false;
+    LogBlockHeader header = ParseLogBlockHeader(block);
+    if (header.position != position) {
+      const uint64_t capacity_bytes = limits_.capacity_bytes;
+      const bool is_unwritten =
+          position < capacity_bytes && (header.position == 0 && header.generation == 0);
+      const bool is_of_earlier_lap = header.generation != 0 && header.position < position &&
+                                     (position - header.position) % capacity_bytes == 0;
+      return !is_unwritten && !is_of_earlier_lap;
+    }
+    if (header.generation > superblock_.generation) return true;
+    if (header.generation == superblock_.generation) {
+      return header.generation != 0 && !HasUnwrittenSector(block);
+    }
+    // An earlier recovery dropped this block, unless the damage is in its `generation`.
+    header.generation = static_cast<uint32_t>(superblock_.generation);
+    return HasValidLogChecksum(std::string(ViewBytes(header)).append(block.substr(sizeof(header))));
+  }
+
   bool ContinuesLastBatch(const LogBlockHeader& header) const {
     if (batches_.empty()) return false;
     const LogBlockHeader& first = batches_.back().first_block;
@@ -96,8 +131,8 @@ class LogScanner {
   void ExtendLastBatch(uint32_t block_index, std::string_view data) {
     ScannedBatch& batch = batches_.back();
     if (block_index > batch.next_block_index) {
-      batch.missing.push_back(ByteRange::FromBounds(batch.next_block_index * kLogBlockDataBytes,
-                                                    block_index * kLogBlockDataBytes));
+      batch.missing.push_back(ByteRange::FromBounds(batch.next_block_index * batch.block_data_bytes,
+                                                    block_index * batch.block_data_bytes));
     }
     batch.next_block_index = block_index + 1;
     if (batch.missing.empty()) {
@@ -107,6 +142,7 @@ class LogScanner {
 
   Superblock superblock_;
   LogLimits limits_;
+  SectorCrcTable& sector_crcs_;
   uint64_t durable_position_;
   uint64_t intact_end_position_ = 0;  // After the last intact block.
   std::deque<ScannedBatch> batches_;
@@ -172,8 +208,9 @@ std::optional<RecoveredBatch> ParseDirectory(const ScannedBatch& scanned) {
     directory.remove_prefix(header->descriptor_bytes);
     payload_offset += header->payload_bytes;
   }
-  const uint64_t batch_bytes = GetBatchBytes(payload_offset - sizeof(BatchHeader));
-  if (batch_bytes != batch.end_position - batch.position) return std::nullopt;
+  const uint64_t block_count =
+      AlignUp(payload_offset, scanned.block_data_bytes) / scanned.block_data_bytes;
+  if (block_count != scanned.first_block.batch_block_count) return std::nullopt;
   return batch;
 }
 
@@ -206,27 +243,31 @@ Result<std::vector<RecoveredBatch>> SelectBatches(const LogScanner& scanner, Byt
 }
 
 // Writes one empty batch per block, so that any subset of the writes leaves a valid log.
+Task<Status> FillRange(LogFile& file, ByteRange range) {
+  CLEAT_COVER("store_filled_log_hole");
+  CLEAT_CO_ASSIGN_OR_RETURN(const Buffer old_blocks,
+                            co_await file.Read(range.offset, range.length));
+  const Buffer blocks = Buffer::AllocateAligned(range.length);
+  std::ranges::copy(old_blocks.view(), blocks.data());
+  for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
+    ConvertToEmptyBatch({blocks.data() + offset, kBlockBytes}, file.GetSuperblock().generation,
+                        range.offset + offset);
+  }
+  co_return co_await file.Write(range.offset, blocks);
+}
+
 Task<> FillHole(LogFile& file, ByteRange hole, TaskWindow& writes) {
-  const BatchHeader empty_batch;
   for (uint64_t position = hole.offset; position < hole.end(); position += kSequentialIoBytes) {
-    CLEAT_COVER("store_filled_log_hole");
-    const Buffer blocks =
-        Buffer::AllocateAligned(std::min(kSequentialIoBytes, hole.end() - position));
-    for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
-      BatchEncoder encoder(file.GetSuperblock().generation, position + offset,
-                           {Buffer::CopyFrom(ViewBytes(empty_batch))});
-      std::ranges::copy(encoder.EncodeBlocks(1).view(), blocks.data() + offset);
-    }
-    writes.Add(file.Write(position, blocks));
+    writes.Add(FillRange(file, {position, std::min(kSequentialIoBytes, hole.end() - position)}));
     co_await writes.WaitUntilBelow(kRecoveryDepth);
   }
 }
 
 }  // namespace
 
-Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file) {
+Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file, bool keeps_version) {
   Superblock superblock = file.GetSuperblock();
-  LogScanner scanner(superblock);
+  LogScanner scanner(file);
   CLEAT_CO_RETURN_IF_ERROR(co_await ScanRing(file, scanner));
   CLEAT_CO_ASSIGN_OR_RETURN(std::vector<RecoveredBatch> batches,
                             SelectBatches(scanner, {superblock.tail_position, file.GetCapacity()}));
@@ -242,6 +283,10 @@ Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file) {
   ++superblock.generation;
   superblock.generation_position = head_position;
   superblock.durable_position = head_position;
+  if (superblock.has_sector_crcs == 0 && !keeps_version) {
+    superblock.has_sector_crcs = 1;
+    superblock.sector_crc_position = head_position;
+  }
   CLEAT_CO_RETURN_IF_ERROR(co_await file.WriteSuperblock(superblock));
   co_return batches;
 }

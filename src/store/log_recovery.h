@@ -24,10 +24,12 @@ struct RecoveredBatch {
 // Returns the log's batches in order (M4). Fills the holes that a crash left between them, and
 // durably starts a new generation after the last one.
 //
-// An incomplete batch at or above every declared durable position was never acknowledged, and is
-// dropped. Below one it is damage: its entries are marked if only payloads are affected, and
-// otherwise recovery fails with kCorruptData and changes nothing. An unreadable block is damage
-// wherever an acknowledged batch may be.
-Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file);
+// A torn batch at or above every declared durable position was never acknowledged, and is dropped.
+// Any other incomplete batch is damage: its entries are marked if only payloads are affected, and
+// otherwise recovery fails with kCorruptData and changes nothing. A block that is unreadable, or
+// that no torn write explains, is damage wherever an acknowledged batch may be.
+//
+// The log then has kSectorCrcLogVersion, unless `keeps_version`, which allows no appends.
+Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file, bool keeps_version = false);
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 
 #include "chunkserver/peer_messages.h"
 #include "simulation/faults/faults.h"
+#include "store/log_file.h"
 
 namespace cleat {
 namespace {
@@ -19,17 +20,20 @@ Task<> ReplaceContents(FaultContext& context, Node& node, DriveSnapshot contents
   co_await ReleaseDamagedNode(context, node, damage_count);
 }
 
-// Inverts a bit in a block, and in a log only in one that is the same as in `earlier`.
+// Inverts a bit in a block. In a log, it prefers those that have changed since `earlier`.
 void CorruptBlock(FaultContext& context, Node& node, const DriveSnapshot& earlier) {
   SimulatedDrive& drive = node.machine.GetDrive();
   const auto& [name, earlier_contents] = context.random.DrawElement(earlier);
   const FileContents* file = drive.FindFile(name);
   if (file == nullptr) return;
-  const FileContents& contents = name.ends_with(".log") ? earlier_contents : *file;
-  const std::vector<uint64_t> indices = contents.ListNonzeroBlocks();
+  std::vector<uint64_t> indices = file->ListNonzeroBlocks();
+  if (name.ends_with(".log") && context.random.DrawBool()) {
+    std::erase_if(indices, [file, &contents = earlier_contents](uint64_t index) {
+      return file->GetBlock(index).data.data() == contents.GetBlock(index).data.data();
+    });
+  }
   if (indices.empty()) return;
   const uint64_t index = context.random.DrawElement(indices);
-  if (file->GetBlock(index).data.data() != contents.GetBlock(index).data.data()) return;
   const uint64_t offset = index * kBlockBytes + context.random.DrawLogUniform(1, kBlockBytes) - 1;
   if (offset >= file->GetSize()) return;  // A truncated file ends within the block.
   spdlog::info("fault: corrupting byte {} of {} on {}", offset, name, node.GetName());
@@ -43,6 +47,29 @@ Task<> RestartAfterFileLoss(FaultContext& context, Node& node) {
     co_await context.simulation.Sleep(context.DrawDuration());
   }
   context.RestartNode(node);
+}
+
+// Stops a third node, and then kills `node` and a witness just after the two have committed writes.
+// Returns the witness.
+Task<Node*> LeaveOneWitness(FaultContext& context, Node& node) {
+  std::vector<Node*> others = context.cluster.ListNodes(NodeKind::kChunkserver);
+  std::erase(others, &node);
+  Node* witness = context.random.DrawElement(others);
+  std::erase(others, witness);
+  KillNode(context, *context.random.DrawElement(others));
+  co_await context.simulation.Sleep(context.random.DrawDuration({500ms, 1500ms}));
+  co_await context.WaitForLoad();
+  KillNode(context, node);
+  KillNode(context, *witness);
+  co_return witness;
+}
+
+Task<> RestartWitnessLast(FaultContext& context, Node& witness) {
+  for (Node* node : context.cluster.ListNodes(NodeKind::kChunkserver)) {
+    if (node != &witness) context.RestartNode(*node);
+  }
+  co_await context.simulation.Sleep(context.random.DrawDuration({1s, 3s}));
+  context.RestartNode(witness);
 }
 
 bool IsImage(std::string_view file_name) { return file_name.ends_with(".image"); }
@@ -312,27 +339,39 @@ Task<> RollBackWithinBoot(FaultContext& context) {
   co_await ReplaceContents(context, node, snapshot);
 }
 
-// Damage to the newest log batches looks like a torn write (M4), so only log blocks that have
-// outlived a second of normal operation are corrupted.
 Task<> CorruptDrive(FaultContext& context) {
   Node& node = DrawDamageTarget(context);
-  if (!node.IsRunning() || !node.is_ready) co_return;
-  const SimulatedProcess* process = node.process;
-  SimulatedDrive& drive = node.machine.GetDrive();
-  const DriveSnapshot earlier = drive.TakeDurableSnapshot();
-  for (Duration elapsed{}; elapsed < 1s; elapsed += kPollInterval) {
-    co_await context.simulation.Sleep(kPollInterval);
-    if (!process->IsRunning() || process->IsPaused() || drive.GetHeldOperationCount() > 0 ||
-        drive.GetOptions().latency.outlier_probability > 0 ||
-        node.machine.GetClock().GetRate() < 0.9) {
-      co_return;
-    }
-  }
+  const DriveSnapshot earlier = node.machine.GetDrive().TakeDurableSnapshot();
+  co_await context.WaitForLoad();
   if (earlier.empty() || !ClaimDamage(context, node)) co_return;
   context.damage_is_latent = context.volume.may_have_bit_rot = true;
   for (uint64_t count = context.random.DrawLogUniform(1, 16); count > 0; --count) {
     CorruptBlock(context, node, earlier);
   }
+}
+
+// The last batch holds acknowledged records, and no later batch declares it durable (M4).
+Task<> CorruptLastBatch(FaultContext& context) {
+  Node& node = DrawDamageTarget(context);
+  Node* witness = co_await LeaveOneWitness(context, node);
+  SimulatedDrive& drive = node.machine.GetDrive();
+  const std::string name = GetLogFileName(0);
+  const FileContents* log = drive.FindFile(name);
+  if (log != nullptr && ClaimDamage(context, node)) {
+    context.damage_is_latent = context.volume.may_have_bit_rot = true;
+    std::vector<uint64_t> indices = log->ListNonzeroBlocks();
+    std::erase_if(indices, [](uint64_t index) { return index * kBlockBytes < kSuperblockBytes; });
+    if (!indices.empty()) {
+      const uint64_t index = std::ranges::max(indices, {}, [log](uint64_t index) {
+        return ParseLogBlockHeader(log->GetBlock(index).data.view()).position;
+      });
+      const uint64_t offset =
+          index * kBlockBytes + context.random.DrawLogUniform(1, kBlockBytes) - 1;
+      spdlog::info("fault: corrupting byte {} of the log on {}", offset, node.GetName());
+      if (offset < log->GetSize()) drive.CorruptByte(name, offset);
+    }
+  }
+  co_await RestartWitnessLast(context, *witness);
 }
 
 }  // namespace cleat

@@ -40,6 +40,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"return_rolled_back_disk", ReturnRolledBackDisk, 0.1, 1},
       {"start_without_disks", StartWithoutDisks, 0.1, 0.7},
       {"corrupt_drive", CorruptDrive, 0.15, 2},
+      {"corrupt_last_batch", CorruptLastBatch, 0.1, 1},
       {"drain_node", DrainNode, 0.3, 1.5},
       {"interrupt_promotion", InterruptPromotion, 0.25, 1.5},
       {"remove_node", RemoveNode, 0.1, 1},

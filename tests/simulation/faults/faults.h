@@ -90,6 +90,7 @@ Task<> RollBackDrive(FaultContext& context);
 // While another node lags, rolls a drive back to a boot after a backup, and restores that backup.
 Task<> RollBackBeforeRestore(FaultContext& context);
 Task<> CorruptDrive(FaultContext& context);
+Task<> CorruptLastBatch(FaultContext& context);
 // The rollback stays within one boot, so only the log position reveals it (M3). The other machines
 // must be healthy throughout.
 Task<> RollBackWithinBoot(FaultContext& context);

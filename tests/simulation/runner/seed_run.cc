@@ -438,7 +438,7 @@ class SeedRun {
                                  "store_dropped_damaged_replica", "store_read_found_corruption",
                                  "store_found_damaged_table_sector", "lost_file_detected",
                                  "store_found_truncated_image", "store_could_not_open_image",
-                                 "disk_found_unreadable"});
+                                 "disk_found_unreadable", "store_found_damaged_tail"});
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_drive)
       paths.emplace_back("store_failed");

@@ -313,7 +313,7 @@ TEST_F(CorruptionTest, StaleSuperblockFailsRecovery) {
 
 TEST_F(CorruptionTest, UnknownVersionIsRefused) {
   std::string block(GetLog().GetBlock(0).data.view());
-  block[12] = kMergedLogVersion + 1;
+  block[12] = kSectorCrcLogVersion + 1;
   const uint32_t crc = ComputeCrc32c(std::string_view(block).substr(12, 496));
   std::ranges::copy(ViewBytes(crc), block.begin() + 8);
   GetLog().SetBlock(0, FileBlock::CopyFrom(block.data()), /*durable=*/true);

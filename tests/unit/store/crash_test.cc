@@ -77,14 +77,16 @@ TEST_F(CrashTest, UnsyncedTableIsSyncedBeforeItsOldSlotIsReused) {
 }
 
 TEST_F(CrashTest, DroppedBatchNeverReturns) {
-  EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, "unacknowledged"))));
+  EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, MakeBytes(1, 2 * kSectorBytes)))));
   FileContents& log = *store_.GetDrive().FindFile(GetLogFileName(0));
   const uint64_t index = log.ListNonzeroBlocks().back();
   const FileBlock complete = log.GetBlock(index);
-  store_.GetDrive().CorruptByte(GetLogFileName(0), (index + 1) * kBlockBytes - 1);
+  std::string torn(complete.data.view());
+  torn.replace(kSectorBytes, kSectorBytes, kSectorBytes, '\0');
+  log.SetBlock(index, FileBlock::CopyFrom(torn.data()), /*durable=*/true);
   Restart();
   EXPECT_TRUE(replica_->ListRecords().empty());
-  // A later torn write can supply the one sector that was missing, if it is padding in both.
+  // A later torn write can supply the one sector that was missing, if it is the same in both.
   store_.GetDrive().FindFile(GetLogFileName(0))->SetBlock(index, complete, /*durable=*/true);
   Restart();
   EXPECT_TRUE(replica_->ListRecords().empty());

@@ -49,14 +49,13 @@ class FloorTest : public StoreFixture {
   static constexpr uint64_t kRecordBytes = 32 * kKiB;
 };
 
-TEST_F(FloorTest, LogVersionRisesWithTheFirstFloor) {
+TEST_F(FloorTest, LogVersionExcludesProgramsWithoutFloors) {
   Write(0, "before");
   RunCheckpoint();
   Restart();
-  EXPECT_EQ(ReadLogVersion(), kStoreFormatVersion);
   EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
   Restart();
-  EXPECT_EQ(ReadLogVersion(), kFloorLogVersion);
+  EXPECT_EQ(ReadLogVersion(), kSectorCrcLogVersion);
   EXPECT_EQ(replica_->GetState().floor, kFloor);
 }
 

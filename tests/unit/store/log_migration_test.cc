@@ -181,9 +181,9 @@ class LogMigrationTest : public testing::Test {
     });
   }
 
-  uint32_t ReadLogVersion() {
-    std::string_view bytes = drive_.FindFile(GetLogFileName(0))->GetBlock(0).data.view().substr(12);
-    return *ConsumeStruct<uint32_t>(bytes);
+  bool IsLogMerged() {
+    const std::string block(drive_.FindFile(GetLogFileName(0))->GetBlock(0).data.view());
+    return DecodeSuperblock(block + block)->merged_log_count != 0;
   }
 
   // Returns false if the merge and the open need fewer than `operation_count` disk operations.
@@ -226,7 +226,7 @@ TEST_F(LogMigrationTest, KeepsEverythingAndWritesNoImage) {
     EXPECT_OK(Await(MergeAndOpen()));
     ExpectContents();
     EXPECT_EQ(CountFiles(".log"), 1);
-    EXPECT_EQ(ReadLogVersion(), kMergedLogVersion);
+    EXPECT_TRUE(IsLogMerged());
   }
 }
 
@@ -242,7 +242,7 @@ TEST_F(LogMigrationTest, SurvivesCrashAtEveryDiskOperation) {
       is_interrupted |= CrashAtOperation(operation_count, loses_power);
       // What the killed process did not sync is lost during the next attempt.
       if (!loses_power) CrashAtOperation(simulation_.GetRandom().DrawInteger(1, 12), true);
-      if (ReadLogVersion() == kMergedLogVersion) {
+      if (IsLogMerged()) {
         ++merged_count;
       } else {
         ++unmerged_count;
