@@ -2,7 +2,10 @@
 #include "base/files.h"
 #include "cli/admin_session.h"
 #include "cli/report.h"
+#include "controller/metadata_keys.h"
 #include "rpc/admin_methods.h"
+#include "rpc/chunk_record.h"
+#include "rpc/metadata.pb.h"
 
 namespace cleat {
 namespace {
@@ -10,6 +13,7 @@ namespace {
 constexpr uint64_t kBackupMagic = 0x4154454d41454c43;  // "CLEAMETA"
 constexpr uint32_t kBackupFormatVersion = 1;
 constexpr uint64_t kMaxBackupBytes = 2 * kGiB - 1;  // The limit of a protocol buffer.
+constexpr int kMaxSymbolicLinkCount = 40;           // As in Linux.
 constexpr size_t kRestorePageBytes = kMiB;
 constexpr Duration kRestoreTimeout = 10min;
 constexpr Duration kRestoreAttemptTimeout = 10s;
@@ -47,6 +51,65 @@ Result<proto::BackupPage> ReadBackupFile(const std::filesystem::path& path) {
   return backup;
 }
 
+struct BackupOrigin {
+  uint64_t cluster_id = 0;
+  uint64_t version = 0;  // The highest of any entry.
+};
+
+BackupOrigin FindOrigin(const proto::BackupPage& backup) {
+  BackupOrigin origin;
+  for (const proto::MetadataEntry& entry : backup.entries()) {
+    if (entry.key().starts_with(kChunkKeyPrefix)) {
+      std::string_view bytes = entry.value();
+      const ChunkRecord record = ConsumeStruct<ChunkRecord>(bytes).value_or(ChunkRecord());
+      origin.version = std::max(origin.version, record.version);
+    } else if (proto::VersionedRecord record; record.ParseFromString(entry.value())) {
+      origin.version = std::max(origin.version, record.version());
+    }
+    if (proto::ClusterRecord cluster;
+        entry.key() == kClusterKey && cluster.ParseFromString(entry.value())) {
+      origin.cluster_id = cluster.cluster_id();
+    }
+  }
+  return origin;
+}
+
+// Fails if `path` has a backup that may be needed although `backup` exists.
+Status CheckCanReplaceFile(const std::filesystem::path& path, const proto::BackupPage& backup) {
+  const Result<proto::BackupPage> earlier = ReadBackupFile(path);
+  const StatusCode code = earlier.status().code();
+  if (code == StatusCode::kNotFound || code == StatusCode::kInvalidArgument ||
+      code == StatusCode::kCorruptData) {
+    return {};
+  }
+  CLEAT_RETURN_IF_ERROR(earlier.status());
+  const BackupOrigin old_origin = FindOrigin(*earlier);
+  const BackupOrigin new_origin = FindOrigin(backup);
+  std::string reason = backup.deficiency();
+  if (old_origin.cluster_id != new_origin.cluster_id) {
+    reason = fmt::format("it is of cluster {:016x}, and the controllers serve cluster {:016x}",
+                         old_origin.cluster_id, new_origin.cluster_id);
+  } else if (old_origin.version > new_origin.version) {
+    reason = fmt::format("it has metadata version {}, and etcd has only {}", old_origin.version,
+                         new_origin.version);
+  }
+  if (reason.empty()) return {};
+  return {StatusCode::kConflict,
+          "the backup in {} was not replaced: {}. To back up now, name another file", path.string(),
+          reason};
+}
+
+// Also follows a link whose target does not exist yet, unlike std::filesystem::weakly_canonical.
+Result<std::filesystem::path> FollowSymbolicLinks(std::filesystem::path path) {
+  for (int count = 0; count < kMaxSymbolicLinkCount; ++count) {
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(path, error);
+    if (error) return path;
+    path = path.parent_path() / target;
+  }
+  return Status::FromErrno(ELOOP, fmt::format("cannot write {}", path.string()));
+}
+
 void PrintEntryCount(const GlobalOptions& global, const MetadataOptions& options,
                      const proto::BackupPage& backup, std::string_view verb) {
   PrintReport(
@@ -68,9 +131,17 @@ Status BackUpMetadata(const GlobalOptions& global, const MetadataOptions& option
     backup.MergeFrom(page);
     progress.Update(fmt::format("read {} entries", backup.entries_size()));
   } while (backup.has_next());
+  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, FollowSymbolicLinks(options.file));
+  std::error_code error;
+  if (FileExists(path) && !std::filesystem::is_regular_file(path, error)) {
+    return {StatusCode::kInvalidArgument, "cannot write {}: it is not a regular file",
+            path.string()};
+  }
+  CLEAT_RETURN_IF_ERROR(CheckCanReplaceFile(path, backup));
+  backup.clear_deficiency();
   const std::string body = backup.SerializeAsString();
   const BackupHeader header{.body_crc = ComputeCrc32c(body)};
-  CLEAT_RETURN_IF_ERROR(WriteWholeFile(options.file, std::string(ViewBytes(header)) + body));
+  CLEAT_RETURN_IF_ERROR(WriteWholeFile(path, std::string(ViewBytes(header)) + body));
   PrintEntryCount(global, options, backup, "Backed up");
   return {};
 }

@@ -62,12 +62,20 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
       total.set_done(total.done() && part.done());
       total.set_remaining_replica_count(total.remaining_replica_count() +
                                         part.remaining_replica_count());
+      total.set_retained_replica_count(total.retained_replica_count() +
+                                       part.retained_replica_count());
       total.set_remaining_bytes(total.remaining_bytes() + part.remaining_bytes());
     }
     return total;
   };
   CLEAT_ASSIGN_OR_RETURN(proto::NodeProgress progress, call_for_all_nodes());
   const auto describe_progress = [&] {
+    if (progress.done() && progress.retained_replica_count() > 0) {
+      return fmt::format(
+          "{} {}, but keeps {} replicas from before the restore that may have writes which their "
+          "chunks lack; save them with `cleat inspect --export`",
+          options.name, final_state, progress.retained_replica_count());
+    }
     if (progress.done() || options.cancel) return fmt::format("{} {}", options.name, final_state);
     return fmt::format("{}: {} replicas ({}) left to move", options.name,
                        progress.remaining_replica_count(),

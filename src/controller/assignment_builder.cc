@@ -1,6 +1,7 @@
 #include "controller/assignment_builder.h"
 
 #include "controller/chunk_rules.h"
+#include "controller/restored_replicas.h"
 #include "rpc/volume_limits.h"
 
 namespace cleat {
@@ -83,12 +84,12 @@ void AddChanges(ClusterState& state, const NodeState& node, uint64_t applied_ver
   }
 }
 
-// Only if the volume was deleted, or three other replicas are in sync.
+// Only if the volume was deleted, or three other replicas are in sync and have its history.
 bool IsReplicaObsolete(ClusterState& state, const NodeState& node, ChunkId id) {
   const ChunkState* chunk = state.FindChunk(id);
   if (chunk == nullptr) return state.IsVolumeDeleted(id.volume);
   return !chunk->has_pending_write && !chunk->IsAssignedTo(node) &&
-         ComputeHealth(*chunk) == ChunkHealth::kHealthy && !HasReplicaOfMissedMembers(node, *chunk);
+         ComputeHealth(*chunk) == ChunkHealth::kHealthy && !RetainsReplica(state, node, *chunk);
 }
 
 }  // namespace

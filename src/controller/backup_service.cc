@@ -6,6 +6,7 @@
 
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
+#include "controller/restored_replicas.h"
 #include "controller/revocation_service.h"
 
 namespace cleat {
@@ -14,6 +15,8 @@ namespace {
 constexpr size_t kPageEntryCount = 4096;
 constexpr uint64_t kMaxBackupBytes = kGiB;
 constexpr size_t kMaxWaitingWrites = 4096;
+// A refused chunkserver that still runs, or is restarted, is refused again within this time.
+constexpr Duration kForeignNodeLifetime = 30s;
 
 // No epoch, ID or version rises faster than once a transaction, and etcd commits far fewer than
 // this many a second. So the time multiplied by it is above all of them, and below 2^53 for JSON.
@@ -50,20 +53,81 @@ proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t floor
   return cluster;
 }
 
+// The clusters of the chunkservers that have recently been refused.
+std::vector<uint64_t> ListForeignClusterIds(const LeaderContext& context) {
+  std::vector<uint64_t> ids;
+  for (const auto& [id, refused_at] : context.foreign_cluster_ids) {
+    if (context.Now() < refused_at + kForeignNodeLifetime) ids.push_back(id);
+  }
+  return ids;
+}
+
+// Returns BackupPage::deficiency.
+std::string DescribeDeficiency(const LeaderContext& context) {
+  ClusterState& state = context.state;
+  if (context.is_frozen) return "the metadata is older than what the chunkservers have seen";
+  if (const NodeState* node = FindUnreportedNode(state)) {
+    return fmt::format(
+        "node {} has not reported since the restore; start it, or remove it if it is lost",
+        node->record.name());
+  }
+  const auto holds_unverified_replicas = [&](const NodeState* node) {
+    return node->HasRunningShards() && MayHoldUnverifiedReplicas(state, *node);
+  };
+  if (state.HasUnverifiedChunks() ||
+      std::ranges::any_of(state.GetNodes(), holds_unverified_replicas)) {
+    return "restored chunks are not verified yet; see `cleat status`";
+  }
+  return {};
+}
+
+// Another cluster's backup replaces only metadata that describes no known data, such as that of an
+// empty etcd or of a restore of the wrong file.
+Status CheckClusterId(const LeaderContext& context, uint64_t backup_cluster_id) {
+  const ClusterState& state = context.state;
+  if (backup_cluster_id == state.cluster.record.cluster_id()) return {};
+  const auto has_verified_chunk = [](const auto& entry) {
+    return std::ranges::any_of(entry.second->chunks,
+                               [](const ChunkState& chunk) { return !chunk.record.is_unverified; });
+  };
+  if (std::ranges::any_of(state.GetVolumesByName(), has_verified_chunk) ||
+      (!state.GetVolumesByName().empty() &&
+       std::ranges::any_of(state.GetNodes(), &NodeState::is_up))) {
+    return {
+        StatusCode::kInvalidArgument,
+        "it is of cluster {:016x}, but the controllers serve cluster {:016x}, which has volumes; "
+        "nothing was changed",
+        backup_cluster_id, state.cluster.record.cluster_id()};
+  }
+  const std::vector<uint64_t> ids = ListForeignClusterIds(context);
+  if (ids.empty() || std::ranges::count(ids, backup_cluster_id) > 0) return {};
+  return {StatusCode::kInvalidArgument,
+          "it is of cluster {:016x}, but the chunkservers that connect belong to cluster {:016x}; "
+          "nothing was changed",
+          backup_cluster_id, ids.front()};
+}
+
 }  // namespace
 
 Task<Result<proto::BackupPage>> BackupService::BackUp(proto::BackupRequest request) {
   if (is_restoring_ || context_.state.cluster.record.is_partly_restored()) {
     co_return Status(StatusCode::kConflict, "a restore has not finished");
   }
+  if (context_.state.GetNodes().empty() ||
+      (context_.state.GetVolumesByName().empty() && !ListForeignClusterIds(context_).empty())) {
+    co_return Status(StatusCode::kConflict,
+                     "etcd has no volumes, and no chunkservers or those of another cluster; if its "
+                     "data was lost, run `cleat metadata restore` with the last backup");
+  }
   if (request.revision() < 0 || request.start_key() >= kEndKey) {
     co_return Status(StatusCode::kInvalidArgument, "invalid backup revision or start key");
   }
+  proto::BackupPage page;
+  if (request.revision() == 0) page.set_deficiency(DescribeDeficiency(context_));
   CLEAT_CO_ASSIGN_OR_RETURN(RangePage range,
                             co_await context_.store.ReadRange(
                                 {std::max(request.start_key(), std::string(kFirstKey)),
                                  std::string(kEndKey), kPageEntryCount, request.revision()}));
-  proto::BackupPage page;
   if (range.has_more) {
     page.mutable_next()->set_revision(request.revision() != 0 ? request.revision()
                                                               : range.revision);
@@ -132,6 +196,7 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
   if (backup.cluster.revision == 0 || backup.cluster.record.is_partly_restored()) {
     co_return Status(StatusCode::kCorruptData, "it has no complete cluster record");
   }
+  CLEAT_CO_RETURN_IF_ERROR(CheckClusterId(context_, backup.cluster.record.cluster_id()));
   ClusterState& state = context_.state;
   TransactionQueue& transactions = context_.transactions;
   context_.is_frozen = true;
@@ -163,7 +228,12 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
   }
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
   proto::ClusterRecord cluster = ConvertCluster(backup.cluster.record, floor, token);
-  cluster.set_backup_version(backup_version);
+  // A backup from during a verification knows no more of the disks than the one before it.
+  const bool is_verified = std::ranges::none_of(backup.GetVolumesByName(), [](const auto& entry) {
+    return std::ranges::any_of(entry.second->chunks,
+                               [](const ChunkState& chunk) { return chunk.record.is_unverified; });
+  });
+  if (is_verified) cluster.set_backup_version(backup_version);
   cluster.set_lease_duration_ns(std::max(cluster.lease_duration_ns(), marker.lease_duration_ns()));
   co_await WriteEntry(std::string(kClusterKey), marker_revision, cluster.SerializeAsString());
   co_return Status();

@@ -83,7 +83,8 @@ bool IsDeclaredLost(const NodeState& node) {
 }
 
 bool IsMemberLost(const ChunkState& chunk, uint8_t index) {
-  return !IsReplicaIntact(chunk, index) || IsDeclaredLost(*chunk.nodes[index]);
+  const NodeState& node = *chunk.nodes[index];
+  return !IsReplicaIntact(chunk, index) || node.has_damaged_store || IsDeclaredLost(node);
 }
 
 uint8_t GetRequiredMemberMask(const ChunkState& chunk) {
@@ -105,23 +106,6 @@ const NodeState* FindAwaitedMember(const ChunkState& chunk) {
     if ((mask >> index & 1) != 0 && !IsReplicaOnline(chunk, index)) return chunk.nodes[index];
   }
   return nullptr;
-}
-
-bool HasReplicaOfMissedMembers(const NodeState& node, const ChunkState& chunk) {
-  const auto late = node.session.late_records.find(chunk.record.chunk);
-  if (late == node.session.late_records.end() || chunk.record.is_unverified) return false;
-  const auto& late_replicas = late->second.replicas;
-  const uint64_t last_added_version =
-      std::ranges::max(std::span(late_replicas).first(kReplicaCount), {},
-                       &ReplicaRecord::added_version)
-          .added_version;
-  // An earlier membership lacks only replicas that were added after all of its own.
-  return CountMembers([&](uint8_t index) {
-           const ReplicaRecord& member = chunk.record.replicas[index];
-           return member.added_version != ReplicaRecord::kRecoverySourceVersion &&
-                  member.added_version < last_added_version &&
-                  std::ranges::count(late_replicas, member.id, &ReplicaRecord::id) == 0;
-         }) > 0;
 }
 
 bool CanCommunicate(const NodeState& first, const NodeState& second) {
@@ -224,6 +208,11 @@ std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t i
   if (!node.IsActive() || (node.IsFull() && chunk.allocated_bytes > 0)) {
     return RepairUrgency::kCopyMisplaced;
   }
+  // After a restore, a node with replicas may register on another rack.
+  const auto shares_rack = [&](uint8_t other) {
+    return other != index && node.SharesRackWith(*chunk.nodes[other]);
+  };
+  if (CountMembers(shares_rack) > 0) return RepairUrgency::kCopyMisplaced;
   return std::nullopt;
 }
 

@@ -26,14 +26,11 @@ bool IsReplicaIntact(const ChunkState& chunk, uint8_t index);
 bool IsReplicaOnline(const ChunkState& chunk, uint8_t index);
 // Whether the serving primary reaches the replica's current process, and reports it in sync.
 bool IsReplicaInSync(const ChunkState& chunk, uint8_t index);
-// Whether `node` has a replica of a membership that was later than the one that verification
-// adopted after a restore. It may be the only copy of some writes.
-bool HasReplicaOfMissedMembers(const NodeState& node, const ChunkState& chunk);
 bool CanCommunicate(const NodeState& first, const NodeState& second);
 
 // The administrator has removed the node, and it does not run.
 bool IsDeclaredLost(const NodeState& node);
-// The member's replica is destroyed, or its node is declared lost.
+// The member's replica or store is destroyed, or its node is declared lost.
 bool IsMemberLost(const ChunkState& chunk, uint8_t index);
 // Returns the next grant's ChunkRecord::required_member_mask. If the chunk has not served since a
 // restore, it has every member that is not known to be lost.

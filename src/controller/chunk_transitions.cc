@@ -18,6 +18,17 @@ ChunkRecord GetTrustedRecord(const LeaderContext& context, const ChunkState& chu
   return {.chunk = chunk.record.chunk, .epoch = context.state.cluster.record.restore_floor()};
 }
 
+// A forced recovery has compared the replicas on the running nodes, and gives up those that differ.
+void SupersedeSurveyedReplicas(const ClusterState& state, const ChunkState& chunk) {
+  if (!chunk.record.is_unverified) return;
+  for (NodeState* node : state.GetNodes()) {
+    const auto replica = node->session.unassigned_replicas.find(chunk.record.chunk);
+    if (node->HasRunningShards() && replica != node->session.unassigned_replicas.end()) {
+      node->superseded_replicas.insert(replica->second);
+    }
+  }
+}
+
 void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const NodeState& node) {
   ++record.epoch;
   record.primary_index = index;
@@ -29,6 +40,7 @@ void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const 
 }  // namespace
 
 void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copyset) {
+  SupersedeSurveyedReplicas(context.state, chunk);
   // The volume's size was stored first, so a writer that opens later fences this chunk too (W7).
   ChunkRecord record = GetTrustedRecord(context, chunk);
   // A restored volume may have had this chunk after its backup, and an epoch is granted only once.
@@ -73,6 +85,7 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
 
 void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId source,
                         const Copyset& copyset) {
+  SupersedeSurveyedReplicas(context.state, chunk);
   ChunkRecord record = GetTrustedRecord(context, chunk);
   const auto listed = std::ranges::find(record.replicas, source, &ReplicaRecord::id);
   const auto survivor_index =

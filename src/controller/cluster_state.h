@@ -27,6 +27,7 @@ class ClusterState {
  public:
   SingletonState<proto::ClusterRecord> cluster;
   SingletonState<proto::RevocationRecord> revocations;
+  absl::btree_set<uint64_t> restore_floors;  // Of each restore that is known.
 
   NodeState* FindNode(NodeId id) const;
   VolumeState* FindVolume(VolumeId id);
@@ -41,6 +42,10 @@ class ClusterState {
   // Whether the volume existed and was deleted, as opposed to being unknown after a restore.
   bool IsVolumeDeleted(VolumeId id) const;
   bool IsVolumeUnknown(VolumeId id) const;
+  // See NodeRecord::reconciled_floor. True if there was no restore.
+  bool IsReconciled(const NodeState& node) const {
+    return node.record.reconciled_floor() == cluster.record.restore_floor();
+  }
 
   // ---- Committed records
 

@@ -41,7 +41,7 @@ bool IsRecoverable(RestoreVerifier& verifier, const ChunkState& chunk) {
 }
 
 Status CreateChunkAgain(LeaderContext& context, ChunkState& chunk) {
-  const std::optional<Copyset> copyset = SelectCopyset(context.state);
+  const std::optional<Copyset> copyset = SelectCopyset(context.state, chunk);
   if (!copyset) {
     return {StatusCode::kConflict, "chunk {} needs nodes on three racks; add them first",
             chunk.record.chunk.index};
@@ -63,7 +63,7 @@ Status RecoverChunk(LeaderContext& context, ChunkState& chunk, const RecoverySou
     return {StatusCode::kUnavailable, "waiting for the epoch of chunk {} to end",
             chunk.record.chunk.index};
   }
-  const std::optional<Copyset> copyset = SelectNewCopyset(context.state, node);
+  const std::optional<Copyset> copyset = SelectNewCopyset(context.state, chunk, node);
   if (!copyset) {
     return {StatusCode::kConflict,
             "chunk {} needs two nodes on racks other than {}; add them first",

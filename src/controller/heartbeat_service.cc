@@ -131,15 +131,13 @@ void ApplyIrregularReplicas(ClusterState& state, RestoreVerifier& verifier, Node
                             const proto::IrregularReplicas& irregular) {
   absl::btree_set<ReplicaId> lost_replicas;
   node.session.unassigned_replicas.clear();
-  node.session.late_records.clear();
+  node.session.records_before_restore.clear();
   node.session.is_replica_list_truncated = irregular.is_truncated();
   for (const proto::IrregularReplica& replica : irregular.replicas()) {
     if (replica.is_lost()) {
       lost_replicas.insert({replica.replica_id()});
     } else {
-      const ChunkId chunk{{replica.volume_id()}, replica.chunk_index()};
-      node.session.unassigned_replicas[chunk] = {replica.replica_id()};
-      verifier.AddEvidence(node, chunk, replica.last_record());
+      verifier.AddUnassignedReplica(node, replica);
     }
   }
   if (lost_replicas != node.session.lost_replicas) {
@@ -203,7 +201,9 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
   if (const uint64_t own_id = context.state.cluster.record.cluster_id();
       cluster_id != 0 && cluster_id != own_id) {
     context.foreign_node_refused_at = context.Now();
-    return {StatusCode::kConflict,
+    context.foreign_cluster_ids[cluster_id] = context.Now();
+    // Metadata without any node is that of an empty etcd, so the node waits for the restore.
+    return {context.state.GetNodes().empty() ? StatusCode::kUnavailable : StatusCode::kConflict,
             "the data directory belongs to cluster {:016x}, but the controllers serve cluster "
             "{:016x}; if their metadata was lost, run `cleat metadata restore`",
             cluster_id, own_id};

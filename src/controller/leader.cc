@@ -62,6 +62,7 @@ Task<> Leader::BeginTerm() {
   context_.inherited_lease_expiry =
       ComputeGrantorExpiry(context_.Now(), Leadership::kConfirmationWindow + lease_duration);
   context_.is_frozen = state_->cluster.record.needs_restore();
+  state_->restore_floors.insert(state_->cluster.record.restore_floor());
   state_->AdvanceAllAssignments(context_.term);
   context_.rpc.AddRevocations(state_->revocations.record.credential_ids());
   monitor_.emplace(context_);

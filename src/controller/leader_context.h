@@ -34,8 +34,9 @@ struct LeaderContext {
   // The metadata is out of date or is being restored: only a restore may change it.
   bool is_frozen = false;
   uint64_t highest_reported_version = 0;
-  uint32_t extra_copy_rate_percent = 0;              // See HeartbeatResponse.
-  Instant foreign_node_refused_at = Instant::min();  // Its disk belongs to another cluster.
+  uint32_t extra_copy_rate_percent = 0;                      // See HeartbeatResponse.
+  Instant foreign_node_refused_at = Instant::min();          // Its disk belongs to another cluster.
+  absl::btree_map<uint64_t, Instant> foreign_cluster_ids{};  // With the time of the last refusal.
   uint64_t heartbeat_count = 0;
   uint64_t grant_count = 0;
   uint64_t failover_count = 0;  // Grants after a primary was lost or gave up.

@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "controller/chunk_rules.h"
 #include "controller/peer_positions.h"
+#include "controller/restored_replicas.h"
 #include "controller/unusable_primaries.h"
 #include "rpc/node_name.h"
 
@@ -46,6 +48,7 @@ void NodeMonitor::Tick() {
   if (now - std::exchange(last_tick_at_, now) > kMaxTickGap) ExtendDeadlines(now);
   for (NodeState* node : context_.state.GetNodes()) {
     UpdateLiveness(*node, now);
+    UpdateReconciledFloor(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
   }
   UpdateAbsence(now);
@@ -159,11 +162,29 @@ void NodeMonitor::UpdateCopyRate() {
   }
 }
 
+// Later leaders then know it even while the node is down, or has a damaged store.
+void NodeMonitor::UpdateReconciledFloor(NodeState& node) {
+  ClusterState& state = context_.state;
+  if (state.cluster.record.restore_floor() == 0 || !HasReportedReplicas(state, node) ||
+      context_.writer.HasPendingWrite(node.id)) {
+    return;
+  }
+  const bool is_reconciled =
+      !MayHoldUnverifiedReplicas(state, node) && ListRetainedReplicas(state, node).empty();
+  if (is_reconciled == state.IsReconciled(node)) return;
+  proto::NodeRecord record = node.record;
+  record.set_reconciled_floor(is_reconciled ? state.cluster.record.restore_floor() : 0);
+  std::ignore = context_.writer.WriteNode(std::move(record));
+}
+
 void NodeMonitor::FinishRemoval(NodeState& node) {
   if (!node.chunks.empty() || node.usage.replica_count != 0 ||
       context_.writer.HasPendingWrite(node.id)) {
     return;
   }
+  // Every running node has reported once the earlier leader's leases have expired.
+  const bool is_lost = IsDeclaredLost(node) && context_.Now() >= context_.inherited_lease_expiry;
+  if (!is_lost && MayHoldUnverifiedReplicas(context_.state, node)) return;
   spdlog::info("node {} is removed", node.record.name());
   proto::NodeRecord record = node.record;
   record.set_state(proto::NodeRecord::REMOVED);

@@ -22,6 +22,7 @@ class NodeMonitor {
   void UpdateAbsence(Instant now);
   void UpdateSlowness(Instant now);
   void UpdateCopyRate();
+  void UpdateReconciledFloor(NodeState& node);
   void FinishRemoval(NodeState& node);
   Task<> StorePositions(NodeState& node);
 

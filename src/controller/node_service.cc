@@ -4,16 +4,20 @@
 
 #include <algorithm>
 
+#include "controller/restored_replicas.h"
 #include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
 
-// The list is one value in the metadata store.
+// Restored metadata may not name the node for chunks that it has.
+bool IsEmpty(ClusterState& state, const NodeState& node) {
+  return node.chunks.empty() && !MayHoldUnverifiedReplicas(state, node);
+}
 
-std::string_view GetStateName(const NodeState& node) {
+std::string_view GetStateName(ClusterState& state, const NodeState& node) {
   if (node.IsBeingRemoved()) return "removing";
-  if (!node.IsActive()) return node.chunks.empty() ? "drained" : "draining";
+  if (!node.IsActive()) return IsEmpty(state, node) ? "drained" : "draining";
   if (!node.is_up) return "down";
   return node.session.stats.is_stopping() ? "stopping" : "up";
 }
@@ -25,13 +29,13 @@ std::string_view GetDiskStateName(const NodeState& node) {
   return node.is_slow ? "slow" : "ok";
 }
 
-proto::NodeInfo DescribeNode(const NodeState& node) {
+proto::NodeInfo DescribeNode(ClusterState& state, const NodeState& node) {
   const proto::NodeStats& stats = node.session.stats;
   proto::NodeInfo info;
   info.set_name(node.record.name());
   info.set_rack(node.record.rack());
   info.set_address(node.record.address());
-  info.set_state(std::string(GetStateName(node)));
+  info.set_state(std::string(GetStateName(state, node)));
   info.set_disk_state(std::string(GetDiskStateName(node)));
   info.set_exhausted_resource(stats.exhausted_resource());
   info.set_boot_count(node.record.boot_count());
@@ -70,10 +74,16 @@ Status CheckOtherRacks(const ClusterState& state, const NodeState& leaving) {
           kReplicaCount};
 }
 
-proto::NodeProgress GetProgress(const NodeState& node, bool is_done) {
+proto::NodeProgress GetProgress(ClusterState& state, const NodeState& node, bool is_done) {
   proto::NodeProgress progress;
   progress.set_done(is_done);
-  progress.set_remaining_replica_count(node.chunks.size());
+  const auto is_unlisted = [&](const auto& entry) {
+    const ChunkState* chunk = state.FindChunk(entry.first);
+    return chunk != nullptr && chunk->record.is_unverified && !node.chunks.contains(entry.first);
+  };
+  progress.set_remaining_replica_count(
+      node.chunks.size() + std::ranges::count_if(node.session.unassigned_replicas, is_unlisted));
+  progress.set_retained_replica_count(ListRetainedReplicas(state, node).size());
   uint64_t remaining_bytes = 0;
   for (const auto& [id, chunk] : node.chunks) remaining_bytes += chunk->allocated_bytes;
   progress.set_remaining_bytes(remaining_bytes);
@@ -110,12 +120,12 @@ Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRec
 
 }  // namespace
 
-proto::NodeList ListNodes(const ClusterState& state) {
+proto::NodeList ListNodes(ClusterState& state) {
   std::vector<NodeState*> nodes = state.GetNodes();
   std::ranges::sort(nodes, {}, [](const NodeState* node) { return node->record.name(); });
   proto::NodeList list;
   for (const NodeState* node : nodes) {
-    if (!node->IsRemoved()) *list.add_nodes() = DescribeNode(*node);
+    if (!node->IsRemoved()) *list.add_nodes() = DescribeNode(state, *node);
   }
   return list;
 }
@@ -129,7 +139,8 @@ Task<Result<proto::NodeProgress>> DrainNode(LeaderContext& context,
         request.cancel() ? proto::NodeRecord::ACTIVE : proto::NodeRecord::DRAINING));
   }
   co_return GetProgress(
-      *node, request.cancel() || (node->chunks.empty() && node->usage.replica_count == 0));
+      context.state, *node,
+      request.cancel() || (IsEmpty(context.state, *node) && node->usage.replica_count == 0));
 }
 
 Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
@@ -143,7 +154,7 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
   } else if (!node->IsBeingRemoved() && !node->IsRemoved()) {
     co_return Status(StatusCode::kCancelled, "node {} has returned to service", request.name());
   }
-  co_return GetProgress(*node, node->IsRemoved());
+  co_return GetProgress(context.state, *node, node->IsRemoved());
 }
 
 }  // namespace cleat

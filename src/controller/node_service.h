@@ -7,7 +7,7 @@
 
 namespace cleat {
 
-proto::NodeList ListNodes(const ClusterState& state);
+proto::NodeList ListNodes(ClusterState& state);
 Task<Result<proto::NodeProgress>> DrainNode(LeaderContext& context,
                                             proto::DrainNodeRequest request);
 Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,

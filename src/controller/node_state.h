@@ -38,9 +38,15 @@ struct NodeSession {
   bool is_replica_list_truncated = false;
   // The last NodeStats::stored_version that was from before the restore.
   std::optional<uint64_t> stored_version_before_restore;
-  // The last records of unassigned replicas that were reported too late for verification, and whose
-  // members differ from the chunk's.
-  absl::btree_map<ChunkId, ChunkRecord> late_records;
+  // The last records of the `unassigned_replicas` that have not served since the restore. One that
+  // the node has lost is empty.
+  absl::btree_map<ChunkId, ChunkRecord> records_before_restore;
+
+  // Whether `unassigned_replicas` would have `chunk`. A truncated list has the lowest chunks.
+  bool CoversChunk(ChunkId chunk) const {
+    return !is_replica_list_truncated ||
+           unassigned_replicas.lower_bound(chunk) != unassigned_replicas.end();
+  }
 };
 
 // The chunks whose assignment to a node changed after `start_version`.
@@ -95,6 +101,9 @@ struct NodeState {
   Instant rack_down_at = Instant::min();  // When its whole rack was last seen down.
   bool has_damaged_store = false;         // Its process waits for permission to erase the store.
   Instant damaged_store_reported_at = Instant::min();
+  std::string erasure_obstacle;  // Why it does not get that permission.
+  // Replicas that the forced recovery of a restored chunk has surveyed, and has not chosen.
+  absl::btree_set<ReplicaId> superseded_replicas;
   // Copies to it that a partition ended, since its last successful one.
   uint32_t unreachable_learner_count = 0;
   // Set once `is_clock_rate_wrong` has lasted long enough to show that the leader is not at fault.
@@ -107,6 +116,10 @@ struct NodeState {
   DiskId GetDisk() const { return {record.disk_id()}; }
   bool HasWithdrawnFrom(const NodeState& peer) const {
     return session.withdrawn_from.contains(peer.id);
+  }
+  // The rack of a node that has not registered since a restore may be unknown.
+  bool SharesRackWith(const NodeState& other) const {
+    return rack_index == other.rack_index && !record.rack().empty();
   }
   bool HasFailedDisk() const { return !session.stats.disk_failure().empty(); }
   bool IsFull() const { return session.stats.is_low_on_space(); }

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "controller/chunk_rules.h"
+#include "controller/restored_replicas.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -20,13 +21,18 @@ constexpr size_t kPlacementCopysetLimit = 12;
 // Repair may exceed that, so that each copyset of a lost node gets a target of its own.
 constexpr size_t kRepairCopysetLimit = 20;
 
-// Returns the node with the lowest rank among those that accept replicas and are eligible.
+bool AcceptsChunk(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
+  return AcceptsReplicas(node) && CanPlaceReplica(state, node, chunk);
+}
+
+// Returns the node with the lowest rank among those that accept `chunk` and are eligible.
 template <typename Predicate, typename Ranker>
-NodeState* SelectNode(const ClusterState& state, Predicate is_eligible, Ranker get_rank) {
+NodeState* SelectNode(const ClusterState& state, const ChunkState& chunk, Predicate is_eligible,
+                      Ranker get_rank) {
   NodeState* best = nullptr;
   std::invoke_result_t<Ranker, const NodeState&> best_rank{};
   for (NodeState* node : state.GetNodes()) {
-    if (!AcceptsReplicas(*node) || !is_eligible(*node)) continue;
+    if (!AcceptsChunk(state, *node, chunk) || !is_eligible(*node)) continue;
     if (const auto rank = get_rank(*node); best == nullptr || rank < best_rank) {
       best = node;
       best_rank = rank;
@@ -43,13 +49,19 @@ int64_t CountSharedChunks(const NodeState& first, const NodeState& second) {
   return count;
 }
 
-std::optional<Copyset> SelectExistingCopyset(const ClusterState& state, NodeState& anchor) {
+std::optional<Copyset> SelectExistingCopyset(const ClusterState& state, const ChunkState& chunk,
+                                             NodeState& anchor) {
   std::optional<Copyset> best;
   double best_fill = 0;
   for (const auto& [pair, chunk_count] : anchor.usage.copysets) {
     NodeState& second = *state.FindNode(pair.first);
     NodeState& third = *state.FindNode(pair.second);
-    if (!AcceptsReplicas(second) || !AcceptsReplicas(third) || second.is_slow || third.is_slow) {
+    if (!AcceptsChunk(state, second, chunk) || !AcceptsChunk(state, third, chunk) ||
+        second.is_slow || third.is_slow) {
+      continue;
+    }
+    if (anchor.SharesRackWith(second) || anchor.SharesRackWith(third) ||
+        second.SharesRackWith(third)) {
       continue;
     }
     const double fill = GetFillRatio(second, *chunk_count * kSharedChunkWeight) +
@@ -74,12 +86,13 @@ absl::InlinedVector<NodeId, 8> FindThirdNodes(const NodeState& first, const Node
 
 }  // namespace
 
-std::optional<Copyset> SelectNewCopyset(const ClusterState& state, NodeState& anchor) {
+std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkState& chunk,
+                                        NodeState& anchor) {
   Copyset copyset{&anchor};
   for (size_t size = 1; size < kReplicaCount; ++size) {
     const auto members = std::span(copyset).first(size);
     copyset[size] = SelectNode(
-        state,
+        state, chunk,
         [&](const NodeState& node) {
           return std::ranges::none_of(members, [&](const NodeState* member) {
             return member->rack_index == node.rack_index;
@@ -126,17 +139,17 @@ size_t CountAcceptingRacks(const ClusterState& state) {
   return std::count(is_accepting.begin(), is_accepting.end(), true);
 }
 
-std::optional<Copyset> SelectCopyset(const ClusterState& state) {
+std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState& chunk) {
   NodeState* anchor = SelectNode(
-      state, [](const NodeState&) { return true; },
+      state, chunk, [](const NodeState&) { return true; },
       [](const NodeState& node) {
         return std::pair(node.is_slow, GetFillRatio(node, kEmptyReplicaWeight));
       });
   if (anchor == nullptr) return std::nullopt;
   if (anchor->usage.copysets.size() >= kPlacementCopysetLimit) {
-    if (const auto copyset = SelectExistingCopyset(state, *anchor)) return copyset;
+    if (const auto copyset = SelectExistingCopyset(state, chunk, *anchor)) return copyset;
   }
-  return SelectNewCopyset(state, *anchor);
+  return SelectNewCopyset(state, chunk, *anchor);
 }
 
 uint8_t SelectFirstPrimary(const Copyset& copyset) {
@@ -158,12 +171,11 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
     return node.usage.incoming_copy_cost + GetCopyCost(chunk) > max_incoming_cost;
   };
   NodeState* target = SelectNode(
-      state,
+      state, chunk,
       [&](const NodeState& node) {
         // The primary's withdrawal proves nothing: a new disk has no peers, and so sends no pings.
         return node.rack_index != first.rack_index && node.rack_index != second.rack_index &&
-               !(is_intact && &node == &replaced) && !node.HasWithdrawnFrom(*chunk.GetPrimary()) &&
-               !HasReplicaOfMissedMembers(node, chunk);
+               !(is_intact && &node == &replaced) && !node.HasWithdrawnFrom(*chunk.GetPrimary());
       },
       [&](const NodeState& node) {
         const bool exceeds_copyset_limit =

@@ -18,10 +18,11 @@ double GetFillRatio(const NodeState& node, int64_t extra_weight = 0);
 bool AcceptsReplicas(const NodeState& node);
 size_t CountAcceptingRacks(const ClusterState& state);
 
-// Returns three nodes on three racks, or nothing if fewer racks accept replicas.
-std::optional<Copyset> SelectCopyset(const ClusterState& state);
+// Returns three nodes on three racks for `chunk`, or nothing if fewer racks accept it.
+std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState& chunk);
 // The same, with `anchor` as the first node, and without regard to existing copysets.
-std::optional<Copyset> SelectNewCopyset(const ClusterState& state, NodeState& anchor);
+std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkState& chunk,
+                                        NodeState& anchor);
 // Returns the index in `copyset` of the primary of a new chunk.
 uint8_t SelectFirstPrimary(const Copyset& copyset);
 

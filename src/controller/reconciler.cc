@@ -171,7 +171,7 @@ void Reconciler::Review(ChunkState& chunk) {
 }
 
 void Reconciler::PlaceChunk(ChunkState& chunk) {
-  if (const std::optional<Copyset> copyset = SelectCopyset(state_)) {
+  if (const std::optional<Copyset> copyset = SelectCopyset(state_, chunk)) {
     CreateChunk(context_, chunk, *copyset);
   } else {
     Defer(chunk);

@@ -38,14 +38,16 @@ bool IsRegistered(const NodeState* node, const proto::RegisterRequest& request) 
          node->record.boot_count() == request.identity().boot_count();
 }
 
-Status CheckSameNode(const NodeState& node, const proto::RegisterRequest& request, Instant now) {
+Status CheckSameNode(const ClusterState& state, const NodeState& node,
+                     const proto::RegisterRequest& request, Instant now) {
   const proto::NodeRecord& record = node.record;
   if (record.name() != request.identity().node_name()) {
     return {StatusCode::kInvalidArgument, "the name has the same ID as node {}: choose another",
             record.name()};
   }
   if (node.chunks.empty()) return {};
-  if (record.rack() != request.rack()) {
+  // A restored record may be from before a move.
+  if (record.rack() != request.rack() && state.IsReconciled(node)) {
     return {StatusCode::kInvalidArgument,
             "node {} has replicas on rack {}; drain it before it moves to rack {}", record.name(),
             record.rack(), request.rack()};
@@ -65,7 +67,8 @@ Status CheckDisksShareRack(const ClusterState& state, const proto::RegisterReque
   for (const NodeState* other : state.GetNodes()) {
     const proto::NodeRecord& record = other->record;
     if (record.name() == name || GetChunkserverName(record.name()) != GetChunkserverName(name) ||
-        record.rack() == request.rack() || (other->chunks.empty() && !other->HasRunningShards())) {
+        record.rack() == request.rack() ||
+        ((other->chunks.empty() || !state.IsReconciled(*other)) && !other->HasRunningShards())) {
       continue;
     }
     return {StatusCode::kInvalidArgument,
@@ -75,24 +78,30 @@ Status CheckDisksShareRack(const ClusterState& state, const proto::RegisterReque
   return {};
 }
 
-// A damaged store may be erased once every chunk on the disk has its two other copies.
-Status CheckDiskIsRedundant(const NodeState* node) {
-  if (node == nullptr) {
-    return {StatusCode::kCorruptData,
-            "the data directory is damaged, and this cluster has no record of it; move it away"};
-  }
-  for (const auto& [id, chunk] : node->chunks) {
+Status CheckOtherMembersAreInSync(const NodeState& node) {
+  for (const auto& [id, chunk] : node.chunks) {
     for (uint8_t index = 0; index < kReplicaCount; ++index) {
       if (chunk->record.is_unverified ||
-          (chunk->nodes[index] != node && !IsReplicaInSync(*chunk, index))) {
-        return {StatusCode::kUnavailable,
-                "the data directory is damaged; keeping it until chunk {} has two other replicas "
-                "in sync",
-                id};
+          (chunk->nodes[index] != &node && !IsReplicaInSync(*chunk, index))) {
+        return {StatusCode::kUnavailable, "chunk {} has two other replicas in sync", id};
       }
     }
   }
   return {};
+}
+
+// A damaged store may be erased once every chunk on the disk has its two other copies.
+Status CheckDiskIsRedundant(RestoreVerifier& verifier, NodeState* node,
+                            const proto::RegisterRequest& request) {
+  if (node == nullptr) {
+    return {StatusCode::kCorruptData,
+            "the data directory is damaged, and this cluster has no record of it; move it away"};
+  }
+  Status status = verifier.CheckCanEraseStore(*node, request.chunk_records());
+  if (status.ok()) status = CheckOtherMembersAreInSync(*node);
+  node->erasure_obstacle = status.message();
+  if (status.ok()) return {};
+  return {StatusCode::kUnavailable, "the data directory is damaged; keeping it until {}", status};
 }
 
 proto::NodeRecord MakeRecord(const NodeState* node, const proto::RegisterRequest& request) {
@@ -104,6 +113,7 @@ proto::NodeRecord MakeRecord(const NodeState* node, const proto::RegisterRequest
   record.set_rack(request.rack());
   record.set_address(request.address());
   record.set_shard_count(request.has_one_shard() ? 1 : identity.shard_count());
+  if (record.disk_id() != identity.disk_id()) record.clear_reconciled_floor();
   record.set_disk_id(identity.disk_id());
   record.set_boot_count(identity.boot_count());
   record.set_boot_token(identity.boot_token());
@@ -128,20 +138,21 @@ Task<Status> InspectEarlierProcess(LeaderContext& context, NodeState& node) {
 }
 
 // Returns a response without boot counts if the disk is admitted as it is.
-Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, NodeState* node,
-                                          const proto::RegisterRequest& request,
+Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreVerifier& verifier,
+                                          NodeState* node, const proto::RegisterRequest& request,
                                           std::span<const uint64_t> peer_positions) {
   const proto::DiskIdentity& identity = request.identity();
   proto::RegisterResponse response;
   const bool has_history = node != nullptr && node->record.boot_count() != 0;
-  if (has_history) CLEAT_RETURN_IF_ERROR(CheckSameNode(*node, request, context.Now()));
+  if (has_history)
+    CLEAT_RETURN_IF_ERROR(CheckSameNode(context.state, *node, request, context.Now()));
   CLEAT_RETURN_IF_ERROR(CheckDisksShareRack(context.state, request));
   if (request.is_damaged()) {
     if (node != nullptr) {
       node->has_damaged_store = true;
       node->damaged_store_reported_at = context.Now();
     }
-    CLEAT_RETURN_IF_ERROR(CheckDiskIsRedundant(node));
+    CLEAT_RETURN_IF_ERROR(CheckDiskIsRedundant(verifier, node, request));
   } else if (!has_history) {
     return response;
   }
@@ -171,6 +182,7 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, NodeStat
 }  // namespace
 
 Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
+                                                   RestoreVerifier& verifier,
                                                    proto::RegisterRequest request,
                                                    PeerIdentity peer) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateRequest(request));
@@ -206,7 +218,7 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
 
   CLEAT_CO_ASSIGN_OR_RETURN(const proto::RegisterResponse verdict,
-                            CheckDisk(context, node, request, peer_positions));
+                            CheckDisk(context, verifier, node, request, peer_positions));
   response.MergeFrom(verdict);
   if (verdict.reset_boot_count() != 0 || verdict.next_boot_count() != 0) co_return response;
   if (node != nullptr) node->is_being_replaced = true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/leader_context.h"
+#include "controller/restore_verifier.h"
 
 namespace cleat {
 
@@ -8,6 +9,7 @@ namespace cleat {
 // become a new disk if its directory was rolled back or is damaged (M2, M3). A disk that the node
 // has had before keeps its ID if it passes the rollback checks.
 Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
+                                                   RestoreVerifier& verifier,
                                                    proto::RegisterRequest request,
                                                    PeerIdentity peer);
 

@@ -121,7 +121,9 @@ class Router {
 };
 
 void ServeNodeMethods(Router& router) {
-  router.ServeChange(kRegister, RegisterNode);
+  router.ServeTask(kRegister, [](Leader& leader, proto::RegisterRequest request, const auto& peer) {
+    return RegisterNode(leader.GetContext(), leader.GetRestoreVerifier(), std::move(request), peer);
+  });
   router.ServeOnLeader(
       kHeartbeat, [](Leader& leader, proto::HeartbeatRequest request, const Responder& responder) {
         leader.ServeHeartbeat(std::move(request), responder);

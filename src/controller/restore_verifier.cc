@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
+#include "controller/restored_replicas.h"
 
 namespace cleat {
 namespace {
@@ -25,12 +26,59 @@ void RemoveUnknownVolumeId(proto::ClusterRecord& cluster, VolumeId id) {
 
 }  // namespace
 
-void RestoreVerifier::AddEvidence(NodeState& node, ChunkId id, std::string_view record) {
+void RestoreVerifier::AddUnassignedReplica(NodeState& node,
+                                           const proto::IrregularReplica& replica) {
+  const ChunkId id{{replica.volume_id()}, replica.chunk_index()};
+  node.session.unassigned_replicas[id] = {replica.replica_id()};
+  const uint64_t floor = context_.state.cluster.record.restore_floor();
+  if (id.volume.value >= floor) return;
+  const Result<std::vector<ChunkRecord>> decoded = DecodeChunkRecords(replica.last_record());
+  const bool has_record = decoded.ok() && decoded->size() == 1 && decoded->front().chunk == id;
+  const ChunkRecord record = has_record ? decoded->front() : ChunkRecord();
+  AddEvidence(id, record);
+  // A replica that was never sealed has no writes. Earlier releases do not report the seal.
+  const bool is_from_before_restore =
+      replica.has_sealed_epoch() ? replica.sealed_epoch() != 0 && replica.sealed_epoch() < floor
+                                 : record.version < floor;
+  if (is_from_before_restore) node.session.records_before_restore[id] = record;
+}
+
+Status RestoreVerifier::CheckCanEraseStore(const NodeState& node, std::string_view chunk_records) {
   ClusterState& state = context_.state;
-  if (id.volume.value >= state.cluster.record.restore_floor() || state.IsVolumeDeleted(id.volume) ||
-      id.index >= kMaxVolumeBytes / kChunkBytes) {
-    return;
+  if (state.IsReconciled(node)) return {};
+  CLEAT_ASSIGN_OR_RETURN(const std::vector<ChunkRecord> records, DecodeChunkRecords(chunk_records));
+  Status status;
+  for (const ChunkRecord& record : records) {
+    const auto own = std::ranges::find(record.replicas, node.id, &ReplicaRecord::node);
+    if (own == record.replicas.end() || record.version >= state.cluster.record.restore_floor() ||
+        state.IsVolumeDeleted(record.chunk.volume)) {
+      continue;
+    }
+    AddEvidence(record.chunk, record);
+    const ChunkState* chunk = state.FindChunk(record.chunk);
+    if (chunk == nullptr || chunk->record.is_unverified) {
+      status = {StatusCode::kUnavailable, "restored chunk {} is verified", record.chunk};
+    } else if (!IsReplicaExplained(state, *chunk, own->id, record)) {
+      status = {StatusCode::kUnavailable,
+                "it is emptied, as it may have writes that restored chunk {} lacks", record.chunk};
+    }
   }
+  CLEAT_RETURN_IF_ERROR(status);
+  // The records may be lost, or lack the newest chunks, which only the other members then report.
+  if (const NodeState* other = FindUnreportedNode(state)) {
+    return {StatusCode::kUnavailable, "node {} has reported since the restore, or is removed",
+            other->record.name()};
+  }
+  if (state.HasUnverifiedChunks() || recovery_.IsRunning() ||
+      context_.Now() < context_.inherited_lease_expiry) {
+    return {StatusCode::kUnavailable, "the restored chunks are verified"};
+  }
+  return {};
+}
+
+void RestoreVerifier::AddEvidence(ChunkId id, const ChunkRecord& record) {
+  ClusterState& state = context_.state;
+  if (state.IsVolumeDeleted(id.volume) || id.index >= kMaxVolumeBytes / kChunkBytes) return;
   ChunkState* chunk = state.FindChunk(id);
   // Even without a record: a node saves that of a new chunk only after a delay.
   if (chunk == nullptr) {
@@ -38,16 +86,10 @@ void RestoreVerifier::AddEvidence(NodeState& node, ChunkId id, std::string_view 
     chunk_count = std::max(chunk_count, id.index + 1);
     if (!recovery_.IsRunning()) recovery_ = RecoverVolumes();
   }
-  const Result<std::vector<ChunkRecord>> decoded = DecodeChunkRecords(record);
-  if (!decoded.ok() || decoded->size() != 1) return;
-  const ChunkRecord& reported = decoded->front();
-  if (reported.chunk != id || reported.is_unverified) return;
-  if (chunk != nullptr && (!chunk->record.is_unverified || chunk->has_pending_write)) {
-    if (!reported.HasSameMembers(chunk->record)) node.session.late_records[id] = reported;
-    return;
-  }
+  if (record.version == 0 || record.is_unverified) return;
+  if (chunk != nullptr && (!chunk->record.is_unverified || chunk->has_pending_write)) return;
   ChunkRecord& latest = latest_records_[id];
-  if (reported.version > latest.version) latest = reported;
+  if (record.version > latest.version) latest = record;
   if (chunk != nullptr) state.QueueForReview(*chunk);
 }
 
@@ -174,7 +216,7 @@ bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
     const auto replica = std::ranges::find(record.replicas, node->id, &ReplicaRecord::node);
     const bool is_named = replica != record.replicas.end();
     if (is_named && CheckReport(record.chunk, *replica) == ReplicaReport::kHeld) continue;
-    if (node->IsBeingRemoved() || node->IsRemoved()) {
+    if (node->IsBeingRemoved() || node->IsRemoved() || node->has_damaged_store) {
       excused_count += is_named ? 1 : 0;
     } else if (node->session.stats.disk_replacement_version() >= known_version ||
                (is_named && replica->disk != node->GetDisk())) {
@@ -209,16 +251,13 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
     return ReplicaReport::kAwaited;
   }
   const NodeSession& session = node->session;
-  // A truncated list has the lowest chunks.
-  const auto listed = session.unassigned_replicas.lower_bound(chunk);
-  const bool is_covered = listed != session.unassigned_replicas.end();
-  const bool is_listed = is_covered && listed->first == chunk;
+  const auto listed = session.unassigned_replicas.find(chunk);
+  const bool is_listed = listed != session.unassigned_replicas.end();
   const bool has_reported =
-      session.has_complete_report && !session.stats.has_stopped_shards() &&
-      session.reported_version >= context_.state.cluster.record.restore_floor() &&
-      (is_covered || !session.is_replica_list_truncated);
+      HasReportedReplicas(context_.state, *node) && session.CoversChunk(chunk);
   // No lease of the lost node may remain.
-  const bool is_waived = IsDeclaredLost(*node) && context_.Now() >= context_.inherited_lease_expiry;
+  const bool is_waived = (IsDeclaredLost(*node) || node->has_damaged_store) &&
+                         context_.Now() >= context_.inherited_lease_expiry;
   if (!has_reported && !is_waived) {
     SetAwaitedNode(*node);
     return ReplicaReport::kAwaited;

@@ -24,8 +24,11 @@ class RestoreVerifier {
  public:
   explicit RestoreVerifier(LeaderContext& context) : context_(context) {}
 
-  // `record` is untrusted, and may be empty.
-  void AddEvidence(NodeState& node, ChunkId chunk, std::string_view record);
+  // Adds `replica` to the node's session, and its last record to the evidence.
+  void AddUnassignedReplica(NodeState& node, const proto::IrregularReplica& replica);
+  // Adds the records of a node with a damaged store to the evidence. Fails if that store may have a
+  // replica that the metadata does not account for; the message completes "keeping it until".
+  Status CheckCanEraseStore(const NodeState& node, std::string_view chunk_records);
   // Stores the chunk's verified record, or returns false if it must wait.
   bool VerifyChunk(ChunkState& chunk);
   // Fails while a restored volume may have chunks that were added after the backup and that no
@@ -50,13 +53,15 @@ class RestoreVerifier {
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kNeverCreated, kHeld };
   enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kFinal };
 
+  // `record` is empty if the node has none.
+  void AddEvidence(ChunkId chunk, const ChunkRecord& record);
   const ChunkState* FindUnverified(ChunkId id) const;
   // Returns a record without members if neither the backup nor a node has one.
   ChunkRecord GetLatestRecord(const ChunkState& chunk) const;
   Verdict CheckRecord(const ChunkRecord& record);
   bool HaveAllNodesReported(ChunkId chunk);
   bool MayOtherDisksHaveLaterRecord(const ChunkRecord& record);
-  // A replica on a node that is declared lost is kAbsent.
+  // A replica on a node that is declared lost, or has a damaged store, is kAbsent.
   ReplicaReport CheckReport(ChunkId chunk, const ReplicaRecord& replica);
   Task<> AddPlaceholderNode(NodeId id);
   // Adds the volumes and chunks that were created after the backup.

@@ -7,6 +7,7 @@
 #include "controller/disk_history.h"
 #include "controller/heartbeat_service.h"
 #include "controller/placement.h"
+#include "controller/restored_replicas.h"
 #include "controller/unusable_primaries.h"
 #include "rpc/expiration_report.h"
 
@@ -75,9 +76,7 @@ void AddMissingReplicas(ClusterState& state, const ChunkState& chunk,
 }
 
 void AddMissedMembers(ClusterState& state, const NodeState& node, proto::ClusterStatus& status) {
-  for (const auto& [id, record] : node.session.late_records) {
-    const ChunkState* chunk = state.FindChunk(id);
-    if (chunk == nullptr || !HasReplicaOfMissedMembers(node, *chunk)) continue;
+  for (const ChunkId id : ListRetainedReplicas(state, node)) {
     AddMessage(
         *status.mutable_warnings(),
         fmt::format("node {} started too late for the restore, and may have writes that chunk "
@@ -130,7 +129,9 @@ void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
 std::string DescribeAbsence(const LeaderContext& context, const NodeState& node,
                             size_t rack_count) {
   if (node.has_damaged_store) {
-    return "has a damaged store, which is erased and rebuilt once its chunks have two other copies";
+    return "has a damaged store, which is erased and rebuilt once its chunks have two other "
+           "copies" +
+           (node.erasure_obstacle.empty() ? "" : "; it is kept until " + node.erasure_obstacle);
   }
   const std::string text =
       fmt::format("has been down for {}s", (context.Now() - node.liveness_changed_at) / 1s);
@@ -198,11 +199,33 @@ void AddForeignNodes(const LeaderContext& context, proto::ClusterStatus& status)
   }
 }
 
-void AddOperations(const NodeState& node, proto::ClusterStatus& status) {
+void AddOperations(ClusterState& state, const NodeState& node, proto::ClusterStatus& status) {
   Messages& operations = *status.mutable_operations();
   if (!node.chunks.empty() && (!node.IsActive() || node.is_absent || node.HasFailedDisk())) {
     AddMessage(operations, fmt::format("moving replicas off node {}: {} remain", node.record.name(),
                                        node.chunks.size()));
+  }
+  if (!node.IsActive() && MayHoldUnverifiedReplicas(state, node)) {
+    AddMessage(operations,
+               fmt::format("node {} is not drained until it has reported since the restore, and "
+                           "the chunks of its replicas are verified",
+                           node.record.name()));
+  }
+}
+
+void AddSharedRack(const ClusterState& state, const NodeState& node, proto::ClusterStatus& status) {
+  for (const auto& [id, set_count] : node.peers) {
+    const NodeState& peer = *state.FindNode(id);
+    const auto has_peer = [&](const auto& copyset) {
+      return copyset.first.first == peer.id || copyset.first.second == peer.id;
+    };
+    if (node.id < peer.id && node.SharesRackWith(peer) &&
+        std::ranges::any_of(node.usage.copysets, has_peer)) {
+      AddMessage(*status.mutable_warnings(),
+                 fmt::format("nodes {} and {} have replicas of the same chunks, and are both on "
+                             "rack {}; one of each pair moves once a third rack has space",
+                             node.record.name(), peer.record.name(), node.record.rack()));
+    }
   }
 }
 
@@ -247,8 +270,9 @@ void AddNodes(const LeaderContext& context, proto::ClusterStatus& status) {
       AddMessage(is_reason ? *status.mutable_reasons() : *status.mutable_warnings(),
                  fmt::format("node {} {}", node->record.name(), fault));
     }
-    AddOperations(*node, status);
+    AddOperations(context.state, *node, status);
     AddMissedMembers(context.state, *node, status);
+    AddSharedRack(context.state, *node, status);
     status.set_moving_chunk_count(status.moving_chunk_count() + node->usage.incoming_copy_count);
     for (const auto& queue : node->repair_queues) waiting_repair_count += queue.size();
   }

@@ -56,6 +56,12 @@ void RecordArchive::Update(uint64_t version, const std::vector<ChunkRecord>& rec
   urgent_change_.NotifyAll();
 }
 
+std::string RecordArchive::Encode() const {
+  std::string contents;
+  for (const auto& [chunk, record] : records_) contents.append(ViewBytes(record));
+  return contents;
+}
+
 const ChunkRecord* RecordArchive::Find(ChunkId chunk) const {
   const auto entry = records_.find(chunk);
   return entry == records_.end() ? nullptr : &entry->second;
@@ -85,10 +91,9 @@ Task<> RecordArchive::SaveUntilCurrent() {
 
 Task<Status> RecordArchive::Save() {
   const uint64_t version = urgent_version_;
-  std::string contents;
+  const std::string contents = Encode();
   absl::btree_set<ReplicaId> learners;
   for (const auto& [chunk, record] : records_) {
-    contents.append(ViewBytes(record));
     if (record.HasLearner()) learners.insert(record.replicas[kLearnerIndex].id);
   }
   // Both, so that neither has to grow for a later change of the same records.

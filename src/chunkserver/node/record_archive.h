@@ -24,6 +24,8 @@ class RecordArchive {
   // `records` are the changes in assignment `version`. A change of a chunk's members or learner,
   // and the end of a forced recovery, are saved at once. A failed save is repeated.
   void Update(uint64_t version, const std::vector<ChunkRecord>& records);
+  // Returns the concatenation of all records.
+  std::string Encode() const;
   // Returns null if there is none.
   const ChunkRecord* Find(ChunkId chunk) const;
   // `predicate` has the signature bool(ChunkId).

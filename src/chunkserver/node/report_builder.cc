@@ -77,7 +77,8 @@ void ReportBuilder::Update(ShardReport report) {
   absl::btree_map<ChunkId, IrregularReplica> irregular;
   for (const ReplicaReport& replica : report.replicas) {
     if (replica.condition != ReplicaCondition::kAssigned) {
-      irregular[replica.chunk] = {replica.replica_id, replica.condition == ReplicaCondition::kLost};
+      irregular[replica.chunk] = {replica.replica_id, replica.condition == ReplicaCondition::kLost,
+                                  replica.sealed_epoch};
     } else if (replica.allocated_bytes != 0) {
       sizes[replica.chunk] = replica.allocated_bytes;
     }
@@ -170,6 +171,7 @@ void ReportBuilder::AddIrregularReplicas(proto::IrregularReplicas& list) const {
     entry.set_chunk_index(chunk.index);
     entry.set_replica_id(replica.id.value);
     entry.set_is_lost(replica.is_lost);
+    entry.set_sealed_epoch(replica.sealed_epoch);
     if (const ChunkRecord* record = replica.is_lost ? nullptr : archive_.Find(chunk)) {
       entry.set_last_record(std::string(ViewBytes(*record)));
     }

@@ -34,6 +34,7 @@ class ReportBuilder {
   struct IrregularReplica {
     ReplicaId id;
     bool is_lost = false;
+    Epoch sealed_epoch = 0;
 
     bool operator==(const IrregularReplica&) const = default;
   };

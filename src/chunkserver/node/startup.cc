@@ -145,6 +145,11 @@ class Startup {
       proto::RegisterRequest request = MakeRequest(context_);
       request.set_is_new_disk(is_new_disk_);
       request.set_is_damaged(is_damaged_);
+      if (is_damaged_) {
+        RecordArchive archive(context_, nullptr);
+        co_await archive.Load();
+        request.set_chunk_records(archive.Encode());
+      }
       request.set_can_raise_boot_count(true);
       request.set_erased_disk_id(erased_disk_id_);
       const auto response = co_await context_.controllers.Call(kRegister, request,

@@ -61,7 +61,6 @@ def restore_after_promotion_and_rollback(nemesis: Nemesis) -> None:
     others = [name for name in cluster.list_names(CHUNKSERVER) if name != lagging]
     with nemesis.excuse_stalls("no_metadata"), nemesis.stop_nodes(lagging):
         nemesis.sleep_between(0, 1.5)
-        # They start after the restore: with an empty etcd, a starting chunkserver exits.
         with nemesis.stop_nodes(*others):
             with nemesis.stop_nodes(*cluster.list_names(ETCD), *cluster.list_names(CONTROLLER)):
                 erase_etcd(nemesis)

@@ -65,7 +65,6 @@ class SeedRun {
     RestartServers();
     if (growth_.IsRunning() || plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitForTask(faults_->restore, "the restore"));
-    if (has_restored) CLEAT_RETURN_IF_ERROR(WaiveDamagedNode());
     if (has_restored) CLEAT_RETURN_IF_ERROR(FollowRestoreAdvice());
     // A resize waits for the restored chunks, and for three racks.
     if (growth_.IsRunning()) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
@@ -73,6 +72,7 @@ class SeedRun {
     if (has_restored && plan_.initial_chunk_count < plan_.chunk_count)
       CLEAT_RETURN_IF_ERROR(RepeatUndoneResize().WithContext("the restored volume is too small"));
     CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress after the faults"));
+    if (has_restored) GiveUpRetainedReplicas();
     CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitUntilTruncatedFilesAreReplaced());
     CLEAT_RETURN_IF_ERROR(CheckHealth());
@@ -314,12 +314,18 @@ class SeedRun {
     return {};
   }
 
-  // Restored chunks wait for a node that cannot register, until an operator removes it.
-  Status WaiveDamagedNode() {
-    const Node* node = faults_->damaged_node;
-    if (node == nullptr || cluster_.RunUntil([&] { return node->is_ready; }, 10s)) return {};
-    faults_->has_removed_node = true;
-    return cluster_.RunTask(administrator_.RemoveNode(node->GetName())).status();
+  // A damaged drive may have lost the records that would explain its replicas after a restore.
+  void GiveUpRetainedReplicas() {
+    Node* node = faults_->damaged_node;
+    if (node == nullptr || !RunFor(5s)) return;
+    const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
+    const std::regex advice(
+        fmt::format("node {} (started too late|has a damaged.*it is emptied)", node->GetName()));
+    if (!status.ok() || !std::regex_search(status->DebugString(), advice)) return;
+    CLEAT_COVER("operator_gave_up_retained_replicas");
+    KillNode(*faults_, *node);
+    node->machine.GetDrive().Wipe();
+    faults_->RestartNode(*node);
   }
 
   // Drains, removals and restores together can leave fewer than three racks in service.

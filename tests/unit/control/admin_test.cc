@@ -158,12 +158,13 @@ TEST_F(AdminTest, DirectoryMovedToAnotherMachineWaitsForTheOldLeases) {
 
 TEST_F(AdminTest, DirectoryOfAnotherClusterIsRefused) {
   StartCluster(3, 3);
-  nodes_[0].machine->LosePower();
+  for (TestNode& node : nodes_) node.machine->LosePower();
   LoseEtcd();
+  StartNode(AddNode("other", "rack0"));
+  simulation_.RunFor(10s);
   StartNode(nodes_[0]);
   simulation_.RunFor(5s);
   EXPECT_THAT(nodes_[0].fatal_error.message(), HasSubstr("belongs to cluster"));
-  EXPECT_TRUE(nodes_[1].fatal_error.ok()) << "a running node must wait for a restore";
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ class PlacementTest : public testing::Test {
 
   void PlaceChunks(size_t chunk_count) {
     for (size_t count = 0; count < chunk_count; ++count) {
-      const Copyset copyset = *SelectCopyset(state_);
+      const Copyset copyset = *SelectCopyset(state_, {});
       ChunkRecord record{.chunk = {{1}, count}};
       record.primary_index = SelectFirstPrimary(copyset);
       std::set<uint32_t> racks;
@@ -91,7 +91,7 @@ TEST_F(PlacementTest, NodesThatAreDownOrFullGetNothing) {
   PlaceChunks(10);
   EXPECT_EQ(state_.GetNodes()[0]->usage.replica_count, 0);
   state_.GetNodes()[1]->session.stats.set_is_low_on_space(true);
-  EXPECT_FALSE(SelectCopyset(state_));
+  EXPECT_FALSE(SelectCopyset(state_, {}));
 }
 
 }  // namespace

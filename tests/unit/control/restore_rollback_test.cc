@@ -114,6 +114,19 @@ TEST_F(HiddenForkRestoreTest, NewMembersThatStartAfterVerificationKeepTheirRepli
                                               HasSubstr("node1-next started too late")));
 }
 
+TEST_F(HiddenForkRestoreTest, ReplacementOfTheOldMembersDeletesNoLateReplica) {
+  StartNewMembersAfter(30s);
+  for (const size_t index : {0, 1}) {
+    nodes_[index].machine->LosePower();
+    nodes_[index].machine->GetDrive().Wipe();
+    StartNode(nodes_[index]);
+    simulation_.RunFor(20s);
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+  EXPECT_THAT(GetStatusText(), testing::AllOf(HasSubstr("node0-next started too late"),
+                                              HasSubstr("node1-next started too late")));
+}
+
 TEST_F(RestoreTest, EarlierMemberThatStartsAfterVerificationDeletesItsReplica) {
   options_.balance_interval = 1h;
   StartWithVolume(3, 3);

@@ -1,0 +1,93 @@
+#include "controller/restored_replicas.h"
+
+#include <algorithm>
+#include <span>
+
+#include "controller/chunk_rules.h"
+
+namespace cleat {
+namespace {
+
+bool NamesReplica(const ChunkRecord& record, ReplicaId replica) {
+  return std::ranges::count(record.replicas, replica, &ReplicaRecord::id) > 0;
+}
+
+// Whether `member` shows that its chunk has had the members of `record`. Versions order
+// memberships only if no restore lies between them, as a restore can fork the history.
+bool IsSuccessorMember(const ClusterState& state, const ReplicaRecord& member,
+                       const ChunkRecord& record) {
+  if (NamesReplica(record, member.id)) {
+    return std::ranges::all_of(
+        std::span(record.replicas).first(kReplicaCount),
+        [&](const ReplicaRecord& other) { return other.added_version <= member.added_version; });
+  }
+  const auto next_floor = state.restore_floors.upper_bound(record.version);
+  return member.added_version > record.version &&
+         (next_floor == state.restore_floors.end() || member.added_version < *next_floor);
+}
+
+}  // namespace
+
+bool HasReportedReplicas(const ClusterState& state, const NodeState& node) {
+  const NodeSession& session = node.session;
+  return session.has_complete_report && !session.stats.has_stopped_shards() &&
+         session.reported_version >= state.cluster.record.restore_floor();
+}
+
+const NodeState* FindUnreportedNode(const ClusterState& state) {
+  const auto unreported = std::ranges::find_if(state.GetNodes(), [&](const NodeState* node) {
+    return !state.IsReconciled(*node) && !HasReportedReplicas(state, *node) &&
+           !IsDeclaredLost(*node) && !node->has_damaged_store;
+  });
+  return unreported == state.GetNodes().end() ? nullptr : *unreported;
+}
+
+bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node) {
+  if (state.cluster.record.restore_floor() == 0) return false;
+  if (!HasReportedReplicas(state, node)) return !state.IsReconciled(node);
+  return node.session.is_replica_list_truncated ||
+         std::ranges::any_of(node.session.unassigned_replicas, [&](const auto& entry) {
+           const ChunkState* chunk = state.FindChunk(entry.first);
+           return chunk == nullptr ? !state.IsVolumeDeleted(entry.first.volume)
+                                   : chunk->record.is_unverified != 0;
+         });
+}
+
+bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,
+                        const ChunkRecord& last_record) {
+  if (NamesReplica(chunk.record, replica)) return true;
+  return NamesReplica(last_record, replica) &&
+         std::ranges::any_of(std::span(chunk.record.replicas).first(kReplicaCount),
+                             [&](const ReplicaRecord& member) {
+                               return member.id && IsSuccessorMember(state, member, last_record);
+                             });
+}
+
+bool RetainsReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
+  const ChunkId id = chunk.record.chunk;
+  const auto last_record = node.session.records_before_restore.find(id);
+  if (last_record == node.session.records_before_restore.end() || chunk.record.is_unverified) {
+    return false;
+  }
+  const ReplicaId replica = node.session.unassigned_replicas.at(id);
+  return !node.superseded_replicas.contains(replica) &&
+         !IsReplicaExplained(state, chunk, replica, last_record->second);
+}
+
+std::vector<ChunkId> ListRetainedReplicas(ClusterState& state, const NodeState& node) {
+  std::vector<ChunkId> chunks;
+  for (const auto& [id, last_record] : node.session.records_before_restore) {
+    const ChunkState* chunk = state.FindChunk(id);
+    if (chunk != nullptr && RetainsReplica(state, node, *chunk)) chunks.push_back(id);
+  }
+  return chunks;
+}
+
+bool CanPlaceReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
+  const ChunkId id = chunk.record.chunk;
+  if (id.volume.value >= state.cluster.record.restore_floor()) return true;
+  const bool is_listed = HasReportedReplicas(state, node) && node.session.CoversChunk(id);
+  return (is_listed || state.IsReconciled(node)) && !RetainsReplica(state, node, chunk);
+}
+
+}  // namespace cleat

@@ -1,0 +1,28 @@
+#pragma once
+
+// What the leader concludes about the replicas that nodes hold from before a restore. Restored
+// metadata that does not name a replica is no proof that it is obsolete. Pure functions.
+
+#include "controller/cluster_state.h"
+
+namespace cleat {
+
+// Whether the node's last process has listed its replicas since the last restore.
+bool HasReportedReplicas(const ClusterState& state, const NodeState& node);
+// Returns a node that has not done so to any leader, and is not declared lost, or null.
+const NodeState* FindUnreportedNode(const ClusterState& state);
+// Whether the node has, or has not ruled out, a replica of a chunk that is not verified yet.
+bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node);
+
+// Whether the record of the verified `chunk` shows that its history includes that of a replica from
+// before the restore. `last_record` last assigned that replica, and is empty if that is unknown.
+bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,
+                        const ChunkRecord& last_record);
+// Whether the node has an unassigned replica of the verified `chunk` that is not explained. It may
+// be the only copy of some writes, so it is neither deleted nor overwritten.
+bool RetainsReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk);
+std::vector<ChunkId> ListRetainedReplicas(ClusterState& state, const NodeState& node);
+// Whether a new replica of `chunk` on the node is known to overwrite no retained one.
+bool CanPlaceReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk);
+
+}  // namespace cleat
