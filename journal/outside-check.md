@@ -396,6 +396,8 @@ reproduced. A daemon now retries `bind` for one second.
 
 ## Stalls that are not explained
 
+The cause was found later: [a failed send that repeated itself](k17-failed-send-livelock.md).
+
 Commit dab259f passed 100,000 seeds and a 4-minute power-loss form. On a machine with a load average of 40 to 100, it failed three other runs, none of them with a wrong answer:
 
 | Run | Failure |

@@ -23,6 +23,7 @@ class SliceQueue {
     if (CLEAT_MUTATION("schedule_by_connection")) volume = {};
     AddTurn(work_class).PushBack(volume, kVolumeQuantum, std::move(slice));
   }
+  // Only for bounded work whose last slice has progressed: the volume's other slices wait for it.
   void PushFront(WorkClass work_class, Callback<> slice, VolumeId volume = {}) {
     AddTurn(work_class).PushFront(volume, kVolumeQuantum, std::move(slice));
   }

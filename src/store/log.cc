@@ -245,6 +245,8 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
   is_backlog_batch_waiting_ |= is_backlog;
   const Instant start_time = is_backlog ? runtime_.clock.Now() : Instant();
   for (uint64_t offset = 0; offset < batch_bytes && !writes.HasFailed(); offset += kMaxWriteBytes) {
+    const auto queue_time =
+        write_queue_times_.insert(write_queue_times_.end(), runtime_.clock.Now());
     DiskScheduler::Permit permit;
     // Only copy-forward has a batch of several writes outside the backlog.
     if (is_backlog || offset > 0) {
@@ -254,9 +256,10 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
     Task<Status> write;
     if (is_backlog) {
       const Buffer blocks = encoder.AllocateBlocks(kMaxBlocksPerWrite);
-      write = EncodeAndWrite(encoder, blocks);
+      write = EncodeAndWrite(encoder, blocks, queue_time);
       encoder.SkipBlocks(blocks);
     } else {
+      write_queue_times_.erase(queue_time);
       const uint64_t position = encoder.GetPosition();
       write = WriteTimed(position, encoder.EncodeBlocks(kMaxBlocksPerWrite));
     }
@@ -271,11 +274,13 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
   co_return co_await writes.Drain();
 }
 
-Task<Status> Log::EncodeAndWrite(BatchEncoder encoder, Buffer blocks) {
+Task<Status> Log::EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
+                                 std::list<Instant>::iterator queue_time) {
   const uint64_t position = encoder.GetPosition();
   co_await runtime_.executor.RunBulkWork(
       blocks.size(),
       [encoder = std::move(encoder), blocks]() mutable { encoder.FillBlocks(blocks); });
+  write_queue_times_.erase(queue_time);
   co_return co_await WriteTimed(position, std::move(blocks));
 }
 
@@ -297,8 +302,13 @@ Task<Status> Log::WriteTimed(uint64_t position, Buffer blocks) {
 Duration Log::GetWriteLatency() const {
   const Instant now = runtime_.clock.Now();
   const bool is_recent = now - last_completion_time_ < kLatencySampleLifetime;
-  const Duration typical = is_recent ? average_latency_ : Duration();
-  return write_start_times_.empty() ? typical : std::max(typical, now - write_start_times_.front());
+  Duration latency = is_recent ? average_latency_ : Duration();
+  if (!write_start_times_.empty()) latency = std::max(latency, now - write_start_times_.front());
+  // A shorter wait for a turn or for encoding is ordinary load, and says nothing about the disk.
+  if (!write_queue_times_.empty() && now - write_queue_times_.front() >= kStallTimeout) {
+    latency = std::max(latency, now - write_queue_times_.front());
+  }
+  return latency;
 }
 
 Duration Log::GetQueueDelay() const {

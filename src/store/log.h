@@ -120,6 +120,7 @@ class Log {
   // The total GetCost of the records.
   uint64_t GetAppendedCost() const { return appended_cost_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
+  // Includes the age of a write that is in progress, or has stalled before it reached the disk.
   Duration GetWriteLatency() const;
   // The typical wait of one backlog batch for its turn on the disk, whatever is queued behind it.
   Duration GetBacklogTurnDelay() const { return backlog_turn_delay_; }
@@ -154,7 +155,8 @@ class Log {
   // Takes the next position before it first suspends. Moves the entries there on success.
   Task<> WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_backlog);
   Task<Status> WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool is_backlog);
-  Task<Status> EncodeAndWrite(BatchEncoder encoder, Buffer blocks);
+  Task<Status> EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
+                              std::list<Instant>::iterator queue_time);
   Task<Status> WriteTimed(uint64_t position, Buffer blocks);
   void Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);
@@ -191,6 +193,7 @@ class Log {
   std::deque<Batch*> unfinished_batches_;  // From the oldest that is not durable.
   std::list<LogEntry*> cached_entries_;    // Oldest first.
   std::list<Instant> write_start_times_;   // Oldest first.
+  std::list<Instant> write_queue_times_;  // Of writes that have not reached the disk. Oldest first.
 
   uint64_t head_position_;
   uint64_t requested_position_;
