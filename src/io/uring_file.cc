@@ -3,6 +3,10 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#if __has_feature(thread_sanitizer)
+#include <sanitizer/linux_syscall_hooks.h>
+#endif
+
 #include <climits>
 #include <cstring>
 
@@ -39,6 +43,11 @@ void UringFile::Transfer::Advance(uint64_t byte_count) {
 
 // The last close of a removed file frees its blocks, so it runs on a worker thread.
 UringFile::~UringFile() {
+#if __has_feature(thread_sanitizer)
+  // The sanitizer cannot see io_uring close a descriptor, and would take the next file with this
+  // number for the same one. It still reports an access that races with this close.
+  __sanitizer_syscall_pre_close(fd_.get());
+#endif
   loop_.Submit(
       [this](io_uring_sqe* entry) {
         io_uring_prep_close(entry, fd_.Release());

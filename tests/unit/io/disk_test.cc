@@ -1,5 +1,7 @@
+#include <dirent.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <fstream>
 
 #include "unit/io/io_test_support.h"
@@ -170,6 +172,22 @@ TEST_P(DiskTest, OnlyTheEmulatedDiskOnTmpfsBypassesTheRing) {
   }
   EXPECT_EQ(count_system_calls() - initial_count >= kWriteCount,
             IsEmulated() && GetParentDirectory() == std::string_view("/dev/shm"));
+}
+
+// Under ThreadSanitizer. The relaxed flag orders the threads without telling it.
+TEST_P(DiskTest, DescriptorThatIsReusedAfterItsCloseIsNoDataRace) {
+  std::atomic<bool> is_closed = false;
+  const fs::path path = directory_.GetPath("a");
+  std::jthread lister([&] {
+    while (!is_closed.load(std::memory_order_relaxed)) std::this_thread::sleep_for(1ms);
+    // These take every low number that is free.
+    std::array<DIR*, 16> directories = {};
+    for (DIR*& directory : directories) directory = opendir(path.c_str());
+    for (DIR* directory : directories) EXPECT_EQ(closedir(directory), 0);
+  });
+  EXPECT_THAT(Run([&] { return file_->GetSize(); }), IsOk());
+  CloseDisk();
+  is_closed.store(true, std::memory_order_relaxed);
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, DiskTest,
