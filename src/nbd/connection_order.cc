@@ -2,48 +2,91 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+
 namespace cleat::nbd {
 namespace {
 
 constexpr Duration kPredecessorPollInterval = 1ms;
-// A half-closed client that reads no replies would otherwise block all writers forever.
-constexpr Duration kBlockedSenderTimeout = 5s;
+constexpr Duration kMaxPeerSilence = 2 * kKeepaliveInterval;
+// Beyond this count, a connection's foreign writes are merged into one that overlaps everything.
+constexpr size_t kMaxForeignWriteCount = 256;
+
+void RemoveOutlivedWrites(ConnectionOrder::Connection& connection) {
+  if (connection.is_superseded) return;
+  const int64_t acknowledged_bytes = connection.stream.GetAcknowledgedBytes();
+  std::erase_if(connection.foreign_writes,
+                [&](const auto& write) { return write.sent_bytes < acknowledged_bytes; });
+}
 
 }  // namespace
 
-Task<> ConnectionOrder::WaitForClosedConnections(const SocketStream& stream) {
-  Instant blocked_since = clock_.Now();
-  while (const Connection* predecessor = FindPredecessor(stream)) {
-    if (!predecessor->sender.IsRunning() && !predecessor->is_awaiting_acknowledgment) {
-      blocked_since = clock_.Now();
-    }
-    if (clock_.Now() - blocked_since >= kBlockedSenderTimeout) {
-      predecessor->stream.Disconnect();
-      blocked_since = clock_.Now();
-    }
-    co_await Sleep(clock_, kPredecessorPollInterval);
-  }
+std::optional<ConnectionOrder::ForeignWrite> ConnectionOrder::Connection::FindConflict(
+    ByteRange range) {
+  const auto overlaps = [range](const ForeignWrite& write) { return write.range.Overlaps(range); };
+  if (std::ranges::any_of(foreign_writes, overlaps)) RemoveOutlivedWrites(*this);
+  const auto latest = std::find_if(foreign_writes.rbegin(), foreign_writes.rend(), overlaps);
+  return latest == foreign_writes.rend() ? std::nullopt : std::optional(*latest);
 }
 
-void ConnectionOrder::MarkOvertakenConnections(const SocketStream& stream) {
+void ConnectionOrder::Connection::AddForeignWrite(ByteRange range, Instant now) {
+  if (foreign_writes.size() == kMaxForeignWriteCount) RemoveOutlivedWrites(*this);
+  if (foreign_writes.size() == kMaxForeignWriteCount) {
+    foreign_writes = {foreign_writes.back()};
+    foreign_writes.back().range = {0, INT64_MAX};
+  }
+  foreign_writes.push_back({range, stream.GetSentBytes(), now});
+}
+
+Task<> ConnectionOrder::WaitForPredecessors(Connection& writer, ByteRange range) {
+  const Instant arrival_time = clock_.Now();
+  while (Connection* predecessor = FindPredecessor(writer, arrival_time)) {
+    if (clock_.Now() - arrival_time < kPredecessorTimeout) {
+      co_await Sleep(clock_, kPredecessorPollInterval);
+      continue;
+    }
+    predecessor->is_superseded = true;
+    if (predecessor->sender.IsRunning()) predecessor->stream.Disconnect();
+  }
+  writer.has_written = true;
   for (Connection* other : connections_) {
-    if (&other->stream != &stream && other->stream.MayHaveHiddenHangup())
-      other->is_overtaken = true;
+    if (other != &writer && (other->stream.IsTcp() || other->is_superseded)) {
+      other->AddForeignWrite(range, clock_.Now());
+    }
   }
 }
 
-// Of two closed connections the older one goes first, so they never wait for each other.
-const ConnectionOrder::Connection* ConnectionOrder::FindPredecessor(
-    const SocketStream& stream) const {
-  if (connections_.size() == 1) return nullptr;
+void ConnectionOrder::PollHangups() {
   absl::InlinedVector<pollfd, 16> queries;
   for (const Connection* other : connections_) queries.push_back(other->stream.MakeHangupQuery());
   while (poll(queries.data(), queries.size(), 0) < 0) {
     CLEAT_CHECK(errno == ENOMEM || errno == EINTR);
   }
-  auto query = queries.begin();
-  for (const Connection* connection : connections_) {
-    if (query++->revents != 0) return &connection->stream == &stream ? nullptr : connection;
+  // Of simultaneous hangups, a half-close is last: only its client can still receive a reply.
+  for (const int events : {POLLHUP | POLLERR, POLLRDHUP}) {
+    auto query = queries.begin();
+    for (Connection* connection : connections_) {
+      if ((query++->revents & events) != 0) {
+        connection->hangup_rank = std::min(connection->hangup_rank, ++hangup_count_);
+      }
+    }
+  }
+}
+
+ConnectionOrder::Connection* ConnectionOrder::FindPredecessor(const Connection& writer,
+                                                              Instant arrival_time) {
+  if (connections_.size() == 1) return nullptr;
+  PollHangups();
+  for (Connection* other : connections_) {
+    if (other == &writer || !other->is_receiving || other->is_superseded) continue;
+    if (other->hangup_rank < writer.hangup_rank) return other;
+    // A peer that is cut off may have a write in the network. A first write may be its successor's.
+    if (writer.has_written && !other->has_written) continue;
+    const Duration max_silence = writer.has_written ? kMaxPeerSilence : 0ns;
+    if (other->hangup_rank == UINT64_MAX &&
+        other->stream.IsSilentSince(arrival_time - max_silence)) {
+      return other;
+    }
   }
   return nullptr;
 }

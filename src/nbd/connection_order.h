@@ -3,46 +3,68 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <list>
+#include <optional>
+#include <vector>
 
+#include "base/byte_range.h"
 #include "io/clock.h"
 #include "nbd/socket_stream.h"
 
 namespace cleat::nbd {
 
-// Issues the unread requests of a connection whose client has hung up before any later write of
-// another connection. They cannot be dropped instead, because NBD_CMD_DISC may follow them.
-// If a TCP hangup may not be visible yet, the write proceeds and marks that connection as
-// overtaken. Loop thread only.
+// Keeps a write that a client sent before it ended from overwriting a later write of another
+// connection. NBD has no client identity, so there are three rules:
+//  1. A write waits for the unread requests of connections that hung up earlier. They cannot be
+//     dropped, because NBD_CMD_DISC may follow them. It also waits for silent TCP peers.
+//  2. A connection that delays a write for kPredecessorTimeout is superseded: it may no longer
+//     overwrite what other connections write.
+//  3. A TCP hangup can be delayed behind data. So a TCP connection overwrites another's write only
+//     if its peer has acknowledged a byte that was sent after that write.
+// "Write" includes discards. Loop thread only.
 class ConnectionOrder {
  public:
+  static constexpr Duration kPredecessorTimeout = 5s;
+
+  // A write of another connection.
+  struct ForeignWrite {
+    ByteRange range;
+    int64_t sent_bytes = 0;  // On this connection, when that write was issued.
+    Instant issue_time;
+  };
+
   struct Connection {
+    // Returns the latest write that overlaps `range`, and that the peer is not known to outlive.
+    std::optional<ForeignWrite> FindConflict(ByteRange range);
+    void AddForeignWrite(ByteRange range, Instant now);
+
     SocketStream& stream;
     const Task<>& sender;  // Runs while replies are being sent.
-    // Its client must prove that it exists before its next write is issued.
-    bool is_overtaken = false;
-    bool is_awaiting_acknowledgment = false;
+    bool is_receiving = true;
+    bool has_written = false;
+    bool is_superseded = false;
+    uint64_t hangup_rank = UINT64_MAX;         // Lower for an earlier hangup.
+    std::vector<ForeignWrite> foreign_writes;  // Oldest first.
   };
 
   explicit ConnectionOrder(Clock& clock) : clock_(clock) {}
 
-  // Keep the result for as long as `connection` can issue requests.
+  // Keep the result for as long as `connection` can issue writes.
   [[nodiscard]] auto Register(Connection& connection) {
-    // The new client may be the successor of any of them.
-    for (Connection* other : connections_) other->stream.SuspectHangup();
     const auto entry = connections_.insert(connections_.end(), &connection);
     return absl::Cleanup([this, entry] { connections_.erase(entry); });
   }
-  // Await this right before issuing a write or discard that was received from `stream`.
-  Task<> WaitForClosedConnections(const SocketStream& stream);
-  // Call this when a write or discard from `stream` is issued.
-  void MarkOvertakenConnections(const SocketStream& stream);
+  // Await this right before a write of `writer` to `range` takes its position in the WriteOrder.
+  Task<> WaitForPredecessors(Connection& writer, ByteRange range);
+  // Ranks the hangups that have occurred. Call it before the server itself shuts sockets down.
+  void PollHangups();
 
  private:
-  // Returns a connection whose requests must precede those of `stream`, or null.
-  const Connection* FindPredecessor(const SocketStream& stream) const;
+  // Returns a connection for which `writer` must wait, or null.
+  Connection* FindPredecessor(const Connection& writer, Instant arrival_time);
 
   Clock& clock_;
   std::list<Connection*> connections_;  // Oldest first.
+  uint64_t hangup_count_ = 0;
 };
 
 }  // namespace cleat::nbd

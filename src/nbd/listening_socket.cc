@@ -6,6 +6,7 @@
 #include <sys/un.h>
 
 #include "io/socket.h"
+#include "nbd/socket_stream.h"
 
 namespace cleat::nbd {
 namespace {
@@ -76,6 +77,8 @@ Result<std::unique_ptr<ListeningSocket>> ListeningSocket::PrepareTcp(const std::
   };
   if (!set_option(SOL_SOCKET, SO_REUSEADDR, 1) ||
       !set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kTcpUserTimeoutMs) ||
+      !set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveInterval / 1s) ||
+      !set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveInterval / 1s) ||
       bind(fd.get(), local.get(), local.length) != 0 ||
       getsockname(fd.get(), local.get(), &local.length) != 0) {
     return Status::FromErrno(errno, "bind to " + address);

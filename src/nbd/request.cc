@@ -86,8 +86,7 @@ std::string EncodeReplyHeader(const Request& request, ErrorCode error,
 
 std::string GetReplyPrefix(const ExportInfo& export_info) {
   return EncodeFields(export_info.has_structured_replies ? kStructuredReplyMagic
-                                                         : kSimpleReplyMagic)
-      .substr(0, 1);
+                                                         : kSimpleReplyMagic);
 }
 
 // A reply may describe less than the requested range.

@@ -32,7 +32,7 @@ ErrorCode ToErrorCode(StatusCode code);
 // If `has_fixed_prefix`, it begins with GetReplyPrefix whatever the request.
 std::string EncodeReplyHeader(const Request& request, ErrorCode error,
                               const ExportInfo& export_info, bool has_fixed_prefix = false);
-// The first byte of a reply, which can be sent before the request is known.
+// The first bytes of a reply, which can be sent before the request is known.
 std::string GetReplyPrefix(const ExportInfo& export_info);
 std::string EncodeBlockStatusReply(const Request& request, LeadingRun run);
 

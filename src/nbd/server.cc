@@ -31,6 +31,7 @@ Server::Server(IoThread& thread, Volume& volume, int listening_fd, ServerOptions
 Task<> Server::Drain(Duration timeout) {
   acceptor_ = {};
   const Instant deadline = clock_.Now() + timeout;
+  connection_order_.PollHangups();
   for (Session& session : sessions_) {
     if (session.task.IsRunning()) session.stream->StopReceiving();
   }
@@ -73,7 +74,7 @@ Task<> Server::Serve(Session& session) {
   Status status = export_info.status();
   if (status.ok()) {
     session.is_negotiated = true;
-    Transmission transmission(thread_.GetRuntime().executor, *session.stream, volume_, write_order_,
+    Transmission transmission(thread_.GetRuntime(), *session.stream, volume_, write_order_,
                               connection_order_, *export_info, [this](const Status& failure) {
                                 LogWarning(failure.WithContext("a request failed"));
                               });

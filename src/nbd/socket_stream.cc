@@ -21,21 +21,14 @@ constexpr size_t kReceiveBufferBytes = 128 * kKiB;
 // The most that one system call transfers.
 constexpr size_t kSliceBytes = 256 * kKiB;
 constexpr size_t kMaxSliceParts = 256;
-constexpr Duration kAcknowledgmentPollInterval = 1ms;
-// Shorter stalls are ordinary scheduling delays, and each one may cost a delayed TCP ACK.
-constexpr Duration kMinInputStall = 50ms;
+// The resolution of the times in TCP_INFO.
+constexpr Duration kMaxKernelTick = 10ms;
 
 bool IsTcpSocket(int fd) {
   int domain = 0;
   socklen_t size = sizeof(domain);
   CLEAT_CHECK(getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0);
   return domain != AF_UNIX;
-}
-
-// POLLHUP and POLLERR count too.
-bool HasPollEvent(int fd, int16_t events) {
-  pollfd entry{.fd = fd, .events = events};
-  return poll(&entry, 1, 0) > 0;
 }
 
 absl::InlinedVector<iovec, 8> GetSlice(std::span<std::string_view> parts) {
@@ -131,39 +124,32 @@ void SocketStream::StopReceiving() { shutdown(fd_.get(), SHUT_RD); }
 
 void SocketStream::Disconnect() { shutdown(fd_.get(), SHUT_RDWR); }
 
-bool SocketStream::MayHaveHiddenHangup() const { return is_hangup_suspected_ || IsInputStalled(); }
+bool SocketStream::IsClosed() const {
+  pollfd entry{.fd = fd_.get()};
+  return poll(&entry, 1, 0) > 0;
+}
 
-bool SocketStream::IsInputStalled() const {
-  if (!is_tcp_ || thread_.GetRuntime().clock.Now() - last_read_at_ < kMinInputStall ||
-      !HasPollEvent(fd_.get(), POLLIN)) {
-    return false;
-  }
+int64_t SocketStream::GetAcknowledgedBytes() const {
+  int unacknowledged_bytes = 0;
+  CLEAT_CHECK(ioctl(fd_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0);
+  return sent_bytes_ - unacknowledged_bytes;
+}
+
+bool SocketStream::IsSilentSince(Instant time) {
+  if (!is_tcp_ || last_segment_time_ >= time) return false;
+  const Instant now = thread_.GetRuntime().clock.Now();
   tcp_info info{};
   socklen_t size = sizeof(info);
   CLEAT_CHECK(getsockopt(fd_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0);
-  return 1ms * info.tcpi_last_data_recv >= kMinInputStall;
-}
-
-Task<Status> SocketStream::WaitForAcknowledgment() {
-  while (!HasPollEvent(fd_.get(), 0)) {
-    int unacknowledged_bytes = 0;
-    CLEAT_CHECK(ioctl(fd_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0);
-    if (unacknowledged_bytes == 0) {
-      is_hangup_suspected_ = false;
-      last_read_at_ = thread_.GetRuntime().clock.Now();
-      co_return Status();
-    }
-    co_await Sleep(thread_.GetRuntime().clock, kAcknowledgmentPollInterval);
-  }
-  co_return MakeEndOfStreamError();
+  last_segment_time_ =
+      now - 1ms * std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) - kMaxKernelTick;
+  return last_segment_time_ < time;
 }
 
 // Waiting first saves a failing system call, and lets the loop send what was received before.
 Task<Result<size_t>> SocketStream::ReceiveSome(std::span<char> output) {
   while (true) {
     co_await thread_.WaitForDescriptor(fd_.get(), POLLIN);
-    is_hangup_suspected_ = MayHaveHiddenHangup();
-    last_read_at_ = thread_.GetRuntime().clock.Now();
     const ssize_t size = recv(fd_.get(), output.data(), std::min(output.size(), kSliceBytes), 0);
     if (size > 0) co_return static_cast<size_t>(size);
     if (size == 0) co_return MakeEndOfStreamError();
@@ -187,6 +173,7 @@ Task<Status> SocketStream::SendUnencrypted(std::span<std::string_view> parts) {
     const msghdr message = {.msg_iov = slice.data(), .msg_iovlen = slice.size()};
     if (const ssize_t size = sendmsg(fd_.get(), &message, MSG_NOSIGNAL); size >= 0) {
       RemovePrefix(parts, size);
+      sent_bytes_ += size;
     } else if (errno != EAGAIN) {
       co_return MakeSocketError(errno, "send");
     }

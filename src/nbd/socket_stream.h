@@ -14,6 +14,9 @@
 
 namespace cleat::nbd {
 
+// A TCP peer that is reachable is never silent for much longer.
+inline constexpr Duration kKeepaliveInterval = 1s;
+
 // The certificates that a TLS session rests on.
 struct SessionCredentials {
   PeerIdentity client;
@@ -45,17 +48,17 @@ class SocketStream {
   // For poll(2). It has an event if the peer has closed its side or reset the connection, even if
   // input is still unread. Over TCP this shows only once all of the peer's data has arrived.
   pollfd MakeHangupQuery() const { return {.fd = fd_.get(), .events = POLLRDHUP}; }
-  // Whether the TCP peer may have closed its socket, with the FIN behind data that is still unread:
-  // since the last WaitForAcknowledgment, input has stalled or SuspectHangup was called.
-  bool MayHaveHiddenHangup() const;
-  void SuspectHangup() { is_hangup_suspected_ = is_tcp_; }
-  // Completes once the peer's TCP has acknowledged all that was sent, and fails if it resets the
-  // connection instead, as it does for a closed socket. TCP only.
-  Task<Status> WaitForAcknowledgment();
+  // Whether the connection is closed in both directions, as after a reset.
+  bool IsClosed() const;
+
+  bool IsTcp() const { return is_tcp_; }
+  int64_t GetSentBytes() const { return sent_bytes_; }
+  // How many of those the peer's TCP has acknowledged. A closed socket acknowledges none. TCP only.
+  int64_t GetAcknowledgedBytes() const;
+  // Whether no TCP segment has arrived since `time`, not even the answer to a keepalive.
+  bool IsSilentSince(Instant time);
 
  private:
-  // Whether received data has been waiting for this process to read it.
-  bool IsInputStalled() const;
   // Returns a count of at least 1.
   Task<Result<size_t>> ReceiveSome(std::span<char> output);
   Task<Status> RefillBuffer();
@@ -64,8 +67,8 @@ class SocketStream {
   IoThread& thread_;
   UniqueFd fd_;
   const bool is_tcp_;
-  bool is_hangup_suspected_ = false;
-  Instant last_read_at_;
+  int64_t sent_bytes_ = 0;
+  Instant last_segment_time_;  // A lower bound.
   std::unique_ptr<TlsStream> tls_;
   std::string receive_buffer_;
   std::string decrypted_;

@@ -10,6 +10,11 @@ namespace {
 // A quarter of the smallest log, so no chunkserver refuses it.
 constexpr uint64_t kMaxUnrepeatedBytes = 256 * kKiB;
 
+// Linux delays the acknowledgment of one small segment by 40 ms, but not that of two.
+constexpr int kProbeSegmentCount = 2;
+constexpr Duration kMinProbeDelay = 50us;
+constexpr Duration kMaxProbeDelay = 10ms;
+
 bool WritesZeroData(const Request& request) {
   return request.type == CommandType::kWriteZeroes && (request.flags & kCommandFlagNoHole) != 0;
 }
@@ -27,10 +32,10 @@ uint64_t GetBufferBytes(const Request& request) {
 
 }  // namespace
 
-Transmission::Transmission(Executor& executor, SocketStream& stream, Volume& volume,
+Transmission::Transmission(Runtime& runtime, SocketStream& stream, Volume& volume,
                            WriteOrder& write_order, ConnectionOrder& connection_order,
                            ExportInfo export_info, Callback<void(const Status&)> log_failure)
-    : executor_(executor),
+    : runtime_(runtime),
       stream_(stream),
       volume_(volume),
       write_order_(write_order),
@@ -39,14 +44,15 @@ Transmission::Transmission(Executor& executor, SocketStream& stream, Volume& vol
       log_failure_(std::move(log_failure)) {}
 
 Task<Status> Transmission::Run() {
+  std::optional<decltype(connection_order_.Register(connection_))> registration;
+  if (!export_.read_only) registration.emplace(connection_order_.Register(connection_));
   const Status status = co_await ReceiveRequests();
+  connection_.is_receiving = false;
   co_await memory_.Acquire(kMaxBufferedBytes);
   co_return status;
 }
 
 Task<Status> Transmission::ReceiveRequests() {
-  ConnectionOrder::Connection connection{stream_, sender_};
-  const auto registration = connection_order_.Register(connection);
   while (true) {
     std::array<char, kRequestHeaderBytes> header;
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive(header));
@@ -54,10 +60,10 @@ Task<Status> Transmission::ReceiveRequests() {
     if (request.type == CommandType::kDisconnect) co_return Status();
     const ErrorCode error = ValidateRequest(request, export_);
     const uint64_t payload_bytes = request.type == CommandType::kWrite ? request.range.length : 0;
-    const Task<Semaphore::Permit> acquisition =
-        memory_.Acquire(kRequestOverheadBytes + GetBufferBytes(request));
-    if (!acquisition.IsDone()) stream_.SuspectHangup();
-    Semaphore::Permit permit = co_await acquisition;
+    // Writes of other connections may wait behind a request whose reply cannot be sent.
+    if (!send_status_.ok() && !ModifiesVolume(request)) continue;
+    Semaphore::Permit permit =
+        co_await memory_.Acquire(kRequestOverheadBytes + GetBufferBytes(request));
     if (error != ErrorCode::kNone) {
       CLEAT_CO_RETURN_IF_ERROR(co_await SkipPayload(payload_bytes));
       QueueReply({EncodeHeader(request, error), {}, std::move(permit)});
@@ -67,27 +73,38 @@ Task<Status> Transmission::ReceiveRequests() {
     uint32_t crc = 0;
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive({payload.data(), payload.size()}, &crc));
     if (ModifiesVolume(request)) {
-      co_await connection_order_.WaitForClosedConnections(stream_);
-      if (connection.is_overtaken) CLEAT_CO_RETURN_IF_ERROR(co_await ProbeClient(connection));
-      connection_order_.MarkOvertakenConnections(stream_);
+      co_await connection_order_.WaitForPredecessors(connection_, request.range);
     }
     requests_.Add(Execute(request, std::move(payload), crc, std::move(permit)));
   }
 }
 
-// NBD has no ping, but a closed socket answers any data with a reset, and the first byte of the
-// next reply commits to nothing.
-Task<Status> Transmission::ProbeClient(ConnectionOrder::Connection& connection) {
-  // The request that followed the previous probe completes that reply.
-  while (is_reply_prefix_queued_) co_await replies_sent_.Wait();
-  QueueReply({GetReplyPrefix(export_), {}, {}});
-  is_reply_prefix_queued_ = true;
-  co_await replies_sent_.Wait();
-  CLEAT_CO_RETURN_IF_ERROR(send_status_);
-  connection.is_awaiting_acknowledgment = true;
-  CLEAT_CO_RETURN_IF_ERROR(co_await stream_.WaitForAcknowledgment());
-  connection.is_awaiting_acknowledgment = connection.is_overtaken = false;
-  co_return Status();
+// NBD has no ping, but a closed socket answers any data with a reset, and the first bytes of the
+// next reply commit to nothing.
+Task<Status> Transmission::ProbeClient(ByteRange range, ConnectionOrder::ForeignWrite conflict) {
+  const std::string prefix = GetReplyPrefix(export_);
+  const Instant start_time = runtime_.clock.Now();
+  Instant deadline = Instant::max();
+  for (int poll_count = 0; !connection_.is_superseded; ++poll_count) {
+    if (stream_.GetAcknowledgedBytes() > conflict.sent_bytes) co_return Status();
+    const Instant now = runtime_.clock.Now();
+    if (stream_.IsClosed() || now >= deadline) break;
+    if (const auto latest = connection_.FindConflict(range);
+        latest && latest->issue_time > start_time) {
+      deadline = std::min(deadline, now + ConnectionOrder::kPredecessorTimeout);  // That one waits.
+    }
+    if (poll_count < kProbeSegmentCount && replies_.empty() &&
+        queued_prefix_bytes_ < prefix.size()) {
+      SendReply({prefix.substr(queued_prefix_bytes_++, 1), {}, {}});
+    }
+    co_await Sleep(runtime_.clock,
+                   std::clamp((now - start_time) / 4, kMinProbeDelay, kMaxProbeDelay));
+  }
+  stream_.StopReceiving();
+  co_return Status(StatusCode::kFenced,
+                   "the write at offset {} overlaps a write of another connection, which may be "
+                   "later: its own client has ended or did not answer",
+                   range.offset);
 }
 
 Task<Status> Transmission::SkipPayload(uint64_t length) {
@@ -118,7 +135,11 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
     const auto repetition = GetBufferBytes(request) > kMaxUnrepeatedBytes
                                 ? WriteOrder::Repetition::kPossible
                                 : WriteOrder::Repetition::kNever;
-    status = co_await write_order_.IssueInOrder(request.range, repetition, [&] {
+    std::optional<Task<Status>> probe;
+    if (const auto conflict = connection_.FindConflict(request.range)) {
+      probe = ProbeClient(request.range, *conflict);
+    }
+    status = co_await write_order_.IssueInOrder(request.range, repetition, std::move(probe), [&] {
       return IssueModification(request, std::move(payload), payload_crc);
     });
   }
@@ -176,18 +197,22 @@ Task<Status> Transmission::WriteZeros(ByteRange range) {
 }
 
 std::string Transmission::EncodeHeader(const Request& request, ErrorCode error) const {
-  return EncodeReplyHeader(request, error, export_, is_reply_prefix_queued_);
+  return EncodeReplyHeader(request, error, export_, queued_prefix_bytes_ > 0);
 }
 
 void Transmission::QueueReply(Reply reply) {
-  if (std::exchange(is_reply_prefix_queued_, false)) reply.header.erase(0, 1);
+  reply.header.erase(0, std::exchange(queued_prefix_bytes_, 0));
+  SendReply(std::move(reply));
+}
+
+void Transmission::SendReply(Reply reply) {
   replies_.push_back(std::move(reply));
   if (!sender_.IsRunning()) sender_ = SendReplies();
 }
 
 Task<> Transmission::SendReplies() {
   while (!replies_.empty()) {
-    co_await executor_.Yield();
+    co_await runtime_.executor.Yield();
     const std::vector<Reply> batch = std::exchange(replies_, {});
     if (!send_status_.ok()) continue;
     std::vector<std::string_view> parts;
@@ -198,7 +223,6 @@ Task<> Transmission::SendReplies() {
     send_status_ = co_await stream_.Send(parts);
     if (!send_status_.ok()) stream_.StopReceiving();
   }
-  replies_sent_.NotifyAll();
 }
 
 }  // namespace cleat::nbd

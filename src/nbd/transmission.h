@@ -24,7 +24,7 @@ class Transmission {
 
   // All connections share `write_order` and `connection_order`. `log_failure` receives the cause of
   // each failed request.
-  Transmission(Executor& executor, SocketStream& stream, Volume& volume, WriteOrder& write_order,
+  Transmission(Runtime& runtime, SocketStream& stream, Volume& volume, WriteOrder& write_order,
                ConnectionOrder& connection_order, ExportInfo export_info,
                Callback<void(const Status&)> log_failure);
 
@@ -40,8 +40,8 @@ class Transmission {
   };
 
   Task<Status> ReceiveRequests();
-  // Fails if the client has closed its TCP socket.
-  Task<Status> ProbeClient(ConnectionOrder::Connection& connection);
+  // Completes once the client is known to have outlived `conflict`, which overlaps `range`.
+  Task<Status> ProbeClient(ByteRange range, ConnectionOrder::ForeignWrite conflict);
   Task<Status> SkipPayload(uint64_t length);
   Task<> Execute(Request request, Buffer payload, uint32_t payload_crc, Semaphore::Permit permit);
   Task<Status> IssueModification(const Request& request, Buffer payload, uint32_t payload_crc);
@@ -49,10 +49,12 @@ class Transmission {
   Task<Status> WriteData(uint64_t offset, Buffer data, WriteOptions options = {});
   Task<Status> WriteZeros(ByteRange range);
   std::string EncodeHeader(const Request& request, ErrorCode error) const;
+  // Omits the bytes that a probe has sent.
   void QueueReply(Reply reply);
+  void SendReply(Reply reply);
   Task<> SendReplies();
 
-  Executor& executor_;
+  Runtime& runtime_;
   SocketStream& stream_;
   Volume& volume_;
   WriteOrder& write_order_;
@@ -62,10 +64,10 @@ class Transmission {
   Semaphore memory_{kMaxBufferedBytes};
   std::array<size_t, 2> write_counts_{};  // Of those in progress, without and with the FUA flag.
   std::vector<Reply> replies_;
-  bool is_reply_prefix_queued_ = false;  // The next reply omits it.
+  size_t queued_prefix_bytes_ = 0;  // The next reply omits them.
   Status send_status_;
-  Condition replies_sent_;
   Task<> sender_;
+  ConnectionOrder::Connection connection_{stream_, sender_};
   TaskGroup requests_;
 };
 

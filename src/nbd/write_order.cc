@@ -5,11 +5,13 @@
 namespace cleat::nbd {
 
 Task<Status> WriteOrder::IssueInOrder(ByteRange range, Repetition repetition,
+                                      std::optional<Task<Status>> permission,
                                       Callback<Task<Status>()> issue) {
-  if (repetition == Repetition::kNever && FindOverlap(range, entries_.end()) == nullptr) {
+  if (!permission && repetition == Repetition::kNever &&
+      FindOverlap(range, entries_.end()) == nullptr) {
     return issue();
   }
-  return WaitAndIssue(range, repetition, std::move(issue));
+  return WaitAndIssue(range, repetition, std::move(permission), std::move(issue));
 }
 
 WriteOrder::Entry* WriteOrder::FindOverlap(ByteRange range, Entries::iterator end) {
@@ -20,6 +22,7 @@ WriteOrder::Entry* WriteOrder::FindOverlap(ByteRange range, Entries::iterator en
 }
 
 Task<Status> WriteOrder::WaitAndIssue(ByteRange range, Repetition repetition,
+                                      std::optional<Task<Status>> permission,
                                       Callback<Task<Status>()> issue) {
   Task<Status> request;
   {
@@ -28,6 +31,7 @@ Task<Status> WriteOrder::WaitAndIssue(ByteRange range, Repetition repetition,
       entry->removed.NotifyAll();
       entries_.erase(entry);
     };
+    if (permission) CLEAT_CO_RETURN_IF_ERROR(co_await *permission);
     while (Entry* earlier = FindOverlap(range, entry)) co_await earlier->removed.Wait();
     request = issue();
     if (repetition == Repetition::kPossible) co_await request.WaitUntilDone();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "base/byte_range.h"
 #include "base/callback.h"
@@ -10,15 +11,18 @@
 namespace cleat::nbd {
 
 // Keeps overlapping writes and discards in order of arrival. The volume orders its calls, but a
-// write that it refuses as too large is issued again in parts, after later requests have arrived.
+// write that it refuses as too large is issued again in parts, after later requests have arrived,
+// and a write may first wait for proof that its client exists.
 // Not thread-safe.
 class WriteOrder {
  public:
   enum class Repetition : uint8_t { kNever, kPossible };
 
   // Calls `issue` once no earlier request that overlaps `range` can issue another call: inline, if
-  // there is none. Destroy the Task before this object.
-  Task<Status> IssueInOrder(ByteRange range, Repetition repetition, Callback<Task<Status>()> issue);
+  // there is none. It first waits for `permission`, if there is one, and returns its error instead.
+  // Destroy the Task before this object.
+  Task<Status> IssueInOrder(ByteRange range, Repetition repetition,
+                            std::optional<Task<Status>> permission, Callback<Task<Status>()> issue);
 
  private:
   struct Entry {
@@ -29,7 +33,8 @@ class WriteOrder {
 
   // Returns the last entry before `end` that overlaps `range`, or null.
   Entry* FindOverlap(ByteRange range, Entries::iterator end);
-  Task<Status> WaitAndIssue(ByteRange range, Repetition repetition, Callback<Task<Status>()> issue);
+  Task<Status> WaitAndIssue(ByteRange range, Repetition repetition,
+                            std::optional<Task<Status>> permission, Callback<Task<Status>()> issue);
 
   Entries entries_;  // The requests that may still issue a call, oldest first.
 };

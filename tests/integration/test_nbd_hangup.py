@@ -98,13 +98,13 @@ def pause_server(server: NbdServer) -> Iterator[None]:
         server.process.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.parametrize("cause", ["paused server", "new connection"])
+@pytest.mark.parametrize("cause", ["paused server", "new connection", "older connection"])
 def test_write_behind_a_hidden_hangup_never_overwrites_a_later_one(
         shared_cluster: Cluster, volume_name: str, cause: str) -> None:
     with serve_nbd(shared_cluster.config, shared_cluster.create_volume(volume_name),
                    "--listen", "127.0.0.1:0", "--plaintext") as server:
         stale_write = encode_write(0, b"old" + bytes(256 << 10))
-        if cause == "paused server":
+        if cause != "new connection":
             new = start_transmission(server)
             new.sendall(encode_write(0, b"one"))  # It has begun transmission before `old` does.
             new.recv(16, socket.MSG_WAITALL)
@@ -125,7 +125,8 @@ def test_write_behind_a_hidden_hangup_never_overwrites_a_later_one(
             old.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 128 << 10)
             old.sendall(stale_write)
             old.close()
-            new = start_transmission(server)
+            if cause == "new connection":
+                new = start_transmission(server)
             new.sendall(encode_write(0, b"new"))
         with new:
             assert new.recv(16, socket.MSG_WAITALL)[4:8] == bytes(4)
@@ -163,3 +164,36 @@ def test_half_closed_client_that_reads_no_replies_does_not_block_writers(
         new = server.connect()
         new.pwrite(b"new", 0)
         assert new.pread(3, 0) == b"new"
+
+
+def test_half_closed_successor_follows_a_client_that_ended_at_the_same_time(
+        shared_cluster: Cluster, volume_name: str) -> None:
+    with serve_nbd(shared_cluster.config, shared_cluster.create_volume(volume_name)) as server:
+        new, old = start_transmission(server), start_transmission(server)
+        for connection in (new, old):
+            connection.sendall(encode_write(0, b"one"))
+            connection.recv(16, socket.MSG_WAITALL)
+        with pause_server(server):
+            # The server receives the last write only after the successor's.
+            old.sendall(encode_request(COMMAND_READ, 0, 32 * MIB) * 3 + encode_write(0, b"old"))
+            old.close()
+            new.sendall(encode_write(0, b"new") + encode_request(COMMAND_DISCONNECT))
+            new.shutdown(socket.SHUT_WR)
+        with new:
+            assert new.recv(16, socket.MSG_WAITALL)[4:8] == bytes(4)
+        handle = server.connect()
+        handle.pwrite(b"x", MIB)  # Waits until the server has read the closed connection.
+        handle.pwrite(b"x", 2)  # Waits for the writes that it overlaps.
+        assert handle.pread(3, 0) == b"nex"
+
+
+def test_connections_of_one_client_overwrite_each_other(shared_cluster: Cluster,
+                                                        volume_name: str) -> None:
+    with serve_nbd(shared_cluster.config, shared_cluster.create_volume(volume_name),
+                   "--listen", "127.0.0.1:0", "--plaintext") as server:
+        handles = [server.connect() for _ in range(3)]
+        for index in range(1000):  # The last connection is idle during 998 writes.
+            handles[2 if index in (0, 999) else index % 2].pwrite(b"%03d" % index, 0)
+            assert handles[0].pread(3, 0) == b"%03d" % index
+        for handle in handles:
+            handle.shutdown()
