@@ -22,4 +22,4 @@ twelve runs, but only moves the spin to the shard.
 
 **Cost.** None measured.
 
-**Tests.** `ConnectionTest` in `io_test` and `StalledWriteTest` in `store_test` fail without the fix. Six reproductions on real processes pass with it.
+**Tests.** `ConnectionTest.FailedSendIsNotRepeatedWhileReceivingIsPaused` in `io_test` and `StalledWriteTest` in `store_test` fail without the fix. Six reproductions on real processes pass with it.
