@@ -1,4 +1,4 @@
-"""This build opens the stored clusters in fixtures/, which make_stored_cluster.py wrote."""
+"""This build opens the stored clusters in fixtures/, which the make_*_cluster.py scripts wrote."""
 
 import errno
 import json
@@ -11,10 +11,10 @@ from harness.command import get_report, run_cleat
 from harness.mount import CAN_MOUNT, mount_volume
 from harness.nbd_server import serve_nbd
 from harness.stored_cluster import (CLUSTER_FLAGS, generate_data, get_archive,
-                                    replace_stored_state, write_metadata)
+                                    list_data_directories, replace_stored_state, write_metadata)
 from harness.volume_data import CHUNK_BYTES, MIB, assert_pattern, write_pattern
 
-ARCHIVES = [get_archive(version) for version in (1,)]
+DISK_COUNTS = {get_archive(1): 1, get_archive(3): 2}
 
 
 def replay_operations(operations):
@@ -65,9 +65,9 @@ def assert_files_equal(cluster, files):
 
 
 @pytest.mark.parametrize("metadata_source", ["etcd", "backup"])
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+@pytest.mark.parametrize("archive", DISK_COUNTS, ids=lambda path: path.name)
 def test_stored_cluster_opens_with_every_byte(start_cluster, directory, archive, metadata_source):
-    cluster = start_cluster(*CLUSTER_FLAGS)
+    cluster = start_cluster(*CLUSTER_FLAGS, "--disks", DISK_COUNTS[archive])
     replace_stored_state(cluster, archive, directory)
     manifest = json.loads((directory / "manifest.json").read_text())
     if metadata_source == "etcd":
@@ -98,8 +98,9 @@ def test_stored_cluster_opens_with_every_byte(start_cluster, directory, archive,
     if metadata_source == "etcd":
         # The replicas are identical, so one shows that every other byte of the volume is zero.
         cluster.stop()
-        windows = export_volume(cluster.get_node("chunkserver-1").data_directory,
-                                volumes["blocks"]["volume_id"], directory / "export")
+        windows = {}
+        for path in list_data_directories(cluster.get_node("chunkserver-1")):
+            windows |= export_volume(path, volumes["blocks"]["volume_id"], directory / path.name)
         assert sorted(windows) == sorted(expected)
         assert [start for start, data in expected.items() if windows[start] != data] == []
 

@@ -11,7 +11,7 @@ import signal
 from pathlib import Path
 from typing import Any
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Node
 from harness.command import run_program, wait_until
 from harness.prometheus import get_page
 
@@ -54,12 +54,22 @@ def write_metadata(cluster: Cluster, entries: dict[str, str]) -> None:
         call_etcd(cluster, "put", {"key": encode_key(key), "value": value})
 
 
+def list_data_directories(node: Node) -> list[Path]:
+    return sorted(node.data_directory.parent.glob("data*"))
+
+
+def get_stored_name(node: Node, directory: Path) -> str:
+    return node.name + directory.name.removeprefix("data")
+
+
 def save_archive(cluster: Cluster, contents: Path, archive: Path) -> None:
     """Add the state of `cluster`, whose chunkservers have exited, to `contents` and archive it."""
     cluster.kill_node("controller-1", signal.SIGTERM)
     (contents / "etcd.json").write_text(json.dumps(read_metadata(cluster), indent=1))
     for node in cluster.list_nodes("chunkserver"):
-        run_program("cp", "-r", "--sparse=always", node.data_directory, contents / node.name)
+        for directory in list_data_directories(node):
+            run_program("cp", "-r", "--sparse=always", directory,
+                        contents / get_stored_name(node, directory))
     run_program("tar", "--create", "--sparse", "--xz", "--sort=name", "--owner=0", "--group=0",
                 "--numeric-owner", "--file", archive, "--directory", contents, ".")
 
@@ -77,8 +87,11 @@ def replace_stored_state(cluster: Cluster, archive: Path, contents: Path) -> Non
     extract_archive(archive, contents)
     cluster.kill_all_nodes()
     for node in cluster.list_nodes():
-        shutil.rmtree(node.data_directory)
-        if node.role == "chunkserver":
-            (contents / node.name).rename(node.data_directory)
-        elif node.role == "etcd":
+        for directory in list_data_directories(node):
+            shutil.rmtree(directory)
+            if (stored := contents / get_stored_name(node, directory)).exists():
+                stored.rename(directory)
+            elif node.role == "chunkserver":
+                directory.mkdir()
+        if node.role == "etcd":
             cluster.start_node(node.name)
