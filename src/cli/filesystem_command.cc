@@ -153,7 +153,7 @@ void DefineFileSystemCommands(Command cleat) {
   mount.AddOption("--allow-other", options.mount.allow_other,
                   "Admit other users, subject to file modes (always on for root)");
   mount.AddOption("--ignore-syncfs", options.mount.ignore_syncfs,
-                  "Always write behind; sync and syncfs then sync nothing, but fsync does");
+                  "Always write behind; sync and syncfs may then sync nothing, but fsync does");
 }
 
 const CommandRegistration kFileSystemRegistration(DefineFileSystemCommands);

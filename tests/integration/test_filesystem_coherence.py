@@ -19,7 +19,7 @@ from harness.cluster import Cluster
 from harness.command import (BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, pause_processes,
                              run_program, wait_until)
 from harness.files import get_errno, open_descriptor, sync_path, write_durably
-from harness.mount import CAN_MOUNT, Mount, mount_volume
+from harness.mount import CAN_MOUNT, WITHOUT_DEVICE, Mount, mount_volume
 from harness.nbd_server import serve_nbd
 from harness.page_transfers import PAGE_BYTES, Transfer, read_through_pipe, send_page
 
@@ -28,8 +28,6 @@ pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse
 MIB = 1 << 20
 STALENESS_TIMEOUT_S = 20  # Far above the bound, for a loaded machine.
 DURABLE_WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
-# The mount then cannot create its block device, as without root.
-WITHOUT_DEVICE = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "memfd_create")
 
 
 def splice_page(source: int, target: int) -> int:
@@ -332,3 +330,19 @@ def test_ignore_syncfs_writes_behind(cluster: Cluster) -> None:
             cluster.kill_all_nodes()
             executor.submit(os.write, descriptor, b"data").result(COMMAND_TIMEOUT_S)
         mount.kill()
+
+
+def test_mapped_page_that_cannot_be_stored_fails_the_mount(shared_cluster: Cluster,
+                                                           volume: str) -> None:
+    script = ("import mmap, os, sys; mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); "
+              "mapping[0] = 1; mapping.close()")
+    with mount_volume(shared_cluster.config, volume) as mount:
+        write_durably(mount.path / "file", b"data")
+        (mount.path / "index-shm").touch()
+        os.truncate(mount.path / "index-shm", MIB)
+        with open_descriptor(mount.path / "filler") as descriptor:
+            usage = os.statvfs(mount.path)
+            os.posix_fallocate(descriptor, 0, usage.f_bavail * usage.f_frsize)
+        run_program(sys.executable, "-c", script, mount.path / "index-shm")
+        assert get_errno((mount.path / "file").read_bytes) == errno.EIO
+        assert mount.terminate() == 1

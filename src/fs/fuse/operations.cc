@@ -223,7 +223,7 @@ void RequestHandler::AddLockOperations(fuse_lowlevel_ops& operations) {
     Dispatch<&RequestHandler::SetLock, kRead>(request, lock, (operation & LOCK_NB) == 0);
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    Dispatch<&RequestHandler::Flush, kRead>(request, inode, file->lock_owner);
+    Dispatch<&RequestHandler::Flush, kRead>(request, inode, file->fh, file->lock_owner);
   };
 }
 

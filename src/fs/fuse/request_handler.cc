@@ -63,7 +63,7 @@ void RequestHandler::StartRequest(const fuse_buf& request) {
     fuse_session_process_buf(session_, &request);
     return;
   }
-  if (header.opcode == FUSE_SYNCFS) EnableWriteBehind();
+  if (header.opcode == FUSE_SYNCFS) SetWriteMode(WriteMode::kBehind);
   requests_.Add(CountAsActive(SyncFileSystem(header.unique)));
 }
 
@@ -114,7 +114,7 @@ Task<Errno> RequestHandler::RefreshInode(InodeNumber number) {
 
 Task<Errno> RequestHandler::FinishChange(InodeNumber number, Task<Errno> change) {
   const Errno error = co_await change;
-  if (error != 0 || is_write_behind_) co_return error;
+  if (error != 0 || write_mode_ == WriteMode::kBehind) co_return error;
   co_return co_await writer_->Sync(number);
 }
 

@@ -33,10 +33,17 @@ class RequestHandler {
   // Must complete before the last StartRequest.
   Task<> StopNotifications() { return notifier_.StopNotifications(); }
 
-  // Lets a change return before it is durable. Unless the kernel passes syncfs(2) on, that call
-  // then succeeds without effect. The first such request proves that it does, and calls this.
-  void EnableWriteBehind() { is_write_behind_ = true; }
-  bool IsWriteBehind() const { return is_write_behind_; }
+  // Which changes return before they are durable.
+  enum class WriteMode : uint8_t {
+    kThrough,
+    // Only writes to an open file, so that nothing is unsynced once an unmount is possible.
+    kBehindUntilClose,
+    // Requires FUSE_DESTROY, which delays an unmount. Unless the kernel passes syncfs(2) on, that
+    // call succeeds without effect. The first such request proves that it does, and sets this.
+    kBehind,
+  };
+  void SetWriteMode(WriteMode mode) { write_mode_ = mode; }
+  WriteMode GetWriteMode() const { return write_mode_; }
 
  private:
   // Identifies one open file or directory.
@@ -102,6 +109,7 @@ class RequestHandler {
   void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
   bool IsSizeCheckedByKernel(int open_flags) const;
   void ReleaseHandle(InodeNumber number, FileHandle handle);
+  Task<Errno> StoreWrite(InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
   // Locks (request_handler_locks.cc).
@@ -109,13 +117,14 @@ class RequestHandler {
   Task<Errno> SetLock(fuse_req_t request, FileLock lock, bool may_wait);
   Task<Errno> WaitForLock(fuse_req_t request, FileLock lock);
   // Each close(2) sends this, which releases the process's fcntl(2) locks.
-  Task<Errno> Flush(fuse_req_t request, InodeNumber number, uint64_t lock_owner);
+  Task<Errno> Flush(fuse_req_t request, InodeNumber number, FileHandle handle, uint64_t lock_owner);
 
   // Must precede every answer from the metadata in memory.
   Task<Errno> Refresh();
   // As Refresh, and fails with ESTALE if the inode has been deleted.
   Task<Errno> RefreshInode(InodeNumber number);
-  // Returns the result of `change`. Without write-behind, first syncs the inode that it changed.
+  // Returns the result of `change`. Except with WriteMode::kBehind, first syncs the inode that it
+  // changed.
   Task<Errno> FinishChange(InodeNumber number, Task<Errno> change);
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
@@ -130,7 +139,7 @@ class RequestHandler {
   Executor& executor_;
   FileSystem& file_system_;
   Writer* const writer_;
-  bool is_write_behind_ = false;
+  WriteMode write_mode_ = WriteMode::kThrough;
   InodeNumber synced_inode_ = 0;  // The last that was synced, until its next write.
   std::unordered_set<InodeNumber> cached_inodes_;   // Those opened with the kernel's page cache.
   std::unordered_map<FileHandle, int> open_flags_;  // As of open(2).

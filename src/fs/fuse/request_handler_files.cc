@@ -112,16 +112,26 @@ Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
   co_return error;
 }
 
+// The kernel forgets the changes of a mapped page whose write-back has failed, or of which a
+// write(2) has. So every write within a cached file is a write-back. One can follow the last close.
+Task<Errno> RequestHandler::StoreWrite(InodeNumber number, uint64_t offset, Buffer data) {
+  const Inode* inode = GetMetadata().FindInode(number);
+  if (cached_inodes_.contains(number) && inode != nullptr &&
+      offset < inode->attributes.size_bytes) {
+    return FinishChange(number, writer_->WriteBack(number, offset, std::move(data)));
+  }
+  Task<Errno> write = writer_->Write(number, offset, std::move(data));
+  if (write_mode_ == WriteMode::kBehindUntilClose) return write;
+  return FinishChange(number, std::move(write));
+}
+
 Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
                                   Buffer data, int open_flags) {
   const size_t data_bytes = data.size();
   if (fuse_req_ctx(request)->uid != 0) {
     if (const Errno error = co_await ClearSetIdBits(number)) co_return error;
   }
-  if (const Errno error =
-          co_await FinishChange(number, writer_->Write(number, offset, std::move(data)))) {
-    co_return error;
-  }
+  if (const Errno error = co_await StoreWrite(number, offset, std::move(data))) co_return error;
   if (cached_inodes_.contains(number)) {
     if (const Errno error = page_invalidator_.RecordPages(number, offset + data_bytes))
       co_return error;

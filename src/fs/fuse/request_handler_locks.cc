@@ -57,10 +57,16 @@ Task<Errno> RequestHandler::WaitForLock(fuse_req_t request, FileLock lock) {
   co_return co_await SetLock(request, lock, /*may_wait=*/true);
 }
 
-Task<Errno> RequestHandler::Flush(fuse_req_t request, InodeNumber number, uint64_t lock_owner) {
-  if (writer_ == nullptr) return MakeCompletedTask(ENOSYS);  // The kernel stops asking.
-  return SetLock(request, {.inode = number, .range = kWholeFileLockRange, .owner = lock_owner},
-                 /*may_wait=*/false);
+Task<Errno> RequestHandler::Flush(fuse_req_t request, InodeNumber number, FileHandle handle,
+                                  uint64_t lock_owner) {
+  if (writer_ == nullptr) co_return ENOSYS;  // The kernel stops asking.
+  const bool needs_sync =
+      write_mode_ == WriteMode::kBehindUntilClose && (open_flags_[handle] & O_ACCMODE) != O_RDONLY;
+  const Errno error = co_await SetLock(
+      request, {.inode = number, .range = kWholeFileLockRange, .owner = lock_owner},
+      /*may_wait=*/false);
+  if (error != 0 || !needs_sync) co_return error;
+  co_return co_await writer_->SyncWithTimes(number);
 }
 
 }  // namespace cleat::cleatfs

@@ -5,6 +5,8 @@
 #include <linux/magic.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include "base/parse.h"
@@ -45,6 +47,13 @@ Status CheckMountPoint(const std::filesystem::path& directory) {
   return {StatusCode::kInvalidArgument, "the directory {} is not empty", directory.string()};
 }
 
+// Identifies the file system at `directory`, and sends it no request. Zero after an error.
+dev_t GetDeviceNumber(const std::filesystem::path& directory) {
+  struct statx attributes = {};
+  statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &attributes);
+  return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+}
+
 // libfuse prints the cause of a failure.
 fuse_session* CreateSession(const MountOptions& options, const std::string& device_path,
                             RequestHandler** handler) {
@@ -73,15 +82,19 @@ FuseSession::~FuseSession() {
   if (session_ == nullptr) return;
   // The watchdog keeps the connection open, and an unmount may wait for a reply.
   if (watchdog_) watchdog_->Disconnect();
-  fuse_session_unmount(session_);
+  // After a lazy unmount, the directory may hold a successor.
+  if (GetDeviceNumber(options_.directory) == device_number_) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 
 Result<std::unique_ptr<FuseSession>> FuseSession::Mount(MountOptions options) {
   CLEAT_RETURN_IF_ERROR(CheckMountPoint(options.directory));
-  // Given a relative path, libfuse would unmount by that path too.
-  options.directory = std::filesystem::absolute(options.directory);
-  const bool needs_device = !options.read_only && !options.ignore_syncfs;
+  // libfuse unmounts by this path, whatever a link in it refers to by then.
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::canonical(options.directory, error);
+  if (error) return Status::FromErrno(error.value(), "cannot open " + options.directory.string());
+  options.directory = directory;
+  const bool needs_device = !options.read_only;
   auto session = std::make_unique<FuseSession>(std::move(options));
   if (needs_device) session->device_status_ = session->MountOnPlaceholderDevice();
   if (session->session_ == nullptr) CLEAT_RETURN_IF_ERROR(session->MountOnDevice(""));
@@ -105,6 +118,7 @@ Status FuseSession::MountOnDevice(const std::string& device_path) {
   }
   CLEAT_CHECK(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) == 0);
   session_ = session;
+  device_number_ = GetDeviceNumber(options_.directory);
   return {};
 }
 
@@ -171,12 +185,13 @@ Task<> FuseSession::SuperviseWatchdog(IoThread& thread, Promise<Status> stop) {
 }
 
 Task<> FuseSession::ChooseWriteMode(IoThread& thread, Callback<> report_ready) {
+  using enum RequestHandler::WriteMode;
   if (options_.ignore_syncfs) {
-    handler_->EnableWriteBehind();
+    handler_->SetWriteMode(device_status_.ok() ? kBehind : kBehindUntilClose);
   } else if (!options_.read_only) {
     Status status = device_status_;
     if (status.ok()) status = co_await RunSyncfs(thread, options_.directory);
-    if (!handler_->IsWriteBehind()) {
+    if (handler_->GetWriteMode() == kThrough) {
       spdlog::warn(
           "syncfs(2) does not reach this mount ({}), so every change waits until it is durable; "
           "--ignore-syncfs is faster if every program uses fsync",

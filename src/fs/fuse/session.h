@@ -19,7 +19,7 @@ struct MountOptions {
   std::string source_name;  // Shown by df(1), or by losetup(8) if the mount has a device.
   bool read_only = false;
   bool allow_other = false;  // Whether other users may use the mount, subject to file modes.
-  // Writes behind without attaching the block device that sync(2) and syncfs(2) need, so those sync
+  // Writes behind even if the kernel does not pass on sync(2) and syncfs(2), which then sync
   // nothing. Where the mount would write through, appends get 20 times the rate
   // (journal/filesystem-syncfs.md). Set it if every program uses fsync.
   bool ignore_syncfs = false;
@@ -33,7 +33,7 @@ class FuseSession {
   // Use Mount.
   explicit FuseSession(MountOptions options) : options_(std::move(options)) {}
   FuseSession(const FuseSession&) = delete;
-  // Unmounts. Files that are still open fail with ENOTCONN.
+  // Unmounts, if the directory still has this mount. Files that are still open fail with ENOTCONN.
   ~FuseSession();
 
   // Loop thread only. Serves the file system in `volume` until `stop` is set or the directory is
@@ -58,6 +58,7 @@ class FuseSession {
   Status device_status_;               // Why a writer's mount has no block device, if so.
   RequestHandler* handler_ = nullptr;  // While ServeFileSystem runs.
   fuse_session* session_ = nullptr;
+  dev_t device_number_ = 0;
   std::unique_ptr<WatchdogProcess> watchdog_;  // Null for a read-only mount.
 };
 

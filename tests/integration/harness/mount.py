@@ -8,9 +8,12 @@ import tempfile
 from pathlib import Path
 from typing import Iterator, Sequence
 
-from harness.command import CLEAT, COMMAND_TIMEOUT_S, Argument, run_program, wait_until
+from harness.command import (BUILD_DIRECTORY, CLEAT, COMMAND_TIMEOUT_S, Argument, run_program,
+                             wait_until)
 
 CAN_MOUNT = os.access("/dev/fuse", os.R_OK | os.W_OK)
+# A launcher with which the mount cannot create its block device, as without root.
+WITHOUT_DEVICE = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "memfd_create")
 
 
 @dataclasses.dataclass(frozen=True)

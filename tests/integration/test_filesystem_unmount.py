@@ -1,0 +1,48 @@
+"""An unmount that has succeeded has synced, and a mount unmounts only itself."""
+
+import os
+import subprocess
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.command import CLEAT, COMMAND_TIMEOUT_S, run_program, wait_until
+from harness.files import open_descriptor
+from harness.mount import CAN_MOUNT, WITHOUT_DEVICE, Mount, mount_volume
+
+pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse")
+
+
+def test_unmount_syncs_without_a_device(shared_cluster: Cluster, volume: str) -> None:
+    shared_cluster.run("volume", "limit", volume, "--bandwidth", "4MiB")
+    contents = {f"file{index}": os.urandom(1 << 20) for index in range(6)}
+    with mount_volume(shared_cluster.config, volume, "--ignore-syncfs",
+                      launcher=WITHOUT_DEVICE) as mount:
+        for name, data in contents.items():
+            (mount.path / "new").write_bytes(data)
+            (mount.path / "new").rename(mount.path / name)
+        run_program("fusermount3", "-u", mount.path)
+        mount.kill()
+    shared_cluster.run("volume", "limit", volume, "--bandwidth", "0")
+    with mount_volume(shared_cluster.config, volume, "--read-only") as mount:
+        assert sorted(os.listdir(mount.path)) == sorted(contents)
+        assert all((mount.path / name).read_bytes() == data for name, data in contents.items())
+
+
+def test_stopped_mount_leaves_its_successor_mounted(shared_cluster: Cluster, volume: str,
+                                                    writer: Mount) -> None:
+    descriptor = os.open(writer.path, os.O_RDONLY)  # Keeps the old mount's process running.
+    run_program("fusermount3", "-uz", writer.path)
+    with subprocess.Popen([CLEAT, "--config", shared_cluster.config, "mount", volume,
+                           writer.path]) as successor:
+        try:
+            wait_until(lambda: os.path.ismount(writer.path), "the successor to be mounted")
+            writer.terminate()
+            assert os.path.ismount(writer.path)
+            with open_descriptor(writer.path / "file") as file:
+                os.fsync(file)
+        finally:
+            os.close(descriptor)
+            successor.terminate()
+        assert successor.wait(COMMAND_TIMEOUT_S) == 0
+    assert not os.path.ismount(writer.path)
