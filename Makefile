@@ -8,7 +8,8 @@ CONFIGURE := cmake -DCLEAT_UNITY_BUILD=ON --preset
 TEST_PRESETS := release simulation asan tsan fuzz
 
 .NOTPARALLEL:
-.PHONY: build package test demo lint packages test-model test-fault $(TEST_PRESETS:%=test-%)
+.PHONY: build package test demo lint packages test-model test-fault test-reproductions \
+	$(TEST_PRESETS:%=test-%)
 
 build: packages
 	$(CONFIGURE) release
@@ -20,7 +21,8 @@ package: build
 demo: build
 	$(PYTHON) -u tools/demo.py build/bin/cleat
 
-test: test-release test-fault lint test-model test-simulation test-asan test-tsan test-fuzz
+test: test-release test-fault test-reproductions lint test-model test-simulation test-asan \
+	test-tsan test-fuzz
 
 lint: build
 	tools/lint.sh $(JOBS)
@@ -45,6 +47,10 @@ test-release: packages
 test-fault: build
 	cmake --build build --parallel $(JOBS) --target cleat_history
 	tests/fault/run_short_check.sh
+
+test-reproductions: build
+	cmake --build build --parallel $(JOBS) --target reproduction_programs
+	$(PYTHON) -m pytest --jobs $(shell echo $$(( $(JOBS) * 5 / 8 + 1 ))) -rfEx tests/reproductions
 
 # The other tests with hooks run under the asan preset.
 test-simulation: packages

@@ -1,0 +1,310 @@
+"""Images with read errors, lost writes or damaged blocks."""
+
+import contextlib
+import os
+import shutil
+import struct
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.client import Volume, make_page, write_and_close, write_in_parallel, write_pages
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.disks import FaultyDisk
+from testbed.outcome import IS_CONTROL, START_TIME, check_outcome, log_step
+from testbed.store_files import (
+    TABLE_SIZE, compute_crc32c, corrupt_block, find_image, flip_bit, read_file_range,
+    write_file_range)
+from testbed.timing import poll_until
+from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB
+
+
+def test_transient_read_errors_destroy_data():
+    """K42: with no table page cached, one disk at a time fails its reads for 1 s, during which the
+    client writes. Control: no read fails."""
+    cluster = start_cluster("--controllers", "1")
+    disks = [FaultyDisk(cluster, name) for name in CHUNKSERVERS]
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True, timeout_s=15), os.urandom(2 * MIB)
+    volume.write_checked(0, expected)
+    time.sleep(1)
+    for name, disk in zip(CHUNKSERVERS, disks):
+        cluster.restart_nodes([name])
+        with contextlib.nullcontext() if IS_CONTROL else disk.fail_reads():
+            volume.write_checked(0, expected[:BLOCK_SIZE])
+            time.sleep(1)
+        time.sleep(12)  # Longer than every periodic check of a chunkserver's files.
+        log_step(name, cluster.get_status_text(), cluster.get_log_tail(name))
+        cluster.wait_until_healthy()
+    status, data = volume.read_range(MIB, BLOCK_SIZE)
+    if status != "ok":
+        for name in CHUNKSERVERS:
+            cluster.stop_node(name)
+            cluster.try_start_node(name)
+        time.sleep(3)
+        log_step(cluster.try_verify())
+        status, data = volume.read_range(MIB, BLOCK_SIZE)
+    check_outcome(
+        status == "ok" and data == expected[MIB:MIB + BLOCK_SIZE],
+        f"expected the acknowledged bytes at offset 1 MiB; got '{status}', also after restarts"
+        " and `volume verify`",
+    )
+
+
+def test_replaced_image_is_not_noticed():
+    """K44: under a running node, its image is replaced with an identical copy, as rsync does. The
+    data is overwritten, and the node restarts. Control: the image is deleted."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, old_data, expected = Volume(is_writer=True), os.urandom(MIB), os.urandom(MIB)
+    volume.write_checked(0, old_data)
+    time.sleep(1)
+    name = cluster.get_primary()
+    image = find_image(cluster, name)
+    if IS_CONTROL:
+        image.unlink()
+    else:
+        run_program("cp", "-a", image, cluster.root / "copy")
+        (cluster.root / "copy").rename(image)
+    time.sleep(15)
+    volume.write_checked(0, expected)
+    time.sleep(1)
+    cluster.restart_nodes([name])
+    while (primary := cluster.get_primary()) != name and time.monotonic() - START_TIME < 90:
+        cluster.restart_nodes([primary])
+    assert primary == name, "the node did not become the primary"
+    status, data = volume.read_range(0, MIB)
+    check_outcome(
+        data == expected,
+        f"expected the acknowledged write; got '{status}' with the previous"
+        f" data={data == old_data}",
+    )
+
+
+def test_lost_table_write_reads_zeros():
+    """K45: one table sector of the primary's image returns to its previous contents. A drain then
+    copies that replica, and `volume verify` runs. Control: the sector stays."""
+    cluster = start_cluster(
+        "--controllers", "1", "--chunkservers", "4", "--racks", "4", "--cache-size", "1MiB"
+    )
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True), os.urandom(16 * KIB)
+    volume.write_checked(0, os.urandom(16 * KIB))
+    time.sleep(1)
+    primary = cluster.get_primary()
+    old_sector = read_file_range(find_image(cluster, primary), 0, 512)
+    volume.write_checked(16 * KIB, expected)
+    time.sleep(1)
+    if not IS_CONTROL:
+        write_file_range(find_image(cluster, primary), 0, old_sector)
+    for index in range(600):  # Evicts the table page from the cache.
+        volume.write_checked(GIB + index * 2 * MIB, expected[:BLOCK_SIZE])
+    time.sleep(1)
+
+    def describe_read():
+        status, data = volume.read_range(16 * KIB, 16 * KIB)
+        return (
+            status
+            if status != "ok"
+            else "the data" if data == expected else "zeros" if not any(data) else "other bytes"
+        )
+
+    first_read = describe_read()
+    drained_name = cluster.get_backups()[0]
+    cluster.run("node", "drain", drained_name)
+    assert poll_until(
+        lambda: drained_name not in cluster.list_chunks()[0]["replicas"]
+    ), "the drain did not finish"
+    cluster.wait_until_healthy()
+    log_step(cluster.try_verify(), cluster.try_verify())
+    cluster.stop_node(primary)
+    last_read = describe_read()
+    summary = (
+        f"expected the data or an error; got {first_read}, and after a drain, `volume verify` and"
+        f" the stop of the faulty node, {last_read}"
+    )
+    check_outcome(first_read not in ("zeros", "other bytes") and last_read == "the data", summary)
+
+
+def make_sealed_page():
+    body = os.urandom(BLOCK_SIZE - 4)
+    return body + (os.urandom(4) if IS_CONTROL else struct.pack("<I", compute_crc32c(body)))
+
+
+def test_misdirected_block_passes_checksums():
+    """K46: pages that end with their own CRC32C all have the same CRC32C. One block of the
+    primary's image gets another page, and one its previous version. Control: random trailers."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, old_page, pages = (
+        Volume(is_writer=True), make_sealed_page(), [make_sealed_page() for _ in range(3)],
+    )
+    for data in (old_page, b"".join(pages)):
+        volume.write_checked(0, data)
+        time.sleep(1)
+    image = find_image(cluster, cluster.get_primary())
+    assert (
+        read_file_range(image, TABLE_SIZE, BLOCK_SIZE) == pages[0]
+    ), "the write was not checkpointed"
+    write_file_range(image, TABLE_SIZE, old_page + pages[2])
+    exit_code, output = cluster.try_verify()
+    reads = [volume.read_range(index * BLOCK_SIZE, BLOCK_SIZE) for index in range(2)]
+    wrong_count = sum(status == "ok" and data != page for (status, data), page in zip(reads, pages))
+    summary = (
+        f"expected 0 wrong reads and a finding of `volume verify`; got {wrong_count} wrong reads of"
+        f" 2, and exit code {exit_code}: {output[:120]}"
+    )
+    check_outcome(wrong_count == 0, summary)
+
+
+def test_damaged_block_prevents_rebuild():
+    """K47: one block has no good copy, and a member is lost and removed. Control: one copy of the
+    block is intact."""
+    damaged_offset = 8 * MIB
+    cluster = start_cluster(
+        "--network-threads", "0", "--chunkservers", "4", "--racks", "4", "--balance-interval", "1h"
+    )
+    cluster.create_volume()
+    writer = Volume(is_writer=True)
+    write_in_parallel(writer, range(0, 32 * MIB, MIB), MIB)
+    time.sleep(2)
+    primary, (survivor, lost) = cluster.get_primary(), cluster.get_backups()
+    for name in [primary] if IS_CONTROL else [primary, survivor]:
+        corrupt_block(cluster, name, damaged_offset)
+    cluster.kill_node(lost)
+    cluster.run("node", "remove", lost, "--no-wait")
+    is_rebuilt = poll_until(lambda: lost not in cluster.list_chunks()[0]["replicas"], 40, 1)
+    first_epoch, status = cluster.get_epoch(), writer.read_range(damaged_offset, 4096)[0]
+    summary = (
+        "expected a third replica, and an answer to a read of the block; got"
+        f" is_rebuilt={is_rebuilt}, '{status[:80]}', {cluster.get_epoch() - first_epoch} new epochs"
+        " during that read, and damaged_chunk_count"
+        f" {cluster.get_status_field('damaged_chunk_count')}"
+    )
+    check_outcome(is_rebuilt and not status.startswith("timeout"), summary)
+
+
+@pytest.mark.parametrize("variant", ["forced", "lagging"])
+def test_one_bad_block_blocks_forced_recovery(variant):
+    """K47: one bit of the last current image is flipped. Both other disks are lost, or one is lost
+    and one has missed the writes. Control: no bit flips."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    survivor, second, third = CHUNKSERVERS
+    volume, expected = Volume(is_writer=True), os.urandom(MIB)
+    if variant == "lagging":
+        cluster.stop_node(third)
+    for index in range(64):
+        volume.write_checked(index * MIB, expected)
+    time.sleep(1)
+    for name in CHUNKSERVERS:
+        cluster.stop_node(name)
+    for name in [second] if variant == "lagging" else [second, third]:
+        shutil.rmtree(cluster.get_data_directory(name))
+    if not IS_CONTROL:
+        write_file_range(
+            find_image(cluster, survivor), TABLE_SIZE + 10 * MIB, bytes([expected[0] ^ 1])
+        )
+    cluster.try_start_nodes(CHUNKSERVERS)
+    time.sleep(3)
+    if variant != "lagging":
+        log_step(cluster.run("volume", "force-recover", "db", "--accept-data-loss").stdout)
+    time.sleep(10)
+    status, data = Volume(timeout_s=50).read_range(0, MIB)
+    log_step(cluster.get_status_text(), cluster.get_log_tail(survivor))
+    check_outcome(
+        status == "ok" and data == expected,
+        f"expected the intact first MiB; got '{status[:70]}' after 60 s, in epoch"
+        f" {cluster.get_epoch()}",
+    )
+
+
+def test_forced_recovery_hangs_on_one_bad_block():
+    """K47: two disks are lost, and one block of the third replica is damaged. The writer must be
+    able to overwrite it. Control: no block is damaged."""
+    step_size, step_count = 4 * MIB, 32
+    cluster = start_cluster()
+    cluster.create_volume()
+    writer = Volume(is_writer=True)
+    write_pages(writer, {GIB: "cold-page"})
+    for index in range(
+        step_count
+    ):  # More than the log holds, so that the first block is in the image.
+        writer.write_checked(index * step_size, bytes([index + 1]) * step_size)
+    writer.close_volume()
+    cluster.verify_volume()
+    survivor, *lost_names = names = cluster.list_chunks()[0]["replicas"]
+    cluster.kill_nodes(names)
+    for name in lost_names:
+        cluster.wipe_node(name)
+    if not IS_CONTROL:
+        flip_bit(find_image(cluster, survivor), make_page("cold-page")[:64])
+    cluster.try_start_nodes(names)
+    cluster.run("volume", "force-recover", "db", "--accept-data-loss")
+    status, data = Volume(timeout_s=45).read_range(0, step_size)
+    check_outcome(
+        data == bytes([1]) * step_size,
+        "expected the intact bytes at offset 0 within 45 s of the recovery; the read gave"
+        f" {status[:80]}",
+    )
+    write_and_close({GIB: "overwritten"})
+    cluster.wait_until_healthy()
+
+
+def test_handover_forgets_damaged_chunk():
+    """K48: a chunk is reported as damaged, and its primary restarts. Control: a backup restarts."""
+    cluster = start_cluster("--network-threads", "0")
+    cluster.create_volume()
+    writer = Volume(is_writer=True)
+    write_in_parallel(writer, [0], MIB)
+    time.sleep(2)
+    for name in cluster.list_names("chunkserver"):
+        corrupt_block(cluster, name, 0)
+    assert writer.read_range(0, 4096)[0].startswith("corrupt")
+    assert poll_until(lambda: cluster.get_status_field("damaged_chunk_count") == 1)
+    name = cluster.get_backups()[0] if IS_CONTROL else cluster.get_primary()
+    cluster.stop_node(name)
+    cluster.try_start_node(name)
+    time.sleep(10)
+    status = cluster.query_json("status")
+    summary = (
+        f"expected damaged_chunk_count 1; got {status['damaged_chunk_count']} and"
+        f" healthy={status['healthy']}, and a read then gave '{writer.read_range(0, 4096)[0]}'"
+    )
+    check_outcome(status["damaged_chunk_count"] == 1, summary)
+
+
+def test_scrubs_restart_with_each_epoch():
+    """K103: 60 chunks have a damaged block, and the chunkservers restart more often than
+    `scrub_interval`. Control: none restarts."""
+    chunk_count = 60
+    cluster = start_cluster("--controllers", "1", "--scrub-interval", "40s")
+    cluster.create_volume(size=f"{chunk_count * 10}GiB")
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True), os.urandom(BLOCK_SIZE)
+    for index in range(chunk_count):
+        volume.write_checked(index * CHUNK_SIZE, expected)
+    time.sleep(2)
+    images = list((cluster.directory / CHUNKSERVERS[0] / "data").glob("*.image"))
+    for image in images:
+        write_file_range(image, TABLE_SIZE, bytes(8))
+    for round_index in range(4):
+        if round_index > 0 and not IS_CONTROL:
+            cluster.restart_nodes()
+        time.sleep(15)
+    damaged_count = sum(
+        expected
+        not in [read_file_range(image, TABLE_SIZE + slot, BLOCK_SIZE) for slot in (0, CHUNK_SIZE)]
+        for image in images
+    )
+    summary = (
+        f"expected every chunk to be scrubbed within 1.5 intervals; got {damaged_count} of"
+        f" {len(images)} still damaged"
+    )
+    check_outcome(damaged_count == 0, summary)

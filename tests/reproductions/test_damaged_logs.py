@@ -1,0 +1,224 @@
+"""Logs that are damaged, rolled back, deleted or not mounted."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.client import Volume
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.disks import roll_back_disk
+from testbed.network import Network
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import signal_processes
+from testbed.store_files import flip_bit, get_log_path
+from testbed.timing import poll_until
+from testbed.units import BLOCK_SIZE, GIB, KIB, MIB
+
+
+def test_damaged_last_batch():
+    """K3: with one member stopped, the others are killed just after an acknowledgment. One bit of
+    that record flips in one log, and the intact node starts last. Control: no bit flips."""
+    cluster = start_cluster("--controllers", "1")
+    intact, damaged, lagging = CHUNKSERVERS
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, old_data, expected = Volume(is_writer=True), os.urandom(16 * KIB), os.urandom(16 * KIB)
+    volume.write_checked(0, old_data)
+    cluster.stop_node(lagging)
+    time.sleep(2)
+    pids = [cluster.get_pid(name) for name in (damaged, intact)]
+    volume.write_checked(0, expected)
+    signal_processes(pids, signal.SIGKILL)
+    time.sleep(1)
+    if not IS_CONTROL:
+        flip_bit(get_log_path(cluster, damaged), expected[10000:10032])
+    cluster.try_start_nodes((damaged, lagging))
+    volume.read_range(0, len(expected))
+    cluster.try_start_node(intact)
+    cluster.wait_until_healthy()
+    status, data = volume.read_range(0, len(expected))
+    check_outcome(
+        data == expected,
+        f"expected the acknowledged write; got '{status}' with the previous"
+        f" data={data == old_data}, and `volume verify` gives {cluster.try_verify()}",
+    )
+
+
+@pytest.mark.parametrize("variant", ["rollback", "power-loss", "flip-bit"])
+def test_undetected_rollback_loses_write(variant):
+    """K2: with one backup down, the other members crash after an acknowledgment. One loses that
+    write, and the intact primary starts last. With `power-loss`, the controllers crash too, 3 s
+    after the write. Control: no disk changes."""
+    old_data, new_data = b"old data" * 512, b"new data" * 512
+    cluster = start_cluster()
+    Network(cluster)
+    cluster.create_volume()
+    volume = Volume(is_writer=True)
+    volume.write_checked(0, old_data)
+    cluster.wait_until_healthy()
+    primary, (backup, lagging_backup) = cluster.get_primary(), cluster.get_backups()
+    data_directory, snapshot_directory = (
+        cluster.get_data_directory(backup), cluster.root / "snapshot",
+    )
+    cluster.kill_node(lagging_backup)
+    time.sleep(1.5)  # The idle disks no longer change, so the copy is consistent.
+    run_program("cp", "-a", data_directory, snapshot_directory)
+    volume.write_checked(0, new_data)
+    if variant == "power-loss":
+        time.sleep(3)
+    crashed = [
+        backup, primary, *(cluster.list_names("controller") if variant == "power-loss" else []),
+    ]
+    for name in crashed:
+        os.kill(cluster.get_pid(name), signal.SIGSTOP)
+    for name in reversed(crashed):
+        cluster.kill_node(name)
+    if variant == "flip-bit" and not IS_CONTROL:
+        flip_bit(get_log_path(cluster, backup), new_data[:64])
+    elif not IS_CONTROL:
+        roll_back_disk(cluster, backup, snapshot_directory)
+    for name in [*crashed[2:], backup, lagging_backup]:
+        cluster.start_child_node(name)
+    time.sleep(10)
+    cluster.start_child_node(primary)
+    cluster.wait_until_healthy()
+    status, data = Volume().read_range(0, len(new_data))
+    check_outcome(
+        status != "ok" or data == new_data,
+        f"expected the acknowledged {new_data[:8]}; got "
+        f"{data[:8]} ({status}) from a healthy cluster",
+    )
+
+
+def test_rollback_after_joint_power_loss():
+    """K2: with one member stopped, all processes are killed. A disk is rolled back within its last
+    boot, and the node that has the write starts last. Control: no rollback."""
+    cluster = start_cluster("--controllers", "1")
+    intact, rolled_back, lagging = CHUNKSERVERS
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, old_data, expected = Volume(is_writer=True), os.urandom(MIB), os.urandom(MIB)
+    volume.write_checked(0, old_data)
+    cluster.stop_node(lagging)
+    time.sleep(2)
+    data_directory = cluster.get_data_directory(rolled_back)
+    run_program("cp", "-a", data_directory, cluster.root / "copy")
+    time.sleep(2)
+    volume.write_checked(0, expected)
+    volume.close_volume()
+    time.sleep(3)
+    pids = [cluster.get_pid(name) for name in ("controller-1", intact, rolled_back)]
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        signal_processes(pids, signal_number)
+    time.sleep(2)
+    if not IS_CONTROL:
+        roll_back_disk(cluster, rolled_back, cluster.root / "copy")
+    cluster.try_start_nodes(("controller-1", rolled_back, lagging))
+    Volume().read_range(0, MIB)
+    cluster.try_start_node(intact)
+    cluster.wait_until_healthy()
+    status, data = Volume().read_range(0, MIB)
+    check_outcome(
+        data == expected,
+        f"expected the acknowledged write; got '{status}' with the previous"
+        f" data={data == old_data}, and `volume verify` gives {cluster.try_verify()}",
+    )
+
+
+def test_damaged_log_record_deletes_intact_image():
+    """K43: with one member stopped, one bit flips in each other log, in different records, so that
+    every write still has a good copy. Control: in one log only."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, pages = Volume(is_writer=True), [os.urandom(16 * KIB) for _ in range(100)]
+    volume.write_checked(GIB, os.urandom(8 * MIB))
+    time.sleep(1)
+    cluster.stop_node(CHUNKSERVERS[2])
+    for index, page in enumerate(pages):
+        volume.write_checked(index * 16 * KIB, page)
+    time.sleep(1)
+    for name, page in zip(CHUNKSERVERS[:2], (pages[10], None if IS_CONTROL else pages[50])):
+        cluster.stop_node(name)
+        if page:
+            flip_bit(get_log_path(cluster, name), page[10000:10032])
+        cluster.try_start_node(name)
+    cluster.try_start_node(CHUNKSERVERS[2])
+    if not poll_until(cluster.is_healthy, 20):
+        log_step(cluster.get_status_text(), list(cluster.directory.glob("*/data/*.image")))
+        log_step(
+            cluster.run("volume", "force-recover", "db", "--accept-data-loss", check=False).stdout
+        )
+    status, data = Volume().read_range(0, len(pages) * 16 * KIB)
+    lost_count = sum(
+        data[index * 16 * KIB:][:16 * KIB] != page for index, page in enumerate(pages)
+    )
+    summary = (
+        f"expected at most the 2 damaged writes to be lost; got '{status[:50]}' and {lost_count} of"
+        f" {len(pages)} acknowledged writes lost"
+    )
+    check_outcome(lost_count <= 2, summary)
+
+
+def test_chunk_created_before_late_mount():
+    """K1: a volume is created and written while three nodes run on the empty mount points of their
+    disks. Control: the disks are mounted first."""
+    cluster = start_cluster("--controllers", "1")
+
+    def mount_disks():
+        for name in CHUNKSERVERS:
+            run_program(
+                "mount", "--bind", cluster.directory / name / "real",
+                cluster.get_data_directory(name),
+            )
+
+    for name in CHUNKSERVERS:
+        cluster.stop_node(name)
+        cluster.get_data_directory(name).rename(cluster.directory / name / "real")
+        cluster.get_data_directory(name).mkdir()
+    if IS_CONTROL:
+        mount_disks()
+    if not all([cluster.try_start_node(name) for name in CHUNKSERVERS]):
+        log_step("expected and got a refusal of the empty directories")
+        return
+    cluster.create_volume()
+    expected = os.urandom(MIB)
+    Volume(is_writer=True).write_checked(0, expected)
+    for name in CHUNKSERVERS:
+        cluster.stop_node(name)
+    if not IS_CONTROL:
+        mount_disks()
+    cluster.try_start_nodes(CHUNKSERVERS)
+    status, data = Volume(timeout_s=25).read_range(0, MIB)
+    log_step(cluster.get_status_text())
+    check_outcome(
+        status == "ok" and data == expected,
+        f"expected the acknowledged write; got '{status[:100]}'",
+    )
+
+
+def test_writes_into_deleted_log():
+    """K7: with one member stopped, the log of a second is deleted under its process. Control:
+    nothing is deleted."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, pages = Volume(is_writer=True, timeout_s=2), []
+    cluster.stop_node(CHUNKSERVERS[2])
+    time.sleep(2)
+    if not IS_CONTROL:
+        get_log_path(cluster, CHUNKSERVERS[1]).unlink()
+    while (
+        len(pages) < 50
+        and volume.write_range(len(pages) * BLOCK_SIZE, page := os.urandom(512)) == "ok"
+    ):
+        pages.append(page)
+    logs = [path.read_bytes()[:4 * MIB] for path in cluster.directory.glob("*/data/shard-0.log")]
+    single_count = sum(sum(page in log for log in logs) < 2 for page in pages)
+    summary = (
+        f"expected each acknowledged write in two logs; got {single_count} of {len(pages)} in fewer"
+    )
+    check_outcome(single_count == 0, summary)

@@ -1,0 +1,184 @@
+"""Holes, preallocation and attributes on `cleat mount`."""
+
+import contextlib
+import os
+import shutil
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.disks import restart_on_disk
+from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.processes import start_python
+from testbed.timing import poll_until
+from testbed.units import GIB, KIB, MIB
+
+PACED_WRITE_SOURCE = """
+import os, sys, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+print("started")
+for index in range(60):
+    os.pwrite(descriptor, os.urandom(4096), index * 4096)
+    time.sleep(0.03)
+input()
+"""
+
+
+def test_full_cluster_punch_spins_mount():
+    """K75: a hole is punched over 20,000 extents while writes near the end of their 5 s wait for
+    space. Control: 1,000 extents."""
+    extent_count, extent_size = 20_000, 64 * KIB
+    cluster = start_cluster()
+    disks = [restart_on_disk(cluster, name, 330) for name in CHUNKSERVERS]
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "data")
+    write_and_sync(path / "table", os.urandom(MIB))
+    descriptors = [os.open(path / name, os.O_WRONLY | os.O_CREAT) for name in ("first", "second")]
+    for index in range(extent_count):
+        for descriptor in descriptors:
+            os.posix_fallocate(descriptor, index * extent_size, extent_size)
+    for descriptor in descriptors:
+        os.fsync(descriptor)
+        os.close(descriptor)
+    for disk in disks:
+        run_program(
+            "fallocate", "--length", shutil.disk_usage(disk).free - 50 * MIB, disk / "filler"
+        )
+    assert poll_until(lambda: "full" in cluster.get_status_text()), "the cluster did not fill"
+    time.sleep(1)
+    writer = start_python(PACED_WRITE_SOURCE, path / "table")
+    writer.stdout.readline()
+    time.sleep(4.7)
+    length = (1000 if IS_CONTROL else extent_count) * extent_size
+    punch = cluster.spawn_process("fallocate", "--punch-hole", "--length", length, path / "first")
+    poll_until(lambda: punch.poll() is not None, 30)
+    for disk in disks:
+        (disk / "filler").unlink()
+    listing = cluster.spawn_process("ls", path)
+    has_answered = poll_until(lambda: listing.poll() == 0 and punch.poll() == 0, 40)
+    check_outcome(
+        has_answered,
+        "expected fallocate and ls to exit with 0; 40 s after space was freed, their statuses"
+        f" are {punch.poll()} and {listing.poll()}, and the mount logs:"
+        f" {mount.get_last_log_line()}",
+    )
+
+
+COMMIT_SOURCE = """
+import os, select, sys, time
+descriptor, longest_s = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC), 0
+print("started")
+while not select.select([sys.stdin], [], [], 0.01)[0]:
+    start = time.monotonic()
+    os.pwrite(descriptor, os.urandom(8192), 0)
+    longest_s = max(longest_s, time.monotonic() - start)
+print(longest_s)
+"""
+
+
+def test_fallocate_stalls_mount():
+    """K75: one fallocate takes 48,000 fragments of free space, while another file gets commits.
+    Control: the free space is contiguous."""
+    fragment_count = 48_000
+    max_stall_s = 3
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "data")
+    write_and_sync(path / "log", b"x" * 8192)
+    for index in range(2 * fragment_count):
+        (path / f"file{index}").write_bytes(b"x")
+    for index in range(fragment_count):
+        (path / f"file{index if IS_CONTROL else 2 * index}").unlink()
+    run_program("sync", "-f", path)
+    time.sleep(2)
+    committer = start_python(COMMIT_SOURCE, path / "log")
+    committer.stdout.readline()
+    run_program("fallocate", "--length", fragment_count * 64 * KIB, path / "tablespace")
+    stall_s = float(committer.communicate("\n", timeout=60)[0])
+    summary = (
+        f"expected commits to another file to take under {max_stall_s} s, the longest took"
+        f" {stall_s:.2f} s"
+    )
+    check_outcome(stall_s < max_stall_s, summary)
+
+
+def test_punched_hole_frees_no_space():
+    """K79: scattered 4 KiB writes to a sparse file, and then a hole over the whole file. Control: a
+    truncation."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "data")
+    descriptor = os.open(path / "sparse", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, 100 * GIB)
+    with contextlib.suppress(OSError):
+        for write_count in range(5000):
+            os.pwrite(descriptor, b"x" * 4096, GIB + write_count * 16 * MIB)
+    if IS_CONTROL:
+        os.ftruncate(descriptor, 0)
+    else:
+        run_program("fallocate", "--punch-hole", "--length", "100GiB", path / "sparse")
+    os.fsync(descriptor)
+    result = run_program(
+        "dd", "if=/dev/urandom", f"of={path / 'small'}", "bs=1", "count=1", "conv=fsync",
+        "status=none", check=False,
+    )
+    free_bytes = shutil.disk_usage(path).free
+    summary = (
+        f"expected over 9 GiB free after releasing {write_count} writes of 4 KiB, got"
+        f" {free_bytes} bytes; a one-byte write: {result.stderr.rpartition(':')[2] or 'ok'}"
+    )
+    check_outcome(free_bytes > 9 * GIB and result.returncode == 0, summary)
+
+
+def test_rename_keeps_replaced_ctime():
+    """K79: rename replaces one of a file's two names. Control: unlink removes it."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "data")
+    for name in ("source", "target"):
+        (path / name).touch()
+    os.link(path / "target", path / "link")
+    old_time_ns = os.stat(path / "link").st_ctime_ns
+    if IS_CONTROL:
+        os.unlink(path / "target")
+    else:
+        os.rename(path / "source", path / "target")
+    time.sleep(0.5)
+    change_ns = os.stat(path / "link").st_ctime_ns - old_time_ns
+    summary = f"expected a later change time, got a difference of {change_ns} ns"
+    check_outcome(change_ns > 0, summary)
+
+
+@pytest.mark.parametrize("variant", ["large-log", "small-log"])
+def test_deep_aio_queue_hangs_full_mount(variant):
+    """K105: fio writes with direct AIO and a deep queue until the cluster is full, and the file is
+    then deleted. Control: a depth of 8."""
+    has_small_log = variant == "small-log"
+    queue_depth = 8 if IS_CONTROL else 128 if has_small_log else 256
+    disk_mib = 400 if has_small_log else 1300
+    cluster = start_cluster("--log-size", "64MiB" if has_small_log else "512MiB")
+    for name in CHUNKSERVERS:
+        restart_on_disk(cluster, name, disk_mib)
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "data")
+    run_program("fallocate", "-l", "4G", path / "table")
+    fio = cluster.spawn_process(
+        "fio", "--name=restore", "--thread", f"--filename={path / 'table'}", "--size=4G",
+        "--rw=write", "--bs=1M", "--direct=1", "--ioengine=libaio", f"--iodepth={queue_depth}",
+        "--fallocate=none",
+    )
+    has_fio_ended = poll_until(lambda: fio.poll() is not None, 40)
+    script = (
+        f"rm {path}/table && until dd if=/dev/urandom of={path}/probe bs=4k count=1 conv=fsync; do"
+        " sleep 2; done"
+    )
+    recovery = cluster.spawn_process("sh", "-c", script)
+    has_recovered = poll_until(lambda: recovery.poll() == 0, 45)
+    summary = (
+        "expected ENOSPC within 40 s, then rm and a synced write within 45 s;"
+        f" iodepth={queue_depth}, fio ended: {has_fio_ended}, recovered: {has_recovered}"
+    )
+    check_outcome(has_fio_ended and has_recovered, summary)

@@ -1,0 +1,424 @@
+"""What a read-only or fenced mount returns."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import select
+import signal
+import struct
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.mounts import create_file_system, get_watchdog_pid, start_mount, write_and_sync
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import (
+    get_program, pause_processes, resume_processes, start_python, start_thread)
+from testbed.units import GIB
+
+
+def test_reader_size_lags():
+    """K14: sendfile, splice and copy_file_range read what the writer has just appended and synced,
+    also during an outage. An error is a correct answer. Control: fstat comes first."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
+    write_and_sync(writer_path / "log", b"x" * 100)
+    reader, size = os.open(reader_path / "log", os.O_RDONLY), 100
+    target = os.open(writer_path / "copy", os.O_WRONLY | os.O_CREAT)
+    _, pipe_input = os.pipe()
+    calls = {
+        "sendfile": lambda offset: os.sendfile(pipe_input, reader, offset, 100),
+        "splice": lambda offset: os.splice(reader, pipe_input, 100, offset),
+        "copy_file_range": lambda offset: os.copy_file_range(reader, target, 100, offset, 0),
+    }
+
+    def append_record():
+        nonlocal size
+        write_and_sync(writer_path / "log", b"x" * 100, size)
+        size += 100
+        if IS_CONTROL:
+            os.fstat(reader)
+
+    def reports_end(call):
+        with contextlib.suppress(OSError):
+            return call(size - 100) == 0
+        return False
+
+    counts = dict.fromkeys(calls, 0)
+    for name, call in list(calls.items()) * 20:
+        append_record()
+        counts[name] += reports_end(call)
+    append_record()
+    pause_processes(pids)
+    time.sleep(5)
+    outage_results = []
+    start_thread(lambda: outage_results.append(reports_end(calls["sendfile"])))
+    time.sleep(1)
+    resume_processes(pids)
+    summary = (
+        f"expected no false end of file in 20 calls each, got {counts}; 5 s into an outage:"
+        f" {any(outage_results)}"
+    )
+    check_outcome(not any(counts.values()) and not any(outage_results), summary)
+
+
+def test_reader_false_end_of_file():
+    """K14: io_uring with O_NONBLOCK, or AIO with O_DIRECT from fcntl, reads what the writer has
+    just appended and synced. Control: plain io_uring, and O_DIRECT from open."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    program = get_program("read_after_append")
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    modes = ["uring", "aio_open_direct"] if IS_CONTROL else ["uring_nonblock", "aio_fcntl_direct"]
+    counts = {
+        mode: int(run_program(program, writer_path / mode, reader_path / mode, mode).stdout)
+        for mode in modes
+    }
+    summary = f"expected no false end of file in 100 reads of synced data, got {counts}"
+    check_outcome(not any(counts.values()), summary)
+
+
+def test_direct_read_misses_synced_data():
+    """K14: a pread with O_DIRECT follows a truncation, a write and a sync, while other threads call
+    fstat. Control: no other threads."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    program = get_program("read_after_truncation")
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    short_count, read_count = map(
+        int,
+        run_program(
+            program, writer_path / "file", reader_path / "file", 0 if IS_CONTROL else 8
+        ).stdout.split(),
+    )
+    summary = (
+        f"expected no false end of file in {read_count} preads of synced data, got {short_count}"
+    )
+    check_outcome(short_count == 0, summary)
+
+
+CACHED_READ_SOURCE = """
+import mmap, os, sys
+descriptor, method = os.open(sys.argv[1], os.O_RDONLY), sys.argv[2]
+pipe_output, pipe_input = os.pipe()
+if method != "sendfile":
+    flags = mmap.MAP_SHARED if method == "shm" else mmap.MAP_PRIVATE
+    mapping = mmap.mmap(descriptor, 4096, flags, mmap.PROT_READ)
+for _ in sys.stdin:
+    if method == "sendfile":
+        print(os.read(pipe_output, os.sendfile(pipe_input, descriptor, 0, 3)).decode())
+    else:
+        print(mapping[:3].decode())
+"""
+
+
+def read_through_client(client):
+    print(file=client.stdin)
+    if not select.select([client.stdout], [], [], 2)[0]:
+        return "waits"
+    line = client.stdout.readline().strip()
+    return line if line in ("old", "new") else "fails"
+
+
+def test_frozen_mount_serves_stale_pages():
+    """K13: a mount and its watchdog are both paused or both killed, and a new writer overwrites
+    their cached pages. Control: only the mount."""
+    file_names = {"mmap": "mapped", "sendfile": "sent", "shm": "db-shm"}
+    cluster = start_cluster()
+    create_file_system(cluster)
+    results = {}
+    for fault in ("paused", "killed"):
+        path, mount = start_mount(cluster, f"old-{fault}")
+        for name in file_names.values():
+            write_and_sync(path / name, b"old".ljust(4096))
+        clients = {
+            method: start_python(CACHED_READ_SOURCE, path / name, method)
+            for method, name in file_names.items()
+        }
+        assert all(read_through_client(client) == "old" for client in [*clients.values()] * 2)
+        pids = [mount.pid] if IS_CONTROL else [get_watchdog_pid(mount), mount.pid]
+        pause_processes(pids)
+        try:
+            for pid in pids if fault == "killed" else []:
+                os.kill(pid, signal.SIGKILL)
+            new_path, _ = start_mount(cluster, f"new-{fault}")
+            for name in file_names.values():
+                write_and_sync(new_path / name, b"new")
+            results[fault] = {
+                method: read_through_client(client) for method, client in clients.items()
+            }
+        finally:
+            resume_processes(pids if fault == "paused" else [])
+    summary = f"expected new bytes, a wait or a failure, got {results}"
+    check_outcome(all("old" not in values.values() for values in results.values()), summary)
+
+
+LARGE_CACHE_SOURCE = """
+import os, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+cached_bytes, *offsets = map(int, sys.argv[2:])
+pipe_output, pipe_input = os.pipe()
+null, position = os.open("/dev/null", os.O_WRONLY), 0
+while position < cached_bytes:
+    position += os.sendfile(null, descriptor, position, 1 << 24)
+
+def count_old_pages():
+    count = 0
+    for offset in offsets:
+        try:
+            count += os.read(pipe_output, os.sendfile(pipe_input, descriptor, offset, 3)) == b"old"
+        except OSError:
+            pass
+    return count
+
+print(count_old_pages())
+input()
+start, stale_count = time.monotonic(), count_old_pages()
+while count_old_pages() and time.monotonic() < start + 30:
+    time.sleep(0.005)
+print(stale_count, time.monotonic() - start)
+"""
+
+
+def test_large_cache_outlasts_lease():
+    """K13: a mount with 2 GiB of cached pages is fenced, and the new writer overwrites some.
+    Control: only those are cached."""
+    file_size = 2 * GIB
+    probe_offsets = [file_size // 32 * (index + 1) - 4096 for index in range(32)]
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "mount0")
+
+    def write_probes(data):
+        descriptor = os.open(path / "table", os.O_WRONLY | os.O_CREAT)
+        for offset in probe_offsets:
+            os.pwrite(descriptor, data.ljust(4096), offset)
+        os.fsync(descriptor)
+        os.close(descriptor)
+
+    for fence_number in range(1, 6):
+        write_probes(b"old")
+        client = start_python(
+            LARGE_CACHE_SOURCE, path / "table", 0 if IS_CONTROL else file_size, *probe_offsets
+        )
+        assert int(client.stdout.readline()) == len(probe_offsets)
+        path, _ = start_mount(cluster, f"mount{fence_number}")
+        write_probes(b"new")
+        stale_count, duration_s = map(float, client.communicate("\n", timeout=60)[0].split())
+        check_outcome(
+            stale_count == 0,
+            f"expected no stale page after fence {fence_number}, got {stale_count:.0f} of"
+            f" {len(probe_offsets)}, for {duration_s:.2f} s after the new writer's fsync",
+        )
+
+
+def test_reader_resolves_old_parent():
+    """K72: the writer moves a directory that a reader holds open, and the reader opens `../label`.
+    Control: it looks up the new path first."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    for parent in ("old", "new"):
+        (writer_path / parent).mkdir()
+        (writer_path / parent / "label").write_text(parent)
+    (writer_path / "old/segments").mkdir()
+    run_program("sync", "-f", writer_path)
+    directory = os.open(reader_path / "old/segments", os.O_RDONLY)
+    os.rename(writer_path / "old/segments", writer_path / "new/segments")
+    run_program("sync", "-f", writer_path)
+    time.sleep(5)
+    if IS_CONTROL:
+        os.stat(reader_path / "new/segments")
+    try:
+        result = os.read(os.open("../label", os.O_RDONLY, dir_fd=directory), 16).decode()
+    except OSError as error:
+        result = errno.errorcode[error.errno]
+    summary = f"expected ../label to give 'new' or an error 5 s after the rename, got {result!r}"
+    check_outcome(result != "old", summary)
+
+
+VECTORED_WRITE_SOURCE = """
+import os, sys
+descriptor, buffer_count = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC), int(sys.argv[2])
+print("started")
+for version in range(1_000_000):
+    os.pwritev(descriptor, [bytes([version % 255 + 1]) * (16384 // buffer_count)] * buffer_count, 0)
+"""
+
+
+def try_lock(path):
+    with contextlib.suppress(OSError):
+        fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False
+
+
+def test_vectored_write_tears_page():
+    """K15: pwritev writes one page from 512 buffers while a reader reads it. Two mounts also lock
+    one directory. Control: 128 buffers, and a file."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    (writer_path / "directory").mkdir()
+    write_and_sync(writer_path / "page", b"x" * 16384)
+    start_python(
+        VECTORED_WRITE_SOURCE, writer_path / "page", 128 if IS_CONTROL else 512
+    ).stdout.readline()
+    reader = os.open(reader_path / "page", os.O_RDONLY)
+    torn_count = sum(len(set(os.pread(reader, 16384, 0))) > 1 for _ in range(2000))
+    holder_count = sum(
+        try_lock(path / ("page" if IS_CONTROL else "directory"))
+        for path in (writer_path, reader_path)
+    )
+    summary = (
+        "expected 0 torn pages in 2000 reads and 1 holder of an exclusive lock, got"
+        f" {torn_count} and {holder_count}"
+    )
+    check_outcome(torn_count == 0 and holder_count == 1, summary)
+
+
+TRUNCATION_SOURCE = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC)
+print("started")
+for _ in range(1_000_000):
+    os.ftruncate(descriptor, 4096)
+    os.fsync(descriptor)
+    os.pwrite(descriptor, b"x" * 4096, 4096)
+"""
+
+
+def test_direct_read_fails_beside_truncation():
+    """K73: a reader uses O_DIRECT on a page that the writer truncates and appends again. Control:
+    no O_DIRECT."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    write_and_sync(writer_path / "table", b"x" * 8192)
+    start_python(TRUNCATION_SOURCE, writer_path / "table").stdout.readline()
+    reader = os.open(reader_path / "table", os.O_RDONLY | (0 if IS_CONTROL else os.O_DIRECT))
+    page, errors = mmap.mmap(-1, 4096), []
+    for _ in range(2000):
+        try:
+            os.preadv(reader, [page], 4096)
+        except OSError as error:
+            errors.append(errno.errorcode[error.errno])
+    summary = f"expected no error in 2000 preads, got {len(errors)} {sorted(set(errors))}"
+    check_outcome(not errors, summary)
+
+
+RENAME_SOURCE = """
+import os, sys
+os.chdir(sys.argv[1])
+print("started")
+for version in range(200_000):
+    descriptor = os.open("next", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    os.write(descriptor, b"%d" % version)
+    os.close(descriptor)
+    if sys.argv[2] == "True":
+        os.link("current", f"version{version}")
+    os.rename("next", "current")
+"""
+
+
+def test_replaced_name_gives_estale():
+    """K73: a reader opens a name onto which the writer keeps renaming files. Control: each replaced
+    file keeps another link."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    write_and_sync(writer_path / "current", b"0")
+    start_python(RENAME_SOURCE, writer_path, IS_CONTROL).stdout.readline()
+    errors = []
+    for _ in range(3000):
+        try:
+            os.close(os.open(reader_path / "current", os.O_RDONLY))
+        except OSError as error:
+            errors.append(errno.errorcode[error.errno])
+    summary = (
+        "expected no error in 3000 opens of a name that always exists, got"
+        f" {len(errors)} {sorted(set(errors))}"
+    )
+    check_outcome(not errors, summary)
+
+
+SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
+
+
+def read_with_aio(descriptor, length, offset):
+    libc, context, buffer = (
+        ctypes.CDLL(None, use_errno=True), ctypes.c_ulong(), mmap.mmap(-1, length),
+    )
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    request = ctypes.create_string_buffer(
+        struct.pack("QIIHhIQQqQII", 0, 0, 0, 0, 0, descriptor, address, length, offset, 0, 0, 0)
+    )
+    event = (ctypes.c_int64 * 4)()
+    assert libc.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
+    assert (
+        libc.syscall(SYS_IO_SUBMIT, context, 1, (ctypes.c_void_p * 1)(ctypes.addressof(request)))
+        == 1
+    )
+    assert libc.syscall(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1
+    if event[2] < 0:
+        raise OSError(-event[2], "AIO read")
+    return event[2]
+
+
+def get_result(call):
+    try:
+        return call()
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+@pytest.mark.parametrize("variant", ["reads", "exit-status"])
+def test_fenced_mount_reports_end_of_file(variant):
+    """K106: a new mount appends to a log, and the fenced one reads at the old end. With
+    `exit-status`, the fenced one is idle and gets SIGTERM. Control: pread; a stat before the
+    signal."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    old_path, old_mount = start_mount(cluster, "old")
+    write_and_sync(old_path / "log", b"a" * 8192)
+    if variant == "exit-status":
+        time.sleep(1)
+        start_mount(cluster, "new")
+        if IS_CONTROL:
+            get_result(lambda: os.stat(old_path / "log"))
+        old_mount.terminate()
+        summary = f"expected exit status 1, got {old_mount.wait(40)}"
+        check_outcome(old_mount.returncode == 1, summary)
+        log_step(summary)
+        return
+    buffered, direct = os.open(old_path / "log", os.O_RDONLY), os.open(
+        old_path / "log", os.O_RDONLY | os.O_DIRECT
+    )
+    copy = os.open(old_path / "copy", os.O_WRONLY | os.O_CREAT)
+    new_path, _ = start_mount(cluster, "new")
+    write_and_sync(new_path / "log", b"b" * 8192, 8192)
+    time.sleep(2)
+    calls = {"pread": lambda: len(os.pread(buffered, 8192, 8192))}
+    if not IS_CONTROL:
+        calls |= {
+            "sendfile": lambda: os.sendfile(os.memfd_create("output"), buffered, 8192, 8192),
+            "direct AIO": lambda: read_with_aio(direct, 8192, 8192),
+            "copy_file_range": lambda: os.copy_file_range(buffered, copy, 8192, 8192, 0),
+        }
+    results = {name: get_result(call) for name, call in calls.items()}
+    summary = f"expected EIO from each read of the fenced mount, got {results}"
+    check_outcome(set(results.values()) == {"EIO"}, summary)

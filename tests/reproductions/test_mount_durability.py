@@ -1,0 +1,193 @@
+"""Synced data on `cleat mount`."""
+
+import errno
+import os
+import signal
+import subprocess
+import time
+
+from harness.command import run_program
+from harness.files import sync_path
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.disks import restart_on_disk
+from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.outcome import IS_CONTROL, BugReproduced, check_outcome
+from testbed.processes import get_program, pause_processes, resume_processes, start_python
+from testbed.timing import poll_until
+from testbed.units import MIB
+
+SQLITE_SOURCE = """
+import sqlite3, sys
+connection = sqlite3.connect(sys.argv[1], isolation_level=None)
+for line in sys.stdin:
+    try:
+        print(connection.execute(line).fetchall())
+    except sqlite3.Error as error:
+        print("error:", error)
+"""
+
+
+def test_sqlite_wal_index_rolls_back():
+    """K67: SQLite commits in WAL mode, and the mount's lease lapses once while the cluster is full,
+    so the kernel drops the dirty pages of the -shm mapping. Control: the cluster is not full."""
+    cluster = start_cluster()
+    for name in CHUNKSERVERS:
+        restart_on_disk(cluster, name, 330)
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "data")
+    client = start_python(SQLITE_SOURCE, path / "ledger.db")
+
+    def run_sql(statement):
+        print(statement, file=client.stdin)
+        result = client.stdout.readline().strip()
+        assert not result.startswith("error"), f"{statement}: {result}"
+        return result
+
+    def pause_mount():
+        pause_processes([mount.pid])
+        time.sleep(0.3)
+        resume_processes([mount.pid])
+        time.sleep(0.5)
+
+    def commit_rows(values):
+        for value in values:
+            run_sql(f"INSERT INTO entries VALUES ({value})")
+
+    for statement in (
+        "PRAGMA journal_mode = WAL", "PRAGMA synchronous = FULL", "CREATE TABLE entries(value)",
+    ):
+        run_sql(statement)
+    commit_rows(range(50))
+    run_program(
+        "sync", "-f", path
+    )  # Writes the -shm file back, as the kernel does after vm.dirty_expire_centisecs.
+    commit_rows(range(50, 100))
+    if not IS_CONTROL:
+        result = run_program(
+            "dd", "if=/dev/urandom", f"of={path / 'export'}", "bs=1M", "count=600", check=False
+        )
+        assert "No space" in result.stderr, result.stderr
+    pause_mount()
+    if not IS_CONTROL:
+        (path / "export").unlink()
+        probe = ["dd", "if=/dev/urandom", f"of={path / 'probe'}", "bs=4k", "count=1", "conv=fsync"]
+        assert poll_until(
+            lambda: run_program(*probe, check=False).returncode == 0, interval_s=0.5
+        ), "no space after the deletion"
+    commit_rows(range(100, 110))
+    client.stdin.close()
+    client.wait(20)
+    row_count = int(
+        run_program("sqlite3", path / "ledger.db", "SELECT count(*) FROM entries").stdout
+    )
+    summary = f"expected 110 committed rows, got {row_count}; no SQLite call failed"
+    check_outcome(row_count == 110, summary)
+
+
+def test_stopped_mount_unmounts_successor():
+    """K68: a lazily unmounted mount gets SIGTERM after another was mounted on its directory.
+    Control: SIGKILL."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, old_mount = start_mount(cluster, "data")
+    write_and_sync(path / "server.log", b"started\n")
+    holder = start_python(
+        "import sys; file = open(sys.argv[1]); print('open'); input()", path / "server.log"
+    )
+    holder.stdout.readline()
+    run_program("fusermount3", "-uz", path)
+    _, new_mount = start_mount(cluster, "data")
+
+    def commit_row(value):
+        run_program(
+            "sqlite3", path / "ledger.db",
+            "PRAGMA synchronous = FULL; CREATE TABLE IF NOT EXISTS entries(value); INSERT INTO"
+            f" entries VALUES ({value})",
+        )
+
+    for value in range(5):
+        commit_row(value)
+    old_mount.send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGTERM)
+    old_mount.wait(40)
+    time.sleep(1)
+    state = (
+        f"directory mounted: {os.path.ismount(path)}, exit status of the new mount:"
+        f" {new_mount.poll()}"
+    )
+    for value in range(5, 10):
+        commit_row(value)
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    row_count = int(
+        run_program(
+            "sqlite3", f"file:{reader_path}/ledger.db?immutable=1", "SELECT count(*) FROM entries"
+        ).stdout
+    )
+    check_outcome(
+        row_count == 10, f"expected 10 committed rows in the volume, got {row_count} ({state})"
+    )
+
+
+def test_unmount_returns_before_sync():
+    """K70: with --ignore-syncfs and writes in progress, the volume is mounted again as soon as
+    `fusermount3 -u` returns. Control: without that flag."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    cluster.run("volume", "limit", "db", "--bandwidth", "20MiB")
+    path, old_mount = start_mount(cluster, "old", *([] if IS_CONTROL else ["--ignore-syncfs"]))
+    contents = {f"file{index}": os.urandom(2 * MIB) for index in range(12)}
+    for name, data in contents.items():
+        (path / name).write_bytes(data)
+    start = time.monotonic()
+    run_program("fusermount3", "-u", path)
+    unmount_s = time.monotonic() - start
+    path, _ = start_mount(cluster, "new")
+    intact_count = sum(
+        (path / name).exists() and (path / name).read_bytes() == data
+        for name, data in contents.items()
+    )
+    state = (
+        f"fusermount3 -u exited with 0 after {unmount_s:.2f} s; the old process later exited with"
+        f" {old_mount.wait(40)}"
+    )
+    check_outcome(
+        intact_count == len(contents),
+        f"expected {len(contents)} intact files, got {intact_count} ({state})",
+    )
+
+
+def test_snapshot_exceeds_log_quarter():
+    """K74: the metadata of a file system exceeds a quarter of `log_size`. Control: a larger log."""
+    file_count = 90_000
+    cluster = start_cluster("--log-size", "64MiB" if IS_CONTROL else "16MiB")
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "first")
+    try:
+        for index in range(file_count):
+            os.mknod(path / f"relation_{index:010}")
+        sync_path(path)
+    except OSError as error:
+        raise BugReproduced(
+            f"expected {file_count} files, got {errno.errorcode[error.errno]} at file"
+            f" {index} ({mount.get_last_log_line()})"
+        )
+
+
+def test_killed_writer_tears_page():
+    """K118: a process is killed during a direct AIO write of one page, whose buffer needs page
+    faults. Control: it reads the buffer first."""
+    process_count = 6
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "data")
+    program = get_program("kill_during_write")
+    processes = [
+        subprocess.Popen(
+            [program, path / f"table-{index}", "60", str(int(IS_CONTROL))], stdout=subprocess.PIPE
+        )
+        for index in range(process_count)
+    ]
+    torn_count, kill_count = map(
+        sum, zip(*(map(int, process.communicate()[0].split()) for process in processes))
+    )
+    summary = f"expected no torn page, got {torn_count} in {kill_count} kills"
+    check_outcome(torn_count == 0, summary)

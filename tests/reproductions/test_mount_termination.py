@@ -1,0 +1,148 @@
+"""A mount that is killed or terminated, and its callers."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.cluster import start_cluster
+from testbed.mounts import create_file_system, get_watchdog_pid, start_mount, write_and_sync
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.processes import get_thread_states, pause_processes, start_python
+from testbed.timing import poll_until
+from testbed.units import MIB
+
+PAGE_READ_SOURCE = """
+import mmap, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+mapping = sys.argv[2] == "mmap" and mmap.mmap(descriptor, 8192, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print("started")
+for _ in range(100_000):
+    mapping[0] if mapping else os.pread(descriptor, 8192, 0)
+    time.sleep(0.0001)
+"""
+
+
+PAGE_WRITE_SOURCE = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+print("started")
+for _ in range(1_000_000):
+    os.pwrite(descriptor, os.urandom(8192), 0)
+"""
+
+
+def test_killed_mount_never_exits():
+    """K33: a mount is killed while one process writes a page that another has mapped. Control: the
+    other uses pread."""
+    kill_count = 30
+    cluster = start_cluster()
+    create_file_system(cluster)
+    for kill_number in range(1, kill_count + 1):
+        path, mount = start_mount(cluster, f"data{kill_number}")
+        write_and_sync(path / "table", os.urandom(8192))
+        clients = [
+            start_python(PAGE_READ_SOURCE, path / "table", "pread" if IS_CONTROL else "mmap"),
+            start_python(PAGE_WRITE_SOURCE, path / "table"),
+        ]
+        for client in clients:
+            client.stdout.readline()
+        time.sleep(0.2)
+        mount.kill()
+        has_ended = poll_until(
+            lambda: all(process.poll() is not None for process in [mount, *clients]), 15, 0.01
+        )
+        check_outcome(
+            has_ended,
+            "expected the mount and its callers to end within 15 s of SIGKILL number"
+            f" {kill_number}; its thread states are {get_thread_states(mount.pid)}",
+        )
+        run_program("fusermount3", "-uz", path)
+
+
+PAGE_FAULT_SOURCE = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print(mapping[-1])
+input()
+print(mapping[0])
+"""
+
+
+def test_killed_watchdog_hangs_mount():
+    """K33: a page fault waits for a paused mount, and the watchdog and the mount are killed.
+    Control: only the mount."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "data")
+    write_and_sync(path / "table", os.urandom(4 * MIB))
+    client = start_python(PAGE_FAULT_SOURCE, path / "table")
+    client.stdout.readline()
+    watchdog_pid = get_watchdog_pid(mount)
+    pause_processes([mount.pid])
+    print(file=client.stdin)
+    time.sleep(1)
+    if not IS_CONTROL:
+        os.kill(watchdog_pid, signal.SIGKILL)
+        time.sleep(0.2)
+    mount.kill()
+    has_ended = poll_until(lambda: client.poll() is not None, 15)
+    state = (
+        f"caller ended: {has_ended}, thread states of the watchdog:"
+        f" {sorted(set(get_thread_states(watchdog_pid)))}"
+    )
+    check_outcome(
+        has_ended, f"expected the caller to end within 15 s of SIGKILL to the mount, got {state}"
+    )
+
+
+WRITE_AND_SYNC_SOURCE = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+input("open\\n")
+for _ in range(10):
+    os.pwrite(descriptor, b"b" * 16, 100)
+os.fsync(descriptor)
+"""
+
+
+MAPPED_READ_SOURCE = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+mapping[:]
+print("open")
+for _ in range(10**10):
+    mapping[0]
+"""
+
+
+@pytest.mark.parametrize("variant", ["unmapped", "mapped"])
+def test_mount_exceeds_termination_timeout(variant):
+    """K33: a mount gets SIGTERM while an fsync waits for an outage. With `mapped`, another process
+    reads that page through a mapping. Control: nothing is written."""
+    cluster = start_cluster("--controllers", "1")
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "mount")
+    write_and_sync(path / "file", b"a" * MIB)
+    programs = [
+        start_python(source, path / "file")
+        for source in [MAPPED_READ_SOURCE] * (variant == "mapped") + [WRITE_AND_SYNC_SOURCE]
+    ]
+    for program in programs:
+        assert program.stdout.readline() == "open\n"
+    names = ["chunkserver-1", "chunkserver-2"]
+    for pid in [cluster.get_pid(name) for name in names]:
+        os.kill(pid, signal.SIGKILL)
+    if not IS_CONTROL:
+        time.sleep(0.01)
+        programs[-1].stdin.write("\n")
+    time.sleep(2)
+    mount.terminate()
+    has_exited = poll_until(lambda: mount.poll() is not None, 35)
+    check_outcome(
+        has_exited,
+        "expected an exit within 30 s of SIGTERM; after at most 35 s, the exit status is"
+        f" {mount.poll()}, and the log ends with: {mount.get_last_log_line()}",
+    )

@@ -1,0 +1,181 @@
+"""The order and atomicity of requests to `cleat nbd`."""
+
+import os
+import signal
+import socket
+import time
+
+import nbd
+import pytest
+
+from testbed.client import Volume
+from testbed.cluster import start_cluster
+from testbed.nbd_client import (
+    NBD_PORT, connect_nbd, export_over_tcp, export_volume, make_buffer, poll_handle,
+    start_nbd_server, wait_for_command)
+from testbed.network import add_packet_filter, remove_packet_filter
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.processes import run_in_child, signal_processes, start_thread
+from testbed.timing import measure_call, poll_until
+from testbed.units import CHUNK_SIZE, KIB, MIB
+
+CLIENT_PORT = 20809
+
+
+def queue_writes_and_exit(uri):
+    handle, large, small = connect_nbd(uri), make_buffer(MIB), make_buffer(4 * KIB)
+    for index in range(64):
+        handle.aio_pwrite(large, (index + 1) * MIB)
+    for index in range(110):
+        handle.aio_pwrite(small, 100 * MIB + index * 4 * KIB)
+    handle.aio_pwrite(make_buffer(b"OLD!" * KIB), 0)
+    poll_handle(handle, 2)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("variant", ["half-close", "sigterm"])
+def test_nbd_half_close_lets_dead_client_overwrite(variant):
+    """K69: a client is killed with over 65 MiB queued. An older connection then writes, and is
+    half-closed by its client or by SIGTERM to the server. Control: neither."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    uri, server = start_nbd_server(cluster)
+    successor = connect_nbd(uri)
+    successor.pwrite(b"0" * 4 * KIB, 0)
+    pids = [cluster.get_pid(name) for name in cluster.get_backups()]
+    signal_processes(pids, signal.SIGSTOP)
+    os.waitpid(run_in_child(queue_writes_and_exit, uri), 0)
+    time.sleep(0.5)
+    cookie = successor.aio_pwrite(make_buffer(b"NEW!" * KIB), 0)
+    poll_handle(successor, 0.3)
+    if not IS_CONTROL:
+        server.terminate() if variant == "sigterm" else successor.aio_disconnect()
+    poll_handle(successor, 0.3)
+    signal_processes(pids, signal.SIGCONT)
+    result = wait_for_command(successor, cookie, 60)
+    time.sleep(8)
+    data = Volume().read_range(0, 4)[1]
+    summary = f"the write of b'NEW!' gave '{result}'; expected to read it, and read {data}"
+    check_outcome(result != "ok" or data == b"NEW!", summary)
+
+
+def write_and_stop(variant):
+    stream, handle = socket.socket(), nbd.NBD()
+    stream.bind(("127.0.0.1", CLIENT_PORT))
+    stream.connect(("127.0.0.1", NBD_PORT))
+    handle.connect_socket(stream.detach())
+    handle.pwrite(b"0000", 0)
+    if not IS_CONTROL:
+        add_packet_filter("cut", f"tcp sport {CLIENT_PORT}")
+    handle.aio_pwrite(make_buffer(b"OLD!"), 0)
+    poll_handle(handle, 0.3)
+    os.kill(os.getpid(), signal.SIGSTOP if variant == "paused" else signal.SIGKILL)
+
+
+@pytest.mark.parametrize("variant", ["killed", "paused"])
+def test_delayed_nbd_write_overwrites_successor(variant):
+    """K4: over TCP, a client writes while its packets are dropped, and is killed or paused. Its
+    successor writes the same block before the retransmission. Control: no packet is dropped."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    uri = export_over_tcp(cluster)
+    successor = None if variant == "paused" else connect_nbd(uri)
+    child = run_in_child(write_and_stop, variant)
+    assert not os.WIFEXITED(os.waitpid(child, os.WUNTRACED)[1]), "the old client failed"
+    successor = successor or connect_nbd(uri)
+    successor.pwrite(b"NEW!", 0)
+    if not IS_CONTROL:
+        remove_packet_filter("cut")
+    time.sleep(5)
+    data = bytes(successor.pread(4, 0))
+    summary = f"expected the acknowledged b'NEW!', and read {data}"
+    check_outcome(data == b"NEW!", summary)
+
+
+def test_large_nbd_write_is_torn():
+    """K5: `cleat nbd` is killed during a write that exceeds a quarter of `log_size`. Control: a
+    larger log."""
+    cluster = start_cluster(
+        "--log-size", "128MiB" if IS_CONTROL else "16MiB", "--bulk-write-latency", "20ms"
+    )
+    cluster.create_volume()
+    uri, server = start_nbd_server(cluster)
+    handle, reader = connect_nbd(uri), Volume()
+    cookie = handle.aio_pwrite(make_buffer(b"N" * 32 * MIB), 0)
+    start_thread(wait_for_command, handle, cookie, 60)
+    assert poll_until(
+        lambda: reader.read_range(0, 1)[1] == b"N", interval_s=0.001
+    ), "the write did not begin"
+    server.kill()
+    status, data = Volume(is_writer=True).read_range(0, 32 * MIB)
+    summary = (
+        f"expected 0 or 32 MiB of the write; the read gave '{status}' and"
+        f" {data.count(b'N') / MIB:.0f} MiB"
+    )
+    check_outcome(data.count(b"N") in (0, len(data)), summary)
+
+
+def read_volume(uri):
+    handle, buffer = connect_nbd(uri), nbd.Buffer(16 * MIB)
+    for index in range(256):
+        handle.aio_pread(buffer, index * 16 * MIB)
+    poll_handle(handle, 10)
+
+
+@pytest.mark.parametrize("variant", ["limited", "unlimited"])
+def test_nbd_dead_reader_blocks_writes(variant):
+    """K77: a client with 256 reads of 16 MiB queued is killed, and another writes. Control: it
+    keeps running."""
+    cluster = start_cluster()
+    cluster.run(
+        "volume", "create", "db", "--size", "10GiB", "--bandwidth",
+        "0" if variant == "unlimited" else "125MiB",
+    )
+    uri = export_volume(cluster)
+    writer = connect_nbd(uri)
+    reader_pid = run_in_child(read_volume, uri)
+    time.sleep(1)
+    before_s = max(measure_call(writer.pwrite, b"c" * 4 * KIB, 0)[1] for _ in range(3))
+    if not IS_CONTROL:
+        os.kill(reader_pid, signal.SIGKILL)
+        os.waitpid(reader_pid, 0)
+    result, after_s = measure_call(
+        wait_for_command, writer, writer.aio_pwrite(make_buffer(4 * KIB), 0), 60
+    )
+    summary = (
+        f"a 4 KiB write took {before_s:.2f} s beside the reader, and then {after_s:.2f} s"
+        f" ({result})"
+    )
+    check_outcome(
+        result == "ok" and after_s < 7,
+        f"expected a delay of at most 5 s after the reader was killed; {summary}",
+    )
+
+
+def test_nbd_probe_waits_for_unrelated_write():
+    """K77: over TCP, a write waits for an unavailable chunk while other clients connect, and its
+    connection then writes to a healthy chunk. Control: a Unix socket."""
+    cluster = start_cluster("--chunkservers", "6")
+    cluster.create_volume(size="200GiB")
+    cluster.wait_until_healthy()
+    uri = export_volume(cluster) if IS_CONTROL else export_over_tcp(cluster)
+    chunks, handle = cluster.list_chunks(), connect_nbd(uri)
+    stopped = set(chunks[0]["replicas"][:2])
+    healthy_offset = (
+        next(chunk["index"] for chunk in chunks if not stopped & set(chunk["replicas"]))
+        * CHUNK_SIZE
+    )
+    for name in stopped:
+        cluster.kill_node(name)
+    connect_nbd(uri).pwrite(b"b", healthy_offset)
+    handle.aio_pwrite(make_buffer(4 * KIB), 0)
+    poll_handle(handle, 0.5)
+    connect_nbd(uri).pwrite(b"b", healthy_offset)
+    result, duration_s = measure_call(
+        wait_for_command, handle, handle.aio_pwrite(make_buffer(4 * KIB), healthy_offset + MIB), 20
+    )
+    summary = (
+        f"expected a prompt reply to a write to a healthy chunk; got {result} after"
+        f" {duration_s:.1f} s"
+    )
+    check_outcome(result == "ok", summary)

@@ -1,0 +1,270 @@
+"""Clients, nodes and controllers that meet another cluster."""
+
+import re
+import shutil
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.client import Volume, make_page, write_pages
+from testbed.cluster import start_cluster
+from testbed.loads import finish_verified_load, start_verified_load
+from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.nbd_client import connect_nbd, make_buffer, poll_handle, start_nbd_server
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.timing import poll_until
+from testbed.units import GIB, KIB, PAGE_SIZE, STALL_BOUND_S
+
+
+def test_stale_client_corrupts_rebuilt_cluster():
+    """K52: a cluster is erased and starts again with the same credentials, while a `cleat nbd` of
+    the old one has a write pending. Control: that server is killed."""
+    cluster = start_cluster()
+    cluster.create_volume("old")
+    uri, server = start_nbd_server(cluster, "old")
+    handle = connect_nbd(uri)
+    for _ in range(1000):
+        handle.pwrite(b"OLD!", GIB)
+    cluster.stop()
+    handle.aio_pwrite(make_buffer(b"OLD!"), GIB)
+    poll_handle(handle, 0.2)
+    if IS_CONTROL:
+        server.kill()
+    for path in cluster.directory.glob("*/data"):
+        shutil.rmtree(path)
+    cluster.start()
+    cluster.create_volume("ledger")
+    volume = Volume("ledger", is_writer=True)
+    time.sleep(5)
+    acknowledged = [
+        index for index in range(100) if volume.write_range(index * 4 * KIB, b"NEW!") == "ok"
+    ]
+    lost_count = sum(
+        volume.read_range(index * 4 * KIB, 4) != ("ok", b"NEW!") for index in acknowledged
+    )
+    foreign_data = volume.read_range(GIB, 4)[1]
+    summary = (
+        f"expected no loss and zeros; {lost_count} of {len(acknowledged)} acknowledged writes are"
+        f" lost, and a range that was never written has {foreign_data}"
+    )
+    check_outcome(lost_count == 0 and foreign_data == bytes(4), summary)
+
+
+def issue_from_authority(cluster, authority_directory):
+    """Restart the daemons with credentials from the authority in `authority_directory`."""
+    nodes = {node.name: node for node in cluster.list_nodes() if node.role != "etcd"}
+    directory = cluster.root / "pki"
+    cluster.run(
+        "credentials", "create", "--dir", directory, "--etcd", "127.0.0.1", "--controllers",
+        ",".join(node.address for node in nodes.values() if node.role == "controller"),
+        "--authority", authority_directory / "authority.pem", "--authority-key",
+        authority_directory / "authority.key",
+    )
+    for name, node in nodes.items():
+        cluster.kill_node(name)
+        bundle = cluster.root / f"bundle-{name}"
+        cluster.run(
+            "credentials", "issue", "--dir", directory, "--role", node.role, "--name", name,
+            "--output", bundle,
+        )
+        for file_name in ("authority.pem", "credential.pem"):
+            shutil.copy(bundle / file_name, cluster.directory / name)
+    for name in nodes:
+        cluster.start_child_node(name)
+    cluster.config = directory / "administrator/client.toml"
+
+
+def open_filled_volume(cluster, name, byte, variant):
+    cluster.wait_until_healthy()
+    cluster.create_volume(name)
+    config = cluster.config
+    if variant == "authority":
+        cluster.run(
+            "credentials", "issue", "--dir", cluster.root / "pki", "--role", "writer", "--volume",
+            name, "--output", cluster.root / "writer",
+        )
+        config = cluster.root / "writer/client.toml"
+    volume = Volume(name, is_writer=True, config=config)
+    volume.write_checked(0, byte * 2 * PAGE_SIZE)
+    cluster.wait_until_healthy()
+    return volume
+
+
+@pytest.mark.parametrize("variant", ["authority", "plaintext"])
+def test_address_reused_by_other_cluster(variant):
+    """K52: two clusters share an authority, or use plaintext. A chunkserver of the second gets the
+    address to which an idle writer of the first has a route. Control: an unused address."""
+    flags = ["--plaintext"] if variant == "plaintext" else []
+    first, second = start_cluster(*flags), start_cluster(*flags)
+    if variant == "authority":
+        run_program(
+            "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+            "-nodes", "-days", "1000", "-subj", "/CN=company", "-keyout",
+            first.root / "authority.key", "-out", first.root / "authority.pem",
+        )
+        for cluster in (first, second):
+            issue_from_authority(cluster, first.root)
+    ledger = open_filled_volume(first, "ledger", b"L", variant)
+    staging = open_filled_volume(second, "staging", b"S", variant)
+
+    retired = first.list_chunks("ledger")[0]["primary"]
+    address = "127.0.0.1:7001" if IS_CONTROL else first.get_node(retired).address
+    first.stop_node(retired)
+    first.set_node_option(retired, "listen", "127.0.0.1:7002")
+    first.start_child_node(retired)
+    first.wait_until_healthy()
+
+    # A rolling restart of the second cluster, in which one node gets the address.
+    moved, *others = second.list_chunks("staging")[0]["replicas"]
+    second.set_node_option(moved, "listen", address)
+    for name in (moved, *others):
+        second.stop_node(name)
+        second.start_child_node(name)
+        second.wait_until_healthy()
+    log_step(second.list_chunks("staging"))
+
+    status, data = ledger.read_range(0, PAGE_SIZE)
+    check_outcome(
+        status != "ok" or data[:1] == b"L",
+        f"expected the writer of ledger to read b'L', got {data[:1]} from the other cluster",
+    )
+    status = ledger.write_range(PAGE_SIZE, b"N" * PAGE_SIZE)
+    stored = Volume("ledger", config=first.config).read_range(PAGE_SIZE, PAGE_SIZE)[1][:1]
+    check_outcome(
+        status != "ok" or stored == b"N",
+        f"expected its acknowledged write b'N' in ledger, got {stored}",
+    )
+    stored = staging.read_range(PAGE_SIZE, PAGE_SIZE)[1][:1]
+    check_outcome(stored == b"S", f"expected b'S' in the other cluster's volume, got {stored}")
+
+
+def back_up_other_cluster(path):
+    other = start_cluster()
+    other.create_volume("first")
+    other.run("volume", "delete", "first")
+    other.create_volume("second", "30GiB")
+    other.run("metadata", "backup", path)
+    other.stop()
+
+
+def test_restore_accepts_backup_of_other_cluster():
+    """K59: `metadata restore --overwrite` gets another cluster's backup, and then the right one,
+    while handles are open. Control: the right one both times."""
+    cluster = start_cluster()
+    other_path = cluster.root / "other.backup"
+    back_up_other_cluster(other_path)
+    cluster.select_config()
+    cluster.create_volume("db")
+    cluster.create_volume("small")
+    writer, reader = Volume(is_writer=True, timeout_s=15), Volume("small")
+    write_pages(writer, {0: "committed"})
+    own_path = back_up_metadata(cluster)
+    restore = cluster.run(
+        "metadata", "restore", own_path if IS_CONTROL else other_path, "--overwrite", check=False
+    )
+    time.sleep(11)
+    writer.read_range(0, PAGE_SIZE)
+    reader.get_size()
+    cluster.run("metadata", "restore", own_path, "--overwrite")
+    cluster.wait_until_healthy()
+    status, data = writer.read_range(0, PAGE_SIZE)
+    outcome = (
+        f"the first restore exited with {restore.returncode}; after the second, the read gave"
+        f" '{status}' and the size is {reader.get_size() // GIB} GiB"
+    )
+    check_outcome(
+        data == make_page("committed") and reader.get_size() == 10 * GIB,
+        f"expected a refusal, or the block and 10 GiB; {outcome}",
+    )
+
+
+def test_etcd_member_starts_own_cluster():
+    """K63: one etcd member loses its data and forms a cluster of its own, whose Raft term exceeds
+    that of the others. Control: it keeps its data."""
+    name = "etcd-1"
+    restart_count = 5
+    observation_s = 35
+    cluster = start_cluster()
+    load = start_verified_load(cluster, 3, interval_s=0.01)
+    cluster.kill_node(name)
+    if not IS_CONTROL:
+        shutil.rmtree(cluster.get_data_directory(name))
+        path = cluster.directory / name / "config.yaml"
+        path.write_text(re.sub(r",etcd-[23]=https://[\d.:]+", "", path.read_text()))
+    for _ in range(restart_count):
+        cluster.kill_node(name)
+        cluster.try_start_node(name)
+        time.sleep(2)
+    time.sleep(observation_s)
+    stall_s = load.collect_stall_s()
+    error = cluster.run("volume", "info", "db", check=False).stderr.strip()
+    result = (
+        f"expected no stall over {STALL_BOUND_S} s and volume db to exist, got {stall_s} s and"
+        f" {error or 'the volume'!r}"
+    )
+    check_outcome(stall_s <= STALL_BOUND_S and not error, result)
+    cluster.kill_node(name)
+    finish_verified_load(cluster, load)
+
+
+def test_one_controller_of_other_cluster():
+    """K63: a standby restarts with a wrong `etcd.prefix`, and so leads an empty cluster. The real
+    leader then restarts. Control: the right prefix."""
+    observation_s = 40
+    cluster = start_cluster()
+    load = start_verified_load(cluster, 3, interval_s=0.01)
+    leader = cluster.get_leader()
+    standby = next(name for name in ("controller-1", "controller-2") if name != leader)
+    cluster.stop_node(standby)
+    if not IS_CONTROL:
+        cluster.set_node_option(standby, "etcd.prefix", "/other/")
+    cluster.start_child_node(standby)
+    time.sleep(3)
+    cluster.kill_node(leader)
+    time.sleep(2)
+    cluster.try_start_node(leader)
+    time.sleep(observation_s)
+    stall_s = load.collect_stall_s()
+    result = (
+        f"expected no stall over {STALL_BOUND_S} s in the {observation_s} s after the leader's"
+        f" restart, got {stall_s} s"
+    )
+    check_outcome(stall_s <= STALL_BOUND_S, f"{result}; {cluster.get_log_tail('chunkserver-1', 1)}")
+    cluster.stop_node(standby)
+    finish_verified_load(cluster, load)
+
+
+def test_new_disk_joins_empty_etcd():
+    """K63: etcd and one disk are lost, and that chunkserver starts before `metadata restore`.
+    Control: after it."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    writer = Volume(is_writer=True)
+    write_pages(writer, {0: "committed"})
+    writer.close_volume()
+    backup_path = back_up_metadata(cluster)
+    name = "chunkserver-1"
+    cluster.kill_node(name)
+    cluster.wipe_node(name)
+    replace_etcd(cluster)
+    if not IS_CONTROL:
+        cluster.try_start_node(name)
+    time.sleep(2)
+    was_healthy = cluster.is_healthy()
+    cluster.run("metadata", "restore", backup_path)
+    cluster.stop_node(name)
+
+    def restart_and_check_health():
+        if not cluster.get_node(name).running:
+            cluster.try_start_node(name)
+        return cluster.is_healthy()
+
+    is_healthy = poll_until(restart_and_check_health, 40, 2)
+    outcome = f"healthy before the restore: {was_healthy}; healthy after it: {is_healthy}"
+    check_outcome(
+        is_healthy and not was_healthy,
+        f"expected False, then True within 40 s; {outcome}; the node's log:"
+        f" {cluster.get_log_tail(name, 1)}",
+    )
+    assert Volume().read_range(0, PAGE_SIZE) == ("ok", make_page("committed"))

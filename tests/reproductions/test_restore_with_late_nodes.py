@@ -1,0 +1,225 @@
+"""Restores during which the nodes with the newest data are absent."""
+
+import time
+
+from testbed.client import Volume, describe_page, make_page, write_and_close, write_pages
+from testbed.cluster import start_cluster
+from testbed.disks import roll_back_disk, save_disk
+from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import get_output
+from testbed.store_files import list_stored_chunks
+from testbed.timing import poll_until
+from testbed.units import CHUNK_SIZE, PAGE_SIZE
+
+
+def test_repeated_resize_deletes_chunk_after_restore():
+    """K53: the three nodes of a chunk that is newer than the backup start after the operator has
+    repeated the resize. Control: they start before."""
+    cluster = start_cluster("--balance-interval", "1h")
+    cluster.create_volume("other", "20GiB")
+    cluster.create_volume("db", "10GiB")
+    backup_path = back_up_metadata(cluster)
+    new_names = [cluster.add_chunkserver() for _ in range(3)]
+    cluster.run("volume", "resize", "db", "--size", "20GiB")
+    assert sorted(cluster.list_chunks()[1]["replicas"]) == sorted(
+        new_names
+    ), "chunk 1 is not on the new chunkservers"
+    volume_id = cluster.get_volume_id()
+    writer = Volume(is_writer=True)
+    write_pages(writer, {0: "chunk-0", CHUNK_SIZE: "chunk-1"})
+    writer.close_volume()
+    time.sleep(2)
+
+    cluster.stop_nodes(new_names)
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.wait_until_healthy()
+    if IS_CONTROL:
+        cluster.try_start_nodes(new_names)
+        time.sleep(2)
+        cluster.wait_until_healthy()
+    resize = cluster.run("volume", "resize", "db", "--size", "20GiB", check=False)
+    log_step("resize:", get_output(resize))
+    cluster.try_start_nodes(new_names)
+    time.sleep(5)
+    cluster.wait_until_healthy()
+    warnings = cluster.get_status_field("warnings")
+    status, data = Volume().read_range(CHUNK_SIZE, PAGE_SIZE)
+    cluster.stop_nodes(new_names)
+    kept_count = sum((volume_id, 1) in list_stored_chunks(cluster, name) for name in new_names)
+    outcome = (
+        f"the read gave {status} and {describe_page(data)}, {kept_count} of 3 replicas remain, the"
+        f" status is healthy with warnings {warnings}"
+    )
+    check_outcome(
+        data == make_page("chunk-1") or (kept_count == 3 and warnings),
+        f"expected the acknowledged block 'chunk-1', or its replicas kept and a warning; {outcome}",
+    )
+
+
+def count_late_warnings(cluster):
+    return sum(
+        "too late" in warning for warning in cluster.query_json("status").get("warnings", [])
+    )
+
+
+def export_first_block(cluster, name):
+    output_directory = cluster.root / f"export-{name}"
+    cluster.run("inspect", cluster.get_data_directory(name), "--export", output_directory)
+    for path in output_directory.glob("volume-*"):
+        with open(path, "rb") as image:
+            return image.read(PAGE_SIZE)
+    return None
+
+
+def test_late_replica_deleted_after_members_replaced():
+    """K53: nodes that start too late for a restore keep the only copies of a write. The disks of
+    two old members are then replaced, one at a time. Control: those members only restart."""
+    cluster = start_cluster(
+        "--lease-duration", "5s", "--controllers", "1", "--balance-interval", "1h"
+    )
+    cluster.create_volume()
+    write_and_close({0: "old"})
+    cluster.wait_until_healthy()
+    backup_path = back_up_metadata(cluster)
+    survivor, *lost_names = old_names = cluster.list_chunks()[0]["replicas"]
+    cluster.kill_nodes(lost_names)
+    new_names = [cluster.add_chunkserver(cluster.get_node(name).rack) for name in old_names]
+    for name in lost_names:
+        cluster.run("node", "remove", name, "--no-wait")
+    cluster.run("volume", "force-recover", "db", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    cluster.run("node", "drain", survivor)
+    write_and_close({0: "new"})
+    cluster.wait_until_healthy()
+    time.sleep(3)  # The drained node deletes its replica.
+
+    cluster.kill_nodes(new_names)
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.try_start_nodes(lost_names)
+    cluster.wait_until_healthy()
+    cluster.try_start_nodes(new_names)
+    assert poll_until(
+        lambda: count_late_warnings(cluster) == 3
+    ), f"no warning for each late node: {cluster.get_status_text()}"
+
+    for name in lost_names:
+        cluster.stop_node(name)
+        if not IS_CONTROL:
+            cluster.wipe_node(name)
+        cluster.try_start_node(name)
+        cluster.wait_until_healthy()
+    time.sleep(5)
+    warning_count = count_late_warnings(cluster)
+    cluster.kill_nodes(old_names + new_names)
+    time.sleep(1)
+    copy_count = sum(
+        export_first_block(cluster, name) == make_page("new") for name in old_names + new_names
+    )
+    outcome = (
+        f"expected the acknowledged write on 3 disks and 3 warnings; got {copy_count} of 6 disks"
+        f" and {warning_count} warnings"
+    )
+    check_outcome(copy_count == warning_count == 3, outcome)
+
+
+def test_late_replica_deleted_after_forced_recovery():
+    """K53: the nodes with the only copies of a chunk start after `force-recover` has created it
+    empty. Control: no forced recovery."""
+    cluster = start_cluster(
+        "--lease-duration", "5s", "--controllers", "1", "--balance-interval", "1h"
+    )
+    cluster.create_volume()
+    write_and_close({0: "data"})
+    cluster.wait_until_healthy()
+    backup_path = back_up_metadata(cluster)
+    old_names = cluster.list_chunks()[0]["replicas"]
+    new_names = [cluster.add_chunkserver(cluster.get_node(name).rack) for name in old_names]
+    for name in old_names:
+        cluster.run("node", "drain", name)
+    cluster.wait_until_healthy()
+    time.sleep(3)  # The drained nodes delete their replicas.
+
+    cluster.kill_nodes(new_names)
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    assert poll_until(
+        lambda: "force-recover" in cluster.get_status_text()
+    ), cluster.get_status_text()
+    if not IS_CONTROL:
+        cluster.run("volume", "force-recover", "db", "--accept-data-loss")
+        cluster.wait_until_healthy()
+    cluster.try_start_nodes(new_names)
+    cluster.wait_until_healthy()
+    time.sleep(5)
+    warnings = cluster.get_status_field("warnings")
+    cluster.kill_nodes(new_names)
+    time.sleep(1)
+    copy_count = sum(len(list_stored_chunks(cluster, name)) for name in new_names)
+    outcome = (
+        f"expected the 3 late nodes to keep their replicas; {copy_count} did, and the warnings are"
+        f" {warnings}"
+    )
+    check_outcome(copy_count == 3, outcome)
+
+
+def test_restore_serves_history_before_forced_recovery():
+    """K8: after the backup, a forced recovery replaces two members. The survivor is rolled back,
+    and only the three old members run for the restore. Control: the new ones run too."""
+    cluster = start_cluster("--lease-duration", "5s")
+    cluster.create_volume()
+    write_and_close({0: "old"})
+    backup_path = back_up_metadata(cluster)
+    survivor, *lost_names = cluster.list_chunks()[0]["replicas"]
+    copy_path = save_disk(cluster, survivor)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(lost_names)
+    new_names = [cluster.add_chunkserver(cluster.get_node(name).rack) for name in lost_names]
+    for name in lost_names:
+        cluster.run("node", "remove", name, "--no-wait")
+    cluster.run("volume", "force-recover", "db", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    write_and_close({0: "new"})
+    cluster.kill_nodes([survivor, *new_names])
+    roll_back_disk(cluster, survivor, copy_path)
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])
+    status, data = Volume(timeout_s=40).read_range(0, PAGE_SIZE)
+    outcome = (
+        f"the read gave {status[:40]} and {describe_page(data)}, with warnings"
+        f" {cluster.get_status_field('warnings')}"
+    )
+    check_outcome(
+        data == make_page("new") or (status != "ok" and not IS_CONTROL),
+        f"expected 'new' or no answer; {outcome}",
+    )
+
+
+def test_restore_with_rollback_and_removal_loses_write():
+    """K9: of the two members that have a write, one is rolled back, and one is removed after the
+    restore. Control: no rollback."""
+    cluster = start_cluster("--lease-duration", "5s")
+    cluster.create_volume()
+    write_and_close({0: "old"})
+    backup_path = back_up_metadata(cluster)
+    rolled_back, removed, lagging = cluster.list_chunks()[0]["replicas"]
+    copy_path = save_disk(cluster, rolled_back)
+    cluster.wait_until_healthy()
+    cluster.kill_node(lagging)
+    write_and_close({0: "new"})
+    cluster.kill_nodes([rolled_back, removed])
+    if not IS_CONTROL:
+        roll_back_disk(cluster, rolled_back, copy_path)
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.try_start_nodes([rolled_back, lagging])
+    cluster.run("node", "remove", removed, "--no-wait")
+    status, data = Volume(timeout_s=40).read_range(0, PAGE_SIZE)
+    outcome = f"the read gave {status[:40]} and {describe_page(data)}"
+    check_outcome(
+        data == make_page("new") or (status != "ok" and not IS_CONTROL),
+        f"expected 'new' or no answer; {outcome}",
+    )

@@ -1,0 +1,1 @@
+"""Clusters, clients and faults for the tests that run in `testbed.sandbox`."""

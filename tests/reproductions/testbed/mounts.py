@@ -1,0 +1,38 @@
+"""Runs `cleat mount`, and leaves it in whatever state the test produces."""
+
+import os
+from pathlib import Path
+
+from harness.command import CLEAT, Argument
+from harness.files import open_descriptor
+from testbed.cluster import Cluster
+from testbed.processes import LoggedProcess
+
+
+def create_file_system(cluster: Cluster) -> None:
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    cluster.run("mkfs", "db")
+
+
+def start_mount(cluster: Cluster, directory_name: str, *flags: Argument
+                ) -> tuple[Path, LoggedProcess]:
+    """Mount the volume `db`, and return the mount point and the process."""
+    path = cluster.root / directory_name
+    path.mkdir(exist_ok=True)
+    mount = cluster.spawn_process(CLEAT, "mount", "db", path, *flags)
+    mount.wait_until_ready(lambda: " ready\n" in mount.read_log())
+    return path, mount
+
+
+def get_watchdog_pid(mount: LoggedProcess) -> int:
+    pids = [pid for path in Path(f"/proc/{mount.pid}/task").glob("*/children")
+            for pid in path.read_text().split()]
+    return next(int(pid) for pid in pids
+                if Path(f"/proc/{pid}/comm").read_text() == "cleat-watchdog\n")
+
+
+def write_and_sync(path: Path, data: bytes, offset: int = 0) -> None:
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        os.pwrite(descriptor, data, offset)
+        os.fsync(descriptor)
