@@ -144,6 +144,7 @@ struct ShardEvents {
 };
 
 struct ShardOptions {
+  uint64_t cluster_id = 0;
   uint64_t boot_count = 0;
   // This shard's budget for receiving block copies. Copies that restore a write quorum ignore it.
   uint64_t copy_bytes_per_second = 512 * kMiB;

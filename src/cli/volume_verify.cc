@@ -92,8 +92,10 @@ class VolumeVerifier {
       co_return Status(StatusCode::kUnavailable, "the chunk has no primary");
     }
     const auto& server = routes.servers(static_cast<int>(routes.chunks(0).server_index()));
-    const Endpoint endpoint{server.address(), GetShardThreadIndex(GetShardIndex(
-                                                  chunk, std::max(server.shard_count(), 1U)))};
+    const Endpoint endpoint{
+        server.address(),
+        GetShardThreadIndex(GetShardIndex(chunk, std::max(server.shard_count(), 1U))),
+        routes.cluster_id()};
     if (channels_.size() >= kMaxChannelCount) channels_.clear();
     std::shared_ptr<Channel>& channel = channels_[endpoint];
     if (!channel) channel = context_.runtime.network.Connect(endpoint, Role::kChunkserver);

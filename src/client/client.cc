@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "client/cluster_connections.h"
 #include "client/remote_volume.h"
 
@@ -26,11 +27,23 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolume(std::string name, Acces
   }
   const Clock& clock = connections_->GetClock();
   const Instant deadline = clock.Now() + timeout;
+  for (Duration remaining = timeout;; remaining = std::max(deadline - clock.Now(), Duration())) {
+    Result<std::unique_ptr<Volume>> volume = co_await OpenVolumeOnce(name, mode, remaining);
+    if (volume.status().code() != StatusCode::kAlreadyExists) co_return volume;
+    CLEAT_COVER("open_took_another_writer_epoch");
+  }
+}
+
+Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, AccessMode mode,
+                                                             Duration timeout) {
+  const Clock& clock = connections_->GetClock();
+  const Instant deadline = clock.Now() + timeout;
+  const uint64_t handle_id = connections_->GenerateId() | 1;
   proto::OpenVolumeRequest request;
   request.set_name(std::move(name));
   request.set_as_writer(mode == AccessMode::kWriter);
   proto::ReportUseRequest use;
-  use.mutable_user()->set_handle_id(connections_->GenerateId());
+  use.mutable_user()->set_handle_id(handle_id);
   use.mutable_user()->set_description(
       fmt::format("a {} in {}", request.as_writer() ? "writer" : "reader", description_));
   *request.mutable_user() = use.user();
@@ -38,12 +51,13 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolume(std::string name, Acces
       const proto::VolumeRoutes routes,
       co_await connections_->GetRouteSource().OpenVolume(std::move(request), timeout));
   use.set_volume_id(routes.volume_id());
+  use.set_cluster_id(routes.cluster_id());
   auto volume = std::make_unique<RemoteVolume>(
       *connections_, routes, mode == AccessMode::kWriter ? routes.writer_epoch() : 0,
       connections_->GetUseReporter().ReportUntilClosed(std::move(use)));
   if (mode == AccessMode::kReader) co_return std::move(volume);
-  CLEAT_CO_RETURN_IF_ERROR(
-      co_await volume->FenceEarlierWriters(std::max(deadline - clock.Now(), Duration())));
+  CLEAT_CO_RETURN_IF_ERROR(co_await volume->FenceEarlierWriters(
+      handle_id, std::max(deadline - clock.Now(), Duration())));
   const bool has_predecessor = routes.writer_epoch() > 1;
   if (has_predecessor) co_await Sleep(connections_->GetClock(), kCacheLeaseDuration);
   co_return std::move(volume);

@@ -35,6 +35,10 @@ class Client {
   Task<> WaitForCloseReports();
 
  private:
+  // Fails with kAlreadyExists if the writer epoch may belong to another writer.
+  Task<Result<std::unique_ptr<Volume>>> OpenVolumeOnce(std::string name, AccessMode mode,
+                                                       Duration timeout);
+
   std::string description_;
   std::unique_ptr<ClusterConnections> connections_;
 };

@@ -20,6 +20,7 @@ bool IsDefinitive(StatusCode code) {
     case StatusCode::kOutOfRange:
     case StatusCode::kTooLarge:
     case StatusCode::kFenced:
+    case StatusCode::kAlreadyExists:
     case StatusCode::kNoSpace:
     case StatusCode::kPermissionDenied:
     case StatusCode::kCorruptData:

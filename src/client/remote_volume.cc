@@ -8,27 +8,30 @@
 
 namespace cleat {
 
-Task<Status> RemoteVolume::FenceEarlierWriters(Duration timeout) {
-  const Task<Status> fences = FenceChunks();
+Task<Status> RemoteVolume::FenceEarlierWriters(uint64_t open_token, Duration timeout) {
+  const Task<Status> fences = FenceChunks(open_token);
   if (co_await WaitWithTimeout(router_.GetClock(), fences, timeout)) co_return co_await fences;
   co_return router_.MakeTimeoutError({0, GetSizeBytes()}, timeout)
       .WithContext("cannot fence earlier writers");
 }
 
-Task<Status> RemoteVolume::FenceChunks() {
+Task<Status> RemoteVolume::FenceChunks(uint64_t open_token) {
   std::vector<Task<Status>> fences;
   for (uint64_t index = 0; index * kChunkBytes < GetSizeBytes(); ++index) {
-    fences.push_back(router_.CallPrimaryUnthrottled(
-        index, {}, [this, index](const auto& channel) { return SendFence(index, channel); }));
+    fences.push_back(router_.CallPrimaryUnthrottled(index, {}, [=, this](const auto& channel) {
+      return SendFence(index, open_token, channel);
+    }));
   }
   for (const Task<Status>& fence : fences) CLEAT_CO_RETURN_IF_ERROR(co_await fence);
   co_return Status();
 }
 
-Task<Result<Buffer>> RemoteVolume::SendFence(uint64_t chunk_index,
+Task<Result<Buffer>> RemoteVolume::SendFence(uint64_t chunk_index, uint64_t open_token,
                                              const std::shared_ptr<Channel>& channel) {
-  const FenceRequest request{{GetId(), chunk_index}, writer_epoch_};
-  CLEAT_CO_RETURN_IF_ERROR(co_await router_.GetRpc().Call(channel, kFence, {request}, kNoTimeout));
+  Packet<FenceRequest> request{.body = {{GetId(), chunk_index}, writer_epoch_},
+                               .trailer = Buffer::CopyFrom(ViewBytes(open_token))};
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await router_.GetRpc().Call(channel, kFence, std::move(request), kNoTimeout));
   co_return Buffer();
 }
 

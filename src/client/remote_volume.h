@@ -20,8 +20,8 @@ class RemoteVolume final : public Volume {
         writer_(router_, writer_epoch),
         use_reports_(std::move(use_reports)) {}
 
-  // W7. Must succeed before the first write.
-  Task<Status> FenceEarlierWriters(Duration timeout);
+  // W7. Must succeed before the first write. See kFence for `open_token` and kAlreadyExists.
+  Task<Status> FenceEarlierWriters(uint64_t open_token, Duration timeout);
 
   VolumeId GetId() const override { return router_.GetVolumeId(); }
   WriterEpoch GetWriterEpoch() const override { return writer_epoch_; }
@@ -46,8 +46,9 @@ class RemoteVolume final : public Volume {
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override;
 
  private:
-  Task<Status> FenceChunks();
-  Task<Result<Buffer>> SendFence(uint64_t chunk_index, const std::shared_ptr<Channel>& channel);
+  Task<Status> FenceChunks(uint64_t open_token);
+  Task<Result<Buffer>> SendFence(uint64_t chunk_index, uint64_t open_token,
+                                 const std::shared_ptr<Channel>& channel);
   Task<Result<Buffer>> SendSpaceCheck(uint64_t chunk_index,
                                       const std::shared_ptr<Channel>& channel);
   Task<Result<Buffer>> ReadParts(ByteRange range);

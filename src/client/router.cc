@@ -136,6 +136,7 @@ void Router::PollIfDue() {
 
 Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeout) {
   request.set_volume_id(volume_id_.value);
+  request.set_cluster_id(cluster_id_);
   request.set_is_writer(is_writer_);
   const Instant start_time = GetClock().Now();
   const auto routes = co_await cluster_.GetRouteSource().GetRoutes(std::move(request), timeout);
@@ -155,6 +156,7 @@ Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeo
 // The writer epoch in `routes` is ignored: a duplicate of this writer's own kOpenVolume raises it
 // too. Only a chunk decides that a writer is fenced.
 void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
+  if (cluster_id_ == 0) cluster_id_ = routes.cluster_id();
   size_bytes_ = std::clamp(routes.size_bytes(), size_bytes_, kMaxVolumeBytes);
   if (failure_.ok()) throttle_.SetLimits(DecodeLimits(routes));
   PrimaryCaller::Listener& listener = *this;
@@ -168,7 +170,8 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
       const proto::ServerRoute& server = routes.servers(static_cast<int>(server_index));
       const uint32_t shard_index =
           GetShardIndex({volume_id_, route.index()}, std::max(server.shard_count(), 1U));
-      return cluster_.GetShard({server.address(), GetShardThreadIndex(shard_index)}, is_relay);
+      return cluster_.GetShard({server.address(), GetShardThreadIndex(shard_index), cluster_id_},
+                               is_relay);
     };
     PrimaryCaller& chunk = chunks_[route.index()];
     chunk.UpdateRoute(route.epoch(), route.has_server_index()

@@ -60,6 +60,7 @@ class Router final : private PrimaryCaller::Listener {
 
   ClusterConnections& cluster_;
   VolumeId volume_id_;
+  uint64_t cluster_id_ = 0;  // Zero until a controller has named it.
   bool is_writer_;
   uint64_t size_bytes_ = 0;
   Status failure_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/cluster_history.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
 #include "controller/restored_replicas.h"
@@ -22,6 +23,20 @@ constexpr Duration kForeignNodeLifetime = 30s;
 // this many a second. So the time multiplied by it is above all of them, and below 2^53 for JSON.
 constexpr uint64_t kFloorStepsPerSecond = uint64_t{1} << 20;
 constexpr uint64_t kMaxUnixTimeSeconds = uint64_t{1} << 33;
+constexpr Duration kMaxRestoreClockSkew = 10min;
+
+// Returns the later of the command's time and the controller's. Fails if they are far apart.
+Result<uint64_t> GetRestoreTime(const ControllerOptions& options, uint64_t command_seconds) {
+  if (options.get_wall_time == nullptr) return command_seconds;
+  const uint64_t own_seconds = options.get_wall_time().time_since_epoch() / 1s;
+  const auto [earlier, later] = std::minmax(own_seconds, command_seconds);
+  if (std::cmp_less_equal(later - earlier, kMaxRestoreClockSkew / 1s)) return later;
+  return Status(StatusCode::kInvalidArgument,
+                "the clock of this machine is {} s {} that of controller {}; new epochs are "
+                "derived from the time, so correct the wrong clock first",
+                later - earlier, command_seconds < own_seconds ? "behind" : "ahead of",
+                options.name);
+}
 
 // Returns a value as it is restored. It has been validated.
 std::string ConvertValue(std::string_view key, std::string value, uint64_t floor) {
@@ -154,12 +169,14 @@ Task<Result<Empty>> BackupService::Restore(proto::RestoreRequest request) {
     co_return Status(StatusCode::kAlreadyExists,
                      "the cluster has {} volumes; pass --overwrite to replace its metadata", count);
   }
+  CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t unix_time_seconds,
+                            GetRestoreTime(context_.options, request.unix_time_seconds()));
   CLEAT_CO_RETURN_IF_ERROR(AddPage(request));
   if (!request.is_last_page()) co_return Empty{};
 
   is_restoring_ = true;
-  const Status status = co_await ReplaceMetadata(std::exchange(upload_, {}).entries, token,
-                                                 request.unix_time_seconds());
+  const Status status =
+      co_await ReplaceMetadata(std::exchange(upload_, {}).entries, token, unix_time_seconds);
   is_restoring_ = status.ok();
   CLEAT_CO_RETURN_IF_ERROR(status.WithContext("invalid backup"));
   ending_ = EndLeadership();
@@ -202,9 +219,10 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
   context_.is_frozen = true;
   const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
-  const uint64_t floor = kFloorStepsPerSecond +
-                         std::max({unix_time_seconds * kFloorStepsPerSecond, backup_version,
-                                   transactions.GetVersion(), context_.highest_reported_version});
+  const uint64_t floor =
+      kFloorStepsPerSecond +
+      std::max({unix_time_seconds * kFloorStepsPerSecond, backup_version, transactions.GetVersion(),
+                context_.highest_reported_version, backup.cluster.record.next_volume_id()});
   spdlog::warn("restoring {} metadata keys; epochs continue from {}", entries.size(), floor);
 
   // A leader that finds this marker serves nothing but another restore.
@@ -234,6 +252,11 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
                                [](const ChunkState& chunk) { return chunk.record.is_unverified; });
   });
   if (is_verified) cluster.set_backup_version(backup_version);
+  if (marker.cluster_id() == cluster.cluster_id()) {
+    *cluster.mutable_replaced_cluster_ids() = marker.replaced_cluster_ids();
+  } else if (HasNeverHadVolumes(marker)) {
+    cluster.add_replaced_cluster_ids(marker.cluster_id());
+  }
   cluster.set_lease_duration_ns(std::max(cluster.lease_duration_ns(), marker.lease_duration_ns()));
   co_await WriteEntry(std::string(kClusterKey), marker_revision, cluster.SerializeAsString());
   co_return Status();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 
@@ -19,6 +20,8 @@ struct ControllerOptions {
   uint32_t max_copies_per_node = 4;
   // How often one round of balancing moves replicas by space and primaries by load.
   Duration balance_interval = 10s;
+  // The wall clock, against which a restore checks the command's. The simulator has none.
+  std::chrono::system_clock::time_point (*get_wall_time)() = nullptr;
   // Only for the simulator, which runs controllers that are not upgraded yet.
   bool supports_floors = true;
 };

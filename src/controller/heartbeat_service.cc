@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "controller/assignment_builder.h"
 #include "controller/chunk_rules.h"
+#include "controller/cluster_history.h"
 #include "controller/peer_positions.h"
 #include "replication/lease.h"
 #include "rpc/node_name.h"
@@ -198,8 +199,9 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
     return {StatusCode::kPermissionDenied, "the credential is for another node, \"{}\"", peer.name};
   }
   context.highest_reported_version = std::max(context.highest_reported_version, known_version);
-  if (const uint64_t own_id = context.state.cluster.record.cluster_id();
-      cluster_id != 0 && cluster_id != own_id) {
+  const proto::ClusterRecord& cluster = context.state.cluster.record;
+  if (HasReplacedCluster(cluster, cluster_id)) return context.CheckCanChangeMetadata();
+  if (const uint64_t own_id = cluster.cluster_id(); cluster_id != 0 && cluster_id != own_id) {
     context.foreign_node_refused_at = context.Now();
     context.foreign_cluster_ids[cluster_id] = context.Now();
     // Metadata without any node is that of an empty etcd, so the node waits for the restore.
@@ -208,8 +210,9 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
             "{:016x}; if their metadata was lost, run `cleat metadata restore`",
             cluster_id, own_id};
   }
-  if (known_version > context.transactions.GetVersion() && !context.is_frozen) {
-    spdlog::error("a node has seen metadata version {}, but the metadata store is at version {}",
+  if (!context.is_frozen &&
+      IsVersionLost(cluster, context.transactions.GetVersion(), known_version)) {
+    spdlog::error("a node has seen metadata version {}, which the metadata at version {} lacks",
                   known_version, context.transactions.GetVersion());
     context.is_frozen = true;
   }
@@ -246,6 +249,11 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
                                                  const std::shared_ptr<Channel>& channel) {
   CLEAT_RETURN_IF_ERROR(CheckNodeRequest(context, channel->GetPeer(), {request.node_id()},
                                          request.cluster_id(), request.known_version()));
+  if (HasReplacedCluster(context.state.cluster.record, request.cluster_id())) {
+    return Status(StatusCode::kFenced,
+                  "this process joined an empty cluster that `cleat metadata restore` has "
+                  "replaced; start it again");
+  }
   CLEAT_ASSIGN_OR_RETURN(NodeState* const sender, FindSender(context.state, request));
   NodeState& node = *sender;
   ++context.heartbeat_count;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "controller/cluster_history.h"
 #include "controller/heartbeat_service.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
@@ -52,6 +53,9 @@ Task<> Leader::BeginTerm() {
     cluster.set_next_volume_id(1);
     cluster.set_allows_floors(context_.options.supports_floors);
   }
+  RandomizeVolumeIds(cluster, context_.runtime.random);
+  transactions_.SkipToVersion(
+      SkipVersions(cluster, transactions_.GetVersion(), context_.runtime.random));
   const Duration lease_duration =
       std::max(Duration(cluster.lease_duration_ns()), context_.options.lease_duration);
   cluster.set_lease_duration_ns(lease_duration.count());

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/test_hooks.h"
 #include "controller/chunk_state.h"
 #include "controller/metadata_keys.h"
@@ -76,8 +78,15 @@ Task<MetadataSnapshot> MetadataCache::TakeSnapshot(Revision revision) {
       continue;
     }
     co_await WaitForRevision(revision);
-    if (!IsFromOtherHistory(cluster->value)) break;
-    Reload();
+    const Result<bool> is_current =
+        IsFromOtherHistory(cluster->value) ? false : co_await IsLatestChangeStored();
+    if (!is_current.ok()) {
+      co_await Sleep(runtime_.clock, kWatchRetryDelay);
+    } else if (*is_current && revision_ >= revision) {
+      break;
+    } else {
+      Reload();
+    }
   }
   follower_ = {};
   co_return std::move(entries_);
@@ -86,6 +95,16 @@ Task<MetadataSnapshot> MetadataCache::TakeSnapshot(Revision revision) {
 bool MetadataCache::IsFromOtherHistory(const std::string& cluster_value) const {
   const auto cached = entries_.find(std::string(kClusterKey));
   return cached != entries_.end() && !IsSameHistory(cached->second.value, cluster_value);
+}
+
+Task<Result<bool>> MetadataCache::IsLatestChangeStored() {
+  const auto latest = std::ranges::max_element(entries_, {}, [](const auto& entry) {
+    return entry.first == kLeaderKey ? 0 : entry.second.mod_revision;
+  });
+  if (latest == entries_.end()) co_return true;
+  const StoredValue cached = latest->second;
+  CLEAT_CO_ASSIGN_OR_RETURN(const KeyValue stored, co_await ReadKey(store_, latest->first));
+  co_return stored.mod_revision == cached.mod_revision&& stored.value == cached.value;
 }
 
 Task<> MetadataCache::WaitForRevision(Revision revision) {

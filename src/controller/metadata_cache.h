@@ -31,12 +31,14 @@ class MetadataCache {
   // Completes when the leader key next changes.
   Task<> WaitForLeaderChange();
   // Waits until the copy includes `revision`, and then stops following and hands the copy over.
-  // A copy from before a restore or a replacement of the store is loaded again first.
+  // A copy from before a restore, a rollback or a replacement of the store is loaded again first.
   Task<MetadataSnapshot> TakeSnapshot(Revision revision);
 
  private:
   // `cluster_value` is the store's present value of kClusterKey.
   bool IsFromOtherHistory(const std::string& cluster_value) const;
+  // Whether the store still has the latest change in the copy, besides those of the leader key.
+  Task<Result<bool>> IsLatestChangeStored();
   Task<> WaitForRevision(Revision revision);
   Task<> FollowChanges();
   Task<Status> Load();

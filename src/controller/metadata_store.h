@@ -52,6 +52,7 @@ struct RangePage {
 struct Comparison {
   std::string key;
   Revision mod_revision = 0;
+  bool allows_later = false;  // It also holds if the key was modified after `mod_revision`.
 };
 
 struct Put {

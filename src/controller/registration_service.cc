@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
+#include "controller/cluster_history.h"
 #include "controller/disk_history.h"
 #include "controller/heartbeat_service.h"
 #include "controller/peer_positions.h"
@@ -194,6 +195,11 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
 
   NodeState* node = context.state.FindNode(id);
   const uint64_t inspected_boot_count = node == nullptr ? 0 : node->record.boot_count();
+  if (HasReplacedCluster(context.state.cluster.record, request.identity().cluster_id())) {
+    response.set_reset_boot_count(std::max(inspected_boot_count, request.identity().boot_count()) +
+                                  1);
+    co_return response;
+  }
   // Restored metadata may lack the node's earlier disk.
   if (node != nullptr || context.state.cluster.record.restore_floor() != 0) {
     response.set_replacement_version(context.transactions.GetVersion());

@@ -34,11 +34,37 @@ Task<> RespondLater(Responder responder, Task<Result<Response>> task,
   Respond(responder, co_await task);
 }
 
+// A volume ID has a meaning only in the cluster that allocated it.
+template <typename Request>
+Status CheckRequestCluster(const LeaderContext& context, const Request& request) {
+  if constexpr (requires { request.volume_id() + request.cluster_id(); }) {
+    return CheckSameCluster(request.cluster_id(), context.state.cluster.record.cluster_id());
+  } else {
+    return {};
+  }
+}
+
 // Responds with an error if it returns false.
-bool CheckLeadership(Leader* leader, const Responder& responder) {
-  if (leader != nullptr && leader->GetContext().leadership.IsConfirmed()) return true;
-  responder.SendStatus({StatusCode::kNotLeader, "not the leader, or etcd is unreachable"});
-  return false;
+template <typename Request>
+bool CheckLeadership(Leader* leader, const Request& request, const Responder& responder) {
+  if (leader == nullptr || !leader->GetContext().leadership.IsConfirmed()) {
+    responder.SendStatus({StatusCode::kNotLeader, "not the leader, or etcd is unreachable"});
+    return false;
+  }
+  const Status status = CheckRequestCluster(leader->GetContext(), request);
+  if (!status.ok()) responder.SendStatus(status);
+  return status.ok();
+}
+
+Result<proto::VolumeRoutes> AddClusterId(const LeaderContext& context,
+                                         Result<proto::VolumeRoutes> routes) {
+  if (routes.ok()) routes->set_cluster_id(context.state.cluster.record.cluster_id());
+  return routes;
+}
+
+Task<Result<proto::VolumeRoutes>> AddClusterIdWhenDone(const LeaderContext& context,
+                                                       Task<Result<proto::VolumeRoutes>> routes) {
+  co_return AddClusterId(context, co_await routes);
 }
 
 class Router {
@@ -53,7 +79,7 @@ class Router {
   void ServeOnLeader(Method<Request, Response> method, const Handler& handler) {
     rpc_.Serve(method,
                [&leader = leader_, handler](Packet<Request>&& request, const Responder& responder) {
-                 if (CheckLeadership(leader.get(), responder))
+                 if (CheckLeadership(leader.get(), request.body, responder))
                    handler(*leader, std::move(request.body), responder);
                });
   }
@@ -65,7 +91,7 @@ class Router {
   void ServeQuery(Method<Request, Response> method, Handler handler) {
     const auto answer = [&leader = leader_, handler](const Request& request,
                                                      const Responder& responder) {
-      if (!CheckLeadership(leader.get(), responder)) return;
+      if (!CheckLeadership(leader.get(), request, responder)) return;
       LeaderContext& context = leader->GetContext();
       if (context.state.cluster.record.is_partly_restored()) {
         responder.SendStatus(context.CheckCanChangeMetadata());
@@ -140,8 +166,13 @@ void ServeNodeMethods(Router& router) {
 }
 
 void ServeVolumeMethods(Router& router) {
-  router.ServeChange(kOpenVolume, OpenVolume);
-  router.ServeQuery(kGetRoutes, GetRoutes);
+  router.ServeTask(kOpenVolume, [](Leader& leader, const auto& request, const auto& peer) {
+    LeaderContext& context = leader.GetContext();
+    return AddClusterIdWhenDone(context, OpenVolume(context, request, peer));
+  });
+  router.ServeQuery(kGetRoutes, [](LeaderContext& context, const auto& request, const auto& peer) {
+    return AddClusterId(context, GetRoutes(context, request, peer));
+  });
   router.ServeOnLeader(
       kReportUse, [](Leader& leader, const auto& request, const Responder& responder) {
         responder.SendStatus(ReportUse(leader.GetContext(), request, responder.GetPeer()));

@@ -4,6 +4,7 @@
 
 #include "base/parse.h"
 #include "controller/chunk_rules.h"
+#include "controller/cluster_history.h"
 #include "controller/disk_history.h"
 #include "controller/heartbeat_service.h"
 #include "controller/placement.h"
@@ -187,9 +188,9 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
 
 void AddForeignNodes(const LeaderContext& context, proto::ClusterStatus& status) {
   if (context.Now() >= context.foreign_node_refused_at + kRefusalReportDuration) return;
-  if (context.state.GetNodes().empty()) {
+  if (context.state.GetNodes().empty() || HasNeverHadVolumes(context.state.cluster.record)) {
     status.add_reasons(
-        "etcd has no chunkservers, and those that connect belong to another cluster; if etcd's "
+        "etcd has no volumes, and chunkservers that connect belong to another cluster; if etcd's "
         "data was lost, keep their disks and run `cleat metadata restore`");
   } else {
     status.add_warnings(

@@ -9,7 +9,8 @@ namespace cleat {
 namespace {
 
 constexpr size_t kMaxBatchesInFlight = 8;
-constexpr size_t kMaxBatchOperations = kMaxTransactionOperations - 1;  // One is the leader key's.
+// The leader key and the history check each take a comparison.
+constexpr size_t kMaxBatchOperations = kMaxTransactionOperations - 2;
 constexpr size_t kMaxBatchBytes = kMaxTransactionBytes / 2;
 constexpr Duration kCommitRetryDelay = 100ms;
 
@@ -32,12 +33,17 @@ void TransactionQueue::Submit(MetadataChange change) {
 Task<> TransactionQueue::StartBatches() {
   while (!waiting_.empty()) {
     co_await runtime_.executor.Yield();
-    while (!waiting_.empty() && in_flight_.size() < kMaxBatchesInFlight) {
-      in_flight_.push_back(StartBatch());
-    }
+    while (CanStartBatch()) in_flight_.push_back(StartBatch());
     if (!applier_.IsRunning()) applier_ = ApplyBatches();
-    if (in_flight_.size() == kMaxBatchesInFlight) co_await committed_.Wait();
+    if (!waiting_.empty() && !CanStartBatch()) co_await committed_.Wait();
   }
+}
+
+// A deletion runs alone, because it may remove the key of another transaction's history check.
+bool TransactionQueue::CanStartBatch() const {
+  if (waiting_.empty() || in_flight_.size() == kMaxBatchesInFlight) return false;
+  return in_flight_.empty() ||
+         (waiting_.front().deletions.empty() && !in_flight_.back().has_deletions);
 }
 
 TransactionQueue::Batch TransactionQueue::StartBatch() {
@@ -51,7 +57,8 @@ TransactionQueue::Batch TransactionQueue::StartBatch() {
     operation_count += change.writes.size() + change.deletions.size();
     for (const KeyWrite& write : change.writes) byte_count += write.max_value_bytes;
     if (!batch.changes.empty() &&
-        (operation_count > kMaxBatchOperations || byte_count > kMaxBatchBytes)) {
+        (operation_count > kMaxBatchOperations || byte_count > kMaxBatchBytes ||
+         (!change.deletions.empty() && !in_flight_.empty()))) {
       break;
     }
     for (KeyWrite& write : change.writes) {
@@ -61,7 +68,8 @@ TransactionQueue::Batch TransactionQueue::StartBatch() {
     std::ranges::move(change.deletions, std::back_inserter(transaction.deletions));
     batch.changes.push_back(std::move(change));
   }
-  if (CLEAT_MUTATION("unguarded_transaction")) transaction.comparisons.clear();
+  batch.first_key = transaction.puts.front().key;
+  batch.has_deletions = !transaction.deletions.empty();
   batch.result = CommitWithRetry(std::move(transaction));
   return batch;
 }
@@ -77,7 +85,10 @@ Task<> TransactionQueue::ApplyBatches() {
     Batch batch = std::move(in_flight_.front());
     in_flight_.pop_front();
     applied_version_ = batch.version;
-    applied_revision_ = std::max(applied_revision_, *revision);
+    if (*revision > applied_revision_) {
+      applied_revision_ = *revision;
+      history_check_ = {std::move(batch.first_key), *revision, /*allows_later=*/true};
+    }
     ++transaction_count_;
     for (MetadataChange& change : batch.changes) change.on_committed(batch.version, *revision);
     committed_.NotifyAll();
@@ -87,9 +98,12 @@ Task<> TransactionQueue::ApplyBatches() {
 // The comparisons make a transaction idempotent, so it is repeated until the outcome is definite.
 Task<Result<Revision>> TransactionQueue::CommitWithRetry(Transaction transaction) {
   for (bool is_retry = false;; is_retry = true) {
-    // After an outage the store may be a restored snapshot, in which the comparisons still hold.
     while (!leadership_.IsConfirmed()) co_await Sleep(runtime_.clock, kCommitRetryDelay);
-    Result<Revision> revision = co_await store_.Commit(transaction);
+    Transaction attempt = transaction;
+    // The store may be a restored snapshot by now, in which the other comparisons still hold.
+    if (history_check_) attempt.comparisons.push_back(*history_check_);
+    if (CLEAT_MUTATION("unguarded_transaction")) attempt.comparisons.clear();
+    Result<Revision> revision = co_await store_.Commit(std::move(attempt));
     if (is_retry && revision.status().code() == StatusCode::kConflict) {
       revision = co_await FindEarlierCommit(transaction.puts.front());
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,8 @@ class TransactionQueue {
   TransactionQueue(Runtime& runtime, MetadataStore& store, Leadership& leadership,
                    uint64_t last_version);
 
+  // The next transaction has the version after this one. Call before the first Submit.
+  void SkipToVersion(uint64_t version) { started_version_ = version; }
   void Submit(MetadataChange change);
   size_t GetWaitingCount() const { return waiting_.size(); }
   bool IsIdle() const { return waiting_.empty() && in_flight_.empty(); }
@@ -49,11 +52,14 @@ class TransactionQueue {
   struct Batch {
     uint64_t version = 0;
     std::vector<MetadataChange> changes;
+    std::string first_key;
+    bool has_deletions = false;
     Task<Result<Revision>> result;
   };
 
   Task<> StartBatches();
   Task<> ApplyBatches();
+  bool CanStartBatch() const;
   Batch StartBatch();
   Task<Result<Revision>> CommitWithRetry(Transaction transaction);
   Task<Result<Revision>> FindEarlierCommit(const Put& put);
@@ -65,6 +71,8 @@ class TransactionQueue {
   uint64_t applied_version_;
   Revision applied_revision_ = 0;
   uint64_t transaction_count_ = 0;
+  // Holds in any store that has the latest applied transaction, and so not in an earlier snapshot.
+  std::optional<Comparison> history_check_;
   std::deque<MetadataChange> waiting_;
   std::deque<Batch> in_flight_;
   Condition committed_;

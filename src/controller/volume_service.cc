@@ -7,6 +7,7 @@
 
 #include "base/parse.h"
 #include "controller/chunk_rules.h"
+#include "controller/cluster_history.h"
 #include "controller/placement.h"
 #include "controller/unusable_primaries.h"
 #include "rpc/heartbeat_methods.h"
@@ -26,6 +27,10 @@ Result<VolumeState*> FindVolume(ClusterState& state, std::string_view name) {
   CLEAT_RETURN_IF_ERROR(ValidateName("volume", name));
   if (state.cluster.record.is_partly_restored()) {
     return Status(StatusCode::kUnavailable, "a restore of the metadata has not finished");
+  }
+  // The client tries the other controllers: this one may be on the wrong etcd, or an emptied one.
+  if (state.GetNodes().empty() && HasNeverHadVolumes(state.cluster.record)) {
+    return Status(StatusCode::kUnavailable, "its metadata is empty: no chunkserver has joined it");
   }
   VolumeState* volume = state.FindVolumeByName(name);
   if (volume == nullptr) return Status(StatusCode::kNotFound, "volume {} does not exist", name);

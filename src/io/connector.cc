@@ -37,6 +37,16 @@ Task<> Connector::RunAttempt(Endpoint endpoint, Role expected_role, ResultHandle
 }
 
 Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, Role expected_role) {
+  uint16_t version = kTransportVersion;
+  Result<EstablishedSocket> socket =
+      co_await EstablishWithVersion(endpoint, expected_role, version);
+  if (version == kTransportVersion) co_return socket;
+  co_return co_await EstablishWithVersion(endpoint, expected_role, version);
+}
+
+Task<Result<EstablishedSocket>> Connector::EstablishWithVersion(const Endpoint& endpoint,
+                                                                Role expected_role,
+                                                                uint16_t& version) {
   const Addresses addresses = co_await Resolve(endpoint.address);
   if (!addresses.ok()) co_return Status(StatusCode::kUnavailable, "{}", addresses.status());
   Status status;
@@ -49,8 +59,8 @@ Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, R
     status =
         co_await CancelAfterTimeout(*loop_, socket.Connect(address), kConnectTimeout, "connect");
     if (!status.ok()) continue;
-    co_return co_await RunClientHandshake(socket, tls_, endpoint.thread_index, expected_role,
-                                          limits_.is_server);
+    co_return co_await RunClientHandshake(socket, tls_, endpoint, expected_role, limits_.is_server,
+                                          version);
   }
   co_return status;
 }

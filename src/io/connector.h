@@ -34,6 +34,9 @@ class Connector {
 
   Task<> RunAttempt(Endpoint endpoint, Role expected_role, ResultHandler handler);
   Task<Result<EstablishedSocket>> Establish(const Endpoint& endpoint, Role expected_role);
+  // See RunClientHandshake for `version`.
+  Task<Result<EstablishedSocket>> EstablishWithVersion(const Endpoint& endpoint, Role expected_role,
+                                                       uint16_t& version);
   Task<Addresses> Resolve(const std::string& address);
 
   const std::unique_ptr<EventLoop> loop_;

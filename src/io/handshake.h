@@ -1,7 +1,8 @@
 #pragma once
 
 // Connection set-up. The client sends a Preamble, the server answers with its own, and each checks
-// the other's. Then follows the TLS handshake, unless both use plaintext.
+// the other's. The client then sends a ClusterSelection. The TLS handshake follows, unless both use
+// plaintext.
 
 #include <array>
 #include <chrono>
@@ -10,13 +11,17 @@
 #include <span>
 #include <string>
 
+#include "io/checksum_stream.h"
+#include "io/network.h"
 #include "io/socket.h"
 #include "io/tls_context.h"
 #include "io/tls_stream.h"
 
 namespace cleat {
 
-inline constexpr uint16_t kTransportVersion = 1;
+inline constexpr uint16_t kTransportVersion = 2;
+// It has no ClusterSelection and no ChecksumStream. A rolling upgrade needs it.
+inline constexpr uint16_t kOldestTransportVersion = 1;
 
 // Its size, `magic` and `version` are the same in every version.
 struct Preamble {
@@ -27,10 +32,16 @@ struct Preamble {
   uint32_t thread_index = 0;  // From the client: the one requested. From the server: its highest.
 };
 
+struct ClusterSelection {
+  uint64_t cluster_id = 0;  // See Endpoint.
+  uint64_t crc = 0;         // Of the client's Preamble and `cluster_id`.
+};
+
 // An authenticated connection that is ready for frames. It may move to another thread.
 struct EstablishedSocket {
   UniqueFd fd;
-  std::unique_ptr<TlsStream> tls;  // Null in plaintext mode.
+  std::unique_ptr<TlsStream> tls;           // Null in plaintext mode.
+  std::optional<ChecksumStream> checksums;  // Only in plaintext mode.
   PeerIdentity peer = {.role = Role::kUnrestricted};
   // When the first certificate of the peer's chain expires.
   std::optional<std::chrono::sys_seconds> expiration_time;
@@ -39,10 +50,11 @@ struct EstablishedSocket {
 
 Task<Result<Preamble>> ReceivePreamble(AsyncSocket& socket);
 
-// `tls` is null in plaintext mode, in which `expected_role` is not checked.
+// `tls` is null in plaintext mode, in which `expected_role` is not checked. A server that has
+// only an earlier supported version closes the connection: this then lowers `version` and fails.
 Task<Result<EstablishedSocket>> RunClientHandshake(AsyncSocket& socket, TlsContext* tls,
-                                                   uint32_t thread_index, Role expected_role,
-                                                   bool is_server);
+                                                   const Endpoint& endpoint, Role expected_role,
+                                                   bool is_server, uint16_t& version);
 // `tls_by_thread` has one entry for each thread index. Either all are null or none is.
 Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble client,
                                                    std::span<TlsContext* const> tls_by_thread);

@@ -22,6 +22,9 @@ inline constexpr uint64_t kMaxMessagePayloadBytes = kMaxRequestBytes + kMiB;
 struct Endpoint {
   std::string address;  // HOST:PORT
   uint32_t thread_index = 0;
+  // Unless it is zero, a chunkserver of another cluster refuses every message: addresses get
+  // reused.
+  uint64_t cluster_id = 0;
 
   auto operator<=>(const Endpoint&) const = default;
 };

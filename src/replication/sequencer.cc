@@ -44,6 +44,12 @@ Sequencer::Sequencer(Host& host, ByteBudget& waiting_budget, Epoch epoch, Seq la
 
 void Sequencer::Submit(Submission submission) {
   const RecordHeader& header = submission.record.header;
+  if (header.type == RecordType::kFence) {
+    if (const Status status = CheckFenceOwner(submission); !status.ok()) {
+      CLEAT_COVER("fence_of_used_epoch_refused");
+      return submission.on_done(status);
+    }
+  }
   const RequestKey key = GetKey(header);
   if (const auto original = uncommitted_by_key_.find(key); original != uncommitted_by_key_.end()) {
     CLEAT_COVER("retry_joined_record");
@@ -58,8 +64,9 @@ void Sequencer::Submit(Submission submission) {
     return;
   }
   // From here on older writers are refused, so they cannot keep the window busy.
-  if (header.type == RecordType::kFence) {
-    highest_fence_ = std::max(highest_fence_, header.writer_epoch);
+  if (header.type == RecordType::kFence && header.writer_epoch > highest_fence_) {
+    highest_fence_ = header.writer_epoch;
+    fence_token_ = submission.open_token;
   }
 
   Request request{std::move(submission.record), std::move(submission.depends_on)};
@@ -99,6 +106,21 @@ void Sequencer::ExpireWaiting() {
 
 Sequencer::RequestKey Sequencer::GetKey(const RecordHeader& header) {
   return {header.writer_epoch, header.request_id};
+}
+
+Status Sequencer::CheckFenceOwner(const Submission& fence) const {
+  const WriterEpoch writer_epoch = fence.record.header.writer_epoch;
+  if (writer_epoch != highest_fence_) return {};
+  if (fence.open_token != 0) {
+    if (fence.open_token == fence_token_) return {};
+    return {StatusCode::kAlreadyExists, "writer epoch {} may belong to another writer",
+            writer_epoch};
+  }
+  // A writer sends no write until all of its fences have succeeded.
+  const bool has_writes = requests_.GetWriterEpoch() == writer_epoch &&
+                          (requests_ != RequestTable(writer_epoch) || HasUncommitted());
+  if (fence_token_ == 0 && !has_writes) return {};
+  return {StatusCode::kFenced, "writer epoch {} belongs to another writer", writer_epoch};
 }
 
 std::optional<Status> Sequencer::FindResult(const RecordHeader& header) const {

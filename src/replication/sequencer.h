@@ -21,7 +21,8 @@ using ResultCallback = Callback<void(const Status&)>;
 struct Submission {
   Record record;
   absl::InlinedVector<RequestId, 2> depends_on;
-  ResultCallback on_done;  // Called exactly once, unless the sequencer is destroyed first.
+  ResultCallback on_done;   // Called exactly once, unless the sequencer is destroyed first.
+  uint64_t open_token = 0;  // Of a fence. Zero from a client of an earlier release.
 };
 
 // The write path of a serving primary, for one epoch: admission, ordering, deduplication, fencing
@@ -88,6 +89,8 @@ class Sequencer {
   using RequestKey = std::pair<WriterEpoch, RequestId>;
 
   static RequestKey GetKey(const RecordHeader& header);
+  // Fails if the fence has the highest writer epoch, which another open may have brought (W7).
+  Status CheckFenceOwner(const Submission& fence) const;
   // Returns the result of a request that needs no new record.
   std::optional<Status> FindResult(const RecordHeader& header) const;
   // Returns why the request cannot be admitted yet, if other records are the reason.
@@ -102,6 +105,7 @@ class Sequencer {
   Epoch epoch_;
   RequestTable requests_;  // Covers the committed records.
   WriterEpoch highest_fence_;
+  uint64_t fence_token_ = 0;  // Of the fence that raised `highest_fence_` in this epoch, if any.
   CommitTracker commits_;
   InFlightWindow window_;
   absl::btree_map<Seq, Uncommitted> uncommitted_;

@@ -29,6 +29,14 @@ inline constexpr RoleSet kControllers = {Role::kController};
 inline constexpr RoleSet kWriters = {Role::kAdministrator, Role::kWriter};
 inline constexpr RoleSet kReaders = {Role::kAdministrator, Role::kWriter, Role::kReader};
 
+// Zero matches every cluster. The error is transient: the sender may find its own cluster at
+// another address, or after a metadata restore.
+inline Status CheckSameCluster(uint64_t expected_id, uint64_t own_id) {
+  if (expected_id == 0 || own_id == 0 || expected_id == own_id) return {};
+  return {StatusCode::kUnavailable, "the server belongs to cluster {:016x}, not to cluster {:016x}",
+          own_id, expected_id};
+}
+
 // Fails if `peer` has a per-volume credential for another volume.
 inline Status CheckVolumeAccess(const PeerIdentity& peer, VolumeId volume) {
   if ((peer.role == Role::kWriter || peer.role == Role::kReader) && peer.volume != volume) {

@@ -74,7 +74,9 @@ struct ChargeResponse {
 inline constexpr Method<WriteRequest, Empty> kWrite{1, kWriters};
 // Has no payload. The range then reads as zeros.
 inline constexpr Method<WriteRequest, Empty> kDiscard{2, kWriters};
-// Succeeds once the chunk durably refuses every lower writer epoch (W7). Idempotent.
+// Succeeds once the chunk durably refuses every lower writer epoch (W7). The trailer is the open's
+// token: 64 random bits, not all zero. Fails with kAlreadyExists if the chunk already has this
+// writer epoch, unless the primary knows that it came with this token.
 inline constexpr Method<FenceRequest, Empty> kFence{3, kWriters};
 inline constexpr Method<ReadRequest, ReadResponse> kRead{4, kReaders};
 // Compares the three replicas from `offset` on, for as far as one step reaches. Fails with

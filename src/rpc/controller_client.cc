@@ -46,9 +46,10 @@ Status ControllerClient::MakeTimeoutError(Duration timeout, const std::vector<St
 }
 
 Status ControllerClient::HandleFailure(size_t index, const Status& status) {
-  if (!IsRetryable(status)) return status;
-  if (leader_index_ == index) leader_index_ = (index + 1) % channels_.size();
-  return AddAddress(addresses_[index], status);
+  // A node gets kConflict from a controller that leads another cluster.
+  const bool should_switch = IsRetryable(status) || status.code() == StatusCode::kConflict;
+  if (should_switch && leader_index_ == index) leader_index_ = (index + 1) % channels_.size();
+  return IsRetryable(status) ? AddAddress(addresses_[index], status) : status;
 }
 
 }  // namespace cleat

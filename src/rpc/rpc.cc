@@ -124,6 +124,7 @@ Status Rpc::Dispatch(const std::shared_ptr<Channel>& channel, const Envelope& en
     return {StatusCode::kInvalidArgument, "unknown method {}", envelope.method_id};
   }
   CLEAT_RETURN_IF_ERROR(CheckNotRevoked(channel->GetPeer()));
+  CLEAT_RETURN_IF_ERROR(CheckSameCluster(channel->GetPeer().cluster_id, cluster_id_));
   if (!route->senders.Contains(channel->GetPeer().role)) {
     return {StatusCode::kPermissionDenied, "the role {} does not allow this operation (method {})",
             GetRoleName(channel->GetPeer().role), envelope.method_id};

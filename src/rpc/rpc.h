@@ -98,6 +98,8 @@ class Rpc final : public MessageReceiver {
 
   // `handler` is told of each HandleDisconnect, after the channel's pending calls have failed.
   void SetDisconnectHandler(Callback<void(Channel&)> handler);
+  // From then on, refuses the messages of peers that connected to reach another cluster.
+  void SetClusterId(uint64_t cluster_id) { cluster_id_ = cluster_id; }
   // Ends the connections of these credentials, and refuses them from then on, as clients and as
   // servers. `credential_ids` is a range of uint64_t.
   template <typename Range>
@@ -152,6 +154,7 @@ class Rpc final : public MessageReceiver {
   Runtime& runtime_;
   std::vector<Route> routes_;
   uint64_t next_call_id_;
+  uint64_t cluster_id_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;
   RevocationList revocations_;
   Callback<void(Channel&)> disconnect_handler_;

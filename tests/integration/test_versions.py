@@ -83,4 +83,4 @@ def test_later_transport_version_is_named(directory):
         finally:
             server.shutdown(socket.SHUT_RDWR)
             thread.join()
-    assert "transport version 1 and the server uses version 99" in error
+    assert "transport version 2 and the server uses version 99" in error

@@ -51,7 +51,9 @@ bool RevisionStore::MatchesComparisons(const Transaction& transaction) const {
   return std::ranges::all_of(transaction.comparisons, [&](const Comparison& comparison) {
     const auto entry = versions_.find(comparison.key);
     const bool exists = entry != versions_.end() && entry->second.back().value;
-    return comparison.mod_revision == (exists ? entry->second.back().revision : 0);
+    const Revision revision = exists ? entry->second.back().revision : 0;
+    return comparison.allows_later ? revision >= comparison.mod_revision
+                                   : revision == comparison.mod_revision;
   });
 }
 

@@ -156,7 +156,8 @@ std::shared_ptr<SimulatedNetwork::Socket> SimulatedNetwork::CreateSocket(
 
 bool SimulatedNetwork::OpenConnection(SimulatedChannel& channel) {
   const Duration round_trip = 2 * options_.latency.usual.max;
-  const auto listener = listeners_.find(*channel.destination);
+  const auto listener =
+      listeners_.find({channel.destination->address, channel.destination->thread_index});
   if (listener == listeners_.end()) {
     channel.ReportDisconnect(round_trip, Status(StatusCode::kUnavailable, "connection refused"));
     return false;
@@ -171,6 +172,7 @@ bool SimulatedNetwork::OpenConnection(SimulatedChannel& channel) {
   }
   const auto inbound = std::make_shared<SimulatedChannel>(*this, server);
   inbound->peer = channel.port->identity;
+  inbound->peer.cluster_id = channel.destination->cluster_id;
   inbound->socket = CreateSocket(server);
   inbound->socket->channel = inbound->socket->inbound_channel = inbound;
   channel.peer = server->identity;

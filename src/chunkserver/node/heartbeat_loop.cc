@@ -121,6 +121,7 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   failure_count_ = 0;
   answered_sequence_ = sequence_;
   context_.known_version = std::max(context_.known_version, response.metadata_version());
+  versions_.SaveIfChanged();
   if (std::exchange(context_.term, response.term()) != response.term()) {
     clock_rate_ = {};  // The wrong clock may have been the earlier leader's.
     RequestHeartbeat();

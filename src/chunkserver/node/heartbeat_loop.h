@@ -4,6 +4,7 @@
 #include "chunkserver/node/assignment_table.h"
 #include "chunkserver/node/report_builder.h"
 #include "chunkserver/node/revocation_archive.h"
+#include "chunkserver/node/version_archive.h"
 #include "replication/lease.h"
 
 namespace cleat {
@@ -37,6 +38,7 @@ class HeartbeatLoop {
 
   NodeContext& context_;
   RevocationArchive& revocations_;
+  VersionArchive versions_{context_};
   PeerTable peers_;
   RecordArchive archive_;
   AssignmentTable assignment_;

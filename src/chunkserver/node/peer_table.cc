@@ -52,7 +52,8 @@ bool PeerTable::Update(const proto::PeerInfo& info) {
   Peer& peer = entry->second;
   if (!is_new && peer.info.boot_count() == info.boot_count()) return false;
   peer.info = info;
-  peer.channel = context_.runtime.network.Connect({info.address()}, Role::kChunkserver);
+  peer.channel = context_.runtime.network.Connect(
+      {info.address(), 0, context_.identity.cluster_id()}, Role::kChunkserver);
   SendPing(peer);  // So that its handshake precedes those of the shards.
   if (!timer_.IsPending()) {
     next_ping_at_ = ComputeNextPingTime();
@@ -73,7 +74,8 @@ Member PeerTable::MakeMember(ChunkId chunk, const ReplicaRecord& replica) const 
   if (replica.node == context_.id) {
     return {replica.id,
             replica.node,
-            {context_.options.advertised_address, GetShardThreadIndex(0)},
+            {context_.options.advertised_address, GetShardThreadIndex(0),
+             context_.identity.cluster_id()},
             context_.identity.boot_count(),
             no_support_};
   }
@@ -82,7 +84,7 @@ Member PeerTable::MakeMember(ChunkId chunk, const ReplicaRecord& replica) const 
   const uint32_t shard_index = GetShardIndex(chunk, std::max(peer.info.shard_count(), 1U));
   return {replica.id,
           replica.node,
-          {peer.info.address(), GetShardThreadIndex(shard_index)},
+          {peer.info.address(), GetShardThreadIndex(shard_index), context_.identity.cluster_id()},
           peer.info.boot_count(),
           peer.support_expiry};
 }

@@ -8,6 +8,7 @@
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/record_archive.h"
 #include "chunkserver/node/revocation_archive.h"
+#include "chunkserver/node/version_archive.h"
 #include "rpc/heartbeat_methods.h"
 #include "store/log_file.h"
 
@@ -36,6 +37,7 @@ class Startup {
 
   Task<Status> Run() {
     CLEAT_CO_RETURN_IF_ERROR(co_await LoadIdentity());
+    const Task<> version_load = LoadKnownVersion(context_);
     if (!is_damaged_) {
       // M3: the disk has the new boot count before etcd does.
       if (identity_.registered_boot_count() == identity_.boot_count()) {
@@ -46,10 +48,13 @@ class Startup {
       if (!identity_.is_formatted()) CLEAT_CO_RETURN_IF_ERROR(co_await FormatStore());
       CLEAT_CO_RETURN_IF_ERROR(co_await OpenStore());
     }
+    co_await version_load;
     CLEAT_CO_RETURN_IF_ERROR(co_await Register());
 
     ShardOptions options = context_.options.shard;
+    options.cluster_id = identity_.cluster_id();
     options.boot_count = identity_.boot_count();
+    context_.rpc.SetClusterId(identity_.cluster_id());
     co_await context_.shard.StartShard(options);
     co_return Status();
   }
@@ -96,7 +101,7 @@ class Startup {
       if (name == kLockFileName || name == kIdentityFileName) continue;
       // The previous process may have saved it after the directory was wiped.
       if (name.starts_with(kRecordArchiveFileName)) continue;
-      if (name.starts_with(kRevocationArchiveFileName)) continue;
+      if (name.starts_with(kRevocationArchiveFileName) || name == kVersionArchiveFileName) continue;
       co_return Status(StatusCode::kConflict,
                        "the data directory has no identity file but is not empty (it has \"{}\"); "
                        "empty it to use it as a new disk",
@@ -141,7 +146,7 @@ class Startup {
   }
 
   Task<Status> Register() {
-    for (;;) {
+    for (size_t conflict_count = 0;;) {
       proto::RegisterRequest request = MakeRequest(context_);
       request.set_is_new_disk(is_new_disk_);
       request.set_is_damaged(is_damaged_);
@@ -156,6 +161,11 @@ class Startup {
                                                                kQueuedCallTimeout, kAttemptTimeout);
       if (response.status().code() == StatusCode::kTimeout) {
         spdlog::warn("not registered yet: {}", response.status());
+        continue;
+      }
+      // One of the controllers may lead another cluster.
+      if (response.status().code() == StatusCode::kConflict &&
+          ++conflict_count < context_.controllers.GetControllerCount()) {
         continue;
       }
       CLEAT_CO_RETURN_IF_ERROR(response.status().WithContext("registering with the controller"));

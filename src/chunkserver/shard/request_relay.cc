@@ -7,6 +7,7 @@ namespace cleat {
 Status RequestRelay::TranslateError(const Status& status) {
   switch (status.code()) {
     case StatusCode::kFenced:
+    case StatusCode::kAlreadyExists:
     case StatusCode::kNoSpace:
     case StatusCode::kOutOfRange:
     case StatusCode::kTooLarge:

@@ -67,6 +67,7 @@ class Shard final : public ShardControl {
  public:
   Shard(Runtime& runtime, Store& store, ShardOptions options, ShardEvents events)
       : context_(runtime, store, options, std::move(events)), chunks_(context_) {
+    context_.rpc.SetClusterId(options.cluster_id);
     ServeClients();
     ServePeers();
     store.SetFailureHandler([this](const Status& status) {
@@ -108,9 +109,11 @@ class Shard final : public ShardControl {
       });
     }
     ServeOrRelay(kFence, [this](const Packet<FenceRequest>& request, Responder responder) {
+      std::string_view trailer = request.trailer.view();
       Submit(Submission{.record = {{.chunk = request.body.chunk,
                                     .writer_epoch = request.body.writer_epoch,
-                                    .type = RecordType::kFence}}},
+                                    .type = RecordType::kFence}},
+                        .open_token = ConsumeStruct<uint64_t>(trailer).value_or(0)},
              std::move(responder));
     });
     ServeOrRelay(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {

@@ -13,7 +13,8 @@ namespace {
 
 Status RunController(const GlobalOptions& global) {
   DaemonProcess process;
-  CLEAT_ASSIGN_OR_RETURN(const ControllerConfig config, LoadControllerConfig(global.config));
+  CLEAT_ASSIGN_OR_RETURN(ControllerConfig config, LoadControllerConfig(global.config));
+  config.options.get_wall_time = [] { return std::chrono::system_clock::now(); };
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kController, config.options.name));
   CLEAT_ASSIGN_OR_RETURN(const auto thread, IoThread::Start("controller", config.io));
   const std::array threads = {thread.get()};

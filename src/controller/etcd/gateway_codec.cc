@@ -117,10 +117,11 @@ std::string GatewayCodec::EncodeGrpcRange(const RangeRequest& request) const {
 std::string GatewayCodec::EncodeTransaction(const Transaction& transaction) const {
   Json comparisons = Json::array();
   for (const Comparison& comparison : transaction.comparisons) {
+    const Revision operand = comparison.mod_revision - (comparison.allows_later ? 1 : 0);
     comparisons.push_back({{"key", EncodeKey(comparison.key)},
                            {"target", "MOD"},
-                           {"result", "EQUAL"},
-                           {"mod_revision", std::to_string(comparison.mod_revision)}});
+                           {"result", comparison.allows_later ? "GREATER" : "EQUAL"},
+                           {"mod_revision", std::to_string(operand)}});
   }
   Json operations = Json::array();
   for (const DeleteRange& range : transaction.deletions) {
@@ -241,6 +242,8 @@ Result<EtcdMemberStatus> GatewayCodec::DecodeMemberStatus(std::string_view respo
   return DecodeResponse(response, [](const Json& message) -> Result<EtcdMemberStatus> {
     const auto leader_id = GetInteger<uint64_t>(message, "leader");
     return EtcdMemberStatus{
+        .cluster_id = GetInteger<uint64_t>(message.at("header"), "cluster_id"),
+        .leader_id = leader_id,
         .raft_term = GetInteger<uint64_t>(message, "raftTerm"),
         .has_leader = leader_id != 0,
         .is_leader = leader_id == GetInteger<uint64_t>(message.at("header"), "member_id"),

@@ -13,6 +13,8 @@
 namespace cleat {
 
 struct EtcdMemberStatus {
+  uint64_t cluster_id = 0;  // That of etcd.
+  uint64_t leader_id = 0;
   uint64_t raft_term = 0;
   bool has_leader = false;
   bool is_leader = false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <tuple>
 
 namespace cleat {
@@ -52,9 +53,9 @@ bool MemberRouter::IsUsable(const Route& route) const {
 Status MemberRouter::DescribeOutage() const {
   std::string causes;
   for (const Member& member : members_) {
-    causes +=
-        fmt::format("; {}: {}", member.address,
-                    member.status.ok() ? "its leader failed" : member.status.status().message());
+    const Status status = CheckMember(member);
+    causes += fmt::format("; {}: {}", member.address,
+                          status.ok() ? "its leader failed" : status.message());
   }
   return {StatusCode::kUnavailable, "no etcd member is available{}", causes};
 }
@@ -62,9 +63,9 @@ Status MemberRouter::DescribeOutage() const {
 std::vector<std::string> MemberRouter::ListProblems() const {
   std::vector<std::string> problems;
   for (const Member& member : members_) {
-    if (member.status.ok()) continue;
-    problems.push_back(
-        fmt::format("etcd member {} is unavailable ({})", member.address, member.status.status()));
+    const Status status = CheckMember(member);
+    if (status.ok()) continue;
+    problems.push_back(fmt::format("etcd member {} is unavailable ({})", member.address, status));
   }
   return problems;
 }
@@ -85,7 +86,7 @@ CertificateList MemberRouter::ListCertificates(const std::string& client_name) c
 std::vector<std::pair<size_t, EtcdMemberStatus>> MemberRouter::ListMemberStatuses() const {
   std::vector<std::pair<size_t, EtcdMemberStatus>> statuses;
   for (size_t index = 0; index < members_.size(); ++index) {
-    if (members_[index].status.ok()) statuses.emplace_back(index, *members_[index].status);
+    if (CheckMember(members_[index]).ok()) statuses.emplace_back(index, *members_[index].status);
   }
   return statuses;
 }
@@ -112,7 +113,8 @@ Task<> MemberRouter::ProbeMember(size_t index) {
       HttpProgress progress = exchange->TakeProgress();
       response += progress.body;
       result = std::move(progress.result);
-      if (!result && clock_.Now() - start >= kUnresponsiveDelay && members_[index].status.ok()) {
+      if (!result && clock_.Now() - start >= kUnresponsiveDelay &&
+          (members_[index].status.ok() || !members_[index].is_probed)) {
         UpdateMember(index, Status(StatusCode::kTimeout, "no response within {} ms",
                                    kUnresponsiveDelay / 1ms));
       }
@@ -121,10 +123,10 @@ Task<> MemberRouter::ProbeMember(size_t index) {
     if (result) {
       UpdateMember(index, result->ok() ? GatewayCodec::DecodeMemberStatus(response) : *result);
     }
-    if (const Member& member = members_[index]; member.status.ok()) {
+    if (const Status status = CheckMember(members_[index]); status.ok()) {
       warning_time = clock_.Now() + kWarningDelay;
     } else if (clock_.Now() >= warning_time) {
-      spdlog::warn("etcd member {} is unavailable: {}", member.address, member.status.status());
+      spdlog::warn("etcd member {} is unavailable: {}", members_[index].address, status);
       warning_time = clock_.Now() + kWarningInterval;
     }
     co_await Sleep(clock_, route_ ? kProbeInterval : kOutageProbeInterval);
@@ -160,9 +162,12 @@ Task<> MemberRouter::NotifyPeriodically() {
 }
 
 void MemberRouter::UpdateMember(size_t index, Result<EtcdMemberStatus> status) {
-  if (status.ok() && !status->has_leader) status = Status(StatusCode::kUnavailable, "no leader");
   Member& member = members_[index];
-  if (member.status.ok() && !status.ok()) {
+  const bool was_available = CheckMember(member).ok();
+  member.is_probed = true;
+  if (status.ok()) member.cluster_id = status->cluster_id;
+  if (status.ok() && !status->has_leader) status = Status(StatusCode::kUnavailable, "no leader");
+  if (was_available && !status.ok()) {
     spdlog::warn("etcd member {}: {}", member.address, status.status());
     if (member.status->is_leader) {
       failed_term_ = member.status->raft_term;
@@ -170,11 +175,49 @@ void MemberRouter::UpdateMember(size_t index, Result<EtcdMemberStatus> status) {
     }
   }
   member.status = std::move(status);
+  SelectCluster();
   SelectRoute();
 }
 
+void MemberRouter::SelectCluster() {
+  const auto count_members = [this](uint64_t cluster_id) {
+    return cluster_id == 0 ? 0 : std::ranges::count(members_, cluster_id, &Member::cluster_id);
+  };
+  const bool are_all_probed = std::ranges::all_of(members_, &Member::is_probed);
+  for (const Member& member : members_) {
+    const auto member_count = count_members(member.cluster_id);
+    if (member_count > count_members(cluster_id_) &&
+        (are_all_probed || 2 * member_count > std::ssize(members_))) {
+      cluster_id_ = member.cluster_id;
+    }
+  }
+}
+
+Status MemberRouter::CheckMember(const Member& member) const {
+  CLEAT_RETURN_IF_ERROR(member.status.status());
+  if (cluster_id_ == 0)
+    return {StatusCode::kUnavailable, "the other members have not answered yet"};
+  if (member.cluster_id != cluster_id_) {
+    return {StatusCode::kUnavailable,
+            "it belongs to etcd cluster {:x}, but the other members to {:x}", member.cluster_id,
+            cluster_id_};
+  }
+  // `etcd --force-new-cluster` keeps the cluster ID, and may have the highest Raft term.
+  const auto is_leader_of_majority = [&](const Member& leader) {
+    const auto is_follower = [&](const Member& other) {
+      return other.status.ok() && other.status->leader_id == leader.status->leader_id;
+    };
+    return leader.status.ok() && leader.status->is_leader && leader.cluster_id == cluster_id_ &&
+           2 * std::ranges::count_if(members_, is_follower) > std::ssize(members_);
+  };
+  const auto leader = std::ranges::find_if(members_, is_leader_of_majority);
+  if (leader == members_.end() || leader->status->leader_id == member.status->leader_id) return {};
+  return {StatusCode::kUnavailable, "it does not follow {}, the leader of the other members",
+          leader->address};
+}
+
 bool MemberRouter::IsUsable(const Member& member) const {
-  return member.status.ok() &&
+  return CheckMember(member).ok() &&
          (member.status->is_leader || member.status->raft_term != failed_term_ ||
           clock_.Now() - leader_failure_time_ >= kElectionDelay);
 }

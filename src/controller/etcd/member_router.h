@@ -14,7 +14,8 @@
 namespace cleat {
 
 // Probes every etcd member, and sends requests to the best one: the leader if it responds. A paused
-// member so loses its traffic without a request having to time out. Not thread-safe.
+// member so loses its traffic without a request having to time out. A member that has left the
+// others for an etcd cluster of its own is not used. Not thread-safe.
 class MemberRouter {
  public:
   // A request that was sent under an earlier route may never be answered.
@@ -55,17 +56,23 @@ class MemberRouter {
     std::string address;
     Result<EtcdMemberStatus> status = Status(StatusCode::kUnavailable, "no response yet");
     std::optional<HttpCertificates> certificates;
+    uint64_t cluster_id = 0;  // In its latest response, however old. Zero before the first.
+    bool is_probed = false;
   };
 
   Task<> ProbeMember(size_t index);
   Task<> ProbeCertificates(size_t index);
   Task<> NotifyPeriodically();
   void UpdateMember(size_t index, Result<EtcdMemberStatus> status);
+  void SelectCluster();
+  // Fails if the member is down, has no leader, or belongs to another etcd cluster.
+  Status CheckMember(const Member& member) const;
   bool IsUsable(const Member& member) const;
   void SelectRoute();
 
   Clock& clock_;
   std::vector<Member> members_;
+  uint64_t cluster_id_ = 0;  // The one that most members report. Zero until that is known.
   std::optional<Route> route_;
   size_t read_member_index_ = 0;
   uint64_t failed_term_ = 0;  // The last term whose leader failed a probe or a request.

@@ -15,7 +15,7 @@ TEST_F(RestoreTest, EmptyEtcdDoesNotReportOpenVolumeAsDeleted) {
   const proto::RestoreRequest backup = BackUp();
   LoseEtcd();
   proto::GetRoutesRequest request;
-  request.set_volume_id(1);
+  request.set_volume_id(volume_->GetId().value);
   EXPECT_NE(Call(kGetRoutes, request).status().code(), StatusCode::kNotFound);
   ASSERT_TRUE(Restore(backup).ok());
   EXPECT_TRUE(Call(kGetRoutes, request).ok());

@@ -126,7 +126,8 @@ TEST_F(MissingReplicasRestoreTest, ChunkWithoutAnyRecordIsCreatedByAForcedRecove
   backup_ = BackUp();
   // As a backup from between the resize and the placement of its chunk.
   auto& entries = *backup_.mutable_entries();
-  entries.erase(std::ranges::find(entries, MakeChunkKey({{1}, 1}), &proto::MetadataEntry::key));
+  entries.erase(
+      std::ranges::find(entries, MakeChunkKey({volume_->GetId(), 1}), &proto::MetadataEntry::key));
   RestartAfterRestore();
   ExpectAdviceToForceRecovery();
   const proto::ForcedRecoveryPlan plan = ForceRecovery();

@@ -5,8 +5,10 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <regex>
 #include <thread>
 
+#include "base/files.h"
 #include "cli/credentials/credential_directory.h"
 #include "cli/dev/node_files.h"
 #include "cli/dev/node_launcher.h"
@@ -122,6 +124,36 @@ class EtcdFailoverTest : public EtcdStoreTest {
  protected:
   int GetMemberCount() const override { return 3; }
 };
+
+TEST_F(EtcdStoreTest, ComparisonMayAllowALaterRevision) {
+  const Revision revision = PutValue("a", "1");
+  const auto commit_if_modified_since = [&](const std::string& key, Revision since) {
+    return Commit({{{key, since, /*allows_later=*/true}}, {{"b", ""}}}).status().code();
+  };
+  EXPECT_EQ(commit_if_modified_since("a", revision - 1), StatusCode::kOk);
+  EXPECT_EQ(commit_if_modified_since("a", revision), StatusCode::kOk);
+  EXPECT_EQ(commit_if_modified_since("a", revision + 1), StatusCode::kConflict);
+  EXPECT_EQ(commit_if_modified_since("absent", revision), StatusCode::kConflict);
+}
+
+TEST_F(EtcdFailoverTest, MemberWithAClusterOfItsOwnIsNotUsed) {
+  PutValue("a", "1");
+  const std::vector<DevNode> others(members_.begin() + 1, members_.end());
+  const auto directory = cluster_.GetNodeDirectory(members_[0]);
+  ASSERT_TRUE(StopNodes(cluster_, {members_[0]}).ok());
+  std::filesystem::remove_all(directory / "data");
+  const std::string config = *ReadWholeFile(directory / "config.yaml", kMiB);
+  ASSERT_TRUE(
+      WriteWholeFile(directory / "config.yaml",
+                     std::regex_replace(config, std::regex(",etcd-[23]=https://[0-9.:]+"), ""))
+          .ok());
+  StartMembers({members_[0]});
+  EXPECT_EQ(ReadRange({"a", "b"})->entries.size(), 1);
+
+  // Neither is it once the others are down.
+  ASSERT_TRUE(StopNodes(cluster_, others).ok());
+  EXPECT_THAT(ReadRange({"a", "b"}).status().message(), HasSubstr("belongs to etcd cluster"));
+}
 
 TEST_F(EtcdStoreTest, TransactionsCompareAndRangesPaginate) {
   const std::string binary_key("a\0\xff\n", 4);

@@ -23,8 +23,9 @@ class RawClient {
     ASSERT_EQ(send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
   }
 
-  // Returns the server's preamble.
-  Preamble ExchangePreambles(const Preamble& preamble = {}) const {
+  // Returns the server's preamble. In the default version, bare frames follow.
+  Preamble ExchangePreambles(const Preamble& preamble = {
+                                 .version = kOldestTransportVersion}) const {
     Send(ViewBytes(preamble));
     Preamble answer = {.magic = {}};
     EXPECT_EQ(recv(fd_.get(), &answer, sizeof(answer), MSG_WAITALL), sizeof(answer));

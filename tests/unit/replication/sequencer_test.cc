@@ -34,6 +34,15 @@ class SequencerTest : public ::testing::Test, public Sequencer::Host {
     Submit({.writer_epoch = epoch, .type = RecordType::kFence});
   }
 
+  void SubmitFenceWithToken(WriterEpoch epoch, uint64_t open_token) {
+    sequencer.Submit({.record = {{.writer_epoch = epoch, .type = RecordType::kFence}},
+                      .on_done =
+                          [=, this](const Status& status) {
+                            fence_results[open_token].push_back(status.code());
+                          },
+                      .open_token = open_token});
+  }
+
   void Submit(const RecordHeader& header, const std::vector<RequestId>& depends_on = {}) {
     sequencer.Submit({{header},
                       {depends_on.begin(), depends_on.end()},
@@ -51,6 +60,7 @@ class SequencerTest : public ::testing::Test, public Sequencer::Host {
   std::vector<RequestId> replicated;
   std::vector<Seq> published;
   std::map<RequestId, std::vector<StatusCode>> results;
+  std::map<uint64_t, std::vector<StatusCode>> fence_results;  // By token.
   ByteBudget budget{4 * kKiB};
   Sequencer sequencer{*this, budget, 1, 0, RequestTable(1)};
 };
@@ -118,6 +128,30 @@ TEST_F(SequencerTest, FenceWaitsForUncommittedWritesAndRefusesLaterOnes) {
   CommitOnBackups(2);
   SubmitFence(1);
   EXPECT_THAT(results[0], ElementsAre(StatusCode::kOk, StatusCode::kFenced));
+}
+
+TEST_F(SequencerTest, OnlyOneOpenGetsAWriterEpoch) {
+  for (int round = 0; round < 2; ++round) {  // Before and after the fence commits.
+    for (const uint64_t token : {7, 8, 0}) SubmitFenceWithToken(2, token);
+    CommitOnBackups(1);
+  }
+  EXPECT_THAT(fence_results[7], ElementsAre(StatusCode::kOk, StatusCode::kOk));
+  EXPECT_THAT(fence_results[8],
+              ElementsAre(StatusCode::kAlreadyExists, StatusCode::kAlreadyExists));
+  EXPECT_THAT(fence_results[0], ElementsAre(StatusCode::kFenced, StatusCode::kFenced));
+}
+
+TEST_F(SequencerTest, WriterEpochFromAnEarlierPrimaryHasAnUnknownOwner) {
+  SubmitFenceWithToken(1, 7);
+  EXPECT_THAT(fence_results[7], ElementsAre(StatusCode::kAlreadyExists));
+  // A fence without a token is a retry unless the epoch has writes.
+  SubmitFenceWithToken(1, 0);
+  SubmitWrite(1, {0, 100});
+  SubmitFenceWithToken(1, 0);
+  CommitOnBackups(1);
+  SubmitFenceWithToken(1, 0);
+  EXPECT_THAT(fence_results[0],
+              ElementsAre(StatusCode::kOk, StatusCode::kFenced, StatusCode::kFenced));
 }
 
 TEST_F(SequencerTest, WaitingRequestsAreBoundedAndExpire) {

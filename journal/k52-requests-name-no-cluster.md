@@ -1,0 +1,28 @@
+# Requests and credentials named no cluster
+
+**Found by** an independent test of clients and operations (model-run).
+
+**Symptom.** A client that outlived a reinstallation, or met another cluster's chunkserver at an old address, read and
+overwrote a foreign volume. That volume's own writes were then acknowledged as duplicates, and dropped.
+
+**Cause.** A request and a credential named only a volume ID, and IDs and writer epochs began at 1 in every cluster.
+
+**Fix.** Two rules, because neither covers everything:
+
+- Volume IDs start at a random value below 2^48 + 2^32; an upgraded cluster jumps there once. This also stops old clients and
+  existing credentials, with no new certificate format. The skipped IDs are *unknown*, not deleted: otherwise an empty etcd
+  would tell the open handles of the real cluster that their volumes are gone.
+- A connection to a chunkserver names the cluster that it expects, and a route request does too. This covers volumes that
+  already have small IDs, and the pings and relays between chunkservers, whose node IDs are hashes of names that clusters share.
+
+**Options not taken.** A cluster ID in the certificate: `credentials create` runs before the cluster exists, and existing
+credentials would have needed an exemption. Comparing the IDs in the handshake: a chunkserver listens before it knows its
+cluster, so `Rpc` compares them for each message.
+
+**Left.** Two clusters that both have volumes from before the upgrade, and share one authority, accept each other's
+credentials for equal IDs if a holder points its configuration at the other cluster. An administrator's credential is valid in
+every cluster of its authority, whose key that administrator holds anyway.
+
+**Cost.** 16 bytes in each handshake, and no round trip. A connection to a daemon that is not upgraded takes two attempts.
+
+**Tests.** `ClusterIdentityTest.CredentialOfAnEarlierInstallationOpensNoVolume` and `RequestsForAnotherClusterAreRefused`.

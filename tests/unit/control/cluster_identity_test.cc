@@ -1,0 +1,218 @@
+// Processes of another cluster, and metadata of another history.
+
+#include <gmock/gmock.h>
+
+#include "controller/metadata_keys.h"
+#include "rpc/client_messages.h"
+#include "rpc/routing_methods.h"
+#include "unit/control/restore_fixture.h"
+
+namespace cleat {
+namespace {
+
+using testing::HasSubstr;
+
+class ClusterIdentityTest : public RestoreTest {
+ protected:
+  proto::VolumeRoutes OpenReaderRoutes() {
+    proto::OpenVolumeRequest request;
+    request.set_name("v");
+    return *Call(kOpenVolume, request);
+  }
+
+  // Each call stores one transaction.
+  void ChangeLimit(const std::string& name, int change_count) {
+    for (int index = 0; index < change_count; ++index) {
+      proto::LimitVolumeRequest request;
+      request.set_name(name);
+      request.set_iops_limit(100'000 + index);
+      ASSERT_TRUE(Call(kLimitVolume, request).ok());
+    }
+  }
+
+  // The controller at `index` then leads a cluster of its own.
+  void MoveControllerToEmptyEtcd(size_t index) {
+    controllers_[index].machine->CrashProcesses();
+    etcds_.emplace_back(simulation_);
+    StartController(index);
+    simulation_.RunFor(10s);
+  }
+
+  void RestartNodes() {
+    for (TestNode& node : nodes_) {
+      node.machine->LosePower();
+      StartNode(node);
+    }
+  }
+};
+
+TEST_F(ClusterIdentityTest, CredentialOfAnEarlierInstallationOpensNoVolume) {
+  StartWithVolume(3, 3);
+  TestCaller& stale = ConnectAs({.role = Role::kWriter, .volume = volume_->GetId()});
+  volume_.reset();
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  LoseEtcd();
+  for (int index = 0; index < 3; ++index) {
+    StartNode(AddNode(fmt::format("next{}", index), fmt::format("rack{}", index)));
+  }
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(CreateVolume("v", 1).ok());
+  proto::OpenVolumeRequest request;
+  request.set_name("v");
+  request.set_as_writer(true);
+  EXPECT_EQ(Call(kOpenVolume, request, &stale).status().code(), StatusCode::kPermissionDenied);
+}
+
+// Two clusters of an earlier release have equal volume IDs.
+TEST_F(ClusterIdentityTest, RequestsForAnotherClusterAreRefused) {
+  StartWithVolume(3, 3);
+  const proto::VolumeRoutes routes = OpenReaderRoutes();
+  ASSERT_NE(routes.cluster_id(), 0);
+  SimulatedProcess& process = simulation_.AddMachine("other").StartProcess(
+      {.identity = {.role = Role::kAdministrator, .credential_id = 9}});
+  Rpc& rpc = process.Emplace<Rpc>(process.GetRuntime());
+  const auto read_first_byte = [&](uint64_t cluster_id) {
+    const Endpoint primary{routes.servers(0).address(), GetShardThreadIndex(0), cluster_id};
+    const auto channel = process.GetRuntime().network.Connect(primary, Role::kChunkserver);
+    const ReadRequest request{{volume_->GetId(), 0}, {0, 1}};
+    return simulation_.RunUntilDone(rpc.Call(channel, kRead, {request}, 5s)).status();
+  };
+  EXPECT_TRUE(read_first_byte(routes.cluster_id()).ok());
+  EXPECT_THAT(read_first_byte(routes.cluster_id() + 2).message(), HasSubstr("belongs to cluster"));
+
+  proto::GetRoutesRequest request;
+  request.set_volume_id(routes.volume_id());
+  request.set_cluster_id(routes.cluster_id() + 2);
+  EXPECT_THAT(Call(kGetRoutes, request).status().message(), HasSubstr("belongs to cluster"));
+}
+
+TEST_F(ClusterIdentityTest, ReusedWriterEpochLosesNoWrite) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("one").ok());
+  const std::unique_ptr<Volume> first_writer = std::move(volume_);
+
+  // Only the volume's record goes back, so no version shows the rollback.
+  const auto record = std::ranges::find(backup.entries(), MakeVolumeKey(first_writer->GetId()),
+                                        &proto::MetadataEntry::key);
+  MetadataStore& store = etcds_.back().Connect(simulation_.AddMachine("etcdctl").StartProcess());
+  ASSERT_TRUE(CreateVolume("other", 1).ok());
+  for (TestController& controller : controllers_) controller.machine->CrashProcesses();
+  ASSERT_TRUE(
+      simulation_.RunUntilDone(store.Commit({.puts = {{record->key(), record->value()}}})).ok());
+  StartControllers();
+
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("two").ok());
+  EXPECT_TRUE(EachChunkContains("two"));
+  EXPECT_EQ(
+      simulation_.RunUntilDone(first_writer->Write(0, Buffer::CopyFrom("bad"), 30s, {})).code(),
+      StatusCode::kFenced);
+}
+
+// The parameter is the number of lost transactions.
+class EtcdRollbackTest : public ClusterIdentityTest, public testing::WithParamInterface<int> {
+ protected:
+  // Returns the contents of etcd from before changes that every node has seen.
+  RevisionStore TakeOutdatedSnapshot() {
+    StartWithVolume(3, 3);
+    EXPECT_TRUE(CreateVolume("other", 1).ok());
+    simulation_.RunFor(5s);
+    RevisionStore snapshot = etcds_.back().GetContents();
+    ChangeLimit("v", GetParam());
+    simulation_.RunFor(3s);
+    return snapshot;
+  }
+
+  void ExpectFrozenMetadata() {
+    simulation_.RunFor(15s);
+    EXPECT_THAT(GetStatusText(), HasSubstr("the metadata is older"));
+  }
+};
+
+TEST_P(EtcdRollbackTest, IsDetectedAfterALongOutage) {
+  const RevisionStore snapshot = TakeOutdatedSnapshot();
+  etcds_.back().SetAvailable(false);
+  simulation_.RunFor(15s);
+  etcds_.back().ReplaceContents(snapshot);
+  etcds_.back().SetAvailable(true);
+  ExpectFrozenMetadata();
+}
+
+TEST_P(EtcdRollbackTest, IsDetectedAfterEveryProcessHasRestarted) {
+  const RevisionStore snapshot = TakeOutdatedSnapshot();
+  for (TestController& controller : controllers_) controller.machine->CrashProcesses();
+  etcds_.back().ReplaceContents(snapshot);
+  RestartNodes();
+  StartControllers();
+  ExpectFrozenMetadata();
+}
+
+TEST_P(EtcdRollbackTest, IsNotHiddenByTheNextTransaction) {
+  const RevisionStore snapshot = TakeOutdatedSnapshot();
+  etcds_.back().ReplaceContents(snapshot);
+  proto::LimitVolumeRequest request;
+  request.set_name("other");
+  request.set_iops_limit(5000);
+  std::ignore = Call(kLimitVolume, request);
+  ExpectFrozenMetadata();
+}
+
+INSTANTIATE_TEST_SUITE_P(LostTransactions, EtcdRollbackTest, testing::Values(1, 2, 20));
+
+TEST_F(ClusterIdentityTest, RestoreUnderAWrongClockIsRefused) {
+  options_.get_wall_time = [] { return std::chrono::system_clock::time_point(1'700'000'000s); };
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  LoseEtcd();
+  EXPECT_THAT(Restore(backup).message(), HasSubstr("correct the wrong clock"));
+}
+
+TEST_F(ClusterIdentityTest, ControllerOfAnotherClusterIsPassedOver) {
+  StartWithVolume(3, 3);
+  MoveControllerToEmptyEtcd(0);
+  RestartNodes();
+  simulation_.RunFor(30s);
+  for (const TestNode& node : nodes_) EXPECT_TRUE(node.fatal_error.ok()) << node.name;
+  SimulatedProcess& process =
+      simulation_.AddMachine("new-client")
+          .StartProcess({.identity = {.role = Role::kAdministrator, .credential_id = 9}});
+  volume_.reset();
+  client_ = &process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+  OpenWriter();
+  ASSERT_NE(volume_, nullptr);
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
+TEST_F(ClusterIdentityTest, RunningNodesLeaveAControllerOfAnotherCluster) {
+  StartWithVolume(3, 3);
+  // The nodes try the controller after the leader first.
+  const auto leader_index = static_cast<size_t>(&GetLeader() - controllers_.data());
+  MoveControllerToEmptyEtcd((leader_index + 1) % controllers_.size());
+  controllers_[leader_index].machine->CrashProcesses();
+  simulation_.RunFor(30s);
+  EXPECT_TRUE(WriteToEachChunk("new").ok());
+}
+
+TEST_F(ClusterIdentityTest, NewDiskThatJoinedAnEmptyEtcdRejoinsAfterTheRestore) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  TestNode& node = nodes_[0];
+  node.machine->LosePower();
+  node.machine = &simulation_.AddMachine("replacement");
+  LoseEtcd();
+  StartNode(node);
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(GetClusterStatus().healthy());
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntil([&] { return !node.fatal_error.ok(); }));
+  node.machine->CrashProcesses();
+  StartNode(node);
+  EXPECT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
+}  // namespace
+}  // namespace cleat
