@@ -195,7 +195,8 @@ std::optional<uint8_t> SelectEvacuationTarget(const ChunkState& chunk) {
 }
 
 int GetImpairment(const NodeState& node) {
-  if (node.session.stats.is_stopping() || node.has_wrong_clock) return kStoppingImpairment;
+  if (node.session.stats.is_stopping() || node.has_wrong_clock || node.HasFailedDisk())
+    return kStoppingImpairment;
   if (node.IsFull()) return kFullImpairment;
   if (node.is_slow) return 2;
   return node.IsActive() ? 0 : 1;

@@ -126,7 +126,9 @@ struct NodeState {
   bool IsActive() const { return record.state() == proto::NodeRecord::ACTIVE; }
   bool IsRemoved() const { return record.state() == proto::NodeRecord::REMOVED; }
   bool IsBeingRemoved() const { return record.state() == proto::NodeRecord::REMOVING; }
-  bool HasRunningShards() const { return is_up && !session.stats.has_stopped_shards(); }
+  bool HasRunningShards() const {
+    return is_up && !session.stats.has_stopped_shards() && !HasFailedDisk();
+  }
 };
 
 }  // namespace cleat

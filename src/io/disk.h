@@ -55,6 +55,11 @@ struct DiskSpace {
   uint64_t available_bytes = 0;
 };
 
+struct FileAttributes {
+  uint64_t id = 0;  // Not zero. A rename or a restart keeps it, and a copy of the file has another.
+  uint64_t size_bytes = 0;
+};
+
 // One flat directory. Creations, renames and removals are durable only after SyncDirectory.
 // Not thread-safe.
 class Disk {
@@ -69,6 +74,8 @@ class Disk {
   virtual Task<Status> SyncDirectory() = 0;
   // Regular files only, sorted. May block: for start-up.
   virtual Task<Result<std::vector<std::string>>> ListFiles() = 0;
+  // Fails with kNotFound if the file is absent. May block, unless the file is open.
+  virtual Result<FileAttributes> GetAttributes(const std::string& name) = 0;
   virtual Result<DiskSpace> GetSpace() = 0;
   // Creates a sparse file of `file_bytes` that leaves no trace, even after a crash. Returns the
   // name of the resource whose lack prevents that, such as "inodes", or else an empty string.

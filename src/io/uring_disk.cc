@@ -6,6 +6,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <bit>
 #include <system_error>
 
 namespace cleat {
@@ -120,6 +121,19 @@ class UringDisk final : public Disk {
     if (error) co_return Status::FromErrno(error.value(), "list " + path_.string());
     std::ranges::sort(names);
     co_return names;
+  }
+
+  Result<FileAttributes> GetAttributes(const std::string& name) override {
+    struct statx file = {};
+    if (statx(fd_->get(), name.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_BTIME | STATX_SIZE,
+              &file) != 0) {
+      return Status::FromErrno(errno, "stat " + GetPath(name));
+    }
+    // Inode numbers are reused. The creation time is zero if the file system stores none.
+    const uint64_t creation_time_ns =
+        file.stx_btime.tv_sec * uint64_t{1'000'000'000} + file.stx_btime.tv_nsec;
+    return FileAttributes{(std::rotl<uint64_t>(file.stx_ino, 32) ^ creation_time_ns) | 1,
+                          file.stx_size};
   }
 
   Result<DiskSpace> GetSpace() override {

@@ -28,6 +28,9 @@ FileBlock MixSectors(const FileBlock& first, const FileBlock& second, Random& ra
 // Copies share the blocks' memory.
 class FileContents {
  public:
+  // See FileAttributes. A copy of the object has the same, as in a snapshot of the whole drive.
+  uint64_t GetId() const { return id_; }
+  void SetId(uint64_t id) { id_ = id; }
   uint64_t GetSize() const { return size_bytes_; }
   uint64_t GetAllocatedBytes() const { return blocks_.size() * kBlockBytes; }
   FileBlock GetBlock(uint64_t index) const;
@@ -65,6 +68,7 @@ class FileContents {
   absl::btree_map<uint64_t, Buffer> blocks_;
   absl::btree_map<uint64_t, absl::InlinedVector<Undo, 1>> unsynced_blocks_;  // Oldest first.
   std::vector<SizeChange> unsynced_sizes_;
+  uint64_t id_ = 1;
   uint64_t size_bytes_ = 0;
   uint64_t durable_size_bytes_ = 0;
   uint64_t change_count_ = 0;

@@ -174,6 +174,7 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
               return Status(StatusCode::kNoSpace, "no inode left on the simulated drive");
             }
             drive.ChangeDirectory({.name = name, .file = std::make_shared<FileContents>()});
+            drive.directory_[name]->SetId(++drive.last_file_id_);
           }
           return std::make_shared<SimulatedFile>(drive, loop, name, drive.directory_[name]);
         });
@@ -210,6 +211,12 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
   Task<Result<std::vector<std::string>>> ListFiles() override {
     return drive_.Submit<Result<std::vector<std::string>>>(
         loop_, nullptr, {}, [&drive = drive_] { return drive.ListFileNames(); });
+  }
+
+  Result<FileAttributes> GetAttributes(const std::string& name) override {
+    const FileContents* file = drive_.FindFile(name);
+    if (file == nullptr) return MakeNotFoundError(name);
+    return FileAttributes{file->GetId(), file->GetSize()};
   }
 
   Result<DiskSpace> GetSpace() override {
@@ -277,6 +284,18 @@ size_t SimulatedDrive::DeleteFiles(std::string_view name_suffix) {
   }
   SyncDirectoryChanges(directory_changes_.size());
   return file_count;
+}
+
+void SimulatedDrive::ReplaceFile(const std::string& name, FileContents contents) {
+  contents.SetId(++last_file_id_);
+  contents.SyncChanges(contents.GetChangeCount());
+  ChangeDirectory({.name = name, .file = std::make_shared<FileContents>(std::move(contents))});
+  SyncDirectoryChanges(directory_changes_.size());
+}
+
+void SimulatedDrive::RestoreCopy(const DriveSnapshot& snapshot) {
+  Wipe();
+  for (const auto& [name, contents] : snapshot) ReplaceFile(name, contents);
 }
 
 DriveSnapshot SimulatedDrive::TakeSnapshot() const {

@@ -83,11 +83,14 @@ class SimulatedDrive {
   // Durably unlinks each file whose name ends with `name_suffix`, and returns their number. Open
   // files stay usable.
   size_t DeleteFiles(std::string_view name_suffix);
+  // Durably renames a new file with `contents` to `name`. Open files stay usable.
+  void ReplaceFile(const std::string& name, FileContents contents);
   // All that is readable now.
   DriveSnapshot TakeSnapshot() const;
   // Only what every power loss would keep.
   DriveSnapshot TakeDurableSnapshot() const;
-  // These two replace the whole directory. Use them while no process runs.
+  // These three replace the whole directory. Use them while no process runs.
+  void RestoreCopy(const DriveSnapshot& snapshot);  // With new file IDs.
   void RestoreSnapshot(const DriveSnapshot& snapshot);
   void Wipe() { RestoreSnapshot({}); }
 
@@ -138,6 +141,7 @@ class SimulatedDrive {
   DiskFilter filter_;
   Directory directory_;
   Directory durable_directory_;
+  uint64_t last_file_id_ = 1;
   std::map<std::string, std::set<uint64_t>> unreadable_blocks_;  // Indices, by file name.
   std::vector<DirectoryChange> directory_changes_;
   size_t synced_change_count_ = 0;

@@ -87,7 +87,10 @@ class RunningChunkserver final : public Chunkserver {
     responder.SendResponse(Packet<proto::ReplicaLogs>{*std::move(logs)});
   }
 
-  Task<> MonitorDisk() { HandleDiskFault(co_await disk_monitor_.WaitForFailure()); }
+  Task<> MonitorDisk() {
+    HandleDiskFault(co_await disk_monitor_.WaitForFailure(
+        [this](const Status& hang) { heartbeats_->ReportDiskHang(hang); }));
+  }
 
   void HandleDiskFault(const Status& status) {
     HandleDiskFailure(status);

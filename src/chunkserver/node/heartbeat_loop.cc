@@ -72,6 +72,18 @@ Task<> HeartbeatLoop::ReportStoppedShards(const Status& disk_failure) {
   }
 }
 
+void HeartbeatLoop::ReportDiskHang(const Status& hang) {
+  if (conditions_.has_stopped_shards()) return;
+  if (hang.ok()) {
+    spdlog::info("the disk answers again");
+    conditions_.clear_disk_failure();
+  } else {
+    spdlog::error("the disk is out of service until it answers: {}", hang);
+    conditions_.set_disk_failure(std::string(hang.message()));
+  }
+  RequestHeartbeat();
+}
+
 proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   proto::HeartbeatRequest request;
   request.set_cluster_id(context_.identity.cluster_id());

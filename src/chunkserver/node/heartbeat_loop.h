@@ -26,6 +26,8 @@ class HeartbeatLoop {
   // Tells the controller that the shard is destroyed, and so has released every grant.
   // Completes once it has answered, or is unreachable.
   Task<> ReportStoppedShards(const Status& disk_failure);
+  // The controller treats the disk as failed, until a call whose `hang` is a success.
+  void ReportDiskHang(const Status& hang);
 
  private:
   proto::HeartbeatRequest BuildRequest();

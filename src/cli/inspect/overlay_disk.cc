@@ -131,6 +131,10 @@ class OverlayDisk final : public Disk {
     return CompleteLater<Result<std::vector<std::string>>>(clock_, std::move(names));
   }
 
+  Result<FileAttributes> GetAttributes(const std::string& name) override {
+    return Status(StatusCode::kInvalidArgument, "file {} of an overlay has no ID", name);
+  }
+
   // Recovery must not depend on the free space of a disk that it does not write.
   Result<DiskSpace> GetSpace() override { return DiskSpace{kTiB, kTiB}; }
   Task<std::string> FindExhaustedResource(uint64_t) override { co_return std::string(); }

@@ -278,6 +278,23 @@ Task<> DeleteFiles(FaultContext& context) {
   co_await ReleaseDamagedNode(context, node, damage_count);
 }
 
+// The copy is exact, so the node loses nothing.
+Task<> ReplaceImageWithCopy(FaultContext& context) {
+  co_await context.WaitForLoad();
+  Node& node = DrawDamageTarget(context);
+  SimulatedDrive& drive = node.machine.GetDrive();
+  std::vector<std::string> names = drive.ListFileNames();
+  std::erase_if(names, std::not_fn(IsImage));
+  if (names.empty() || !node.IsRunning() || !node.is_ready || !ClaimDamage(context, node))
+    co_return;
+  const uint64_t damage_count = context.damage_count;
+  const std::string& name = context.random.DrawElement(names);
+  spdlog::info("fault: replacing {} on {} with a copy", name, node.GetName());
+  drive.ReplaceFile(name, *drive.FindFile(name));
+  co_await RestartAfterFileLoss(context, node);
+  co_await ReleaseDamagedNode(context, node, damage_count);
+}
+
 Task<> TruncateFile(FaultContext& context) {
   co_await context.WaitForLoad();
   Random& random = context.random;

@@ -34,6 +34,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"fail_drive", FailDrive, 0.15, 1},
       {"wipe_drive", WipeDrive, 0.25, 1},
       {"delete_files", DeleteFiles, 0.15, 1},
+      {"replace_image_with_copy", ReplaceImageWithCopy, 0.05, 1},
       {"truncate_file", TruncateFile, 0.15, 1},
       {"roll_back_drive", RollBackDrive, 0.15, 1},
       {"alternate_disks", AlternateDisks, 0.15, 1},

@@ -84,6 +84,7 @@ void ImpairNode(FaultContext& context, Node& node);
 Task<> WipeDrive(FaultContext& context);
 // Deletes the logs, the images or all files under a running process.
 Task<> DeleteFiles(FaultContext& context);
+Task<> ReplaceImageWithCopy(FaultContext& context);
 // Truncates one file, under a running process or while the node is down.
 Task<> TruncateFile(FaultContext& context);
 Task<> RollBackDrive(FaultContext& context);

@@ -1,5 +1,6 @@
 // Drives that lose files or fail reads under a running chunkserver.
 
+#include "chunkserver/node/disk_monitor.h"
 #include "simulation/scenarios/scenario_test.h"
 
 namespace cleat {
@@ -49,6 +50,24 @@ class DriveFailureTest : public ScenarioTest {
 
   static void TruncateFile(Node& node, std::string_view name_suffix, uint64_t size_bytes) {
     node.machine.GetDrive().FindFile(FindFileName(node, name_suffix))->Truncate(size_bytes);
+  }
+
+  static void ReplaceFileWithCopy(Node& node, std::string_view name_suffix) {
+    SimulatedDrive& drive = node.machine.GetDrive();
+    const std::string name = FindFileName(node, name_suffix);
+    drive.ReplaceFile(name, *drive.FindFile(name));
+  }
+
+  // One backup is down, so a write needs the log of the other, which `damage_log` gets.
+  void CheckWriteNeedsIntactLog(void (*damage_log)(Node&)) {
+    RecordedClient& writer = StartWithCheckpointedWrite();
+    const std::vector<Node*> backups = FindBackups();
+    backups[0]->machine.CrashProcesses();
+    simulation.RunFor(2s);
+    damage_log(*backups[1]);
+    const Task<Status> write = writer.Write({0, 1});
+    ASSERT_TRUE(cluster->RunUntil([&] { return !backups[1]->IsRunning(); }, 2s));
+    EXPECT_FALSE(write.IsDone());
   }
 
   // The process must keep running, and no read or verification may be needed.
@@ -190,6 +209,60 @@ TEST_F(DriveFailureTest, IdleNodeDetectsTruncationOfItsLog) {
   Node& node = *FindBackups()[0];
   TruncateFile(node, ".log", 10000);
   CheckRebuildAfterExit(node, "the log has 10000 bytes");
+}
+
+TEST_F(DriveFailureTest, NoWriteIsAcknowledgedIntoDeletedLog) {
+  CheckWriteNeedsIntactLog([](Node& node) { node.machine.GetDrive().DeleteFiles(".log"); });
+}
+
+TEST_F(DriveFailureTest, NoWriteIsAcknowledgedIntoTruncatedLog) {
+  CheckWriteNeedsIntactLog([](Node& node) { TruncateFile(node, ".log", 10000); });
+}
+
+TEST_F(DriveFailureTest, NoWriteIsAcknowledgedIntoReplacedLog) {
+  CheckWriteNeedsIntactLog([](Node& node) { ReplaceFileWithCopy(node, ".log"); });
+}
+
+TEST_F(DriveFailureTest, NoCheckpointEndsInReplacedImage) {
+  RecordedClient& writer = StartWithCheckpointedWrite();
+  Node& node = *FindBackups()[0];
+  ReplaceFileWithCopy(node, ".image");
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  CheckRebuildAfterExit(node, "was replaced");
+}
+
+TEST_F(DriveFailureTest, IdleReplicaOnFileSystemThatHasShutDownIsRebuiltElsewhere) {
+  StartWithCheckpointedWrite({.chunkserver_count = 4, .rack_count = 4});
+  Node* node = FindBackups()[0];
+  DriveOptions& options = node->machine.GetDrive().GetOptions();
+  options.open_error_probability = options.read_error_probability = 1;
+  simulation.RunFor(15s);
+  EXPECT_EQ(std::ranges::count(FindMembers(), node), 0);
+}
+
+TEST_F(DriveFailureTest, IdleReplicasOnHungDrivesAreRebuiltElsewhere) {
+  StartWithCheckpointedWrite({.chunkserver_count = 5, .rack_count = 5});
+  for (const bool is_primary : {false, true}) {
+    Node* node = is_primary ? &FindPrimary() : FindBackups()[0];
+    node->machine.GetDrive().SetFilter([](const DiskOperation&) { return true; });
+    simulation.RunFor(kDiskHangTimeout + 10s);
+    EXPECT_EQ(std::ranges::count(FindMembers(), node), 0) << "is_primary " << is_primary;
+  }
+}
+
+TEST_F(DriveFailureTest, HungDrivesReturnToServiceWithoutRestart) {
+  StartWithCheckpointedWrite();
+  const std::vector<Node*> members = FindMembers();
+  for (Node* node : members) {
+    node->machine.GetDrive().SetFilter([](const DiskOperation&) { return true; });
+  }
+  simulation.RunFor(kDiskHangTimeout + 5s);
+  EXPECT_FALSE(cluster->RunTask(GetAdministrator().WaitUntilHealthy(1s)).ok());
+  for (Node* node : members) {
+    node->machine.GetDrive().SetFilter(nullptr);
+    node->machine.GetDrive().ReleaseHeldOperations();
+  }
+  CheckContents();
 }
 
 TEST_F(DriveFailureTest, IdleNodeDetectsTruncationOfItsIdentity) {
