@@ -53,6 +53,7 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
                       std::string_view final_state) {
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
   CLEAT_ASSIGN_OR_RETURN(const auto names, SelectNodeNames(*session, options));
+  request.mutable_group_names()->Assign(names.begin(), names.end());
   const auto call_for_all_nodes = [&](auto... timeout) -> Result<proto::NodeProgress> {
     proto::NodeProgress total;
     total.set_done(true);

@@ -108,6 +108,14 @@ void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId sou
   context.writer.WriteChunk(chunk, record, deposed);
 }
 
+void FenceWriters(LeaderContext& context, ChunkState& chunk) {
+  ChunkRecord record = chunk.record;
+  record.initial_writer_epoch =
+      context.state.FindVolume(record.chunk.volume)->record.writer_epoch() + 1;
+  if (record.successor_index == kNoIndex) record.successor_index = record.primary_index;
+  context.writer.WriteChunk(chunk, record);
+}
+
 void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk) {
   ChunkRecord record = chunk.record;
   record.required_member_mask = 0;

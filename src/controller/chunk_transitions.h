@@ -20,6 +20,8 @@ void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId sou
 
 // For a chunk that serves: two members have now started from a merge of the required logs.
 void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk);
+// Fences every writer epoch allocated so far, through the start of a new epoch.
+void FenceWriters(LeaderContext& context, ChunkState& chunk);
 // Asks the primary to release its grant. `successor_index` may be the primary's own.
 void RequestHandover(LeaderContext& context, ChunkState& chunk, uint8_t successor_index);
 

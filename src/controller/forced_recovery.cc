@@ -40,39 +40,61 @@ bool IsRecoverable(RestoreVerifier& verifier, const ChunkState& chunk) {
   return FindSoleSurvivor(chunk) || verifier.LacksReplicas(chunk);
 }
 
-Status CreateChunkAgain(LeaderContext& context, ChunkState& chunk) {
-  const std::optional<Copyset> copyset = SelectCopyset(context.state, chunk);
-  if (!copyset) {
-    return {StatusCode::kConflict, "chunk {} needs nodes on three racks; add them first",
-            chunk.record.chunk.index};
+// Returns the members that the chunk would get, and changes nothing.
+Result<Copyset> CheckRecovery(LeaderContext& context, const ChunkState& chunk,
+                              const RecoverySource& source) {
+  if (source.node == nullptr) {
+    if (const std::optional<Copyset> copyset = SelectCopyset(context.state, chunk)) return *copyset;
+    return Status(StatusCode::kConflict, "chunk {} needs nodes on three racks; add them first",
+                  chunk.record.chunk.index);
   }
-  spdlog::warn("creating chunk {} again, as no running node has data of it", chunk.record.chunk);
-  CreateChunk(context, chunk, *copyset);
-  return {};
-}
-
-Status RecoverChunk(LeaderContext& context, ChunkState& chunk, const RecoverySource& source) {
-  if (source.node == nullptr) return CreateChunkAgain(context, chunk);
   NodeState& node = *source.node;
   if (!node.HasRunningShards()) {
-    return {StatusCode::kConflict, "start node {}, which has the last replica of chunk {}",
-            node.record.name(), chunk.record.chunk.index};
+    return Status(StatusCode::kConflict, "start node {}, which has the last replica of chunk {}",
+                  node.record.name(), chunk.record.chunk.index);
   }
   if (chunk.has_pending_write ||
       (GetGrantStatus(chunk) == GrantStatus::kHeld && chunk.GetPrimary() != &node)) {
-    return {StatusCode::kUnavailable, "waiting for the epoch of chunk {} to end",
-            chunk.record.chunk.index};
+    return Status(StatusCode::kUnavailable, "waiting for the epoch of chunk {} to end",
+                  chunk.record.chunk.index);
   }
-  const std::optional<Copyset> copyset = SelectNewCopyset(context.state, chunk, node);
-  if (!copyset) {
-    return {StatusCode::kConflict,
-            "chunk {} needs two nodes on racks other than {}; add them first",
-            chunk.record.chunk.index, node.record.rack()};
+  if (const std::optional<Copyset> copyset = SelectNewCopyset(context.state, chunk, node)) {
+    return *copyset;
+  }
+  return Status(StatusCode::kConflict,
+                "chunk {} needs two nodes on racks other than {}; add them first",
+                chunk.record.chunk.index, node.record.rack());
+}
+
+struct Recovery {
+  ChunkState* chunk = nullptr;
+  RecoverySource source;
+  Copyset copyset;
+};
+
+void RecoverChunk(LeaderContext& context, const Recovery& recovery) {
+  ChunkState& chunk = *recovery.chunk;
+  // A new selection counts the replicas that the earlier recoveries have placed.
+  const Result<Copyset> balanced = CheckRecovery(context, chunk, recovery.source);
+  const Copyset& copyset = balanced.ok() ? *balanced : recovery.copyset;
+  if (recovery.source.node == nullptr) {
+    spdlog::warn("creating chunk {} again, as no running node has data of it", chunk.record.chunk);
+    return CreateChunk(context, chunk, copyset);
   }
   spdlog::warn("forcing the recovery of chunk {} from node {}: acknowledged writes may be lost",
-               chunk.record.chunk, node.record.name());
-  ReplaceLostMembers(context, chunk, source.replica_id, *copyset);
-  return {};
+               chunk.record.chunk, recovery.source.node->record.name());
+  ReplaceLostMembers(context, chunk, recovery.source.replica_id, copyset);
+}
+
+// F4. The verification of a restored chunk fences the writer too.
+void FenceOtherChunks(LeaderContext& context, VolumeState& volume,
+                      const absl::btree_map<uint64_t, Recovery>& recoveries) {
+  for (ChunkState& chunk : volume.chunks) {
+    if (chunk.IsStored() && !chunk.record.is_unverified &&
+        !recoveries.contains(chunk.record.chunk.index)) {
+      FenceWriters(context, chunk);
+    }
+  }
 }
 
 // With no `chunk_indexes`, only lists the chunks.
@@ -86,7 +108,7 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
                                                      request.discarded_nodes().end());
   proto::ForcedRecoveryPlan plan;
   plan.set_volume_id(volume.record.volume_id());
-  std::vector<std::pair<ChunkState*, RecoverySource>> recoveries;
+  absl::btree_map<uint64_t, Recovery> recoveries;
   for (ChunkState& chunk : volume.chunks) {
     if (!IsRecoverable(verifier, chunk)) continue;
     CLEAT_ASSIGN_OR_RETURN(const RecoverySource source,
@@ -105,12 +127,17 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
     }
     if (!accepted.contains(entry.index())) continue;
     if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
-    recoveries.emplace_back(&chunk, source);
+    CLEAT_ASSIGN_OR_RETURN(const Copyset copyset, CheckRecovery(context, chunk, source));
+    recoveries.emplace(entry.index(), Recovery{&chunk, source, copyset});
   }
-  // After the loop above, so that a refusal changes no chunk.
-  for (const auto& [chunk, source] : recoveries) {
-    CLEAT_RETURN_IF_ERROR(RecoverChunk(context, *chunk, source));
+  if (recoveries.empty()) return plan;
+  if (volume.pending_chunk_write_count > 0) {
+    return Status(StatusCode::kUnavailable, "a chunk of volume {} is being changed",
+                  request.name());
   }
+  // Nothing fails from here on, so a refusal has changed no chunk.
+  FenceOtherChunks(context, volume, recoveries);
+  for (const auto& [index, recovery] : recoveries) RecoverChunk(context, recovery);
   return plan;
 }
 

@@ -10,6 +10,8 @@
 namespace cleat {
 namespace {
 
+using NameList = google::protobuf::RepeatedPtrField<std::string>;
+
 // Restored metadata may not name the node for chunks that it has.
 bool IsEmpty(ClusterState& state, const NodeState& node) {
   return node.chunks.empty() && !MayHoldUnverifiedReplicas(state, node);
@@ -60,10 +62,11 @@ Result<NodeState*> FindNodeByName(const ClusterState& state, std::string_view na
   return *node;
 }
 
-Status CheckOtherRacks(const ClusterState& state, const NodeState& leaving) {
+Status CheckOtherRacks(const ClusterState& state, const NodeState& leaving,
+                       const std::vector<const NodeState*>& group) {
   absl::btree_set<uint32_t> racks;
   for (const NodeState* node : state.GetNodes()) {
-    if (node != &leaving && node->IsActive()) racks.insert(node->rack_index);
+    if (node->IsActive() && std::ranges::count(group, node) == 0) racks.insert(node->rack_index);
   }
   if (leaving.chunks.empty() || racks.size() >= kReplicaCount) return {};
   return {StatusCode::kConflict,
@@ -72,6 +75,27 @@ Status CheckOtherRacks(const ClusterState& state, const NodeState& leaving) {
           racks.size(),
           leaving.chunks.size(),
           kReplicaCount};
+}
+
+// Also fails if another node of the group cannot leave, so that a refusal changes none of them.
+Status CheckCanLeave(const ClusterState& state, const NodeState& first, const NameList& group_names,
+                     proto::NodeRecord::State new_state) {
+  std::vector<const NodeState*> group = {&first};
+  for (const std::string& name : group_names) {
+    CLEAT_ASSIGN_OR_RETURN(group.emplace_back(), FindNodeByName(state, name));
+  }
+  for (const NodeState* node : group) {
+    // A restored chunk may be waiting for the node to be declared lost, even if it is no member.
+    const bool is_blocking_restore =
+        (new_state == proto::NodeRecord::REMOVING && state.HasUnverifiedChunks()) ||
+        std::ranges::any_of(node->chunks, [](const auto& entry) {
+          return entry.second->record.is_unverified != 0 ||
+                 entry.second->record.required_member_mask != 0;
+        });
+    if (is_blocking_restore || node->record.state() == new_state) continue;
+    CLEAT_RETURN_IF_ERROR(CheckOtherRacks(state, *node, group));
+  }
+  return {};
 }
 
 proto::NodeProgress GetProgress(ClusterState& state, const NodeState& node, bool is_done) {
@@ -91,7 +115,7 @@ proto::NodeProgress GetProgress(ClusterState& state, const NodeState& node, bool
 }
 
 Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRecord::State state,
-                         uint64_t removal_token = 0) {
+                         const NameList& group_names, uint64_t removal_token = 0) {
   // One at a time, so that concurrent drains cannot each count on the other's rack.
   const Semaphore::Permit lock = co_await context.state.cluster.write_lock.Acquire();
   while (context.writer.HasPendingWrite(node.id)) co_await context.transactions.WaitForCommit();
@@ -100,15 +124,8 @@ Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRec
     co_return Status(StatusCode::kNotFound, "node {} was removed", node.record.name());
   }
   if (node.record.state() == state) co_return Status();
-  // A restored chunk may be waiting for the node to be declared lost, even if it is no member.
-  const bool is_blocking_restore =
-      (state == proto::NodeRecord::REMOVING && context.state.HasUnverifiedChunks()) ||
-      std::ranges::any_of(node.chunks, [](const auto& entry) {
-        return entry.second->record.is_unverified != 0 ||
-               entry.second->record.required_member_mask != 0;
-      });
-  if (state != proto::NodeRecord::ACTIVE && !is_blocking_restore) {
-    CLEAT_CO_RETURN_IF_ERROR(CheckOtherRacks(context.state, node));
+  if (state != proto::NodeRecord::ACTIVE) {
+    CLEAT_CO_RETURN_IF_ERROR(CheckCanLeave(context.state, node, group_names, state));
   }
   spdlog::info("node {} is now {}", node.record.name(), proto::NodeRecord::State_Name(state));
   proto::NodeRecord record = node.record;
@@ -135,8 +152,8 @@ Task<Result<proto::NodeProgress>> DrainNode(LeaderContext& context,
   CLEAT_CO_ASSIGN_OR_RETURN(NodeState* const node, FindNodeByName(context.state, request.name()));
   if (request.cancel() || !node->IsBeingRemoved()) {
     CLEAT_CO_RETURN_IF_ERROR(co_await ChangeState(
-        context, *node,
-        request.cancel() ? proto::NodeRecord::ACTIVE : proto::NodeRecord::DRAINING));
+        context, *node, request.cancel() ? proto::NodeRecord::ACTIVE : proto::NodeRecord::DRAINING,
+        request.group_names()));
   }
   co_return GetProgress(
       context.state, *node,
@@ -149,8 +166,8 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
   const bool is_retry =
       request.request_token() != 0 && node->record.removal_token() == request.request_token();
   if (!is_retry && !node->IsRemoved()) {
-    CLEAT_CO_RETURN_IF_ERROR(
-        co_await ChangeState(context, *node, proto::NodeRecord::REMOVING, request.request_token()));
+    CLEAT_CO_RETURN_IF_ERROR(co_await ChangeState(context, *node, proto::NodeRecord::REMOVING,
+                                                  request.group_names(), request.request_token()));
   } else if (!node->IsBeingRemoved() && !node->IsRemoved()) {
     co_return Status(StatusCode::kCancelled, "node {} has returned to service", request.name());
   }

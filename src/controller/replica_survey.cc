@@ -20,8 +20,13 @@ bool HasRecords(const LogSummary& log, const LogRuns& runs) {
 
 }  // namespace
 
-bool CoversLog(const LogSummary& log, const LogSummary& other) {
-  // Starting an epoch takes all that earlier epochs committed (R2).
+bool CoversLog(const LogSummary& log, const LogSummary& other, Seq floor_seq) {
+  if (floor_seq > log.checkpoint_seq &&
+      (other.checkpoint_seq > log.checkpoint_seq ||
+       !ClipRuns(other.records, log.checkpoint_seq + 1, floor_seq).empty())) {
+    return false;
+  }
+  // Starting an epoch takes all else that earlier epochs committed (R2).
   if (log.started_epoch > std::max(other.started_epoch, other.stable_epoch)) return true;
   // A block copy can put a checkpoint ahead of the started epoch (C3).
   if (log.started_epoch < other.started_epoch) {
@@ -65,7 +70,8 @@ Task<> ReplicaSurvey::QueryNode(NodeState& node, proto::ReplicaLogsRequest reque
           {&node,
            {replica.replica_id()},
            {replica.started_epoch(), replica.checkpoint_seq(), *runs, replica.stable_epoch()},
-           replica.is_damaged()});
+           replica.is_damaged(),
+           replica.floor_seq()});
     }
   }
   answers_[node.id] = std::move(answer);
@@ -106,7 +112,7 @@ Result<RecoverySource> ReplicaSurvey::SelectSource(
   const ReplicaId survivor_id =
       survivor_index ? chunk.record.replicas[*survivor_index].id : ReplicaId();
   const auto is_blocking = [&](const AttachedReplica& source, const AttachedReplica& other) {
-    return !CoversLog(source.log, other.log) &&
+    return !CoversLog(source.log, other.log, source.floor_seq) &&
            !discarded_nodes.contains(other.node->record.name());
   };
   const auto has_data = [](const AttachedReplica& replica) {
@@ -116,8 +122,10 @@ Result<RecoverySource> ReplicaSurvey::SelectSource(
     return std::tuple(
         source.is_damaged,
         std::ranges::count_if(replicas, [&](auto& other) { return is_blocking(source, other); }),
-        std::ranges::count_if(replicas,
-                              [&](auto& other) { return !CoversLog(source.log, other.log); }),
+        source.floor_seq != 0,
+        std::ranges::count_if(
+            replicas,
+            [&](auto& other) { return !CoversLog(source.log, other.log, source.floor_seq); }),
         source.id != survivor_id, source.id);
   };
   // A last member whose log is unknown is not given up for another replica.

@@ -8,8 +8,9 @@
 
 namespace cleat {
 
-// Whether `log` has every record of `other` that may have been committed.
-bool CoversLog(const LogSummary& log, const LogSummary& other);
+// Whether `log` has every record of `other` that may have been committed. `floor_seq` is that
+// of a partial `log`, which lacks the writes from its checkpoint through that seq.
+bool CoversLog(const LogSummary& log, const LogSummary& other, Seq floor_seq = 0);
 
 // The replica that a forced recovery starts from.
 struct RecoverySource {
@@ -40,6 +41,7 @@ class ReplicaSurvey {
     ReplicaId id;
     LogSummary log;
     bool is_damaged = false;
+    Seq floor_seq = 0;
   };
 
   struct SurveyedChunk {

@@ -207,3 +207,9 @@ def test_unusable_directory_list_is_refused(directory, keys, cause):
                       f'controllers = ["127.0.0.1:1"]\n{keys}\n')
     assert cause in get_error("chunkserver", "--config", config)
     assert list(directory.iterdir()) == [config]
+
+
+@pytest.mark.parametrize("command", ["drain", "remove"])
+def test_refused_command_for_all_disks_changes_none(cluster, command):
+    assert "add a node first" in cluster.get_error("node", command, CHUNKSERVER, "--all-disks")
+    assert {node["state"] for node in list_nodes(cluster).values()} == {"up"}

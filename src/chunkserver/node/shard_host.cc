@@ -97,6 +97,7 @@ struct ShardHost::Remote {
       log.set_stable_epoch(state.stable_epoch);
       log.set_checkpoint_seq(state.checkpoint_seq);
       for (const LogRun& run : runs) log.mutable_runs()->append(ViewBytes(run));
+      log.set_floor_seq(state.floor.seq);
       log.set_is_damaged(state.is_damaged);
     }
     return logs;

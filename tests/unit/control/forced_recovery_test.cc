@@ -73,6 +73,16 @@ class ForcedRecoveryTest : public ClusterTest {
     return Call(kForceRecovery, request).status();
   }
 
+  // Returns the nodes that have both of the first two chunks.
+  std::vector<std::string> ListSharedNodes() {
+    const proto::VolumeInfo info = DescribeVolume();
+    std::vector<std::string> names;
+    for (const std::string& name : info.chunks(0).replicas()) {
+      if (std::ranges::count(info.chunks(1).replicas(), name) > 0) names.push_back(name);
+    }
+    return names;
+  }
+
   // Through a new reader, because a forced recovery fences `volume_`.
   bool IsReadable() {
     const auto reader =
@@ -102,6 +112,48 @@ TEST(CoversLogTest, LaterEpochCoversAllButALaterCopiedCheckpoint) {
   const LogSummary copied_earlier{0, 11, {}, 4};
   EXPECT_TRUE(CoversLog(member, copied_earlier));
   EXPECT_FALSE(CoversLog(copied_earlier, member));
+}
+
+TEST(CoversLogTest, PartialLogCoversNoWriteBetweenItsCheckpointAndItsFloor) {
+  const LogSummary partial{4, 10, {{51, 52, 4}}, 3};
+  constexpr Seq kFloorSeq = 50;
+  EXPECT_FALSE(CoversLog(partial, {3, 40, {}, 3}, kFloorSeq));
+  EXPECT_FALSE(CoversLog(partial, {3, 5, {{6, 11, 3}}, 3}, kFloorSeq));
+  EXPECT_TRUE(CoversLog(partial, {3, 5, {{6, 10, 3}}, 3}, kFloorSeq));
+  EXPECT_TRUE(CoversLog(partial, partial, kFloorSeq));
+}
+
+TEST_F(ForcedRecoveryTest, RefusalOfALaterChunkChangesNoEarlierOne) {
+  StartWithVolume(4, 4, 2);
+  const std::vector<std::string> shared_names = ListSharedNodes();
+  ASSERT_EQ(shared_names.size(), 2);
+  for (const std::string& name : shared_names) WipeNode(GetNode(name));
+  for (const std::string& name : shared_names) StartNode(GetNode(name));
+  simulation_.RunFor(15s);
+  GetNode(GetPlan().chunks(1).source()).machine->LosePower();
+  simulation_.RunFor(15s);
+  EXPECT_THAT(ForceChunks(2).message(), testing::HasSubstr("last replica of chunk 1"));
+  EXPECT_EQ(GetPlan().chunks_size(), 2);
+  simulation_.RunFor(15s);
+  EXPECT_FALSE(IsReadable());
+}
+
+TEST_F(ForcedRecoveryTest, WriterIsFencedOnTheChunksThatLostNothing) {
+  StartWithVolume(6, 3, 2);
+  ASSERT_TRUE(ListSharedNodes().empty());
+  const proto::ChunkInfo first = DescribeFirstChunk();
+  for (const int index : {1, 2}) WipeNode(GetNode(first.replicas(index)));
+  for (const int index : {1, 2}) StartNode(GetNode(first.replicas(index)));
+  simulation_.RunFor(15s);
+  const auto write_to_intact_chunk = [this] {
+    return simulation_.RunUntilDone(volume_->Write(kChunkBytes, Buffer::CopyFrom("old"))).code();
+  };
+  ASSERT_EQ(write_to_intact_chunk(), StatusCode::kOk);
+  ASSERT_TRUE(ForceChunks().ok());
+  simulation_.RunFor(1s);
+  EXPECT_EQ(write_to_intact_chunk(), StatusCode::kFenced);
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
 }
 
 TEST_F(ForcedRecoveryTest, ChunksAreRebuiltFromTheLastReplica) {
