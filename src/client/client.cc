@@ -42,22 +42,23 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   proto::OpenVolumeRequest request;
   request.set_name(std::move(name));
   request.set_as_writer(mode == AccessMode::kWriter);
-  proto::ReportUseRequest use;
-  use.mutable_user()->set_handle_id(handle_id);
-  use.mutable_user()->set_description(
+  const auto use = std::make_shared<proto::ReportUseRequest>();
+  use->mutable_user()->set_handle_id(handle_id);
+  use->mutable_user()->set_description(
       fmt::format("a {} in {}", request.as_writer() ? "writer" : "reader", description_));
-  *request.mutable_user() = use.user();
+  *request.mutable_user() = use->user();
   CLEAT_CO_ASSIGN_OR_RETURN(
       const proto::VolumeRoutes routes,
       co_await connections_->GetRouteSource().OpenVolume(std::move(request), timeout));
-  use.set_volume_id(routes.volume_id());
-  use.set_cluster_id(routes.cluster_id());
+  use->set_volume_id(routes.volume_id());
+  use->set_cluster_id(routes.cluster_id());
   auto volume = std::make_unique<RemoteVolume>(
       *connections_, routes, mode == AccessMode::kWriter ? routes.writer_epoch() : 0,
-      connections_->GetUseReporter().ReportUntilClosed(std::move(use)));
+      connections_->GetUseReporter().ReportUntilClosed(use));
   if (mode == AccessMode::kReader) co_return std::move(volume);
   CLEAT_CO_RETURN_IF_ERROR(co_await volume->FenceEarlierWriters(
       handle_id, std::max(deadline - clock.Now(), Duration())));
+  use->set_has_fenced(true);
   const bool has_predecessor = routes.writer_epoch() > 1;
   if (has_predecessor) co_await Sleep(connections_->GetClock(), kCacheLeaseDuration);
   co_return std::move(volume);

@@ -10,13 +10,13 @@
 
 namespace cleat {
 
-Task<> UseReporter::ReportUntilClosed(proto::ReportUseRequest request) {
+Task<> UseReporter::ReportUntilClosed(std::shared_ptr<const proto::ReportUseRequest> request) {
   size_t controller_index = route_source_.GetLeaderIndex();
-  const absl::Cleanup report_close = [&] { ReportClose(controller_index, request); };
+  const absl::Cleanup report_close = [&] { ReportClose(controller_index, *request); };
   for (Duration delay = kUseReportInterval;;) {
     co_await Sleep(runtime_.clock, delay);
     const bool should_retry =
-        ControllerClient::IsRetryable(co_await SendReport(controller_index, request));
+        ControllerClient::IsRetryable(co_await SendReport(controller_index, *request));
     if (should_retry)
       controller_index = (controller_index + 1) % route_source_.GetControllerCount();
     // Every idle client retries during an election, so each calls one controller at a time, slowly.
@@ -38,11 +38,22 @@ Task<Status> UseReporter::SendReport(size_t controller_index, proto::ReportUseRe
       .status();
 }
 
-// If this report is lost, the leader's entry expires.
+// The leader may have changed since the last report.
+Task<Status> UseReporter::SendClose(size_t controller_index, proto::ReportUseRequest request) {
+  const size_t controller_count = route_source_.GetControllerCount();
+  Status status;
+  for (size_t distance = 0; distance < controller_count; ++distance) {
+    status = co_await SendReport((controller_index + distance) % controller_count, request);
+    if (!ControllerClient::IsRetryable(status)) break;
+  }
+  co_return status;
+}
+
+// If this report is lost, a reader's entry expires, and a writer's stays until another has closed.
 void UseReporter::ReportClose(size_t controller_index, proto::ReportUseRequest request) {
   request.set_is_closed(true);
   close_reports_.remove_if([](const Task<Status>& report) { return report.IsDone(); });
-  close_reports_.push_back(SendReport(controller_index, std::move(request)));
+  close_reports_.push_back(SendClose(controller_index, std::move(request)));
 }
 
 }  // namespace cleat

@@ -15,13 +15,14 @@ class UseReporter {
       : runtime_(runtime), rpc_(rpc), route_source_(route_source) {}
 
   // Reports until the Task is destroyed, and then reports the close. It must not outlive this
-  // object.
-  Task<> ReportUntilClosed(proto::ReportUseRequest request);
+  // object. Each report is a copy of `request` as it is then.
+  Task<> ReportUntilClosed(std::shared_ptr<const proto::ReportUseRequest> request);
   // Completes once each close so far is acknowledged or has timed out.
   Task<> WaitForCloseReports();
 
  private:
   Task<Status> SendReport(size_t controller_index, proto::ReportUseRequest request);
+  Task<Status> SendClose(size_t controller_index, proto::ReportUseRequest request);
   void ReportClose(size_t controller_index, proto::ReportUseRequest request);
 
   Runtime& runtime_;

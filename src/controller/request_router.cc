@@ -139,6 +139,25 @@ class Router {
     });
   }
 
+  // A leader that cannot reach etcd still records a report: its term may continue afterwards.
+  void ServeUseReports() {
+    rpc_.Serve(kReportUse,
+               [&leader = leader_, slot = pending_slot_](Packet<proto::ReportUseRequest>&& request,
+                                                         const Responder& responder) {
+                 Status status;
+                 if (leader && CheckRequestCluster(leader->GetContext(), request.body).ok()) {
+                   status = ReportUse(leader->GetContext(), request.body, responder.GetPeer());
+                 }
+                 if (!CheckLeadership(leader.get(), request.body, responder)) return;
+                 if (!status.ok() || !request.body.is_closed() ||
+                     !kWriters.Contains(responder.GetPeer().role)) {
+                   return responder.SendStatus(status);
+                 }
+                 leader->AddRequest(RespondLater<Empty>(
+                     responder, StoreClose(leader->GetContext(), std::move(request.body)), slot));
+               });
+  }
+
  private:
   Rpc& rpc_;
   const std::unique_ptr<Leader>& leader_;
@@ -173,10 +192,7 @@ void ServeVolumeMethods(Router& router) {
   router.ServeQuery(kGetRoutes, [](LeaderContext& context, const auto& request, const auto& peer) {
     return AddClusterId(context, GetRoutes(context, request, peer));
   });
-  router.ServeOnLeader(
-      kReportUse, [](Leader& leader, const auto& request, const Responder& responder) {
-        responder.SendStatus(ReportUse(leader.GetContext(), request, responder.GetPeer()));
-      });
+  router.ServeUseReports();
   router.ServeTask(kForceRecovery, [](Leader& leader, const auto& request, const auto&) {
     return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request);
   });

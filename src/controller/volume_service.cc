@@ -146,12 +146,18 @@ Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
   if (const size_t user_count = users.size(); user_count > 0) {
     users.resize(std::min(user_count, kMaxListedUsers));
     return {StatusCode::kConflict,
-            "volume {} is in use by {} open handles: {}. Close them, wait up to {} s for a client "
+            "volume {} is in use by {} open handles: {}. Close them, wait up to {} s for a reader "
             "that has died, or pass --force",
             volume.record.name(),
             user_count,
             absl::StrJoin(users, "; "),
             VolumeUsers::kExpiry / 1s};
+  }
+  if (!volume.record.open_writers().empty()) {
+    return {StatusCode::kConflict,
+            "volume {} may be in use by {}, which has not closed it. It may be paused or cut off; "
+            "if it has ended, pass --force",
+            volume.record.name(), volume.record.open_writers().rbegin()->description()};
   }
   if (volume.is_created_in_term ||
       context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay) {
@@ -360,6 +366,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
   const WriterEpoch writer_epoch = volume->record.writer_epoch() + 1;
   proto::VolumeRecord record = volume->record;
   record.set_writer_epoch(writer_epoch);
+  if (request.has_user()) AddOpenWriter(record, request.user(), peer);
   co_await context.writer.WriteVolume(std::move(record));
   volume = context.state.FindVolume(id);
   if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
@@ -378,6 +385,20 @@ Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
     context.volume_users.Record(id, request.user(), peer, context.Now());
   }
   return {};
+}
+
+Task<Result<Empty>> StoreClose(LeaderContext& context, proto::ReportUseRequest request) {
+  const VolumeState* volume = nullptr;
+  while ((volume = context.state.FindVolume({request.volume_id()})) != nullptr &&
+         (volume->has_pending_write || volume->is_being_deleted)) {
+    co_await context.transactions.WaitForCommit();
+  }
+  if (volume == nullptr) co_return Empty{};
+  proto::VolumeRecord record = volume->record;
+  if (!RemoveOpenWriter(record, request)) co_return Empty{};
+  CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
+  co_await context.writer.WriteVolume(std::move(record));
+  co_return Empty{};
 }
 
 Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context,

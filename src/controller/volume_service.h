@@ -28,6 +28,8 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
                                              proto::OpenVolumeRequest request, PeerIdentity peer);
 Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
                  const PeerIdentity& peer);
+// Follows the ReportUse of a writer's close.
+Task<Result<Empty>> StoreClose(LeaderContext& context, proto::ReportUseRequest request);
 Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context,
                                       const proto::GetRoutesRequest& request,
                                       const PeerIdentity& peer);

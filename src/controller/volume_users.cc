@@ -2,12 +2,49 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+
 namespace cleat {
 namespace {
 
 constexpr size_t kMaxUserDescriptionBytes = 160;
+constexpr int kMaxOpenWriters = 4;
+
+std::string DescribeUser(const proto::VolumeUser& user, const PeerIdentity& peer) {
+  std::string description =
+      absl::CHexEscape(user.description().substr(0, kMaxUserDescriptionBytes));
+  if (peer.credential_id != 0) {
+    description += fmt::format(" with credential {:016x}", peer.credential_id);
+  }
+  return description;
+}
 
 }  // namespace
+
+void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
+                   const PeerIdentity& peer) {
+  auto& writers = *volume.mutable_open_writers();
+  // Each retry of an open takes another writer epoch, and the last one counts.
+  const auto earlier = std::ranges::find(writers, user.handle_id(), &proto::OpenWriter::handle_id);
+  if (earlier != writers.end()) writers.erase(earlier);
+  if (writers.size() == kMaxOpenWriters) {
+    // The oldest entry now stands for the next one too, so only a later writer can remove it.
+    writers[0].clear_handle_id();
+    writers.erase(writers.begin() + 1);
+  }
+  proto::OpenWriter& writer = *writers.Add();
+  writer.set_handle_id(user.handle_id());
+  writer.set_description(DescribeUser(user, peer));
+}
+
+bool RemoveOpenWriter(proto::VolumeRecord& volume, const proto::ReportUseRequest& close) {
+  auto& writers = *volume.mutable_open_writers();
+  const auto writer =
+      std::ranges::find(writers, close.user().handle_id(), &proto::OpenWriter::handle_id);
+  if (writer == writers.end()) return false;
+  writers.erase(close.has_fenced() ? writers.begin() : writer, writer + 1);
+  return true;
+}
 
 void VolumeUsers::Record(VolumeId volume, const proto::VolumeUser& user, const PeerIdentity& peer,
                          Instant now) {
@@ -18,11 +55,7 @@ void VolumeUsers::Record(VolumeId volume, const proto::VolumeUser& user, const P
   }
   User& entry = users_[{volume.value, user.handle_id()}];
   entry.reported_at = now;
-  if (!entry.description.empty()) return;
-  entry.description = user.description().substr(0, kMaxUserDescriptionBytes);
-  if (peer.credential_id != 0) {
-    entry.description += fmt::format(" with credential {:016x}", peer.credential_id);
-  }
+  if (entry.description.empty()) entry.description = DescribeUser(user, peer);
 }
 
 std::vector<std::string> VolumeUsers::List(VolumeId volume, Instant now) const {
@@ -31,8 +64,8 @@ std::vector<std::string> VolumeUsers::List(VolumeId volume, Instant now) const {
        entry != users_.end() && entry->first.first == volume.value; ++entry) {
     const Duration age = now - entry->second.reported_at;
     if (age >= kExpiry) continue;
-    descriptions.push_back(fmt::format("{}, last seen {} s ago",
-                                       absl::CHexEscape(entry->second.description), age / 1s));
+    descriptions.push_back(
+        fmt::format("{}, last seen {} s ago", entry->second.description, age / 1s));
   }
   return descriptions;
 }

@@ -5,9 +5,16 @@
 #include <string>
 #include <vector>
 
+#include "rpc/metadata.pb.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
+
+// Silence does not show that a writer has ended, so the volume's record lists it until it closes.
+void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
+                   const PeerIdentity& peer);
+// Also removes the writers that this one has fenced. Returns whether it was listed.
+bool RemoveOpenWriter(proto::VolumeRecord& volume, const proto::ReportUseRequest& close);
 
 // The open handles that this leader has heard from. Not thread-safe.
 class VolumeUsers {

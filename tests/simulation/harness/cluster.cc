@@ -233,6 +233,7 @@ void Cluster::ObserveTransaction(const Transaction& transaction) {
     if (record.IsForcedRecovery() && record.version == record.GetForcedVersion() &&
         record.is_unverified == 0) {
       unsealed_forced_records_[record.chunk] = record;
+      force_recovered_volumes_.insert(record.chunk.volume);
     } else if (!record.IsForcedRecovery() && record.is_unverified == 0) {
       // A restore has undone it before it began, so no loss is accepted.
       unsealed_forced_records_.erase(record.chunk);

@@ -98,6 +98,11 @@ class Cluster {
     forced_recovery_observer_ = std::move(observer);
   }
 
+  // Whether a forced recovery has been stored, which fences the writer on the other chunks at once.
+  bool HasForcedRecovery(VolumeId volume) const {
+    return force_recovered_volumes_.contains(volume);
+  }
+
   // `observer` runs when a forced recovery creates a restored chunk again, without a source.
   void SetRecreationObserver(Callback<void(const ChunkRecord&)> observer) {
     recreation_observer_ = std::move(observer);
@@ -139,6 +144,7 @@ class Cluster {
   MessageFilter filter_;
   Callback<void(const ChunkRecord&, Node&)> forced_recovery_observer_;
   std::map<ChunkId, ChunkRecord> unsealed_forced_records_;
+  std::set<VolumeId> force_recovered_volumes_;
   Callback<void(const ChunkRecord&)> recreation_observer_;
   std::map<ChunkId, bool> is_unverified_;
   std::vector<Promise<ChunkRecord>> record_waiters_;

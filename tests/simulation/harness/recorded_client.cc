@@ -172,7 +172,8 @@ void RecordedClient::ResolveWrite(RequestId id, const Status& status) {
 
 void RecordedClient::CheckError(const Status& status) {
   const StatusCode code = status.code();
-  if (code == StatusCode::kFenced && mode_ == AccessMode::kWriter && volume_.writer_count > 1) {
+  if (code == StatusCode::kFenced && mode_ == AccessMode::kWriter &&
+      (volume_.writer_count > 1 || cluster_.HasForcedRecovery(volume_.id))) {
     is_fenced_ = true;
   } else if (code != StatusCode::kTimeout &&
              !(code == StatusCode::kCorruptData && volume_.may_have_bit_rot) &&

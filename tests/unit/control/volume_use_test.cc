@@ -16,6 +16,21 @@ class VolumeUseTest : public ClusterTest {
   }
   Status DeleteVolume() { return Call(kDeleteVolume, deletion_).status(); }
 
+  // Opens the volume in a process of its own.
+  SimulatedProcess& OpenInNewProcess(AccessMode mode) {
+    SimulatedProcess& process =
+        simulation_.AddMachine(fmt::format("user{}", user_count_++)).StartProcess();
+    auto& client = process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+    process.Emplace<std::unique_ptr<Volume>>(
+        *simulation_.RunUntilDone(client.OpenVolume("v", mode)));
+    return process;
+  }
+  void CloseVolume() {
+    volume_.reset();
+    simulation_.RunUntilDone(client_->WaitForCloseReports());
+  }
+
+  int user_count_ = 0;
   proto::DeleteVolumeRequest deletion_;
 };
 
@@ -42,6 +57,34 @@ TEST_F(VolumeUseTest, HandleOfDeadClientExpires) {
   machine.LosePower();
   EXPECT_EQ(DeleteVolume().code(), StatusCode::kConflict);
   simulation_.RunFor(VolumeUsers::kExpiry);
+  EXPECT_TRUE(DeleteVolume().ok());
+}
+
+TEST_F(VolumeUseTest, SilentWriterBlocksDeletionUntilALaterWriterHasClosed) {
+  CloseVolume();
+  for (int count = 0; count < 6; ++count) OpenInNewProcess(AccessMode::kWriter).Pause();
+  GetLeader().machine->LosePower();
+  simulation_.RunFor(1h);
+  EXPECT_THAT(DeleteVolume().message(), testing::HasSubstr("has not closed it"));
+  OpenWriter();
+  CloseVolume();
+  EXPECT_TRUE(DeleteVolume().ok());
+}
+
+TEST_F(VolumeUseTest, FailedOpenDoesNotHideASilentWriter) {
+  CloseVolume();
+  OpenInNewProcess(AccessMode::kWriter).Pause();
+  for (TestNode& node : nodes_) node.process->Pause();
+  ASSERT_FALSE(simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kWriter, 2s)).ok());
+  for (TestNode& node : nodes_) node.process->Resume();
+  simulation_.RunFor(2 * VolumeUsers::kExpiry);
+  EXPECT_EQ(DeleteVolume().code(), StatusCode::kConflict);
+}
+
+TEST_F(VolumeUseTest, WriterThatClosesRightAfterAFailoverIsClosed) {
+  GetLeader().process->Crash();
+  simulation_.RunFor(5s);
+  CloseVolume();
   EXPECT_TRUE(DeleteVolume().ok());
 }
 
