@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import threading
 import time
 
 import pytest
@@ -12,7 +13,7 @@ from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import restart_on_disk
 from testbed.mounts import create_file_system, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.processes import start_python
+from testbed.processes import pause_processes, resume_processes, start_python
 from testbed.timing import poll_until
 from testbed.units import GIB, KIB, MIB
 
@@ -182,3 +183,45 @@ def test_deep_aio_queue_hangs_full_mount(variant):
         f" iodepth={queue_depth}, fio ended: {has_fio_ended}, recovered: {has_recovered}"
     )
     check_outcome(has_fio_ended and has_recovered, summary)
+
+
+def get_stored_mib(cluster):
+    return int(
+        run_program(
+            "du", "-sm", cluster.directory / "chunkserver-1/data", check=False
+        ).stdout.split()[0]
+    )
+
+
+def test_killed_mount_leaks_cluster_space():
+    """K122: a mount is killed while the journal entry of a truncation is unacknowledged. Control: 1
+    s later."""
+    file_mib = 200
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "old")
+    initial_mib = get_stored_mib(cluster)
+    write_and_sync(path / "table", os.urandom(file_mib * MIB))
+    assert poll_until(
+        lambda: get_stored_mib(cluster) - initial_mib > file_mib // 2
+    ), "no checkpoint"
+    pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
+    time.sleep(1)
+    os.stat(path / "table")  # Renews the lease, so that the truncation needs no chunkserver.
+    pause_processes(pids)
+    threading.Timer(0.3, resume_processes, [pids]).start()
+    os.truncate(path / "table", 0)
+    time.sleep(1.3 if IS_CONTROL else 0.05)
+    mount.kill()
+    time.sleep(1)
+    path, mount = start_mount(cluster, "new")
+    os.unlink(path / "table")
+    run_program("umount", path)
+    assert mount.wait(40) == 0
+    poll_until(lambda: get_stored_mib(cluster) - initial_mib < file_mib // 4, 60, 1)
+    leaked_mib = get_stored_mib(cluster) - initial_mib
+    summary = (
+        f"expected a replica to shrink to its initial size within 60 s, got {leaked_mib} MiB more; "
+        f"fsck has allocated_bytes={cluster.query_json('fsck', 'db')['allocated_bytes']}"
+    )
+    check_outcome(leaked_mib < file_mib // 4, summary)

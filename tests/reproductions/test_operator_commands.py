@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import signal
 import time
 
@@ -14,6 +13,7 @@ from testbed.client import (
 from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
 from testbed.disks import roll_back_disk, save_disk
 from testbed.loads import start_verified_load
+from testbed.metadata import back_up_metadata
 from testbed.nbd_client import connect_nbd, start_nbd_server
 from testbed.network import add_packet_filter, match_ports
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -259,20 +259,6 @@ def test_resize_fences_only_writer():
     check_outcome(statuses == ["ok", "ok"], summary)
 
 
-def configure_chunkserver(cluster, name, rack, address):
-    """Write the credential and configuration of a chunkserver that `cleat dev` does not manage."""
-    directory = cluster.directory / name
-    cluster.run(
-        "credentials", "issue", "--dir", cluster.directory / "credentials", "--role", "chunkserver",
-        "--name", name, "--output", directory,
-    )
-    shutil.copy(cluster.directory / CHUNKSERVERS[0] / "config.toml", directory / "config.toml")
-    for key, value in {
-        "name": name, "rack": rack, "listen": address, "metrics.listen": "off",
-    }.items():
-        cluster.set_node_option(name, key, value)
-
-
 def test_resize_onto_unreachable_nodes():
     """K85: two new chunkservers reach the controllers, but a firewall closes their ports. A volume
     then grows. Control: the ports are open."""
@@ -281,8 +267,8 @@ def test_resize_onto_unreachable_nodes():
     if not IS_CONTROL:
         add_packet_filter("firewall", "tcp sport { 7001, 7002 }", "tcp dport { 7001, 7002 }")
     for index in (1, 2):
-        configure_chunkserver(
-            cluster, f"chunkserver-new{index}", f"rack-{index}", f"127.0.0.1:700{index}"
+        cluster.configure_chunkserver(
+            f"chunkserver-new{index}", f"rack-{index}", f"127.0.0.1:700{index}"
         )
         cluster.start_child_node(f"chunkserver-new{index}")
     time.sleep(20)
@@ -355,4 +341,57 @@ def test_mkfs_times_out_under_volume_limit():
     check_outcome(
         not any(result.returncode for result in results),
         f"expected mkfs and mkfs --force to succeed; {outcome}",
+    )
+
+
+@pytest.mark.parametrize("variant", ["erased", "flapping", "restore"])
+def test_removed_disk_rejoins_without_restart(variant):
+    """K126: after `node remove`, the disks are erased, become accessible again, or reappear in
+    restored metadata, while their daemons run. Control: none of these."""
+    is_flapping, has_restore = variant == "flapping", variant == "restore"
+    cluster = start_cluster("--controllers", "1", "--disks", "2", "--lease-duration", "3s")
+    names = cluster.list_names("chunkserver")
+    directories = [cluster.directory / name / "data-1" for name in names]
+    cluster.create_volume("existing", "40GiB")
+    backup_path = back_up_metadata(cluster)
+    for name, directory in zip(names, directories):
+        if is_flapping:
+            cluster.stop_node(name)
+            directory.rename(directory.with_name("unmounted"))
+            cluster.try_start_node(name)
+        cluster.run("node", "remove", f"{name}/1")
+        cluster.wait_until_healthy()
+    initial_pids = [cluster.get_pid(name) for name in names]
+    if has_restore and not IS_CONTROL:
+        cluster.run("metadata", "restore", backup_path, "--overwrite")
+    elif not IS_CONTROL:
+        for directory in directories:
+            if is_flapping:
+                directory.with_name("unmounted").rename(directory)
+            else:
+                for path in directory.iterdir():
+                    path.unlink()
+    poll_until(
+        lambda: [node["state"] for node in cluster.get_node_states().values()].count("up") == 6, 35,
+        0.5,
+    )
+    cluster.wait_until_healthy()
+    assert initial_pids == [
+        cluster.get_pid(name) for name in names
+    ], "a chunkserver process has restarted"
+    cluster.create_volume()
+    write_and_close({0: "acknowledged"})
+    replicas = cluster.list_chunks()[0]["replicas"]
+    for name in names:
+        cluster.stop_node(name)
+        cluster.set_node_option(name, "data_directories", ["data", ""])
+        cluster.try_start_node(name)
+    status, data = Volume(timeout_s=20).read_range(0, PAGE_SIZE)
+    outcome = (
+        f"the new chunk was placed on {replicas}, and its read gave {status[:7]} and"
+        f" {describe_page(data)}"
+    )
+    check_outcome(
+        data == make_page("acknowledged") and not any("/" in name for name in replicas),
+        f"expected no replica on a removed disk; {outcome}",
     )

@@ -7,8 +7,8 @@ import time
 import pytest
 
 from harness.command import run_program
-from testbed.client import Volume, make_page, write_pages
-from testbed.cluster import start_cluster
+from testbed.client import Volume, make_page, write_and_close, write_pages
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.loads import finish_verified_load, start_verified_load
 from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.nbd_client import connect_nbd, make_buffer, poll_handle, start_nbd_server
@@ -268,3 +268,51 @@ def test_new_disk_joins_empty_etcd():
         f" {cluster.get_log_tail(name, 1)}",
     )
     assert Volume().read_range(0, PAGE_SIZE) == ("ok", make_page("committed"))
+
+
+DRILL_FLAGS = ("--controllers", "1", "--lease-duration", "2s")
+
+
+def make_test_cluster_disk(backup_path, output_directory):
+    test_cluster = start_cluster(*DRILL_FLAGS)
+    test_cluster.kill_nodes(CHUNKSERVERS)
+    if not IS_CONTROL:
+        test_cluster.run("metadata", "restore", backup_path)
+    for index in (1, 2, 3):
+        test_cluster.add_chunkserver(f"rack-{index}")
+    assert poll_until(
+        lambda: test_cluster.query_json("status").get("live_rack_count") == 3
+    ), test_cluster.get_status_text()
+    write_and_close({0: "drill"}, test_cluster.create_volume("drill"))
+    test_cluster.stop_node("chunkserver-4")
+    run_program(
+        "cp", "-a", "--sparse=always", test_cluster.get_data_directory("chunkserver-4"),
+        output_directory,
+    )
+    test_cluster.stop()
+
+
+def test_disk_from_restore_drill_freezes_cluster():
+    """K125: a backup is restored into a test cluster, and a disk of that cluster later starts in
+    the original one. Control: the test cluster had no restore."""
+    cluster = start_cluster(*DRILL_FLAGS)
+    cluster.create_volume()
+    writer = Volume(is_writer=True, timeout_s=20)
+    write_pages(writer, {0: "before"})
+    cluster.configure_chunkserver("chunkserver-4", "rack-1", "127.0.0.1:7001")
+    make_test_cluster_disk(back_up_metadata(cluster), cluster.directory / "chunkserver-4" / "data")
+    cluster.select_config()
+    cluster.start_child_node("chunkserver-4")
+    time.sleep(3)
+    log_step(cluster.get_log_tail("chunkserver-4", 1))
+    cluster.kill_node("chunkserver-4")
+    cluster.stop_node("controller-1")
+    cluster.try_start_node("controller-1")
+    time.sleep(3)
+    status = writer.write_range(0, make_page("after"))
+    outcome = (
+        f"a write gave {status[:7]}, and the status has {cluster.get_status_field('reasons')[:1]}"
+    )
+    check_outcome(
+        status == "ok", f"expected the disk to be refused and the write to succeed; {outcome}"
+    )

@@ -13,12 +13,12 @@ from harness.command import run_program
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import start_cluster
 from testbed.disks import restart_on_disk
-from testbed.loads import Probe
+from testbed.loads import PageLoad, Probe
 from testbed.nbd_client import connect_nbd, export_volume
 from testbed.network import Network
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.timing import poll_until
-from testbed.units import CHUNK_SIZE, GIB, KIB, MIB
+from testbed.units import CHUNK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 
 
 def test_unavailable_chunks_hold_copy_slots():
@@ -253,4 +253,32 @@ def test_copy_turns_discard_into_allocation():
         before_bytes == after_bytes == 0,
         "expected no allocated bytes in the 9 GiB that were never written; got "
         f"{before_bytes // MIB} MiB before the handover and {after_bytes // MIB} MiB after it",
+    )
+
+
+def test_learner_never_starts_under_load():
+    """K123: after one handover, a backup's disk is replaced under 1,000 writes/s to a chunk with
+    data in every 2 MiB. Control: no handover."""
+    cluster = start_cluster("--log-size", "64MiB", "--disk-latency", "1ms")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume = Volume(is_writer=True)
+    write_in_parallel(volume, range(0, CHUNK_SIZE, 2 * MIB), PAGE_SIZE)
+    time.sleep(3)
+    if not IS_CONTROL:
+        primary = cluster.get_primary()
+        cluster.stop_node(primary)
+        cluster.try_start_node(primary)
+        cluster.wait_until_healthy()
+
+    PageLoad(volume, 1000, CHUNK_SIZE, stride=2 * MIB)
+    backup = cluster.get_backups()[0]
+    cluster.kill_node(backup)
+    time.sleep(1)
+    shutil.rmtree(cluster.get_data_directory(backup))
+    cluster.try_start_node(backup)
+    is_healthy = poll_until(cluster.is_healthy, 70, 3)
+    check_outcome(
+        is_healthy,
+        f"expected three replicas in sync within 70 s; got {cluster.get_status_text()[-250:]}",
     )

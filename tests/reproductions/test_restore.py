@@ -272,3 +272,19 @@ def test_backup_replaces_symbolic_link():
         f" the later volume: {is_current}, the link remains: {link_path.is_symlink()}"
     )
     check_outcome(link_path.is_symlink() and (is_current or result.returncode != 0), outcome)
+
+
+def test_resize_after_restore_fences_writer():
+    """K61: a writer continues after a restore, and the volume then grows. Control: no restore."""
+    cluster = start_cluster("--controllers", "1", "--lease-duration", "3s")
+    cluster.create_volume()
+    writer = Volume(is_writer=True)
+    write_pages(writer, {0: "before-restore"})
+    if not IS_CONTROL:
+        cluster.run("metadata", "restore", back_up_metadata(cluster), "--overwrite")
+        cluster.wait_until_healthy()
+    write_pages(writer, {0: "after-restore"})
+    cluster.run("volume", "resize", "db", "--size", "20GiB")
+    statuses = [writer.write_range(offset, make_page("after-resize")) for offset in (CHUNK_SIZE, 0)]
+    outcome = f"writes to chunks 1 and 0 gave {statuses}"
+    check_outcome(statuses == ["ok", "ok"], f"expected both writes to succeed; {outcome}")

@@ -234,3 +234,33 @@ def test_overwritten_damage_disables_floors():
         f"{cluster.read_log(lagging).count('acknowledging writes above')} floors"
     )
     check_outcome(status == "ok" and stall_s <= 15, summary)
+
+
+def test_new_leader_grants_lagging_replica():
+    """K124: a backup fetches 230 MiB at 100 Mbit/s when the primary and the leading controller are
+    killed. Control: a standby instead of the leader."""
+    cluster = start_cluster("--log-size", "1GiB")
+    network = Network(cluster)
+    cluster.create_volume(size="60GiB")
+    volume = Volume(is_writer=True, timeout_s=100)
+    cluster.wait_until_healthy()
+    primary, lagging_backup = cluster.get_primary(), cluster.get_backups()[0]
+    cluster.kill_node(lagging_backup)
+    fill_range(volume, 230 * MIB, request_size=MIB)
+    time.sleep(1)
+    leader = cluster.get_leader()
+    network.limit_bandwidth(100)
+    cluster.start_child_node(lagging_backup)
+    assert poll_until(lambda: cluster.get_node_states()[lagging_backup]["state"] == "up")
+    time.sleep(0.7)
+    assert cluster.get_primary() == primary
+    cluster.kill_node(
+        next(name for name in cluster.list_names("controller") if (name != leader) == IS_CONTROL)
+    )
+    cluster.kill_node(primary)
+    status, stall_s = measure_call(volume.write_range, GIB, os.urandom(16 * KIB))
+    check_outcome(
+        status == "ok" and stall_s <= 15,
+        f"expected a write within 15 s; got {status[:7]!r} after {stall_s:.1f} s from"
+        f" {cluster.get_primary()} (lagging: {lagging_backup})",
+    )

@@ -14,7 +14,7 @@ from testbed.client import Queue, Volume
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import restart_on_disk
 from testbed.loads import PageLoad, Probe
-from testbed.mounts import create_file_system, start_mount
+from testbed.mounts import create_file_system, start_mount, write_and_sync
 from testbed.nbd_client import connect_nbd, export_volume
 from testbed.network import Network
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -372,3 +372,35 @@ def test_read_waits_for_incomplete_writes():
         f"expected the read within 0.5 s; got {latency_s:.2f} s, after"
         f" {len(queue.poll_completions(0))} of the writes, in epoch {cluster.get_epoch()}",
     )
+
+
+def test_deep_aio_queue_delays_commits():
+    """K105: a log is overwritten and synced while fio writes another file with direct AIO at a
+    depth of 256. Control: a depth of 8."""
+    queue_depth = 8 if IS_CONTROL else 256
+    max_median_ms = 100
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "data")
+    write_and_sync(path / "log", os.urandom(MIB))
+    run_program("fallocate", "-l", "256M", path / "table")
+    cluster.spawn_process(
+        "fio", "--name=load", "--thread", f"--filename={path / 'table'}", "--size=256M",
+        "--rw=write", "--bs=1M", "--direct=1", "--ioengine=libaio", f"--iodepth={queue_depth}",
+        "--time_based", "--runtime=25",
+    )
+    time.sleep(3)
+    descriptor, latencies_ms, end_time = (
+        os.open(path / "log", os.O_WRONLY), [], time.monotonic() + 15,
+    )
+    while (start_time := time.monotonic()) < end_time:
+        os.pwrite(descriptor, os.urandom(8192), 0)
+        os.fdatasync(descriptor)
+        latencies_ms.append((time.monotonic() - start_time) * 1000)
+        time.sleep(0.1)
+    median_ms = sorted(latencies_ms)[len(latencies_ms) // 2]
+    summary = (
+        f"expected a median commit latency under {max_median_ms} ms; iodepth={queue_depth} gave"
+        f" {median_ms:.1f} ms, at most {max(latencies_ms):.0f} ms, in {len(latencies_ms)} commits"
+    )
+    check_outcome(median_ms < max_median_ms, summary)

@@ -194,6 +194,16 @@ class Cluster(harness.cluster.Cluster):
             return super().add_chunkserver(rack)
         return str(self.get_report("dev", "add", "--dir", self.directory)["name"])
 
+    def configure_chunkserver(self, name: str, rack: str, address: str) -> None:
+        """Prepare a chunkserver that `cleat dev` does not manage, for `start_child_node`."""
+        directory = self.directory / name
+        self.run("credentials", "issue", "--dir", self.directory / "credentials",
+                 "--role", "chunkserver", "--name", name, "--output", directory)
+        shutil.copy(self.directory / CHUNKSERVERS[0] / "config.toml", directory)
+        options = {"name": name, "rack": rack, "listen": address, "metrics.listen": "off"}
+        for key, value in options.items():
+            self.set_node_option(name, key, value)
+
     def wipe_node(self, name: str) -> None:
         """Empty the data directory of a stopped chunkserver."""
         shutil.rmtree(self.get_data_directory(name))

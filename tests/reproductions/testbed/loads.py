@@ -56,18 +56,18 @@ def start_write_probe(volume: Volume, offset: int = 0, length: int = BLOCK_SIZE,
 class PageLoad:
     """Writes up to `rate` random pages a second, with at most `depth` in progress."""
 
-    def __init__(self, volume: Volume, rate: int, region_size: int, depth: int = 64) -> None:
+    def __init__(self, volume: Volume, rate: int, region_size: int, depth: int = 64,
+                 stride: int = PAGE_SIZE) -> None:
         self.success_count = 0
-        start_thread(self.run_writes, volume, rate, region_size, depth)
+        start_thread(self.run_writes, volume, rate, range(0, region_size, stride), depth)
 
-    def run_writes(self, volume: Volume, rate: int, region_size: int, depth: int) -> None:
+    def run_writes(self, volume: Volume, rate: int, offsets: range, depth: int) -> None:
         queue, page = Queue(depth), os.urandom(PAGE_SIZE)
         pending_count, next_time = 0, time.monotonic()
         while True:
             next_time = max(next_time, time.monotonic() - 0.05)
             while pending_count < depth and next_time <= time.monotonic():
-                offset = random.randrange(0, region_size, PAGE_SIZE)
-                pending_count += volume.submit_write(queue, offset, page) == "ok"
+                pending_count += volume.submit_write(queue, random.choice(offsets), page) == "ok"
                 next_time += 1 / rate
             statuses = queue.poll_completions(
                 0.01 if pending_count >= depth else max(0.0005, next_time - time.monotonic()))
