@@ -5,6 +5,7 @@ A test takes no fixtures, and its parameters are JSON values.
 
 import concurrent.futures
 import os
+import threading
 
 import pytest
 
@@ -66,15 +67,20 @@ def pytest_runtestloop(session):
     memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     pool = concurrent.futures.ThreadPoolExecutor(
         max(1, min(options.jobs, memory_size // MEMORY_PER_JOB)))
-    for item in sorted(items, key=lambda item: (not item.get_closest_marker("alone"),
-                                                -durations.get(item.name, 60))):
-        arguments = item.callspec.params if hasattr(item, "callspec") else {}
-        item.stash[RESULT_KEY] = pool.submit(run_in_sandbox, item.module.__name__,
-                                             item.originalname, arguments, options.control)
-        if item.get_closest_marker("alone"):
-            concurrent.futures.wait([item.stash[RESULT_KEY]])
-    yield
-    pool.shutdown(cancel_futures=True)
+    stopping = threading.Event()
+    try:
+        for item in sorted(items, key=lambda item: (not item.get_closest_marker("alone"),
+                                                    -durations.get(item.name, 60))):
+            arguments = item.callspec.params if hasattr(item, "callspec") else {}
+            item.stash[RESULT_KEY] = pool.submit(run_in_sandbox, item.module.__name__,
+                                                 item.originalname, arguments, options.control,
+                                                 stopping)
+            if item.get_closest_marker("alone"):
+                concurrent.futures.wait([item.stash[RESULT_KEY]])
+        yield
+    finally:
+        stopping.set()
+        pool.shutdown(cancel_futures=True)
     if options.store_durations:
         durations |= {item.name: round(item.stash[RESULT_KEY].result().duration_s)
                       for item in items}

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import ctypes
+import os
 import signal
 import subprocess
 import sys
@@ -14,7 +15,7 @@ from harness.command import BUILD_DIRECTORY, CLEAT, run_program
 from testbed.client import Queue, Volume
 from testbed.cluster import CHUNKSERVERS, SCRATCH_DIRECTORY, start_cluster
 from testbed.mounts import create_file_system
-from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output, get_program, signal_processes, start_python
 from testbed.timing import poll_until
 from testbed.units import GIB, MIB
@@ -208,3 +209,30 @@ def test_exit_crashes_application_that_uses_openssl(variant):
     )
     summary = f"expected exit status 0 from every run, got these counts by status: {dict(counts)}"
     check_outcome(set(counts) == {0}, summary)
+
+
+def test_retry_timeout_cancels_queued_write():
+    """K127: a write without a timeout waits behind 256 MiB, and a `cleat_retry` of it times out.
+    Control: no retry."""
+    cluster = start_cluster("--log-size", "256MiB")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, queue, data = Volume(is_writer=True, timeout_s=0.01), Queue(1), os.urandom(4 * MIB)
+    pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
+    signal_processes(pids, signal.SIGSTOP)
+    for index in range(64):
+        assert volume.write_range(index * 4 * MIB, data).startswith("timeout")
+    volume.set_timeout(-1)
+    status, request_id = volume.submit_write_with_id(queue, GIB, b"data")
+    assert status == "ok", status
+    if not IS_CONTROL:
+        volume.set_timeout(0.1)
+        log_step(volume.retry_request(request_id))
+    signal_processes(pids, signal.SIGCONT)
+    statuses = queue.collect_completions(1, 60)
+    volume.set_timeout(-1)
+    data = volume.read_range(GIB, 4)[1]
+    check_outcome(
+        (statuses, data) == (["ok"], b"data"),
+        f"expected the write without a timeout to succeed; got {statuses} and {data}",
+    )

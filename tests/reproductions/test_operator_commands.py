@@ -309,7 +309,7 @@ def test_inspect_hides_missing_image():
     cluster.wait_until_healthy()
     cluster.stop_node("chunkserver-1")
     data_directory = cluster.directory / "chunkserver-1" / "data"
-    image_path = next(data_directory.glob("*-chunk-1.1-*.image"))
+    image_path = next(data_directory.glob("*-chunk-*.1-*.image"))
     if IS_CONTROL:
         os.truncate(image_path, 4 * KIB)
     else:

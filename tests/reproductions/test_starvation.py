@@ -404,3 +404,40 @@ def test_deep_aio_queue_delays_commits():
         f" {median_ms:.1f} ms, at most {max(latencies_ms):.0f} ms, in {len(latencies_ms)} commits"
     )
     check_outcome(median_ms < max_median_ms, summary)
+
+
+def measure_small_writes(slow_volume, volume, slow_sizes):
+    slow_queue, queue, page = Queue(8), Queue(64), os.urandom(4 * KIB)
+    for index, size in enumerate(slow_sizes):
+        slow_volume.submit_write(slow_queue, (1 + index) * 32 * MIB, os.urandom(size))
+    time.sleep(0.1)
+    start_time = time.monotonic()
+    for index in range(40):
+        volume.submit_write(queue, GIB + index * 8 * KIB, page)
+    assert queue.collect_completions(40, 60) == ["ok"] * 40
+    latency_ms = round((time.monotonic() - start_time) * 1000)
+    assert slow_queue.collect_completions(len(slow_sizes), 60) == ["ok"] * len(slow_sizes)
+    time.sleep(2)
+    return latency_ms
+
+
+@pytest.mark.parametrize("variant", ["one-write", "two-writes", "other-volume"])
+def test_slow_writes_block_small_writes_on_disk(variant):
+    """K128: 1 MiB of writes are slow on the disks, and 40 small ones that overlap nothing follow,
+    on the same volume or another. Control: 512 KiB are slow."""
+    slow_sizes = (
+        [512 * KIB] if IS_CONTROL else [512 * KIB] * 2 if variant == "two-writes" else [MIB]
+    )
+    cluster = start_cluster("--log-size", "256MiB", "--bulk-write-latency", "600ms")
+    cluster.create_volume()
+    cluster.create_volume("other")
+    cluster.wait_until_healthy()
+    slow_volume = Volume(is_writer=True)
+    volume = Volume("other", is_writer=True) if variant == "other-volume" else slow_volume
+    volume.write_checked(0, b"data")
+    latencies_ms = sorted(measure_small_writes(slow_volume, volume, slow_sizes) for _ in range(5))
+    check_outcome(
+        latencies_ms[2] < 250,
+        "expected the 40 small writes within 250 ms in the median of 5 rounds; got "
+        f"{latencies_ms} ms",
+    )

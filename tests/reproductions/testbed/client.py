@@ -111,9 +111,14 @@ class Volume:
         return format_status(
             library.cleat_discard(self.handle, c_uint64(offset), c_uint64(length), None))
 
+    def submit_write_with_id(self, queue: Queue, offset: int, data: bytes) -> tuple[str, int]:
+        request_id = c_uint64()
+        status = library.cleat_submit_write(self.handle, queue.handle, c_uint64(offset), data,
+                                            c_size_t(len(data)), None, byref(request_id))
+        return format_status(status), request_id.value
+
     def submit_write(self, queue: Queue, offset: int, data: bytes) -> str:
-        return format_status(library.cleat_submit_write(
-            self.handle, queue.handle, c_uint64(offset), data, c_size_t(len(data)), None, None))
+        return self.submit_write_with_id(queue, offset, data)[0]
 
     def submit_read(self, queue: Queue, offset: int, buffer: ctypes.Array[ctypes.c_char]) -> str:
         return format_status(library.cleat_submit_read(

@@ -47,20 +47,26 @@ class Result:
 
 
 def run_in_sandbox(module_name: str, function_name: str, arguments: dict[str, Any],
-                   is_control: bool) -> Result:
+                   is_control: bool, stopping: threading.Event) -> Result:
+    """Setting `stopping` ends the test early."""
     environment = {**os.environ, **({CONTROL_VARIABLE: "1"} if is_control else {}),
                    "PYTHONPATH": os.pathsep.join(sys.path)}
     start_time = time.monotonic()
     with tempfile.TemporaryDirectory(prefix="cleat-sandbox-") as directory:
         result_path, output_path = Path(directory) / "result", Path(directory) / "output"
         with output_path.open("ab") as output:
-            exit_status = subprocess.run(
+            # In the caller's session, a paused node can make the kernel send SIGHUP to all tests.
+            process = subprocess.Popen(
                 ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
                  sys.executable, "-uBm", __name__, result_path, module_name, function_name,
                  json.dumps(arguments)],
                 stdin=subprocess.DEVNULL, stdout=output, stderr=output, cwd=REPOSITORY,
-                env={**environment, "TMPDIR": directory},
-                timeout=TEST_TIMEOUT_S + 2 * CLEANUP_TIMEOUT_S).returncode
+                env={**environment, "TMPDIR": directory}, start_new_session=True)
+        poll_until(lambda: process.poll() is not None or stopping.is_set(),
+                   TEST_TIMEOUT_S + CLEANUP_TIMEOUT_S)
+        if process.poll() is None:
+            os.killpg(process.pid, signal.SIGTERM)
+        exit_status = process.wait(2 * CLEANUP_TIMEOUT_S)
         kind, message = (json.loads(result_path.read_text()) if exit_status == 0
                          else ("error", f"the sandbox exited with {exit_status}"))
         return Result(kind, message, output_path.read_text(errors="replace"),
