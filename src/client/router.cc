@@ -39,15 +39,16 @@ Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape s
   return chunks_[chunk_index].Call(shape, std::move(send), waits);
 }
 
-Task<Status> Router::RefreshSize(Duration timeout) {
+Task<Status> Router::RefreshSize(Duration timeout, uint64_t required_size_bytes) {
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   proto::GetRoutesRequest request;
+  request.set_required_size_bytes(required_size_bytes);
   request.add_chunk_indexes(0);  // An empty list would select every chunk.
   return FetchRoutes(std::move(request), timeout);
 }
 
 Task<Status> Router::RefreshSizeAndCheck(ByteRange range, Duration timeout) {
-  CLEAT_CO_RETURN_IF_ERROR(co_await RefreshSize(timeout));
+  CLEAT_CO_RETURN_IF_ERROR(co_await RefreshSize(timeout, range.offset + range.length));
   co_return range.FitsWithin(size_bytes_) ? Status() : MakeOutOfRangeError(range, size_bytes_);
 }
 

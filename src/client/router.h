@@ -33,7 +33,7 @@ class Router final : private PrimaryCaller::Listener {
   // Counts the time for which a request was queued before CallPrimary.
   void AddQueueTime(Duration time) { waits_.Add(ClientWait::kQueue, time); }
 
-  Task<Status> RefreshSize(Duration timeout);
+  Task<Status> RefreshSize(Duration timeout, uint64_t required_size_bytes = 0);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
   Task<Status> RefreshSizeAndCheck(ByteRange range, Duration timeout);
 

@@ -102,8 +102,7 @@ Status CheckClusterId(const LeaderContext& context, uint64_t backup_cluster_id) 
   const ClusterState& state = context.state;
   if (backup_cluster_id == state.cluster.record.cluster_id()) return {};
   const auto has_verified_chunk = [](const auto& entry) {
-    return std::ranges::any_of(entry.second->chunks,
-                               [](const ChunkState& chunk) { return !chunk.record.is_unverified; });
+    return entry.second->HasVerifiedChunk();
   };
   if (std::ranges::any_of(state.GetVolumesByName(), has_verified_chunk) ||
       (!state.GetVolumesByName().empty() &&
@@ -230,12 +229,24 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
   marker.set_version(floor - 1);
   marker.set_needs_restore(true);
   marker.set_is_partly_restored(true);
+  marker.set_forced_recovery_version(state.forced_recovery_version);
   std::vector<DeleteRange> deletions = {{std::string(kNodeKeyPrefix), std::string(kEndKey)}};
   co_await WriteEntry(std::string(kClusterKey), state.cluster.revision, marker.SerializeAsString(),
                       std::move(deletions));
   const Revision marker_revision = transactions.GetRevision();
 
   entries.erase(std::string(kClusterKey));
+  // The metadata that is replaced may know of later nodes and forced recoveries.
+  if (backup.cluster.record.cluster_id() == marker.cluster_id()) {
+    for (const NodeState* node : state.GetNodes()) {
+      if (node->IsRemoved()) continue;
+      entries.try_emplace(
+          MakeNodeKey(node->id),
+          StoredValue{MakePlaceholderNode(node->id, node->record.name()).SerializeAsString()});
+    }
+    backup.cluster.record.set_forced_recovery_version(std::max(
+        backup.cluster.record.forced_recovery_version(), marker.forced_recovery_version()));
+  }
   proto::RevocationRecord& revocations = backup.revocations.record;
   MergeRevocations(context_.rpc.GetRevocations(), revocations);
   revocations.set_version(floor);

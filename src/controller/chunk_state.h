@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 
@@ -65,9 +66,17 @@ struct VolumeState {
   uint64_t pending_chunk_write_count = 0;
   bool has_pending_write = false;
   bool is_being_deleted = false;
-  bool is_created_in_term = false;  // No earlier leader can have opened it.
+  uint64_t announced_size_bytes = 0;  // That of a resize that waits for nodes to save it.
+  bool is_reported_deleted = false;   // By a node's summary.
+  bool is_created_in_term = false;    // No earlier leader can have opened it.
 
   VolumeId GetId() const { return {record.volume_id()}; }
+  bool HasVerifiedChunk() const {
+    return std::ranges::any_of(chunks,
+                               [](const ChunkState& chunk) { return !chunk.record.is_unverified; });
+  }
+  // Whether the volume was deleted, and exists again only because a backup had it.
+  bool IsRevived() const { return is_reported_deleted && !HasVerifiedChunk(); }
 };
 
 constexpr uint64_t GetChunkCount(uint64_t size_bytes) {

@@ -130,6 +130,16 @@ bool ClusterState::IsVolumeDeleted(VolumeId id) const {
          !IsVolumeUnknown(id);
 }
 
+uint64_t ClusterState::GetReportedSize(VolumeId id) {
+  const auto entry = reported_sizes.find(id);
+  if (entry == reported_sizes.end()) return 0;
+  const VolumeState* volume = FindVolume(id);
+  const bool is_outdated =
+      volume != nullptr &&
+      (volume->IsRevived() || volume->chunks.size() > volume->record.recovered_chunk_count());
+  return is_outdated ? 0 : entry->second;
+}
+
 NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) {
   std::unique_ptr<NodeState>& entry = nodes_[NodeId{record.node_id()}];
   if (!entry) {
@@ -138,6 +148,11 @@ NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) 
     node_list_.push_back(entry.get());
   }
   NodeState& node = *entry;
+  if (record.name() != node.record.name() || record.state() != node.record.state()) {
+    NoteSummaryChange(SummaryChange::kRoutine);
+  }
+  absl::erase_if(unlisted_node_names,
+                 [&](const std::string& name) { return ComputeNodeId(name) == node.id; });
   if (record.disk_id() != node.record.disk_id() || node.positions.empty()) {
     node.positions = {record.positions().begin(), record.positions().end()};
   }
@@ -168,6 +183,7 @@ VolumeState& ClusterState::ApplyVolume(proto::VolumeRecord record, Revision revi
     volumes_by_name_[record.name()] = entry.get();
   }
   VolumeState& volume = *entry;
+  if (record.size_bytes() != volume.record.size_bytes()) NoteSummaryChange(SummaryChange::kRoutine);
   if (record.has_changed_limits() &&
       (volume.revision == 0 || DecodeLimits(record) != DecodeLimits(volume.record))) {
     volume.limits_version = record.version();
@@ -190,6 +206,13 @@ void ClusterState::ApplyChunk(const ChunkRecord& record, Revision revision) {
   VolumeState& volume = *FindVolume(record.chunk.volume);
   ChunkState& chunk = volume.chunks[record.chunk.index];
   if (!chunk.IsStored()) ++volume.stored_chunk_count;
+  const bool has_recovery_source = record.replicas[record.GetSurvivorIndex()].added_version ==
+                                   ReplicaRecord::kRecoverySourceVersion;
+  if (has_recovery_source && record.GetForcedVersion() > forced_recovery_version) {
+    forced_recovery_version = record.GetForcedVersion();
+    NoteSummaryChange(SummaryChange::kUrgent);
+  }
+  if (volume.is_reported_deleted) NoteSummaryChange(SummaryChange::kUrgent);
   if (record.epoch != chunk.record.epoch) chunk.phase = proto::PrimaryReport::RECOVERING;
   CountAssignments(chunk, -1);
   if (record.replicas != chunk.record.replicas) {
@@ -217,6 +240,7 @@ void ClusterState::EraseVolume(VolumeId id, uint64_t version) {
     IndexChunk(chunk, -1);
     SetPlan(chunk, {});
   }
+  NoteSummaryChange(SummaryChange::kUrgent);
   volumes_by_name_.erase(volume.record.name());
   volumes_.erase(id);
 }

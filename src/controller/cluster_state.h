@@ -21,13 +21,21 @@ struct SingletonState {
   Semaphore write_lock{1};
 };
 
+enum class SummaryChange : uint8_t { kNone, kRoutine, kUrgent };
+
 // The leader's memory: the committed metadata, indexes over it, and what the nodes have reported.
 // Changes queue the affected chunks for review, so nothing scans all chunks. Not thread-safe.
 class ClusterState {
  public:
   SingletonState<proto::ClusterRecord> cluster;
   SingletonState<proto::RevocationRecord> revocations;
-  absl::btree_set<uint64_t> restore_floors;  // Of each restore that is known.
+
+  // From the summaries that nodes have reported. The first two include the metadata's own.
+  absl::btree_set<uint64_t> restore_floors;
+  uint64_t forced_recovery_version = 0;
+  absl::btree_set<std::string> unlisted_node_names;  // Each until it has a record.
+  absl::btree_map<VolumeId, uint64_t> reported_sizes;
+  SummaryChange summary_change = SummaryChange::kUrgent;  // Since it was last published.
 
   NodeState* FindNode(NodeId id) const;
   VolumeState* FindVolume(VolumeId id);
@@ -42,6 +50,12 @@ class ClusterState {
   // Whether the volume existed and was deleted, as opposed to being unknown after a restore.
   bool IsVolumeDeleted(VolumeId id) const;
   bool IsVolumeUnknown(VolumeId id) const;
+  // Returns the size that a restored volume had before the restore, or zero if it is unknown or the
+  // volume has had chunks created since.
+  uint64_t GetReportedSize(VolumeId id);
+  void NoteSummaryChange(SummaryChange change) {
+    summary_change = std::max(summary_change, change);
+  }
   // See NodeRecord::reconciled_floor. True if there was no restore.
   bool IsReconciled(const NodeState& node) const {
     return node.record.reconciled_floor() == cluster.record.restore_floor();

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/metadata_keys.h"
+#include "controller/metadata_loader.h"
 #include "controller/node_service.h"
 #include "controller/request_router.h"
 #include "rpc/admin_methods.h"
@@ -21,6 +22,7 @@ constexpr Duration kCredentialCheckInterval = 600ms;
 constexpr Duration kStepDownDelay = 5s;
 // etcd may be stopping too. A standby then takes over when the session expires.
 constexpr Duration kResignationTimeout = 2s;
+constexpr size_t kMaxEarlierSummaries = 8;
 
 Status ValidateOptions(const ControllerOptions& options) {
   CLEAT_RETURN_IF_ERROR(ValidateName("controller", options.name));
@@ -134,15 +136,40 @@ class ElectedController final : public Controller {
     if (record.ParseFromString(stored->value)) rpc_.AddRevocations(record.credential_ids());
   }
 
+  // If etcd is lost, this process may be the only one that runs and knows of the last changes.
+  void KeepSummary(ClusterState& state) {
+    if (state.GetNodes().empty()) return;
+    std::string summary = EncodeSummary(state);
+    std::erase(earlier_summaries_, summary);
+    earlier_summaries_.push_back(std::move(summary));
+    if (earlier_summaries_.size() > kMaxEarlierSummaries) earlier_summaries_.pop_front();
+  }
+
+  void AddEarlierSummaries() {
+    for (const std::string& summary : earlier_summaries_)
+      leader_->GetRestoreVerifier().AddSummary(summary);
+  }
+
+  Task<> KeepSummaryOfSnapshot(MetadataSnapshot snapshot) {
+    ClusterState state;
+    if ((co_await LoadMetadata(runtime_.clock, std::move(snapshot), state)).ok()) {
+      KeepSummary(state);
+      if (leader_) AddEarlierSummaries();
+    }
+  }
+
   Task<> Run() {
     for (;;) {
-      MetadataCache cache(runtime_, store_);
+      MetadataCache cache(runtime_, store_, [this](MetadataSnapshot snapshot) {
+        summary_loads_.Add(KeepSummaryOfSnapshot(std::move(snapshot)));
+      });
       co_await Campaign(cache);
       const Task<> term = RunTerm(cache);
       const Task<> credential_checks = EndLeadershipIfCredentialIsInvalid();
       co_await leadership_->WaitUntilEnded();
       const bool should_step_down = credential_checks.IsDone() ||
                                     (!leader_ ? !metadata_error_.ok() : leader_->HasWrongClock());
+      if (leader_) KeepSummary(leader_->GetContext().state);
       leader_.reset();
       if (should_step_down) {
         co_await EndSession();
@@ -201,6 +228,7 @@ class ElectedController final : public Controller {
       leadership_->End(leader.status());
     } else if (!leadership_->HasEnded()) {
       leader_ = *std::move(leader);
+      AddEarlierSummaries();
     }
   }
 
@@ -222,6 +250,8 @@ class ElectedController final : public Controller {
   Rpc rpc_;
   std::unique_ptr<Leadership> leadership_;
   std::unique_ptr<Leader> leader_;
+  std::deque<std::string> earlier_summaries_;  // Of metadata that this process has discarded.
+  TaskGroup summary_loads_;
   Task<> runner_;
 };
 

@@ -154,6 +154,7 @@ void ApplyReport(LeaderContext& context, RestoreVerifier& verifier, NodeState& n
     session.has_complete_report = request.report_kind() == proto::HeartbeatRequest::COMPLETE;
   }
   if (!session.has_complete_report) return;
+  verifier.AddSummary(request.cluster_summary());
   session.reported_version = request.assignment_version();
   for (const proto::PrimaryReport& report : request.primaries()) {
     ApplyPrimaryReport(context.state, node, report);
@@ -279,6 +280,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_is_lease_renewed(RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
   response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));
+  context.summaries.AddToResponse(node, context.Now(), response);
   BuildAssignment(context.state, node, request.assignment_version(), response);
   return response;
 }

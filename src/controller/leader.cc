@@ -66,6 +66,8 @@ Task<> Leader::BeginTerm() {
   context_.inherited_lease_expiry =
       ComputeGrantorExpiry(context_.Now(), Leadership::kConfirmationWindow + lease_duration);
   context_.is_frozen = state_->cluster.record.needs_restore();
+  state_->forced_recovery_version =
+      std::max(state_->forced_recovery_version, state_->cluster.record.forced_recovery_version());
   state_->restore_floors.insert(state_->cluster.record.restore_floor());
   state_->AdvanceAllAssignments(context_.term);
   context_.rpc.AddRevocations(state_->revocations.record.credential_ids());
@@ -113,6 +115,7 @@ Task<> Leader::RunTicks() {
   for (;;) {
     co_await Sleep(context_.runtime.clock, NodeMonitor::kTickInterval);
     monitor_->Tick();
+    verifier_.Tick();
     reconciler_->ResumeDeferredChunks();
     revocations_.StoreCollectedIds();
     CheckOwnClock();
@@ -133,8 +136,8 @@ void Leader::CheckOwnClock() {
                            disagreeing_count, up_count});
 }
 
-// Stores a freeze, the end of an upgrade, and a shorter lease duration once the longer leases have
-// expired.
+// Stores a freeze, the end of an upgrade, the version of a forced recovery, and a shorter lease
+// duration once the longer leases have expired.
 Task<> Leader::UpdateClusterRecord() {
   const proto::ClusterRecord& stored = state_->cluster.record;
   const int64_t lease_duration_ns = context_.options.lease_duration.count();
@@ -145,11 +148,15 @@ Task<> Leader::UpdateClusterRecord() {
     const bool is_upgraded = !stored.allows_floors() && !context_.is_frozen &&
                              std::ranges::any_of(state_->GetNodes(), &NodeState::is_up) &&
                              FindOutdatedNode(*state_) == nullptr;
-    if (!context_.is_frozen && !has_shorter_leases && !is_upgraded) continue;
+    const bool has_forced_recovery =
+        stored.forced_recovery_version() < state_->forced_recovery_version;
+    if (!context_.is_frozen && !has_shorter_leases && !is_upgraded && !has_forced_recovery)
+      continue;
     const Semaphore::Permit lock = co_await state_->cluster.write_lock.Acquire();
     if (backups_.IsRestoring()) continue;
     proto::ClusterRecord cluster = stored;
     cluster.set_needs_restore(context_.is_frozen);
+    cluster.set_forced_recovery_version(state_->forced_recovery_version);
     if (has_shorter_leases) cluster.set_lease_duration_ns(lease_duration_ns);
     if (is_upgraded) {
       CLEAT_COVER("floors_allowed_after_upgrade");

@@ -3,6 +3,7 @@
 #include "controller/controller_options.h"
 #include "controller/metadata_writer.h"
 #include "controller/report_scheduler.h"
+#include "controller/summary_publisher.h"
 #include "controller/volume_users.h"
 #include "rpc/rpc.h"
 
@@ -24,6 +25,7 @@ struct LeaderContext {
   MetadataWriter& writer;
 
   ReportScheduler reports{state};
+  SummaryPublisher summaries{state};
   VolumeUsers volume_users{};
   // The chunks with an `unusable_member_mask`, in order of the time at which that is cleared.
   std::deque<std::pair<Instant, ChunkId>> unusable_member_expiries{};

@@ -51,8 +51,12 @@ bool IsSameHistory(const std::string& first_cluster_value,
 
 }  // namespace
 
-MetadataCache::MetadataCache(Runtime& runtime, MetadataStore& store)
-    : runtime_(runtime), store_(store), follower_(FollowChanges()) {}
+MetadataCache::MetadataCache(Runtime& runtime, MetadataStore& store,
+                             Callback<void(MetadataSnapshot)> on_discarded)
+    : runtime_(runtime),
+      store_(store),
+      on_discarded_(std::move(on_discarded)),
+      follower_(FollowChanges()) {}
 
 const StoredValue* MetadataCache::FindValue(std::string_view key) const {
   const auto entry = entries_.find(std::string(key));
@@ -133,6 +137,7 @@ Task<> MetadataCache::FollowChanges() {
 // etcd 3.4 walks its whole index of a range for every page, so the chunks are read in ranges of one
 // page each, several at a time (journal/controller-scale.md).
 Task<Status> MetadataCache::Load() {
+  if (std::exchange(is_complete_, false)) on_discarded_(std::move(entries_));
   entries_.clear();
   CLEAT_CO_ASSIGN_OR_RETURN(
       const Revision revision,
@@ -149,6 +154,7 @@ Task<Status> MetadataCache::Load() {
     }
   }
   revision_ = revision;
+  is_complete_ = true;
   spdlog::info("loaded {} metadata keys", entries_.size());
   advanced_.NotifyAll();
   if (!leader_changed_.IsSet()) leader_changed_.Set();

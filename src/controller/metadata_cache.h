@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/callback.h"
 #include "base/synchronization.h"
 #include "controller/metadata_store.h"
 #include "io/runtime.h"
@@ -20,7 +21,9 @@ using MetadataSnapshot = absl::btree_map<std::string, StoredValue>;
 // A standby's copy of the metadata store, kept current by a watch (L3). Not thread-safe.
 class MetadataCache {
  public:
-  MetadataCache(Runtime& runtime, MetadataStore& store);
+  // `on_discarded` receives a complete copy that is about to be loaded again.
+  MetadataCache(Runtime& runtime, MetadataStore& store,
+                Callback<void(MetadataSnapshot)> on_discarded);
 
   bool IsLoaded() const { return revision_ != 0; }
   Revision GetRevision() const { return revision_; }
@@ -48,7 +51,9 @@ class MetadataCache {
 
   Runtime& runtime_;
   MetadataStore& store_;
+  Callback<void(MetadataSnapshot)> on_discarded_;
   MetadataSnapshot entries_;
+  bool is_complete_ = false;  // `entries_` has every key of some revision.
   Revision revision_ = 0;
   Condition advanced_;
   Promise<> leader_changed_;

@@ -95,6 +95,9 @@ class Router {
       LeaderContext& context = leader->GetContext();
       if (context.state.cluster.record.is_partly_restored()) {
         responder.SendStatus(context.CheckCanChangeMetadata());
+      } else if constexpr (std::is_same_v<Request, proto::GetRoutesRequest>) {
+        Respond<Response>(responder, handler(context, leader->GetRestoreVerifier(), request,
+                                             responder.GetPeer()));
       } else {
         Respond<Response>(responder, handler(context, request, responder.GetPeer()));
       }
@@ -187,10 +190,12 @@ void ServeNodeMethods(Router& router) {
 void ServeVolumeMethods(Router& router) {
   router.ServeTask(kOpenVolume, [](Leader& leader, const auto& request, const auto& peer) {
     LeaderContext& context = leader.GetContext();
-    return AddClusterIdWhenDone(context, OpenVolume(context, request, peer));
+    return AddClusterIdWhenDone(context,
+                                OpenVolume(context, leader.GetRestoreVerifier(), request, peer));
   });
-  router.ServeQuery(kGetRoutes, [](LeaderContext& context, const auto& request, const auto& peer) {
-    return AddClusterId(context, GetRoutes(context, request, peer));
+  router.ServeQuery(kGetRoutes, [](LeaderContext& context, RestoreVerifier& verifier,
+                                   const auto& request, const auto& peer) {
+    return AddClusterId(context, GetRoutes(context, verifier, request, peer));
   });
   router.ServeUseReports();
   router.ServeTask(kForceRecovery, [](Leader& leader, const auto& request, const auto&) {

@@ -1,30 +1,69 @@
 #include "controller/restore_verifier.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/parse.h"
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
 #include "controller/restored_replicas.h"
+#include "rpc/cluster_summary.pb.h"
+#include "rpc/node_name.h"
+#include "rpc/summary_digest.h"
 
 namespace cleat {
 namespace {
 
-void RemoveUnknownVolumeId(proto::ClusterRecord& cluster, VolumeId id) {
-  google::protobuf::RepeatedPtrField<proto::IdRange> ranges;
-  const auto add_range = [&](uint64_t begin, uint64_t end) {
-    if (begin >= end) return;
-    proto::IdRange& range = *ranges.Add();
-    range.set_begin(begin);
-    range.set_end(end);
+// Whether the metadata that `summary` describes had the volume, and had deleted it.
+bool IsDeletedIn(const proto::ClusterSummary& summary, VolumeId id) {
+  const auto contains_id = [&](const proto::IdRange& range) {
+    return range.begin() <= id.value && id.value < range.end();
   };
-  for (const proto::IdRange& range : cluster.unknown_volume_ids()) {
-    add_range(range.begin(), std::min(range.end(), id.value));
-    add_range(std::max(range.begin(), id.value + 1), range.end());
-  }
-  cluster.mutable_unknown_volume_ids()->Swap(&ranges);
+  return id.value < summary.next_volume_id() &&
+         !std::ranges::binary_search(summary.volumes(), id.value, {},
+                                     &proto::VolumeSize::volume_id) &&
+         std::ranges::none_of(summary.unknown_volume_ids(), contains_id);
 }
 
 }  // namespace
+
+void RestoreVerifier::AddSummary(std::string_view bytes) {
+  ClusterState& state = context_.state;
+  proto::ClusterSummary summary;
+  if (bytes.empty() || !summary_digests_.insert(ComputeSummaryDigest(bytes)).second ||
+      !summary.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      summary.cluster_id() != state.cluster.record.cluster_id()) {
+    return;
+  }
+  state.NoteSummaryChange(SummaryChange::kUrgent);
+  state.restore_floors.insert(summary.restore_floors().begin(), summary.restore_floors().end());
+  state.forced_recovery_version =
+      std::max(state.forced_recovery_version, summary.forced_recovery_version());
+  const uint64_t floor = state.cluster.record.restore_floor();
+  if (floor == 0) return;
+  for (const std::string& name : summary.node_names()) {
+    if (ValidateNodeName(name).ok() && state.FindNode(ComputeNodeId(name)) == nullptr) {
+      state.unlisted_node_names.insert(name);
+    }
+  }
+  const bool is_from_before_restore = std::ranges::count(summary.restore_floors(), floor) == 0;
+  for (const proto::VolumeSize& volume : summary.volumes()) {
+    // A later size is in the metadata, or is that of a resize which did not take effect.
+    if (!is_from_before_restore && !volume.is_from_before_restore()) continue;
+    if (volume.volume_id() >= floor || volume.size_bytes() > kMaxVolumeBytes) continue;
+    uint64_t& size_bytes = state.reported_sizes[{volume.volume_id()}];
+    size_bytes = std::max(size_bytes, volume.size_bytes());
+  }
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (!volume->HasVerifiedChunk() && IsDeletedIn(summary, volume->GetId()))
+      volume->is_reported_deleted = true;
+  }
+  Tick();
+}
+
+void RestoreVerifier::Tick() {
+  if (!context_.CanChangeMetadata()) return;
+  for (const std::string& name : context_.state.unlisted_node_names)
+    AddPlaceholderNode(ComputeNodeId(name));
+  volumes_.AdoptReportedSizes();
+}
 
 void RestoreVerifier::AddUnassignedReplica(NodeState& node,
                                            const proto::IrregularReplica& replica) {
@@ -69,7 +108,7 @@ Status RestoreVerifier::CheckCanEraseStore(const NodeState& node, std::string_vi
     return {StatusCode::kUnavailable, "node {} has reported since the restore, or is removed",
             other->record.name()};
   }
-  if (state.HasUnverifiedChunks() || recovery_.IsRunning() ||
+  if (state.HasUnverifiedChunks() || volumes_.IsBusy() ||
       context_.Now() < context_.inherited_lease_expiry) {
     return {StatusCode::kUnavailable, "the restored chunks are verified"};
   }
@@ -81,13 +120,10 @@ void RestoreVerifier::AddEvidence(ChunkId id, const ChunkRecord& record) {
   if (state.IsVolumeDeleted(id.volume) || id.index >= kMaxVolumeBytes / kChunkBytes) return;
   ChunkState* chunk = state.FindChunk(id);
   // Even without a record: a node saves that of a new chunk only after a delay.
-  if (chunk == nullptr) {
-    uint64_t& chunk_count = required_chunk_counts_[id.volume];
-    chunk_count = std::max(chunk_count, id.index + 1);
-    if (!recovery_.IsRunning()) recovery_ = RecoverVolumes();
-  }
+  if (chunk == nullptr) volumes_.RequireChunk(id);
   if (record.version == 0 || record.is_unverified) return;
   if (chunk != nullptr && (!chunk->record.is_unverified || chunk->has_pending_write)) return;
+  for (const ReplicaRecord& replica : record.replicas) named_nodes_.insert(replica.node);
   ChunkRecord& latest = latest_records_[id];
   if (record.version > latest.version) latest = record;
   if (chunk != nullptr) state.QueueForReview(*chunk);
@@ -129,18 +165,51 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
 }
 
 Status RestoreVerifier::CheckCanAddChunks(const VolumeState& volume) {
-  const ClusterState& state = context_.state;
+  ClusterState& state = context_.state;
   if (volume.GetId().value >= state.cluster.record.restore_floor()) return {};
-  if (state.HasUnverifiedChunks() || recovery_.IsRunning()) {
+  if (state.HasUnverifiedChunks() || volumes_.IsBusy() || !state.unlisted_node_names.empty()) {
     return {StatusCode::kConflict, "restored chunks are still being verified"};
   }
   // A volume that has grown since the restore has passed this check before.
   if (volume.chunks.size() > volume.record.recovered_chunk_count()) return {};
-  if (HaveAllNodesReported({volume.GetId(), volume.chunks.size()})) return {};
+  if (HaveAllNodesReported({volume.GetId(), volume.chunks.size()}, NodeScope::kAllNodes)) {
+    return CheckSizeIsKnown(volume);
+  }
   return {StatusCode::kConflict,
           "volume {} was restored from a backup, and node {} may hold chunks that were added after "
           "it; start that node, or remove it if it is lost",
           volume.record.name(), awaited_node_->record.name()};
+}
+
+Status RestoreVerifier::CheckSizeIsKnown(const VolumeState& volume) {
+  ClusterState& state = context_.state;
+  if (volume.GetId().value >= state.cluster.record.restore_floor()) return {};
+  const NodeState* awaited_node = FindUnreportedNode(state);
+  bool is_known =
+      !volumes_.IsBusy() && state.GetReportedSize(volume.GetId()) <= volume.record.size_bytes();
+  // Two members of the last chunk have saved the size of any resize.
+  if (const ChunkState& chunk = volume.chunks.back(); is_known && chunk.record.is_unverified) {
+    const ChunkRecord record = GetLatestRecord(chunk);
+    size_t report_count = 0;
+    for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
+      if (!member.node) continue;
+      const NodeState* node = state.FindNode(member.node);
+      if (node != nullptr && HasReportedReplicas(state, *node)) {
+        ++report_count;
+      } else if (node == nullptr || !(IsDeclaredLost(*node) || node->has_damaged_store)) {
+        is_known = false;
+        awaited_node = node;
+      }
+    }
+    is_known |= report_count >= kQuorumSize;
+  }
+  if (is_known) return {};
+  return {StatusCode::kUnavailable,
+          "volume {} was restored from a backup, and may be larger than {}{}", volume.record.name(),
+          FormatSize(volume.record.size_bytes()),
+          awaited_node == nullptr ? ""
+                                  : fmt::format("; start node {}, or remove it if it is lost",
+                                                awaited_node->record.name())};
 }
 
 bool RestoreVerifier::LacksReplicas(const ChunkState& chunk) {
@@ -192,15 +261,27 @@ RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record)
   if (learner_report == ReplicaReport::kAwaited) return Verdict::kAwaitsNodes;
   // Running nodes have reported by then. After a forced recovery, only they may know its members.
   if (context_.Now() < context_.inherited_lease_expiry) return Verdict::kAwaitsNodes;
-  if (holder_count == kReplicaCount && learner_report == ReplicaReport::kHeld) {
+  ClusterState& state = context_.state;
+  const bool is_revived = state.FindVolume(record.chunk.volume)->IsRevived();
+  const bool may_be_forked = !CLEAT_MUTATION("ignore_forced_recovery_after_backup") &&
+                             state.forced_recovery_version >
+                                 std::max(record.version, state.cluster.record.backup_version());
+  if (holder_count == kReplicaCount && learner_report == ReplicaReport::kHeld && !is_revived &&
+      !may_be_forked) {
     return Verdict::kFinal;
   }
   CLEAT_COVER("verification_awaited_all_nodes");
-  if (!HaveAllNodesReported(record.chunk)) return Verdict::kAwaitsNodes;
+  // The other nodes hold back no forced recovery, and keep their replicas if they start after one.
+  if (!HaveAllNodesReported(record.chunk, NodeScope::kNamedNodes)) return Verdict::kAwaitsNodes;
   // A member that seems never to have created its replica may have been rolled back, so no other
   // may be absent.
-  if (holder_count < kQuorumSize && holder_count + uncreated_count < kReplicaCount) {
+  if (is_revived ||
+      (holder_count < kQuorumSize && holder_count + uncreated_count < kReplicaCount)) {
     return Verdict::kLacksReplicas;
+  }
+  if (!state.unlisted_node_names.empty() ||
+      !HaveAllNodesReported(record.chunk, NodeScope::kAllNodes)) {
+    return Verdict::kAwaitsNodes;
   }
   return MayOtherDisksHaveLaterRecord(record) ? Verdict::kAwaitsNodes : Verdict::kFinal;
 }
@@ -235,8 +316,10 @@ bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
   return true;
 }
 
-bool RestoreVerifier::HaveAllNodesReported(ChunkId chunk) {
+bool RestoreVerifier::HaveAllNodesReported(ChunkId chunk, NodeScope scope) {
   return std::ranges::none_of(context_.state.GetNodes(), [&](const NodeState* node) {
+    const bool is_named = node->record.boot_count() != 0 || named_nodes_.contains(node->id);
+    if (scope == NodeScope::kNamedNodes && !is_named) return false;
     return CheckReport(chunk, {.node = node->id}) == ReplicaReport::kAwaited;
   });
 }
@@ -245,9 +328,7 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
                                                             const ReplicaRecord& replica) {
   const NodeState* node = context_.state.FindNode(replica.node);
   if (node == nullptr) {
-    if (!context_.writer.HasPendingWrite(replica.node)) {
-      placeholder_writes_[replica.node] = AddPlaceholderNode(replica.node);
-    }
+    AddPlaceholderNode(replica.node);
     return ReplicaReport::kAwaited;
   }
   const NodeSession& session = node->session;
@@ -271,55 +352,18 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
 }
 
 // Gives a node that joined after the backup a name by which it can be listed and removed.
-Task<> RestoreVerifier::AddPlaceholderNode(NodeId id) {
-  proto::NodeRecord record;
-  record.set_node_id(id.value);
-  record.set_name(fmt::format("unknown-{:016x}", id.value));
-  record.set_shard_count(1);
-  co_await context_.writer.WriteNode(std::move(record));
+void RestoreVerifier::AddPlaceholderNode(NodeId id) {
+  if (context_.writer.HasPendingWrite(id)) return;
+  const auto& names = context_.state.unlisted_node_names;
+  const auto name = std::ranges::find(names, id, ComputeNodeId);
+  placeholder_writes_[id] = WritePlaceholderNode(
+      id, name == names.end() ? fmt::format("unknown-{:016x}", id.value) : *name);
+}
+
+Task<> RestoreVerifier::WritePlaceholderNode(NodeId id, std::string name) {
+  co_await context_.writer.WriteNode(MakePlaceholderNode(id, std::move(name)));
   // As for the nodes that the backup has.
   context_.state.FindNode(id)->liveness_changed_at = context_.elected_at;
-}
-
-Task<> RestoreVerifier::RecoverVolumes() {
-  while (!required_chunk_counts_.empty()) {
-    co_await Sleep(context_.runtime.clock, 1ms);
-    if (!context_.CanChangeMetadata()) {
-      co_await Sleep(context_.runtime.clock, 100ms);
-      continue;
-    }
-    const auto [id, chunk_count] = *required_chunk_counts_.begin();
-    required_chunk_counts_.erase(id);
-    co_await RecoverVolume(id, chunk_count);
-  }
-}
-
-Task<> RestoreVerifier::RecoverVolume(VolumeId id, uint64_t chunk_count) {
-  ClusterState& state = context_.state;
-  const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
-  VolumeState* volume = nullptr;
-  while ((volume = state.FindVolume(id)) != nullptr && volume->has_pending_write) {
-    co_await context_.transactions.WaitForCommit();
-  }
-  if (context_.is_frozen ||
-      (volume == nullptr ? !state.IsVolumeUnknown(id) : volume->chunks.size() >= chunk_count)) {
-    co_return;
-  }
-  CLEAT_COVER("volume_recovered_after_restore");
-  proto::VolumeRecord record = volume == nullptr ? proto::VolumeRecord() : volume->record;
-  record.set_size_bytes(chunk_count * kChunkBytes);
-  record.set_recovered_chunk_count(chunk_count);
-  if (volume != nullptr) co_return co_await context_.writer.WriteVolume(std::move(record));
-
-  std::string name = fmt::format("recovered-{}", id);
-  while (state.FindVolumeByName(name) != nullptr) name += '_';
-  spdlog::warn("volume {} was created after the backup; it is now named {}", id, name);
-  record.set_volume_id(id.value);
-  record.set_name(name);
-  record.set_writer_epoch(state.cluster.record.restore_floor());
-  proto::ClusterRecord cluster = state.cluster.record;
-  RemoveUnknownVolumeId(cluster, id);
-  co_await context_.writer.CreateVolume(std::move(cluster), std::move(record));
 }
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "controller/leader_context.h"
+#include "controller/restored_volumes.h"
 
 namespace cleat {
 
@@ -16,6 +17,8 @@ namespace cleat {
 // A disk that has replaced another since that record cannot report what the other held, so at most
 // one node may have done so.
 //
+// A forced recovery leaves two members unaware, so after one every node must report too.
+//
 // A chunk with fewer than two replicas is verified only if the other members have never created
 // theirs. Otherwise its data may be on stopped nodes that no record names, or have been deleted or
 // lost, and it waits for those nodes or for a forced recovery.
@@ -24,6 +27,10 @@ class RestoreVerifier {
  public:
   explicit RestoreVerifier(LeaderContext& context) : context_(context) {}
 
+  // `bytes` is a proto::ClusterSummary that a node or this controller has kept, and may be empty.
+  void AddSummary(std::string_view bytes);
+  // Stores what the summaries add to the metadata. Call periodically.
+  void Tick();
   // Adds `replica` to the node's session, and its last record to the evidence.
   void AddUnassignedReplica(NodeState& node, const proto::IrregularReplica& replica);
   // Adds the records of a node with a damaged store to the evidence. Fails if that store may have a
@@ -34,6 +41,8 @@ class RestoreVerifier {
   // Fails while a restored volume may have chunks that were added after the backup and that no
   // node has reported yet. New chunks would replace them.
   Status CheckCanAddChunks(const VolumeState& volume);
+  // Fails with kUnavailable while a restored volume may have been larger than its record says.
+  Status CheckSizeIsKnown(const VolumeState& volume);
   // Whether the chunk is unverified although every node has reported, as it has too few replicas.
   bool LacksReplicas(const ChunkState& chunk);
   // Returns the last chunk that waited for that reason, or null once it is verified or deleted.
@@ -51,6 +60,8 @@ class RestoreVerifier {
 
  private:
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kNeverCreated, kHeld };
+  // kNamedNodes leaves out the nodes that have not registered, and that no chunk's record names.
+  enum class NodeScope : uint8_t { kNamedNodes, kAllNodes };
   enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kFinal };
 
   // `record` is empty if the node has none.
@@ -59,24 +70,23 @@ class RestoreVerifier {
   // Returns a record without members if neither the backup nor a node has one.
   ChunkRecord GetLatestRecord(const ChunkState& chunk) const;
   Verdict CheckRecord(const ChunkRecord& record);
-  bool HaveAllNodesReported(ChunkId chunk);
+  bool HaveAllNodesReported(ChunkId chunk, NodeScope scope);
   bool MayOtherDisksHaveLaterRecord(const ChunkRecord& record);
   // A replica on a node that is declared lost, or has a damaged store, is kAbsent.
   ReplicaReport CheckReport(ChunkId chunk, const ReplicaRecord& replica);
-  Task<> AddPlaceholderNode(NodeId id);
-  // Adds the volumes and chunks that were created after the backup.
-  Task<> RecoverVolumes();
-  Task<> RecoverVolume(VolumeId id, uint64_t chunk_count);
+  void AddPlaceholderNode(NodeId id);
+  Task<> WritePlaceholderNode(NodeId id, std::string name);
 
   LeaderContext& context_;
   absl::btree_map<ChunkId, ChunkRecord> latest_records_;
-  absl::btree_map<VolumeId, uint64_t> required_chunk_counts_;
+  RestoredVolumes volumes_{context_};
+  absl::btree_set<uint64_t> summary_digests_;  // Of those that have been added.
+  absl::btree_set<NodeId> named_nodes_;        // In any reported record.
   const NodeState* awaited_node_ = nullptr;
   std::vector<const NodeState*> nodes_on_other_disks_;
   ChunkId chunk_awaiting_disks_;
   ChunkId chunk_lacking_replicas_;
   absl::btree_map<NodeId, Task<>> placeholder_writes_;
-  Task<> recovery_;
 };
 
 }  // namespace cleat

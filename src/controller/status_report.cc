@@ -69,11 +69,33 @@ std::string DescribeVerification(const RestoreVerifier& verifier) {
 
 void AddMissingReplicas(ClusterState& state, const ChunkState& chunk,
                         proto::ClusterStatus& status) {
+  if (state.FindVolume(chunk.record.chunk.volume)->IsRevived()) return;
+  const NodeState* node = FindUnreportedNode(state);
   status.add_reasons(fmt::format(
       "restored chunk {0} of {1} has fewer than two known replicas; if the volume was deleted "
       "after the backup, delete it again; otherwise start every chunkserver that joined after the "
-      "backup, and if that does not help, see `cleat volume force-recover {1}`",
-      chunk.record.chunk.index, state.FindVolume(chunk.record.chunk.volume)->record.name()));
+      "backup{2}, and if that does not help, see `cleat volume force-recover {1}`",
+      chunk.record.chunk.index, state.FindVolume(chunk.record.chunk.volume)->record.name(),
+      node == nullptr ? "" : ", such as " + node->record.name()));
+}
+
+void AddRestoredVolumes(ClusterState& state, proto::ClusterStatus& status) {
+  if (state.cluster.record.restore_floor() == 0) return;
+  const NodeState* node = FindUnreportedNode(state);
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (volume->IsRevived()) {
+      AddMessage(
+          *status.mutable_reasons(),
+          fmt::format("volume {} was deleted after the backup, and is not served; delete it again",
+                      name));
+    }
+    const uint64_t size_bytes = state.GetReportedSize(volume->GetId());
+    if (node == nullptr || size_bytes <= volume->record.size_bytes()) continue;
+    AddMessage(*status.mutable_warnings(),
+               fmt::format("volume {} had {} before the restore, and cannot be opened until its "
+                           "last chunks are found; start node {}, or remove it if it is lost",
+                           name, FormatSize(size_bytes), node->record.name()));
+  }
 }
 
 void AddMissedMembers(ClusterState& state, const NodeState& node, proto::ClusterStatus& status) {
@@ -255,10 +277,24 @@ void AddCopies(ClusterState& state, const NodeState& node, proto::ClusterStatus&
   }
 }
 
+// Its disk is about to be discarded, and may have the only copy of some writes.
+void AddRemovedNode(const LeaderContext& context, const NodeState& node,
+                    proto::ClusterStatus& status) {
+  if (node.is_up) AddMissedMembers(context.state, node, status);
+  if (node.has_damaged_store &&
+      context.Now() < node.damaged_store_reported_at + kRefusalReportDuration) {
+    AddMessage(*status.mutable_warnings(),
+               fmt::format("node {} {}", node.record.name(), DescribeAbsence(context, node, 0)));
+  }
+}
+
 void AddNodes(const LeaderContext& context, proto::ClusterStatus& status) {
   size_t waiting_repair_count = 0;
   for (const NodeState* node : context.state.GetNodes()) {
-    if (node->IsRemoved()) continue;
+    if (node->IsRemoved()) {
+      AddRemovedNode(context, *node, status);
+      continue;
+    }
     status.set_node_count(status.node_count() + 1);
     if (node->is_up) {
       status.set_live_node_count(status.live_node_count() + 1);
@@ -339,6 +375,7 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   if (!space.warning.empty()) status.add_warnings(space.warning);
   AddForeignNodes(context, status);
   AddChunkHealth(context.state, verifier, status);
+  AddRestoredVolumes(context.state, status);
   status.set_healthy(status.reasons().empty());
   status.set_live_rack_count(CountAcceptingRacks(state));
   AddNodes(context, status);

@@ -21,6 +21,7 @@ constexpr size_t kMaxListedUsers = 8;
 // A new leader has heard from every running node by then.
 constexpr Duration kNodeDiscoveryDelay = 2500ms;
 constexpr Duration kChunkCreationTimeout = 30s;
+constexpr Duration kSizeSaveTimeout = 5s;
 constexpr Duration kPollInterval = 20ms;
 
 Result<VolumeState*> FindVolume(ClusterState& state, std::string_view name) {
@@ -111,6 +112,55 @@ Task<Result<proto::VolumeSummary>> WaitForChunks(LeaderContext& context, VolumeI
                        volume->stored_chunk_count, volume->chunks.size());
     }
     co_await Sleep(context.runtime.clock, context.state.HasCreations() ? kPollInterval : 2ms);
+  }
+}
+
+Status CheckCanResize(LeaderContext& context, RestoreVerifier& verifier, const VolumeState& volume,
+                      uint64_t size_bytes) {
+  if (size_bytes < volume.record.size_bytes()) {
+    return {StatusCode::kInvalidArgument, "volume {} has {} and can only grow, not shrink to {}",
+            volume.record.name(), FormatSize(volume.record.size_bytes()), FormatSize(size_bytes)};
+  }
+  if (const uint64_t count = GetChunkCount(size_bytes) - volume.chunks.size()) {
+    CLEAT_RETURN_IF_ERROR(verifier.CheckCanAddChunks(volume));
+    CLEAT_RETURN_IF_ERROR(CheckCapacity(context.state, count));
+  }
+  return {};
+}
+
+// No client may use a new size that a restore could undo. A restored volume is opened only after
+// two members of its last chunk have reported, so two of them must have saved the size.
+Task<Status> SaveSizeOnNodes(LeaderContext& context, VolumeState& announced_volume,
+                             uint64_t size_bytes) {
+  const VolumeId id = announced_volume.GetId();
+  announced_volume.announced_size_bytes =
+      std::max(announced_volume.announced_size_bytes, size_bytes);
+  context.state.NoteSummaryChange(SummaryChange::kUrgent);
+  const uint64_t sequence = context.summaries.Publish(context.Now());
+  for (NodeState* node : announced_volume.chunks.back().nodes) {
+    if (node != nullptr && node->is_up) context.state.RequestHeartbeat(*node);
+  }
+  const auto has_saved = [&](const NodeState* node) {
+    return node != nullptr && context.summaries.HasSaved(*node, sequence);
+  };
+  for (const Instant deadline = context.Now() + kSizeSaveTimeout;;) {
+    VolumeState* volume = context.state.FindVolume(id);
+    if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
+    const ChunkState& chunk = volume->chunks.back();
+    if (!chunk.record.is_unverified &&
+        std::ranges::count_if(std::span(chunk.nodes).first(kReplicaCount), has_saved) >=
+            static_cast<ptrdiff_t>(kQuorumSize)) {
+      co_return Status();
+    }
+    if (context.Now() >= deadline) {
+      volume->announced_size_bytes = 0;
+      context.state.NoteSummaryChange(SummaryChange::kUrgent);
+      co_return Status(StatusCode::kTimeout,
+                       "two nodes of chunk {} of volume {} must save the new size, and have not; "
+                       "see `cleat status`",
+                       chunk.record.chunk.index, volume->record.name());
+    }
+    co_await Sleep(context.runtime.clock, 2ms);
   }
 }
 
@@ -268,24 +318,24 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreV
                                                 proto::ResizeVolumeRequest request) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateSize(request.size_bytes()));
   co_await WaitForNodes(context);
-  co_await WaitUntilWritable(context, request.name());
-  CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume, FindWritableVolume(context, request.name()));
-  proto::VolumeRecord record = volume->record;
-  const VolumeId id = volume->GetId();
-  if (request.size_bytes() < record.size_bytes()) {
-    co_return Status(StatusCode::kInvalidArgument,
-                     "volume {} has {} and can only grow, not shrink to {}", request.name(),
-                     FormatSize(record.size_bytes()), FormatSize(request.size_bytes()));
+  // The last chunk whose members have saved the size. The volume may change meanwhile.
+  for (ChunkId saved_chunk;;) {
+    co_await WaitUntilWritable(context, request.name());
+    CLEAT_CO_ASSIGN_OR_RETURN(VolumeState* const volume,
+                              FindWritableVolume(context, request.name()));
+    CLEAT_CO_RETURN_IF_ERROR(CheckCanResize(context, verifier, *volume, request.size_bytes()));
+    const ChunkId last_chunk = volume->chunks.back().record.chunk;
+    if (request.size_bytes() > volume->record.size_bytes()) {
+      if (std::exchange(saved_chunk, last_chunk) != last_chunk) {
+        CLEAT_CO_RETURN_IF_ERROR(co_await SaveSizeOnNodes(context, *volume, request.size_bytes()));
+        continue;
+      }
+      proto::VolumeRecord record = volume->record;
+      record.set_size_bytes(request.size_bytes());
+      co_await context.writer.WriteVolume(std::move(record));
+    }
+    co_return co_await WaitForChunks(context, last_chunk.volume);
   }
-  if (const uint64_t count = GetChunkCount(request.size_bytes()) - volume->chunks.size()) {
-    CLEAT_CO_RETURN_IF_ERROR(verifier.CheckCanAddChunks(*volume));
-    CLEAT_CO_RETURN_IF_ERROR(CheckCapacity(context.state, count));
-  }
-  if (request.size_bytes() > record.size_bytes()) {
-    record.set_size_bytes(request.size_bytes());
-    co_await context.writer.WriteVolume(std::move(record));
-  }
-  co_return co_await WaitForChunks(context, id);
 }
 
 Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
@@ -343,7 +393,7 @@ Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view n
   return info;
 }
 
-Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
+Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVerifier& verifier,
                                              proto::OpenVolumeRequest request, PeerIdentity peer) {
   if (request.as_writer()) {
     if (!kWriters.Contains(peer.role)) {
@@ -357,6 +407,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
   if (volume->is_being_deleted) {
     co_return Status(StatusCode::kUnavailable, "volume {} is being deleted", request.name());
   }
+  CLEAT_CO_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
   if (request.has_user()) {
     context.volume_users.Record(volume->GetId(), request.user(), peer, context.Now());
   }
@@ -401,7 +452,7 @@ Task<Result<Empty>> StoreClose(LeaderContext& context, proto::ReportUseRequest r
   co_return Empty{};
 }
 
-Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context,
+Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& verifier,
                                       const proto::GetRoutesRequest& request,
                                       const PeerIdentity& peer) {
   ClusterState& state = context.state;
@@ -419,6 +470,9 @@ Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context,
     return Status(StatusCode::kTooLarge, "the request lists {} chunks", listed_count);
   }
   if (VolumeState* volume = state.FindVolume(id)) {
+    if (request.required_size_bytes() > volume->record.size_bytes()) {
+      CLEAT_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
+    }
     return BuildRoutes(*volume, {indexes.data(), static_cast<size_t>(indexes.size())},
                        HandleUnansweredChunks(context, *volume, request, peer));
   }

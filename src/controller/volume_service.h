@@ -24,13 +24,13 @@ proto::VolumeList ListVolumes(const ClusterState& state);
 Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view name,
                                          const PeerIdentity& peer);
 
-Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context,
+Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVerifier& verifier,
                                              proto::OpenVolumeRequest request, PeerIdentity peer);
 Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
                  const PeerIdentity& peer);
 // Follows the ReportUse of a writer's close.
 Task<Result<Empty>> StoreClose(LeaderContext& context, proto::ReportUseRequest request);
-Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context,
+Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& verifier,
                                       const proto::GetRoutesRequest& request,
                                       const PeerIdentity& peer);
 

@@ -74,8 +74,8 @@ def export_first_block(cluster, name):
 
 
 def test_late_replica_deleted_after_members_replaced():
-    """K53: nodes that start too late for a restore keep the only copies of a write. The disks of
-    two old members are then replaced, one at a time. Control: those members only restart."""
+    """K53: nodes that were removed as lost after a restore return with the only copies of a write.
+    The disks of two old members are then replaced, one at a time. Control: those only restart."""
     cluster = start_cluster(
         "--lease-duration", "5s", "--controllers", "1", "--balance-interval", "1h"
     )
@@ -99,6 +99,12 @@ def test_late_replica_deleted_after_members_replaced():
     replace_etcd(cluster)
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes(lost_names)
+    advice = [f"start node {name}" for name in new_names]
+    assert poll_until(
+        lambda: any(text in cluster.get_status_text() for text in advice)
+    ), f"the chunk does not wait for its new members: {cluster.get_status_text()}"
+    for name in new_names:
+        cluster.run("node", "remove", name)
     cluster.wait_until_healthy()
     cluster.try_start_nodes(new_names)
     assert poll_until(

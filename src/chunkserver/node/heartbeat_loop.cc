@@ -14,13 +14,17 @@ HeartbeatLoop::HeartbeatLoop(NodeContext& context, RevocationArchive& revocation
       revocations_(revocations),
       peers_(context, [this] { RequestHeartbeat(); }),
       archive_(context, [this] { RequestHeartbeat(); }),
+      summary_(context, [this] { RequestHeartbeat(); }),
       assignment_(context, peers_, archive_),
       reports_(context, archive_) {
   context.rpc.Listen(kRequestHeartbeat, [this](const auto&, const auto&) { RequestHeartbeat(); });
 }
 
 Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
+  // At the same time, since a failover may be waiting for this node's first heartbeat.
+  const Task<> summary_load = summary_.Load();
   co_await archive_.Load();
+  co_await summary_load;
   next_periodic_at_ = context_.Now();
   for (;;) {
     heartbeat_requested_ = {};
@@ -105,6 +109,7 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
     stats.set_authority_expiration_seconds(own->expiration.authority_time.time_since_epoch() / 1s);
   }
   reports_.AddReport(request);
+  summary_.AddToRequest(request);
   peers_.AddWithdrawals(request);
   return request;
 }
@@ -142,6 +147,7 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
                                                        : proto::HeartbeatRequest::DIFFERENCE;
   if (response.needs_complete_report()) RequestHeartbeat();
   peers_.ApplyReleases(response);
+  summary_.Apply(response);
   if (!response.allows_floors() && context_.options.shard.supports_floors &&
       !release_check_.IsRunning()) {
     release_check_ = CheckControllerReleases();

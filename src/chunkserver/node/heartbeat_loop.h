@@ -4,6 +4,7 @@
 #include "chunkserver/node/assignment_table.h"
 #include "chunkserver/node/report_builder.h"
 #include "chunkserver/node/revocation_archive.h"
+#include "chunkserver/node/summary_archive.h"
 #include "chunkserver/node/version_archive.h"
 #include "replication/lease.h"
 
@@ -43,6 +44,7 @@ class HeartbeatLoop {
   VersionArchive versions_{context_};
   PeerTable peers_;
   RecordArchive archive_;
+  SummaryArchive summary_;
   AssignmentTable assignment_;
   ReportBuilder reports_;
   ClockRateMonitor clock_rate_;

@@ -168,19 +168,6 @@ void AuditForcedRecoveries(Cluster& cluster, CheckedVolume& volume) {
   });
 }
 
-Status CheckChunksAreAbsent(Cluster& cluster, const CheckedVolume& volume, uint64_t first_index,
-                            uint64_t end_index) {
-  for (Node* node : cluster.ListNodes(NodeKind::kChunkserver)) {
-    if (!node->IsRunning() || !node->is_ready) continue;
-    OfflineDrive drive(cluster.GetOptions(), *node);
-    for (uint64_t index = first_index; index < end_index; ++index) {
-      if (!drive.OpenReplica({volume.id, index}).ok()) continue;
-      return {StatusCode::kConflict, "{} has a replica of chunk index {}", node->GetName(), index};
-    }
-  }
-  return {};
-}
-
 void AuditImages(Cluster& cluster, const CheckedVolume& volume, Node& node) {
   OfflineDrive drive(cluster.GetOptions(), node);
   for (uint64_t index = 0; index < volume.layout.GetChunkCount(); ++index) {

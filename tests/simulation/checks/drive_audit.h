@@ -18,10 +18,6 @@ void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* 
 // that the survivor's drive lacks.
 void AuditForcedRecoveries(Cluster& cluster, CheckedVolume& volume);
 
-// Fails if a ready node has a replica of a chunk whose index is in [first_index, end_index).
-Status CheckChunksAreAbsent(Cluster& cluster, const CheckedVolume& volume, uint64_t first_index,
-                            uint64_t end_index);
-
 // Checks that no image on the node's drive has a block that is newer than the image admits (C4).
 void AuditImages(Cluster& cluster, const CheckedVolume& volume, Node& node);
 

@@ -84,7 +84,6 @@ class FaultContext {
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.
   Task<> restore;
-  uint64_t backup_size_bytes = 0;  // The size of `volume` in the backup of `restore`.
 
  private:
   struct MessageTrigger {

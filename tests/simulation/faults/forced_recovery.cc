@@ -155,11 +155,58 @@ Task<> RestoreOldMembers(FaultContext& context, proto::BackupPage backup) {
   StartRestore(context, backup);
 }
 
+// The old members then agree with `backup` again, and the new ones are stopped.
+Task<> RollBackSurvivorAndRestore(FaultContext& context, proto::BackupPage backup,
+                                  LostNodes removed_nodes, LostNode survivor) {
+  ChunkRecord record;
+  while (!record.IsForcedRecovery() || record.chunk.index != 0)
+    record = co_await context.cluster.WaitForChunkRecord();
+  std::ignore = co_await context.cluster.GetAdministrator().WaitUntilHealthy(kSequelTimeout);
+  co_await RunBursts(context, 4);
+  CLEAT_COVER("forced_recovery_hidden_by_rollback");
+  for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
+    KillNode(context, *context.cluster.FindNode(member.node));
+  }
+  KillNode(context, *survivor.node);
+  StartRestore(context, backup);
+  context.cluster.GetReplicaMonitor().ObserveRollback(ComputeNodeId(survivor.node->GetName()));
+  survivor.node->machine.GetDrive().RestoreSnapshot(*survivor.earlier_boot);
+  co_await context.restore;
+  context.RestartNode(*survivor.node);
+  for (const LostNode& lost : removed_nodes) context.RestartNode(*lost.node);
+}
+
+// Two members are removed with their disks intact, and new nodes replace them.
+Task<> HideForcedRecovery(FaultContext& context, proto::BackupPage backup) {
+  Cluster& cluster = context.cluster;
+  const auto volume = co_await cluster.GetAdministrator().GetVolume(context.volume.name);
+  CLEAT_CHECK(volume.ok());
+  const auto& members = volume->chunks(0).replicas();
+  LostNode survivor = {cluster.FindNode(members[0])};
+  const LostNodes nodes = {{{cluster.FindNode(members[1])}, {cluster.FindNode(members[2])}}};
+  KillNode(context, *survivor.node);
+  survivor.earlier_boot = survivor.node->machine.GetDrive().TakeSnapshot();
+  context.RestartNode(*survivor.node);
+  for (const size_t offset : {0, 1})
+    cluster.AddChunkserver(cluster.GetOptions().rack_count + offset);
+  co_await context.simulation.Sleep(kCatchUpTime);
+  context.volume.history.RecordLossOfTwoNodes();
+  context.volume.may_lose_writes = context.has_removed_node = true;
+  context.damaged_node = survivor.node;
+  ++context.damage_count;
+  for (const LostNode& lost : nodes) KillNode(context, *lost.node);
+  for (const LostNode& lost : nodes)
+    std::ignore = co_await cluster.GetAdministrator().RemoveNode(lost.node->GetName());
+  context.StartFault(
+      RollBackSurvivorAndRestore(context, std::move(backup), nodes, std::move(survivor)));
+}
+
 }  // namespace
 
 Task<> LoseTwoNodes(FaultContext& context) {
   const auto backup = co_await context.cluster.GetAdministrator().Call(kBackUpMetadata, {});
   CLEAT_CHECK(backup.ok());
+  if (context.random.DrawBool(0.15)) co_return co_await HideForcedRecovery(context, *backup);
   const LostNodes nodes = co_await LoseTwoMembers(context, context.random.DrawBool(0.8));
   const uint64_t sequel = context.random.DrawIndex(4);
   if (sequel == 0) context.StartFault(LoseSameNodesAgain(context, nodes));

@@ -2,8 +2,6 @@
 
 #include "chunkserver/node/record_archive.h"
 #include "chunkserver/peer_messages.h"
-#include "controller/metadata_keys.h"
-#include "rpc/metadata.pb.h"
 #include "simulation/faults/faults.h"
 
 namespace cleat {
@@ -151,12 +149,6 @@ void StartRestore(FaultContext& context, const proto::BackupPage& backup) {
   // A chunk that is created after the restore starts with the raised writer epoch.
   const bool may_grow = context.volume.acknowledged_size_bytes != UINT64_MAX;
   if (may_grow) ++context.volume.writer_count;
-  for (const proto::MetadataEntry& entry : backup.entries()) {
-    if (entry.key() != MakeVolumeKey(context.volume.id)) continue;
-    proto::VolumeRecord record;
-    CLEAT_CHECK(record.ParseFromString(entry.value()));
-    context.backup_size_bytes = record.size_bytes();
-  }
   context.restore = RestoreUntilDone(context, backup);
 }
 

@@ -153,10 +153,8 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   const bool unmounts_disks = std::ranges::any_of(
       plan.faults, [](const WeightedFault& fault) { return fault.type->run == StartWithoutDisks; });
   if (unmounts_disks) plan.initial_chunk_count = plan.chunk_count;
-  // A restore brings back the record of a deleted volume, whose chunks then stay unverified.
-  if (unmounts_disks || plan.forces_recovery || std::ranges::any_of(plan.faults, IsRestore)) {
-    RemoveFault(plan, CreateAndDeleteVolume);
-  }
+  // The operator forces the recovery of the checked volume only.
+  if (unmounts_disks || plan.forces_recovery) RemoveFault(plan, CreateAndDeleteVolume);
   if (plan.faults.empty()) plan.faults.push_back({&ListFaultTypes().front(), 1});
   return plan;
 }

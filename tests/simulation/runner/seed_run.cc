@@ -69,8 +69,6 @@ class SeedRun {
     // A resize waits for the restored chunks, and for three racks.
     if (growth_.IsRunning()) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitForTask(growth_, "the resize"));
-    if (has_restored && plan_.initial_chunk_count < plan_.chunk_count)
-      CLEAT_RETURN_IF_ERROR(RepeatUndoneResize().WithContext("the restored volume is too small"));
     CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress after the faults"));
     if (has_restored) GiveUpRetainedReplicas();
     CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
@@ -138,34 +136,13 @@ class SeedRun {
     while (!(co_await administrator_.Call(kResizeVolume, request)).ok()) {
       co_await simulation_.Sleep(200ms);
     }
-    // A restore brings back the old size, until the nodes have reported the later chunks.
-    if (HasFault(RestoreStaleMetadata) || HasFault(RollBackBeforeRestore)) co_return;
     volume_->acknowledged_size_bytes = request.size_bytes();
   }
 
-  // A restore undoes a resize that is later than the backup, but only for the last chunks of which
-  // no node has a replica. The history checks accept no loss of a write to them.
-  Status RepeatUndoneResize() {
-    proto::ResizeVolumeRequest request;
-    request.set_name(volume_->name);
-    request.set_size_bytes(plan_.chunk_count * kChunkBytes);
-    const Duration deadline = simulation_.GetTime() + kProgressTimeout;
-    while (true) {
-      CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info,
-                             cluster_.RunTask(administrator_.GetVolume(volume_->name)));
-      const uint64_t size_bytes = info.volume().size_bytes();
-      if (size_bytes == request.size_bytes()) return {};
-      if (size_bytes < faults_->backup_size_bytes)
-        return {StatusCode::kCorruptData, "its {} bytes are fewer than in the backup", size_bytes};
-      Status status =
-          CheckChunksAreAbsent(cluster_, *volume_, size_bytes / kChunkBytes, plan_.chunk_count);
-      if (status.ok()) {
-        CLEAT_COVER("operator_repeated_resize");
-        CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
-        status = cluster_.RunTask(administrator_.Call(kResizeVolume, request)).status();
-      }
-      if (status.ok() || simulation_.GetTime() >= deadline || !RunFor(1s)) return status;
-    }
+  // After a restore, the size may return later than the chunks that the backup has.
+  bool IsSizeComplete() {
+    const auto info = cluster_.RunTask(administrator_.GetVolume(volume_->name));
+    return info.ok() && info->volume().chunk_count() == plan_.chunk_count;
   }
 
   // Returns false after a violation.
@@ -289,13 +266,22 @@ class SeedRun {
   // runs on its real disk by now. The checks accept no loss of a write to the forced recovery.
   Status FollowRestoreAdvice() {
     const std::regex advice("may have later writes: ([a-z0-9/]+)");
+    const std::regex deletion_advice(
+        "((temporary|recovered)-[0-9a-f]+)( was deleted| has fewer|[^()]*[)] have lost)");
     const Duration deadline = simulation_.GetTime() + kVerificationTimeout;
     while (simulation_.GetTime() < deadline) {
       const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
-      if (status.ok() && status->unavailable_chunk_count() == 0) break;
+      if (status.ok() && status->unavailable_chunk_count() == 0 && IsSizeComplete()) break;
       const std::string text = status.ok() ? status->DebugString() : "";
-      const bool lacks_replicas = text.find("fewer than two known replicas") != std::string::npos;
-      if (std::smatch match; std::regex_search(text, match, advice)) {
+      const bool lacks_replicas =
+          text.find("of volume has fewer than two known replicas") != std::string::npos;
+      if (std::smatch match; std::regex_search(text, match, deletion_advice)) {
+        CLEAT_COVER("operator_repeated_deletion");
+        proto::DeleteVolumeRequest request;
+        request.set_name(match[1]);
+        request.set_force(true);
+        std::ignore = cluster_.RunTask(administrator_.Call(kDeleteVolume, request));
+      } else if (std::regex_search(text, match, advice)) {
         CLEAT_COVER("operator_excused_replaced_disk");
         faults_->has_removed_node = true;
         CLEAT_RETURN_IF_ERROR(cluster_.RunTask(administrator_.RemoveNode(match[1])).status());

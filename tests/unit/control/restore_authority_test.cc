@@ -73,6 +73,15 @@ TEST_F(LateNodesRestoreTest, RepairDoesNotOverwriteThemBeforeTheyAreReported) {
   ExpectRetainedReplicas();
 }
 
+TEST_F(LateNodesRestoreTest, SecondRestoreDoesNotExplainThem) {
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  StartLateNodes();
+  ExpectRetainedReplicas();
+}
+
 TEST_F(LateNodesRestoreTest, DamagedStoreWithARetainedReplicaIsNotErased) {
   StartLateNodes();
   ExpectRetainedReplicas();

@@ -275,8 +275,7 @@ TEST_F(RestoreTest, DowntimeOfAnUnknownNodeCountsFromTheRestore) {
   LoseEtcd();
   ASSERT_TRUE(Restore(backup).ok());
   simulation_.RunFor(10s);
-  EXPECT_THAT(GetStatusText(),
-              testing::ContainsRegex("unknown-[0-9a-f]+ has been down for 1?[0-9]s"));
+  EXPECT_THAT(GetStatusText(), testing::ContainsRegex("node0-next has been down for 1?[0-9]s"));
 }
 
 TEST_F(PromotionRestoreTest, PromotionWaitsUntilTheMembersThatStayHaveSavedTheLearner) {

@@ -78,13 +78,12 @@ TEST_F(MissingReplicasRestoreTest, ChunksThatOnlyTheBackupHasServeWithoutAnOpera
   ExpectUsableVolume(4);
 }
 
-TEST_F(MissingReplicasRestoreTest, ChunkThatAResizeCreatesAgainReusesNoEpoch) {
+TEST_F(MissingReplicasRestoreTest, ChunkThatNoNodeCreatedIsCreatedWithANewEpoch) {
   GrowWithoutNodes(3, 2);
   const Epoch granted_epoch = ListEpochs().at(1);
   RestartAfterRestore();
   ASSERT_TRUE(WaitUntilHealthy());
-  ASSERT_EQ(ListEpochs().size(), 1);
-  ASSERT_TRUE(Resize(2).ok());
+  simulation_.RunFor(1s);
   EXPECT_GT(ListEpochs().at(1), granted_epoch);
   ExpectUsableVolume(2);
 }
@@ -183,7 +182,8 @@ TEST_F(MissingReplicasRestoreTest, ForcedRecoveryWaitsForAHolderThatStopsAfterIt
 TEST_F(MissingReplicasRestoreTest, WriteToAChunkWhoseRecordNoNodeSavedIsRecovered) {
   for (TestNode& node : nodes_) {
     node.machine->GetDrive().SetFilter([](const DiskOperation& operation) {
-      return operation.file_name.starts_with(kRecordArchiveFileName);
+      return operation.file_name.starts_with(kRecordArchiveFileName) &&
+             operation.file_name.find(".summary") == std::string::npos;
     });
   }
   ASSERT_TRUE(Resize(2).ok());

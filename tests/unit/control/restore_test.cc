@@ -90,10 +90,17 @@ TEST_F(RestoreTest, WriterThatOpensBeforeAGrownChunkReturnsFencesIt) {
   };
   ASSERT_EQ(write_second_chunk(*volume_), StatusCode::kOk);
   simulation_.RunFor(2s);
+  // As after a resize by a release without summaries: otherwise the open would wait.
   for (TestNode& node : nodes_) {
-    if (!first_members.contains(node.name)) node.machine->LosePower();
+    node.machine->LosePower();
+    DriveSnapshot files = node.machine->GetDrive().TakeSnapshot();
+    std::erase_if(files,
+                  [](const auto& file) { return file.first.starts_with("chunk-records.summary"); });
+    node.machine->GetDrive().RestoreSnapshot(files);
   }
+  LoseEtcd();
   ASSERT_TRUE(Restore(backup).ok());
+  for (const std::string& name : first_members) StartNode(GetNode(name));
   const std::unique_ptr<Volume> old_writer = std::move(volume_);
   OpenWriter();
   ASSERT_EQ(volume_->GetSizeBytes(), kChunkBytes);

@@ -1,0 +1,127 @@
+#include "controller/restored_volumes.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hooks.h"
+#include "controller/restored_replicas.h"
+
+namespace cleat {
+namespace {
+
+void RemoveUnknownVolumeId(proto::ClusterRecord& cluster, VolumeId id) {
+  google::protobuf::RepeatedPtrField<proto::IdRange> ranges;
+  const auto add_range = [&](uint64_t begin, uint64_t end) {
+    if (begin >= end) return;
+    proto::IdRange& range = *ranges.Add();
+    range.set_begin(begin);
+    range.set_end(end);
+  };
+  for (const proto::IdRange& range : cluster.unknown_volume_ids()) {
+    add_range(range.begin(), std::min(range.end(), id.value));
+    add_range(std::max(range.begin(), id.value + 1), range.end());
+  }
+  cluster.mutable_unknown_volume_ids()->Swap(&ranges);
+}
+
+bool AreAllReplicasReported(const LeaderContext& context) {
+  const ClusterState& state = context.state;
+  const auto has_truncated_list = [](const NodeState* node) {
+    return node->HasRunningShards() && node->session.is_replica_list_truncated;
+  };
+  return context.Now() >= context.inherited_lease_expiry && state.unlisted_node_names.empty() &&
+         FindUnreportedNode(state) == nullptr &&
+         std::ranges::none_of(state.GetNodes(), has_truncated_list);
+}
+
+// Whether a disk that was in use after the backup has not reported, so that a chunk without any
+// replica may have been lost.
+bool IsAnyDiskMissing(const ClusterState& state) {
+  const uint64_t backup_version = state.cluster.record.backup_version();
+  return std::ranges::any_of(state.GetNodes(), [&](const NodeState* node) {
+    if (node->IsRemoved() && node->record.version() <= backup_version) return false;
+    return !HasReportedReplicas(state, *node) ||
+           node->session.stats.disk_replacement_version() >= backup_version;
+  });
+}
+
+}  // namespace
+
+void RestoredVolumes::RequireChunk(ChunkId chunk) {
+  ScheduleRecovery(chunk.volume, chunk.index + 1);
+}
+
+void RestoredVolumes::AdoptReportedSizes() {
+  ClusterState& state = context_.state;
+  absl::erase_if(state.reported_sizes, [&](const auto& entry) {
+    const VolumeState* volume = state.FindVolume(entry.first);
+    if (volume == nullptr) return !state.IsVolumeUnknown(entry.first);
+    if (state.GetReportedSize(entry.first) <= volume->record.size_bytes()) return true;
+    if (CorrectSize(volume->record, volume->chunks.size()).size_bytes() >
+        volume->record.size_bytes()) {
+      ScheduleRecovery(entry.first, 0);
+    }
+    return false;
+  });
+}
+
+proto::VolumeRecord RestoredVolumes::CorrectSize(proto::VolumeRecord record,
+                                                 uint64_t chunk_count) const {
+  ClusterState& state = context_.state;
+  const uint64_t old_chunk_count = GetChunkCount(record.size_bytes());
+  chunk_count = std::max(chunk_count, old_chunk_count);
+  const uint64_t reported_bytes =
+      std::max(state.GetReportedSize({record.volume_id()}), record.size_bytes());
+  const uint64_t reported_chunk_count = GetChunkCount(reported_bytes);
+  const bool is_adopted = reported_chunk_count == chunk_count ||
+                          (reported_chunk_count > chunk_count && AreAllReplicasReported(context_));
+  record.set_size_bytes(is_adopted ? reported_bytes : chunk_count * kChunkBytes);
+  // Otherwise the chunks that no node has reported were never created, and are created now.
+  if (is_adopted && IsAnyDiskMissing(state)) chunk_count = reported_chunk_count;
+  if (chunk_count > old_chunk_count) record.set_recovered_chunk_count(chunk_count);
+  return record;
+}
+
+void RestoredVolumes::ScheduleRecovery(VolumeId id, uint64_t chunk_count) {
+  uint64_t& required_count = required_chunk_counts_[id];
+  required_count = std::max(required_count, chunk_count);
+  if (!recovery_.IsRunning()) recovery_ = RecoverVolumes();
+}
+
+Task<> RestoredVolumes::RecoverVolumes() {
+  while (!required_chunk_counts_.empty()) {
+    co_await Sleep(context_.runtime.clock, 1ms);
+    if (!context_.CanChangeMetadata()) {
+      co_await Sleep(context_.runtime.clock, 100ms);
+      continue;
+    }
+    co_await RecoverVolume(required_chunk_counts_.begin()->first);
+  }
+}
+
+Task<> RestoredVolumes::RecoverVolume(VolumeId id) {
+  ClusterState& state = context_.state;
+  const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
+  VolumeState* volume = nullptr;
+  while ((volume = state.FindVolume(id)) != nullptr && volume->has_pending_write) {
+    co_await context_.transactions.WaitForCommit();
+  }
+  const uint64_t chunk_count = required_chunk_counts_.extract(id).mapped();
+  if (context_.is_frozen || (volume == nullptr && !state.IsVolumeUnknown(id))) co_return;
+  proto::VolumeRecord record = volume == nullptr ? proto::VolumeRecord() : volume->record;
+  record.set_volume_id(id.value);
+  record = CorrectSize(std::move(record), chunk_count);
+  if (volume != nullptr && record.size_bytes() == volume->record.size_bytes()) co_return;
+  CLEAT_COVER("volume_recovered_after_restore");
+  if (volume != nullptr) co_return co_await context_.writer.WriteVolume(std::move(record));
+
+  std::string name = fmt::format("recovered-{}", id);
+  while (state.FindVolumeByName(name) != nullptr) name += '_';
+  spdlog::warn("volume {} was created after the backup; it is now named {}", id, name);
+  record.set_name(name);
+  record.set_writer_epoch(state.cluster.record.restore_floor());
+  proto::ClusterRecord cluster = state.cluster.record;
+  RemoveUnknownVolumeId(cluster, id);
+  co_await context_.writer.CreateVolume(std::move(cluster), std::move(record));
+}
+
+}  // namespace cleat

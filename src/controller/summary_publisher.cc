@@ -1,0 +1,82 @@
+#include "controller/summary_publisher.h"
+
+#include <algorithm>
+
+#include "rpc/cluster_summary.pb.h"
+#include "rpc/summary_digest.h"
+
+namespace cleat {
+namespace {
+
+// Bounds what a burst of new volumes or nodes costs every node in traffic and syncs.
+constexpr Duration kRoutinePublicationInterval = 1s;
+constexpr size_t kMaxRecentDigests = 1024;
+
+}  // namespace
+
+std::string EncodeSummary(ClusterState& state) {
+  proto::ClusterSummary summary;
+  summary.set_cluster_id(state.cluster.record.cluster_id());
+  summary.set_next_volume_id(state.cluster.record.next_volume_id());
+  *summary.mutable_unknown_volume_ids() = state.cluster.record.unknown_volume_ids();
+  summary.set_forced_recovery_version(state.forced_recovery_version);
+  summary.mutable_restore_floors()->Add(state.restore_floors.begin(), state.restore_floors.end());
+
+  absl::btree_set<std::string> names = state.unlisted_node_names;
+  for (const NodeState* node : state.GetNodes()) {
+    // A node that only a chunk's record has named has a name that is not its own.
+    const std::string& name = node->record.name();
+    if (!node->IsRemoved() && ComputeNodeId(name) == node->id) names.insert(name);
+  }
+  for (const std::string& name : names) summary.add_node_names(name);
+
+  absl::btree_map<VolumeId, uint64_t> sizes;
+  for (const auto& [id, size_bytes] : state.reported_sizes) {
+    if (state.IsVolumeUnknown(id)) sizes[id] = size_bytes;
+  }
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (volume->IsRevived()) continue;
+    sizes[volume->GetId()] = std::max({volume->record.size_bytes(), volume->announced_size_bytes,
+                                       state.GetReportedSize(volume->GetId())});
+  }
+  for (const auto& [id, size_bytes] : sizes) {
+    proto::VolumeSize& volume = *summary.add_volumes();
+    volume.set_volume_id(id.value);
+    volume.set_size_bytes(size_bytes);
+    volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
+  }
+  return summary.SerializeAsString();
+}
+
+void SummaryPublisher::AddToResponse(const NodeState& node, Instant now,
+                                     proto::HeartbeatResponse& response) {
+  // The complete report has the node's summary, which this one then includes.
+  const proto::NodeStats& stats = node.session.stats;
+  if (!node.session.has_complete_report || !stats.has_summary_digest()) return;
+  if (state_.summary_change == SummaryChange::kUrgent ||
+      now >= published_at_ + kRoutinePublicationInterval) {
+    Publish(now);
+  }
+  if (stats.summary_digest() != digests_.front()) response.set_cluster_summary(summary_);
+}
+
+uint64_t SummaryPublisher::Publish(Instant now) {
+  if (std::exchange(state_.summary_change, SummaryChange::kNone) == SummaryChange::kNone) {
+    return sequence_;
+  }
+  summary_ = EncodeSummary(state_);
+  published_at_ = now;
+  digests_.push_front(ComputeSummaryDigest(summary_));
+  if (digests_.size() > kMaxRecentDigests) digests_.pop_back();
+  return ++sequence_;
+}
+
+bool SummaryPublisher::HasSaved(const NodeState& node, uint64_t sequence) const {
+  if (!node.HasRunningShards()) return false;
+  const proto::NodeStats& stats = node.session.stats;
+  const auto saved = std::ranges::find(digests_, stats.saved_summary_digest());
+  return !stats.has_summary_digest() ||
+         (saved != digests_.end() && sequence_ - (saved - digests_.begin()) >= sequence);
+}
+
+}  // namespace cleat

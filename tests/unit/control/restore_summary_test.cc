@@ -1,0 +1,257 @@
+// Sizes, deletions, forced recoveries and nodes that came after the backup.
+
+#include <gmock/gmock.h>
+
+#include "unit/control/restore_fixture.h"
+
+namespace cleat {
+namespace {
+
+using testing::HasSubstr;
+
+class SummaryRestoreTest : public RestoreTest {
+ protected:
+  SummaryRestoreTest() { options_.balance_interval = 1h; }
+
+  Status Resize(uint64_t size_bytes) {
+    proto::ResizeVolumeRequest request;
+    request.set_name("v");
+    request.set_size_bytes(size_bytes);
+    return Call(kResizeVolume, request).status();
+  }
+
+  Result<std::unique_ptr<Volume>> OpenReader() {
+    return simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kReader));
+  }
+
+  // No process survives, so only the disks know what the backup lacks.
+  void RestoreAfterPowerLoss(const proto::RestoreRequest& backup) {
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup).ok());
+  }
+
+  void StartNodes(std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) StartNode(nodes_[index]);
+  }
+};
+
+// The volume has 1.25 chunks in the backup.
+class PartialChunkRestoreTest : public SummaryRestoreTest {
+ protected:
+  static constexpr uint64_t kOldBytes = kChunkBytes + kChunkBytes / 4;
+  static constexpr uint64_t kNewBytes = kChunkBytes + kChunkBytes / 2;
+
+  void SetUp() override {
+    StartWithVolume(3, 3);
+    ASSERT_TRUE(Resize(kOldBytes).ok());
+    ASSERT_TRUE(WaitUntilHealthy());
+    backup_ = BackUp();
+  }
+
+  void GrowAndWrite(uint64_t size_bytes) {
+    ASSERT_TRUE(Resize(size_bytes).ok());
+    ASSERT_TRUE(
+        simulation_.RunUntilDone(volume_->Write(size_bytes - 3, Buffer::CopyFrom("end"))).ok());
+  }
+
+  void ExpectSizeAndWrite(Volume& reader, uint64_t size_bytes) {
+    const Result<Buffer> data = simulation_.RunUntilDone(reader.Read({size_bytes - 3, 3}, 60s));
+    ASSERT_TRUE(data.ok()) << data.status().message();
+    EXPECT_EQ(data->view(), "end");
+    EXPECT_EQ(reader.GetSizeBytes(), size_bytes);
+  }
+
+  proto::RestoreRequest backup_;
+};
+
+TEST_F(PartialChunkRestoreTest, ResizeWithinTheLastChunkSurvives) {
+  GrowAndWrite(kNewBytes);
+  RestoreAfterPowerLoss(backup_);
+  EXPECT_THAT(OpenReader().status().message(), HasSubstr("may be larger"));
+  StartNodes({0, 1, 2});
+  ExpectSizeAndWrite(**OpenReader(), kNewBytes);
+}
+
+TEST_F(PartialChunkRestoreTest, ResizeThatAddsAChunkIsNotRoundedUp) {
+  GrowAndWrite(kNewBytes + kChunkBytes);
+  simulation_.RunFor(2s);
+  RestoreAfterPowerLoss(backup_);
+  StartNodes({0, 1, 2});
+  ExpectSizeAndWrite(**OpenReader(), kNewBytes + kChunkBytes);
+}
+
+TEST_F(PartialChunkRestoreTest, ReaderFromBeforeTheResizeWaitsForTheSize) {
+  const std::unique_ptr<Volume> reader = *OpenReader();
+  GrowAndWrite(kNewBytes);
+  RestoreAfterPowerLoss(backup_);
+  EXPECT_EQ(simulation_.RunUntilDone(reader->Read({kOldBytes, 3}, 5s)).status().code(),
+            StatusCode::kTimeout);
+  StartNodes({0, 1, 2});
+  ExpectSizeAndWrite(*reader, kNewBytes);
+}
+
+TEST_F(PartialChunkRestoreTest, SizeSurvivesTwoRestoresOfTheSameBackup) {
+  GrowAndWrite(kNewBytes);
+  for (int count = 0; count < 2; ++count) {
+    RestoreAfterPowerLoss(backup_);
+    StartNodes({0, 1, 2});
+    simulation_.RunFor(3s);
+  }
+  ExpectSizeAndWrite(**OpenReader(), kNewBytes);
+}
+
+TEST_F(PartialChunkRestoreTest, ResizeTakesEffectOnlyAfterTwoMembersHaveSavedIt) {
+  for (const size_t index : {0, 1}) {
+    nodes_[index].machine->GetDrive().SetFilter([](const DiskOperation& operation) {
+      return operation.file_name.find(".summary") != std::string::npos;
+    });
+  }
+  EXPECT_THAT(Resize(kNewBytes).message(), HasSubstr("must save the new size"));
+  EXPECT_EQ(DescribeVolume().volume().size_bytes(), kOldBytes);
+  nodes_[0].machine->GetDrive().SetFilter(nullptr);
+  nodes_[0].machine->GetDrive().ReleaseHeldOperations();
+  EXPECT_TRUE(Resize(kNewBytes).ok());
+}
+
+TEST_F(SummaryRestoreTest, GrownVolumeWaitsForNodesThatJoinedAfterTheBackup) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  for (size_t index = 0; index < 3; ++index)
+    StartNode(AddNode(fmt::format("later{}", index), nodes_[index].rack));
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(Resize(2 * kChunkBytes).ok());
+  ASSERT_THAT(DescribeVolume().chunks(1).replicas(), testing::Each(testing::StartsWith("later")));
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("two").ok());
+  simulation_.RunFor(2s);
+  RestoreAfterPowerLoss(backup);
+  StartNodes({0, 1, 2});
+  simulation_.RunFor(30s);
+  EXPECT_THAT(GetStatusText(), HasSubstr("volume v had 20GiB before the restore"));
+  EXPECT_THAT(Resize(2 * kChunkBytes).message(), HasSubstr("node later"));
+  EXPECT_THAT(OpenReader().status().message(), HasSubstr("start node later"));
+  StartNodes({3, 4, 5});
+  OpenWriter();
+  EXPECT_EQ(volume_->GetSizeBytes(), 2 * kChunkBytes);
+  EXPECT_TRUE(EachChunkContains("two"));
+}
+
+TEST_F(SummaryRestoreTest, GrownChunkWhoseNodesAreLostDoesNotReturnEmpty) {
+  StartWithVolume(6, 3);
+  const proto::RestoreRequest backup = BackUp();
+  const std::set<std::string> first_members = ListReplicaNodes();
+  ASSERT_TRUE(Resize(2 * kChunkBytes).ok());
+  RestoreAfterPowerLoss(backup);
+  for (TestNode& node : nodes_) {
+    first_members.contains(node.name) ? StartNode(node) : RemoveNode(node.name);
+  }
+  simulation_.RunFor(30s);
+  EXPECT_THAT(GetStatusText(), HasSubstr("restored chunk 1 of v has fewer than two"));
+}
+
+TEST_F(SummaryRestoreTest, DeletedVolumeIsNotServedFromTheReplicasOfStoppedNodes) {
+  StartWithVolume(4, 4);
+  const proto::RestoreRequest backup = BackUp();
+  for (const std::string& name : ListReplicaNodes()) GetNode(name).machine->LosePower();
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_force(true);
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  simulation_.RunFor(2s);
+  // The second time, every node has a summary from after the first restore.
+  for (int count = 0; count < 2; ++count) {
+    RestoreAfterPowerLoss(backup);
+    StartNodes({0, 1, 2, 3});
+    simulation_.RunFor(60s);
+    EXPECT_EQ(DescribeFirstChunk().primary(), "");
+    EXPECT_THAT(GetStatusText(), HasSubstr("volume v was deleted after the backup"));
+  }
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(SummaryRestoreTest, ChunkWaitsForLaterNodesIfAMemberHasDeletedItsReplica) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  for (const char* name : {"node0", "node1"}) {
+    GetNode(name).machine->LosePower();
+    ReplaceNode(name);
+  }
+  ReplaceNode("node2");
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(5s);
+  RestoreAfterPowerLoss(backup);
+  StartNodes({0, 1, 2});
+  simulation_.RunFor(60s);
+  EXPECT_EQ(DescribeFirstChunk().primary(), "");
+  EXPECT_THAT(GetStatusText(), testing::ContainsRegex("start node node.-next"));
+  StartNodes({3, 4, 5});
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+// The three old members agree with the backup, because the survivor of a forced recovery is rolled
+// back. Its two new members are stopped.
+class WitnessedForkRestoreTest : public SummaryRestoreTest {
+ protected:
+  void ForkAndRollBack() {
+    backup_ = BackUp();
+    nodes_[2].machine->LosePower();
+    const DriveSnapshot snapshot = nodes_[2].machine->GetDrive().TakeSnapshot();
+    StartNode(nodes_[2]);
+    simulation_.RunFor(5s);
+    ForkHistory();
+    ASSERT_TRUE(WaitUntilHealthy());
+    simulation_.RunFor(2s);
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    nodes_[2].machine->GetDrive().RestoreSnapshot(snapshot);
+  }
+
+  void ExpectChunkToWaitForTheNewMembers() {
+    ASSERT_TRUE(Restore(backup_).ok());
+    for (TestNode& node : nodes_) {
+      if (!node.name.ends_with("-next")) StartNode(node);
+    }
+    simulation_.RunFor(60s);
+    EXPECT_EQ(DescribeFirstChunk().primary(), "");
+    EXPECT_THAT(GetStatusText(), testing::ContainsRegex("start node node.-next"));
+    for (const char* name : {"node0-next", "node1-next"}) StartNode(GetNode(name));
+    OpenWriter();
+    EXPECT_TRUE(EachChunkContains("new"));
+  }
+
+  proto::RestoreRequest backup_;
+};
+
+TEST_F(WitnessedForkRestoreTest, AnyOtherNodeRevealsIt) {
+  StartWithVolume(3, 3);
+  StartNode(AddNode("witness", nodes_[2].rack));
+  simulation_.RunFor(2s);
+  ForkAndRollBack();
+  LoseEtcd();
+  ExpectChunkToWaitForTheNewMembers();
+}
+
+TEST_F(WitnessedForkRestoreTest, FormerLeaderRevealsIt) {
+  StartWithVolume(3, 3);
+  ForkAndRollBack();
+  const TestController& leader = GetLeader();
+  for (TestController& controller : controllers_) {
+    if (&controller != &leader) controller.machine->CrashProcesses();
+  }
+  etcds_.back().ReplaceContents({});
+  simulation_.RunFor(10s);
+  ExpectChunkToWaitForTheNewMembers();
+}
+
+TEST_F(WitnessedForkRestoreTest, FormerStandbyRevealsIt) {
+  StartWithVolume(3, 3);
+  ForkAndRollBack();
+  GetLeader().machine->CrashProcesses();
+  etcds_.back().ReplaceContents({});
+  simulation_.RunFor(10s);
+  ExpectChunkToWaitForTheNewMembers();
+}
+
+}  // namespace
+}  // namespace cleat
