@@ -256,6 +256,15 @@ inline constexpr uint64_t kMaxGroupCommitBytes = 160 * kKiB;
 inline constexpr Duration kIdleMarkerDelay = 20ms;
 // Bounds the time that one step of reclaiming the log takes on the event loop.
 inline constexpr size_t kMaxReclaimStepBatches = 2048;
+// Reads that keep failing for this long are not expected to succeed. A disk that fails all of them
+// is taken out of service earlier.
+inline constexpr Duration kReadErrorTimeout = 10s;
+// A replica remembers its damage as this many ranges, which may then include intact blocks.
+inline constexpr size_t kMaxDamagedRanges = 64;
+// A primary tries again to repair damage after at most this long.
+inline constexpr Duration kMaxRepairRetryDelay = 4s;
+// A heartbeat names at most this many chunks whose local replica has damage.
+inline constexpr size_t kMaxReportedDamagedChunks = 1024;
 inline constexpr Duration kSpaceSampleLifetime = 100ms;
 inline constexpr size_t kMaxOpenImageFiles = 512;
 inline constexpr size_t kRunsPerSubmissionLock = 256;
@@ -272,6 +281,8 @@ constexpr size_t CountFilesPerCheck(size_t file_count, Duration interval) {
 }
 
 static_assert(kMaxSmallPayloadBytes < kMaxGroupCommitBytes);
+static_assert(kDiskFailureTimeout < kReadErrorTimeout &&
+              kMaxRepairRetryDelay < kReadErrorTimeout / 2);
 
 // ---- Network and threads
 

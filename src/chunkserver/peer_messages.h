@@ -85,7 +85,7 @@ struct StatusMessage {
   uint8_t is_partial : 7 = 0;  // Release 0.1.0 takes it for `is_copying`.
   uint8_t can_vote = 0;        // See ChunkAssignment::can_vote.
   uint8_t is_low_on_space = 0;
-  uint8_t reserved = 0;
+  uint8_t has_damaged_blocks = 0;  // kListDamage would return some.
 };
 
 // D2. It is returned unchanged if the recipient has sealed exactly `address.epoch`.
@@ -135,6 +135,10 @@ struct RepairRequest {
   ImageHeader image;
 };
 
+struct ListDamageRequest {
+  ReplicaAddress address;
+};
+
 struct DigestRequest {
   ReplicaAddress address;
   ByteRange range;
@@ -142,10 +146,17 @@ struct DigestRequest {
   uint64_t max_read_bytes = 0;
 };
 
-// The trailer is the corrupt ranges, as ByteRange values.
+// The trailer is the corrupt ranges, as ByteRange values. See RangeDigest.
 struct DigestResponse {
   ByteRange range;
+  uint64_t crc_digest = 0;
+};
+
+// The payload of a DigestResponse. Earlier releases send none.
+struct DigestDetails {
   uint64_t digest = 0;
+  uint32_t has_read_error = 0;
+  uint32_t has_recent_read_error = 0;
 };
 
 inline constexpr Notification<AppendMessage> kAppend{20, kChunkservers};
@@ -162,11 +173,14 @@ inline constexpr Method<Empty, Empty> kBarrier{26, kChunkservers};
 inline constexpr Method<ReplicaAddress, SealResponse> kSeal{30, kChunkservers};
 // The request's trailer lists identities, as LogRun values. The response holds the first few: their
 // headers in the trailer, and their payloads in the payload. kNotFound if the first is not logged.
+// A response with one write's header and no payload means that the payload is lost (V3).
 // The request's payload is as in rpc/disk_latency.h: a slower disk gets more records at once.
 inline constexpr Method<ReplicaAddress, Empty> kFetch{31, kChunkservers};
 inline constexpr Method<BeginCopyRequest, BeginCopyResponse> kBeginCopy{32, kChunkservers};
 inline constexpr Method<ReadImageRequest, ImageHeader> kReadImage{33, kChunkservers};
 inline constexpr Method<RepairRequest, Empty> kRepair{34, kChunkservers};
 inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers};
+// The response's trailer is ReplicaState::damage, as ByteRange values.
+inline constexpr Method<ListDamageRequest, Empty> kListDamage{36, kChunkservers};
 
 }  // namespace cleat

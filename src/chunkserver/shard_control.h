@@ -80,6 +80,7 @@ struct AssignmentUpdate {
   uint32_t extra_copy_rate_percent = 0;       // Raises ShardOptions::copy_bytes_per_second.
   bool allows_floors = false;                 // The whole cluster has been upgraded (P2).
   std::vector<uint64_t> revoked_credentials;  // Those that no earlier update had.
+  std::vector<ReplicaId> lost_replicas;       // The lost members of ShardReport::damaged_chunks.
 };
 
 enum class PrimaryPhase : uint8_t {
@@ -131,6 +132,7 @@ struct ShardReport {
   std::vector<PrimaryReport> primaries;
   std::vector<ReplicaReport> replicas;
   std::vector<CopyReport> copies;
+  std::vector<ChunkId> damaged_chunks;  // Their assigned replicas have known damage.
   StoreStats store;
   bool is_low_on_space = false;
 };

@@ -180,6 +180,18 @@ bool RenewLease(LeaderContext& context, NodeState& node) {
   return true;
 }
 
+void AddLostMembers(ClusterState& state, const proto::NodeStats& stats,
+                    proto::HeartbeatResponse& response) {
+  for (const proto::ReplicaName& name : stats.damaged_chunks()) {
+    const ChunkState* chunk = state.FindChunk({{name.volume_id()}, name.chunk_index()});
+    if (chunk == nullptr || !chunk->IsStored()) continue;
+    for (uint8_t index = 0; index < kReplicaCount; ++index) {
+      if (!IsMemberLost(*chunk, index)) continue;
+      response.add_lost_replica_ids(chunk->record.replicas[index].id.value);
+    }
+  }
+}
+
 bool IsHandoverFinished(const NodeState& node) {
   return std::ranges::none_of(node.chunks, [&](const auto& entry) {
     const ChunkState& chunk = *entry.second;
@@ -281,6 +293,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
   response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));
   context.summaries.AddToResponse(node, context.Now(), response);
+  AddLostMembers(context.state, request.stats(), response);
   BuildAssignment(context.state, node, request.assignment_version(), response);
   return response;
 }

@@ -1,1 +1,1 @@
-cleat_add_library(cleat_store cleat_io cleat_replication cleat_scheduling)
+cleat_add_library(cleat_store cleat_io cleat_replication cleat_scheduling PkgConfig::xxhash)

@@ -1,5 +1,7 @@
 #include "store/block_table.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -10,17 +12,41 @@
 
 namespace cleat {
 
+uint64_t HashBlock(std::string_view block, uint64_t offset) {
+  return XXH3_64bits_withSeed(block.data(), block.size(), offset);
+}
+
+BlockChecksum BlockChecksum::Compute(std::string_view block, uint32_t crc, uint64_t offset) {
+  return {crc ^ static_cast<uint32_t>(HashBlock(block, offset)), /*has_hash=*/true};
+}
+
+bool BlockChecksum::Matches(std::string_view block, uint64_t offset) const {
+  const uint32_t crc = ComputeCrc32c(block);
+  return value == (has_hash ? Compute(block, crc, offset).value : crc);
+}
+
 uint32_t TablePage::ComputeSectorCrc(const Sector& sector) {
   return ComputeCrc32c(ViewBytes(sector).substr(sizeof(sector.crc)));
 }
 
-void TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index) {
+void TablePage::MarkAllDamaged() {
+  for (Sector& sector : sectors_) sector.states.fill(BlockState::kDamaged);
+}
+
+Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index,
+                         PageGeneration generation) {
   uint64_t sector_index = page_index * kSectorsPerTablePage;
   for (Sector& sector : sectors_) {
     sector = *ConsumeStruct<Sector>(bytes);
-    const bool is_intact =
-        sector.version == kStoreFormatVersion && sector.image_id == GetImageFileId(image_id) &&
-        sector.sector_index == sector_index && sector.crc == ComputeSectorCrc(sector);
+    const bool is_own =
+        sector.image_id == GetImageFileId(image_id) && sector.crc == ComputeSectorCrc(sector);
+    if (is_own && sector.version != kStoreFormatVersion) {
+      return {StatusCode::kUnsupportedVersion,
+              "image format version {} is not supported; this program reads version {}",
+              sector.version, kStoreFormatVersion};
+    }
+    const bool is_current = static_cast<PageGeneration>(sector.generation - generation) <= 1;
+    const bool is_intact = is_own && is_current && sector.sector_index == sector_index;
     ++sector_index;
     if (is_intact) continue;
     CLEAT_COVER("store_found_damaged_table_sector");
@@ -29,24 +55,35 @@ void TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t page_
     sector.states.fill(BlockState::kDamaged);
     sector.seqs.fill(std::numeric_limits<Seq>::max());
   }
+  return {};
 }
 
-void TablePage::Encode(uint64_t image_id, uint64_t page_index, char* output) const {
+void TablePage::Encode(uint64_t image_id, uint64_t page_index, PageGeneration generation,
+                       char* output) const {
   uint64_t sector_index = page_index * kSectorsPerTablePage;
   for (Sector sector : sectors_) {
     sector.version = kStoreFormatVersion;
     sector.image_id = GetImageFileId(image_id);
     sector.sector_index = sector_index++;
+    sector.generation = generation;
     sector.crc = ComputeSectorCrc(sector);
     output = std::ranges::copy(ViewBytes(sector), output).out;
   }
 }
 
-void TablePage::SetBlock(uint64_t offset, BlockState state, uint32_t crc, Seq seq) {
+BlockChecksum TablePage::GetChecksum(uint64_t offset) const {
+  const Sector& sector = GetSector(offset);
+  const size_t index = GetIndex(offset);
+  return {sector.crcs[index], (sector.hashed_blocks >> index & 1) != 0};
+}
+
+void TablePage::SetBlock(uint64_t offset, BlockState state, BlockChecksum checksum, Seq seq) {
   Sector& sector = sectors_[GetSectorIndex(offset)];
   const size_t index = GetIndex(offset);
   sector.states[index] = state;
-  sector.crcs[index] = crc;
+  sector.crcs[index] = checksum.value;
+  const uint64_t bit = uint64_t{1} << index;
+  sector.hashed_blocks = (sector.hashed_blocks & ~bit) | (checksum.has_hash ? bit : 0);
   Seq& last_modified = sector.seqs[index / kBlocksPerSeq];
   last_modified = std::max(last_modified, seq);
 }

@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/product_limits.h"
+#include "base/status.h"
 #include "io/disk.h"
 
 namespace cleat {
@@ -34,24 +35,46 @@ constexpr uint64_t GetFileOffset(uint64_t offset, BlockState slot) {
 inline constexpr uint64_t kImageFileBytes =
     GetFileOffset(kChunkBytes, BlockState::kAlternateSlot) + kBlockBytes;
 
+// Counts the writes of one table page, modulo 256.
+using PageGeneration = uint8_t;
+
+// A hash that is no CRC. All blocks that end with their own CRC32C have the same CRC32C.
+uint64_t HashBlock(std::string_view block, uint64_t offset);
+
+// What the table holds to verify one block.
+struct BlockChecksum {
+  // `crc` is the CRC32C that `block` had when it was received. `offset` is in the chunk.
+  static BlockChecksum Compute(std::string_view block, uint32_t crc, uint64_t offset);
+  bool Matches(std::string_view block, uint64_t offset) const;
+
+  uint32_t value = 0;
+  bool has_hash = false;  // Logs before version 4 had images with the CRC32C alone.
+};
+
 // One page of the table. Each sector has its own checksum, so a torn write leaves every block's
 // entry wholly old or wholly new. Methods take offsets in the chunk, within the page's span.
 class TablePage {
  public:
   // `image_id` and `page_index` are part of the checksums. The blocks of a sector that fails its
-  // checksum are kDamaged, and count as modified after every seq.
-  void Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index);
+  // checksum are kDamaged, and count as modified after every seq. So are those of a sector that has
+  // missed a write: it must have `generation`, or the next one after an interrupted update. Fails
+  // with kUnsupportedVersion.
+  Status Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index,
+                PageGeneration generation);
+  // For a new page that replaces an unreadable one: no block is a hole until SetBlock says so.
+  void MarkAllDamaged();
   // Writes kBlockBytes to `output`.
-  void Encode(uint64_t image_id, uint64_t page_index, char* output) const;
+  void Encode(uint64_t image_id, uint64_t page_index, PageGeneration generation,
+              char* output) const;
 
   BlockState GetState(uint64_t offset) const { return GetSector(offset).states[GetIndex(offset)]; }
-  uint32_t GetCrc(uint64_t offset) const { return GetSector(offset).crcs[GetIndex(offset)]; }
+  BlockChecksum GetChecksum(uint64_t offset) const;
   // No record after this seq changed the block.
   Seq GetSeq(uint64_t offset) const {
     return GetSector(offset).seqs[GetIndex(offset) / kBlocksPerSeq];
   }
   // The block's seq only rises.
-  void SetBlock(uint64_t offset, BlockState state, uint32_t crc, Seq seq);
+  void SetBlock(uint64_t offset, BlockState state, BlockChecksum checksum, Seq seq);
 
   // Blocks that are not holes.
   uint64_t CountAllocatedBlocks() const;
@@ -63,7 +86,9 @@ class TablePage {
     uint32_t version = 0;
     uint64_t image_id = 0;
     uint64_t sector_index = 0;
-    std::array<uint64_t, 5> reserved{};
+    uint64_t generation = 0;
+    uint64_t hashed_blocks = 0;  // A bit for each block: BlockChecksum::has_hash.
+    std::array<uint64_t, 3> reserved{};
     std::array<BlockState, kBlocksPerTableSector> states{};
     std::array<Seq, kBlocksPerTableSector / kBlocksPerSeq> seqs{};
     std::array<uint32_t, kBlocksPerTableSector> crcs{};

@@ -10,6 +10,10 @@ namespace cleat {
 namespace {
 
 constexpr uint32_t kTransferFormatVersion = 1;
+// Only for a transfer that has a damaged run, so that earlier releases accept all others.
+constexpr uint32_t kDamageTransferVersion = 2;
+
+enum class RunType : uint32_t { kHole = 0, kData = 1, kDamaged = 2 };
 
 // ImageBlocks::encoded is this, a TransferRun for each run, and then the runs' data.
 struct TransferHeader {
@@ -19,9 +23,11 @@ struct TransferHeader {
 };
 
 struct TransferRun {
+  uint64_t GetDataBytes() const { return type == RunType::kData ? range.length : 0; }
+
   ByteRange range;
   Seq seq = 0;
-  uint32_t has_data = 0;
+  RunType type = RunType::kHole;
   uint32_t data_crc = 0;
 };
 
@@ -41,7 +47,11 @@ uint64_t MixBits(uint64_t value) {
 }
 
 Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, OverlayRun run) {
-  CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, co_await view.Read(run.range));
+  Result<VerifiedBytes> read = co_await view.Read(run.range);
+  if (read.ok() ? read->has_read_error : read.status().code() == StatusCode::kIoError) {
+    co_return update.FailOnReadError(run.range);
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, std::move(read));
   const UpdateMode mode = run.is_covered ? UpdateMode::kReplayable : UpdateMode::kAtomic;
   // A block that was discarded piece by piece is freed too.
   if (blocks.corrupt_ranges.empty() && run.has_discard && IsZero(blocks.bytes.view())) {
@@ -56,45 +66,78 @@ Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, const Over
   return update.OverwriteBlocks(run.range.offset, *std::move(blocks), run.seq);
 }
 
-Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& digest) {
+Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& digest,
+                       RangeSet& damage) {
   CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes blocks, co_await view.Read(range));
-  for (const ByteRange corrupt : blocks.corrupt_ranges) {
-    digest.corrupt_ranges.push_back(WidenToBlocks(corrupt));
-  }
+  for (const ByteRange corrupt : blocks.corrupt_ranges) damage.Insert(WidenToBlocks(corrupt));
+  digest.has_read_error |= blocks.has_read_error;
   for (size_t offset = 0; offset < range.length; offset += kBlockBytes) {
     const std::string_view block = blocks.bytes.view().substr(offset, kBlockBytes);
     const uint64_t block_number = (range.offset + offset) / kBlockBytes + 1;
-    if (!IsZero(block)) digest.digest += MixBits(block_number << 32 | ComputeCrc32c(block));
+    if (IsZero(block)) continue;
+    digest.digest += HashBlock(block, range.offset + offset);
+    digest.crc_digest += MixBits(block_number << 32 | ComputeCrc32c(block));
   }
   co_return Status();
 }
 
-std::vector<ByteRange> MergeRanges(std::vector<ByteRange> ranges) {
-  std::ranges::sort(ranges, {}, &ByteRange::offset);
-  std::vector<ByteRange> merged;
-  for (const ByteRange range : ranges) {
-    if (merged.empty() || merged.back().end() < range.offset) merged.push_back(range);
-    merged.back().length = std::max(merged.back().end(), range.end()) - merged.back().offset;
-  }
-  return merged;
-}
-
-Task<Status> ExportRun(const ChunkView& view, TransferRun& run, char* output) {
+Task<Status> ExportRun(const ChunkView& view, TransferRun& run, char* output,
+                       ExportedBlocks& exported) {
   CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes blocks, co_await view.Read(run.range));
-  if (!blocks.corrupt_ranges.empty()) {
-    co_return Status(StatusCode::kCorruptData, "the block at offset {} is damaged",
-                     WidenToBlocks(blocks.corrupt_ranges.front()).offset);
+  for (const ByteRange corrupt : blocks.corrupt_ranges) {
+    exported.damage.Insert(WidenToBlocks(corrupt));
   }
+  exported.has_read_error |= blocks.has_read_error;
   run.data_crc = ComputeCrc32c(blocks.bytes.view());
   std::ranges::copy(blocks.bytes.view(), output);
   co_return Status();
 }
 
+// Allocates `blocks.encoded`, and returns the part of it that takes the data of `runs`.
+Buffer AllocateTransfer(ImageBlocks& blocks, const std::vector<TransferRun>& runs) {
+  const uint64_t data_offset = sizeof(TransferHeader) + runs.size() * sizeof(TransferRun);
+  uint64_t data_bytes = 0;
+  for (const TransferRun& run : runs) data_bytes += run.GetDataBytes();
+  blocks.encoded = Buffer::Allocate(data_offset + data_bytes);
+  return blocks.encoded.Slice(data_offset, data_bytes);
+}
+
+void EncodeRuns(ImageBlocks& blocks, const std::vector<TransferRun>& runs, uint32_t version) {
+  const std::string_view run_bytes = ViewArrayBytes<TransferRun>(runs);
+  const TransferHeader header{version, ComputeTransferCrc(blocks, run_bytes), runs.size()};
+  std::ranges::copy(run_bytes, std::ranges::copy(ViewBytes(header), blocks.encoded.data()).out);
+}
+
+// Encodes `runs`, whose bytes are `data`, with the blocks of `exported.damage` as runs of their
+// own.
+void EncodeWithDamage(ExportedBlocks& exported, const std::vector<TransferRun>& runs,
+                      std::string_view data) {
+  std::vector<TransferRun> parts;
+  std::string intact_data;
+  for (const TransferRun& run : runs) {
+    if (run.type == RunType::kHole) parts.push_back(run);
+    for (uint64_t offset = 0; offset < run.GetDataBytes(); offset += kBlockBytes) {
+      const ByteRange block{run.range.offset + offset, kBlockBytes};
+      const RunType type = exported.damage.Contains(block) ? RunType::kDamaged : RunType::kData;
+      if (offset == 0 || parts.back().type != type)
+        parts.push_back({{block.offset}, run.seq, type});
+      parts.back().range.length += kBlockBytes;
+      if (type == RunType::kDamaged) continue;
+      const std::string_view bytes = data.substr(offset, kBlockBytes);
+      parts.back().data_crc = ComputeCrc32c(bytes, parts.back().data_crc);
+      intact_data += bytes;
+    }
+    data.remove_prefix(run.GetDataBytes());
+  }
+  std::ranges::copy(intact_data, AllocateTransfer(exported.blocks, parts).data());
+  EncodeRuns(exported.blocks, parts, kDamageTransferVersion);
+}
+
 bool IsValidRun(const TransferRun& run, uint64_t min_offset, const ImageBlocks& blocks) {
   return run.range.FitsWithin(kChunkBytes) && WidenToBlocks(run.range) == run.range &&
          !run.range.empty() && run.range.offset >= min_offset &&
-         run.range.end() <= blocks.range.end() &&
-         (run.has_data == 0 || run.range.length <= kMaxRunBytes);
+         run.range.end() <= blocks.range.end() && run.type <= RunType::kDamaged &&
+         (run.type == RunType::kHole || run.range.length <= kMaxRunBytes);
 }
 
 }  // namespace
@@ -135,41 +178,44 @@ Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
   CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
                             co_await view.ScanRuns(range, std::nullopt, max_read_bytes));
   RangeDigest digest{.range = scan.range};
+  RangeSet damage;
   TaskWindow reads;
   for (const BlockRun& run : scan.runs) {
-    if (run.has_data) co_await view.AddRead(reads, DigestRun(view, run.range, digest));
+    if (run.has_data) co_await view.AddRead(reads, DigestRun(view, run.range, digest, damage));
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
-  digest.corrupt_ranges = MergeRanges(std::move(digest.corrupt_ranges));
+  digest.corrupt_ranges = damage.GetRanges();
   co_return digest;
 }
 
-Task<Result<ImageBlocks>> ExportBlocks(const ChunkView& view, ImageBlocks blocks,
-                                       std::optional<Seq> changed_after, uint64_t max_read_bytes) {
+Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, ImageBlocks blocks,
+                                          std::optional<Seq> changed_after,
+                                          uint64_t max_read_bytes) {
   CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
                             co_await view.ScanRuns(blocks.range, changed_after, max_read_bytes));
   std::vector<TransferRun> runs;
-  const uint64_t data_offset = sizeof(TransferHeader) + scan.runs.size() * sizeof(TransferRun);
-  uint64_t data_bytes = 0;
+  runs.reserve(scan.runs.size());
   for (const BlockRun& run : scan.runs) {
-    runs.push_back({run.range, std::min(run.seq, blocks.valid_at), run.has_data});
-    if (run.has_data) data_bytes += run.range.length;
+    runs.push_back({run.range, std::min(run.seq, blocks.valid_at),
+                    run.has_data ? RunType::kData : RunType::kHole});
   }
   blocks.range = scan.range;
-  blocks.encoded = Buffer::Allocate(data_offset + data_bytes);
-  char* output = blocks.encoded.data() + data_offset;
+  ExportedBlocks exported{std::move(blocks)};
+  const Buffer data = AllocateTransfer(exported.blocks, runs);
+  char* output = data.data();
   TaskWindow reads;
   for (TransferRun& run : runs) {
-    if (run.has_data == 0 || reads.HasFailed()) continue;
-    co_await view.AddRead(reads, ExportRun(view, run, output));
+    if (run.type == RunType::kHole || reads.HasFailed()) continue;
+    co_await view.AddRead(reads, ExportRun(view, run, output, exported));
     output += run.range.length;
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
-  const std::string_view run_bytes = ViewArrayBytes<TransferRun>(runs);
-  const TransferHeader header{.crc = ComputeTransferCrc(blocks, run_bytes),
-                              .run_count = runs.size()};
-  std::ranges::copy(run_bytes, std::ranges::copy(ViewBytes(header), blocks.encoded.data()).out);
-  co_return blocks;
+  if (exported.damage.IsEmpty()) {
+    EncodeRuns(exported.blocks, runs, kTransferFormatVersion);
+  } else {
+    EncodeWithDamage(exported, runs, data.view());
+  }
+  co_return exported;
 }
 
 Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
@@ -178,7 +224,8 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
                          blocks.range.offset);
   std::string_view bytes = blocks.encoded.view();
   const auto header = ConsumeStruct<TransferHeader>(bytes);
-  if (header && header->version != kTransferFormatVersion) {
+  if (header && header->version != kTransferFormatVersion &&
+      header->version != kDamageTransferVersion) {
     co_return Status(StatusCode::kUnsupportedVersion, "image block format {} is not supported",
                      header->version);
   }
@@ -193,12 +240,13 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
   uint64_t slice_end = kMaxRunBytes;
   while (const auto run = ConsumeStruct<TransferRun>(run_bytes)) {
     const uint64_t min_offset = runs.empty() ? blocks.range.offset : runs.back().range.end();
-    const ByteRange data{data_offset, run->has_data != 0 ? run->range.length : 0};
+    const ByteRange data{data_offset, run->GetDataBytes()};
     if (!IsValidRun(*run, min_offset, blocks) || !data.FitsWithin(blocks.encoded.size())) {
       co_return malformed;
     }
-    runs.push_back({{run->range, run->seq, run->has_data != 0},
-                    blocks.encoded.Slice(data.offset, data.length)});
+    runs.push_back({{run->range, run->seq, run->type != RunType::kHole},
+                    blocks.encoded.Slice(data.offset, data.length),
+                    run->type == RunType::kDamaged});
     if (ComputeCrc32c(runs.back().data.view()) != run->data_crc) co_return malformed;
     data_offset = data.end();
     if (data_offset < slice_end) continue;
@@ -214,9 +262,10 @@ Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& upd
   for (const ImportedRun& run : runs) {
     if (writes.HasFailed()) break;
     co_await update.Schedule(writes, run.data.size(), [&] {
-      return run.has_data
-                 ? update.WriteBlocks(run.range.offset, {run.data}, run.seq, UpdateMode::kAtomic)
-                 : update.DiscardBlocks(run.range, run.seq);
+      if (!run.has_data) return update.DiscardBlocks(run.range, run.seq);
+      VerifiedBytes blocks{run.data};
+      if (run.is_damaged) blocks = {AllocateZeros(run.range.length), {run.range}};
+      return update.WriteBlocks(run.range.offset, std::move(blocks), run.seq, UpdateMode::kAtomic);
     });
   }
   co_return co_await writes.Drain();

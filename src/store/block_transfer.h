@@ -20,12 +20,20 @@ Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore&
 Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
                                        uint64_t max_read_bytes);
 
+struct ExportedBlocks {
+  ImageBlocks blocks;
+  RangeSet damage;              // `blocks` marks these as damaged.
+  bool has_read_error = false;  // As in VerifiedBytes.
+};
+
 // See StoredReplica::ReadImage. `blocks` has the block-aligned range and the seq values.
-Task<Result<ImageBlocks>> ExportBlocks(const ChunkView& view, ImageBlocks blocks,
-                                       std::optional<Seq> changed_after, uint64_t max_read_bytes);
+Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, ImageBlocks blocks,
+                                          std::optional<Seq> changed_after,
+                                          uint64_t max_read_bytes);
 
 struct ImportedRun : BlockRun {
   Buffer data;
+  bool is_damaged = false;  // If so, `has_data` is set and `data` is empty.
 };
 
 // Validates what ExportBlocks returned on another machine.

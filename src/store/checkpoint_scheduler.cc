@@ -114,9 +114,12 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
     Poll();
     while (!status.ok()) {
       CLEAT_COVER("store_retried_checkpoint");
+      const size_t increment = source->HasReadErrors() ? 1 : 0;
+      unreadable_count_ += increment;
       co_await Sleep(clock_, kRetryDelay);
       // Without a limit, so that it reaches any discard that would free space.
       status = co_await source->RunCheckpoint(UINT64_MAX);
+      unreadable_count_ -= increment;
     }
     --stalled_count_;
   }

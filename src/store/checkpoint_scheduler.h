@@ -28,6 +28,8 @@ class CheckpointSource {
   virtual void OverrideRetention() = 0;
   // Checkpoints records of about `max_charge`. An error means that it should be retried later.
   virtual Task<Status> RunCheckpoint(uint64_t max_charge) = 0;
+  // Whether the last update of its image failed because of a read error.
+  virtual bool HasReadErrors() const = 0;
 
  private:
   friend class CheckpointScheduler;
@@ -56,8 +58,10 @@ class CheckpointScheduler {
   // Call after each append.
   void Poll();
 
-  // Whether a checkpoint is waiting for disk space.
+  // Whether a checkpoint has failed and is being retried.
   bool IsStalled() const { return stalled_count_ > 0; }
+  // Whether one of those lacks a resource, rather than a read that succeeds.
+  bool LacksSpace() const { return stalled_count_ > unreadable_count_; }
   // No checkpoint is paced while the result exists. It may outlive the scheduler.
   Urgency SuspendPacing();
   // Paced checkpoints begin and end in rounds, so that their snapshots share log writes.
@@ -88,6 +92,7 @@ class CheckpointScheduler {
   absl::btree_map<uint64_t, std::shared_ptr<CheckpointSource>> retained_;  // By image ID.
   std::list<uint64_t> running_;  // Each one's Candidate::appended_bytes.
   size_t stalled_count_ = 0;
+  size_t unreadable_count_ = 0;       // Those of `stalled_count_` that wait for a read.
   uint64_t idle_appended_bytes_ = 0;  // The log is idle while its count is this.
   uint64_t next_retention_check_bytes_ = 0;
   bool is_polling_ = false;

@@ -34,7 +34,9 @@ Task<Status> CopyParts(Task<Result<VerifiedBytes>> read, std::span<const ByteRan
     std::memcpy(whole.bytes.data() + (part.offset - whole_offset),
                 source.bytes.data() + (part.offset - parts.front().offset), part.length);
     for (const ByteRange corrupt : source.corrupt_ranges) {
-      if (corrupt.Overlaps(part)) whole.corrupt_ranges.push_back(corrupt.Intersect(part));
+      if (!corrupt.Overlaps(part)) continue;
+      whole.corrupt_ranges.push_back(corrupt.Intersect(part));
+      whole.has_read_error |= source.has_read_error;
     }
   }
   co_return Status();
@@ -102,7 +104,6 @@ Task<Result<VerifiedBytes>> ChunkView::ReadExtent(const Extent& extent) const {
   const ByteRange payload_range{range.offset - extent.record->header.range.offset, range.length};
   Result<Buffer> payload = co_await extent.record->ReadPayload(log_, payload_range);
   if (payload.status().code() == StatusCode::kCorruptData) {
-    found_damaged_record_ = true;
     co_return VerifiedBytes{AllocateZeros(range.length), {range}};
   }
   CLEAT_CO_RETURN_IF_ERROR(payload);
@@ -162,7 +163,7 @@ std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange rang
     const Extent* extent = overlay_.FindNext(offset);
     if (extent == nullptr || extent->range.offset > offset) return std::nullopt;
     const LoggedRecord& record = *extent->record;
-    if (!record.entry) return std::nullopt;
+    if (!record.entry || record.IsDamaged()) return std::nullopt;
     const Buffer& payload = record.entry->GetCachedPayload();
     const uint64_t payload_offset = offset - record.header.range.offset;
     const uint64_t length = std::min(extent->range.end(), range.end()) - offset;

@@ -23,18 +23,13 @@ struct OverlayRun : BlockRun {
 // away from the bytes that they do not cover. Every returned Task must be awaited.
 class ChunkView {
  public:
-  // Sets `found_damaged_record` when a payload in the log fails its checksum. Reads of the image
-  // are scheduled in `flow`, unless it is the foreground, or a checkpoint, which holds a permit
-  // already.
-  ChunkView(Image& image, Log& log, const ExtentMap& overlay, DiskFlow flow,
-            bool& found_damaged_record)
-      : image_(image),
-        log_(log),
-        overlay_(overlay),
-        flow_(flow),
-        found_damaged_record_(found_damaged_record) {}
+  // Reads of the image are scheduled in `flow`, unless it is the foreground, or a checkpoint, which
+  // holds a permit already.
+  ChunkView(Image& image, Log& log, const ExtentMap& overlay, DiskFlow flow)
+      : image_(image), log_(log), overlay_(overlay), flow_(flow) {}
 
-  // `range` is not empty and needs no alignment. The image is read only for uncovered bytes.
+  // `range` is not empty and needs no alignment. The image is read only for uncovered bytes. Fails
+  // with kIoError if a record is unreadable.
   Task<Result<VerifiedBytes>> Read(ByteRange range) const;
   // Adds `read`, one of a long series, to `window`, and waits until the next may start.
   Task<> AddRead(TaskWindow& window, Task<Status> read) const;
@@ -66,7 +61,6 @@ class ChunkView {
   Log& log_;
   const ExtentMap& overlay_;
   const DiskFlow flow_;
-  bool& found_damaged_record_;
 };
 
 constexpr ByteRange WidenToBlocks(ByteRange range) {

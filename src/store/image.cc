@@ -1,9 +1,8 @@
 #include "store/image.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cstring>
+#include <limits>
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
@@ -27,8 +26,14 @@ Task<Result<VerifiedBytes>> Concatenate(ReadTasks reads, uint64_t total_bytes) {
     CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes part, read.TakeResult());
     output = std::ranges::copy(part.bytes.view(), output).out;
     std::ranges::copy(part.corrupt_ranges, std::back_inserter(whole.corrupt_ranges));
+    whole.has_read_error |= part.has_read_error;
   }
   co_return whole;
+}
+
+VerifiedBytes MakeUnreadableBytes(ByteRange range) {
+  CLEAT_COVER("store_could_not_read_image");
+  return {AllocateZeros(range.length), {range}, /*has_read_error=*/true};
 }
 
 }  // namespace
@@ -48,11 +53,6 @@ Image::Image(ImageContext& context, uint64_t id, std::string file_name, ImageSum
       file_name_(std::move(file_name)),
       summary_(std::move(summary)),
       was_interrupted_(was_interrupted) {}
-
-bool Image::IsMapped(uint64_t page_index) const {
-  const std::vector<uint64_t>& words = summary_.mapped_pages;
-  return page_index / 64 < words.size() && (words[page_index / 64] >> page_index % 64 & 1) != 0;
-}
 
 void Image::RecordOpenResult(const Status& status) {
   // A lack of space or descriptors is no damage, and DiskMonitor handles a deleted file.
@@ -98,6 +98,19 @@ Task<Status> Image::CheckFile() {
                    *file_bytes, kImageFileBytes);
 }
 
+Task<Status> Image::CheckVersion() {
+  uint64_t page_index = 0;
+  while (HasContents() && page_index < kTablePageCount && !IsMapped(page_index)) ++page_index;
+  if (!IsMapped(page_index)) co_return Status();
+  const auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
+  if (!file.ok()) co_return Status();
+  const Result<Buffer> bytes = co_await (*file)->Read({page_index * kBlockBytes, kBlockBytes});
+  if (!bytes.ok()) co_return Status();
+  co_return TablePage()
+      .Decode(bytes->view(), id_, page_index, summary_.GetGeneration(page_index))
+      .WithContext(file_name_);
+}
+
 Task<Status> Image::RemoveFile() {
   context_.files.Erase(id_);
   for (uint64_t index = 0; index < summary_.mapped_pages.size() * 64; ++index) {
@@ -111,7 +124,9 @@ Task<Result<Buffer>> Image::ReadFile(ByteRange file_range) {
   std::shared_ptr<File> file = context_.files.Find(id_);
   if (!file) {
     auto opened = co_await OpenFile(OpenMode::kExisting);
-    if (opened.status().code() == StatusCode::kNotFound) co_return AllocateZeros(file_range.length);
+    if (opened.status().code() == StatusCode::kNotFound) {
+      co_return Status(StatusCode::kIoError, "{}", opened.status());
+    }
     // Not kIoError: the caller must not take a lack of descriptors for a bad sector.
     if (!opened.ok()) co_return Status(StatusCode::kUnavailable, "{}", opened.status());
     file = *std::move(opened);
@@ -124,15 +139,14 @@ Task<Result<std::shared_ptr<CachedTablePage>>> Image::LoadPage(uint64_t page_ind
   if (!page) {
     page = std::make_shared<CachedTablePage>();
     context_.pages.Insert({id_, page_index}, page);
-    Result<Buffer> bytes = co_await ReadFile({page_index * kBlockBytes, kBlockBytes});
-    // An unreadable page is damage, which is repaired. Zeros fail every sector's checksum.
-    if (bytes.status().code() == StatusCode::kIoError) bytes = AllocateZeros(kBlockBytes);
-    if (bytes.ok()) {
-      page->table.Decode(bytes->view(), id_, page_index);
-    } else {
+    const Result<Buffer> bytes = co_await ReadFile({page_index * kBlockBytes, kBlockBytes});
+    page->load_status = bytes.ok() ? page->table.Decode(bytes->view(), id_, page_index,
+                                                        summary_.GetGeneration(page_index))
+                                   : bytes.status();
+    // An update may have replaced the page meanwhile.
+    if (!page->load_status->ok() && context_.pages.Find({id_, page_index}) == page) {
       context_.pages.Erase({id_, page_index});
     }
-    page->load_status = bytes.status();
     page->loaded.NotifyAll();
   }
   while (!page->load_status) co_await page->loaded.Wait();
@@ -159,7 +173,9 @@ Task<Result<VerifiedBytes>> Image::Read(ByteRange range) {
 Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
   const uint64_t page_index = range.offset / kTablePageSpanBytes;
   if (!IsMapped(page_index)) co_return VerifiedBytes{AllocateZeros(range.length)};
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto page, co_await LoadPage(page_index));
+  auto loaded = co_await LoadPage(page_index);
+  if (loaded.status().code() == StatusCode::kIoError) co_return MakeUnreadableBytes(range);
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));
   const TablePage& table = page->table;
   ReadTasks reads;
   for (uint64_t offset = range.offset; offset < range.end();) {
@@ -172,25 +188,42 @@ Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
   co_return co_await Concatenate(std::move(reads), range.length);
 }
 
-// All blocks of `range` have one state. `table` is used only before the first suspension.
+// All blocks of `range` have one state.
 Task<Result<VerifiedBytes>> Image::ReadSlot(ByteRange range, const TablePage& table) {
   const BlockState state = table.GetState(range.offset);
-  if (state == BlockState::kHole) co_return VerifiedBytes{AllocateZeros(range.length)};
-  if (state == BlockState::kDamaged) co_return VerifiedBytes{AllocateZeros(range.length), {range}};
-  absl::InlinedVector<uint32_t, 8> crcs;
-  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
-    crcs.push_back(table.GetCrc(offset));
+  if (state == BlockState::kHole || state == BlockState::kDamaged) {
+    VerifiedBytes zeros{AllocateZeros(range.length)};
+    if (state == BlockState::kDamaged) zeros.corrupt_ranges = {range};
+    return MakeCompletedTask<Result<VerifiedBytes>>(std::move(zeros));
   }
-  Result<Buffer> bytes = co_await ReadFile({GetFileOffset(range.offset, state), range.length});
+  BlockChecksums checksums;
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
+    checksums.push_back(table.GetChecksum(offset));
+  }
+  return ReadAndVerify(range, state, std::move(checksums));
+}
+
+Task<Result<VerifiedBytes>> Image::ReadAndVerify(ByteRange range, BlockState slot,
+                                                 BlockChecksums checksums) {
+  Result<Buffer> bytes = co_await ReadFile({GetFileOffset(range.offset, slot), range.length});
   if (bytes.status().code() == StatusCode::kIoError) {
-    co_return VerifiedBytes{AllocateZeros(range.length), {range}};
+    if (checksums.size() == 1) co_return MakeUnreadableBytes(range);
+    // One bad sector fails a whole read.
+    ReadTasks reads;
+    for (size_t index = 0; index < checksums.size(); ++index) {
+      reads.push_back(ReadAndVerify({range.offset + index * kBlockBytes, kBlockBytes}, slot,
+                                    {checksums[index]}));
+    }
+    co_return co_await Concatenate(std::move(reads), range.length);
   }
   CLEAT_CO_RETURN_IF_ERROR(bytes);
   VerifiedBytes result{*std::move(bytes)};
-  for (size_t index = 0; index < crcs.size(); ++index) {
+  for (size_t index = 0; index < checksums.size(); ++index) {
     const std::string_view block = result.bytes.view().substr(index * kBlockBytes, kBlockBytes);
-    if (ComputeCrc32c(block) == crcs[index]) continue;
-    result.corrupt_ranges.push_back({range.offset + index * kBlockBytes, kBlockBytes});
+    const uint64_t offset = range.offset + index * kBlockBytes;
+    if (!checksums[index].Matches(block, offset)) {
+      result.corrupt_ranges.push_back({offset, kBlockBytes});
+    }
   }
   co_return result;
 }
@@ -201,9 +234,14 @@ Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
     while (page_index * kTablePageSpanBytes < range.end() && !IsMapped(page_index)) ++page_index;
     co_return BlockRun{range.Intersect({0, page_index * kTablePageSpanBytes})};
   }
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto page, co_await LoadPage(page_index));
-  const TablePage& table = page->table;
   const uint64_t end = std::min(range.end(), (page_index + 1) * kTablePageSpanBytes);
+  auto loaded = co_await LoadPage(page_index);
+  if (loaded.status().code() == StatusCode::kIoError) {
+    co_return BlockRun{ByteRange::FromBounds(range.offset, end), std::numeric_limits<Seq>::max(),
+                       /*has_data=*/true};
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));
+  const TablePage& table = page->table;
   const bool is_changed = table.GetSeq(range.offset) > changed_after;
   BlockRun run{.range = {range.offset, 0},
                .has_data = table.GetState(range.offset) != BlockState::kHole};

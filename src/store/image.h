@@ -3,6 +3,8 @@
 // A chunk's contents at a checkpoint. This header and image_update.h are the only ones through
 // which the rest of the store sees how blocks are laid out.
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -20,15 +22,31 @@ namespace cleat {
 
 // What a replica's snapshot holds of its image.
 struct ImageSummary {
+  bool IsMapped(uint64_t page_index) const {
+    return page_index / 64 < mapped_pages.size() &&
+           (mapped_pages[page_index / 64] >> page_index % 64 & 1) != 0;
+  }
+  PageGeneration GetGeneration(uint64_t page_index) const {
+    return page_index < page_generations.size() ? page_generations[page_index] : 0;
+  }
+  void SetGeneration(uint64_t page_index, PageGeneration generation) {
+    if (page_index >= page_generations.size()) page_generations.resize(page_index + 1);
+    page_generations[page_index] = generation;
+  }
+
   uint64_t allocated_bytes = 0;
   // A bit per table page that has been written. The span of any other page is a hole, whatever the
   // file holds, so zeros in a written page are damage and never mistaken for holes.
   std::vector<uint64_t> mapped_pages;
+  // By page index. A table sector of an earlier generation has missed a write.
+  std::vector<PageGeneration> page_generations;
 };
 
 struct VerifiedBytes {
   Buffer bytes;
   std::vector<ByteRange> corrupt_ranges;  // In the chunk. `bytes` has no meaning there.
+  // Some of `corrupt_ranges` could not be read, and may be intact. They must not become kDamaged.
+  bool has_read_error = false;
 };
 
 // Whole blocks, and the checksums that they had when they were received.
@@ -36,6 +54,8 @@ struct ChecksummedBlocks {
   std::vector<Buffer> buffers;
   BlockCrcs crcs;
 };
+
+using BlockChecksums = absl::InlinedVector<BlockChecksum, 8>;
 
 // Consecutive blocks that are all holes, or all not.
 struct BlockRun {
@@ -76,13 +96,13 @@ class Image {
   // Whether the file is needed, and so whether its absence is damage.
   bool HasContents() const { return !summary_.mapped_pages.empty(); }
   // The span of a table page that is not mapped is a hole.
-  bool IsMapped(uint64_t page_index) const;
+  bool IsMapped(uint64_t page_index) const { return summary_.IsMapped(page_index); }
 
   // `range` is block-aligned. During an update, a block that is written with kReplayable may be
   // reported as corrupt; any other block is returned in its old or its new version.
   Task<Result<VerifiedBytes>> Read(ByteRange range);
   // Returns a run from the start of `range`. Its blocks either all changed after `changed_after`,
-  // or none did. Reads at most one table page.
+  // or none did. Reads at most one table page. An unreadable one counts as changed data.
   Task<Result<BlockRun>> FindRun(ByteRange range, Seq changed_after);
   // Returns whether the block at `offset` has a table page, and makes the next access to that page
   // read it from disk.
@@ -90,6 +110,8 @@ class Image {
   // Fails if the file is needed, and is truncated or persistently cannot be opened or created. The
   // Task may be dropped.
   Task<Status> CheckFile();
+  // Fails with kUnsupportedVersion if the first table page has another version. Caches nothing.
+  Task<Status> CheckVersion();
 
   // No read or update is in progress.
   Task<Status> RemoveFile();
@@ -106,12 +128,14 @@ class Image {
   // Fails if every attempt to open or create the file has failed for some seconds.
   Status CheckOpenFailure() const;
   Task<Result<std::shared_ptr<File>>> OpenFile(OpenMode mode);
-  // A missing file reads as zeros, which fail their checksums.
+  // Fails with kIoError if the bytes are unreadable or the file is missing.
   Task<Result<Buffer>> ReadFile(ByteRange file_range);
-  // The page is mapped.
+  // The page is mapped. A failure is not cached.
   Task<Result<std::shared_ptr<CachedTablePage>>> LoadPage(uint64_t page_index);
   Task<Result<VerifiedBytes>> ReadWithinPage(ByteRange range);
   Task<Result<VerifiedBytes>> ReadSlot(ByteRange range, const TablePage& table);
+  Task<Result<VerifiedBytes>> ReadAndVerify(ByteRange range, BlockState slot,
+                                            BlockChecksums checksums);
 
   ImageContext& context_;
   uint64_t id_;

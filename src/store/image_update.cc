@@ -1,7 +1,5 @@
 #include "store/image_update.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cstdint>
 
@@ -59,6 +57,21 @@ void ImageUpdate::MarkDiscarded(ByteRange range) {
   }
 }
 
+void ImageUpdate::MarkReplaced(ByteRange range) {
+  for (uint64_t index = AlignUp(range.offset, kTablePageSpanBytes) / kTablePageSpanBytes;
+       index < range.end() / kTablePageSpanBytes; ++index) {
+    replaced_pages_.set(index);
+  }
+}
+
+Status ImageUpdate::FailOnReadError(ByteRange range) {
+  CLEAT_COVER("store_update_met_read_error");
+  has_read_error_ = true;
+  damage_.Insert(range);
+  return {StatusCode::kUnavailable, "{} bytes at offset {} are unreadable", range.length,
+          range.offset};
+}
+
 Task<Status> ImageUpdate::Begin() {
   if (!image_.HasContents() && written_pages_.none()) co_return Status();
   page_permit_ =
@@ -99,24 +112,35 @@ Task<Status> ImageUpdate::Sync() {
 }
 
 Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
-  if (!changed_pages_.contains(page_index)) {
-    std::shared_ptr<CachedTablePage> page;
-    if (image_.IsMapped(page_index)) {
-      CLEAT_CO_ASSIGN_OR_RETURN(page, co_await image_.LoadPage(page_index));
-      needs_recount_ |= page->table.HadDamagedSector();
-    } else {
-      page = std::make_shared<CachedTablePage>();
-      page->load_status = Status();
+  if (image_.IsMapped(page_index) && !changed_pages_.contains(page_index)) {
+    const auto page = co_await image_.LoadPage(page_index);
+    if (page.ok()) {
+      needs_recount_ |= (*page)->table.HadDamagedSector();
+      changed_pages_.emplace(page_index, *page);
+    } else if (page.status().code() != StatusCode::kIoError) {
+      co_return page.status();
+    } else if (!replaced_pages_[page_index]) {
+      co_return FailOnReadError({page_index * kTablePageSpanBytes, kTablePageSpanBytes});
     }
-    changed_pages_.emplace(page_index, std::move(page));
   }
-  co_return &changed_pages_[page_index]->table;
+  std::shared_ptr<CachedTablePage>& page = changed_pages_[page_index];
+  if (page) co_return &page->table;
+  page = std::make_shared<CachedTablePage>();
+  page->load_status = Status();
+  if (image_.IsMapped(page_index)) {
+    CLEAT_COVER("store_replaced_unreadable_table_page");
+    page->table.MarkAllDamaged();
+    needs_recount_ = true;
+    image_.context_.pages.Insert({image_.id_, page_index}, page);
+  }
+  co_return &page->table;
 }
 
-void ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockState state, uint32_t crc,
-                           Seq seq, bool is_freed) {
+void ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockState state,
+                           BlockChecksum checksum, Seq seq, bool is_freed) {
   const BlockState old_state = table.GetState(offset);
-  table.SetBlock(offset, state, crc, seq);
+  table.SetBlock(offset, state, checksum, seq);
+  if (state == BlockState::kDamaged) damage_.Insert({offset, kBlockBytes});
   added_block_count_ += (state != BlockState::kHole) - (old_state != BlockState::kHole);
   if (is_freed || state == BlockState::kDamaged) return;
   const auto frees_slot = [&](BlockState slot) {
@@ -143,9 +167,10 @@ Task<Status> ImageUpdate::WriteBlocks(uint64_t offset, VerifiedBytes blocks, Seq
 Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks, Seq seq,
                                           UpdateMode mode) {
   // Before any suspension, while the bytes are still in the processor's cache.
-  absl::InlinedVector<uint32_t, 8> crcs;
+  BlockChecksums checksums;
   for (size_t offset = 0; offset < range.length; offset += kBlockBytes) {
-    crcs.push_back(ComputeCrc32c(blocks.bytes.view().substr(offset, kBlockBytes)));
+    const std::string_view block = blocks.bytes.view().substr(offset, kBlockBytes);
+    checksums.push_back(BlockChecksum::Compute(block, ComputeCrc32c(block), range.offset + offset));
   }
   CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
                             co_await GetTable(range.offset / kTablePageSpanBytes));
@@ -169,8 +194,8 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
     }
     // Readers follow the cached table, so it changes only after the data is in the file.
     for (; offset < end; offset += kBlockBytes) {
-      const uint32_t crc = crcs[(offset - range.offset) / kBlockBytes];
-      SetBlock(*table, offset, state, crc, seq, /*is_freed=*/false);
+      const BlockChecksum checksum = checksums[(offset - range.offset) / kBlockBytes];
+      SetBlock(*table, offset, state, checksum, seq, /*is_freed=*/false);
     }
   }
   co_return Status();
@@ -180,15 +205,23 @@ Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blo
   CLEAT_COVER("store_reused_block_checksums");
   CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
                             co_await GetTable(offset / kTablePageSpanBytes));
-  for (Buffer& buffer : blocks.buffers) buffer = AlignBuffer(std::move(buffer));
+  BlockChecksums checksums;
+  for (Buffer& buffer : blocks.buffers) {
+    buffer = AlignBuffer(std::move(buffer));
+    for (std::string_view rest = buffer.view(); !rest.empty(); rest.remove_prefix(kBlockBytes)) {
+      const size_t index = checksums.size();
+      checksums.push_back(BlockChecksum::Compute(rest.substr(0, kBlockBytes), blocks.crcs[index],
+                                                 offset + index * kBlockBytes));
+    }
+  }
   image_.context_.written_bytes += blocks.crcs.size() * kBlockBytes;
   const Durability durability = table->GetState(offset) == BlockState::kPrimarySlot
                                     ? Durability::kUnsyncedOverwrite
                                     : Durability::kUnsynced;
   CLEAT_CO_RETURN_IF_ERROR(co_await file_->Write(GetFileOffset(offset, BlockState::kPrimarySlot),
                                                  std::move(blocks.buffers), durability));
-  for (const uint32_t crc : blocks.crcs) {
-    SetBlock(*table, offset, BlockState::kPrimarySlot, crc, seq, /*is_freed=*/false);
+  for (const BlockChecksum checksum : checksums) {
+    SetBlock(*table, offset, BlockState::kPrimarySlot, checksum, seq, /*is_freed=*/false);
     offset += kBlockBytes;
   }
   co_return Status();
@@ -203,7 +236,7 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, TaskWindow* pu
     CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table, co_await GetTable(index));
     const ByteRange part = range.Intersect({index * kTablePageSpanBytes, kTablePageSpanBytes});
     for (uint64_t offset = part.offset; offset < part.end(); offset += kBlockBytes) {
-      SetBlock(*table, offset, BlockState::kHole, 0, seq, frees_now);
+      SetBlock(*table, offset, BlockState::kHole, {}, seq, frees_now);
     }
     if (++page_count % kItemsPerSlice == 0) co_await WaitForSlice();
   }
@@ -231,7 +264,7 @@ ImageUpdate::Pages ImageUpdate::SelectPagesForWrite(uint64_t first_index) {
       continue;
     }
     std::shared_ptr<CachedTablePage> cached = image_.context_.pages.Find({image_.id_, index});
-    if (!cached || !cached->load_status) break;
+    if (!cached || !cached->load_status || cached->table.HadDamagedSector()) break;
     pages.push_back(std::move(cached));
   }
   pages.resize(needed_count);
@@ -244,7 +277,10 @@ ImageUpdate::Pages ImageUpdate::SelectPagesForWrite(uint64_t first_index) {
 Task<Status> ImageUpdate::WritePages(uint64_t first_index, const Pages& pages) {
   Buffer bytes = Buffer::AllocateAligned(pages.size() * kBlockBytes);
   for (size_t index = 0; index < pages.size(); ++index) {
-    pages[index]->table.Encode(image_.id_, first_index + index, bytes.data() + index * kBlockBytes);
+    const uint64_t page_index = first_index + index;
+    pages[index]->table.Encode(image_.id_, page_index,
+                               image_.summary_.GetGeneration(page_index) + 1,
+                               bytes.data() + index * kBlockBytes);
   }
   return WriteFile(first_index * kBlockBytes, std::move(bytes));
 }
@@ -280,10 +316,19 @@ Task<Status> ImageUpdate::Commit() {
 void ImageUpdate::InstallPages() {
   std::vector<uint64_t>& words = image_.summary_.mapped_pages;
   for (auto& [index, page] : std::exchange(changed_pages_, {})) {
+    image_.summary_.SetGeneration(index, image_.summary_.GetGeneration(index) + 1);
+    if (page->table.HadDamagedSector()) CollectDamage(index, page->table);
     if (image_.IsMapped(index)) continue;
     image_.context_.pages.Insert({image_.id_, index}, std::move(page));
     words.resize(std::max<size_t>(words.size(), index / 64 + 1));
     words[index / 64] |= uint64_t{1} << index % 64;
+  }
+}
+
+void ImageUpdate::CollectDamage(uint64_t page_index, const TablePage& table) {
+  const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
+  for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
+    if (table.GetState(offset) == BlockState::kDamaged) damage_.Insert({offset, kBlockBytes});
   }
 }
 
@@ -292,8 +337,10 @@ Task<Status> ImageUpdate::RecountBlocks() {
   uint64_t page_count = 0;
   for (uint64_t index = 0; index < kTablePageCount; ++index) {
     if (!image_.IsMapped(index)) continue;
-    CLEAT_CO_ASSIGN_OR_RETURN(const auto page, co_await image_.LoadPage(index));
-    block_count += page->table.CountAllocatedBlocks();
+    const auto page = co_await image_.LoadPage(index);
+    // The count is a statistic, and the changes are durable already.
+    block_count +=
+        page.ok() ? (*page)->table.CountAllocatedBlocks() : kTablePageSpanBytes / kBlockBytes;
     if (++page_count % kItemsPerSlice == 0) co_await WaitForSlice();
   }
   image_.summary_.allocated_bytes = block_count * kBlockBytes;

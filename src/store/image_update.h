@@ -8,6 +8,7 @@
 
 #include "store/concurrency.h"
 #include "store/image.h"
+#include "store/range_set.h"
 
 namespace cleat {
 
@@ -42,13 +43,18 @@ class ImageUpdate {
   void MarkWritten(ByteRange range);
   // Declares that `range` will be discarded.
   void MarkDiscarded(ByteRange range);
+  // Declares that every block of `range` will get known contents. A table page that lies within it
+  // is replaced if it is unreadable. Any other unreadable one fails the update.
+  void MarkReplaced(ByteRange range);
+  // Returns the error that ends the update, because it needs the unreadable bytes of `range`.
+  Status FailOnReadError(ByteRange range);
 
   // Waits until the table pages of the declared ranges fit the shard's limit of pinned pages.
   Task<Status> Begin();
   // Blocks that overlap `blocks.corrupt_ranges` become damaged.
   Task<Status> WriteBlocks(uint64_t offset, VerifiedBytes blocks, Seq seq, UpdateMode mode);
-  // As WriteBlocks with kReplayable, within the span of one table page. It reads no payload byte,
-  // so one that was damaged in memory fails its checksum later.
+  // As WriteBlocks with kReplayable, within the span of one table page. It keeps the payload's
+  // checksums, so a byte that was damaged in memory fails its checksum later.
   Task<Status> OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq);
   // Commit frees the space. With `punches`, the change is replayable, needs no space, and frees it
   // at once, in tasks of that window.
@@ -56,6 +62,10 @@ class ImageUpdate {
   // Makes the changes durable and updates the image's summary.
   Task<Status> Commit();
   void Abort();
+
+  // The blocks that the update has found or left damaged, or could not read.
+  const RangeSet& GetDamage() const { return damage_; }
+  bool HasReadError() const { return has_read_error_; }
 
  private:
   using Pages = std::vector<std::shared_ptr<CachedTablePage>>;
@@ -69,14 +79,15 @@ class ImageUpdate {
   Task<Result<TablePage*>> GetTable(uint64_t page_index);
   Task<Status> WriteWithinPage(ByteRange range, VerifiedBytes blocks, Seq seq, UpdateMode mode);
   // `is_freed`: the block's slots need no punching.
-  void SetBlock(TablePage& table, uint64_t offset, BlockState state, uint32_t crc, Seq seq,
-                bool is_freed);
+  void SetBlock(TablePage& table, uint64_t offset, BlockState state, BlockChecksum checksum,
+                Seq seq, bool is_freed);
   // Returns consecutive pages from a changed one, and pins those among them that are unchanged.
   Pages SelectPagesForWrite(uint64_t first_index);
   Task<Status> WritePages(uint64_t first_index, const Pages& pages);
   Task<Status> WriteTable();
   Task<Status> WriteFile(uint64_t file_offset, Buffer bytes);
   void InstallPages();
+  void CollectDamage(uint64_t page_index, const TablePage& table);
   Task<Status> RecountBlocks();
   Task<Status> FreeOldSlots();
 
@@ -86,12 +97,15 @@ class ImageUpdate {
   std::shared_ptr<File> file_;
   std::bitset<kTablePageCount> written_pages_;
   std::bitset<kTablePageCount> discarded_pages_;
+  std::bitset<kTablePageCount> replaced_pages_;
   Semaphore::Permit page_permit_;
   // Holding a page pins it, so that no reader loads it from disk while it is being written.
   absl::btree_map<uint64_t, std::shared_ptr<CachedTablePage>> changed_pages_;
   std::vector<ByteRange> old_primary_slots_;
   std::vector<ByteRange> old_alternate_slots_;
+  RangeSet damage_;
   int64_t added_block_count_ = 0;
+  bool has_read_error_ = false;
   bool needs_data_before_table_ = false;
   bool needs_recount_ = false;
 };

@@ -36,8 +36,7 @@ void LocalReplica::RecoverRecord(LoggedRecord record) {
   record.Release(context_.log);
 }
 
-Status LocalReplica::FinishRecovery(bool has_image_file) {
-  records_.AdvancePrefix();
+Status LocalReplica::CheckRecoveredParts(bool has_image_file) const {
   if (image_.HasContents() && !has_image_file) {
     return {StatusCode::kCorruptData, "its image file {} is missing", image_.GetFileName()};
   }
@@ -47,20 +46,29 @@ Status LocalReplica::FinishRecovery(bool has_image_file) {
   for (Seq seq = durable_.checkpoint.seq + 1; seq <= durable_.applying_seq; ++seq) {
     if (!records_.GetLive(seq)) return {StatusCode::kCorruptData, "record {} is missing", seq};
   }
-  Status status;
+  return {};
+}
+
+void LocalReplica::FinishRecovery(bool has_image_file) {
+  records_.AdvancePrefix();
+  if (const Status status = CheckRecoveredParts(has_image_file); !status.ok()) Retire(status);
   ExtentMap applying;
+  std::vector<ByteRange> damaged;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
-    const Seq seq = record->header.seq;
-    if (record->IsDamaged()) status = {StatusCode::kCorruptData, "record {} is damaged", seq};
-    if (seq <= durable_.applying_seq) applying.Insert({record->header.range, record});
+    // Its identity is intact, so it stays in the log, and its blocks are repaired like any others.
+    if (record->IsDamaged()) damaged.push_back(record->header.range);
+    if (record->header.seq <= durable_.applying_seq) {
+      applying.Insert({record->header.range, record});
+    }
   });
-  CLEAT_RETURN_IF_ERROR(status);
   if (!applying.IsEmpty()) {
     CLEAT_COVER("store_recovered_interrupted_checkpoint");
     applying_ = std::make_shared<ExtentMap>(std::move(applying));
   }
+  if (!damaged.empty()) CLEAT_COVER("store_recovered_damaged_record");
+  state_.damage = durable_.damage;
+  AddDamage(damaged);
   RefreshState();
-  return {};
 }
 
 Task<> LocalReplica::CheckImageFile() {
@@ -87,7 +95,9 @@ void LocalReplica::RefreshState() {
             .floor = durable_.floor,
             .contiguous_seq = records_.GetContiguousSeq(),
             .allocated_bytes = durable_.image.allocated_bytes,
-            .is_damaged = state_.is_damaged};
+            .is_damaged = state_.is_damaged,
+            .damage = std::move(state_.damage),
+            .damage_discovery_count = state_.damage_discovery_count};
   if (durable_.copy_target) state_.copy = {durable_.copy_target->seq, durable_.copy_offset};
   context_.scheduler.Update(shared_from_this());
   ScheduleSpill();
@@ -167,6 +177,10 @@ Task<Status> LocalReplica::Append(Record record) {
 
   auto entry = std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{GetImageId(), header}),
                                           std::move(record.payload), std::move(record.block_crcs));
+  if (record.is_payload_lost) {
+    entry->MarkDamaged();
+    AddDamage({&header.range, 1});
+  }
   logged = std::make_shared<LoggedRecord>(LoggedRecord{header, entry});
   records_.Add(logged);
   context_.log.AppendRecord(
@@ -272,7 +286,7 @@ Task<Result<Record>> LocalReplica::ReadRecord(Epoch epoch, Seq seq) {
 Task<Result<Record>> LocalReplica::LoadRecord(std::shared_ptr<LoggedRecord> record) {
   Result<Buffer> payload =
       co_await record->ReadPayload(context_.log, {0, record->header.GetPayloadBytes()});
-  state_.is_damaged |= payload.status().code() == StatusCode::kCorruptData;
+  if (payload.status().code() == StatusCode::kCorruptData) AddDamage({&record->header.range, 1});
   CLEAT_CO_RETURN_IF_ERROR(payload);
   co_return Record{record->header, *std::move(payload)};
 }

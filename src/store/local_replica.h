@@ -2,12 +2,14 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "base/task_group.h"
 #include "store/checkpoint_scheduler.h"
 #include "store/chunk_view.h"
 #include "store/image_update.h"
+#include "store/read_error_streak.h"
 #include "store/record_index.h"
 #include "store/snapshot.h"
 
@@ -39,8 +41,9 @@ class LocalReplica final : public StoredReplica,
 
   // Takes a recovered record, or releases it if it is not needed. Those of the log come first.
   void RecoverRecord(LoggedRecord record);
-  // Call after the last RecoverRecord. Fails if a needed record or file is damaged or missing.
-  Status FinishRecovery(bool has_image_file);
+  // Call after the last RecoverRecord. Retires the replica if a needed record or file is missing.
+  void FinishRecovery(bool has_image_file);
+  Task<Status> CheckImageVersion() { return image_.CheckVersion(); }
   // Whether its creation is durable.
   bool IsCreated() const { return is_created_; }
   const std::string& GetFileName() const { return image_.GetFileName(); }
@@ -53,6 +56,7 @@ class LocalReplica final : public StoredReplica,
   // ---- StoredReplica
 
   const ReplicaState& GetState() const override { return state_; }
+  Task<> WaitForDamageChange() override { return damage_changed_.Wait(); }
   Task<Status> Append(Record record) override;
   Task<Status> StageOutsideLog(std::vector<Record> records) override;
   Task<Status> Seal(Epoch epoch) override;
@@ -75,7 +79,7 @@ class LocalReplica final : public StoredReplica,
   Task<Result<RangeDigest>> ComputeDigest(ByteRange range, Seq seq,
                                           uint64_t max_read_bytes) override;
   Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
-                                      uint64_t max_read_bytes) override;
+                                      uint64_t max_read_bytes, DamagePolicy policy) override;
   Task<Status> BeginCopy(Checkpoint target) override;
   Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) override;
   Task<Status> FinishCopy() override;
@@ -88,6 +92,7 @@ class LocalReplica final : public StoredReplica,
   uint64_t GetLogCharge() const override { return records_.GetCharge(); }
   void OverrideRetention() override;
   Task<Status> RunCheckpoint(uint64_t max_charge) override;
+  bool HasReadErrors() const override { return !update_errors_.IsEmpty(); }
 
  private:
   using ImageLock = std::shared_ptr<void>;
@@ -115,6 +120,7 @@ class LocalReplica final : public StoredReplica,
     return status.code() == StatusCode::kNoSpace || status.code() == StatusCode::kUnavailable;
   }
   Status CheckUsable() const;
+  Status CheckRecoveredParts(bool has_image_file) const;
   void RefreshState();
   // Logs `next_`, which becomes `durable_` on completion.
   Task<Status> SaveSnapshot(bool is_requested);
@@ -123,6 +129,14 @@ class LocalReplica final : public StoredReplica,
   Task<Status> WaitForEarlierWrites();
   Task<Result<Record>> LoadRecord(std::shared_ptr<LoggedRecord> record);
   Task<Status> LogDeletion();
+
+  // In local_replica_damage.cc.
+  // Of the `examined` ranges, only the `damaged` ones stay in ReplicaState::damage.
+  void ReplaceDamage(std::span<const ByteRange> examined, std::span<const ByteRange> damaged);
+  void AddDamage(std::span<const ByteRange> damaged);
+  Task<Status> SaveDamage();
+  // Sets ReplicaState::is_damaged. The files and records stay as they are until the deletion.
+  void Retire(const Status& cause);
 
   // In local_replica_overflow.cc.
   Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(std::vector<Record> records);
@@ -141,7 +155,7 @@ class LocalReplica final : public StoredReplica,
   Task<Result<Buffer>> ReadPublished(ByteRange range, WorkClass work_class);
   Task<Result<RangeDigest>> DigestAt(ByteRange range, Seq seq, uint64_t max_read_bytes);
   Task<Result<ImageBlocks>> ExportImage(ByteRange range, std::optional<Seq> changed_after,
-                                        uint64_t max_read_bytes);
+                                        uint64_t max_read_bytes, DamagePolicy policy);
 
   // In local_replica_updates.cc: checkpoints and copies, which exclude each other.
   Task<ImageLock> LockImage();
@@ -149,7 +163,8 @@ class LocalReplica final : public StoredReplica,
   Task<Result<Checkpoint>> WaitForCheckpoint(Seq last_seq);
   Task<Checkpoint> CollectRecords(uint64_t max_charge, ExtentMap& overlay, ImageUpdate& update);
   Task<Status> BeginUpdate(ImageUpdate& update, bool is_requested);
-  Status FinishUpdate(ImageUpdate& update, const Status& status);
+  Status FinishUpdate(ImageUpdate& update, const Status& status,
+                      std::span<const ByteRange> written);
   Task<Status> InstallCheckpoint(Checkpoint checkpoint, bool is_requested);
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
   Task<Status> ImportImage(std::vector<ImageBlocks> batch);
@@ -169,13 +184,18 @@ class LocalReplica final : public StoredReplica,
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
   Seq spilled_seq_ = 0;   // No record above the floor and through this seq takes log space.
   uint64_t failed_checkpoint_count_ = 0;
+  ReadErrorStreak update_errors_;
+  ReadErrorStreak scan_errors_;  // Of digests and exports.
   bool is_spilling_ = false;
+  bool is_saving_damage_ = false;
+  bool is_retired_ = false;
   bool is_created_;
   bool is_deleted_ = false;
   bool is_image_locked_ = false;
   OperationBarrier log_writes_;
   OperationBarrier reads_;
   Condition changed_;
+  Condition damage_changed_;
 };
 
 }  // namespace cleat

@@ -44,7 +44,7 @@ Task<Status> LocalReplica::StageInOverflowFile(std::vector<Record> records) {
 bool LocalReplica::ShouldSpill() const {
   // After the copy, the records in files are checkpointed first, and the log would fill meanwhile.
   if (next_.floor.seq == 0 && next_.overflow_seq == 0) return false;
-  return CheckUsable().ok() &&
+  return CheckUsable().ok() && !is_retired_ &&
          context_.log.GetLiveBytes() > context_.log.GetLimits().gap_admission_limit_bytes / 2 &&
          context_.totals.overflow_charge < kMaxOverflowCharge &&
          std::max(spilled_seq_, next_.GetBaseSeq()) < records_.GetStablePrefixSeq();
@@ -81,7 +81,8 @@ Task<Status> LocalReplica::SpillOldestRecords() {
     std::vector<RecordIndex::RecordPointer> records;
     for (uint64_t charge = 0; charge < file_charge && last_seq < limit_seq;) {
       RecordIndex::RecordPointer record = records_.GetLive(++last_seq);
-      if (!record->entry) continue;
+      // An overflow file cannot hold a lost payload.
+      if (!record->entry || record->IsDamaged()) continue;
       charge += record->GetCharge(context_.log);
       records.push_back(std::move(record));
     }

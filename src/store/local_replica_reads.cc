@@ -40,7 +40,7 @@ void LocalReplica::PublishAll() {
 }
 
 ChunkView LocalReplica::MakeView(const ExtentMap& overlay, DiskFlow flow) {
-  return {image_, context_.log, overlay, flow, state_.is_damaged};
+  return {image_, context_.log, overlay, flow};
 }
 
 Task<Result<Buffer>> LocalReplica::Read(ByteRange range, WorkClass work_class) {
@@ -87,6 +87,7 @@ Task<Result<Buffer>> LocalReplica::ReadPublished(ByteRange range, WorkClass work
   // A failed sync may have undone writes under this read. That is a failed disk, not a bad block.
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   CLEAT_COVER("store_read_found_corruption");
+  AddDamage(read.corrupt_ranges);
   co_return Status(StatusCode::kCorruptData, "chunk {} is damaged at offset {}", durable_.chunk,
                    read.corrupt_ranges.front().offset);
 }
@@ -119,17 +120,21 @@ Task<Result<RangeDigest>> LocalReplica::DigestAt(ByteRange range, Seq seq,
       co_await image_.GetScheduler().WaitForSlice(WorkClass::kRepair);
   }
   const ChunkView view = MakeView(overlay, {WorkClass::kRepair});
-  co_return co_await DigestBlocks(view, range, max_read_bytes);
+  CLEAT_CO_ASSIGN_OR_RETURN(RangeDigest digest, co_await DigestBlocks(view, range, max_read_bytes));
+  ReplaceDamage({&digest.range, 1}, digest.corrupt_ranges);
+  digest.has_recent_read_error =
+      digest.has_read_error && !scan_errors_.AddError(context_.images.clock.Now());
+  co_return digest;
 }
 
 Task<Result<ImageBlocks>> LocalReplica::ReadImage(ByteRange range, std::optional<Seq> changed_after,
-                                                  uint64_t max_read_bytes) {
-  return Detach(ExportImage(range, changed_after, max_read_bytes));
+                                                  uint64_t max_read_bytes, DamagePolicy policy) {
+  return Detach(ExportImage(range, changed_after, max_read_bytes, policy));
 }
 
 Task<Result<ImageBlocks>> LocalReplica::ExportImage(ByteRange range,
                                                     std::optional<Seq> changed_after,
-                                                    uint64_t max_read_bytes) {
+                                                    uint64_t max_read_bytes, DamagePolicy policy) {
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   CLEAT_CO_RETURN_IF_ERROR(ValidateRange(range));
   const OperationBarrier::Token token = reads_.BeginOperation();
@@ -139,7 +144,17 @@ Task<Result<ImageBlocks>> LocalReplica::ExportImage(ByteRange range,
   const ImageBlocks blocks{.range = WidenToBlocks(range),
                            .checkpoint_seq = GetImageSeq(),
                            .valid_at = std::max(GetImageSeq(), next_.image_valid_at)};
-  co_return co_await ExportBlocks(view, blocks, changed_after, max_read_bytes);
+  CLEAT_CO_ASSIGN_OR_RETURN(ExportedBlocks exported,
+                            co_await ExportBlocks(view, blocks, changed_after, max_read_bytes));
+  if (exported.damage.IsEmpty()) co_return std::move(exported.blocks);
+  AddDamage(exported.damage.GetRanges());
+  if (policy == DamagePolicy::kMark &&
+      (!exported.has_read_error || scan_errors_.AddError(context_.images.clock.Now()))) {
+    CLEAT_COVER("store_exported_damaged_blocks");
+    co_return std::move(exported.blocks);
+  }
+  co_return Status(StatusCode::kCorruptData, "the block at offset {} is damaged",
+                   exported.damage.GetRanges().front().offset);
 }
 
 }  // namespace cleat

@@ -12,6 +12,20 @@
 #include "store/local_replica.h"
 
 namespace cleat {
+namespace {
+
+// Returns the blocks of `damage` that `overlay` changes.
+std::vector<ByteRange> ListOverwrittenRanges(const ExtentMap& overlay, const RangeSet& damage) {
+  std::vector<ByteRange> ranges;
+  for (const ByteRange range : damage.GetRanges()) {
+    for (const Extent& extent : overlay.FindAll(range)) {
+      ranges.push_back(WidenToBlocks(extent.range));
+    }
+  }
+  return ranges;
+}
+
+}  // namespace
 
 Task<LocalReplica::ImageLock> LocalReplica::LockImage() {
   while (is_image_locked_) {
@@ -49,7 +63,7 @@ Seq LocalReplica::GetCheckpointLimit() const {
 
 CheckpointSource::Need LocalReplica::GetCheckpointNeed() const {
   const Seq checkpoint_seq = durable_.checkpoint.seq;
-  if (is_deleted_ || next_.copy_target || next_.floor.seq > durable_.floor.seq ||
+  if (is_deleted_ || is_retired_ || next_.copy_target || next_.floor.seq > durable_.floor.seq ||
       records_.GetFinalSeq() <= checkpoint_seq) {
     return Need::kNone;
   }
@@ -93,14 +107,12 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
     next_.applying_seq = std::max(next_.applying_seq, checkpoint.seq);
     status = co_await BeginUpdate(update, /*is_requested=*/false);
     // A damaged record becomes damaged blocks, which can be repaired.
-    bool found_damaged_record = false;
-    const ChunkView view(image_, context_.log, *overlay, {WorkClass::kCheckpoint},
-                         found_damaged_record);
+    const ChunkView view = MakeView(*overlay, {WorkClass::kCheckpoint});
     if (status.ok())
       status = co_await ApplyOverlay(view, update, context_.scheduler.GetSubmissionLock());
     if (status.ok()) status = co_await update.Commit();
     if (status.ok()) co_await context_.scheduler.WaitForRound();
-    status = FinishUpdate(update, status);
+    status = FinishUpdate(update, status, ListOverwrittenRanges(*overlay, state_.damage));
   }
   overlay.reset();  // Otherwise it would keep the records, and then free them all in one slice.
   if (status.ok()) {
@@ -136,6 +148,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
 
 Task<Status> LocalReplica::BeginUpdate(ImageUpdate& update, bool is_requested) {
   next_.is_updating_image = true;
+  next_.image = image_.GetSummary();  // No page may get ahead of it by two generations.
   CLEAT_CO_RETURN_IF_ERROR(co_await SaveSnapshot(is_requested));
   co_await reads_.WaitForEarlierOperations();
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
@@ -147,13 +160,22 @@ Task<Status> LocalReplica::BeginUpdate(ImageUpdate& update, bool is_requested) {
 }
 
 // `status` is the result of the changes and of their Commit. The caller saves the snapshot.
-Status LocalReplica::FinishUpdate(ImageUpdate& update, const Status& status) {
+Status LocalReplica::FinishUpdate(ImageUpdate& update, const Status& status,
+                                  std::span<const ByteRange> written) {
+  ReplaceDamage(status.ok() ? written : written.first(0), update.GetDamage().GetRanges());
+  if (!update.HasReadError()) update_errors_ = {};
   if (status.ok()) {
     next_.image = image_.GetSummary();
     next_.is_updating_image = false;
     return status;
   }
   update.Abort();
+  // No repair has helped, and the records would fill the log that all replicas share.
+  const bool blocks_checkpoints = (applying_ || next_.copy_target) && !is_retired_;
+  if (update.HasReadError() && blocks_checkpoints &&
+      update_errors_.AddError(context_.images.clock.Now())) {
+    Retire(status);
+  }
   if (!IsRetryable(status) && !is_deleted_) context_.log.Fail(status);
   CLEAT_RETURN_IF_ERROR(CheckUsable());
   return status;
@@ -224,14 +246,17 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
   next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
     ImageUpdate update(image_, reads_, WorkClass::kRepair);
+    RangeSet replaced;
     for (const ImportedRun& run : runs) {
       if (run.has_data || run.seq > 0) update.MarkWritten(run.range);
       if (!run.has_data) update.MarkDiscarded(run.range);
+      if (!run.is_damaged) replaced.Insert(run.range);
     }
+    for (const ByteRange range : replaced.GetRanges()) update.MarkReplaced(range);
     Status status = co_await BeginUpdate(update, /*is_requested=*/true);
     if (status.ok()) status = co_await ImportBlocks(runs, update);
     if (status.ok()) status = co_await update.Commit();
-    CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status));
+    CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, replaced.GetRanges()));
   }
   for (const ImageBlocks& blocks : batch) {
     if (next_.copy_target && blocks.range.offset <= next_.copy_offset) {

@@ -18,6 +18,7 @@
 #include "store/log_file.h"
 #include "store/log_limits.h"
 #include "store/log_recovery.h"
+#include "store/read_error_streak.h"
 
 namespace cleat {
 
@@ -38,6 +39,8 @@ class LogEntry {
   const Buffer& GetCachedPayload() const { return payload_; }
   const BlockCrcs& GetBlockCrcs() const { return block_crcs_; }
   bool IsDamaged() const { return is_damaged_; }
+  // Before it is appended: the payload's bytes have no meaning.
+  void MarkDamaged() { is_damaged_ = true; }
 
  private:
   friend class Log;
@@ -208,6 +211,7 @@ class Log {
   Duration average_latency_{};
   Duration backlog_turn_delay_{};
   Instant last_completion_time_;
+  ReadErrorStreak copy_errors_;
   bool is_submission_scheduled_ = false;
   bool is_backlog_batch_waiting_ = false;  // For the DiskScheduler to start its first write.
   bool is_reclaiming_ = false;

@@ -142,6 +142,12 @@ Task<bool> Log::CopyForward() {
       entry->is_damaged_ = true;
       payload = AllocateZeros(entry->payload_bytes_);
     }
+    if (payload.status().code() == StatusCode::kIoError &&
+        !copy_errors_.AddError(runtime_.clock.Now())) {
+      CLEAT_COVER("store_retried_copy_forward");
+      co_await Sleep(runtime_.clock, kSharedRetryDelay);
+      co_return true;
+    }
     if (!payload.ok()) Fail(payload.status());
     if (!failure_.ok()) co_return true;
     entry_bytes += entry->GetEncodedBytes();
@@ -149,6 +155,7 @@ Task<bool> Log::CopyForward() {
   }
   if (!items.empty() && GetUsedBytes() + GetBatchBytes(entry_bytes) <= limits_.capacity_bytes) {
     CLEAT_COVER("store_copied_entries_forward");
+    copy_errors_ = {};
     co_await WriteBatch(std::move(items), /*is_requested=*/false, /*is_backlog=*/false);
   }
   co_return true;

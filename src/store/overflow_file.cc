@@ -37,13 +37,17 @@ Buffer EncodeFile(const std::vector<Record>& records) {
   return contents;
 }
 
+// Returns nothing if the file fails its checksum.
+std::optional<FileHeader> DecodeHeader(std::string_view contents) {
+  const uint32_t crc = ComputeCrc32c(contents.substr(sizeof(FileHeader::crc)));
+  const std::optional<FileHeader> header = ConsumeStruct<FileHeader>(contents);
+  return header && header->crc == crc ? header : std::nullopt;
+}
+
 std::vector<OverflowFile::Entry> DecodeEntries(std::string_view contents) {
-  std::string_view rest = contents;
-  const std::optional<FileHeader> header = ConsumeStruct<FileHeader>(rest);
-  if (!header || header->version != kStoreFormatVersion ||
-      header->crc != ComputeCrc32c(contents.substr(sizeof(header->crc)))) {
-    return {};
-  }
+  const std::optional<FileHeader> header = DecodeHeader(contents);
+  if (!header || header->version != kStoreFormatVersion) return {};
+  std::string_view rest = contents.substr(sizeof(FileHeader));
   std::vector<OverflowFile::Entry> entries;
   while (entries.size() < header->record_count) {
     const std::optional<RecordHeader> record = ConsumeStruct<RecordHeader>(rest);
@@ -81,12 +85,15 @@ Task<Result<std::shared_ptr<OverflowFile>>> OverflowFile::Open(Disk& disk, std::
   CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t file_bytes, co_await file->GetSize());
   const uint64_t length = AlignUp(std::clamp<uint64_t>(file_bytes, 1, kMaxFileBytes), kBlockBytes);
   Result<Buffer> read = co_await file->Read({0, length});
-  // An unreadable file is damaged. Zeros fail its checksum.
+  // Zeros fail the checksum. The store keeps such a file for as long as a replica may need it.
   if (read.status().code() == StatusCode::kIoError) read = AllocateZeros(kBlockBytes);
   CLEAT_CO_ASSIGN_OR_RETURN(const Buffer contents, std::move(read));
   auto opened = std::make_shared<OverflowFile>(disk, name, contents.view());
-  if (opened->entries_.empty()) CLEAT_CO_RETURN_IF_ERROR(co_await disk.Remove(name));
-  co_return opened;
+  const auto header = opened->entries_.empty() ? DecodeHeader(contents.view()) : std::nullopt;
+  if (!header || header->version == kStoreFormatVersion) co_return opened;
+  co_return Status(StatusCode::kUnsupportedVersion,
+                   "{}: overflow file version {} is not supported; this program reads version {}",
+                   name, header->version, kStoreFormatVersion);
 }
 
 OverflowFile::OverflowFile(Disk& disk, std::string name, std::string_view contents)
@@ -103,7 +110,7 @@ Task<Result<Buffer>> OverflowFile::Read(ByteRange range) {
   if (!file.ok()) {
     const bool is_released = released_count_ == entries_.size();
     const bool is_transient = file.status().code() == StatusCode::kUnavailable;
-    const StatusCode code = is_transient ? StatusCode::kUnavailable : StatusCode::kCorruptData;
+    const StatusCode code = is_transient ? StatusCode::kUnavailable : StatusCode::kIoError;
     co_return Status(is_released ? StatusCode::kConflict : code, "{}", file.status());
   }
   const ByteRange blocks = WidenToBlocks(range);

@@ -25,15 +25,16 @@ class OverflowFile {
   // Durable on success. kNoSpace and kUnavailable may be retried; any other error is a failed disk.
   static Task<Result<std::shared_ptr<OverflowFile>>> Create(Disk& disk, std::string name,
                                                             std::vector<Record> records);
-  // Makes the file durable. A torn or damaged file is removed, and has no entries.
+  // Makes the file durable. A torn, damaged or unreadable file has no entries. Fails with
+  // kUnsupportedVersion.
   static Task<Result<std::shared_ptr<OverflowFile>>> Open(Disk& disk, std::string name);
 
   // `contents` is the whole file.
   OverflowFile(Disk& disk, std::string name, std::string_view contents);
 
   const std::vector<Entry>& GetEntries() const { return entries_; }
-  // `range` is relative to the file. Fails with kCorruptData, or with kConflict after the last
-  // Release. The caller keeps the object alive.
+  // `range` is relative to the file. Fails with kCorruptData, with kIoError, or with kConflict
+  // after the last Release. The caller keeps the object alive.
   Task<Result<Buffer>> Read(ByteRange range);
   // Call once for each entry.
   void Release();

@@ -16,7 +16,8 @@ enum class DescriptorType : uint32_t {
 
 constexpr uint32_t kIsUpdatingImage = 1;
 constexpr uint32_t kHasStableEpoch = 2;
-constexpr uint32_t kHasFloorFields = 4;  // Only in a log whose superblock has `allows_floors`.
+constexpr uint32_t kHasFloorFields = 4;   // Only in a log whose superblock has `allows_floors`.
+constexpr uint32_t kHasDamageFields = 8;  // From log version 4 on.
 
 struct FloorFields {
   Floor floor;
@@ -24,7 +25,7 @@ struct FloorFields {
 };
 
 // Followed by the stable epoch and the FloorFields if their flags are set, the runs, the
-// mapped-page bitmap, and the two request tables.
+// mapped-page bitmap, the damage fields if their flag is set, and the two request tables.
 struct SnapshotHeader {
   uint64_t image_id = 0;
   ChunkId chunk;
@@ -76,6 +77,34 @@ std::optional<Descriptor> DecodeRecord(std::string_view bytes) {
   return is_valid ? record : std::nullopt;
 }
 
+// The generation of each mapped page, the number of damaged ranges, and those ranges.
+void AppendDamageFields(const ReplicaSnapshot& snapshot, std::string& bytes) {
+  const ImageSummary& image = snapshot.image;
+  for (uint64_t index = 0; index < image.mapped_pages.size() * 64; ++index) {
+    if (image.IsMapped(index)) bytes += static_cast<char>(image.GetGeneration(index));
+  }
+  bytes += ViewBytes(static_cast<uint32_t>(snapshot.damage.GetRanges().size()));
+  bytes += ViewArrayBytes<ByteRange>(snapshot.damage.GetRanges());
+}
+
+bool ConsumeDamageFields(std::string_view& bytes, ReplicaSnapshot& snapshot) {
+  ImageSummary& image = snapshot.image;
+  for (uint64_t index = 0; index < image.mapped_pages.size() * 64; ++index) {
+    if (!image.IsMapped(index)) continue;
+    const auto generation = ConsumeStruct<PageGeneration>(bytes);
+    if (!generation) return false;
+    image.SetGeneration(index, *generation);
+  }
+  const auto range_count = ConsumeStruct<uint32_t>(bytes);
+  std::vector<ByteRange> ranges;
+  if (!range_count || !ConsumeArray(bytes, *range_count, ranges)) return false;
+  for (const ByteRange range : ranges) {
+    if (!range.FitsWithin(kChunkBytes)) return false;
+    snapshot.damage.Insert(range);
+  }
+  return true;
+}
+
 std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
   const auto header = ConsumeStruct<SnapshotHeader>(bytes);
   if (!header || !IsValidSeq(header->checkpoint_seq)) return std::nullopt;
@@ -103,6 +132,7 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
   }
   if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
       !ConsumeArray(bytes, header->bitmap_word_count, snapshot.image.mapped_pages) ||
+      ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, snapshot)) ||
       header->request_table_bytes > bytes.size()) {
     return std::nullopt;
   }
@@ -151,6 +181,8 @@ std::string EncodeDescriptor(const RecordDescriptor& record) {
 std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   const std::string table = snapshot.checkpoint.request_table.Encode();
   const bool has_floor_fields = snapshot.floor.seq != 0 || snapshot.overflow_seq != 0;
+  const bool has_damage_fields =
+      !snapshot.image.page_generations.empty() || !snapshot.damage.IsEmpty();
   const SnapshotHeader header{
       .image_id = snapshot.image_id,
       .chunk = snapshot.chunk,
@@ -165,7 +197,8 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
       .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
       .copy_offset = snapshot.copy_offset,
       .flags = kHasStableEpoch | (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
-               (has_floor_fields ? kHasFloorFields : 0),
+               (has_floor_fields ? kHasFloorFields : 0) |
+               (has_damage_fields ? kHasDamageFields : 0),
       .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};
@@ -174,6 +207,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   if (has_floor_fields) bytes += ViewBytes(FloorFields{snapshot.floor, snapshot.overflow_seq});
   bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
   bytes += ViewArrayBytes<uint64_t>(snapshot.image.mapped_pages);
+  if (has_damage_fields) AppendDamageFields(snapshot, bytes);
   bytes += table;
   if (snapshot.copy_target) bytes += snapshot.copy_target->request_table.Encode();
   return bytes;

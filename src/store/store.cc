@@ -14,7 +14,7 @@
 namespace cleat {
 namespace {
 
-// Between the 150 bytes of an empty replica and the 800 of a full one.
+// An empty replica takes 150 bytes, and a full one 6 KiB, of which a disk holds far fewer.
 constexpr uint64_t kTypicalSnapshotBytes = 512;
 constexpr std::string_view kImageSuffix = ".image";
 
@@ -76,7 +76,7 @@ class LocalStore final : public Store {
                                             std::shared_ptr<LogEntry> entry);
   Status ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state);
   Status RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entries);
-  Task<Status> RecoverOverflowFile(std::string name);
+  Task<Status> RecoverOverflowFile(std::string name, std::vector<std::string>& unused_files);
   void HandleFailure();
 
   Runtime runtime_;
@@ -160,9 +160,10 @@ Status LocalStore::RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entrie
   return {};
 }
 
-Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto file,
-                            co_await OverflowFile::Open(images_.disk, std::move(name)));
+Task<Status> LocalStore::RecoverOverflowFile(std::string name,
+                                             std::vector<std::string>& unused_files) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await OverflowFile::Open(images_.disk, name));
+  if (file->GetEntries().empty()) unused_files.push_back(std::move(name));
   for (LoggedRecord& record : ListOverflowRecords(file)) {
     if (const auto found = replicas_.find(record.header.chunk); found != replicas_.end()) {
       found->second->RecoverRecord(std::move(record));
@@ -176,27 +177,29 @@ Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
 Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
                                  absl::btree_set<std::string> files) {
   CLEAT_CO_RETURN_IF_ERROR(RebuildReplicas(std::move(entries)));
+  TaskWindow version_checks;
+  for (const auto& [chunk, replica] : replicas_) {
+    version_checks.Add(replica->CheckImageVersion());
+    co_await version_checks.WaitUntilBelow(kUrgentDepth);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await version_checks.Drain());
+  std::vector<std::string> unused_files;
   TaskWindow overflow_reads;
   for (const std::string& name : files) {
     if (!IsOwnFile(name, kOverflowFileSuffix)) continue;
-    overflow_reads.Add(RecoverOverflowFile(name));
+    overflow_reads.Add(RecoverOverflowFile(name, unused_files));
     co_await overflow_reads.WaitUntilBelow(kRecoveryWindowBytes / kUrgentBatchBytes);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await overflow_reads.Drain());
-  std::vector<ChunkId> damaged_chunks;
   for (const auto& [chunk, replica] : replicas_) {
-    const Status status = replica->FinishRecovery(files.erase(replica->GetFileName()) > 0);
-    if (status.ok()) continue;
-    CLEAT_COVER("store_dropped_damaged_replica");
-    spdlog::error("dropping the replica of chunk {}: {}", chunk, status);
-    damaged_chunks.push_back(chunk);
+    replica->FinishRecovery(files.erase(replica->GetFileName()) > 0);
+    // An overflow file without entries may be unreadable rather than torn, and hold what it lacks.
+    if (replica->GetState().is_damaged) unused_files.clear();
   }
-  TaskWindow deletions;
-  for (const ChunkId chunk : damaged_chunks) deletions.Add(DeleteReplica(chunk));
-  CLEAT_CO_RETURN_IF_ERROR(co_await deletions.Drain());
   // A crash came between a replica's deletion and the removal of its file.
-  for (const std::string& name : files) {
-    if (!IsOwnFile(name, kImageSuffix)) continue;
+  std::ranges::copy_if(files, std::back_inserter(unused_files),
+                       [this](const std::string& name) { return IsOwnFile(name, kImageSuffix); });
+  for (const std::string& name : unused_files) {
     CLEAT_CO_RETURN_IF_ERROR(co_await images_.disk.Remove(name));
   }
   co_return log_.GetFailure();
@@ -272,7 +275,7 @@ Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) co
   const uint64_t extra_bytes = payload_bytes == 0 ? limits.capacity_bytes / 32 : 0;
   if (log_.GetLiveBytes() + charge > limits.admission_limit_bytes + extra_bytes) {
     CLEAT_COVER("store_log_full");
-    if (scheduler_.IsStalled()) return {StatusCode::kNoSpace, "the disk is full"};
+    if (scheduler_.LacksSpace()) return {StatusCode::kNoSpace, "the disk is full"};
     return {StatusCode::kUnavailable, "the log is full"};
   }
   if (!extends_prefix &&

@@ -41,8 +41,8 @@ class Store {
   // Writes an empty store, replacing any partial one.
   static Task<Status> Format(Disk& disk, StoreOptions options);
   // Recovers, and makes all that it found durable before it returns (M4). Fails with kCorruptData
-  // if durable state is damaged or missing, and with kUnsupportedVersion. A replica that alone is
-  // damaged is omitted from ListReplicas, and may be created again.
+  // if durable state is damaged or missing, and with kUnsupportedVersion. A replica that lacks its
+  // image or a record has `is_damaged` set, and is kept until it is deleted or created again.
   static Task<Result<std::unique_ptr<Store>>> Open(Runtime& runtime, Disk& disk,
                                                    StoreOptions options);
   virtual ~Store() = default;

@@ -9,6 +9,7 @@
 #include "replication/log_runs.h"
 #include "replication/record.h"
 #include "replication/request_table.h"
+#include "store/range_set.h"
 
 namespace cleat {
 
@@ -18,7 +19,7 @@ struct CopyProgress {
   uint64_t next_offset = 0;  // After a crash it may be lower than before.
 };
 
-// Every field reports durable state only.
+// Every field but those about damage reports durable state only.
 struct ReplicaState {
   ReplicaId replica_id;
   Epoch sealed_epoch = 0;
@@ -32,6 +33,10 @@ struct ReplicaState {
   std::optional<CopyProgress> copy;
   uint64_t allocated_bytes = 0;
   bool is_damaged = false;  // Beyond what WriteImage can repair. Not durable.
+  // Covers the blocks that were found damaged or unreadable, in the image or in a record, and have
+  // not been overwritten or digested intact since. It becomes durable in the background.
+  RangeSet damage;
+  uint64_t damage_discovery_count = 0;  // Rises whenever `damage` gains a block.
 
   bool IsPartial() const { return floor.seq != 0; }
 };
@@ -55,6 +60,17 @@ struct RangeDigest {
   ByteRange range;                        // The part of the chunk that was examined.
   uint64_t digest = 0;                    // It covers contents and offsets, so zeros equal holes.
   std::vector<ByteRange> corrupt_ranges;  // If there is any, `digest` has no meaning.
+  // Some of `corrupt_ranges` could not be read. The second means that they may yet be: such errors
+  // have not lasted for kReadErrorTimeout.
+  bool has_read_error = false;
+  bool has_recent_read_error = false;
+  uint64_t crc_digest = 0;  // The weaker digest that earlier releases compute.
+};
+
+// What a copy does at a damaged block.
+enum class DamagePolicy : uint8_t {
+  kFail,
+  kMark,  // The block becomes damaged at the receiver too.
 };
 
 // The durable state of one replica: an image at a checkpoint, and a log above it that may have
@@ -74,6 +90,8 @@ class StoredReplica {
   virtual ~StoredReplica() = default;
 
   virtual const ReplicaState& GetState() const = 0;
+  // Completes at some time after each change of `damage`, and may complete without one.
+  virtual Task<> WaitForDamageChange() = 0;
 
   // ---- Log
 
@@ -84,7 +102,8 @@ class StoredReplica {
   // record.
   virtual Task<Status> Append(Record record) = 0;
   // As Append, for records that wait for a Start, and without using log space. They stay staged
-  // until that Start, whatever their epoch. Fails with kNoSpace if the disk is full.
+  // until that Start, whatever their epoch. No payload is lost. Fails with kNoSpace if the disk is
+  // full.
   virtual Task<Status> StageOutsideLog(std::vector<Record> records) = 0;
   // Raises `sealed_epoch`. Completes when it and every earlier Append and Start are durable.
   virtual Task<Status> Seal(Epoch epoch) = 0;
@@ -151,10 +170,15 @@ class StoredReplica {
 
   // Returns the blocks of `range` that changed after `changed_after`, discarded ones included, or
   // every block if it is absent. Stops after about `max_read_bytes`. May widen `range` to the
-  // store's own granularity. Fails with kCorruptData at a damaged block, with that block's offset
-  // in the message. An image that is not whole is served too, with a higher `valid_at`.
+  // store's own granularity. An image that is not whole is served too, with a higher `valid_at`.
+  // Unless `policy` marks a damaged block, it fails with kCorruptData, with that block's offset in
+  // the message. An unreadable block is marked only after kReadErrorTimeout of such attempts.
   virtual Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
-                                              uint64_t max_read_bytes) = 0;
+                                              uint64_t max_read_bytes, DamagePolicy policy) = 0;
+  Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
+                                      uint64_t max_read_bytes) {
+    return ReadImage(range, changed_after, max_read_bytes, DamagePolicy::kFail);
+  }
   // Durably begins a copy towards `target`, replacing any other. Own checkpoints are suspended
   // until it ends. Fails with kConflict if the checkpoint has reached `target.seq`.
   virtual Task<Status> BeginCopy(Checkpoint target) = 0;
@@ -162,7 +186,8 @@ class StoredReplica {
   // During a copy, `blocks.checkpoint_seq` must be at least its target, and `next_offset` advances
   // over `blocks.range` if that reaches back to it. Otherwise this is a repair, and
   // `blocks.checkpoint_seq` must be at least every own checkpoint, finished or in progress.
-  // Fails with kConflict if it is not.
+  // Fails with kConflict if it is not, and with kUnavailable if it covers only a part of the span
+  // of an unreadable table page.
   Task<Status> WriteImage(ImageBlocks blocks) { return WriteImageBatch({std::move(blocks)}); }
   // As WriteImage for each element, with the disk round trips of one. The ranges ascend and do not
   // overlap.

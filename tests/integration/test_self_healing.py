@@ -11,7 +11,7 @@ import nbd
 import pytest
 
 from harness.background_load import run_background_load
-from harness.command import CLEAT, COMMAND_TIMEOUT_S, run_program, wait_until
+from harness.command import CLEAT, COMMAND_TIMEOUT_S, get_error, run_program, wait_until
 from harness.files import get_errno, open_descriptor, sync_path, write_durably
 from harness.mount import CAN_MOUNT, mount_volume
 from harness.nbd_server import serve_nbd
@@ -153,6 +153,19 @@ def test_block_without_a_good_copy_fails_to_read(cluster, first_block):
         with pytest.raises(nbd.Error, match="Input/output error"):
             handle.pread(MIB, 0)
         assert handle.pread(MIB, MIB) == generate_block(0, MIB)
+
+
+def test_export_keeps_the_intact_blocks_of_a_damaged_replica(cluster, first_block, directory):
+    write_checkpointed_pattern(cluster)
+    node = cluster.get_node(cluster.get_primary("v"))
+    cluster.kill_all_nodes()
+    corrupt_data(node, first_block)
+    error = get_error("inspect", node.data_directory, "--export", directory, "--range", "0+2MiB")
+    assert "zeros instead of the damaged bytes 0+4096" in error
+    (path,) = directory.iterdir()
+    with path.open("rb") as file:
+        assert file.read(2 * MIB) == (bytes(4096) + generate_block(0, 0)[4096:] +
+                                      generate_block(0, MIB))
 
 
 def move_to_small_disk(cluster, node):

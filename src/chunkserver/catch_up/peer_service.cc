@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "rpc/disk_latency.h"
+#include "store/log_format.h"
 
 namespace cleat {
 namespace {
@@ -87,6 +88,16 @@ Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
   co_return EncodeRecords(records);
 }
 
+Result<Packet<Empty>> EncodeLostRecord(const Replica& replica,
+                                       const Packet<ReplicaAddress>& request) {
+  const std::optional<LogRuns> runs = DecodeRuns(request.trailer.view());
+  if (!runs || runs->empty()) return Status(StatusCode::kNotFound);
+  const auto header = replica.GetStored().FindHeader(runs->front().epoch, runs->front().first_seq);
+  if (!header) return Status(StatusCode::kNotFound);
+  CLEAT_COVER("lost_record_passed_on");
+  return Packet<Empty>{.trailer = Buffer::CopyFrom(ViewBytes(*header))};
+}
+
 Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                             co_await replica.GetStored().CheckpointThrough(target_seq));
@@ -94,8 +105,13 @@ Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq) {
                                       Buffer::CopyFrom(checkpoint.request_table.Encode())};
 }
 
-Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> packet) {
-  const ReadImageRequest request = packet.body;
+// NOLINTNEXTLINE(performance-unnecessary-value-param): all handlers have this signature.
+Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request) {
+  return ServeReadImageWithPolicy(replica, request.body, DamagePolicy::kFail);
+}
+
+Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageRequest request,
+                                               DamagePolicy policy) {
   CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.range));
   if (replica.GetState().checkpoint_seq < request.min_checkpoint_seq) {
     // A source always holds the latest log, so a seq that is stable anywhere is stable here.
@@ -117,10 +133,10 @@ Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> 
   }
   const auto changed_after =
       request.includes_unchanged != 0 ? std::nullopt : std::optional(request.changed_after);
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      ImageBlocks blocks,
-      co_await replica.GetStored().ReadImage(request.range, changed_after,
-                                             std::min(request.max_read_bytes, kMaxTransferBytes)));
+  CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
+                            co_await replica.GetStored().ReadImage(
+                                request.range, changed_after,
+                                std::min(request.max_read_bytes, kMaxTransferBytes), policy));
   CLEAT_CHECK(replica.GetSealedEpoch() == request.address.epoch);  // C3
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
@@ -137,7 +153,6 @@ Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {
     }
     return stored.WriteImage(std::move(blocks));
   }));
-  replica.SetDamagedImage(false);
   co_return Packet<Empty>{};
 }
 
@@ -158,8 +173,15 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
       co_await replica.GetStored().ComputeDigest(
           request.range, request.seq, std::min(request.max_read_bytes, kMaxDigestStepBytes)));
   co_return Packet<DigestResponse>{
-      .body = {digest.range, digest.digest},
+      .body = {digest.range, digest.crc_digest},
+      .payload = Buffer::CopyFrom(ViewBytes(
+          DigestDetails{digest.digest, digest.has_read_error, digest.has_recent_read_error})),
       .trailer = Buffer::CopyFrom(ViewArrayBytes<ByteRange>(digest.corrupt_ranges))};
+}
+
+Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> /*request*/) {
+  const std::vector<ByteRange>& ranges = replica.GetState().damage.GetRanges();
+  co_return Packet<Empty>{.trailer = Buffer::CopyFrom(ViewArrayBytes<ByteRange>(ranges))};
 }
 
 Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response) {
@@ -169,7 +191,12 @@ Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response) {
   while (const std::optional<RecordHeader> header = ConsumeStruct<RecordHeader>(headers)) {
     const size_t size = std::min(header->GetPayloadBytes(), response.payload.size() - offset);
     Record& record = records.emplace_back(*header, response.payload.Slice(offset, size));
+    record.is_payload_lost = response.payload.empty() && header->GetPayloadBytes() > 0 &&
+                             header->GetPayloadBytes() <= kMaxRequestBytes &&
+                             response.trailer.size() == sizeof(RecordHeader);
+    if (record.is_payload_lost) record.payload = AllocateZeros(header->GetPayloadBytes());
     CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(record));
+    if (record.is_payload_lost) break;
     CLEAT_RETURN_IF_ERROR(CheckPayloadCrc(
         ComputeBlockCrcs(record.payload.view(), record.block_crcs), header->payload_crc));
     offset += size;

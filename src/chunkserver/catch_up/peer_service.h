@@ -14,9 +14,15 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
 Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request);
 // First checkpoints as far as it may, through `target_seq`.
 Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq);
+// Answers a kFetch whose first record is damaged, with that record's header alone.
+Result<Packet<Empty>> EncodeLostRecord(const Replica& replica,
+                                       const Packet<ReplicaAddress>& request);
 Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request);
+Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageRequest request,
+                                               DamagePolicy policy);
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request);
 Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> request);
+Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> request);
 
 // The client side of kFetch and kReadImage: validates what the source sent.
 Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response);

@@ -82,7 +82,7 @@ Task<Result<std::vector<Record>>> FetchRecords(SyncSession& session, LogRuns run
 // each wait for the space that the other's start would free.
 Task<Status> StageRecords(Replica& replica, std::vector<Record> records) {
   const bool fits = HasRoomFor(replica.GetContext().store, records.front(), /*uses_reserve=*/false);
-  if (!fits) {
+  if (!fits && std::ranges::none_of(records, &Record::is_payload_lost)) {
     const Status status = co_await replica.GetStored().StageOutsideLog(records);
     if (status.code() != StatusCode::kNoSpace) co_return status;
   }

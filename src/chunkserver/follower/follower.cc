@@ -29,7 +29,8 @@ StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
           .max_payload_bytes = context.max_payload_bytes,
           .is_partial = replica.GetState().IsPartial(),
           .can_vote = EncodeVote(replica),
-          .is_low_on_space = context.store.IsLowOnSpace()};
+          .is_low_on_space = context.store.IsLowOnSpace(),
+          .has_damaged_blocks = replica.HasDamagedImage()};
 }
 
 void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
@@ -107,6 +108,10 @@ void Follower::HandleProbe(const std::shared_ptr<Channel>& channel,
     replica_.SetCheckpointLimits({message.limits.stable_seq, UINT64_MAX});
   }
   SendStatus(*channel, 0);
+}
+
+void Follower::ReportStatus() {
+  if (primary_channel_) SendStatus(*primary_channel_, 0);
 }
 
 Seq Follower::AdvanceReceivedSeq() {

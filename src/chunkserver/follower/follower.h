@@ -20,6 +20,8 @@ class Follower {
                     BlockCrcs block_crcs);
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
   void HandleProbe(const std::shared_ptr<Channel>& channel, const Packet<ProbeMessage>& message);
+  // Sends a status that the primary has not asked for, if a primary is known.
+  void ReportStatus();
 
  private:
   struct BacklogEntry {

@@ -69,6 +69,8 @@ Task<> ReportBuilder::Collect(bool is_periodic) {
 void ReportBuilder::Update(ShardReport report) {
   const Instant now = context_.Now();
   copies_ = std::move(report.copies);
+  damaged_chunks_ = std::move(report.damaged_chunks);
+  damaged_chunks_.resize(std::min(damaged_chunks_.size(), kMaxReportedDamagedChunks));
   log_write_latency_ = report.store.log_write_latency;
   is_low_on_space_ = report.is_low_on_space;
 
@@ -185,6 +187,11 @@ void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   const bool was_paused = context_.Now() < context_.last_paused_at + kPausedLatencyLifetime;
   stats.set_is_low_on_space(is_low_on_space_);
   for (const CopyReport& copy : copies_) EncodeCopy(copy, *stats.add_copies());
+  for (const ChunkId chunk : damaged_chunks_) {
+    proto::ReplicaName& name = *stats.add_damaged_chunks();
+    name.set_volume_id(chunk.volume.value);
+    name.set_chunk_index(chunk.index);
+  }
   if (!was_paused) stats.set_log_write_latency_us(log_write_latency_ / 1us);
   if (!stats.is_low_on_space() && !resources_.GetExhaustedResource().empty()) {
     stats.set_is_low_on_space(true);

@@ -50,6 +50,7 @@ class ReportBuilder {
   absl::btree_set<ChunkId> changed_primaries_;
   absl::btree_map<ChunkId, IrregularReplica> irregular_;
   std::vector<CopyReport> copies_;
+  std::vector<ChunkId> damaged_chunks_;
   Duration log_write_latency_{};
   bool is_low_on_space_ = false;
   bool has_irregular_changed_ = false;

@@ -3,6 +3,7 @@
 #include "base/task_group.h"
 #include "replication/peer_support.h"
 #include "store/log_migration.h"
+#include "store/retrying_disk.h"
 
 namespace cleat {
 
@@ -20,6 +21,7 @@ struct ShardHost::Remote {
   std::atomic<uint64_t> stored_version = 0;
 
   uint64_t applied_version = 0;
+  RetryingDisk disk{thread.runtime->clock, *thread.disk};
   std::unique_ptr<Store> store;
   std::unique_ptr<ShardControl> shard;
   TaskGroup tasks;
@@ -31,8 +33,10 @@ struct ShardHost::Remote {
   }
 
   Task<Result<std::vector<uint64_t>>> OpenStore(uint32_t log_count) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await MergeShardLogs(*thread.disk, log_count, options.log_bytes));
-    CLEAT_CO_ASSIGN_OR_RETURN(store, co_await Store::Open(*thread.runtime, *thread.disk, options));
+    disk.SetRetriesReads(true);
+    CLEAT_CO_RETURN_IF_ERROR(co_await MergeShardLogs(disk, log_count, options.log_bytes));
+    CLEAT_CO_ASSIGN_OR_RETURN(store, co_await Store::Open(*thread.runtime, disk, options));
+    disk.SetRetriesReads(false);
     position = store->GetStats().position;
     stored_version = store->GetAssignmentVersion();
     co_return store->GetPositionOffsets();

@@ -27,6 +27,11 @@ void FollowerLink::UpdateMember(Member member) {
   UpdateInSync(context_.Now());
 }
 
+bool FollowerLink::IsAvailable(Instant now) const {
+  return IsInSync() && IsResponsive(now) && !IsLost() &&
+         member_.support_expiry->load() >= now - kStallTimeout;
+}
+
 bool FollowerLink::SupportsFloor() const {
   return is_voter_ && context_.options.supports_floors &&
          (status_.SupportsFloors() || CLEAT_MUTATION("floor_before_upgrade"));

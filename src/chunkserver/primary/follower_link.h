@@ -31,6 +31,11 @@ class FollowerLink {
   bool IsResponsive(Instant now) const { return progress_.IsResponsive(now); }
   // Whether its current process has started the epoch, and is at most briefly behind.
   bool IsInSync() const { return progress_.GetState() == FollowerProgress::State::kInSync; }
+  // Whether the controller has given up the replica. Known only while the local one has damage.
+  bool IsLost() const { return context_.lost_replicas.contains(member_.replica_id); }
+  // Whether it is in sync and can be expected to answer. An idle follower is asked nothing, so it
+  // stays in sync and responsive after its death.
+  bool IsAvailable(Instant now) const;
   // Whether it is a voter, and both its release and the local one know floors.
   bool SupportsFloor() const;
   // The prefix that it has held without a floor in this epoch.

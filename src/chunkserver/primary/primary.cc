@@ -39,6 +39,7 @@ void Primary::UpdateGrant(const Grant& grant) {
   }
   is_membership_stored_ = group_.IsStoredIn(grant);
   has_required_seals_ = !grant.required_seals.empty();
+  is_forced_recovery_ = grant.is_forced_recovery;
   SchedulePoll(kRequestTickInterval);
   if (grant.release_requested && !handover_deadline_ && !handover_.IsRunning())
     handover_ = HandOver();
@@ -100,6 +101,7 @@ void Primary::HandleStatus(const Packet<StatusMessage>& message) {
   if (group_.GetLinks()[*index]->HandleStatus(message, now) && is_voter) progress_time_ = now;
   if (serving_ && is_voter && status.started_epoch == epoch_ && status.can_vote != 0) {
     serving_->HandleVoterStatus(*index, status.durable_seq, status.contiguous_seq);
+    if (status.has_damaged_blocks != 0) serving_->GetVerifier().HandleDamagedVoter(*index);
   }
   AdvancePhase();
 }
@@ -139,12 +141,27 @@ void Primary::HandleDamagedImage(uint64_t offset) {
     CLEAT_COVER("damaged_primary_released_beside_partial_replica");
     Release({StatusCode::kUnavailable,
              "the image is damaged after offset {}, and no backup has a current one", offset});
-  } else if (serving_) {
-    serving_->RepairInBackground(offset);
   } else if (phase_ == PrimaryPhase::kRecovering && now - progress_time_ >= kStallTimeout) {
     // Only a serving primary repairs, and no follower has started without the image.
     recovery_failure_ = {StatusCode::kUnavailable, "the image is damaged after offset {}", offset};
   }
+}
+
+void Primary::ScheduleRepairs() {
+  if (serving_) serving_->GetVerifier().ScheduleRepairs();
+}
+
+bool Primary::MayPassOnDamage() const {
+  if (!log_) return false;
+  const Instant now = context_.Now();
+  if (serving_ && std::ranges::any_of(group_.GetVoters(), [now](const auto& voter) {
+        return voter->IsAvailable(now);
+      })) {
+    return serving_->GetVerifier().HasExhaustedSources();
+  }
+  // A voter that is only absent may return with a good copy, and would then have to copy the
+  // damage.
+  return is_forced_recovery_ || std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsLost);
 }
 
 PrimaryReport Primary::BuildReport() const {

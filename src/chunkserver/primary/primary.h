@@ -32,7 +32,11 @@ class Primary {
   void HandleConfirmed(const Packet<ConfirmMessage>& message);
   // Returns the checkpoint that `follower` should copy, and keeps the log from there (C3, P7).
   Seq PrepareCopy(ReplicaId follower);
+  // A follower could not catch up from the local replica.
   void HandleDamagedImage(uint64_t offset);
+  void ScheduleRepairs();
+  // Whether a follower may copy the local replica's damage as such (V3).
+  bool MayPassOnDamage() const;
 
   PrimaryReport BuildReport() const;
   void AddMetrics(ShardMetrics& metrics) const;
@@ -69,6 +73,7 @@ class Primary {
   PrimaryPhase phase_ = PrimaryPhase::kRecovering;
   ReplicaGroup group_;
   bool is_membership_stored_ = false;
+  bool is_forced_recovery_ = false;
   bool has_required_seals_ = false;  // A restore or a forced recovery has not ended.
   // Since when the epoch has been waiting for a second member, to serve or to raise `stable_seq`.
   std::optional<Instant> quorum_wait_time_;

@@ -107,6 +107,10 @@ Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work
       status = co_await verifier_.RepairLocal(range);
       if (status.ok()) continue;
       if (status.code() == StatusCode::kCorruptData) co_return status;
+      // No other primary could serve it before a member returns.
+      if (status.code() == StatusCode::kNotFound) {
+        co_return Status(StatusCode::kUnavailable, "{}", status);
+      }
     }
     // Another replica, or a later attempt, can serve it.
     if (std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsInSync)) failure_ = status;

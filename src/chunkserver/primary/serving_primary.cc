@@ -32,6 +32,7 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
       reads_(replica, group, sequencer_, verifier_) {
   replica_.GetStored().PublishAll();
   UpdateCheckpointLimits();
+  verifier_.ScheduleRepairs();
 }
 
 void ServingPrimary::Submit(Submission submission, ClientReply reply) {
@@ -96,11 +97,6 @@ void ServingPrimary::Charge(const Packet<ChargeRequest>& request, ClientReply re
 
 void ServingPrimary::HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq) {
   sequencer_.MarkDurable(voter_index + 1, durable_seq, contiguous_seq);
-}
-
-void ServingPrimary::RepairInBackground(uint64_t offset) {
-  if (background_repair_.IsRunning()) return;
-  background_repair_ = verifier_.RepairLocal(ByteRange::FromBounds(offset, kChunkBytes));
 }
 
 Status ServingPrimary::Poll(Instant now) {

@@ -32,8 +32,7 @@ class ServingPrimary final : private Sequencer::Host {
   void HandleConfirmed(const ConfirmMessage& message) {
     reads_.GetConfirmer().HandleConfirmed(message);
   }
-  // Looks for damage in the local image from `offset` on, after a copy from it has failed.
-  void RepairInBackground(uint64_t offset);
+  Verifier& GetVerifier() { return verifier_; }
 
   // Call periodically. Retries, expires and repeats what is waiting. Returns why another replica
   // would be a better primary, if this one has made no progress for too long.
@@ -79,7 +78,6 @@ class ServingPrimary final : private Sequencer::Host {
   std::optional<std::pair<uint64_t, WorkClass>> refused_record_;
   uint64_t commit_count_ = 0;
   Instant next_expiry_time_;
-  Task<Status> background_repair_;
   Task<> scrubs_;
   ReadService reads_;
   TaskGroup tasks_;

@@ -9,49 +9,33 @@ namespace cleat {
 namespace {
 
 // Returns the replica that differs from the other two, if exactly one does.
-std::optional<size_t> FindOutlier(std::span<const RangeDigest, kReplicaCount> digests) {
+std::optional<size_t> FindOutlier(std::span<const uint64_t, kReplicaCount> digests) {
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    const uint64_t next = digests[(index + 1) % kReplicaCount].digest;
-    if (digests[index].digest != next && next == digests[(index + 2) % kReplicaCount].digest) {
-      return index;
-    }
+    const uint64_t next = digests[(index + 1) % kReplicaCount];
+    if (digests[index] != next && next == digests[(index + 2) % kReplicaCount]) return index;
   }
   return std::nullopt;
 }
 
-// Checkpoints are held during the call, so waiting out its timeout could fill the logs.
-template <typename Body>
-Response<Body> AwaitWhileResponsive(Clock& clock, const FollowerLink& voter, Response<Body> call) {
-  while (!co_await WaitWithTimeout(clock, call, kMaxProbeInterval)) {
-    if (voter.IsResponsive(clock.Now())) continue;
-    co_return Status(StatusCode::kUnavailable, "the replica at {} does not answer",
-                     voter.GetMember().endpoint.address);
-  }
-  co_return co_await call;
-}
-
 }  // namespace
 
-template <typename Request, typename Body>
-Response<Body> Verifier::Call(size_t index, Method<Request, Body> method,
-                              Response<Body> (*serve)(Replica&, Packet<Request>),
-                              Packet<Request> request) {
-  if (index == 0) {
-    request.body.address = {replica_.GetChunk(), replica_.GetId(), epoch_};
-    return serve(replica_, std::move(request));
+Verifier::Verifier(Replica& replica, Epoch epoch, const ReplicaGroup& group,
+                   const Sequencer& sequencer)
+    : replica_(replica), epoch_(epoch), group_(group), sequencer_(sequencer) {
+  for (size_t index = 1; index < kReplicaCount; ++index) {
+    has_reported_damage_[index] = group.GetVoters()[index - 1]->GetStatus().has_damaged_blocks != 0;
   }
-  const FollowerLink& voter = *group_.GetVoters()[index - 1];
-  // A replica that has not started holds an older log, so it is no source of blocks.
-  if (!voter.IsInSync() || !voter.IsResponsive(replica_.GetContext().Now())) {
-    return MakeCompletedTask<Result<Packet<Body>>>(
-        Status(StatusCode::kUnavailable, "the replica of chunk {} at {} is not in sync",
-               replica_.GetChunk(), voter.GetMember().endpoint.address));
+}
+
+bool Verifier::HasUnrepairableData() const {
+  for (size_t index = 1; index < kReplicaCount; ++index) {
+    if (has_failed_repair_[index] && IsAvailable(index)) return true;
   }
-  request.body.address = voter.GetAddress();
-  ShardContext& context = replica_.GetContext();
-  return AwaitWhileResponsive(context.runtime.clock, voter,
-                              context.rpc.Call(voter.GetChannel(Lane::kRepair), method,
-                                               std::move(request), kQueuedCallTimeout));
+  return replica_.HasDamagedImage() || difference_offset_;
+}
+
+bool Verifier::IsAvailable(size_t index) const {
+  return index == 0 || group_.GetVoters()[index - 1]->IsAvailable(replica_.GetContext().Now());
 }
 
 Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_read_bytes) {
@@ -63,45 +47,32 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
   const ByteRange range = digests[0].range;
   Step step{.next_offset = range.end()};
   Status repair;
+  const bool uses_crc = std::ranges::any_of(digests, &Digest::has_only_crc_digest);
+  std::array<uint64_t, kReplicaCount> values{};
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    const std::vector<ByteRange>& damage = digests[index].corrupt_ranges;
-    if (damage.empty()) continue;
+    const Digest& digest = digests[index];
+    values[index] = uses_crc ? digest.crc_digest : digest.digest;
+    if (digest.corrupt_ranges.empty()) continue;
     step.finding = Status(StatusCode::kCorruptData, "a replica of chunk {} is damaged at offset {}",
-                          replica_.GetChunk(), damage.front().offset);
-    if (const Status status = co_await RepairBlocks(index, damage); !status.ok()) repair = status;
+                          replica_.GetChunk(), digest.corrupt_ranges.front().offset);
+    if (const Status status = co_await RepairBlocks(index, digest); !status.ok()) repair = status;
   }
-  const auto differs = [&](const RangeDigest& other) { return other.digest != digests[0].digest; };
-  if (step.finding.ok() && std::ranges::any_of(digests, differs)) {
-    // Valid checksums over different contents: a disk has lost or misdirected a write.
-    CLEAT_COVER("replicas_differ");
-    step.finding = Status(StatusCode::kCorruptData, "replicas of chunk {} differ in bytes {} to {}",
-                          replica_.GetChunk(), range.offset, range.end());
-    const std::optional<size_t> outlier = FindOutlier(digests);
-    repair = outlier ? co_await RepairBlocks(*outlier, {range}) : step.finding;
+  if (step.finding.ok()) {
+    if (std::ranges::count(values, values[0]) != kReplicaCount) {
+      // Valid checksums over different contents: a disk has lost or misdirected a write.
+      CLEAT_COVER("replicas_differ");
+      step.finding =
+          Status(StatusCode::kCorruptData, "replicas of chunk {} differ in bytes {} to {}",
+                 replica_.GetChunk(), range.offset, range.end());
+      const std::optional<size_t> outlier = FindOutlier(values);
+      repair = step.finding;
+      if (outlier) repair = co_await RepairBlocks(*outlier, {.corrupt_ranges = {range}});
+    }
+    RecordDifference(range, /*is_unrepaired=*/!repair.ok());
   }
   if (!step.finding.ok()) spdlog::error("{}; repair: {}", step.finding, repair);
-  RecordOutcome(range, repair);
   step.is_repaired = repair.ok();
   co_return step;
-}
-
-Task<Status> Verifier::RepairLocal(ByteRange range) {
-  const uint64_t end = AlignUp(range.end(), kBlockBytes);
-  for (uint64_t offset = AlignDown(range.offset, kBlockBytes); offset < end;) {
-    const Semaphore::Permit hold = co_await HoldCheckpoints();
-    CLEAT_CO_ASSIGN_OR_RETURN(
-        const RangeDigest digest,
-        co_await ComputeDigest(0, ByteRange::FromBounds(offset, end), kRepairStepBytes));
-    if (!digest.corrupt_ranges.empty()) {
-      const Status status = co_await RepairBlocks(0, digest.corrupt_ranges);
-      spdlog::error("chunk {} is damaged at offset {}; repair: {}", replica_.GetChunk(),
-                    digest.corrupt_ranges.front().offset, status);
-      RecordOutcome(digest.corrupt_ranges.front(), status);
-      co_return status;
-    }
-    offset = digest.range.end();
-  }
-  co_return Status();
 }
 
 Task<> Verifier::RunScrubs() {
@@ -144,12 +115,20 @@ Task<Semaphore::Permit> Verifier::HoldCheckpoints() {
       this, [this, lock = std::move(lock)](void*) { checkpoint_limit_ = UINT64_MAX; });
 }
 
-Task<Result<RangeDigest>> Verifier::ComputeDigest(size_t index, ByteRange range,
-                                                  uint64_t max_read_bytes) {
+Task<Result<Verifier::Digest>> Verifier::ComputeDigest(size_t index, ByteRange range,
+                                                       uint64_t max_read_bytes) {
   CLEAT_CO_ASSIGN_OR_RETURN(
       const Packet<DigestResponse> response,
       co_await Call(index, kDigest, ServeDigest, {{{}, range, checkpoint_limit_, max_read_bytes}}));
-  RangeDigest digest{response.body.range, response.body.digest};
+  std::string_view payload = response.payload.view();
+  const std::optional<DigestDetails> details = ConsumeStruct<DigestDetails>(payload);
+  Digest digest{{.range = response.body.range, .crc_digest = response.body.crc_digest},
+                /*has_only_crc_digest=*/!details};
+  if (details) {
+    digest.digest = details->digest;
+    digest.has_read_error = details->has_read_error != 0;
+    digest.has_recent_read_error = details->has_recent_read_error != 0;
+  }
   std::string_view damage = response.trailer.view();
   while (const auto damaged = ConsumeStruct<ByteRange>(damage)) {
     digest.corrupt_ranges.push_back(damaged->Intersect(range));
@@ -164,7 +143,7 @@ Task<Result<RangeDigest>> Verifier::ComputeDigest(size_t index, ByteRange range,
 Task<Result<Verifier::Digests>> Verifier::ComputeDigests(ByteRange range, uint64_t max_read_bytes) {
   // Replicas allocate space differently, so their steps may end at different offsets.
   while (true) {
-    std::array<Task<Result<RangeDigest>>, kReplicaCount> calls;
+    std::array<Task<Result<Digest>>, kReplicaCount> calls;
     for (size_t index = 0; index < kReplicaCount; ++index) {
       calls[index] = ComputeDigest(index, range, max_read_bytes);
     }
@@ -180,55 +159,15 @@ Task<Result<Verifier::Digests>> Verifier::ComputeDigests(ByteRange range, uint64
   }
 }
 
-Task<Status> Verifier::RepairBlocks(size_t target, std::vector<ByteRange> ranges) {
-  for (ByteRange range : ranges) {
-    // If both sources are damaged in a step, they may still be damaged in different blocks.
-    uint64_t step_bytes = range.length;
-    while (!range.empty()) {
-      const ByteRange step{range.offset, std::min(range.length, step_bytes)};
-      Result<uint64_t> end = co_await CopyBlocks((target + 1) % kReplicaCount, target, step);
-      if (!end.ok()) {
-        const Status first_failure = end.status();
-        end = co_await CopyBlocks((target + 2) % kReplicaCount, target, step);
-        if (!end.ok() && first_failure.code() != StatusCode::kCorruptData) co_return first_failure;
-      }
-      if (end.status().code() == StatusCode::kCorruptData && step.length > kBlockBytes) {
-        step_bytes = kBlockBytes;
-        continue;
-      }
-      CLEAT_CO_RETURN_IF_ERROR(end);
-      range = ByteRange::FromBounds(*end, range.end());
-    }
+void Verifier::RecordDifference(ByteRange range, bool is_unrepaired) {
+  if (is_unrepaired) {
+    difference_offset_ = range.offset;
+  } else if (difference_offset_ && range.Overlaps({*difference_offset_, 1})) {
+    difference_offset_.reset();
+  } else {
+    return;
   }
-  CLEAT_COVER("blocks_repaired");
-  ++replica_.GetContext().metrics.repair_count;
-  co_return Status();
-}
-
-Task<Result<uint64_t>> Verifier::CopyBlocks(size_t source, size_t target, ByteRange range) {
-  // The source must be as new as any checkpoint that the target may take meanwhile.
-  checkpoint_limit_ = std::min(checkpoint_limit_, sequencer_.GetStableSeq());
-  CLEAT_CO_ASSIGN_OR_RETURN(Packet<ImageHeader> image,
-                            co_await Call(source, kReadImage, ServeReadImage,
-                                          {{.range = range,
-                                            .min_checkpoint_seq = checkpoint_limit_,
-                                            .includes_unchanged = 1,
-                                            .max_read_bytes = kRepairStepBytes}}));
-  CLEAT_CO_RETURN_IF_ERROR(
-      co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, std::move(image.payload)}));
-  co_return std::max(image.body.range.end(), range.offset + kBlockBytes);
-}
-
-void Verifier::RecordOutcome(ByteRange range, const Status& status) {
-  const bool had_unrepairable_data = HasUnrepairableData();
-  if (status.code() == StatusCode::kCorruptData) {
-    unrepairable_offset_ = range.offset;
-  } else if (status.ok() && had_unrepairable_data && range.Overlaps({*unrepairable_offset_, 1})) {
-    unrepairable_offset_.reset();
-  }
-  if (HasUnrepairableData() != had_unrepairable_data) {
-    replica_.GetContext().events.on_report_changed();
-  }
+  replica_.GetContext().events.on_report_changed();
 }
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "base/tuning.h"
 #include "chunkserver/catch_up/peer_service.h"
 #include "chunkserver/primary/replica_group.h"
 #include "replication/sequencer.h"
@@ -20,34 +21,60 @@ class Verifier {
     bool is_repaired = false;
   };
 
-  Verifier(Replica& replica, Epoch epoch, const ReplicaGroup& group, const Sequencer& sequencer)
-      : replica_(replica), epoch_(epoch), group_(group), sequencer_(sequencer) {}
+  Verifier(Replica& replica, Epoch epoch, const ReplicaGroup& group, const Sequencer& sequencer);
 
   // No replica may be told of a stable seq above this one.
   Seq GetCheckpointLimit() const { return checkpoint_limit_; }
-  bool HasUnrepairableData() const { return unrepairable_offset_.has_value(); }
+  // Whether the local replica has damage, a voter's could not be repaired, or the replicas differ.
+  bool HasUnrepairableData() const;
+  // Whether every voter that is in sync has been found to lack the local replica's damaged blocks.
+  bool HasExhaustedSources() const {
+    return exhausted_discovery_count_ == replica_.GetState().damage_discovery_count;
+  }
 
   // Compares about `max_read_bytes` of data from the block-aligned `offset` on.
   Task<Result<Step>> VerifyStep(uint64_t offset, uint64_t max_read_bytes);
   // Repairs the first damaged blocks of the local replica in `range`. Fails with kCorruptData if no
-  // replica has a good copy.
+  // replica has a good copy, and with kNotFound if only one that is not in sync may have.
   Task<Status> RepairLocal(ByteRange range);
+  // Repairs the damage that the replicas know of, in the background, until none is left (V2).
+  void ScheduleRepairs();
+  // `voter_index` is into ReplicaGroup::GetVoters.
+  void HandleDamagedVoter(size_t voter_index);
   // Verifies the whole chunk about once in each scrub interval. Never completes.
   Task<> RunScrubs();
 
  private:
   // Indexes: 0 is the local replica, and the voters follow.
-  using Digests = std::array<RangeDigest, kReplicaCount>;
+  struct Digest : RangeDigest {
+    bool has_only_crc_digest = false;  // The replica runs an earlier release.
+  };
+  using Digests = std::array<Digest, kReplicaCount>;
 
   // Serializes steps, and holds checkpoints at the present last seq.
   Task<Semaphore::Permit> HoldCheckpoints();
-  Task<Result<RangeDigest>> ComputeDigest(size_t index, ByteRange range, uint64_t max_read_bytes);
+  Task<Result<Digest>> ComputeDigest(size_t index, ByteRange range, uint64_t max_read_bytes);
   Task<Result<Digests>> ComputeDigests(ByteRange range, uint64_t max_read_bytes);
-  Task<Status> RepairBlocks(size_t target, std::vector<ByteRange> ranges);
-  // Copies the beginning of `range`, and returns the offset that it reached.
-  Task<Result<uint64_t>> CopyBlocks(size_t source, size_t target, ByteRange range);
   Task<Status> ScrubOnce();
-  void RecordOutcome(ByteRange range, const Status& status);
+  void RecordDifference(ByteRange range, bool is_unrepaired);
+  bool IsAvailable(size_t index) const;
+
+  // In verifier_repairs.cc.
+  bool HasKnownDamage(size_t index) const;
+  Task<> RunRepairs();
+  Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
+  Task<Status> RepairKnownDamage(size_t index);
+  // Examines the beginning of `range` and removes it from `range`, and repairs its damaged blocks.
+  // Returns whether there was any. Fails as RepairLocal.
+  Task<Result<bool>> RepairStep(size_t index, ByteRange& range);
+  // Replaces the corrupt ranges of `damage`, as far as a source has them. Fails as RepairLocal.
+  Task<Status> RepairBlocks(size_t target, RangeDigest damage);
+  // Removes what it has copied from `ranges`.
+  Task<Status> CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
+                                bool is_target_unreadable);
+  // Copies the beginning of `range`, and returns the offset that it reached.
+  Task<Result<uint64_t>> CopyBlocks(size_t source, size_t target, ByteRange range,
+                                    uint32_t max_read_bytes);
 
   // Runs a peer method on the replica with `index`, local or remote.
   template <typename Request, typename Body>
@@ -60,7 +87,38 @@ class Verifier {
   const Sequencer& sequencer_;
   Semaphore lock_{1};
   Seq checkpoint_limit_ = UINT64_MAX;
-  std::optional<uint64_t> unrepairable_offset_;
+  std::optional<uint64_t> difference_offset_;  // No two replicas agree in the step from here.
+  std::array<bool, kReplicaCount> has_reported_damage_{};
+  std::array<bool, kReplicaCount> has_failed_repair_{};
+  std::optional<uint64_t> exhausted_discovery_count_;
+  Task<> repairs_;
 };
+
+template <typename Request, typename Body>
+Response<Body> Verifier::Call(size_t index, Method<Request, Body> method,
+                              Response<Body> (*serve)(Replica&, Packet<Request>),
+                              Packet<Request> request) {
+  if (index == 0) {
+    request.body.address = {replica_.GetChunk(), replica_.GetId(), epoch_};
+    co_return co_await serve(replica_, std::move(request));
+  }
+  const FollowerLink& voter = *group_.GetVoters()[index - 1];
+  // A replica that has not started holds an older log, so it is no source of blocks.
+  if (!IsAvailable(index)) {
+    co_return Status(StatusCode::kUnavailable, "the replica of chunk {} at {} is not in sync",
+                     replica_.GetChunk(), voter.GetMember().endpoint.address);
+  }
+  request.body.address = voter.GetAddress();
+  ShardContext& context = replica_.GetContext();
+  const Response<Body> call = context.rpc.Call(voter.GetChannel(Lane::kRepair), method,
+                                               std::move(request), kQueuedCallTimeout);
+  // Checkpoints are held during the call, so waiting out its timeout could fill the logs.
+  while (!co_await WaitWithTimeout(context.runtime.clock, call, kMaxProbeInterval)) {
+    if (IsAvailable(index)) continue;
+    co_return Status(StatusCode::kUnavailable, "the replica at {} does not answer",
+                     voter.GetMember().endpoint.address);
+  }
+  co_return co_await call;
+}
 
 }  // namespace cleat

@@ -1,11 +1,13 @@
 #include "chunkserver/shard/chunk.h"
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 
 Chunk::Chunk(ShardContext& context, ChunkId id, std::shared_ptr<StoredReplica> stored)
-    : replica_(context, id, std::move(stored), [this] { StopLowerEpochs(); }) {}
+    : replica_(context, id, std::move(stored), [this] { StopLowerEpochs(); }),
+      damage_reports_(ReportDamage()) {}
 
 void Chunk::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
                          BlockCrcs block_crcs) {
@@ -48,7 +50,9 @@ void Chunk::HandleSeal(Packet<ReplicaAddress> request, Responder responder) {
 
 void Chunk::HandleFetch(Packet<ReplicaAddress> request, Responder responder) {
   const Epoch epoch = request.body.epoch;
-  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeFetch);
+  ServeInEpoch(
+      epoch, std::move(request), std::move(responder),
+      [this](Replica&, Packet<ReplicaAddress> packet) { return Fetch(std::move(packet)); });
 }
 
 void Chunk::HandleBeginCopy(Packet<BeginCopyRequest> request, Responder responder) {
@@ -77,6 +81,11 @@ void Chunk::HandleRepair(Packet<RepairRequest> request, Responder responder) {
 void Chunk::HandleDigest(Packet<DigestRequest> request, Responder responder) {
   const Epoch epoch = request.body.address.epoch;
   ServeInEpoch(epoch, std::move(request), std::move(responder), ServeDigest);
+}
+
+void Chunk::HandleListDamage(Packet<ListDamageRequest> request, Responder responder) {
+  const Epoch epoch = request.body.address.epoch;
+  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeListDamage);
 }
 
 void Chunk::StopLowerEpochs() {
@@ -110,17 +119,53 @@ void Chunk::ServeInEpoch(Epoch epoch, Packet<Request> request, Responder respond
   peer_requests_.Add(RespondWhenDone(std::move(responder), handler(replica_, std::move(request))));
 }
 
-Response<ImageHeader> Chunk::ReadImage(Packet<ReadImageRequest> request) {
-  const uint64_t offset = request.body.range.offset;
-  Result<Packet<ImageHeader>> response = co_await ServeReadImage(replica_, std::move(request));
+Response<Empty> Chunk::Fetch(Packet<ReplicaAddress> request) {
+  Result<Packet<Empty>> response = co_await ServeFetch(replica_, request);
   if (response.status().code() != StatusCode::kCorruptData) co_return response;
-  replica_.SetDamagedImage(true);
-  if (primary_) {
-    primary_->HandleDamagedImage(offset);
-    // The repair does not see a damaged block that a retained record replaces.
-    std::ignore = replica_.GetStored().CheckpointNow();
-  }
+  if (MayPassOnDamage(request.body.epoch)) co_return EncodeLostRecord(replica_, request);
+  const std::vector<ByteRange>& damage = replica_.GetState().damage.GetRanges();
+  HandleDamagedSource(damage.empty() ? 0 : damage.front().offset);
   co_return response;
+}
+
+Response<ImageHeader> Chunk::ReadImage(Packet<ReadImageRequest> packet) {
+  const ReadImageRequest request = packet.body;
+  Result<Packet<ImageHeader>> response = co_await ServeReadImage(replica_, std::move(packet));
+  if (response.status().code() != StatusCode::kCorruptData) co_return response;
+  if (MayPassOnDamage(request.address.epoch)) {
+    auto marked = co_await ServeReadImageWithPolicy(replica_, request, DamagePolicy::kMark);
+    // It may have found more damage, which no repair has tried yet.
+    if (marked.ok() && MayPassOnDamage(request.address.epoch)) co_return marked;
+  }
+  HandleDamagedSource(request.range.offset);
+  co_return response;
+}
+
+bool Chunk::MayPassOnDamage(Epoch epoch) const {
+  return primary_ && primary_->GetEpoch() == epoch && primary_->MayPassOnDamage();
+}
+
+void Chunk::HandleDamagedSource(uint64_t offset) {
+  if (!primary_) return;
+  primary_->HandleDamagedImage(offset);
+  // A repair changes only blocks. It does not replace a damaged record, and does not see a damaged
+  // block that a retained record replaces.
+  std::ignore = replica_.GetStored().CheckpointNow();
+}
+
+Task<> Chunk::ReportDamage() {
+  Clock& clock = replica_.GetContext().runtime.clock;
+  for (Task<> change;;) {
+    if (!change.IsRunning()) change = replica_.GetStored().WaitForDamageChange();
+    if (replica_.HasDamagedImage()) {
+      co_await WaitWithTimeout(clock, change, kStateRefreshInterval);  // A status may be lost.
+    } else {
+      co_await change;
+    }
+    if (primary_) primary_->ScheduleRepairs();
+    if (follower_) follower_->ReportStatus();
+    if (change.IsDone()) replica_.GetContext().events.on_report_changed();
+  }
 }
 
 }  // namespace cleat

@@ -32,6 +32,7 @@ class Chunk {
   void HandleReadImage(Packet<ReadImageRequest> request, Responder responder);
   void HandleRepair(Packet<RepairRequest> request, Responder responder);
   void HandleDigest(Packet<DigestRequest> request, Responder responder);
+  void HandleListDamage(Packet<ListDamageRequest> request, Responder responder);
 
  private:
   void StopLowerEpochs();
@@ -39,13 +40,20 @@ class Chunk {
   Follower* FindFollower(Channel& channel, Epoch epoch);
   template <typename Request, typename Handler>
   void ServeInEpoch(Epoch epoch, Packet<Request> request, Responder responder, Handler handler);
+  Response<Empty> Fetch(Packet<ReplicaAddress> request);
   Response<ImageHeader> ReadImage(Packet<ReadImageRequest> request);
+  bool MayPassOnDamage(Epoch epoch) const;
+  // A peer could not catch up from this replica.
+  void HandleDamagedSource(uint64_t offset);
+  // Tells the primary of the replica's damage, whichever node that is. Never completes.
+  Task<> ReportDamage();
 
   Replica replica_;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Follower> follower_;
   TaskGroup peer_requests_;
   Task<Status> implicit_seal_;
+  Task<> damage_reports_;
 };
 
 }  // namespace cleat

@@ -52,6 +52,7 @@ Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
   applied_version_ = update.version;
   context_.lease_expiry = update.lease_expiry;
   context_.allows_floors = update.allows_floors;
+  context_.lost_replicas = {update.lost_replicas.begin(), update.lost_replicas.end()};
   context_.extra_copy_rate_percent = update.extra_copy_rate_percent;
   context_.rpc.AddRevocations(update.revoked_credentials);
   return {};
@@ -82,6 +83,7 @@ ShardReport ChunkTable::BuildReport() {
     if (entry.chunk) {
       add_replica(id, entry.chunk->GetReplica().GetState(), ReplicaCondition::kAssigned);
       AddCopyReport(entry.chunk->GetReplica(), report);
+      if (entry.chunk->GetReplica().HasDamagedImage()) report.damaged_chunks.push_back(id);
     } else {
       add_replica(id, {.replica_id = entry.assignment.replica_id}, ReplicaCondition::kLost);
     }
@@ -205,9 +207,11 @@ void ChunkTable::Activate(Entry& entry) {
   CLEAT_CHECK(durable_version_ >= entry.assignment.added_version);
   const ChunkId id = entry.assignment.chunk;
   std::shared_ptr<StoredReplica> stored = context_.store.FindReplica(id);
-  if (!stored || stored->GetState().replica_id != entry.assignment.replica_id) {
+  const bool is_present = stored && stored->GetState().replica_id == entry.assignment.replica_id;
+  if (!is_present || stored->GetState().is_damaged) {
     CLEAT_COVER("replica_lost");
-    spdlog::error("the replica of chunk {} is missing from the disk", id);
+    spdlog::error("the replica of chunk {} is {}", id,
+                  is_present ? "damaged beyond repair" : "missing from the disk");
     context_.events.on_report_changed();
     return;
   }

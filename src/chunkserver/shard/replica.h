@@ -58,9 +58,8 @@ class Replica {
   bool CanVote() const { return can_vote_; }
   void SetCanVote(bool can_vote) { can_vote_ = can_vote; }
 
-  // Whether a copy from this replica has met a damaged block, and no repair has followed.
-  bool HasDamagedImage() const { return has_damaged_image_; }
-  void SetDamagedImage(bool is_damaged) { has_damaged_image_ = is_damaged; }
+  // Whether a block or a record is known to be damaged, and has not been repaired or overwritten.
+  bool HasDamagedImage() const { return !GetState().damage.IsEmpty(); }
 
   // A step of recovery or catch-up that outlasts its timeout is repeated from its beginning. So the
   // timeouts double after each such attempt, across epochs, until the replica has caught up.
@@ -87,7 +86,6 @@ class Replica {
   Floor complete_prefix_;
   bool has_declined_grant_ = false;
   bool can_vote_ = false;
-  bool has_damaged_image_ = false;
   int sync_timeout_factor_ = 1;
   CopyRounds copy_rounds_;
   Semaphore image_lock_{1};

@@ -226,6 +226,7 @@ class Shard final : public ShardControl {
     RouteToReplica(kReadImage, &Chunk::HandleReadImage);
     RouteToReplica(kRepair, &Chunk::HandleRepair);
     RouteToReplica(kDigest, &Chunk::HandleDigest);
+    RouteToReplica(kListDamage, &Chunk::HandleListDamage);
   }
 
   void RouteAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/byte_budget.h"
 #include "base/synchronization.h"
 #include "base/tuning.h"
@@ -53,7 +55,8 @@ struct ShardContext {
   VolumeTable volumes;
   Instant lease_expiry = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
-  bool allows_floors = false;  // See AssignmentUpdate.
+  bool allows_floors = false;                    // See AssignmentUpdate.
+  absl::flat_hash_set<ReplicaId> lost_replicas;  // See AssignmentUpdate.
   ShardCounters metrics;
 
   ByteBudget waiting_requests{2 * kMaxQueueBytes};  // Held by a primary, not yet admitted.

@@ -57,22 +57,46 @@ Status CreateExportDirectory(const InspectOptions& options) {
           options.export_directory.string()};
 }
 
-// Writes a sparse file that has each byte of `ranges` at its offset in the chunk.
-Task<Status> ExportReplica(StoredReplica& replica, std::vector<ByteRange> ranges, fs::path path) {
+// Writes the bytes of `range` that are not zeros to `file`. Adds the blocks that are damaged or
+// unreadable to `damage` instead.
+Task<Status> ExportRange(StoredReplica& replica, ByteRange range, std::ofstream& file,
+                         RangeSet& damage) {
+  static const std::string kZeros(kExportStepBytes, '\0');
+  const Result<Buffer> data = co_await replica.Read(range);
+  if (data.ok()) {
+    if (kZeros.starts_with(data->view())) co_return Status();
+    file.seekp(static_cast<std::streamoff>(range.offset));
+    file << data->view();
+    co_return Status();
+  }
+  const StatusCode code = data.status().code();
+  if (code != StatusCode::kCorruptData && code != StatusCode::kIoError) co_return data.status();
+  const uint64_t first_offset = AlignDown(range.offset, kBlockBytes);
+  if (range.end() <= first_offset + kBlockBytes) {
+    damage.Insert(range);
+    co_return Status();
+  }
+  for (uint64_t offset = first_offset; offset < range.end(); offset += kBlockBytes) {
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await ExportRange(replica, range.Intersect({offset, kBlockBytes}), file, damage));
+  }
+  co_return Status();
+}
+
+// Writes a sparse file that has each byte of `ranges` at its offset in the chunk, other than those
+// that it adds to `damage`.
+Task<Status> ExportReplica(StoredReplica& replica, std::vector<ByteRange> ranges, fs::path path,
+                           RangeSet& damage) {
   const ReplicaState& state = replica.GetState();
   if (state.checkpoint_seq < state.image_valid_at || state.IsPartial()) {
     co_return Status(StatusCode::kUnavailable, "a block copy into the image is unfinished");
   }
   replica.PublishAll();
-  static const std::string kZeros(kExportStepBytes, '\0');
   std::ofstream file(path, std::ios::binary);
   for (const ByteRange range : ranges) {
     for (uint64_t offset = range.offset; file && offset < range.end(); offset += kExportStepBytes) {
-      CLEAT_CO_ASSIGN_OR_RETURN(const Buffer data,
-                                co_await replica.Read(range.Intersect({offset, kExportStepBytes})));
-      if (kZeros.starts_with(data.view())) continue;
-      file.seekp(static_cast<std::streamoff>(offset));
-      file << data.view();
+      CLEAT_CO_RETURN_IF_ERROR(
+          co_await ExportRange(replica, range.Intersect({offset, kExportStepBytes}), file, damage));
     }
   }
   file.close();
@@ -122,9 +146,10 @@ class Inspector {
       if (options_.export_directory.empty()) continue;
       const fs::path path = options_.export_directory /
                             fmt::format("volume-{}-chunk-{}", chunk.volume.value, chunk.index);
-      const Status status = co_await ExportReplica(*replica, export_ranges_, path);
+      RangeSet damage;
+      const Status status = co_await ExportReplica(*replica, export_ranges_, path, damage);
       if (status.ok()) {
-        replicas_.back()["export_file"] = path.string();
+        AddExport(path, damage);
       } else {
         unlink(path.c_str());
       }
@@ -160,7 +185,24 @@ class Inspector {
                      fmt::to_string(state.checkpoint_seq),
                      FormatApproximateSize(state.allocated_bytes),
                      fmt::to_string(fmt::join(record_texts, " "))});
-    if (state.is_damaged) AddIfError({StatusCode::kCorruptData, "chunk {} is damaged", chunk});
+    if (state.is_damaged || !state.damage.IsEmpty()) {
+      AddIfError({StatusCode::kCorruptData, "chunk {} is damaged", chunk});
+    }
+  }
+
+  // For the last replica.
+  void AddExport(const fs::path& path, const RangeSet& damage) {
+    ReportJson ranges = ReportJson::array();
+    std::vector<std::string> range_texts;
+    for (const ByteRange range : damage.GetRanges()) {
+      ranges.push_back({{"offset", range.offset}, {"length", range.length}});
+      range_texts.push_back(fmt::format("{}+{}", range.offset, range.length));
+    }
+    replicas_.back()["export_file"] = path.string();
+    replicas_.back()["missing_ranges"] = ranges;
+    if (damage.IsEmpty()) return;
+    AddIfError({StatusCode::kCorruptData, "{} has zeros instead of the damaged bytes {}",
+                path.string(), fmt::join(range_texts, ", ")});
   }
 
   void AddIfError(const Status& status) {

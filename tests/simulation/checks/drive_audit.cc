@@ -23,7 +23,8 @@ class OfflineDrive {
           store_, simulation_.RunUntilDone(
                       Store::Open(process_.GetRuntime(), process_.GetDisk(), options_.store)));
     }
-    if (std::shared_ptr<StoredReplica> replica = store_->FindReplica(chunk)) return replica;
+    std::shared_ptr<StoredReplica> replica = store_->FindReplica(chunk);
+    if (replica && !replica->GetState().is_damaged) return replica;
     return Status(StatusCode::kNotFound, "the drive has no replica of chunk {}", chunk);
   }
 

@@ -125,7 +125,7 @@ void FaultContext::RestartNode(Node& node) {
   const bool is_damaged = &node == damaged_node || damage_limit == DamageLimit::kAllNodes;
   const bool is_expected = node.fatal_error.ok() || (has_lost_file && is_damaged) ||
                            (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
-                           (code == StatusCode::kIoError && has_failed_drive);
+                           (code == StatusCode::kIoError && (has_failed_drive || has_failed_reads));
   if (!is_expected) {
     cluster.GetVerdict().ReportViolation("{} exited: {}", node.GetName(), node.fatal_error);
   }

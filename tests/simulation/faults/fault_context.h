@@ -79,6 +79,8 @@ class FaultContext {
   bool has_unmounted_disks = false;        // No drive may be damaged or audited meanwhile.
   std::set<std::string> recovery_sources;  // The nodes that a plan of a forced recovery has listed.
   bool has_failed_drive = false;
+  bool has_failed_reads = false;  // By FailReadsBriefly.
+  bool is_failing_reads = false;
   bool has_removed_node = false;
   bool combines_removal_rollback_and_restore = false;
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.

@@ -32,6 +32,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"fill_drive", FillDrive, 0.15, 1},
       {"fill_all_drives", FillAllDrives, 0.03, 1},
       {"fail_drive", FailDrive, 0.15, 1},
+      {"fail_reads_briefly", FailReadsBriefly, 0.2, 1},
       {"wipe_drive", WipeDrive, 0.25, 1},
       {"delete_files", DeleteFiles, 0.15, 1},
       {"replace_image_with_copy", ReplaceImageWithCopy, 0.05, 1},

@@ -78,6 +78,7 @@ Task<> FillDrive(FaultContext& context);
 // For long enough that clients report the lack of space, and cancel writes for discards.
 Task<> FillAllDrives(FaultContext& context);
 Task<> FailDrive(FaultContext& context);
+Task<> FailReadsBriefly(FaultContext& context);
 // Until RepairAll, the node is dead, paused or cut off from its peers, or its drive is full, hung
 // or failing.
 void ImpairNode(FaultContext& context, Node& node);

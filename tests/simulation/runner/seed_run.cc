@@ -426,11 +426,18 @@ class SeedRun {
   Status CheckRepairsHadCause() const {
     std::vector<std::string_view> paths = {"replicas_differ"};
     if (faults_->damage_count == 0) {
-      paths.insert(paths.end(), {"replica_lost", "disk_identity_replaced", "blocks_repaired",
-                                 "store_dropped_damaged_replica", "store_read_found_corruption",
+      paths.insert(paths.end(), {"replica_lost", "disk_identity_replaced",
+                                 "store_retired_damaged_replica", "store_recovered_damaged_record",
                                  "store_found_damaged_table_sector", "lost_file_detected",
                                  "store_found_truncated_image", "store_could_not_open_image",
                                  "disk_found_unreadable", "store_found_damaged_tail"});
+    }
+    if (faults_->damage_count == 0 && !faults_->has_failed_reads) {
+      paths.insert(paths.end(), {"blocks_repaired", "store_read_found_corruption"});
+    }
+    if (faults_->damage_count == 0) {
+      paths.insert(paths.end(), {"store_kept_block_marked_damaged", "lost_record_passed_on",
+                                 "store_exported_damaged_blocks"});
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_drive)
       paths.emplace_back("store_failed");

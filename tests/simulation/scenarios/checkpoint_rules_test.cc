@@ -275,8 +275,8 @@ TEST_F(CheckpointRulesTest, RepairAsksItsSourceForExactlyTheStableSeq) {
 
 TEST_F(CheckpointRulesTest, ThreeDifferentReplicasAreNotRepaired) {
   StartPrimary();
-  first_peer.digest_response = Packet<DigestResponse>{{.range = kFirstMiB, .digest = 1}};
-  second_peer.digest_response = Packet<DigestResponse>{{.range = kFirstMiB, .digest = 2}};
+  first_peer.digest_response = Packet<DigestResponse>{{.range = kFirstMiB, .crc_digest = 1}};
+  second_peer.digest_response = Packet<DigestResponse>{{.range = kFirstMiB, .crc_digest = 2}};
   EXPECT_EQ(PollCode(client.Call(kVerify, {{.chunk = kChunkId}})), StatusCode::kCorruptData);
   EXPECT_THAT(first_peer.image_requests, testing::IsEmpty());
   EXPECT_THAT(second_peer.image_requests, testing::IsEmpty());

@@ -39,6 +39,24 @@ class CorruptionTest : public StoreFixture {
     RunUntilIdle();
   }
 
+  // For the record of AppendLongRecord.
+  void ExpectDamagedRecordIsKept() {
+    replica_ = store_->FindReplica(kChunk);
+    ASSERT_NE(replica_, nullptr);
+    EXPECT_FALSE(replica_->GetState().is_damaged);
+    EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 1, 1}}));
+    EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{0, contents_.size() + kBlockBytes}}));
+    EXPECT_EQ(Await(replica_->ReadRecord(1, 1)).status().code(), StatusCode::kCorruptData);
+  }
+
+  std::vector<ByteRange> GetKnownDamage() const { return replica_->GetState().damage.GetRanges(); }
+
+  // Returns a page that ends with the CRC32C of its other bytes.
+  static std::string MakeSelfCheckingPage(uint64_t seed) {
+    const std::string body = MakeBytes(seed, kBlockBytes - sizeof(uint32_t));
+    return body + std::string(ViewBytes(ComputeCrc32c(body)));
+  }
+
   std::vector<ByteRange> FindCorruptRanges() {
     return Await(replica_->ComputeDigest(kWholeChunk, last_seq_, kGiB))->corrupt_ranges;
   }
@@ -126,6 +144,163 @@ TEST_F(CorruptionTest, UnreadableTablePageIsDamageAndCanBeRepaired) {
   EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
 }
 
+TEST_F(CorruptionTest, FailedReadOfTablePageIsNeitherCachedNorStored) {
+  WriteImageContents();
+  Restart();
+  GetDrive().GetOptions().read_error_probability = 1;
+  EXPECT_EQ(Read({0, 1}), kCorrupt);
+  Write(kMiB, contents_);
+  simulation_.RunFor(2s);
+  GetDrive().GetOptions().read_error_probability = 0;
+  RunUntilIdle();
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+  Restart();
+  EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
+}
+
+TEST_F(CorruptionTest, FailedReadOfPartlyWrittenBlockIsNotStored) {
+  WriteImageContents();
+  GetDrive().GetOptions().read_error_probability = 1;
+  Write(1, contents_.substr(1, 1));
+  simulation_.RunFor(2s);
+  GetDrive().GetOptions().read_error_probability = 0;
+  RunUntilIdle();
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+  EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
+}
+
+TEST_F(CorruptionTest, CopyForwardOutlastsFailedReads) {
+  const std::shared_ptr<StoredReplica> other = store_.StartReplica(kOtherChunk);
+  AppendLongRecord();
+  GetDrive().GetOptions().read_error_probability = 1;
+  other->SetStableSeq(200);
+  for (Seq seq = 1; seq <= 200; ++seq) {
+    // Discards need no read for their checkpoint, and each takes a block of the log.
+    std::ignore = other->Append(MakeDiscard(seq, {0, kBlockBytes}));
+    simulation_.RunFor(10ms);
+  }
+  GetDrive().GetOptions().read_error_probability = 0;
+  RunUntilIdle();
+  EXPECT_OK(Await(replica_->ReadRecord(1, 1)));
+  EXPECT_EQ(other->GetState().checkpoint_seq, 200);
+}
+
+TEST_F(CorruptionTest, LastingReadErrorsRetireTheReplicaAndOverwriteNothing) {
+  WriteImageContents();
+  Restart();
+  GetDrive().GetOptions().read_error_probability = 1;
+  Write(kMiB, contents_);
+  simulation_.RunFor(2 * kReadErrorTimeout);
+  EXPECT_TRUE(replica_->GetState().is_damaged);
+  GetDrive().GetOptions().read_error_probability = 0;
+  Restart();
+  EXPECT_FALSE(replica_->GetState().is_damaged);
+  EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
+  EXPECT_TRUE(Read({kMiB, contents_.size()}) == contents_);
+}
+
+TEST_F(CorruptionTest, UnreadableBlockIsExportedAsDamagedOnlyOnceTheErrorsHaveLasted) {
+  WriteImageContents();
+  GetDrive().MakeBlockUnreadable(store_.GetImageFileName(),
+                                 GetFileOffset(kBlockBytes, BlockState::kPrimarySlot));
+  const auto export_blocks = [this] {
+    return Await(replica_->ReadImage(kWholeChunk, 0, kGiB, DamagePolicy::kMark));
+  };
+  for (Duration elapsed{}; elapsed < kReadErrorTimeout; elapsed += 1s) {
+    ASSERT_EQ(export_blocks().status().code(), StatusCode::kCorruptData);
+    simulation_.RunFor(1s);
+  }
+  const Result<ImageBlocks> blocks = export_blocks();
+  ASSERT_TRUE(blocks.ok());
+  TestStore peer(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> copy = peer.StartReplica(kChunk);
+  EXPECT_OK(Await(copy->BeginCopy({last_seq_, RequestTable()})));
+  EXPECT_OK(Await(copy->WriteImage(*blocks)));
+  EXPECT_OK(Await(copy->FinishCopy()));
+  EXPECT_EQ(copy->GetState().damage.GetRanges(),
+            (std::vector<ByteRange>{{kBlockBytes, kBlockBytes}}));
+  EXPECT_EQ(Await(copy->Read({kBlockBytes, 1})).status().code(), StatusCode::kCorruptData);
+  EXPECT_TRUE(Await(copy->Read({2 * kBlockBytes, 2 * kBlockBytes}))->view() ==
+              contents_.substr(2 * kBlockBytes));
+}
+
+TEST_F(CorruptionTest, KnownDamageOutlastsRestartAndEndsWithOverwrite) {
+  WriteImageContents();
+  GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(0, BlockState::kPrimarySlot));
+  EXPECT_EQ(Read({0, 1}), kCorrupt);
+  RunUntilIdle();
+  Restart();
+  Write(1, "part");
+  RunCheckpoint();
+  EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{0, kBlockBytes}}));
+  WriteImageContents();
+  EXPECT_TRUE(GetKnownDamage().empty());
+  Restart();
+  EXPECT_TRUE(GetKnownDamage().empty());
+}
+
+TEST_F(CorruptionTest, TablePageOfEveryEarlierCheckpointIsDamage) {
+  WriteImageContents();
+  const std::string name = store_.GetImageFileName();
+  std::vector<FileBlock> old_pages;
+  // The generation wraps around on the way.
+  for (uint64_t index = 0; index < 300; ++index) {
+    if (index >= 250) old_pages.push_back(GetDrive().FindFile(name)->GetBlock(0));
+    Write(contents_.size() + index * kBlockBytes, contents_.substr(0, kBlockBytes));
+    RunCheckpoint();
+  }
+  for (const FileBlock& page : old_pages) {
+    GetDrive().FindFile(name)->SetBlock(0, page, /*durable=*/true);
+    Restart();
+    ASSERT_EQ(Read({contents_.size() + 299 * kBlockBytes, 1}), kCorrupt);
+  }
+}
+
+TEST_F(CorruptionTest, LostAndMisdirectedWritesOfSelfCheckingPagesAreDamage) {
+  Write(0, MakeSelfCheckingPage(1));
+  RunCheckpoint();
+  FileContents& image = *GetDrive().FindFile(store_.GetImageFileName());
+  const uint64_t index = GetFileOffset(0, BlockState::kPrimarySlot) / kBlockBytes;
+  const FileBlock old_block = image.GetBlock(index);
+  Write(0, MakeSelfCheckingPage(2) + MakeSelfCheckingPage(3) + MakeSelfCheckingPage(4));
+  RunCheckpoint();
+  image.SetBlock(index, old_block, /*durable=*/true);
+  image.SetBlock(index + 1, image.GetBlock(index + 2), /*durable=*/true);
+  EXPECT_EQ(FindCorruptRanges(), (std::vector<ByteRange>{{0, 2 * kBlockBytes}}));
+}
+
+TEST_F(CorruptionTest, DigestTellsSelfCheckingPagesApart) {
+  const auto write_and_digest = [this](uint64_t seed) {
+    Write(0, MakeSelfCheckingPage(seed));
+    return Await(replica_->ComputeDigest(kWholeChunk, last_seq_, kGiB))->digest;
+  };
+  const uint64_t first_digest = write_and_digest(1);
+  EXPECT_NE(write_and_digest(2), first_digest);
+  EXPECT_EQ(write_and_digest(1), first_digest);
+}
+
+TEST_F(CorruptionTest, TablePageOfUnknownVersionIsRefusedAndKept) {
+  WriteImageContents();
+  Write(kTablePageSpanBytes, contents_);
+  RunCheckpoint();
+  const std::string name = store_.GetImageFileName();
+  const auto raise_version = [&](uint64_t page_index) {
+    std::string page(GetDrive().FindFile(name)->GetBlock(page_index).data.view());
+    page[4] = kStoreFormatVersion + 1;
+    const uint32_t crc = ComputeCrc32c(std::string_view(page).substr(4, kSectorBytes - 4));
+    std::ranges::copy(ViewBytes(crc), page.begin());
+    GetDrive().FindFile(name)->SetBlock(page_index, FileBlock::CopyFrom(page.data()), true);
+    return page;
+  };
+  const std::string second_page = raise_version(1);
+  Restart();
+  Write(kTablePageSpanBytes, contents_);
+  EXPECT_EQ(Await(replica_->CheckpointNow()).status().code(), StatusCode::kIoError);
+  EXPECT_TRUE(GetDrive().FindFile(name)->GetBlock(1).data.view() == second_page);
+  raise_version(0);
+  EXPECT_EQ(store_.Restart().code(), StatusCode::kUnsupportedVersion);
+}
+
 TEST_F(CorruptionTest, ZeroedBlockIsNotHole) {
   WriteImageContents();
   const uint64_t index = GetFileOffset(0, BlockState::kPrimarySlot) / kBlockBytes;
@@ -152,25 +327,45 @@ TEST_F(CorruptionTest, WritesDoNotHideTruncationOfLog) {
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
 }
 
-TEST_F(CorruptionTest, MissingImageDropsOnlyItsReplica) {
+TEST_F(CorruptionTest, MissingImageRetiresOnlyItsReplicaAndDeletesNothing) {
   store_.StartReplica(kOtherChunk);
   WriteImageContents();
+  EXPECT_OK(Await(replica_->Append(MakeWrite(2, kMiB, "logged"))));
   store_.Crash(/*loses_power=*/true);
   DriveSnapshot files = GetDrive().TakeSnapshot();
-  files.erase(store_.GetImageFileName());
+  auto image = files.extract(store_.GetImageFileName());
   GetDrive().RestoreSnapshot(files);
   Restart();
-  EXPECT_EQ(store_->ListReplicas(), std::vector{kOtherChunk});
+  replica_->SetStableSeq(2);
+  RunUntilIdle();
+  EXPECT_TRUE(replica_->GetState().is_damaged);
+  EXPECT_FALSE(store_->FindReplica(kOtherChunk)->GetState().is_damaged);
+
+  store_.Crash(/*loses_power=*/true);
+  files = GetDrive().TakeSnapshot();
+  ASSERT_TRUE(files.insert(std::move(image)).inserted);
+  GetDrive().RestoreSnapshot(files);
+  Restart();
+  EXPECT_FALSE(replica_->GetState().is_damaged);
+  EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
+  EXPECT_EQ(Read({kMiB, 6}), "logged");
+}
+
+TEST_F(CorruptionTest, ReplicaWithoutItsImageCanBeCreatedAgain) {
+  WriteImageContents();
+  store_.Crash(/*loses_power=*/true);
+  GetDrive().DeleteFiles(".image");
+  Restart();
   EXPECT_EQ(store_.StartReplica(kChunk)->GetState().contiguous_seq, 0);
 }
 
-TEST_F(CorruptionTest, DamagedRecordDropsItsReplicaAtRecovery) {
+TEST_F(CorruptionTest, DamagedRecordIsKeptAtRecovery) {
   store_.StartReplica(kOtherChunk);
   const uint64_t offset = AppendLongRecord();
   RunUntilIdle();  // Only the idle marker says that the record was durable.
   GetDrive().CorruptByte(log_name_, offset);
   Restart();
-  EXPECT_EQ(store_->ListReplicas(), std::vector{kOtherChunk});
+  ExpectDamagedRecordIsKept();
 }
 
 TEST_F(CorruptionTest, DamagedRecordIsHarmlessOnceCheckpointed) {
@@ -187,12 +382,14 @@ TEST_F(CorruptionTest, DamagedRecordIsNeverServedOrCheckpointedAsData) {
   GetDrive().CorruptByte(log_name_, AppendLongRecord());
   replica_->PublishAll();
   EXPECT_EQ(Read({contents_.size(), 6}), kCorrupt);
-  EXPECT_TRUE(replica_->GetState().is_damaged);
+  EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{contents_.size(), kBlockBytes}}));
   EXPECT_EQ(Await(replica_->ReadRecord(1, 1)).status().code(), StatusCode::kCorruptData);
   replica_->SetStableSeq(1);
   RunCheckpoint();
   EXPECT_EQ(Read({contents_.size(), 6}), kCorrupt);
-  EXPECT_EQ(store_.StartReplica(kChunk)->GetState().contiguous_seq, 0);
+  Repair({0, 2 * contents_.size()}, contents_ + "marker");
+  EXPECT_EQ(Read({contents_.size(), 6}), "marker");
+  EXPECT_TRUE(GetKnownDamage().empty());
 }
 
 TEST_F(CorruptionTest, DamagedRecordStaysDamagedWhenCopiedForward) {
@@ -203,7 +400,7 @@ TEST_F(CorruptionTest, DamagedRecordStaysDamagedWhenCopiedForward) {
     EXPECT_OK(Await(other->Append(MakeWrite(seq, 0, contents_))));
   EXPECT_EQ(Await(replica_->ReadRecord(1, 1)).status().code(), StatusCode::kCorruptData);
   Restart();
-  EXPECT_EQ(store_->ListReplicas(), std::vector{kOtherChunk});
+  ExpectDamagedRecordIsKept();
 }
 
 TEST_F(CorruptionTest, DamagedDirectoryBelowLaterBatchFailsRecovery) {
@@ -271,11 +468,11 @@ TEST_F(CorruptionTest, UnreadableBatchAfterHoleIsNotTakenForUnused) {
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
 }
 
-TEST_F(CorruptionTest, UnreadablePayloadOfLastBatchDropsOnlyItsReplica) {
+TEST_F(CorruptionTest, UnreadablePayloadOfLastBatchIsKeptAsDamaged) {
   store_.StartReplica(kOtherChunk);
   GetDrive().MakeBlockUnreadable(log_name_, AppendLongRecord());
   ASSERT_TRUE(store_.Restart().ok());
-  EXPECT_EQ(store_->ListReplicas(), std::vector{kOtherChunk});
+  ExpectDamagedRecordIsKept();
 }
 
 TEST(UnreadableLogTest, BlockBeyondAllUnfinishedBatchesIsHarmless) {
@@ -381,7 +578,7 @@ TEST_F(MemoryCorruptionTest, UnalignedPayloadDamagedInMemoryIsNeitherReadNorMerg
   const ByteRange damaged_byte{100 + contents_.size(), 1};
   EXPECT_EQ(Read({100, 1}), contents_.substr(0, 1));
   EXPECT_EQ(Read(damaged_byte), kCorrupt);
-  EXPECT_TRUE(replica_->GetState().is_damaged);
+  EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{contents_.size(), kBlockBytes}}));
   replica_->SetStableSeq(last_seq_);
   RunCheckpoint();
   Restart();

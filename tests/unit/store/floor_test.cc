@@ -108,11 +108,13 @@ TEST_F(FloorTest, RecoveryReadsOverflowFilesConcurrently) {
   EXPECT_EQ(replica_->GetState().contiguous_seq, kLastSeq);
 }
 
-TEST_F(FloorTest, DamagedOverflowFileDropsItsReplicaAtRecovery) {
+TEST_F(FloorTest, UnreadableOverflowFileRetiresItsReplicaAndIsKept) {
   AppendAboveFloor();
-  store_.GetDrive().CorruptByte(ListOverflowFiles().front(), 5000);
+  const std::vector<std::string> names = ListOverflowFiles();
+  store_.GetDrive().MakeBlockUnreadable(names.front(), 5000);
   Restart();
-  EXPECT_EQ(replica_, nullptr);
+  EXPECT_TRUE(replica_->GetState().is_damaged);
+  EXPECT_EQ(ListOverflowFiles(), names);
 }
 
 TEST_F(FloorTest, CheckpointInProgressKeepsItsRecordsAcrossStartAndRestart) {

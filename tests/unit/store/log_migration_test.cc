@@ -347,7 +347,7 @@ TEST_F(LogMigrationTest, MergedStoreCheckpointsWrapsAndDeletes) {
   EXPECT_EQ(stores_[0]->GetPositionOffsets(), offsets);
 }
 
-TEST_F(LogMigrationTest, DamagedPayloadCostsOnlyItsReplica) {
+TEST_F(LogMigrationTest, DamagedPayloadCostsOnlyItsRecord) {
   FillStores();
   const std::string name = GetLogFileName(2);
   const std::string needle(MakeRecord({VolumeId{3}, 2}, 15).payload.view().substr(10'000, 16));
@@ -356,7 +356,13 @@ TEST_F(LogMigrationTest, DamagedPayloadCostsOnlyItsReplica) {
     if (offset != std::string::npos) drive_.CorruptByte(name, index * kBlockBytes + offset);
   }
   EXPECT_OK(Await(MergeAndOpen()));
-  expected_.replicas.erase({VolumeId{3}, 2});
+  const ChunkId chunk{VolumeId{3}, 2};
+  const std::shared_ptr<StoredReplica> replica = stores_[0]->FindReplica(chunk);
+  EXPECT_EQ(Await(replica->ReadRecord(1, 15)).status().code(), StatusCode::kCorruptData);
+  EXPECT_OK(Await(replica->ReadRecord(1, 16)));
+  EXPECT_EQ(replica->ListRecords(), (LogRuns{{4, 10, 1}, {12, 19, 1}}));
+  EXPECT_OK(Await(stores_[0]->DeleteReplica(chunk)));
+  expected_.replicas.erase(chunk);
   EXPECT_EQ(ReadContents().replicas, expected_.replicas);
 }
 

@@ -81,15 +81,17 @@ TEST_F(OverflowTest, SealRestartAndDeletionRemoveFiles) {
   EXPECT_EQ(ListOverflowFiles().size(), 0);
 }
 
-TEST_F(OverflowTest, DamagedFileFailsReadsAndDropsItsReplicaAtRecovery) {
+TEST_F(OverflowTest, DamagedFileFailsReadsAndRetiresItsReplicaAtRecovery) {
   StageRecords();
   StartEpoch();
   replica_->PublishAll();
   store_.GetDrive().CorruptByte(ListOverflowFiles().front(), 5000);
   EXPECT_EQ(Read({0, kRecordBytes}), "corrupt data");
-  EXPECT_TRUE(replica_->GetState().is_damaged);
+  EXPECT_FALSE(replica_->GetState().damage.IsEmpty());
+  const std::vector<std::string> names = ListOverflowFiles();
   Restart();
-  EXPECT_EQ(replica_, nullptr);
+  EXPECT_TRUE(replica_->GetState().is_damaged);
+  EXPECT_EQ(ListOverflowFiles(), names);
 }
 
 TEST_F(OverflowTest, FullDiskIsNoFailureOfTheStore) {

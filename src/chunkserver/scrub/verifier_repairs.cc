@@ -1,0 +1,200 @@
+// Replacing damaged blocks with those of another replica (V1, V2).
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/test_hooks.h"
+#include "chunkserver/scrub/verifier.h"
+#include "store/block_table.h"
+#include "store/chunk_view.h"
+
+namespace cleat {
+namespace {
+
+// Whether a repair has failed because no replica that is in sync has the blocks.
+bool LacksSource(const Status& status) {
+  return status.code() == StatusCode::kCorruptData || status.code() == StatusCode::kNotFound;
+}
+
+}  // namespace
+
+Task<Status> Verifier::RepairLocal(ByteRange range) {
+  for (range = WidenToBlocks(range); !range.empty();) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const bool was_damaged, co_await RepairStep(0, range));
+    if (was_damaged) break;
+  }
+  co_return Status();
+}
+
+void Verifier::HandleDamagedVoter(size_t voter_index) {
+  has_reported_damage_[voter_index + 1] = true;
+  ScheduleRepairs();
+}
+
+bool Verifier::HasKnownDamage(size_t index) const {
+  return index == 0 ? replica_.HasDamagedImage() : has_reported_damage_[index];
+}
+
+void Verifier::ScheduleRepairs() {
+  if (!repairs_.IsRunning()) repairs_ = RunRepairs();
+}
+
+Task<> Verifier::RunRepairs() {
+  ShardContext& context = replica_.GetContext();
+  const auto has_damage = [this] {
+    return HasKnownDamage(0) || HasKnownDamage(1) || HasKnownDamage(2);
+  };
+  // A change of these may let a failed repair succeed, or adds another.
+  const auto get_conditions = [this] {
+    return std::tuple(replica_.GetState().damage_discovery_count, has_reported_damage_,
+                      IsAvailable(1), IsAvailable(2));
+  };
+  if (has_damage()) co_await context.runtime.executor.Yield();
+  for (Duration delay = kSharedRetryDelay; has_damage();) {
+    const auto conditions = get_conditions();
+    const Instant start_time = context.Now();
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const Status status = HasKnownDamage(index) ? co_await RepairKnownDamage(index) : Status();
+      const bool has_failed = !status.ok() && IsAvailable(index);
+      if (std::exchange(has_failed_repair_[index], has_failed) == has_failed) continue;
+      if (has_failed)
+        spdlog::error("a replica of chunk {} stays damaged: {}", replica_.GetChunk(), status);
+      context.events.on_report_changed();
+    }
+    // Much damage with no good copy must not keep the disks busy.
+    const Instant retry_time = context.Now() + std::max(delay, 4 * (context.Now() - start_time));
+    while (has_damage() && context.Now() < retry_time) {
+      co_await Sleep(context.runtime.clock, kSharedRetryDelay);
+      if (get_conditions() != conditions) break;
+    }
+    delay = std::min(2 * delay, kMaxRepairRetryDelay);
+  }
+  if (std::ranges::count(std::exchange(has_failed_repair_, {}), true) > 0) {
+    context.events.on_report_changed();
+  }
+}
+
+Task<Result<std::vector<ByteRange>>> Verifier::ListDamage(size_t index) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const Packet<Empty> response,
+                            co_await Call(index, kListDamage, ServeListDamage, {}));
+  std::vector<ByteRange> ranges;
+  std::string_view trailer = response.trailer.view();
+  while (const auto range = ConsumeStruct<ByteRange>(trailer)) {
+    if (range->FitsWithin(kChunkBytes)) ranges.push_back(WidenToBlocks(*range));
+  }
+  co_return ranges;
+}
+
+Task<Status> Verifier::RepairKnownDamage(size_t index) {
+  const uint64_t discovery_count = replica_.GetState().damage_discovery_count;
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<ByteRange> ranges, co_await ListDamage(index));
+  Status failure;
+  for (ByteRange range : ranges) {
+    while (!range.empty()) {
+      const ByteRange rest = range;
+      const Semaphore::Permit permit = co_await replica_.GetContext().verify_steps.Acquire();
+      const Status status = (co_await RepairStep(index, range)).status();
+      if (!status.ok() && (failure.ok() || !LacksSource(status))) failure = status;
+      if (range == rest) co_return status;
+    }
+  }
+  if (index == 0 && (failure.ok() || LacksSource(failure))) {
+    exhausted_discovery_count_ = discovery_count;
+  }
+  // A voter that still has damage reports it again.
+  if (failure.ok()) has_reported_damage_[index] = false;
+  co_return failure;
+}
+
+Task<Result<bool>> Verifier::RepairStep(size_t index, ByteRange& range) {
+  const Semaphore::Permit hold = co_await HoldCheckpoints();
+  CLEAT_CO_ASSIGN_OR_RETURN(const Digest digest,
+                            co_await ComputeDigest(index, range, kRepairStepBytes));
+  range = ByteRange::FromBounds(digest.range.end(), range.end());
+  if (digest.corrupt_ranges.empty()) co_return false;
+  CLEAT_CO_RETURN_IF_ERROR(co_await RepairBlocks(index, digest));
+  spdlog::error("a replica of chunk {} was damaged at offset {}, and has been repaired",
+                replica_.GetChunk(), digest.corrupt_ranges.front().offset);
+  co_return true;
+}
+
+Task<Status> Verifier::RepairBlocks(size_t target, RangeDigest damage) {
+  // The source must be as new as any checkpoint that the target may take meanwhile.
+  checkpoint_limit_ = std::min(checkpoint_limit_, sequencer_.GetStableSeq());
+  RangeSet ranges;
+  for (const ByteRange range : damage.corrupt_ranges) ranges.Insert(range);
+  Status failure;
+  size_t absent_count = 0;
+  for (size_t step = 1; step < kReplicaCount && !ranges.IsEmpty(); ++step) {
+    const size_t source = (target + step) % kReplicaCount;
+    const Status status = co_await CopyIntactBlocks(source, target, ranges, damage.has_read_error);
+    if (status.ok()) continue;
+    if (IsAvailable(source)) {
+      failure = status;
+    } else if (!group_.GetVoters()[source - 1]->IsLost()) {
+      ++absent_count;
+    }
+  }
+  if (ranges.IsEmpty()) {
+    CLEAT_COVER("blocks_repaired");
+    ++replica_.GetContext().metrics.repair_count;
+    co_return Status();
+  }
+  const Status damaged(StatusCode::kCorruptData, "chunk {} is damaged at offset {}",
+                       replica_.GetChunk(), ranges.GetRanges().front().offset);
+  if (!failure.ok()) co_return Status(StatusCode::kUnavailable, "{}: {}", damaged, failure);
+  if (damage.has_recent_read_error || absent_count == kReplicaCount - 1) {
+    co_return Status(StatusCode::kUnavailable, "{}, and no replica has a good copy yet", damaged);
+  }
+  if (absent_count == 0) co_return damaged;
+  co_return Status(StatusCode::kNotFound,
+                   "{}, and only a replica that is not in sync may have a good copy", damaged);
+}
+
+Task<Status> Verifier::CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
+                                        bool is_target_unreadable) {
+  Status failure;
+  for (ByteRange rest : std::vector(ranges.GetRanges())) {
+    while (!rest.empty()) {
+      CLEAT_CO_ASSIGN_OR_RETURN(const Digest digest,
+                                co_await ComputeDigest(source, rest, kRepairStepBytes));
+      rest = ByteRange::FromBounds(digest.range.end(), rest.end());
+      if (digest.has_recent_read_error) failure = {StatusCode::kIoError, "a source is unreadable"};
+      RangeSet intact;
+      intact.Insert(digest.range);
+      for (const ByteRange corrupt : digest.corrupt_ranges) intact.Erase(corrupt);
+      while (!intact.IsEmpty()) {
+        const ByteRange range = intact.GetRanges().front();
+        Result<uint64_t> end = co_await CopyBlocks(source, target, range, kRepairStepBytes);
+        if (end.status().code() == StatusCode::kUnavailable && is_target_unreadable) {
+          // An unreadable table page can only be replaced whole.
+          const ByteRange span{AlignDown(range.offset, kTablePageSpanBytes), kTablePageSpanBytes};
+          end = co_await CopyBlocks(source, target, span, 2 * kTablePageSpanBytes);
+        }
+        CLEAT_CO_RETURN_IF_ERROR(end);
+        const ByteRange copied = ByteRange::FromBounds(range.offset, *end);
+        if (copied.empty()) co_return Status(StatusCode::kUnavailable, "the source sent no block");
+        intact.Erase(copied);
+        ranges.Erase(copied);
+      }
+    }
+  }
+  co_return failure;
+}
+
+Task<Result<uint64_t>> Verifier::CopyBlocks(size_t source, size_t target, ByteRange range,
+                                            uint32_t max_read_bytes) {
+  CLEAT_CO_ASSIGN_OR_RETURN(Packet<ImageHeader> image,
+                            co_await Call(source, kReadImage, ServeReadImage,
+                                          {{.range = range,
+                                            .min_checkpoint_seq = checkpoint_limit_,
+                                            .includes_unchanged = 1,
+                                            .max_read_bytes = max_read_bytes}}));
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, std::move(image.payload)}));
+  co_return image.body.range.end();
+}
+
+}  // namespace cleat

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "base/tuning.h"
+
+namespace cleat {
+
+// Tells the passing read errors of an operation that is retried from those of a bad sector.
+class ReadErrorStreak {
+ public:
+  bool IsEmpty() const { return !first_time_; }
+
+  // Returns whether the errors have lasted for kReadErrorTimeout, with no long pause.
+  bool AddError(Instant now) {
+    if (!first_time_ || now - last_time_ > kReadErrorTimeout / 2) first_time_ = now;
+    last_time_ = now;
+    return now - *first_time_ >= kReadErrorTimeout;
+  }
+
+ private:
+  std::optional<Instant> first_time_;
+  Instant last_time_;
+};
+
+}  // namespace cleat

@@ -1,0 +1,373 @@
+// Damaged and unreadable blocks and records (V1 to V3): no fault costs a write that some replica
+// still holds, and a block with no good copy affects nothing else.
+
+#include "simulation/checks/drive_audit.h"
+#include "simulation/scenarios/scenario_test.h"
+#include "store/block_table.h"
+#include "store/log_file.h"
+
+namespace cleat {
+namespace {
+
+class DamageTest : public ScenarioTest {
+ protected:
+  static constexpr size_t kCellCount = 8;
+  static constexpr uint64_t kCellBytes = 16 * kKiB;
+  static constexpr size_t kDamagedCell = 3;
+
+  void StartWithWriter(ClusterOptions options = {}) {
+    StartCluster(std::move(options), kCellCount, kCellBytes);
+    writer_ = &OpenClient(AccessMode::kWriter);
+    primary_ = &FindPrimary();
+    first_backup_ = FindBackups()[0];
+    second_backup_ = FindBackups()[1];
+  }
+
+  Status WriteCell(size_t cell) { return cluster->RunTask(writer_->Write({cell, cell + 1})); }
+  Status ReadCell(size_t cell, Duration timeout = 30s) {
+    return cluster->RunTask(writer_->Read({cell, cell + 1}, timeout));
+  }
+
+  // Each cell is a record. They are checkpointed unless a member is absent.
+  void WriteCells() {
+    for (size_t cell = 0; cell < kCellCount; ++cell) ASSERT_TRUE(IsOk(WriteCell(cell)));
+    contents_ = cluster->RunTask(writer_->ReadAll())->front();
+    simulation.RunFor(1s);
+  }
+
+  // Several times the size of the log, so that the members checkpoint despite an absent one.
+  void WriteCellsPastRetention() {
+    for (int round = 0; round < 20; ++round) {
+      for (size_t cell = 0; cell < kCellCount; ++cell) ASSERT_TRUE(IsOk(WriteCell(cell)));
+    }
+    WriteCells();
+    for (int count = 0; count < 200; ++count) ASSERT_TRUE(IsOk(WriteCell(0)));
+    simulation.RunFor(1s);
+  }
+
+  static std::string FindImageName(Node& node) {
+    std::vector<std::string> names = node.machine.GetDrive().ListFileNames();
+    return *std::ranges::find_if(names, [](const auto& name) { return name.ends_with(".image"); });
+  }
+
+  void CorruptBlock(Node& node, size_t cell = kDamagedCell) {
+    const std::string block = contents_.substr(cell * kCellBytes, kBlockBytes);
+    ASSERT_EQ(CorruptImageBlocks(node.machine.GetDrive(), block), 1);
+  }
+
+  void CorruptRecord(Node& node, size_t cell) {
+    SimulatedDrive& drive = node.machine.GetDrive();
+    const FileContents& file = *drive.FindFile(GetLogFileName(0));
+    const std::string needle = contents_.substr(cell * kCellBytes + 10'000, 32);
+    for (const uint64_t index : file.ListNonzeroBlocks()) {
+      const size_t offset = file.GetBlock(index).data.view().find(needle);
+      if (offset == std::string_view::npos) continue;
+      return drive.CorruptByte(GetLogFileName(0), index * kBlockBytes + offset);
+    }
+    FAIL() << "the log does not hold cell " << cell;
+  }
+
+  void StartNodes(const std::vector<Node*>& nodes) {
+    for (Node* node : nodes) cluster->StartNode(*node);
+    for (Node* node : nodes) ASSERT_TRUE(cluster->RunUntil([&] { return node->is_ready; }, 60s));
+  }
+
+  // Empties the caches.
+  void RestartNodes(const std::vector<Node*>& nodes) {
+    for (Node* node : nodes) node->machine.LosePower();
+    StartNodes(nodes);
+    simulation.RunFor(2s);
+  }
+
+  static void WipeNode(Node& node) {
+    node.machine.LosePower();
+    node.machine.GetDrive().Wipe();
+  }
+
+  static void FailReads(Node& node, bool fails_reads) {
+    node.machine.GetDrive().GetOptions().read_error_probability = fails_reads ? 1 : 0;
+  }
+
+  uint64_t GetDamagedChunkCount() {
+    return cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {}))->damaged_chunk_count();
+  }
+
+  void ForceRecovery() {
+    AuditForcedRecoveries(*cluster, *volume);
+    simulation.RunFor(12s);
+    proto::ForceRecoveryRequest request;
+    request.set_name(volume->name);
+    request.set_volume_id(volume->id.value);
+    request.add_chunk_indexes(0);
+    ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kForceRecovery, request)).status()));
+    writer_ = &OpenClient(AccessMode::kWriter);
+    ASSERT_NE(writer_->GetWriterEpoch(), 0);
+  }
+
+  // Only kDamagedCell fails to read, and status reports that until it is overwritten.
+  void CheckOnlyOneCellIsLost() {
+    volume->may_have_bit_rot = true;
+    for (size_t cell = 0; cell < kCellCount; ++cell) {
+      if (cell != kDamagedCell) ASSERT_TRUE(IsOk(ReadCell(cell)));
+    }
+    simulation.RunFor(30s);
+    EXPECT_EQ(ReadCell(kDamagedCell).code(), StatusCode::kCorruptData);
+    EXPECT_EQ(GetDamagedChunkCount(), 1);
+    ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+    simulation.RunFor(1s);
+    CheckContents();
+  }
+
+  static ClusterOptions MakeSmallLogOptions() {
+    ClusterOptions options;
+    options.store.log_bytes = 2 * kMiB;
+    return options;
+  }
+
+  RecordedClient* writer_ = nullptr;
+  Node* primary_ = nullptr;
+  Node* first_backup_ = nullptr;
+  Node* second_backup_ = nullptr;
+  std::string contents_;
+};
+
+TEST_F(DamageTest, ReadErrorsDuringCheckpointsOfAllReplicasLoseNothing) {
+  StartWithWriter();
+  WriteCells();
+  const std::vector<Node*> members = FindMembers();
+  RestartNodes(members);
+  WaitUntilHealthy();
+  for (Node* node : members) FailReads(*node, true);
+  ASSERT_TRUE(IsOk(WriteCell(0)));
+  simulation.RunFor(1s);
+  for (Node* node : members) FailReads(*node, false);
+  simulation.RunFor(2s);
+  CheckContents();
+}
+
+TEST_F(DamageTest, ReadWaitsWhileAllReplicasFailTheirReads) {
+  StartWithWriter();
+  WriteCells();
+  const std::vector<Node*> members = FindMembers();
+  for (Node* node : members) FailReads(*node, true);
+  Task<Status> read = writer_->Read({0, 1}, 30s);
+  simulation.RunFor(1s);
+  for (Node* node : members) FailReads(*node, false);
+  EXPECT_TRUE(IsOk(cluster->RunTask(std::move(read))));
+  CheckContents();
+}
+
+TEST_F(DamageTest, ReadErrorsWhileAllNodesOpenTheirLogsLoseNothing) {
+  StartWithWriter();
+  WriteCells();
+  const std::vector<Node*> members = FindMembers();
+  for (Node* node : members) {
+    node->machine.LosePower();
+    SimulatedDrive& drive = node->machine.GetDrive();
+    drive.SetFilter([&drive](const DiskOperation& operation) {
+      if (operation.file_name == GetLogFileName(0)) drive.GetOptions().read_error_probability = 1;
+      return false;
+    });
+    cluster->StartNode(*node);
+  }
+  simulation.RunFor(1s);
+  for (Node* node : members) {
+    node->machine.GetDrive().SetFilter(nullptr);
+    FailReads(*node, false);
+  }
+  StartNodes(members);
+  CheckContents();
+}
+
+TEST_F(DamageTest, UnreadableTablePagesOfTwoReplicasAreReplacedFromTheThird) {
+  StartWithWriter();
+  WriteCells();
+  RestartNodes(FindMembers());
+  WaitUntilHealthy();
+  const std::vector<Node*> backups = FindBackups();
+  const std::string image_name = FindImageName(*backups[0]);
+  for (Node* node : backups) node->machine.GetDrive().MakeBlockUnreadable(FindImageName(*node), 0);
+  ASSERT_TRUE(IsOk(WriteCell(0)));
+  simulation.RunFor(15s);
+  CheckContents();
+  EXPECT_EQ(FindImageName(*backups[0]), image_name) << "the replica was rebuilt";
+}
+
+TEST_F(DamageTest, DifferentDamagedRecordsOfTwoReplicasAreRepairedFromEachOther) {
+  StartWithWriter();
+  second_backup_->machine.LosePower();
+  WriteCells();
+  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+  CorruptRecord(*primary_, 2);
+  CorruptRecord(*first_backup_, 5);
+  StartNodes({primary_, first_backup_, second_backup_});
+  simulation.RunFor(15s);
+  CheckContents();
+}
+
+TEST_F(DamageTest, DamagedRecordWaitsForTheAbsentMemberThatHoldsIt) {
+  StartWithWriter();
+  second_backup_->machine.LosePower();
+  WriteCells();
+  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+  CorruptRecord(*primary_, kDamagedCell);
+  StartNodes({primary_, second_backup_});
+  simulation.RunFor(60s);
+  StartNodes({first_backup_});
+  simulation.RunFor(15s);
+  CheckContents();
+}
+
+TEST_F(DamageTest, DamagedRecordWithNoOtherCopyCostsOnlyItsBytes) {
+  StartWithWriter();
+  second_backup_->machine.LosePower();
+  WriteCells();
+  primary_->machine.LosePower();
+  WipeNode(*first_backup_);
+  CorruptRecord(*primary_, kDamagedCell);
+  StartNodes({primary_, first_backup_, second_backup_});
+  CheckOnlyOneCellIsLost();
+}
+
+TEST_F(DamageTest, DamagedRecordStopsNoForcedRecovery) {
+  StartWithWriter();
+  second_backup_->machine.LosePower();
+  WriteCells();
+  primary_->machine.LosePower();
+  for (Node* node : {first_backup_, second_backup_}) WipeNode(*node);
+  CorruptRecord(*primary_, kDamagedCell);
+  StartNodes({primary_, first_backup_, second_backup_});
+  ASSERT_NO_FATAL_FAILURE(ForceRecovery());
+  CheckOnlyOneCellIsLost();
+}
+
+TEST_F(DamageTest, LostTableWriteIsNotReadAsZeros) {
+  StartWithWriter();
+  ASSERT_TRUE(IsOk(WriteCell(0)));
+  simulation.RunFor(1s);
+  const std::string image_name = FindImageName(*primary_);
+  FileContents& image = *primary_->machine.GetDrive().FindFile(image_name);
+  const FileBlock old_page = image.GetBlock(0);
+  WriteCells();
+  image.SetBlock(0, old_page, /*durable=*/true);
+  // The copy of a new member, like a verification, reads the table from the disk.
+  WipeNode(*second_backup_);
+  StartNodes({second_backup_});
+  simulation.RunFor(15s);
+  CheckContents();
+}
+
+TEST_F(DamageTest, BlockWithNoGoodCopyStopsNoRebuild) {
+  StartWithWriter({.chunkserver_count = 4, .rack_count = 4});
+  WriteCells();
+  for (Node* node : {primary_, first_backup_}) CorruptBlock(*node);
+  second_backup_->machine.LosePower();
+  ASSERT_TRUE(
+      IsOk(cluster->RunTask(GetAdministrator().RemoveNode(second_backup_->GetName())).status()));
+  simulation.RunFor(30s);
+  ASSERT_EQ(std::ranges::count(FindMembers(), second_backup_), 0);
+  CheckOnlyOneCellIsLost();
+}
+
+TEST_F(DamageTest, BlockWithNoGoodCopyStopsNoDrain) {
+  StartWithWriter({.chunkserver_count = 4, .rack_count = 4});
+  WriteCells();
+  for (Node* node : FindMembers()) CorruptBlock(*node);
+  ASSERT_TRUE(
+      IsOk(cluster->RunTask(GetAdministrator().SetDraining(primary_->GetName(), true)).status()));
+  simulation.RunFor(30s);
+  ASSERT_EQ(std::ranges::count(FindMembers(), primary_), 0);
+  CheckOnlyOneCellIsLost();
+}
+
+TEST_F(DamageTest, BlockWithNoGoodCopyStopsNoForcedRecovery) {
+  StartWithWriter();
+  WriteCells();
+  for (Node* node : {first_backup_, second_backup_}) WipeNode(*node);
+  CorruptBlock(*primary_);
+  StartNodes({first_backup_, second_backup_});
+  ASSERT_NO_FATAL_FAILURE(ForceRecovery());
+  CheckOnlyOneCellIsLost();
+}
+
+TEST_F(DamageTest, UnreadableBlockWithNoOtherCopyStopsNoForcedRecovery) {
+  StartWithWriter();
+  WriteCells();
+  for (Node* node : {first_backup_, second_backup_}) WipeNode(*node);
+  primary_->machine.GetDrive().MakeBlockUnreadable(
+      FindImageName(*primary_), GetFileOffset(kDamagedCell * kCellBytes, BlockState::kPrimarySlot));
+  StartNodes({first_backup_, second_backup_});
+  ASSERT_NO_FATAL_FAILURE(ForceRecovery());
+  CheckOnlyOneCellIsLost();
+}
+
+TEST_F(DamageTest, BlockWithNoGoodCopyStopsNoLaggingMember) {
+  StartWithWriter(MakeSmallLogOptions());
+  second_backup_->machine.LosePower();
+  WriteCellsPastRetention();
+  primary_->machine.LosePower();
+  WipeNode(*first_backup_);
+  CorruptBlock(*primary_);
+  StartNodes({primary_, first_backup_, second_backup_});
+  CheckOnlyOneCellIsLost();
+}
+
+TEST_F(DamageTest, DamageIsNotCopiedWhileAnAbsentMemberHasTheBlock) {
+  StartWithWriter(MakeSmallLogOptions());
+  second_backup_->machine.LosePower();
+  WriteCellsPastRetention();
+  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+  CorruptBlock(*primary_);
+  StartNodes({primary_, second_backup_});
+  EXPECT_EQ(ReadCell(kDamagedCell, 60s).code(), StatusCode::kTimeout);
+  StartNodes({first_backup_});
+  simulation.RunFor(15s);
+  CheckContents();
+}
+
+TEST_F(DamageTest, ReadOfBlockThatOnlyAnAbsentMemberHasDoesNotKeepEndingEpochs) {
+  StartWithWriter();
+  WriteCells();
+  for (Node* node : {primary_, first_backup_}) CorruptBlock(*node);
+  second_backup_->machine.LosePower();
+  simulation.RunFor(2s);
+  const uint64_t epoch = GetVolumeInfo().chunks(0).epoch();
+  Task<Status> read = writer_->Read({kDamagedCell, kDamagedCell + 1}, 60s);
+  simulation.RunFor(10s);
+  // A writer that gets no answer asks for at most two handovers.
+  EXPECT_LE(GetVolumeInfo().chunks(0).epoch(), epoch + 2);
+  StartNodes({second_backup_});
+  EXPECT_TRUE(IsOk(cluster->RunTask(std::move(read))));
+  simulation.RunFor(2s);
+  CheckContents();
+}
+
+TEST_F(DamageTest, StatusReportsDamageAcrossEpochsAndRestarts) {
+  StartWithWriter();
+  WriteCells();
+  volume->may_have_bit_rot = true;
+  for (Node* node : FindMembers()) CorruptBlock(*node);
+  ASSERT_EQ(ReadCell(kDamagedCell).code(), StatusCode::kCorruptData);
+  simulation.RunFor(1s);
+  for (const std::vector<Node*>& nodes : {std::vector{primary_}, FindMembers()}) {
+    RestartNodes(nodes);
+    simulation.RunFor(15s);
+    EXPECT_EQ(GetDamagedChunkCount(), 1);
+  }
+  CheckOnlyOneCellIsLost();
+}
+
+TEST_F(DamageTest, BlockWithNoGoodCopyStopsNoRepairOfLaterBlocks) {
+  StartWithWriter();
+  WriteCells();
+  volume->may_have_bit_rot = true;
+  for (Node* node : FindMembers()) CorruptBlock(*node);
+  for (Node* node : {primary_, first_backup_}) CorruptBlock(*node, kDamagedCell + 1);
+  ASSERT_EQ(cluster->RunTask(GetAdministrator().VerifyChunk({volume->id, 0})).code(),
+            StatusCode::kCorruptData);
+  second_backup_->machine.LosePower();
+  EXPECT_TRUE(IsOk(ReadCell(kDamagedCell + 1)));
+}
+
+}  // namespace
+}  // namespace cleat
