@@ -18,5 +18,5 @@ records reports during an etcd outage. A client tries each controller with its c
 
 **Cost.** A volume whose last writer was killed, or closed it while no controller led, needs `--force`; 30 s of waiting used to suffice. Closing a writer takes one etcd transaction.
 
-**Tests.** `VolumeUseTest.SilentWriterBlocksDeletionUntilALaterWriterHasClosed` and `FailedOpenDoesNotHideASilentWriter` fail without the stored handles.
+**Tests.** `VolumeUseTest.SilentWriterBlocksDeletionUntilALaterWriterHasClosed` fails without the stored handles, and `FailedOpenDoesNotHideASilentWriter` covers the list.
 `test_delete_of_open_volume_after_etcd_outage` covers the outage.

@@ -127,7 +127,8 @@ CLEAT_API size_t cleat_poll(cleat_queue* queue, cleat_completion* completions, s
 
 /* Each of these yields exactly one completion if it returns CLEAT_OK, and none otherwise. It
  * fails with CLEAT_BUSY if the queue is at its depth. It blocks, up to the handle's timeout, while
- * the volume has 256 MiB or 16,384 requests outstanding.
+ * the volume has 256 MiB or 16,384 requests outstanding. A retry does not block, and its failure
+ * here says nothing about the write.
  *
  * A write copies `data` before it returns. A read fills `data` inside the cleat_poll call that
  * returns its completion, so `data` must stay valid until then. */

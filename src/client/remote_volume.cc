@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/allocation_failure.h"
 #include "base/crc32c.h"
 #include "base/tuning.h"
 
@@ -69,7 +70,8 @@ Task<Result<Buffer>> RemoteVolume::ReadParts(ByteRange range) {
   for (const ChunkPart& part : SplitIntoParts(range)) reads.push_back(ReadPart(part));
   if (reads.size() == 1) co_return co_await reads.front();
 
-  Buffer data = Buffer::Allocate(range.length);
+  const auto allocate = [&]() -> Result<Buffer> { return Buffer::Allocate(range.length); };
+  CLEAT_CO_ASSIGN_OR_RETURN(Buffer data, CatchAllocationFailure(allocate));
   char* output = data.data();
   for (const Task<Result<Buffer>>& read : reads) {
     CLEAT_CO_ASSIGN_OR_RETURN(const Buffer part_data, co_await read);

@@ -31,7 +31,9 @@ Task<Status> VolumeWriter::Retry(RequestId request_id, Duration timeout) {
   Status status = CheckWritable();
   if (!status.ok()) return MakeCompletedTask(std::move(status));
   if (const auto request = requests_.find(request_id); request != requests_.end()) {
-    return AddWaiter(request_id, request->second, timeout);
+    Task<Status> result = AddWaiter(request_id, request->second, timeout);
+    request->second.waiters.back().is_retry = true;
+    return result;
   }
   if (const auto failure = failures_.find(request_id); failure != failures_.end()) {
     status = failure->second;
@@ -90,7 +92,7 @@ Task<Status> VolumeWriter::AddWaiter(RequestId request_id, Request& request, Dur
 
 void VolumeWriter::HandleTimeout(RequestId request_id, std::list<Waiter>::iterator waiter,
                                  Duration timeout) {
-  if (queued_.erase(request_id) != 0) {
+  if (!waiter->is_retry && queued_.erase(request_id) != 0) {
     Finish(request_id, Status(StatusCode::kUnavailable,
                               "the request was not sent: {} writes with {} bytes are incomplete",
                               admitted_part_count_, admitted_bytes_));

@@ -35,6 +35,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
     explicit Waiter(Clock& clock) : timer(clock) {}
     Promise<Status> result;
     Timer timer;
+    bool is_retry = false;  // Its timeout does not end a queued request.
   };
 
   struct Part {

@@ -1,5 +1,6 @@
 #include "io/connector.h"
 
+#include "base/fork_guard.h"
 #include "base/tuning.h"
 
 namespace cleat {
@@ -7,10 +8,12 @@ namespace cleat {
 Result<std::unique_ptr<Connector>> Connector::Start(TlsContext* tls,
                                                     const TransportLimits& limits) {
   CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-connect", /*poll_time=*/0ns));
+  loop->RunAndWait([&] { loop->GuardAgainstFork(); });
   return std::unique_ptr<Connector>(new Connector(std::move(loop), tls, limits));
 }
 
 Connector::~Connector() {
+  const ForkGuard fork_guard;  // OpenSSL also takes its locks when a thread exits.
   loop_->Stop([this] { attempts_.CancelAll(); });
 }
 

@@ -8,7 +8,9 @@
 #include <algorithm>
 #include <ctime>
 #include <future>
+#include <optional>
 
+#include "base/fork_guard.h"
 #include "base/spin_lock.h"
 #include "base/thread.h"
 #include "base/tuning.h"
@@ -155,6 +157,8 @@ void EventLoop::Run() {
 }
 
 void EventLoop::RunIteration() {
+  std::optional<ForkGuard> fork_guard;
+  if (is_fork_guarded_) fork_guard.emplace();
   const Instant start = Now();
   RunCallbacks(stages_[static_cast<size_t>(Stage::kNextIteration)]);
   if (HasKernelWork()) CheckEnterResult(io_uring_get_events(&ring_));

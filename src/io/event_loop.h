@@ -55,6 +55,9 @@ class EventLoop final : public Clock, public Executor {
     select_helper_ = std::move(selector);
   }
 
+  // Runs each later iteration under a ForkGuard. Only for a loop that is mostly idle.
+  void GuardAgainstFork() { is_fork_guarded_ = true; }
+
   // Tells the loop that requests are in progress, so that it polls for the next event.
   void RecordDataTransfer() { has_transferred_data_ = true; }
 
@@ -103,6 +106,7 @@ class EventLoop final : public Clock, public Executor {
   void DrainOperations();
 
   const bool polling_;
+  bool is_fork_guarded_ = false;
   io_uring ring_ = {};
   size_t operation_count_ = 0;
   bool stopping_ = false;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/fork_guard.h"
 
 namespace cleat {
 namespace {
@@ -37,6 +38,7 @@ std::array<uint8_t, kSize> ExpandLabel(const TrafficSecret& secret, const std::s
       std::string{0, kSize, static_cast<char>(full_label.size())} + full_label + '\0';
   std::array<uint8_t, kSize> output = {};
   size_t size = kSize;
+  const ForkGuard fork_guard;
   EVP_PKEY_CTX* context = EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr);
   CLEAT_CHECK(EVP_PKEY_derive_init(context) == 1 &&
               EVP_PKEY_CTX_set_hkdf_mode(context, EVP_KDF_HKDF_MODE_EXPAND_ONLY) == 1 &&

@@ -3,6 +3,10 @@
 #include <openssl/x509v3.h>
 #include <sys/stat.h>
 
+#include <cstdio>
+
+#include "base/fork_guard.h"
+
 namespace cleat {
 namespace {
 
@@ -81,12 +85,19 @@ Result<std::shared_ptr<TlsContext>> TlsContext::Load(const TlsFiles& files) {
   return context;
 }
 
+TlsContext::~TlsContext() {
+  const ForkGuard fork_guard;
+  context_.reset();
+}
+
 OpenSslPtr<SSL> TlsContext::CreateSsl(TrafficSecrets& secrets) {
   const std::lock_guard lock(mutex_);
   const Status status = ReloadIfChanged();
   if (std::exchange(reload_error_, status.message()) != status.message() && !status.ok()) {
     // Not spdlog: in libcleat its default logger would write to the application's stdout.
-    fmt::print(stderr, "cleat: keeping the previous TLS credentials: {}\n", status);
+    // Not fmt::print, which throws if stderr cannot be written.
+    std::fputs(fmt::format("cleat: keeping the previous TLS credentials: {}\n", status).c_str(),
+               stderr);
   }
   OpenSslPtr<SSL> ssl(SSL_new(context_.get()));
   CLEAT_CHECK(ssl != nullptr && SSL_set_app_data(ssl.get(), &secrets) == 1);

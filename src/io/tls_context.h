@@ -23,6 +23,7 @@ struct TrafficSecrets {
 class TlsContext {
  public:
   static Result<std::shared_ptr<TlsContext>> Load(const TlsFiles& files);
+  ~TlsContext();
 
   // Reloads the files first if any has changed, which blocks. If the new files are unusable, it
   // logs the cause and keeps the previous configuration. The handshake fills in `secrets`.

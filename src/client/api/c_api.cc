@@ -6,7 +6,9 @@
 #include <cerrno>
 #include <deque>
 
+#include "base/allocation_failure.h"
 #include "base/check.h"
+#include "base/fork_guard.h"
 #include "base/product_limits.h"
 #include "client/api/shared_volume.h"
 #include "client/api/status_codes.h"
@@ -71,11 +73,16 @@ Duration ToDuration(int64_t timeout_us) {
   return std::chrono::microseconds(timeout_us);
 }
 
+// The library may be using OpenSSL when the application exits. Only the first initialization in a
+// process takes this option, so it precedes `main`.
+[[gnu::constructor]] void DisableOpenSslCleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 Status Connect(const char* config_path, cleat_client** client) {
   CLEAT_RETURN_IF_ERROR(CheckNotNull(client, "client"));
   *client = nullptr;
-  // The I/O thread may still be using OpenSSL when the application calls exit.
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  const ForkGuard fork_guard;
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config,
                          LoadClientConfig(config_path == nullptr ? "" : config_path));
   CLEAT_ASSIGN_OR_RETURN(auto thread, ClientThread::Start(config));
@@ -121,7 +128,8 @@ Status Submit(cleat_volume* volume, cleat_queue* queue, const Operation& operati
   if (operation.GetPayloadBytes() != 0 && operation.write_source == nullptr) {
     CLEAT_RETURN_IF_ERROR(CheckNotNull(operation.read_destination, "data"));
   }
-  CLEAT_ASSIGN_OR_RETURN(const RequestId id, volume->shared.Submit(operation, queue->shared));
+  const auto submit = [&] { return volume->shared.Submit(operation, queue->shared); };
+  CLEAT_ASSIGN_OR_RETURN(const RequestId id, CatchAllocationFailure(submit));
   if (request_id != nullptr) *request_id = id;
   return {};
 }
@@ -181,7 +189,7 @@ void cleat_set_spin_limit(uint32_t limit_us) {
 }
 
 cleat_status cleat_connect(const char* config_path, cleat_client** client) {
-  return ReportStatus(Connect(config_path, client));
+  return ReportStatus(CatchAllocationFailure([&] { return Connect(config_path, client); }));
 }
 
 void cleat_disconnect(cleat_client* client) { delete client; }

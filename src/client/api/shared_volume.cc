@@ -49,29 +49,30 @@ Result<RequestId> SharedVolume::Submit(const Operation& operation,
   const uint64_t payload_bytes = operation.GetPayloadBytes();
   CLEAT_RETURN_IF_ERROR(CheckPayloadSize(payload_bytes));
   CLEAT_RETURN_IF_ERROR(queue->Reserve());
-  const Result<Duration> timeout = AcquireCapacity(payload_bytes, timeout_);
-  if (!timeout.ok()) {
-    queue->CancelReservation();
-    return timeout.status();
-  }
-  Submission submission{operation, *timeout, std::move(queue), operation.retried_id};
+  absl::Cleanup cancel_reservation = [queue] { queue->CancelReservation(); };
+  CLEAT_ASSIGN_OR_RETURN(const Duration timeout, AcquireCapacity(operation, timeout_));
+  absl::Cleanup release_capacity = [&] { ReleaseCapacity(payload_bytes); };
+  Submission submission{operation, timeout, std::move(queue), operation.retried_id};
   if (operation.type == Operation::Type::kWrite) {
     submission.data = Buffer::Allocate(payload_bytes);
     submission.write_options.is_serial = submission.queue->GetReservedCount() == 1;
     submission.write_options.data_crc = CopyWithCrc(
         {static_cast<const char*>(operation.write_source), payload_bytes}, submission.data.data());
   }
+  std::move(release_capacity).Cancel();
+  std::move(cancel_reservation).Cancel();
   return Enqueue(std::move(submission));
 }
 
-Result<Duration> SharedVolume::AcquireCapacity(uint64_t payload_bytes, Duration timeout) {
-  // Independent of `payload_bytes`, or small requests could starve a large one.
+Result<Duration> SharedVolume::AcquireCapacity(const Operation& operation, Duration timeout) {
+  // Independent of the payload's size, or small requests could starve a large one.
   const auto has_capacity = [this] {
     return outstanding_count_ < kMaxOutstandingRequests &&
            outstanding_bytes_ < kMaxOutstandingBytes;
   };
   std::unique_lock lock = LockWithSpinning(capacity_mutex_);
-  if (!has_capacity()) {
+  // A refused retry would report "not applied" for a write that continues.
+  if (operation.type != Operation::Type::kRetry && !has_capacity()) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
     if (!capacity_released_.wait_until(lock, deadline, has_capacity)) {
       return Status(StatusCode::kUnavailable,
@@ -81,7 +82,7 @@ Result<Duration> SharedVolume::AcquireCapacity(uint64_t payload_bytes, Duration 
     if (timeout < kNoTimeout) timeout = std::max(deadline - std::chrono::steady_clock::now(), 0ns);
   }
   ++outstanding_count_;
-  outstanding_bytes_ += payload_bytes;
+  outstanding_bytes_ += operation.GetPayloadBytes();
   return timeout;
 }
 
@@ -94,7 +95,7 @@ void SharedVolume::ReleaseCapacity(uint64_t payload_bytes) {
   capacity_released_.notify_all();
 }
 
-RequestId SharedVolume::Enqueue(Submission submission) {
+RequestId SharedVolume::Enqueue(Submission submission) noexcept {
   const Operation::Type type = submission.operation.type;
   std::unique_lock lock = LockWithSpinning(inbox_mutex_);
   if (type == Operation::Type::kWrite || type == Operation::Type::kDiscard) {

@@ -55,9 +55,10 @@ class SharedVolume {
   };
 
   // Returns what remains of `timeout`.
-  Result<Duration> AcquireCapacity(uint64_t payload_bytes, Duration timeout);
+  Result<Duration> AcquireCapacity(const Operation& operation, Duration timeout);
   void ReleaseCapacity(uint64_t payload_bytes);
-  RequestId Enqueue(Submission submission);
+  // An exception could leave the request issued, and report it as failed.
+  RequestId Enqueue(Submission submission) noexcept;
   void StartSubmissions();
   Task<> Execute(Submission submission);
   Task<Status> StartWrite(Submission& submission);

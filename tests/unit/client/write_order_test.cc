@@ -205,6 +205,17 @@ TEST_F(WriteOrderTest, WriteThatTimesOutAtTheLimitIsNeverSent) {
   EXPECT_EQ(WaitForCode(volume->Retry(dropped_id)), StatusCode::kUnavailable);
 }
 
+TEST_F(WriteOrderTest, RetryThatTimesOutLeavesAQueuedWriteQueued) {
+  for (uint64_t index = 0; index < kMaxOutstandingRequests; ++index) {
+    std::ignore = Write({index % 2 * kChunkBytes + index, 1});
+  }
+  const RequestId queued_id = volume->GetNextRequestId();
+  Task<Status> queued = Write({kMiB, 1});
+  EXPECT_EQ(WaitForCode(volume->Retry(queued_id, 10ms)), StatusCode::kTimeout);
+  on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
+  EXPECT_EQ(WaitForCode(std::move(queued)), StatusCode::kOk);
+}
+
 TEST_F(WriteOrderTest, PicksUpGrowthInIssueOrder) {
   const ByteRange crossing_end{size_bytes - 5, 10};
   EXPECT_EQ(WaitForCode(Write(crossing_end)), StatusCode::kOutOfRange);

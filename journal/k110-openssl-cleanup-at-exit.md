@@ -1,0 +1,13 @@
+# K110: an application that used OpenSSL crashed at exit
+
+**Found by** an independent test of the connectors (model-run).
+
+**Symptom.** A program that had created an `SSL_CTX` before `cleat_connect` died of `SIGSEGV` or `SIGABRT` in about 40 of 100 exits, and a write in its `atexit` handler was never stored.
+
+**Cause.** `cleat_connect` asked OpenSSL not to clean up at exit, which only the first initialization in a process can do. The cleanup then ran beside a handshake.
+
+**Fix.** The library makes that call when it is loaded. That is too late only if a program has used OpenSSL before it calls `dlopen`. OpenSSL cannot unregister its handler, so the manual tells such a program to disconnect first.
+
+**Cost.** OpenSSL is initialized before `main`, so a program can no longer replace its allocator with `CRYPTO_set_mem_functions`.
+
+**Test.** `test_exit_crashes_application_that_uses_openssl` fails without the fix.

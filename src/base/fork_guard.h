@@ -1,0 +1,15 @@
+#pragma once
+
+namespace cleat {
+
+// While any exists, fork(2) waits. Keep one around calls that take a library's global locks, such
+// as OpenSSL's, which a child would otherwise inherit locked. Guards may nest, and may wait for
+// other threads' guards. Do not fork while holding one.
+class ForkGuard {
+ public:
+  ForkGuard();
+  ForkGuard(const ForkGuard&) = delete;
+  ~ForkGuard();
+};
+
+}  // namespace cleat
