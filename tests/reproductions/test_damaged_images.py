@@ -15,7 +15,7 @@ from testbed.disks import FaultyDisk
 from testbed.outcome import IS_CONTROL, START_TIME, check_outcome, log_step
 from testbed.store_files import (
     TABLE_SIZE, compute_crc32c, corrupt_block, find_image, flip_bit, read_file_range,
-    write_file_range)
+    wait_for_checkpoint, write_file_range)
 from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB
 
@@ -61,6 +61,7 @@ def test_replaced_image_is_not_noticed():
     cluster.wait_until_healthy()
     volume, old_data, expected = Volume(is_writer=True), os.urandom(MIB), os.urandom(MIB)
     volume.write_checked(0, old_data)
+    wait_for_checkpoint(cluster, 0, old_data)
     time.sleep(1)
     name = cluster.get_primary()
     image = find_image(cluster, name)
@@ -93,11 +94,14 @@ def test_lost_table_write_reads_zeros():
     cluster.create_volume()
     cluster.wait_until_healthy()
     volume, expected = Volume(is_writer=True), os.urandom(16 * KIB)
-    volume.write_checked(0, os.urandom(16 * KIB))
+    first_page = os.urandom(16 * KIB)
+    volume.write_checked(0, first_page)
+    wait_for_checkpoint(cluster, 0, first_page)
     time.sleep(1)
     primary = cluster.get_primary()
     old_sector = read_file_range(find_image(cluster, primary), 0, 512)
     volume.write_checked(16 * KIB, expected)
+    wait_for_checkpoint(cluster, 16 * KIB, expected)
     time.sleep(1)
     if not IS_CONTROL:
         write_file_range(find_image(cluster, primary), 0, old_sector)
@@ -146,6 +150,7 @@ def test_misdirected_block_passes_checksums():
     )
     for data in (old_page, b"".join(pages)):
         volume.write_checked(0, data)
+        wait_for_checkpoint(cluster, 0, data)
         time.sleep(1)
     image = find_image(cluster, cluster.get_primary())
     assert (
@@ -171,7 +176,8 @@ def test_damaged_block_prevents_rebuild():
     )
     cluster.create_volume()
     writer = Volume(is_writer=True)
-    write_in_parallel(writer, range(0, 32 * MIB, MIB), MIB)
+    data = write_in_parallel(writer, range(0, 32 * MIB, MIB), MIB)
+    wait_for_checkpoint(cluster, damaged_offset, data)
     time.sleep(2)
     primary, (survivor, lost) = cluster.get_primary(), cluster.get_backups()
     for name in [primary] if IS_CONTROL else [primary, survivor]:
@@ -202,6 +208,7 @@ def test_one_bad_block_blocks_forced_recovery(variant):
         cluster.stop_node(third)
     for index in range(64):
         volume.write_checked(index * MIB, expected)
+    wait_for_checkpoint(cluster, 10 * MIB, expected, [survivor])
     time.sleep(1)
     for name in CHUNKSERVERS:
         cluster.stop_node(name)
@@ -233,9 +240,8 @@ def test_forced_recovery_hangs_on_one_bad_block():
     cluster.create_volume()
     writer = Volume(is_writer=True)
     write_pages(writer, {GIB: "cold-page"})
-    for index in range(
-        step_count
-    ):  # More than the log holds, so that the first block is in the image.
+    # More than the log holds, so that the first block is in the image.
+    for index in range(step_count):
         writer.write_checked(index * step_size, bytes([index + 1]) * step_size)
     writer.close_volume()
     cluster.verify_volume()
@@ -262,7 +268,7 @@ def test_handover_forgets_damaged_chunk():
     cluster = start_cluster("--network-threads", "0")
     cluster.create_volume()
     writer = Volume(is_writer=True)
-    write_in_parallel(writer, [0], MIB)
+    wait_for_checkpoint(cluster, 0, write_in_parallel(writer, [0], MIB))
     time.sleep(2)
     for name in cluster.list_names("chunkserver"):
         corrupt_block(cluster, name, 0)
@@ -290,8 +296,10 @@ def test_scrubs_restart_with_each_epoch():
     volume, expected = Volume(is_writer=True), os.urandom(BLOCK_SIZE)
     for index in range(chunk_count):
         volume.write_checked(index * CHUNK_SIZE, expected)
+    directory = cluster.get_data_directory(CHUNKSERVERS[0])
+    assert poll_until(lambda: len(list(directory.glob("*.image"))) == chunk_count)
     time.sleep(2)
-    images = list((cluster.directory / CHUNKSERVERS[0] / "data").glob("*.image"))
+    images = list(directory.glob("*.image"))
     for image in images:
         write_file_range(image, TABLE_SIZE, bytes(8))
     for round_index in range(4):

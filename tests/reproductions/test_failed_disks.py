@@ -13,11 +13,12 @@ import pytest
 from harness.command import run_program
 from harness.stored_cluster import (
     extract_archive, get_archive, replace_stored_state, write_metadata)
-from testbed.client import Volume, make_page, try_open_writer, write_and_close
+from testbed.client import Volume, make_page, try_open_writer, write_and_close, write_in_parallel
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import FaultyDisk, mount_loop_device, move_to_disk, restart_on_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.store_files import compute_crc32c, find_image, read_file_range, write_file_range
+from testbed.store_files import (
+    compute_crc32c, find_image, read_file_range, wait_for_checkpoint, write_file_range)
 from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE, MIB, PAGE_SIZE
 
@@ -145,7 +146,7 @@ def test_unknown_image_version_is_overwritten():
     cluster.create_volume()
     cluster.wait_until_healthy()
     volume, name = Volume(is_writer=True), CHUNKSERVERS[0]
-    volume.write_checked(0, os.urandom(MIB))
+    wait_for_checkpoint(cluster, 0, write_in_parallel(volume, [0], MIB))
     time.sleep(1)
     cluster.stop_node(name)
     image = find_image(cluster, name)
@@ -207,7 +208,7 @@ def test_unremovable_image_prevents_start():
     mount_point = restart_on_disk(cluster, name, 400, "ext4")
     cluster.create_volume()
     cluster.wait_until_healthy()
-    Volume(is_writer=True).write_checked(0, os.urandom(MIB))
+    wait_for_checkpoint(cluster, 0, write_in_parallel(Volume(is_writer=True), [0], MIB))
     time.sleep(2)
     cluster.stop_node(name)
     image = find_image(cluster, name)

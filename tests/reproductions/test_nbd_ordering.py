@@ -19,7 +19,7 @@ from testbed.processes import run_in_child, signal_processes, start_thread
 from testbed.timing import measure_call, poll_until
 from testbed.units import CHUNK_SIZE, KIB, MIB
 
-CLIENT_PORT = 20809
+CLIENT_PORT = 7010
 
 
 def queue_writes_and_exit(uri):

@@ -12,7 +12,7 @@ from testbed.cluster import Cluster, get_group_id
 from testbed.processes import LoggedProcess
 from testbed.units import MIB
 
-NBD_PORT = 10809
+NBD_PORT = 7009  # Below the ports that `cleat dev` selects.
 
 
 def start_nbd_server(cluster: Cluster, volume: str = "db", *flags: Argument

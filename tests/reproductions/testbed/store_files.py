@@ -3,9 +3,11 @@
 import contextlib
 import os
 from pathlib import Path
+from typing import Iterable
 
 from testbed.cluster import Cluster
-from testbed.units import MIB
+from testbed.timing import poll_until
+from testbed.units import BLOCK_SIZE, CHUNK_SIZE, MIB
 
 TABLE_SIZE = 20 * MIB  # An image's primary slots follow its block table.
 
@@ -30,6 +32,16 @@ def write_file_range(path: Path, offset: int, data: bytes) -> None:
     with path.open("r+b") as file:
         os.pwrite(file.fileno(), data, offset)
         os.fsync(file.fileno())
+
+
+def wait_for_checkpoint(cluster: Cluster, offset: int, data: bytes,
+                        names: Iterable[str] = ()) -> None:
+    """Wait until the images of `names`, or else of all members, have the first block of `data`."""
+    for name in names or cluster.list_chunks()[0]["replicas"]:
+        assert poll_until(lambda: any(
+            read_file_range(path, TABLE_SIZE + slot + offset, BLOCK_SIZE) == data[:BLOCK_SIZE]
+            for path in cluster.get_data_directory(name).glob("*.image")
+            for slot in (0, CHUNK_SIZE))), f"{name} has not checkpointed offset {offset}"
 
 
 def find_pattern(path: Path, pattern: bytes) -> int | None:
