@@ -8,6 +8,7 @@
 #include "controller/assignment_builder.h"
 #include "controller/chunk_rules.h"
 #include "controller/cluster_history.h"
+#include "controller/disk_history.h"
 #include "controller/peer_positions.h"
 #include "replication/lease.h"
 #include "rpc/node_name.h"
@@ -17,6 +18,31 @@ namespace {
 
 // If the leader's clock is the wrong one, the other nodes have reported that by then.
 constexpr Duration kClockBlameDelay = 3500ms;
+// More than the floor of any restore, and little enough that no version overflows.
+constexpr uint64_t kMaxVersionLead = uint64_t{1} << 53;
+
+// Fails unless the node's lost version shows a rollback. A disk that the metadata does not name may
+// instead come from a copy of this cluster, such as one on which a restore was rehearsed.
+Status CheckIsRollbackWitness(const LeaderContext& context, NodeId id, DiskId disk) {
+  const NodeState* node = context.state.FindNode(id);
+  if (node != nullptr &&
+      (!disk || disk == node->GetDisk() || FindFormerDisk(*node, disk) != nullptr)) {
+    return {};
+  }
+  const auto& nodes = context.state.GetNodes();
+  const auto is_member = [](const NodeState* other) {
+    return other->record.state() != proto::NodeRecord::REMOVED;
+  };
+  const auto is_up = [&](const NodeState* other) { return is_member(other) && other->is_up; };
+  if (2 * std::ranges::count_if(nodes, is_up) > std::ranges::count_if(nodes, is_member)) {
+    return {
+        StatusCode::kConflict,
+        "the data directory has seen metadata that neither the controllers nor most chunkservers "
+        "have, so it is from a copy of this cluster; empty it to use it as a new disk"};
+  }
+  if (context.Now() >= context.inherited_lease_expiry) return {};
+  return {StatusCode::kUnavailable, "the new leader has not heard from most chunkservers yet"};
+}
 
 Result<NodeState*> FindSender(ClusterState& state, const proto::HeartbeatRequest& request) {
   NodeState* node = state.FindNode({request.node_id()});
@@ -207,12 +233,19 @@ bool IsHandoverFinished(const NodeState& node) {
 }  // namespace
 
 Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId node,
-                        uint64_t cluster_id, uint64_t known_version) {
+                        uint64_t cluster_id, uint64_t known_version, DiskId disk) {
   if (!CanActAsNode(peer, node)) {
     return {StatusCode::kPermissionDenied, "the credential is for another node, \"{}\"", peer.name};
   }
-  context.highest_reported_version = std::max(context.highest_reported_version, known_version);
+  const uint64_t version = context.transactions.GetVersion();
+  if (known_version > version + kMaxVersionLead) {
+    return {StatusCode::kInvalidArgument, "known_version {} is out of range", known_version};
+  }
   const proto::ClusterRecord& cluster = context.state.cluster.record;
+  const bool is_version_lost = (cluster_id == 0 || cluster_id == cluster.cluster_id()) &&
+                               !context.is_frozen && IsVersionLost(cluster, version, known_version);
+  if (is_version_lost) CLEAT_RETURN_IF_ERROR(CheckIsRollbackWitness(context, node, disk));
+  context.highest_reported_version = std::max(context.highest_reported_version, known_version);
   if (HasReplacedCluster(cluster, cluster_id)) return context.CheckCanChangeMetadata();
   if (const uint64_t own_id = cluster.cluster_id(); cluster_id != 0 && cluster_id != own_id) {
     context.foreign_node_refused_at = context.Now();
@@ -223,10 +256,9 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
             "{:016x}; if their metadata was lost, run `cleat metadata restore`",
             cluster_id, own_id};
   }
-  if (!context.is_frozen &&
-      IsVersionLost(cluster, context.transactions.GetVersion(), known_version)) {
+  if (is_version_lost) {
     spdlog::error("a node has seen metadata version {}, which the metadata at version {} lacks",
-                  known_version, context.transactions.GetVersion());
+                  known_version, version);
     context.is_frozen = true;
   }
   return context.CheckCanChangeMetadata();

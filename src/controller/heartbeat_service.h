@@ -20,9 +20,10 @@ Status HandleExitReport(LeaderContext& context, const proto::ExitReport& report,
 // floors, or null.
 const NodeState* FindOutdatedNode(const ClusterState& state);
 
-// Checks the credential and the cluster of a chunkserver's request. If the node has seen a later
-// version than this leader has, the metadata store was rolled back: this freezes the metadata.
+// Checks the credential and the cluster of a chunkserver's request. If the node has seen a version
+// that this leader lacks, the metadata store was rolled back: this freezes the metadata. `disk` is
+// that of a registration.
 Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId node,
-                        uint64_t cluster_id, uint64_t known_version);
+                        uint64_t cluster_id, uint64_t known_version, DiskId disk = {});
 
 }  // namespace cleat

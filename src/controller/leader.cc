@@ -91,7 +91,8 @@ Task<Result<proto::ClusterStatus>> Leader::GetClusterStatus() {
 proto::ClusterStatus Leader::BuildStatus() const { return BuildClusterStatus(context_, verifier_); }
 
 void Leader::ServeHeartbeat(proto::HeartbeatRequest request, const Responder& responder) {
-  revocations_.CollectList(responder.GetChannel(), request.revocation_digest());
+  revocations_.CollectList(responder.GetChannel(), request.cluster_id(),
+                           request.revocation_digest());
   if (request.assignment_version() != 0) {
     AnswerHeartbeat(request, responder);
   } else if (!assignment_answers_.Add([this, request = std::move(request), responder] {

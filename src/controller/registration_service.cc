@@ -189,7 +189,8 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   CLEAT_CO_RETURN_IF_ERROR(ValidateRequest(request));
   const NodeId id = ComputeNodeId(request.identity().node_name());
   CLEAT_CO_RETURN_IF_ERROR(CheckNodeRequest(context, peer, id, request.identity().cluster_id(),
-                                            request.known_version()));
+                                            request.known_version(),
+                                            {request.identity().disk_id()}));
   proto::RegisterResponse response;
   response.set_cluster_id(context.state.cluster.record.cluster_id());
 

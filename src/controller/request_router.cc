@@ -118,8 +118,8 @@ class Router {
     ServeOnLeader(method, [handler, slot = pending_slot_](Leader& leader, Request&& request,
                                                           const Responder& responder) {
       if constexpr (std::is_same_v<Request, proto::RegisterRequest>) {
-        leader.GetRevocationService().CollectList(responder.GetChannel(),
-                                                  request.revocation_digest());
+        leader.GetRevocationService().CollectList(
+            responder.GetChannel(), request.identity().cluster_id(), request.revocation_digest());
       }
       if (static_cast<size_t>(slot.use_count()) > kMaxPendingRequests) {
         responder.SendStatus({StatusCode::kUnavailable, "too many requests are pending"});

@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "controller/cluster_history.h"
+#include "rpc/node_name.h"
 #include "rpc/revocation_exchange.h"
 
 namespace cleat {
 namespace {
 
 constexpr Duration kListFetchTimeout = 2s;
+constexpr size_t kConfirmingReporterCount = 2;
 
 bool IsFull(const proto::RevocationRecord& record) {
   return std::cmp_greater_equal(record.credential_ids_size(), RevocationList::kMaxRevocationCount);
@@ -42,26 +45,64 @@ Task<Result<Empty>> RevocationService::RevokeCredential(uint64_t credential_id, 
   co_return Empty{};
 }
 
-void RevocationService::CollectList(const std::shared_ptr<Channel>& channel, uint64_t digest) {
-  if (digest == context_.rpc.GetRevocations().GetDigest()) return;
-  if (known_digests_.insert(digest).second) fetches_.Add(FetchList(channel, digest));
+void RevocationService::CollectList(const std::shared_ptr<Channel>& channel, uint64_t cluster_id,
+                                    uint64_t digest) {
+  const proto::ClusterRecord& cluster = context_.state.cluster.record;
+  const bool is_member = cluster_id == cluster.cluster_id();
+  if (!is_member && (cluster_id == 0 || !HasNeverHadVolumes(cluster))) return;
+  const std::string& name = channel->GetPeer().name;
+  if (digest == context_.rpc.GetRevocations().GetDigest() || known_digests_.contains(digest)) {
+    if (is_member && IsCollectingAfterRestore()) collected_names_.insert(name);
+    return;
+  }
+  Reporter& reporter = reporters_[name];
+  if (reporter.fetch.IsRunning() || reporter.fetched_digests.contains(digest)) return;
+  reporter.fetch = FetchList(reporter, channel, is_member, digest);
 }
 
-Task<> RevocationService::FetchList(std::shared_ptr<Channel> channel, uint64_t digest) {
+Task<> RevocationService::FetchList(Reporter& reporter, std::shared_ptr<Channel> channel,
+                                    bool is_member, uint64_t digest) {
+  const PeerIdentity peer = channel->GetPeer();
   const auto list =
       co_await context_.rpc.Call(std::move(channel), kGetNodeRevocations, {}, kListFetchTimeout);
-  if (list.ok()) {
-    context_.rpc.AddRevocations(list->body.credential_ids());
-    StoreCollectedIds();
-  } else {
-    known_digests_.erase(digest);
+  if (!list.ok()) co_return;
+  if (reporter.fetched_digests.size() >= kMaxDiskCount) reporter.fetched_digests.clear();
+  reporter.fetched_digests.insert(digest);
+  const bool is_trusted =
+      !is_member || IsCollectingAfterRestore() || peer.role == Role::kUnrestricted;
+  std::vector<uint64_t> confirmed_ids;
+  for (const uint64_t id : list->body.credential_ids()) {
+    if (context_.rpc.GetRevocations().Contains(id)) continue;
+    const auto has_reported_id = [&](const auto& other) {
+      return &other.second != &reporter && other.second.unconfirmed_ids.contains(id);
+    };
+    if (is_trusted || std::ranges::any_of(reporters_, has_reported_id)) {
+      confirmed_ids.push_back(id);
+    } else if (reporter.unconfirmed_ids.size() < RevocationList::kMaxRevocationCount) {
+      reporter.unconfirmed_ids.insert(id);
+    }
   }
+  context_.rpc.AddRevocations(confirmed_ids);
+  if (is_member) collected_names_.insert(peer.name);
+  StoreCollectedIds();
+}
+
+bool RevocationService::IsCollectingAfterRestore() const {
+  return collected_names_.size() < kConfirmingReporterCount &&
+         context_.state.revocations.record.collected_floor() <
+             context_.state.cluster.record.restore_floor();
+}
+
+bool RevocationService::HasFinishedCollecting() const {
+  return collected_names_.size() >= kConfirmingReporterCount &&
+         context_.state.revocations.record.collected_floor() <
+             context_.state.cluster.record.restore_floor();
 }
 
 void RevocationService::StoreCollectedIds() {
-  if (stored_digest_ != context_.rpc.GetRevocations().GetDigest() && !writer_.IsRunning()) {
-    writer_ = StoreList();
-  }
+  const bool has_changed =
+      stored_digest_ != context_.rpc.GetRevocations().GetDigest() || HasFinishedCollecting();
+  if (has_changed && !writer_.IsRunning()) writer_ = StoreList();
 }
 
 Task<> RevocationService::StoreList() {
@@ -70,10 +111,15 @@ Task<> RevocationService::StoreList() {
   const RevocationList& list = context_.rpc.GetRevocations();
   stored_digest_ = list.GetDigest();
   proto::RevocationRecord record = context_.state.revocations.record;
-  if (!MergeRevocations(list, record)) co_return;
-  spdlog::warn(
-      "storing {} revocations that the metadata lacks",
-      record.credential_ids_size() - context_.state.revocations.record.credential_ids_size());
+  if (MergeRevocations(list, record)) {
+    spdlog::warn(
+        "storing {} revocations that the metadata lacks",
+        record.credential_ids_size() - context_.state.revocations.record.credential_ids_size());
+  } else if (!HasFinishedCollecting()) {
+    co_return;
+  }
+  if (HasFinishedCollecting())
+    record.set_collected_floor(context_.state.cluster.record.restore_floor());
   co_await context_.writer.WriteRevocations(std::move(record));
 }
 

@@ -1,34 +1,51 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
+
+#include <map>
 
 #include "controller/leader_context.h"
 
 namespace cleat {
 
 // Stores revocations. The stored list may be from a backup, so it also gets every ID that this
-// process or a chunkserver knows of. Not thread-safe.
+// process or two chunkservers know of. One chunkserver suffices only after the loss of the
+// metadata, until a second has reported. Not thread-safe.
 class RevocationService {
  public:
   explicit RevocationService(LeaderContext& context) : context_(context) {}
 
   Task<Result<Empty>> RevokeCredential(uint64_t credential_id, PeerIdentity peer);
-  // Fetches the list of the chunkserver at `channel`, unless `digest` is that of a known list. This
-  // does not need metadata, so the list takes effect while an empty etcd awaits its restore.
-  void CollectList(const std::shared_ptr<Channel>& channel, uint64_t digest);
+  // Fetches the list of the chunkserver at `channel`, unless `digest` is that of a known list.
+  // That of another cluster's node takes effect only while an empty etcd awaits its restore.
+  void CollectList(const std::shared_ptr<Channel>& channel, uint64_t cluster_id, uint64_t digest);
   // Stores the IDs that only the process's list has. Call periodically.
   void StoreCollectedIds();
 
  private:
-  Task<> FetchList(std::shared_ptr<Channel> channel, uint64_t digest);
+  // What the holder of one chunkserver credential has reported.
+  struct Reporter {
+    absl::btree_set<uint64_t> unconfirmed_ids;
+    absl::flat_hash_set<uint64_t> fetched_digests;  // Each of its disks has a list.
+    Task<> fetch;
+  };
+
+  Task<> FetchList(Reporter& reporter, std::shared_ptr<Channel> channel, bool is_member,
+                   uint64_t digest);
+  // Whether the stored list is from a backup, and two chunkservers have yet to complete it.
+  bool IsCollectingAfterRestore() const;
+  // Whether they have, and that is not stored yet.
+  bool HasFinishedCollecting() const;
   Task<> StoreList();
 
   LeaderContext& context_;
-  // The digests of lists that are merged, or being fetched.
+  // Digests that the process's list has had.
   absl::flat_hash_set<uint64_t> known_digests_ = {0};
   // The list's digest at its last comparison with the stored one.
   uint64_t stored_digest_ = 0;
-  TaskGroup fetches_;
+  absl::flat_hash_set<std::string> collected_names_;  // Of this cluster's chunkservers.
+  std::map<std::string, Reporter> reporters_;         // By the credential's name.
   Task<> writer_;
 };
 

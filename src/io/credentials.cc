@@ -211,6 +211,9 @@ Result<CertificateInfo> IssueCredential(const AuthorityFiles& authority, const C
   const OpenSslPtr<EVP_PKEY> key = GenerateKey();
   CLEAT_ASSIGN_OR_RETURN(const auto certificate,
                          MakeCertificate(MakeCommonName(spec.identity), *key, spec.lifetime));
+  CLEAT_CHECK(
+      spec.serial_number == 0 ||
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), spec.serial_number) == 1);
   AddExtension(*certificate, issuer, NID_authority_key_identifier, "keyid,issuer");
   AddExtension(*certificate, issuer, NID_basic_constraints, "critical,CA:FALSE");
   AddExtension(*certificate, issuer, NID_key_usage, "critical,digitalSignature");
@@ -245,6 +248,33 @@ Status CreateSigningRequest(const CredentialSpec& spec, const fs::path& private_
   sk_X509_EXTENSION_pop_free(extensions, X509_EXTENSION_free);
   CLEAT_RETURN_IF_ERROR(WritePemFile(private_key, *EncodePrivateKey(*key), kNewPrivateFile));
   return WritePemFile(request, *pem, kReplacedPublicFile);
+}
+
+Status WriteRevocationList(const AuthorityFiles& authority,
+                           std::span<const uint64_t> serial_numbers, const fs::path& output) {
+  CLEAT_ASSIGN_OR_RETURN(const auto chain, LoadCertificates(authority.certificate));
+  CLEAT_ASSIGN_OR_RETURN(const auto issuer_key, LoadPrivateKey(authority.private_key));
+  const X509& issuer = *chain.front();
+  const OpenSslPtr<ASN1_TIME> now(X509_gmtime_adj(nullptr, 0));
+  const OpenSslPtr<X509_CRL> list(X509_CRL_new());
+  CLEAT_CHECK(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) == 1 &&
+              X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(&issuer)) == 1 &&
+              X509_CRL_set1_lastUpdate(list.get(), now.get()) == 1 &&
+              X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(&issuer)) == 1);
+  const OpenSslPtr<ASN1_INTEGER> serial(ASN1_INTEGER_new());
+  for (const uint64_t serial_number : serial_numbers) {
+    X509_REVOKED* entry = X509_REVOKED_new();
+    CLEAT_CHECK(ASN1_INTEGER_set_uint64(serial.get(), serial_number) == 1 &&
+                X509_REVOKED_set_serialNumber(entry, serial.get()) == 1 &&
+                X509_REVOKED_set_revocationDate(entry, now.get()) == 1 &&
+                X509_CRL_add0_revoked(list.get(), entry) == 1);
+  }
+  if (X509_CRL_sign(list.get(), issuer_key.get(), nullptr) <= 0) {
+    return TakeOpenSslError(StatusCode::kInvalidArgument, "sign the revocation list");
+  }
+  const OpenSslPtr<BIO> pem = CreateMemoryBio();
+  CLEAT_CHECK(PEM_write_bio_X509_CRL(pem.get(), list.get()) == 1);
+  return WritePemFile(output, *pem, kReplacedPrivateFile);
 }
 
 Result<CertificateInfo> ReadCertificate(const fs::path& path) {

@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,7 @@ struct CredentialSpec {
   // DNS names and IP addresses, for peers that verify host names (etcd). Cleat's do not.
   std::vector<std::string> hosts;
   std::chrono::seconds lifetime = kDefaultCredentialLifetime;
+  uint64_t serial_number = 0;  // Random if it is zero.
 };
 
 struct CertificateInfo {
@@ -51,6 +53,11 @@ Result<CertificateInfo> IssueCredential(const AuthorityFiles& authority, const C
 // kAlreadyExists if `private_key` exists.
 Status CreateSigningRequest(const CredentialSpec& spec, const std::filesystem::path& private_key,
                             const std::filesystem::path& request);
+
+// Writes a certificate revocation list of these serial numbers, replacing any existing file.
+Status WriteRevocationList(const AuthorityFiles& authority,
+                           std::span<const uint64_t> serial_numbers,
+                           const std::filesystem::path& output);
 
 // Reads the first certificate of a PEM file. Does not verify it.
 Result<CertificateInfo> ReadCertificate(const std::filesystem::path& path);

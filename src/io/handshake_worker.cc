@@ -41,24 +41,24 @@ HandshakeWorker::HandshakeWorker(EventLoop& loop, std::vector<UringThread*> thre
 }
 
 void HandshakeWorker::Enqueue(Request request) {
-  std::deque<Request>& queue = queues_[request.preamble.is_server != 0 ? 1 : 0];
-  if (queue.size() >= kMaxQueuedConnections) return;
-  queue.push_back(std::move(request));
+  SourceQueue<Request>& queue = queues_[request.preamble.is_server != 0 ? 1 : 0];
+  const std::string address = FormatAddress(request.peer);
+  queue.Push(address.substr(0, address.rfind(':')), std::move(request));
   if (!starter_.IsRunning()) starter_ = StartHandshakes();
 }
 
 Task<> HandshakeWorker::StartHandshakes() {
-  while (!std::ranges::all_of(queues_, &std::deque<Request>::empty)) {
-    for (std::deque<Request>& queue : queues_) {
-      // Under overload, the oldest peers would time out in the middle of every handshake.
-      while (!queue.empty() &&
-             loop_.Now() - queue.front().accepted_at > limits_.handshake_timeout * 3 / 4) {
-        queue.pop_front();
+  while (!std::ranges::all_of(queues_, &SourceQueue<Request>::IsEmpty)) {
+    for (SourceQueue<Request>& queue : queues_) {
+      std::optional<Request> request;
+      while (!request && !queue.IsEmpty()) {
+        request = queue.Pop();
+        // Under overload, the oldest peers would time out in the middle of every handshake.
+        if (loop_.Now() - request->accepted_at > limits_.handshake_timeout * 3 / 4) request.reset();
       }
-      if (queue.empty()) continue;
+      if (!request) continue;
       co_await handshakes_.WaitForSlot();
-      handshakes_.Add(AuthenticatePeer(std::move(queue.front())));
-      queue.pop_front();
+      handshakes_.Add(AuthenticatePeer(*std::move(request)));
       co_await Sleep(loop_, 0ns);  // Lets the handshakes in progress continue.
     }
   }

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "io/source_queue.h"
 #include "io/uring_thread.h"
 
 namespace cleat {
@@ -43,7 +44,8 @@ class WarningLimiter {
 
 // Authenticates accepted connections on one event loop, and passes each to the thread that it asks
 // for. Servers and clients wait in separate queues, which it serves alternately: when a whole fleet
-// reconnects, the chunkservers' leases do not wait for its clients. Not thread-safe.
+// reconnects, the chunkservers' leases do not wait for its clients. Anyone can claim to be a
+// server, so the hosts in each queue take turns. Not thread-safe.
 class HandshakeWorker {
  public:
   struct Request {
@@ -55,7 +57,7 @@ class HandshakeWorker {
 
   HandshakeWorker(EventLoop& loop, std::vector<UringThread*> threads);
 
-  // Closes the connection if its queue is full.
+  // If the queue is full, the host with the most connections in it loses one.
   void Enqueue(Request request);
 
  private:
@@ -66,7 +68,8 @@ class HandshakeWorker {
   const std::vector<UringThread*> threads_;
   const TransportLimits& limits_;
   std::vector<TlsContext*> tls_by_thread_;
-  std::array<std::deque<Request>, 2> queues_;
+  std::array<SourceQueue<Request>, 2> queues_{SourceQueue<Request>(kMaxQueuedConnections),
+                                              SourceQueue<Request>(kMaxQueuedConnections)};
   WarningLimiter warnings_;
   PendingHandshakes handshakes_;
   Task<> starter_;

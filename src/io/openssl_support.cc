@@ -24,6 +24,12 @@ Result<OpenSslPtr<BIO>> OpenPemFile(const std::filesystem::path& path) {
   return TakeOpenSslError(StatusCode::kInvalidArgument, "open " + path.string());
 }
 
+std::string CopyBioContents(BIO& memory) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(&memory, &data);
+  return {data, static_cast<size_t>(size)};
+}
+
 Result<PeerIdentity> GetIdentity(const X509& certificate) {
   const OpenSslPtr<GENERAL_NAMES> names(static_cast<GENERAL_NAMES*>(
       X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
@@ -94,6 +100,20 @@ Result<OpenSslPtr<EVP_PKEY>> LoadPrivateKey(const std::filesystem::path& path) {
   if (key) return key;
   return TakeOpenSslError(StatusCode::kInvalidArgument,
                           "read an unencrypted PEM private key from " + path.string());
+}
+
+std::string FormatCertificates(std::span<const OpenSslPtr<X509>> certificates) {
+  const OpenSslPtr<BIO> pem(BIO_new(BIO_s_mem()));
+  for (const OpenSslPtr<X509>& certificate : certificates) {
+    CLEAT_CHECK(PEM_write_bio_X509(pem.get(), certificate.get()) == 1);
+  }
+  return CopyBioContents(*pem);
+}
+
+std::string FormatPrivateKey(const EVP_PKEY& key) {
+  const OpenSslPtr<BIO> pem(BIO_new(BIO_s_mem()));
+  CLEAT_CHECK(PEM_write_bio_PrivateKey(pem.get(), &key, nullptr, nullptr, 0, nullptr, nullptr));
+  return CopyBioContents(*pem);
 }
 
 Result<CertificateInfo> GetCertificateInfo(const X509& certificate) {

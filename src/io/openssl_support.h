@@ -8,6 +8,8 @@
 
 #include <filesystem>
 #include <memory>
+#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -18,6 +20,9 @@
 namespace cleat {
 
 struct OpenSslDeleter {
+  void operator()(ASN1_STRING* object) const {
+    ASN1_STRING_free(object);
+  }  // Also integers and times.
   void operator()(BIGNUM* object) const { BN_free(object); }
   void operator()(BIO* object) const { BIO_free(object); }
   void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
@@ -25,6 +30,7 @@ struct OpenSslDeleter {
   void operator()(SSL* object) const { SSL_free(object); }
   void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
   void operator()(X509* object) const { X509_free(object); }
+  void operator()(X509_CRL* object) const { X509_CRL_free(object); }
   void operator()(X509_REQ* object) const { X509_REQ_free(object); }
   void operator()(X509_STORE_CTX* object) const { X509_STORE_CTX_free(object); }
 };
@@ -38,6 +44,10 @@ Status TakeOpenSslError(StatusCode code, std::string_view operation);
 // Returns every certificate of a PEM file: at least one.
 Result<std::vector<OpenSslPtr<X509>>> LoadCertificates(const std::filesystem::path& path);
 Result<OpenSslPtr<EVP_PKEY>> LoadPrivateKey(const std::filesystem::path& path);
+
+// Both return PEM.
+std::string FormatCertificates(std::span<const OpenSslPtr<X509>> certificates);
+std::string FormatPrivateKey(const EVP_PKEY& key);
 
 // Fails unless the certificate has exactly one valid identity URI.
 Result<CertificateInfo> GetCertificateInfo(const X509& certificate);

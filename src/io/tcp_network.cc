@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "base/tuning.h"
@@ -165,6 +166,12 @@ class TcpNetwork::InboundChannel final : public TcpChannel {
 
  private:
   Status HandleClose(const Status& reason) override {
+    auto& by_credential = GetNetwork().inbound_by_credential_;
+    if (const auto entry = by_credential.find(GetPeer().credential_id);
+        entry != by_credential.end()) {
+      entry->second.erase(this);
+      if (entry->second.empty()) by_credential.erase(entry);
+    }
     GetNetwork().inbound_channels_.erase(this);
     return reason;
   }
@@ -277,10 +284,23 @@ std::optional<OwnCredential> TcpNetwork::PollOwnCredential() {
   return *own_credential_;
 }
 
+void TcpNetwork::EvictConnectionFor(uint64_t credential_id) {
+  const auto own = inbound_by_credential_.find(credential_id);
+  const size_t own_count = own == inbound_by_credential_.end() ? 0 : own->second.size();
+  if (2 * own_count >= inbound_channels_.size()) return;  // A flood's refusals need no search.
+  const auto largest = std::ranges::max_element(
+      inbound_by_credential_, {}, [](const auto& entry) { return entry.second.size(); });
+  if (largest->second.size() > own_count + 1) (*largest->second.begin())->Disconnect();
+}
+
 void TcpNetwork::AdoptSocket(EstablishedSocket socket) {
+  const uint64_t credential_id = socket.peer.credential_id;
+  if (inbound_channels_.size() >= limits_.max_inbound_connections)
+    EvictConnectionFor(credential_id);
   if (inbound_channels_.size() < limits_.max_inbound_connections) {
     const auto channel = std::make_shared<InboundChannel>(*this);
     inbound_channels_.insert(channel);
+    inbound_by_credential_[credential_id].insert(channel.get());
     channel->AttachSocket(std::move(socket), kInboundPauseBytes);
   } else if (const Instant now = resources_.loop.Now(); now >= next_limit_warning_time_) {
     next_limit_warning_time_ = now + kLimitWarningInterval;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <memory>
@@ -26,7 +27,8 @@ class TcpNetwork final : public Network {
   void DisconnectCredential(uint64_t credential_id) override;
   std::optional<OwnCredential> PollOwnCredential() override;
 
-  // Creates an inbound channel, or closes the socket if the connection limit is reached.
+  // Creates an inbound channel. At the connection limit, the credential with the most connections
+  // loses one: this socket, if no other has more.
   void AdoptSocket(EstablishedSocket socket);
   size_t CountOffloadedConnections() const { return pool_ ? pool_->CountConnections() : 0; }
 
@@ -35,6 +37,9 @@ class TcpNetwork final : public Network {
   class InboundChannel;
   class OutboundChannel;
 
+  // Closes a connection of the credential that has the most, if that is at least two more than
+  // `credential_id` has.
+  void EvictConnectionFor(uint64_t credential_id);
   // Starts the connector's thread on first use.
   Result<Connector*> GetConnector();
 
@@ -49,6 +54,7 @@ class TcpNetwork final : public Network {
   uint64_t inbound_queued_bytes_ = 0;
   uint64_t outbound_queued_bytes_ = 0;
   absl::flat_hash_set<std::shared_ptr<Channel>> inbound_channels_;  // The open ones.
+  absl::flat_hash_map<uint64_t, absl::flat_hash_set<Channel*>> inbound_by_credential_;
   Instant next_limit_warning_time_;
   const std::shared_ptr<OwnCredential> own_credential_;  // Null in plaintext mode.
   Instant next_credential_read_time_;

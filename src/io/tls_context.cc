@@ -1,7 +1,8 @@
 #include "io/tls_context.h"
 
 #include <openssl/x509v3.h>
-#include <sys/stat.h>
+
+#include "io/authority_trust.h"
 
 #include <cstdio>
 
@@ -9,13 +10,6 @@
 
 namespace cleat {
 namespace {
-
-std::array<int64_t, 3> GetFileVersion(const std::filesystem::path& path) {
-  struct stat attributes = {};
-  if (stat(path.c_str(), &attributes) != 0) return {-1, -1, -1};
-  return {static_cast<int64_t>(attributes.st_ino), attributes.st_size,
-          attributes.st_ctim.tv_sec * std::nano::den + attributes.st_ctim.tv_nsec};
-}
 
 // The key log callback is OpenSSL's only interface to the secrets. `line` is "LABEL RANDOM SECRET".
 void CaptureSecret(const SSL* ssl, const char* line) {
@@ -58,6 +52,7 @@ Result<OpenSslPtr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // A configured intermediate authority is a trust anchor, without its root's other descendants.
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
+  SSL_CTX_set_cert_verify_callback(context.get(), VerifyPeerChain, nullptr);
   // No resumption: every connection verifies a certificate against the current files.
   // Without tickets, OpenSSL also protects no record with the secrets that TlsStream takes over.
   SSL_CTX_set_num_tickets(context.get(), 0);
@@ -110,8 +105,7 @@ OwnCredential TlsContext::ReadOwnCredential() {
 }
 
 Status TlsContext::ReloadIfChanged() {
-  const std::array versions = {GetFileVersion(files_.authority), GetFileVersion(files_.certificate),
-                               GetFileVersion(files_.private_key)};
+  const TlsFileVersions versions = GetTlsFileVersions(files_);
   if (versions == versions_) return {};
   CLEAT_ASSIGN_OR_RETURN(context_, CreateContext(files_));
   versions_ = versions;

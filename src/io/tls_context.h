@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -8,6 +7,7 @@
 #include "io/io_thread.h"
 #include "io/openssl_support.h"
 #include "io/record_cipher.h"
+#include "io/tls_file_cache.h"
 
 namespace cleat {
 
@@ -32,15 +32,12 @@ class TlsContext {
   OwnCredential ReadOwnCredential();
 
  private:
-  // Inode, size, and change time in nanoseconds.
-  using FileVersion = std::array<int64_t, 3>;
-
   explicit TlsContext(TlsFiles files) : files_(std::move(files)) {}
   Status ReloadIfChanged();
 
   const TlsFiles files_;
   std::mutex mutex_;
-  std::array<FileVersion, 3> versions_ = {};
+  TlsFileVersions versions_ = {};
   std::string reload_error_;  // The error of the last attempt.
   OpenSslPtr<SSL_CTX> context_;
 };

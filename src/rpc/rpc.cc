@@ -7,6 +7,8 @@
 namespace cleat {
 namespace {
 
+constexpr Duration kRevokedDisconnectDelay = 500ms;
+
 // A channel never returns to the foreground, and a client cannot choose a class of higher weight.
 void AdoptWorkClass(Channel& channel, WorkClass requested) {
   if (requested == WorkClass::kForeground) return;
@@ -68,7 +70,8 @@ void Rpc::PendingCall::Finish(Result<Message> result) {
 Rpc::Rpc(Runtime& runtime)
     : runtime_(runtime),
       routes_(std::numeric_limits<uint8_t>::max() + 1),
-      next_call_id_(runtime.random() >> 1) {
+      next_call_id_(runtime.random() >> 1),
+      disconnect_timer_(runtime.clock) {
   runtime_.network.SetReceiver(this);
 }
 
@@ -117,13 +120,26 @@ Status Rpc::CheckNotRevoked(const PeerIdentity& peer) const {
   return {StatusCode::kPermissionDenied, "credential {:016x} is revoked", peer.credential_id};
 }
 
+void Rpc::DisconnectLater(const std::shared_ptr<Channel>& channel) {
+  revoked_channels_.insert(channel);
+  if (disconnect_timer_.IsPending()) return;
+  disconnect_timer_.Start(kRevokedDisconnectDelay, [this] {
+    for (const std::weak_ptr<Channel>& revoked : std::exchange(revoked_channels_, {})) {
+      if (const std::shared_ptr<Channel> open = revoked.lock()) open->Disconnect();
+    }
+  });
+}
+
 Status Rpc::Dispatch(const std::shared_ptr<Channel>& channel, const Envelope& envelope,
                      Message message) {
   Route* route = envelope.method_id < routes_.size() ? &routes_[envelope.method_id] : nullptr;
   if (route == nullptr || !route->dispatch) {
     return {StatusCode::kInvalidArgument, "unknown method {}", envelope.method_id};
   }
-  CLEAT_RETURN_IF_ERROR(CheckNotRevoked(channel->GetPeer()));
+  if (Status status = CheckNotRevoked(channel->GetPeer()); !status.ok()) {
+    DisconnectLater(channel);
+    return status;
+  }
   CLEAT_RETURN_IF_ERROR(CheckSameCluster(channel->GetPeer().cluster_id, cluster_id_));
   if (!route->senders.Contains(channel->GetPeer().role)) {
     return {StatusCode::kPermissionDenied, "the role {} does not allow this operation (method {})",

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <set>
 #include <type_traits>
 #include <vector>
 
@@ -147,6 +148,8 @@ class Rpc final : public MessageReceiver {
   static Status MakeMalformedError(uint16_t method_id);
   void Register(uint8_t method_id, MessageKind kind, RoleSet senders, Dispatcher dispatch);
   Status CheckNotRevoked(const PeerIdentity& peer) const;
+  // Ends the connection once a refusal has been sent, so that a renewed credential gets used.
+  void DisconnectLater(const std::shared_ptr<Channel>& channel);
   Status Dispatch(const std::shared_ptr<Channel>& channel, const Envelope& envelope,
                   Message message);
   void HandleResponse(const Channel& channel, const Envelope& envelope, Message message);
@@ -158,6 +161,8 @@ class Rpc final : public MessageReceiver {
   absl::btree_map<uint64_t, PendingCall*> calls_;
   RevocationList revocations_;
   Callback<void(Channel&)> disconnect_handler_;
+  std::set<std::weak_ptr<Channel>, std::owner_less<>> revoked_channels_;
+  Timer disconnect_timer_;  // Ends their connections.
 };
 
 // Answers a request with the result of `task`. Add the returned Task to the server's TaskGroup.

@@ -4,13 +4,14 @@
 
 #include "base/config_table.h"
 #include "base/files.h"
+#include "io/authority_trust.h"
 
 namespace cleat {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kMaxPemBytes = kMiB;
+constexpr uint64_t kMaxRevocationListBytes = 16 * kMiB;
 
 Status CreateLink(const fs::path& target, const fs::path& link) {
   std::error_code error;
@@ -18,20 +19,6 @@ Status CreateLink(const fs::path& target, const fs::path& link) {
   if (!error) fs::create_symlink(absolute_target, link, error);
   if (!error) return {};
   return Status::FromErrno(error.value(), fmt::format("cannot link to {}", target.string()));
-}
-
-// An existing authority's file may also hold its private key, which must not reach a bundle.
-std::string ExtractCertificates(std::string_view pem) {
-  constexpr std::string_view kBegin = "-----BEGIN CERTIFICATE-----";
-  constexpr std::string_view kEnd = "-----END CERTIFICATE-----";
-  std::string certificates;
-  for (size_t begin = pem.find(kBegin); begin != std::string_view::npos;
-       begin = pem.find(kBegin, begin + 1)) {
-    const size_t end = pem.find(kEnd, begin);
-    if (end == std::string_view::npos) break;
-    certificates += fmt::format("{}{}\n", pem.substr(begin, end - begin), kEnd);
-  }
-  return certificates;
 }
 
 }  // namespace
@@ -58,23 +45,57 @@ Status CredentialDirectory::CreateMissingAuthorities() const {
     const AuthorityFiles authority = GetAuthority(files);
     if (!FileExists(authority.certificate)) CLEAT_RETURN_IF_ERROR(CreateAuthority(authority, name));
   }
-  return {};
+  return CreateMissingEtcdRevocationList();
+}
+
+Status CredentialDirectory::CreateMissingEtcdRevocationList() const {
+  return FileExists(GetEtcdRevocationList()) ? Status() : WriteEtcdRevocationList({});
+}
+
+Status CredentialDirectory::WriteEtcdRevocationList(
+    std::span<const uint64_t> credential_ids) const {
+  return WriteRevocationList(GetAuthority(kEtcdFiles), credential_ids, GetEtcdRevocationList());
+}
+
+Status CredentialDirectory::CheckOwnsCredential(const BundleFiles& files,
+                                                const fs::path& credential) const {
+  // During a change of authority, the administrator's bundle also lists the previous one.
+  for (const fs::path& authority :
+       {path_ / files.authority, GetAdministratorBundle() / files.authority}) {
+    if (!FileExists(authority)) continue;
+    CLEAT_ASSIGN_OR_RETURN(const bool is_signed, IsSignedByOwnAuthority(credential, authority));
+    if (is_signed) return {};
+  }
+  return {StatusCode::kInvalidArgument,
+          "{} is not signed by {}, so it belongs to another cluster; pass that cluster's directory "
+          "as --dir",
+          credential.string(), (path_ / files.authority).string()};
 }
 
 Result<CertificateInfo> CredentialDirectory::IssueBundle(const CredentialSpec& spec,
                                                          const fs::path& bundle) const {
+  CredentialSpec cluster_spec = spec;
   if (spec.identity.role == Role::kController) {
-    CLEAT_RETURN_IF_ERROR(IssueFiles(kEtcdFiles, spec, bundle));
+    // With one ID, one revocation covers both credentials.
+    CLEAT_ASSIGN_OR_RETURN(const CertificateInfo etcd, IssueFiles(kEtcdFiles, spec, bundle));
+    cluster_spec.serial_number = etcd.identity.credential_id;
   }
-  return IssueFiles(kClusterFiles, spec, bundle);
+  return IssueFiles(kClusterFiles, cluster_spec, bundle);
 }
 
 Result<CertificateInfo> CredentialDirectory::IssueEtcdBundle(const std::vector<std::string>& hosts,
                                                              std::chrono::seconds lifetime,
                                                              const fs::path& bundle) const {
   // The identity has no effect: Cleat's processes do not trust etcd's authority.
-  return IssueFiles(kEtcdFiles, {{.role = Role::kController, .name = "etcd"}, hosts, lifetime},
-                    bundle);
+  CLEAT_ASSIGN_OR_RETURN(
+      CertificateInfo info,
+      IssueFiles(kEtcdFiles, {{.role = Role::kController, .name = "etcd"}, hosts, lifetime},
+                 bundle));
+  CLEAT_RETURN_IF_ERROR(CreateMissingEtcdRevocationList());
+  CLEAT_ASSIGN_OR_RETURN(const std::string list,
+                         ReadWholeFile(GetEtcdRevocationList(), kMaxRevocationListBytes));
+  CLEAT_RETURN_IF_ERROR(WriteWholeFile(bundle / kEtcdRevocationListName, list));
+  return info;
 }
 
 Result<CertificateInfo> CredentialDirectory::IssueFiles(const BundleFiles& files,
@@ -85,13 +106,13 @@ Result<CertificateInfo> CredentialDirectory::IssueFiles(const BundleFiles& files
                   bundle.string());
   }
   const AuthorityFiles authority = GetAuthority(files);
-  CLEAT_ASSIGN_OR_RETURN(const std::string pem, ReadWholeFile(authority.certificate, kMaxPemBytes));
+  CLEAT_ASSIGN_OR_RETURN(const std::string pem, ExportOwnAuthorities(authority.certificate));
   CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(bundle));
   CLEAT_ASSIGN_OR_RETURN(CertificateInfo info,
                          IssueCredential(authority, spec, bundle / files.credential));
   // An existing file is kept: it may list a second authority during a change of authority.
   if (!FileExists(bundle / files.authority)) {
-    CLEAT_RETURN_IF_ERROR(WriteWholeFile(bundle / files.authority, ExtractCertificates(pem)));
+    CLEAT_RETURN_IF_ERROR(WriteWholeFile(bundle / files.authority, pem));
   }
   return info;
 }

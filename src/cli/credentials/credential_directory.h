@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,8 @@ struct BundleFiles {
 };
 inline constexpr BundleFiles kClusterFiles = {"authority.pem", "credential.pem"};
 inline constexpr BundleFiles kEtcdFiles = {"etcd-authority.pem", "etcd-credential.pem"};
+// For etcd's --client-crl-file and --peer-crl-file.
+inline constexpr std::string_view kEtcdRevocationListName = "etcd-revoked.crl";
 inline constexpr std::string_view kClientConfigName = "client.toml";
 
 // The directory that holds a cluster's two authorities, and issues bundles. Etcd has an authority
@@ -27,11 +30,16 @@ class CredentialDirectory {
 
   bool HasAuthority() const;
   std::filesystem::path GetAdministratorBundle() const { return path_ / "administrator"; }
+  std::filesystem::path GetEtcdRevocationList() const { return path_ / kEtcdRevocationListName; }
 
   // Call before CreateMissingAuthorities, to sign with an existing authority. Its key is not
   // copied.
   Status LinkAuthority(const AuthorityFiles& existing) const;
   Status CreateMissingAuthorities() const;
+  Status WriteEtcdRevocationList(std::span<const uint64_t> credential_ids) const;
+  // Fails unless this directory's authority for `files` has signed `credential`.
+  Status CheckOwnsCredential(const BundleFiles& files,
+                             const std::filesystem::path& credential) const;
 
   // Each creates `bundle` or replaces its files. A controller also gets a credential for etcd.
   Result<CertificateInfo> IssueBundle(const CredentialSpec& spec,
@@ -41,6 +49,7 @@ class CredentialDirectory {
                                           const std::filesystem::path& bundle) const;
 
  private:
+  Status CreateMissingEtcdRevocationList() const;
   AuthorityFiles GetAuthority(const BundleFiles& files) const;
   Result<CertificateInfo> IssueFiles(const BundleFiles& files, const CredentialSpec& spec,
                                      const std::filesystem::path& bundle) const;

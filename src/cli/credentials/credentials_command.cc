@@ -9,6 +9,7 @@
 #include "cli/admin_session.h"
 #include "cli/credentials/credential_directory.h"
 #include "cli/report.h"
+#include "io/authority_trust.h"
 #include "io/identity_uri.h"
 #include "rpc/admin_methods.h"
 #include "rpc/chunk_record.h"
@@ -49,7 +50,7 @@ Status ParseId(const std::string& text, uint64_t& credential_id) {
 }
 
 void PrintCredential(const GlobalOptions& global, const CertificateInfo& info,
-                     uint64_t previous_id = 0) {
+                     std::span<const uint64_t> previous_ids = {}) {
   const PeerIdentity& identity = info.identity;
   ReportJson report = {
       {"credential_id", FormatId(identity.credential_id)},
@@ -58,7 +59,8 @@ void PrintCredential(const GlobalOptions& global, const CertificateInfo& info,
       {"expires",
        fmt::format("{:%FT%TZ}", fmt::gmtime(info.expiration_time.time_since_epoch().count()))}};
   if (identity.volume) report["volume_id"] = identity.volume.value;
-  if (previous_id != 0) report["previous_credential_id"] = FormatId(previous_id);
+  if (!previous_ids.empty()) report["previous_credential_id"] = FormatId(previous_ids[0]);
+  if (previous_ids.size() > 1) report["previous_etcd_credential_id"] = FormatId(previous_ids[1]);
   ReportRows rows;
   for (const auto& [key, value] : report.items()) {
     rows.push_back({key + ":", value.is_string() ? value.get<std::string>() : value.dump()});
@@ -76,6 +78,16 @@ Result<CertificateInfo> ReadCredential(const fs::path& path) {
                   kClusterFiles.credential);
   }
   return ReadCertificate(path);
+}
+
+// In a controller's bundle from an earlier release, the credential for etcd has a second ID.
+Result<std::vector<uint64_t>> ReadCredentialIds(const fs::path& path) {
+  CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, ReadCredential(path));
+  std::vector<uint64_t> ids = {info.identity.credential_id};
+  const Result<CertificateInfo> etcd = ReadCertificate(path / kEtcdFiles.credential);
+  if (etcd.ok() && etcd->identity.credential_id != ids[0])
+    ids.push_back(etcd->identity.credential_id);
+  return ids;
 }
 
 // Without --dir, the administrator's bundle is expected inside the directory.
@@ -218,6 +230,10 @@ Status IssueNewBundle(const GlobalOptions& arguments, const CredentialOptions& o
     return {};
   }
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
+  // The volume's ID must come from the cluster whose authority signs.
+  if (!options.volume.empty() && config.io.tls) {
+    CLEAT_RETURN_IF_ERROR(directory.CheckOwnsCredential(kClusterFiles, config.io.tls->certificate));
+  }
   CLEAT_ASSIGN_OR_RETURN(const CredentialSpec spec, MakeSpec(global, options));
   CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, directory.IssueBundle(spec, options.bundle));
   if (kReaders.Contains(spec.identity.role)) {
@@ -231,30 +247,77 @@ Status RotateBundle(const GlobalOptions& global, const CredentialOptions& option
   CLEAT_ASSIGN_OR_RETURN(const CredentialDirectory directory, FindDirectory(global, options));
   CLEAT_ASSIGN_OR_RETURN(const CertificateInfo previous, ReadCredential(options.bundle));
   const bool is_etcd_member = !FileExists(options.bundle / kClusterFiles.credential);
+  const BundleFiles& files = is_etcd_member ? kEtcdFiles : kClusterFiles;
+  CLEAT_RETURN_IF_ERROR(directory.CheckOwnsCredential(files, options.bundle / files.credential));
+  CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> previous_ids,
+                         ReadCredentialIds(options.bundle));
   CLEAT_ASSIGN_OR_RETURN(
       const CertificateInfo info,
       is_etcd_member
           ? directory.IssueEtcdBundle(previous.hosts, options.GetLifetime(), options.bundle)
           : directory.IssueBundle({previous.identity, previous.hosts, options.GetLifetime()},
                                   options.bundle));
-  PrintCredential(global, info, previous.identity.credential_id);
+  PrintCredential(global, info, previous_ids);
   return {};
 }
 
-Status RevokeCredential(const GlobalOptions& global, const CredentialOptions& options) {
+// Revoking another cluster's bundle here would report success, and leave it valid.
+Status CheckBundleIsTrusted(const GlobalOptions& global, const fs::path& bundle) {
+  const fs::path credential = bundle / kClusterFiles.credential;
+  CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
+  if (!config.io.tls || !FileExists(credential)) return {};
+  CLEAT_ASSIGN_OR_RETURN(const bool is_signed,
+                         IsSignedByOwnAuthority(credential, config.io.tls->authority));
+  if (is_signed) return {};
+  return {StatusCode::kInvalidArgument,
+          "{} is not signed by {}; select its cluster with --config, or pass its ID as --id",
+          credential.string(), config.io.tls->authority.string()};
+}
+
+// Returns the path of the list.
+Result<fs::path> UpdateEtcdRevocationList(const GlobalOptions& global,
+                                          const CredentialOptions& options) {
+  CLEAT_ASSIGN_OR_RETURN(const CredentialDirectory directory, FindDirectory(global, options));
+  CLEAT_ASSIGN_OR_RETURN(const auto list, CallController(global, kListRevokedCredentials, {}));
+  const std::vector<uint64_t> ids(list.credential_ids().begin(), list.credential_ids().end());
+  CLEAT_RETURN_IF_ERROR(directory.WriteEtcdRevocationList(ids));
+  return directory.GetEtcdRevocationList();
+}
+
+Status RevokeCredential(const GlobalOptions& arguments, const CredentialOptions& options) {
+  const GlobalOptions global = SelectCluster(arguments, options);
   if (options.bundle.empty() == (options.credential_id == 0)) {
     return {StatusCode::kInvalidArgument, "exactly one of PATH and --id is required"};
   }
-  proto::RevokeCredentialRequest request;
-  request.set_credential_id(options.credential_id);
+  std::vector<uint64_t> ids = {options.credential_id};
   if (!options.bundle.empty()) {
-    CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, ReadCredential(options.bundle));
-    request.set_credential_id(info.identity.credential_id);
+    CLEAT_ASSIGN_OR_RETURN(ids, ReadCredentialIds(options.bundle));
+    CLEAT_RETURN_IF_ERROR(CheckBundleIsTrusted(global, options.bundle));
   }
-  CLEAT_RETURN_IF_ERROR(CallController(global, kRevokeCredential, request));
-  const std::string id = FormatId(request.credential_id());
-  PrintReport(global, {{"credential_id", id}, {"revoked", true}},
-              {{fmt::format("Credential {} was revoked", id)}});
+  for (const uint64_t id : ids) {
+    proto::RevokeCredentialRequest request;
+    request.set_credential_id(id);
+    CLEAT_RETURN_IF_ERROR(CallController(global, kRevokeCredential, request));
+  }
+  const std::string id = FormatId(ids[0]);
+  ReportJson report = {{"credential_id", id}, {"revoked", true}};
+  ReportRows rows = {{fmt::format("Credential {} was revoked", id)}};
+  // Only a bundle shows whether the credential opens etcd.
+  const bool opens_etcd =
+      !options.bundle.empty() && FileExists(options.bundle / kEtcdFiles.credential);
+  const Result<fs::path> list = UpdateEtcdRevocationList(global, options);
+  if (opens_etcd && !list.ok()) {
+    return list.status().WithContext(
+        fmt::format("credential {} was revoked, but not in etcd's list", id));
+  }
+  if (list.ok()) report["etcd_revocation_list"] = list->string();
+  if (list.ok() && (opens_etcd || options.bundle.empty())) {
+    rows.push_back(
+        {fmt::format("If it was a controller's or an etcd member's, copy {} to each etcd member, "
+                     "and restart them one at a time",
+                     list->string())});
+  }
+  PrintReport(global, report, rows);
   return {};
 }
 
@@ -320,6 +383,7 @@ void DefineCredentials(Command cleat) {
   }
   const Command revoke = add_command("revoke", "Revoke a credential", RevokeCredential);
   revoke.AddOption("PATH", options.bundle, "Bundle or PEM file");
+  revoke.AddOption("--dir", options.directory, "Directory that holds the authority");
   revoke.AddParsedOption(
       "--id", [&](const std::string& text) { return ParseId(text, options.credential_id); },
       "Credential ID");

@@ -62,7 +62,11 @@ logger: zap
 )",
                         listener, kEtcdFiles.credential, kEtcdFiles.authority);
   }
-  return text;
+  // etcd's configuration file has no other keys for --client-crl-file and --peer-crl-file.
+  return text +
+         fmt::format(
+             "ClientTLSInfo: {{CRLFile: ../{0}/{1}}}\nPeerTLSInfo: {{CRLFile: ../{0}/{1}}}\n",
+             kCredentialDirectoryName, kEtcdRevocationListName);
 }
 
 std::string FormatDataDirectoryKey(const DevCluster& cluster, const DevNode& node) {

@@ -15,6 +15,7 @@
 #include "base/thread.h"
 #include "io/name_resolver.h"
 #include "io/openssl_support.h"
+#include "io/tls_file_cache.h"
 
 namespace cleat {
 namespace {
@@ -134,13 +135,20 @@ void SetOption(CURL* handle, CURLoption option, T value) {
   CLEAT_CHECK(curl_easy_setopt(handle, option, value) == CURLE_OK);
 }
 
-void ConfigureTls(CURL* handle, const TlsFiles& tls) {
+void SetBlobOption(CURL* handle, CURLoption option, const std::string& contents) {
+  curl_blob blob = {const_cast<char*>(contents.data()), contents.size(), CURL_BLOB_COPY};
+  SetOption(handle, option, &blob);
+}
+
+void ConfigureTls(CURL* handle, const TlsFileContents& tls) {
   SetOption(handle, CURLOPT_SSLVERSION, static_cast<long>(CURL_SSLVERSION_TLSv1_3));
-  SetOption(handle, CURLOPT_CAINFO, tls.authority.c_str());
-  SetOption(handle, CURLOPT_CAPATH, nullptr);  // Do not trust the system's authorities.
-  SetOption(handle, CURLOPT_SSLCERT, tls.certificate.c_str());
-  SetOption(handle, CURLOPT_SSLKEY, tls.private_key.c_str());
-  // Each new connection reads the files again, so that they can be rotated.
+  SetBlobOption(handle, CURLOPT_CAINFO_BLOB, tls.authority);
+  // Do not trust the system's authorities.
+  SetOption(handle, CURLOPT_CAINFO, nullptr);
+  SetOption(handle, CURLOPT_CAPATH, nullptr);
+  SetBlobOption(handle, CURLOPT_SSLCERT_BLOB, tls.certificate);
+  SetBlobOption(handle, CURLOPT_SSLKEY_BLOB, tls.private_key);
+  // Each new connection uses the current contents, so that the files can be rotated.
   SetOption(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
   SetOption(handle, CURLOPT_SSL_SESSIONID_CACHE, 0L);
 }
@@ -275,6 +283,8 @@ class CurlClient final : public HttpClient {
   }
 
   void StartTransfer(std::shared_ptr<Transfer> transfer) {
+    const Result<const TlsFileContents*> tls = tls_ ? tls_->GetContents() : nullptr;
+    if (!tls.ok()) return PublishResult(*transfer, {StatusCode::kUnavailable, "{}", tls.status()});
     CURL* handle = transfer->handle = curl_easy_init();
     CLEAT_CHECK(handle != nullptr);
     SetOption(handle, CURLOPT_RESOLVE, transfer->resolved_addresses);
@@ -295,7 +305,7 @@ class CurlClient final : public HttpClient {
     SetOption(handle, CURLOPT_WRITEDATA, transfer.get());
     SetOption(handle, CURLOPT_PREREQFUNCTION, CheckBeforeRequest);
     SetOption(handle, CURLOPT_PREREQDATA, transfer.get());
-    if (tls_) ConfigureTls(handle, *tls_);
+    if (*tls != nullptr) ConfigureTls(handle, **tls);
     if (transfer->is_grpc) ConfigureGrpc(handle, *transfer, grpc_headers_);
     CLEAT_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK);
     active_[handle] = std::move(transfer);
@@ -346,7 +356,7 @@ class CurlClient final : public HttpClient {
   }
 
   Executor& executor_;
-  const std::optional<TlsFiles> tls_;
+  std::optional<TlsFileCache> tls_;  // Only the worker thread calls it.
   const std::shared_ptr<Callback<>> on_progress_;
   const std::weak_ptr<Callback<>> weak_on_progress_;
   CURLM* multi_ = nullptr;

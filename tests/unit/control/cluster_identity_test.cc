@@ -4,6 +4,7 @@
 
 #include "controller/metadata_keys.h"
 #include "rpc/client_messages.h"
+#include "rpc/heartbeat_methods.h"
 #include "rpc/routing_methods.h"
 #include "unit/control/restore_fixture.h"
 
@@ -160,6 +161,39 @@ TEST_P(EtcdRollbackTest, IsNotHiddenByTheNextTransaction) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LostTransactions, EtcdRollbackTest, testing::Values(1, 2, 20));
+
+TEST_F(ClusterIdentityTest, DiskFromACopyOfTheClusterIsRefusedAndFreezesNothing) {
+  StartWithVolume(3, 3);
+  proto::RegisterRequest request;
+  request.set_rack("rack0");
+  request.set_address("copy:1");
+  request.add_positions(0);
+  proto::DiskIdentity& identity = *request.mutable_identity();
+  identity.set_cluster_id(OpenReaderRoutes().cluster_id());
+  identity.set_disk_id(77);
+  identity.set_boot_count(1);
+  identity.set_shard_count(1);
+  for (const char* name : {"node0", "added"}) {
+    identity.set_node_name(name);
+    TestCaller& caller = ConnectAs({.role = Role::kChunkserver, .name = name});
+    request.set_known_version(uint64_t{1} << 50);
+    EXPECT_THAT(Call(kRegister, request, &caller).status().message(), HasSubstr("from a copy"));
+    request.set_known_version(UINT64_MAX);
+    EXPECT_THAT(Call(kRegister, request, &caller).status().message(), HasSubstr("out of range"));
+  }
+  EXPECT_TRUE(CreateVolume("other", 1).ok());
+}
+
+TEST_F(ClusterIdentityTest, RollbackToBeforeTheNodesJoinedIsDetected) {
+  StartControllers();
+  simulation_.RunFor(5s);
+  const RevisionStore snapshot = etcds_.back().GetContents();
+  StartNode(AddNode("node0", "rack0"));
+  simulation_.RunFor(5s);
+  etcds_.back().ReplaceContents(snapshot);
+  simulation_.RunFor(30s);
+  EXPECT_THAT(GetStatusText(), HasSubstr("the metadata is older"));
+}
 
 TEST_F(ClusterIdentityTest, RestoreUnderAWrongClockIsRefused) {
   options_.get_wall_time = [] { return std::chrono::system_clock::time_point(1'700'000'000s); };

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/heartbeat_methods.h"
+#include "rpc/revocation_exchange.h"
+#include "rpc/routing_methods.h"
 #include "unit/control/restore_fixture.h"
 
 namespace cleat {
@@ -63,6 +66,63 @@ TEST_F(RevocationRestoreTest, OneDiskSuppliesItAfterEveryProcessRestarted) {
   for (TestController& controller : controllers_) controller.machine->CrashProcesses();
   StartControllers();
   ExpectRevoked();
+}
+
+TEST_F(RevocationRestoreTest, ConnectionOfARevokedCredentialEndsAfterTheRefusal) {
+  bool is_disconnected = false;
+  caller_.rpc.SetDisconnectHandler([&](Channel&) { is_disconnected = true; });
+  ExpectRevoked();
+  simulation_.RunFor(1s);
+  EXPECT_TRUE(is_disconnected);
+  caller_.rpc.SetDisconnectHandler([](Channel&) {});
+}
+
+// Chunkserver credentials report a revocation that the metadata lacks.
+class ReportedRevocationTest : public RestoreTest {
+ protected:
+  static constexpr uint64_t kReportedId = 77;
+
+  uint64_t GetClusterId() {
+    proto::OpenVolumeRequest request;
+    request.set_name("v");
+    return Call(kOpenVolume, request)->cluster_id();
+  }
+
+  void ReportRevocation(const std::string& name, uint64_t cluster_id) {
+    TestCaller& caller = ConnectAs({.role = Role::kChunkserver, .name = name, .credential_id = 9});
+    ServeRevocations(caller.rpc, kGetNodeRevocations);
+    caller.rpc.AddRevocations(std::array{kReportedId});
+    proto::HeartbeatRequest request;
+    request.set_cluster_id(cluster_id);
+    request.set_revocation_digest(caller.rpc.GetRevocations().GetDigest());
+    std::ignore = Call(kHeartbeat, request, &caller);
+    simulation_.RunFor(3s);
+  }
+
+  int CountRevocations() { return Call(kListRevokedCredentials, {})->credential_ids_size(); }
+};
+
+TEST_F(ReportedRevocationTest, NeedsTwoChunkserversOfThisCluster) {
+  StartWithVolume(3, 3);
+  const uint64_t cluster_id = GetClusterId();
+  for (const char* name : {"foreign0", "foreign1"}) ReportRevocation(name, cluster_id + 2);
+  for (int count = 0; count < 2; ++count) ReportRevocation("node0", cluster_id);
+  EXPECT_EQ(CountRevocations(), 0);
+  ReportRevocation("node1", cluster_id);
+  EXPECT_EQ(CountRevocations(), 1);
+}
+
+TEST_F(ReportedRevocationTest, OneChunkserverDoesNotSufficeOnceARestoreIsComplete) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  const uint64_t cluster_id = GetClusterId();
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  GetLeader().machine->CrashProcesses();
+  ReportRevocation("node0", cluster_id);
+  EXPECT_EQ(CountRevocations(), 0);
 }
 
 }  // namespace

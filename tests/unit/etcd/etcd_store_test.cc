@@ -311,6 +311,14 @@ TEST_F(EtcdExpirationTest, RenewalOfAMemberCausesNoFailure) {
   EXPECT_TRUE(Commit({.puts = {{"key", "1"}}}).ok());
 }
 
+TEST_F(EtcdStoreTest, TruncatedCredentialLeavesThePreviousOneInUse) {
+  PutValue("a", "1");
+  const std::filesystem::path path = GetControllerFiles().certificate;
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
+  // Each page of several keys takes a new connection.
+  EXPECT_TRUE(ReadRange({"", "z", 9}).ok());
+}
+
 TEST_F(EtcdStoreTest, RefusesAMemberOfAnotherAuthority) {
   TlsFiles files = GetControllerFiles();
   files.authority.replace_filename(kClusterFiles.authority);

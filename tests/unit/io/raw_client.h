@@ -9,11 +9,13 @@ namespace cleat {
 // A blocking TCP connection to a test's own listener, for input that a Channel never produces.
 class RawClient {
  public:
-  explicit RawClient(const Endpoint& endpoint) {
+  explicit RawClient(const Endpoint& endpoint, const std::string& source = "127.0.0.1:0") {
     const SocketAddress address = ResolveAddress(endpoint.address, NameLookup::kNumericOnly)->at(0);
     fd_ = UniqueFd(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const timeval timeout = {.tv_sec = kTestTimeout / 1s};
     CLEAT_CHECK(setsockopt(fd_.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout)) == 0);
+    const SocketAddress local = ResolveAddress(source, NameLookup::kNumericOnly)->at(0);
+    CLEAT_CHECK(bind(fd_.get(), local.get(), local.length) == 0);
     CLEAT_CHECK(connect(fd_.get(), address.get(), address.length) == 0);
   }
 

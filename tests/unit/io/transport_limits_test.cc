@@ -1,3 +1,4 @@
+#include "io/source_queue.h"
 #include "unit/io/raw_client.h"
 #include "unit/io/test_node.h"
 
@@ -73,6 +74,53 @@ TEST(TransportLimitsTest, ConnectionBeyondTheLimitIsClosedUntilAnotherEnds) {
   client.GetThread().RunAndWait([&] { first.Disconnect(); });
   EXPECT_EQ(server.WaitForDisconnect().code(), StatusCode::kUnavailable);
   ExpectDelivery(client, second, server);
+}
+
+TEST(TransportLimitsTest, CredentialWithEveryConnectionLosesOneToAnother) {
+  const TestAuthority authority;
+  TestNode server({.tls = authority.Issue({.role = Role::kChunkserver, .name = "server"}),
+                   .limits = {.max_inbound_connections = 4}});
+  TestNode reader({.tls = authority.Issue({Role::kReader, VolumeId{1}, "reader"})});
+  TestNode administrator({.tls = authority.Issue({.role = Role::kAdministrator, .name = "other"})});
+  const Endpoint endpoint = server.Listen();
+  for (int count = 0; count < 4; ++count) ExpectDelivery(reader, reader.Connect(endpoint), server);
+  for (int count = 0; count < 2; ++count) {
+    ExpectDelivery(administrator, administrator.Connect(endpoint), server);
+    EXPECT_EQ(server.WaitForDisconnect().code(), StatusCode::kUnavailable);
+    EXPECT_EQ(reader.WaitForDisconnect().code(), StatusCode::kUnavailable);
+  }
+  // With equal shares, a new connection is refused.
+  reader.Send(reader.Connect(endpoint), {});
+  EXPECT_EQ(reader.WaitForDisconnect().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(server.CountPendingMessages(), 0);
+}
+
+TEST(TransportLimitsTest, DaemonDoesNotQueueBehindAHostThatClaimsToBeOne) {
+  // Each stalled handshake holds a listener thread's only slot for a second.
+  constexpr int kStalledCount = 400;
+  TestNode server({.limits = {.max_pending_handshakes = 1, .handshake_timeout = 1h}});
+  TestNode daemon({.limits = {.handshake_timeout = 1h, .is_server = true}});
+  const Endpoint endpoint = server.Listen();
+  std::deque<RawClient> stalled;
+  for (int count = 0; count < kStalledCount; ++count) {
+    stalled.emplace_back(endpoint, "127.0.0.2:0").Send(ViewBytes(Preamble{.is_server = 1}));
+  }
+  ExpectDelivery(daemon, daemon.Connect(endpoint), server);
+  const auto has_answer = [](const RawClient& client) {
+    char byte = 0;
+    return recv(client.GetFd(), &byte, 1, MSG_DONTWAIT) == 1;
+  };
+  EXPECT_LT(std::ranges::count_if(stalled, has_answer), kStalledCount / 2);
+}
+
+TEST(SourceQueueTest, FullQueueDropsFromTheLargestSource) {
+  SourceQueue<int> queue(3);
+  for (int item = 1; item <= 4; ++item) queue.Push("flood", item);
+  for (const auto& [source, item] : {std::pair("a", 10), {"b", 20}, {"c", 30}})
+    queue.Push(source, item);
+  std::vector<int> items;
+  while (!queue.IsEmpty()) items.push_back(queue.Pop());
+  EXPECT_THAT(items, testing::ElementsAre(1, 10, 20));
 }
 
 TEST(TransportLimitsTest, StalledBulkFrameIsEvictedFromTheReceiveBudget) {

@@ -1,0 +1,19 @@
+# One node's version froze the cluster
+
+**Found by** an independent test of the operator's tools (model-run).
+
+**Symptom.** A disk from a cluster on which a restore had been rehearsed was added to the real one. The controller took its version for proof of a
+rollback, froze the metadata, and all I/O stopped until a restore. In plaintext mode one malformed heartbeat did the same, and a version
+near 2^64 made the restore's floor overflow.
+
+**Cause.** A restore keeps the cluster ID, and any sender's version counted, even that of a node that had never registered.
+
+**Fix.** A disk that the metadata names still freezes it at once. Any other is refused if most nodes are up, since they would have seen the lost
+versions too. If they are not, a lease's duration after the election, it freezes the metadata: it may be the only witness. A version more
+than 2^53 ahead is invalid.
+
+**Left.** A clone of a real disk that has run in the copy has the real disk's ID, and still freezes the cluster.
+
+**Cost.** A rollback that only new nodes can show is detected about 12 s later.
+
+**Tests.** `ClusterIdentityTest.DiskFromACopyOfTheClusterIsRefusedAndFreezesNothing` and `RollbackToBeforeTheNodesJoinedIsDetected`.

@@ -1,0 +1,19 @@
+# One chunkserver's credential could revoke any other
+
+**Found by** the project's own journal, as the cost of keeping [revocations](revocation.md) on the nodes.
+
+**Symptom.** A node that started with another cluster's `revoked-credentials` revoked those IDs for good, even if it was itself refused.
+
+**Cause.** The leader merged any list that a chunkserver's credential offered, at any time.
+
+**Fix.** A node's list is needed only if the metadata has lost revocations, and then many nodes have the same IDs. So an ID needs two
+chunkservers of this cluster, with different names in their credentials. One suffices on metadata that never had a volume, for a node of another
+cluster, and after a restore until a second has reported. The end of that period is stored, or each election would reopen it.
+
+**Option not taken.** Signed revocations would need no such period, but an empty etcd has no key to check them with, and the existing lists have no signatures.
+
+**Left.** One credential can still revoke others in those two periods, and two credentials can at any time.
+
+**Cost.** A revocation that reached only one chunkserver before etcd was lost is not recovered if two others report first.
+
+**Tests.** `ReportedRevocationTest`.

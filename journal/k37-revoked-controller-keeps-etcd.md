@@ -1,0 +1,17 @@
+# A revoked controller kept its access to etcd
+
+**Found by** the project's manual, which listed it as a limit.
+
+**Symptom.** After `credentials revoke`, the bundle's `etcd-credential.pem` could still rewrite the metadata.
+
+**Cause.** etcd checks only its own revocation list, and nothing wrote one. The certificate for etcd also had an ID of its own, which no command showed.
+
+**Fix.** `revoke` writes the cluster's list as `etcd-revoked.crl`, which etcd's bundles include, and which the example configuration and `cleat dev` apply to
+the client and peer ports. A controller's two certificates now share one ID. For an older bundle, `revoke` takes both IDs, and `rotate` prints both.
+
+**Left.** etcd has no call that changes the list, so an operator copies the file to each member. etcd reads it in each handshake, so an
+open connection lasts until that member restarts. The command says both.
+
+**Cost.** etcd parses the file in each handshake.
+
+**Test.** `test_credential_scope.py::test_revoked_controller_loses_access_to_etcd`.

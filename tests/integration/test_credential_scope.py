@@ -1,0 +1,89 @@
+"""A credential reaches only its own cluster, and a revoked one does not reach etcd."""
+
+import shutil
+
+import pytest
+
+from harness.command import get_error, get_report, run_program
+
+CREATE = ("credentials", "create", "--etcd", "127.0.0.1", "--chunkservers", "a")
+
+
+def create_authority(path, *issuer_flags):
+    run_program("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                "-nodes", "-subj", f"/CN={path.name}", "-keyout", f"{path}.key",
+                "-out", f"{path}.pem", *issuer_flags)
+
+
+@pytest.mark.parametrize("bundle_has_root", [False, True])
+def test_sibling_authority_is_not_trusted(start_cluster, directory, bundle_has_root):
+    """An earlier release copied the whole chain to each bundle."""
+    cluster = start_cluster("--controllers", 1)
+    controller = cluster.get_node("controller-1")
+    create_authority(directory / "root")
+    for name in ("own", "sibling"):
+        create_authority(directory / name, "-CA", directory / "root.pem",
+                         "-CAkey", directory / "root.key")
+        chain = directory / f"{name}.pem"
+        chain.write_text(chain.read_text() + (directory / "root.pem").read_text())
+        get_report(*CREATE, "--dir", directory / name, "--controllers", controller.address,
+                   "--authority", chain, "--authority-key", directory / f"{name}.key")
+    shutil.copy(directory / "root.pem", directory / "sibling/administrator/authority.pem")
+    bundle = directory / "own/controller-1"
+    assert (bundle / "authority.pem").read_text().count("BEGIN CERTIFICATE") == 1
+    shutil.copy(bundle / "credential.pem", controller.config.parent)
+    shutil.copy(directory / "own.pem" if bundle_has_root else bundle / "authority.pem",
+                controller.config.parent / "authority.pem")
+    get_report("--config", directory / "own/administrator/client.toml", "volume", "list")
+    assert "authentication failed" in get_error(
+        "--config", directory / "sibling/administrator/client.toml", "volume", "list")
+
+
+def test_bundle_of_another_cluster_is_refused(shared_cluster, volume_name, directory):
+    cluster = shared_cluster
+    other = directory / "other"
+    get_report(*CREATE, "--dir", other, "--controllers", "127.0.0.1:7000")
+    for bundle in (other / "administrator", other / "controller-1", other / "etcd-1"):
+        files = {path: path.read_bytes() for path in bundle.iterdir()}
+        assert "another cluster" in cluster.get_error("credentials", "rotate", bundle)
+        assert {path: path.read_bytes() for path in bundle.iterdir()} == files
+    assert "is not signed by" in cluster.get_error("credentials", "revoke", other / "controller-1")
+    assert "another cluster" in cluster.get_error(
+        "credentials", "issue", "--dir", other, "--role", "writer",
+        "--volume", cluster.create_volume(volume_name), "--output", directory / "writer")
+
+
+def test_rotation_to_a_new_authority(directory):
+    for name in ("old", "new"):
+        get_report(*CREATE, "--dir", directory / name, "--controllers", "127.0.0.1:7000")
+    with open(directory / "new/administrator/authority.pem", "a") as trusted:
+        trusted.write((directory / "old/authority.pem").read_text())
+    bundle = directory / "old/chunkservers/a"
+    get_report("credentials", "rotate", "--dir", directory / "new", bundle)
+    run_program("openssl", "verify", "-CAfile", directory / "new/authority.pem",
+                bundle / "credential.pem")
+
+
+@pytest.mark.parametrize("selection", ["id", "bundle with two IDs"])
+def test_revoked_controller_loses_access_to_etcd(shared_cluster, directory, selection):
+    cluster = shared_cluster
+    bundle = directory / "controller"
+    issue = ("credentials", "issue", "--role", "controller", "--output")
+    credential_id = cluster.get_report(*issue, bundle)["credential_id"]
+    if selection != "id":
+        cluster.run(*issue, directory / "second")
+        shutil.copy(directory / "second/etcd-credential.pem", bundle)
+
+    def is_accepted():
+        credential = bundle / "etcd-credential.pem"
+        return run_program(
+            "etcdctl", "--endpoints", f"https://{cluster.get_node('etcd-1').address}",
+            "--cacert", bundle / "etcd-authority.pem", "--cert", credential, "--key", credential,
+            "--dial-timeout", "10s", "--command-timeout", "10s", "get", "/cleat/cluster",
+            "--keys-only", check=False).returncode == 0
+
+    assert is_accepted()
+    cluster.run("credentials", "revoke", *(["--id", credential_id] if selection == "id"
+                                           else [bundle]))
+    assert not is_accepted()
+    cluster.wait_until_healthy()
