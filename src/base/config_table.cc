@@ -15,6 +15,8 @@ namespace cleat {
 namespace {
 
 constexpr uint64_t kMaxFileBytes = 16 * kMiB;
+// Bounds the depth of dotted keys, over which toml++ recurses without a limit.
+constexpr ptrdiff_t kMaxDotCount = 4096;
 constexpr uint32_t kFormatVersion = 1;
 
 struct Document {
@@ -117,6 +119,10 @@ Result<ConfigTable> ConfigTable::Load(const std::filesystem::path& path) {
 }
 
 Result<ConfigTable> ConfigTable::Parse(std::string_view text, const std::filesystem::path& path) {
+  if (std::ranges::count(text, '.') > kMaxDotCount) {
+    return Status(StatusCode::kInvalidArgument, "{}: the file has more than {} dots", path.string(),
+                  kMaxDotCount);
+  }
   auto document = std::make_shared<Document>();
   document->path = path;
   try {

@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <google/protobuf/stubs/common.h>
 #include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -12,6 +11,7 @@
 #include <set>
 
 #include "base/parse.h"
+#include "cli/log_sink.h"
 
 namespace cleat {
 
@@ -76,7 +76,7 @@ std::string AppendDefault(const std::string& description, const std::string& val
 }
 
 void ConfigureLogging() {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("cleat"));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("cleat", CreateLogSink()));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::cfg::load_env_levels();
 }

@@ -192,6 +192,10 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
   config.io.poll_time = kShardPollTime;
   config.metrics = ReadMetricsOptions(file, kDefaultChunkserverMetricsAddress);
   ReadSettings(file, ListSettings(config));
+  for (const auto& [key, rate] : {std::pair("copy_rate", options.shard.copy_bytes_per_second),
+                                  std::pair("scrub_rate", options.shard.scrub_bytes_per_second)}) {
+    if (rate == 0) file.Reject(key, "expected a rate above 0");
+  }
   if (ReadObsoleteShardCount(file)) spdlog::info("{}", kShardCountNotice);
   if (!file.Contains("network_threads")) {
     // One core is left for the kernel's network and disk work.

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/files.h"
+#include "cli/log_sink.h"
 #include "io/credentials.h"
 #include "io/identity_uri.h"
 #include "io/unique_fd.h"
@@ -49,7 +50,10 @@ DaemonProcess::DaemonProcess() {
   std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails like any other.
   umask(S_IRWXG | S_IRWXO);
   RaiseDescriptorLimit();
+  StartLogThread();
 }
+
+DaemonProcess::~DaemonProcess() { DrainLog(); }
 
 void DaemonProcess::ReportReady() {
   const std::lock_guard lock(mutex_);

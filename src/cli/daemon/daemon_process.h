@@ -11,10 +11,12 @@
 namespace cleat {
 
 // The process-wide state of a daemon. Create it on the main thread before any other thread starts:
-// it blocks the termination signals, makes new files private and raises the descriptor limit.
+// it blocks the termination signals, makes new files private, raises the descriptor limit and
+// keeps logging from blocking.
 class DaemonProcess {
  public:
   DaemonProcess();
+  ~DaemonProcess();
 
   // Thread-safe. The first sends READY=1 to $NOTIFY_SOCKET, for systemd and `cleat dev`.
   void ReportReady();

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/parse.h"
+#include "cli/log_sink.h"
 #include "io/run_task.h"
 
 namespace cleat {
@@ -48,6 +49,7 @@ DiskSupervisor::~DiskSupervisor() {
     if (!changed_.wait_until(lock, deadline, [&] { return disk.is_finished; })) {
       spdlog::error("the disk of node {} ({}) did not stop within {}", disk.config.node_name,
                     disk.config.directory.string(), FormatDuration(kDiskStopTimeout));
+      DrainLog();
       std::_Exit(EXIT_FAILURE);
     }
     lock.unlock();

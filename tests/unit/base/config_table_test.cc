@@ -54,6 +54,13 @@ TEST(ConfigTableTest, ErrorsNameFileLineAndKey) {
               std::string::npos);
 }
 
+TEST(ConfigTableTest, DeeplyDottedKeyIsRefused) {
+  std::string key = "a";
+  for (int count = 0; count < 4096; ++count) key += ".a";
+  EXPECT_EQ(GetError("name = 'n'\n" + key + " = 1"), "/etc/a.toml:2: a: unknown key");
+  EXPECT_EQ(GetError(key + ".a = 1"), "/etc/a.toml: the file has more than 4096 dots");
+}
+
 TEST(ConfigTableTest, QuotedStringsRoundTrip) {
   const std::string text = "a\"b\\c\n\t\x7f é";
   Values values;
