@@ -1,6 +1,7 @@
 #include "base/crc32c.h"
 #include "base/files.h"
 #include "cli/admin_session.h"
+#include "cli/credentials/recorded_revocations.h"
 #include "cli/report.h"
 #include "controller/metadata_keys.h"
 #include "rpc/admin_methods.h"
@@ -147,8 +148,13 @@ Status BackUpMetadata(const GlobalOptions& global, const MetadataOptions& option
 }
 
 Status RestoreMetadata(const GlobalOptions& global, const MetadataOptions& options) {
-  CLEAT_ASSIGN_OR_RETURN(const proto::BackupPage backup, ReadBackupFile(options.file));
+  CLEAT_ASSIGN_OR_RETURN(proto::BackupPage backup, ReadBackupFile(options.file));
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
+  // Upgraded chunkservers have these too, so a failure must not prevent the recovery.
+  if (const Status status = AddRecordedRevocations(global, backup); !status.ok()) {
+    fmt::print(stderr, "cleat: not using the revocations in the authority's directory: {}\n",
+               status);
+  }
   proto::RestoreRequest request;
   request.set_request_token(GenerateRequestToken());
   request.set_unix_time_seconds(std::chrono::system_clock::now().time_since_epoch() / 1s);

@@ -277,6 +277,23 @@ Status WriteRevocationList(const AuthorityFiles& authority,
   return WritePemFile(output, *pem, kReplacedPrivateFile);
 }
 
+Result<std::vector<uint64_t>> ReadRevocationList(const fs::path& path) {
+  const OpenSslPtr<BIO> file(BIO_new_file(path.c_str(), "re"));
+  const OpenSslPtr<X509_CRL> list(
+      file ? PEM_read_bio_X509_CRL(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  if (!list) {
+    return TakeOpenSslError(StatusCode::kInvalidArgument,
+                            "read a revocation list from " + path.string());
+  }
+  const STACK_OF(X509_REVOKED)* entries = X509_CRL_get_REVOKED(list.get());
+  std::vector<uint64_t> serial_numbers;
+  for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
+    const X509_REVOKED* entry = sk_X509_REVOKED_value(entries, index);
+    serial_numbers.push_back(GetCredentialId(*X509_REVOKED_get0_serialNumber(entry)));
+  }
+  return serial_numbers;
+}
+
 Result<CertificateInfo> ReadCertificate(const fs::path& path) {
   CLEAT_ASSIGN_OR_RETURN(const auto chain, LoadCertificates(path));
   Result<CertificateInfo> info = GetCertificateInfo(*chain.front());

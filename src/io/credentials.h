@@ -59,6 +59,9 @@ Status WriteRevocationList(const AuthorityFiles& authority,
                            std::span<const uint64_t> serial_numbers,
                            const std::filesystem::path& output);
 
+// Returns the low 64 bits of each of its serial numbers. Does not verify it.
+Result<std::vector<uint64_t>> ReadRevocationList(const std::filesystem::path& path);
+
 // Reads the first certificate of a PEM file. Does not verify it.
 Result<CertificateInfo> ReadCertificate(const std::filesystem::path& path);
 

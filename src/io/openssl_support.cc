@@ -48,14 +48,6 @@ Result<PeerIdentity> GetIdentity(const X509& certificate) {
   return ParseIdentityUri(uris[0]);
 }
 
-uint64_t GetCredentialId(const X509& certificate) {
-  uint64_t credential_id = 0;
-  for (const char byte : ViewString(X509_get0_serialNumber(&certificate))) {
-    credential_id = credential_id << 8 | static_cast<uint8_t>(byte);
-  }
-  return credential_id;
-}
-
 ChainExpiration GetChainExpiration(const STACK_OF(X509) * chain) {
   const int certificate_count = sk_X509_num(chain);
   CLEAT_CHECK(certificate_count > 0);
@@ -116,10 +108,18 @@ std::string FormatPrivateKey(const EVP_PKEY& key) {
   return CopyBioContents(*pem);
 }
 
+uint64_t GetCredentialId(const ASN1_INTEGER& serial_number) {
+  uint64_t credential_id = 0;
+  for (const char byte : ViewString(&serial_number)) {
+    credential_id = credential_id << 8 | static_cast<uint8_t>(byte);
+  }
+  return credential_id;
+}
+
 Result<CertificateInfo> GetCertificateInfo(const X509& certificate) {
   CertificateInfo info{.expiration_time = GetExpirationTime(certificate)};
   CLEAT_ASSIGN_OR_RETURN(info.identity, GetIdentity(certificate));
-  info.identity.credential_id = GetCredentialId(certificate);
+  info.identity.credential_id = GetCredentialId(*X509_get0_serialNumber(&certificate));
   return info;
 }
 
@@ -144,7 +144,7 @@ OwnCredential DescribeOwnCredential(SSL& ssl) {
   X509_STORE_CTX_set_flags(context.get(), X509_V_FLAG_PARTIAL_CHAIN);
   X509_verify_cert(context.get());  // After a failure, the chain has the issuers that were found.
   ERR_clear_error();
-  return {GetCredentialId(*certificate),
+  return {GetCredentialId(*X509_get0_serialNumber(certificate)),
           GetChainExpiration(X509_STORE_CTX_get0_chain(context.get()))};
 }
 

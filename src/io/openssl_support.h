@@ -49,6 +49,7 @@ Result<OpenSslPtr<EVP_PKEY>> LoadPrivateKey(const std::filesystem::path& path);
 std::string FormatCertificates(std::span<const OpenSslPtr<X509>> certificates);
 std::string FormatPrivateKey(const EVP_PKEY& key);
 
+uint64_t GetCredentialId(const ASN1_INTEGER& serial_number);
 // Fails unless the certificate has exactly one valid identity URI.
 Result<CertificateInfo> GetCertificateInfo(const X509& certificate);
 // A malformed notAfter, which no peer accepts, counts as expired.

@@ -1,10 +1,11 @@
 """A credential reaches only its own cluster, and a revoked one does not reach etcd."""
 
 import shutil
+import signal
 
 import pytest
 
-from harness.command import get_error, get_report, run_program
+from harness.command import get_error, get_report, run_program, wait_until
 
 CREATE = ("credentials", "create", "--etcd", "127.0.0.1", "--chunkservers", "a")
 
@@ -87,3 +88,23 @@ def test_revoked_controller_loses_access_to_etcd(shared_cluster, directory, sele
                                            else [bundle]))
     assert not is_accepted()
     cluster.wait_until_healthy()
+
+
+def test_restore_keeps_a_revocation_that_no_daemon_has(start_cluster, directory):
+    """A chunkserver of release 0.1.0 has no list to supply, as one that is down has none."""
+    cluster = start_cluster("--controllers", 1)
+    cluster.run("metadata", "backup", directory / "backup")
+    for node in cluster.list_nodes("chunkserver"):
+        cluster.kill_node(node.name, signal.SIGKILL)
+    credential_id = "00000000000000ab"
+    cluster.run("credentials", "revoke", "--id", credential_id)
+    members, controllers = cluster.list_nodes("etcd"), cluster.list_nodes("controller")
+    for node in members + controllers:
+        cluster.kill_node(node.name, signal.SIGKILL)
+    for node in members:
+        shutil.rmtree(node.data_directory)
+    for node in members + controllers:
+        cluster.start_node(node.name)
+    wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0, "a leader")
+    cluster.run("metadata", "restore", directory / "backup")
+    assert cluster.get_report("credentials", "list-revoked")["credential_ids"] == [credential_id]

@@ -57,6 +57,11 @@ Status CredentialDirectory::WriteEtcdRevocationList(
   return WriteRevocationList(GetAuthority(kEtcdFiles), credential_ids, GetEtcdRevocationList());
 }
 
+Result<std::vector<uint64_t>> CredentialDirectory::ReadRevokedIds() const {
+  if (!FileExists(GetEtcdRevocationList())) return std::vector<uint64_t>();
+  return ReadRevocationList(GetEtcdRevocationList());
+}
+
 Status CredentialDirectory::CheckOwnsCredential(const BundleFiles& files,
                                                 const fs::path& credential) const {
   // During a change of authority, the administrator's bundle also lists the previous one.

@@ -37,6 +37,8 @@ class CredentialDirectory {
   Status LinkAuthority(const AuthorityFiles& existing) const;
   Status CreateMissingAuthorities() const;
   Status WriteEtcdRevocationList(std::span<const uint64_t> credential_ids) const;
+  // Returns the IDs in that list, or none if it does not exist.
+  Result<std::vector<uint64_t>> ReadRevokedIds() const;
   // Fails unless this directory's authority for `files` has signed `credential`.
   Status CheckOwnsCredential(const BundleFiles& files,
                              const std::filesystem::path& credential) const;
