@@ -33,10 +33,10 @@ Task<Status> JournalWriter::WaitUntilDurable(ChangeNumber change) {
   co_return queue_.GetFailure();
 }
 
+bool JournalWriter::HasCapacity() const { return pending_records_.size() < kMaxPendingBytes; }
+
 Task<> JournalWriter::WaitForCapacity() {
-  while (pending_records_.size() >= kMaxPendingBytes && queue_.GetFailure().ok()) {
-    co_await progressed_.Wait();
-  }
+  while (!HasCapacity() && queue_.GetFailure().ok()) co_await progressed_.Wait();
 }
 
 Task<> JournalWriter::WritePendingRecords() {

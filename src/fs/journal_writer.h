@@ -29,6 +29,7 @@ class JournalWriter {
 
   // Returns the queue's failure, if any.
   Task<Status> WaitUntilDurable(ChangeNumber change);
+  bool HasCapacity() const;
   // Callers bound the unwritten records by waiting for this before each operation.
   Task<> WaitForCapacity();
 

@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kMaxQueuedRequests = 128;
 constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr uint64_t kReserveFactor = 2;
+// One operation starts a discard for each of any number of extents. This leaves capacity for
+// writes.
+constexpr size_t kMaxSentDiscards = kMaxQueuedRequests / 2;
 constexpr Duration kNoSpaceWarningInterval = 10s;
 // PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
 constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
@@ -22,7 +25,14 @@ bool IsAllZeros(std::string_view bytes) {
 }  // namespace
 
 void WriteQueue::StartWrite(uint64_t offset, Buffer data, Dependents dependents) {
+  if (!failure_.ok()) return;
   const ByteRange range = {offset, data.size()};
+  // Discards commute with each other, so only these need to precede the write.
+  for (auto next = deferred_discards_.begin(); next != deferred_discards_.end();) {
+    if (const auto discard = next++; discard->range.Overlaps(range)) {
+      tasks_.Add(RunDeferredDiscard(discard));
+    }
+  }
   // A crash could keep a shortened write and lose the incomplete one that it relies on.
   const bool overlaps_request = std::ranges::any_of(
       requests_, [range](const Request& request) { return request.range.Overlaps(range); });
@@ -31,12 +41,38 @@ void WriteQueue::StartWrite(uint64_t offset, Buffer data, Dependents dependents)
   recent_writes_.RecordWrite(range, data);
   data = data.Slice(changed.offset - offset, changed.length);
   if (data.size() >= kMinDiscardedWriteBytes && IsAllZeros(data.view())) data = {};
-  tasks_.Add(RunRequest(changed, std::move(data), dependents));
+  const bool is_serial = std::ranges::none_of(requests_, [&](const Request& other) {
+    return other.has_payload && other.dependents.inode == dependents.inode;
+  });
+  const auto request = requests_.insert(requests_.end(), {changed, dependents, !data.empty()});
+  tasks_.Add(RunRequest(request, std::move(data), {.is_serial = is_serial}));
 }
 
 void WriteQueue::StartDiscard(ByteRange range, Dependents dependents) {
   recent_writes_.RecordWrite(range, {});
-  tasks_.Add(RunRequest(range, {}, dependents));
+  deferred_discards_.push_back({range, dependents});
+  ++deferred_discard_counts_[dependents.inode];
+  if (!discard_sender_.IsRunning()) discard_sender_ = SendDeferredDiscards();
+}
+
+Task<> WriteQueue::SendDeferredDiscards() {
+  while (!deferred_discards_.empty()) {
+    if (sent_discard_count_ < kMaxSentDiscards) {
+      tasks_.Add(RunDeferredDiscard(deferred_discards_.begin()));
+    } else {
+      co_await discard_completed_.Wait();
+    }
+  }
+}
+
+Task<> WriteQueue::RunDeferredDiscard(RequestList::iterator discard) {
+  const InodeNumber inode = discard->dependents.inode;
+  if (--deferred_discard_counts_[inode] == 0) deferred_discard_counts_.erase(inode);
+  requests_.splice(requests_.end(), deferred_discards_, discard);
+  ++sent_discard_count_;
+  co_await RunRequest(discard, {}, {});
+  --sent_discard_count_;
+  discard_completed_.NotifyAll();
 }
 
 Task<Status> WriteQueue::WriteAndWait(uint64_t offset, Buffer data) {
@@ -45,19 +81,21 @@ Task<Status> WriteQueue::WriteAndWait(uint64_t offset, Buffer data) {
   return WaitForRange(range);
 }
 
-Task<> WriteQueue::RunRequest(ByteRange range, Buffer data, Dependents dependents) {
-  if (!failure_.ok()) co_return;
-  const bool is_serial = std::ranges::none_of(requests_, [&](const Request& other) {
-    return other.has_payload && other.dependents.inode == dependents.inode;
-  });
+Task<> WriteQueue::RunRequest(RequestList::iterator request, Buffer data, WriteOptions options) {
   const uint64_t data_bytes = data.size();
-  const auto request = requests_.insert(requests_.end(), {range, dependents, data_bytes > 0});
   payload_bytes_ += data_bytes;
+  if (failure_.ok()) RecordFailure(co_await SendRequest(request->range, std::move(data), options));
+  payload_bytes_ -= data_bytes;
+  request->completed.NotifyAll();
+  requests_.erase(request);
+  capacity_freed_.NotifyAll();
+}
+
+Task<Status> WriteQueue::SendRequest(ByteRange range, Buffer data, WriteOptions options) {
   const RequestId request_id = volume_.GetNextRequestId();
   const Task<Status> first_attempt =
-      data.empty()
-          ? volume_.Discard(range, kNoTimeout)
-          : volume_.Write(range.offset, std::move(data), kNoTimeout, {.is_serial = is_serial});
+      data.empty() ? volume_.Discard(range, kNoTimeout)
+                   : volume_.Write(range.offset, std::move(data), kNoTimeout, options);
   Status status = co_await first_attempt;
   while (status.code() == StatusCode::kNoSpace) {
     if (clock_.Now() >= next_warning_time_) {
@@ -68,11 +106,7 @@ Task<> WriteQueue::RunRequest(ByteRange range, Buffer data, Dependents dependent
     full_chunk_indexes_.insert({range.offset / kChunkBytes, (range.end() - 1) / kChunkBytes});
     status = co_await volume_.Retry(request_id, kNoTimeout);
   }
-  RecordFailure(status);
-  payload_bytes_ -= data_bytes;
-  request->completed.NotifyAll();
-  requests_.erase(request);
-  capacity_freed_.NotifyAll();
+  co_return status;
 }
 
 Task<bool> WriteQueue::IsFull(ByteRange range) {
@@ -87,8 +121,10 @@ Task<bool> WriteQueue::IsFull(ByteRange range) {
 template <typename Predicate>
 Task<Status> WriteQueue::WaitForMatching(Predicate matches) {
   std::vector<Task<>> completions;
-  for (Request& request : requests_) {
-    if (matches(request)) completions.push_back(request.completed.Wait());
+  for (RequestList* list : {&requests_, &deferred_discards_}) {
+    for (Request& request : *list) {
+      if (matches(request)) completions.push_back(request.completed.Wait());
+    }
   }
   for (const Task<>& completion : completions) co_await completion;
   co_return failure_;
@@ -112,15 +148,12 @@ bool WriteQueue::HasCapacity(InodeNumber inode) const {
     return requests_.size() < factor * kMaxQueuedRequests &&
            payload_bytes_ < factor * kMaxQueuedBytes;
   };
+  if (deferred_discard_counts_.contains(inode)) return false;
   if (is_below_limits(1)) return true;
   return is_below_limits(kReserveFactor) &&
          std::ranges::none_of(requests_, [inode](const Request& request) {
            return request.dependents.inode == inode;
          });
-}
-
-Task<> WriteQueue::WaitForCapacity(InodeNumber inode) {
-  while (!HasCapacity(inode)) co_await capacity_freed_.Wait();
 }
 
 void WriteQueue::RecordFailure(const Status& status) {

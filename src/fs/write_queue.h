@@ -2,6 +2,7 @@
 
 #include <list>
 #include <set>
+#include <unordered_map>
 
 #include "base/synchronization.h"
 #include "base/task_group.h"
@@ -12,9 +13,10 @@
 
 namespace cleat::cleatfs {
 
-// The incomplete writes and discards of a writer. Each is sent at once, waits out failovers, and
-// uses the reserve of full disks. After the first failure nothing more is sent, because the
-// metadata in memory no longer matches the volume. Not thread-safe.
+// The incomplete writes and discards of a writer. Each waits out failovers, and uses the reserve of
+// full disks. A write is sent at once, and a discard when few others are incomplete or a write
+// overlaps it. After the first failure nothing more is sent, because the metadata in memory no
+// longer matches the volume. Not thread-safe.
 class WriteQueue {
  public:
   // Who waits for a request, besides reads that overlap it.
@@ -36,10 +38,11 @@ class WriteQueue {
   Task<Status> WaitForRange(ByteRange range);
   Task<Status> WaitForInode(InodeNumber inode);
   Task<Status> WaitForJournalDependencies();
-  // Callers bound the queue by waiting for this before each operation. A file that has no
-  // incomplete request, such as a commit log, has a reserve, so that it does not wait for other
-  // files' bursts.
-  Task<> WaitForCapacity(InodeNumber inode);
+  // Callers bound the queue by starting each operation only while this holds, with no suspension in
+  // between. A file that has no incomplete request, such as a commit log, has a reserve, so that it
+  // does not wait for other files' bursts.
+  bool HasCapacity(InodeNumber inode) const;
+  Task<> WaitForAnyCompletion() { return capacity_freed_.Wait(); }
 
   // Whether a write to a chunk that overlaps `range` has lacked space, and the chunk is still full.
   Task<bool> IsFull(ByteRange range);
@@ -56,22 +59,31 @@ class WriteQueue {
     Condition completed;
   };
 
-  bool HasCapacity(InodeNumber inode) const;
-  // Discards `range` if `data` is empty.
-  Task<> RunRequest(ByteRange range, Buffer data, Dependents dependents);
+  using RequestList = std::list<Request>;
+
+  Task<> SendDeferredDiscards();
+  Task<> RunDeferredDiscard(RequestList::iterator discard);
+  // These discard the range if `data` is empty.
+  Task<> RunRequest(RequestList::iterator request, Buffer data, WriteOptions options);
+  Task<Status> SendRequest(ByteRange range, Buffer data, WriteOptions options);
   template <typename Predicate>
   Task<Status> WaitForMatching(Predicate matches);
 
   Volume& volume_;
   Clock& clock_;
   Status failure_;
-  std::list<Request> requests_;
+  RequestList requests_;  // Those that have been sent.
+  RequestList deferred_discards_;
+  std::unordered_map<InodeNumber, size_t> deferred_discard_counts_;  // Without zeros.
+  size_t sent_discard_count_ = 0;
+  Condition discard_completed_;
   std::set<uint64_t> full_chunk_indexes_;
   RecentWrites recent_writes_;
   uint64_t payload_bytes_ = 0;
   Condition capacity_freed_;
   Instant next_warning_time_;
   TaskGroup tasks_;
+  Task<> discard_sender_;
 };
 
 }  // namespace cleat::cleatfs

@@ -87,7 +87,7 @@ Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
   ++reclamation_count_;
   if ((co_await journal_.WaitUntilDurable(journal_.GetLastChange())).ok()) {
     for (const Extent& extent : extents) {
-      co_await queue_.WaitForCapacity(/*inode=*/0);
+      while (!queue_.HasCapacity(/*inode=*/0)) co_await queue_.WaitForAnyCompletion();
       // Only to return the space to the cluster: its next file does not rely on zeros.
       queue_.StartDiscard(extent.volume_range, {});
       free_space_.FreeRange(extent.volume_range);

@@ -96,8 +96,8 @@ class Writer final : public FileSystem {
 
   const Inode& GetInode(InodeNumber number) const;
   InodeState GetInodeState(InodeNumber number) const;
-  // Waits for capacity in the journal. Every change starts with this, and then takes effect without
-  // suspending.
+  // Waits for capacity in the journal. Every change of names starts with this, and then takes
+  // effect without suspending.
   Task<Errno> AdmitChange();
   // A Sync of any of `inodes` waits for the transaction.
   void Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes);
@@ -113,15 +113,20 @@ class Writer final : public FileSystem {
   void TouchInode(Transaction& transaction, InodeNumber number, bool is_modified) const;
 
   Errno CheckFileRange(InodeNumber number, ByteRange range) const;
-  // As AdmitChange, for a change of contents, which also needs capacity in the queue. It may
-  // overwrite truncated bytes in place, so it waits until no crash can undo their truncation.
-  Task<Errno> AdmitDataChange(InodeNumber number);
-  // Admits `change`. After ENOSPC, looks for more space and runs it once more.
-  Task<Errno> RunAllocatingChange(InodeNumber number, std::function<Errno()> change);
+  // Runs `change` as soon as the journal and the queue have capacity. It may overwrite truncated
+  // bytes in place, so it also waits until no crash can undo their truncation. Fails with ENOSPC
+  // instead if a write of `checked_range` lacks space in the cluster.
+  Task<Errno> RunDataChange(InodeNumber number, std::function<Errno()> change,
+                            ByteRange checked_range = {});
+  // As RunDataChange. If `change` returns ENOSPC, looks for more space and runs it once more.
+  Task<Errno> RunAllocatingChange(InodeNumber number, std::function<Errno()> change,
+                                  ByteRange checked_range = {});
   // Whether a write of `range` would go to a chunk that is known to be full.
   Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
   Errno StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
   Errno StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
+  Errno StartPunchHole(InodeNumber number, ByteRange range);
+  Errno StartAttributeChange(InodeNumber number, const AttributeChanges& changes);
   // Takes free space for the holes of `range`. Returns nothing if there is too little.
   std::optional<ExtentMap> ReserveExtents(InodeNumber number, ByteRange range);
   uint64_t ChoosePreferredOffset(InodeNumber number, uint64_t file_offset) const;

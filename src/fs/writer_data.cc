@@ -59,30 +59,44 @@ Errno Writer::CheckFileRange(InodeNumber number, ByteRange range) const {
   return range.FitsWithin(kMaxFileBytes) ? 0 : EFBIG;
 }
 
-Task<Errno> Writer::AdmitDataChange(InodeNumber number) {
+// The conditions are tested in the coroutine that runs `change`. A caller would resume only after
+// every other waiter had passed the same test.
+Task<Errno> Writer::RunDataChange(InodeNumber number, std::function<Errno()> change,
+                                  ByteRange checked_range) {
+  const auto may_lack_space = [&] { return !checked_range.empty() && queue_.HasLackedSpace(); };
   while (true) {
-    co_await queue_.WaitForCapacity(number);
-    if (const Errno error = co_await AdmitChange()) co_return error;
+    if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) co_return ENOSPC;
+    if (!queue_.GetFailure().ok()) co_return EIO;
     const ChangeNumber truncation = GetInodeState(number).last_partial_truncation;
-    if (journal_.IsDurable(truncation)) co_return 0;
-    if (!(co_await journal_.WaitUntilDurable(truncation)).ok()) co_return EIO;
+    if (!queue_.HasCapacity(number)) {
+      while (!queue_.HasCapacity(number)) co_await queue_.WaitForAnyCompletion();
+    } else if (!journal_.HasCapacity()) {
+      co_await journal_.WaitForCapacity();
+    } else if (!journal_.IsDurable(truncation)) {
+      std::ignore = co_await journal_.WaitUntilDurable(truncation);
+    } else {
+      co_return change();
+    }
   }
 }
 
-Task<Errno> Writer::RunAllocatingChange(InodeNumber number, std::function<Errno()> change) {
-  if (const Errno error = co_await AdmitDataChange(number)) co_return error;
-  if (const Errno error = change(); error != ENOSPC) co_return error;
+Task<Errno> Writer::RunAllocatingChange(InodeNumber number, std::function<Errno()> change,
+                                        ByteRange checked_range) {
+  bool has_run = false;
+  const std::function<Errno()> first_attempt = [&] {
+    has_run = true;
+    return change();
+  };
+  const Errno error = co_await RunDataChange(number, first_attempt, checked_range);
+  if (error != ENOSPC || !has_run) co_return error;
   co_await RefreshVolumeSize();
   while (reclamation_count_ > 0) co_await reclaimed_.Wait();
-  if (const Errno error = co_await AdmitDataChange(number)) co_return error;
-  co_return change();
+  co_return co_await RunDataChange(number, change, checked_range);
 }
 
 Task<Errno> Writer::Write(InodeNumber number, uint64_t offset, Buffer data) {
-  if (queue_.HasLackedSpace() && co_await LacksClusterSpace(number, {offset, data.size()})) {
-    co_return ENOSPC;
-  }
-  co_return co_await RunAllocatingChange(number, [&] { return StartWrite(number, offset, data); });
+  co_return co_await RunAllocatingChange(number, [&] { return StartWrite(number, offset, data); },
+                                         {offset, data.size()});
 }
 
 Task<Errno> Writer::WriteBack(InodeNumber number, uint64_t offset, Buffer data) {
@@ -220,25 +234,31 @@ void Writer::SaveTimes(InodeNumber number) {
 }
 
 Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {
-  if (const Errno error = co_await AdmitDataChange(number)) co_return error;
-  if (const Errno error = CheckFileRange(number, range)) co_return error;
+  return RunDataChange(number, [=, this] { return StartPunchHole(number, range); });
+}
+
+Errno Writer::StartPunchHole(InodeNumber number, ByteRange range) {
+  if (const Errno error = CheckFileRange(number, range)) return error;
   for (const Extent& extent : GetInode(number).extents.FindExtents(range)) {
     queue_.StartDiscard(extent.volume_range, {.inode = number});
   }
   MarkModified(number);
-  co_return 0;
+  return 0;
 }
 
 Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges changes) {
-  if (const Errno error = co_await AdmitDataChange(number)) co_return error;
+  return RunDataChange(number, [=, this] { return StartAttributeChange(number, changes); });
+}
+
+Errno Writer::StartAttributeChange(InodeNumber number, const AttributeChanges& changes) {
   const Inode* inode = GetMetadata().FindInode(number);
-  if (inode == nullptr) co_return ESTALE;
+  if (inode == nullptr) return ESTALE;
   Attributes attributes = ApplyChanges(inode->attributes, changes);
   const bool shrinks = attributes.size_bytes < inode->attributes.size_bytes;
   Transaction transaction;
   std::vector<Extent> freed;
   if (changes.size_bytes) {
-    if (const Errno error = CheckFileRange(number, {0, attributes.size_bytes})) co_return error;
+    if (const Errno error = CheckFileRange(number, {0, attributes.size_bytes})) return error;
     ZeroPastEnd(number, attributes.size_bytes);
     if (attributes.size_bytes <= inode->attributes.size_bytes) {
       const uint64_t mapped_end = AlignUp(attributes.size_bytes, kExtentAlignmentBytes);
@@ -253,7 +273,7 @@ Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges change
     inode_states_[number].last_partial_truncation = journal_.GetLastChange();
   }
   reclamations_.Add(ReclaimExtents(std::move(freed)));
-  co_return 0;
+  return 0;
 }
 
 }  // namespace cleat::cleatfs

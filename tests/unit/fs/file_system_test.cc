@@ -232,6 +232,52 @@ TEST(FileSystemTest, FullQueueDelaysNeitherOtherFileNorNames) {
   EXPECT_NE(system.reader->GetMetadata().FindInode(kRootInode)->FindEntry("name"), 0);
 }
 
+TEST(FileSystemTest, OneCompletionAdmitsOneWaitingWrite) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", "old");
+  const RequestId first_request_id = system.writer_volume->GetNextRequestId();
+  const uint64_t initial_write_count = system.storage.write_count;
+  std::vector<Task<Errno>> writes(1000);
+  for (size_t index = 0; index < writes.size(); ++index) {
+    writes[index] = system.writer->Write(file, index % 3, Buffer::CopyFrom("n"));
+  }
+  while (writes.back().IsRunning()) {
+    system.scheduler.RunFor(10us);
+    const uint64_t sent_count = system.writer_volume->GetNextRequestId() - first_request_id;
+    ASSERT_LE(sent_count - (system.storage.write_count - initial_write_count), 128);
+  }
+}
+
+TEST(FileSystemTest, LargePunchSendsFewDiscardsAndDelaysNoOtherFile) {
+  constexpr uint64_t kExtentCount = 300;
+  TestFileSystem system(/*seed=*/1, /*volume_bytes=*/64 * kMiB, /*region_bytes=*/kMiB);
+  const InodeNumber table = system.CreateFile("table", "old");
+  const InodeNumber log = system.CreateFile("log", "old");
+  for (uint64_t index = 1; index < kExtentCount; ++index) {
+    const ByteRange range = {2 * index * kExtentAlignmentBytes, kExtentAlignmentBytes};
+    ASSERT_EQ(system.Run(system.writer->Allocate(table, range, /*keep_size=*/false)), 0);
+    ASSERT_EQ(system.Run(system.writer->Write(table, range.offset, Buffer::CopyFrom("old"))), 0);
+  }
+  ASSERT_TRUE(system.Run(system.writer->SyncAll()).ok());
+  const RequestId first_request_id = system.writer_volume->GetNextRequestId();
+  const Task<Errno> punch = system.writer->PunchHole(table, {0, kMaxFileBytes});
+  EXPECT_LE(system.writer_volume->GetNextRequestId() - first_request_id, 128);
+  EXPECT_TRUE(system.writer->Write(log, 0, Buffer::CopyFrom("new")).IsDone());
+  ASSERT_EQ(system.Run(system.writer->Sync(table)), 0);
+  const ByteRange last_range = {2 * (kExtentCount - 1) * kExtentAlignmentBytes, 3};
+  EXPECT_EQ(system.Run(system.reader->Read(table, last_range)).data.view(), std::string(3, '\0'));
+}
+
+TEST(FileSystemTest, WriteFollowsDeferredDiscardThatItOverlaps) {
+  TestFileSystem system;
+  WriteQueue queue(*system.writer_volume, system.clock);
+  const uint64_t data_offset = system.GetSuperblock().GetDataOffset();
+  for (uint64_t index = 0; index < 1000; ++index) queue.StartDiscard({data_offset + index, 1}, {});
+  queue.StartWrite(data_offset + 999, Buffer::CopyFrom("n"), {});
+  ASSERT_TRUE(system.Run(queue.WaitForInode(0)).ok());
+  EXPECT_EQ(system.storage.bytes.substr(data_offset, 1000), std::string(999, '\0') + "n");
+}
+
 TEST(FileSystemTest, NeitherEntryNorSnapshotPrecedesAppendedData) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "a");
