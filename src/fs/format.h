@@ -19,7 +19,7 @@ inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint64_t kExtentAlignmentBytes = 64 * kKiB;
 inline constexpr uint64_t kMinRegionBytes = 16 * kKiB;
 inline constexpr uint64_t kMaxRegionBytes = 256 * kMiB;
-// Largest journal read or write.
+// Largest journal read, and largest entry after a snapshot.
 inline constexpr uint64_t kMaxJournalRequestBytes = 8 * kMiB;
 
 struct Superblock {

@@ -6,6 +6,8 @@ namespace {
 constexpr uint64_t kMaxPendingBytes = 1 * kMiB;
 // A snapshot is due once the entries after the last one exceed both this and that snapshot's size.
 constexpr uint64_t kMinGenerationBytes = 4 * kMiB;
+// A write may take a quarter of a chunkserver's log, of which the smallest has 1 MiB.
+constexpr uint64_t kMaxWriteBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -52,7 +54,6 @@ Task<> JournalWriter::WritePendingRecords() {
 }
 
 bool JournalWriter::NeedsSnapshot() const {
-  // An entry is one volume write, which makes it atomic. A snapshot may take several.
   return pending_records_.size() > kMaxJournalRequestBytes ||
          !position_.CanAppend(pending_records_.size()) ||
          position_.used_bytes - position_.snapshot_bytes >
@@ -62,7 +63,18 @@ bool JournalWriter::NeedsSnapshot() const {
 Task<Status> JournalWriter::AppendEntry(std::string records) {
   CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WaitForJournalDependencies());
   const uint64_t offset = position_.GetVolumeOffset();
-  co_return co_await queue_.WriteAndWait(offset, EncodeAppend(position_, records));
+  co_return co_await WriteEntry(offset, EncodeAppend(position_, records));
+}
+
+// No reader looks past the old end marker, so the part that replaces it commits the entry.
+Task<Status> JournalWriter::WriteEntry(uint64_t volume_offset, Buffer bytes) {
+  for (uint64_t end = bytes.size(); end > 0;) {
+    const uint64_t begin = AlignDown(end - 1, kMaxWriteBytes);
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await queue_.WriteAndWait(volume_offset + begin, bytes.Slice(begin, end - begin)));
+    end = begin;
+  }
+  co_return Status();
 }
 
 Task<Status> JournalWriter::StartGeneration(Transaction snapshot) {
@@ -70,12 +82,7 @@ Task<Status> JournalWriter::StartGeneration(Transaction snapshot) {
   JournalPosition next{.superblock = position_.superblock};
   ++next.superblock.generation;
   const Buffer bytes = EncodeAppend(next, snapshot.GetBytes());
-  for (uint64_t offset = 0; offset < bytes.size(); offset += kMaxJournalRequestBytes) {
-    const Buffer part =
-        bytes.Slice(offset, std::min(kMaxJournalRequestBytes, bytes.size() - offset));
-    CLEAT_CO_RETURN_IF_ERROR(
-        co_await queue_.WriteAndWait(next.superblock.GetRegionOffset() + offset, part));
-  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await WriteEntry(next.superblock.GetRegionOffset(), bytes));
   // The seal precedes the commit point, so no reader takes the old journal's end for current.
   const Buffer seal = Buffer::CopyFrom(EncodeEntry(position_, EntryKind::kSeal, {}));
   CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WriteAndWait(position_.GetVolumeOffset(), seal));

@@ -37,6 +37,7 @@ class JournalWriter {
   Task<> WritePendingRecords();
   bool NeedsSnapshot() const;
   Task<Status> AppendEntry(std::string records);
+  Task<Status> WriteEntry(uint64_t volume_offset, Buffer bytes);
   Task<Status> StartGeneration(Transaction snapshot);
 
   Metadata metadata_;

@@ -30,6 +30,7 @@ Task<Status> FakeVolume::RefreshSize(Duration /*timeout*/) {
 
 Task<Status> FakeVolume::Write(uint64_t offset, Buffer data, Duration /*timeout*/,
                                WriteOptions options) {
+  storage_.max_write_bytes = std::max<uint64_t>(storage_.max_write_bytes, data.size());
   if (options.is_serial) ++storage_.serial_write_count;
   return StartRequest({{offset, data.size()}, data});
 }

@@ -14,6 +14,7 @@ struct FakeStorage {
   std::string bytes;
   WriterEpoch writer_epoch = 0;
   uint64_t payload_bytes = 0;  // Counts writes only.
+  uint64_t max_write_bytes = 0;
   uint64_t read_count = 0;
   uint64_t write_count = 0;  // With discards.
   uint64_t serial_write_count = 0;

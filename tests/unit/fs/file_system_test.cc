@@ -278,6 +278,19 @@ TEST(FileSystemTest, WriteFollowsDeferredDiscardThatItOverlaps) {
   EXPECT_EQ(system.storage.bytes.substr(data_offset, 1000), std::string(999, '\0') + "n");
 }
 
+TEST(FileSystemTest, LargeEntryFitsSmallestLogAndIsAtomic) {
+  constexpr size_t kFileCount = 1500;
+  TestFileSystem system(/*seed=*/1, /*volume_bytes=*/16 * kMiB, /*region_bytes=*/4 * kMiB);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const EntryName entry = {kRootInode, fmt::format("{:0200}", index)};
+    ASSERT_EQ(system.Run(system.writer->Create(entry, {.mode = S_IFREG})), 0);
+  }
+  while (system.reader->GetMetadata().FindInode(kRootInode)->entries.size() < kFileCount) {
+    ASSERT_EQ(system.Run(system.reader->Refresh()), 0);
+  }
+  EXPECT_LE(system.storage.max_write_bytes, 128 * kKiB);
+}
+
 TEST(FileSystemTest, NeitherEntryNorSnapshotPrecedesAppendedData) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "a");
