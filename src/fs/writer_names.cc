@@ -111,6 +111,7 @@ Task<Errno> Writer::Rename(EntryName source, EntryName target, bool may_replace)
       co_return error;
     }
     transaction.RemoveEntry(target.directory, target.name);
+    TouchInode(transaction, replaced, /*is_modified=*/false);
   } else if (target.name.size() > source.name.size() &&
              !journal_.HasMetadataSpace(target.name.size() - source.name.size())) {
     co_return ENOSPC;
