@@ -11,8 +11,9 @@ Task<Status> FormatVolume(Volume& volume, FormatOptions options) {
   // The metadata goes first, so that no mount reads an old file whose data is gone.
   const uint64_t data_offset = superblock.GetDataOffset();
   CLEAT_CO_RETURN_IF_ERROR(co_await volume.Discard({0, data_offset}));
-  CLEAT_CO_RETURN_IF_ERROR(
-      co_await volume.Discard(ByteRange::FromBounds(data_offset, volume.GetSizeBytes())));
+  // Each chunk counts against the volume's IOPS limit, so no timeout suits every volume.
+  CLEAT_CO_RETURN_IF_ERROR(co_await volume.Discard(
+      ByteRange::FromBounds(data_offset, volume.GetSizeBytes()), kNoTimeout));
 
   const int64_t now_ns = GetWallTimeNs();
   Transaction snapshot;
