@@ -14,6 +14,10 @@ namespace cleat {
 
 inline constexpr Duration kDefaultRequestTimeout = 30s;
 
+// A size that was not refreshed within this time is the last known one. Longer than the failover of
+// a controller.
+inline constexpr Duration kSizeRefreshTimeout = 8s;
+
 // A writer may answer from a cache for this long after it started a read that succeeded, less the
 // error of clock rates. Each later writer's open waits as long after it has fenced every chunk.
 inline constexpr Duration kCacheLeaseDuration = 250ms;

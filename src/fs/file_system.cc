@@ -5,8 +5,6 @@
 namespace cleat::cleatfs {
 namespace {
 
-constexpr Duration kSizeRefreshTimeout = 2s;
-
 struct ReadPlan {
   ByteRange file_range;
   std::vector<Extent> extents;
@@ -68,14 +66,14 @@ Task<Result<Buffer>> FileSystem::ReadExtents(ByteRange file_range,
   co_return data;
 }
 
-Task<> FileSystem::RefreshVolumeSize() {
-  if (const Status status = co_await volume_.RefreshSize(kSizeRefreshTimeout); !status.ok()) {
+Task<> FileSystem::RefreshVolumeSize(Duration timeout) {
+  if (const Status status = co_await volume_.RefreshSize(timeout); !status.ok()) {
     spdlog::warn("cannot refresh the volume's size: {}", status);
   }
 }
 
 Task<Usage> FileSystem::GetUsage() {
-  co_await RefreshVolumeSize();
+  co_await RefreshVolumeSize(kSizeRefreshTimeout);
   const Metadata& metadata = GetMetadata();
   const uint64_t total_bytes =
       AlignDown(volume_.GetSizeBytes(), kExtentAlignmentBytes) - GetSuperblock().GetDataOffset();

@@ -44,8 +44,8 @@ class FileSystem {
 
  protected:
   Volume& GetVolume() const { return volume_; }
-  // Keeps the last known size if no controller answers soon.
-  Task<> RefreshVolumeSize();
+  // Keeps the last known size if no controller answers within `timeout`.
+  Task<> RefreshVolumeSize(Duration timeout);
 
  private:
   virtual const Superblock& GetSuperblock() const = 0;

@@ -89,7 +89,7 @@ Task<Errno> Writer::RunAllocatingChange(InodeNumber number, std::function<Errno(
   };
   const Errno error = co_await RunDataChange(number, first_attempt, checked_range);
   if (error != ENOSPC || !has_run) co_return error;
-  co_await RefreshVolumeSize();
+  co_await RefreshVolumeSize(kNoTimeout);  // ENOSPC stops a database, and waiting does not.
   while (reclamation_count_ > 0) co_await reclaimed_.Wait();
   co_return co_await RunDataChange(number, change, checked_range);
 }

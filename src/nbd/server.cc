@@ -16,8 +16,6 @@ namespace {
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 1s;
 constexpr Duration kRevocationCheckInterval = 2s;
-// Without a controller, a new connection gets the last known size.
-constexpr Duration kSizeRefreshTimeout = 500ms;
 
 }  // namespace
 
@@ -150,7 +148,9 @@ Task<Result<ExportInfo>> Server::GetExportFor(PeerIdentity peer) {
                      "the credential is not an administrator's, a writer's or a reader's");
   }
   CLEAT_CO_RETURN_IF_ERROR(CheckVolumeAccess(peer, volume_.GetId()));
-  if (const Status status = co_await volume_.RefreshSize(kSizeRefreshTimeout); !status.ok()) {
+  // Without a controller, a new connection gets the last known size before its handshake times out.
+  const Duration timeout = std::min(kSizeRefreshTimeout, options_.handshake_timeout * 4 / 5);
+  if (const Status status = co_await volume_.RefreshSize(timeout); !status.ok()) {
     LogWarning(status.WithContext("cannot refresh the volume's size"));
   }
   co_return ExportInfo{.name = options_.export_name,
