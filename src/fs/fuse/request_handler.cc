@@ -109,7 +109,11 @@ Task<Errno> RequestHandler::Refresh() {
 
 Task<Errno> RequestHandler::RefreshInode(InodeNumber number) {
   if (const Errno error = co_await Refresh()) co_return error;
-  co_return GetMetadata().FindInode(number) == nullptr ? ESTALE : 0;
+  const Inode* inode = GetMetadata().FindInode(number);
+  if (inode == nullptr) co_return ESTALE;
+  // The kernel resolves ".." by itself, after it has asked for the directory's attributes.
+  const auto known = known_directories_.find(number);
+  co_return known != known_directories_.end() && known->second.parent != inode->parent ? ESTALE : 0;
 }
 
 Task<Errno> RequestHandler::FinishChange(InodeNumber number, Task<Errno> change) {
@@ -139,6 +143,11 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   RevokeIfLate(number, timeout);
   if (result != 0 && file) ReleaseHandle(number, file->fh);
   if (result == 0 && writer_ != nullptr) writer_->AddReference(number);
+  if (result == 0 && writer_ == nullptr && S_ISDIR(reply.attr.st_mode)) {
+    KnownDirectory& known = known_directories_[number];
+    known.parent = entry.directory;
+    ++known.lookup_count;
+  }
   return kReplied;
 }
 
@@ -149,6 +158,10 @@ Task<Errno> RequestHandler::LookUp(fuse_req_t request, EntryName entry) {
 }
 
 void RequestHandler::Forget(InodeNumber number, uint64_t count) {
+  if (const auto known = known_directories_.find(number); known != known_directories_.end()) {
+    known->second.lookup_count -= count;
+    if (known->second.lookup_count == 0) known_directories_.erase(known);
+  }
   if (writer_ == nullptr) return;
   writer_->DropReferences(number, count);
   if (GetMetadata().FindInode(number) == nullptr) cached_inodes_.erase(number);

@@ -60,6 +60,12 @@ class RequestHandler {
     uint32_t mode = 0;
   };
 
+  // A directory that a reader's kernel has looked up.
+  struct KnownDirectory {
+    InodeNumber parent = 0;  // As of the last lookup.
+    uint64_t lookup_count = 0;
+  };
+
   enum class Access : uint8_t { kRead, kWrite };
 
   // Runs the handler `Method`. Its parameters copy what libfuse lends only for the callback.
@@ -121,7 +127,8 @@ class RequestHandler {
 
   // Must precede every answer from the metadata in memory.
   Task<Errno> Refresh();
-  // As Refresh, and fails with ESTALE if the inode has been deleted.
+  // As Refresh, and fails with ESTALE if the inode has been deleted, or is a directory that has
+  // moved since its last lookup.
   Task<Errno> RefreshInode(InodeNumber number);
   // Returns the result of `change`. Except with WriteMode::kBehind, first syncs the inode that it
   // changed.
@@ -144,6 +151,7 @@ class RequestHandler {
   std::unordered_set<InodeNumber> cached_inodes_;   // Those opened with the kernel's page cache.
   std::unordered_map<FileHandle, int> open_flags_;  // As of open(2).
   std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
+  std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
   FileHandle next_handle_ = 1;
   KernelNotifier notifier_;
   SizeNotifier size_notifier_;  // For a reader. The next five are for a writer.
