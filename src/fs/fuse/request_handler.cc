@@ -136,6 +136,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   if (writer_ != nullptr && entry.name.ends_with(kSharedMemorySuffix)) {
     cached_inodes_.insert(number);
   }
+  size_notifier_.RecordSizeReply(number, reply.attr.st_size);
   if (file) PrepareOpenFile(number, *file);
   const int result =
       file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
@@ -154,6 +155,10 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
 Task<Errno> RequestHandler::LookUp(fuse_req_t request, EntryName entry) {
   if (entry.name.size() > kMaxNameBytes) co_return ENAMETOOLONG;
   if (const Errno error = co_await Refresh()) co_return error;
+  if (const Inode* directory = GetMetadata().FindInode(entry.directory)) {
+    // If that file is deleted meanwhile, the reply names its replacement.
+    std::ignore = co_await size_notifier_.RaiseSize(directory->FindEntry(entry.name));
+  }
   co_return ReplyWithEntry(request, entry);
 }
 
@@ -167,14 +172,12 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
   if (GetMetadata().FindInode(number) == nullptr) cached_inodes_.erase(number);
 }
 
-Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number,
-                                          bool is_for_open_file) {
+Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number) {
   if (const Errno error = co_await RefreshInode(number)) co_return error;
-  if (is_for_open_file) {
-    if (const Errno error = co_await size_notifier_.PrepareSizeReply(number)) co_return error;
-    if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
-  }
+  if (const Errno error = co_await size_notifier_.RaiseSize(number)) co_return error;
+  if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
   const struct stat attributes = MakeStat(GetMetadata(), number);
+  size_notifier_.RecordSizeReply(number, attributes.st_size);
   const Duration timeout = GetCacheTimeout();
   fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(timeout));
   RevokeIfLate(number, timeout);
@@ -279,7 +282,7 @@ Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber num
           co_await FinishChange(number, writer_->ChangeAttributes(number, changes))) {
     co_return error;
   }
-  co_return co_await GetAttributes(request, number, /*is_for_open_file=*/false);
+  co_return co_await GetAttributes(request, number);
 }
 
 }  // namespace cleat::cleatfs

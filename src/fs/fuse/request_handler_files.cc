@@ -46,6 +46,8 @@ bool RequestHandler::IsSizeCheckedByKernel(int open_flags) const {
 Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
   if (const Errno error = co_await RefreshInode(number)) co_return error;
   PrepareOpenFile(number, file);
+  // Otherwise a notification would follow a truncation, and discard the reply that lowers the size.
+  std::ignore = co_await size_notifier_.RaiseSize(number);
   if (fuse_reply_open(request, &file) != 0) ReleaseHandle(number, file.fh);
   co_return kReplied;
 }

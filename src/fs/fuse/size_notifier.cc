@@ -18,25 +18,28 @@ void SizeNotifier::RecordRelease(InodeNumber number) {
 }
 
 Task<Errno> SizeNotifier::RaiseSize(InodeNumber number) {
-  if (!open_inodes_.contains(number)) co_return 0;
-  const std::optional<SizeVersion> size = FindSize(number);
-  if (!size) co_return ESTALE;
-  if (size->size_bytes == 0 || size == open_inodes_[number].raised_size) co_return 0;
-  const Errno error = co_await notifier_.RaiseSize(number, size->size_bytes);
-  if (error == 0 && open_inodes_.contains(number)) open_inodes_[number].raised_size = *size;
-  co_return error;
+  while (open_inodes_.contains(number)) {
+    const std::optional<SizeVersion> size = FindSize(number);
+    if (!size) co_return ESTALE;
+    if (size->size_bytes <= open_inodes_[number].min_kernel_size_bytes) break;
+    if (const Errno error = co_await notifier_.RaiseSize(number, size->size_bytes)) co_return error;
+    // After a truncation, a reply may have lowered the size again.
+    const std::optional<SizeVersion> current = FindSize(number);
+    if (!current || current->truncation_count != size->truncation_count) continue;
+    if (const auto inode = open_inodes_.find(number); inode != open_inodes_.end()) {
+      uint64_t& min_size_bytes = inode->second.min_kernel_size_bytes;
+      min_size_bytes = std::max(min_size_bytes, size->size_bytes);
+    }
+    break;
+  }
+  co_return 0;
 }
 
-Task<Errno> SizeNotifier::PrepareSizeReply(InodeNumber number) {
-  const auto inode = open_inodes_.find(number);
-  const std::optional<SizeVersion> size = FindSize(number);
-  if (inode == open_inodes_.end() || !size) co_return 0;
-  // Only the reply can lower the size, so it must not follow a notification.
-  if (std::exchange(inode->second.replied_truncation_count, size->truncation_count) !=
-      size->truncation_count) {
-    co_return 0;
+void SizeNotifier::RecordSizeReply(InodeNumber number, uint64_t size_bytes) {
+  if (const auto inode = open_inodes_.find(number); inode != open_inodes_.end()) {
+    uint64_t& min_size_bytes = inode->second.min_kernel_size_bytes;
+    min_size_bytes = std::min(min_size_bytes, size_bytes);
   }
-  co_return co_await RaiseSize(number);
 }
 
 std::optional<SizeNotifier::SizeVersion> SizeNotifier::FindSize(InodeNumber number) const {

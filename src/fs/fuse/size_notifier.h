@@ -18,24 +18,22 @@ class SizeNotifier {
   void RecordRelease(InodeNumber number);
 
   // These follow a FileSystem::Refresh, and ignore an inode that is not open.
-  // Makes the kernel's size at least the current one.
+  // Makes the kernel's size at least the current one. Call before each reply with a size, because
+  // the kernel discards a reply that another update overlaps. It sends no notification unless the
+  // kernel's size may be too small, because only a reply can lower it.
   Task<Errno> RaiseSize(InodeNumber number);
-  // Call before a reply whose size the kernel will use, as for SEEK_END. The kernel discards that
-  // reply if a notification has overlapped the request, so its size must be right without it.
-  Task<Errno> PrepareSizeReply(InodeNumber number);
+  // Call with each such reply.
+  void RecordSizeReply(InodeNumber number, uint64_t size_bytes);
 
  private:
   struct SizeVersion {
     uint64_t size_bytes = 0;
     uint64_t truncation_count = 0;
-
-    bool operator==(const SizeVersion&) const = default;
   };
 
   struct OpenInode {
     size_t handle_count = 0;
-    SizeVersion raised_size;
-    uint64_t replied_truncation_count = 0;
+    uint64_t min_kernel_size_bytes = 0;  // Whichever replies the kernel has discarded.
   };
 
   // Returns nothing if the inode has been deleted.
