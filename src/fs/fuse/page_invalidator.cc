@@ -3,25 +3,31 @@
 namespace cleat::cleatfs {
 namespace {
 
+using enum WatchdogMessage::Kind;
+
 constexpr Duration kLeaseCheckInterval = 10ms;
 
 }  // namespace
+
+void PageInvalidator::RecordOpen(InodeNumber number) {
+  if (open_inodes_[number].handle_count++ == 0) watchdog_->Send({kOpen, number});
+  if (!lease_keeper_.IsRunning()) lease_keeper_ = KeepLease();
+}
 
 // The next open needs the lease.
 void PageInvalidator::RecordRelease(InodeNumber number) {
   const auto inode = open_inodes_.find(number);
   if (inode == open_inodes_.end() || --inode->second.handle_count > 0) return;
-  if (inode->second.has_pages) watchdog_->Send({lease_.GetExpiryTime(), number, 0});
+  watchdog_->Send({kRelease, number});
   open_inodes_.erase(inode);
 }
 
-Errno PageInvalidator::RecordPages(InodeNumber number, uint64_t end_offset) {
+Errno PageInvalidator::RecordPages(InodeNumber number, ByteRange range) {
   const auto inode = open_inodes_.find(number);
-  if (inode == open_inodes_.end() || end_offset == 0) return 0;
+  if (inode == open_inodes_.end() || range.end() == 0) return 0;
   inode->second.has_pages = true;
   lease_.RenewIfDue();
-  if (!lease_keeper_.IsRunning()) lease_keeper_ = KeepLease();
-  return watchdog_->Send({lease_.GetExpiryTime(), number, end_offset}) ? 0 : EIO;
+  return watchdog_->Send({kPages, number, range, lease_.GetExpiryTime()}) ? 0 : EIO;
 }
 
 // The pages are locked until the reply, so the watchdog cannot drop them too early.
@@ -34,7 +40,7 @@ Task<ReadResult> PageInvalidator::TrackFill(InodeNumber number, ByteRange range,
   lease_.RenewIfDue();
   ReadResult result = co_await read;
   if (result.error == 0) result.error = co_await lease_.Confirm();
-  if (result.error == 0) result.error = RecordPages(number, range.end());
+  if (result.error == 0) result.error = RecordPages(number, range);
   co_return result;
 }
 
@@ -54,14 +60,18 @@ Task<> PageInvalidator::DropAllPages() {
   for (const Task<Errno>& drop : drops) co_await drop;
 }
 
+// A renewal is also how an idle mount finds that it has been fenced.
 Task<> PageInvalidator::KeepLease() {
-  const auto has_pages = [](const auto& inode) { return inode.second.has_pages; };
-  for (Instant sent_time; std::ranges::any_of(open_inodes_, has_pages);) {
+  for (Instant sent_time; !open_inodes_.empty();) {
     co_await Sleep(clock_, kLeaseCheckInterval);
+    if (co_await file_system_.Refresh() != 0) {
+      watchdog_->Send({kFailure});
+      co_return;
+    }
     lease_.RenewIfDue();
     if (sent_time == lease_.GetExpiryTime()) continue;
     sent_time = lease_.GetExpiryTime();
-    watchdog_->Send({sent_time});
+    watchdog_->Send({.kind = kLease, .lease_expiry_time = sent_time});
   }
 }
 

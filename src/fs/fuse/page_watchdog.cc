@@ -7,10 +7,12 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 
 #include "base/synchronization.h"
 #include "base/task_group.h"
 #include "base/thread.h"
+#include "fs/fuse/kernel_notifier.h"
 #include "io/io_thread.h"
 #include "io/run_task.h"
 
@@ -19,6 +21,8 @@ namespace {
 
 // Pages are dropped when less of the lease remains.
 constexpr Duration kMinLeaseForPages = 60ms;
+// Pages are also dropped once this many have been loaded, so that a drop takes less than that.
+constexpr uint64_t kMaxLoadedBytes = 64 * kMiB;
 // A read that took longer than the lease has this long to use its pages.
 constexpr Duration kMinPageLifetime = 2ms;
 // A notification that runs for this long is probably waiting for a locked page.
@@ -45,7 +49,7 @@ class PageWatchdog {
 
   Task<> Run() {
     while (ReceiveMessages()) co_await thread_.WaitForDescriptor(kWatchdogSocketFd, POLLIN);
-    DropAllPages();
+    RevokeOpenFiles();
     const Task<> refusals = RefuseRequests();
     while (notification_count_ > 0) co_await notification_finished_.Wait();
   }
@@ -56,19 +60,59 @@ class PageWatchdog {
     WatchdogMessage message;
     ssize_t result = 0;
     while ((result = recv(kWatchdogSocketFd, &message, sizeof(message), MSG_DONTWAIT)) > 0) {
-      if (message.end_offset == 0) {
-        end_offsets_.erase(message.inode);
-      } else {
-        end_offsets_[message.inode] = std::max(end_offsets_[message.inode], message.end_offset);
-      }
-      const Duration delay = message.lease_expiry_time - kMinLeaseForPages - clock_.Now();
-      if (delay < kMinPageLifetime && lease_timer_.IsPending()) continue;
-      lease_timer_.Start(std::max(delay, kMinPageLifetime), [this] { DropAllPages(); });
+      HandleMessage(message);
     }
     return result < 0 && errno == EAGAIN;
   }
 
+  void HandleMessage(const WatchdogMessage& message) {
+    using enum WatchdogMessage::Kind;
+    switch (message.kind) {
+      case kOpen:
+        open_inodes_.insert(message.inode);
+        break;
+      case kRelease:
+        open_inodes_.erase(message.inode);
+        end_offsets_.erase(message.inode);
+        break;
+      case kPages:
+        if (loaded_bytes_ >= kMaxLoadedBytes) DropAllPages();
+        loaded_bytes_ += message.range.length;
+        end_offsets_[message.inode] = std::max(end_offsets_[message.inode], message.range.end());
+        [[fallthrough]];
+      case kLease:
+        ScheduleDrop(message.lease_expiry_time);
+        break;
+      case kDrop:
+        drops_.Add(DropPagesAndReply(message.inode, message.range));
+        break;
+      case kFailure:
+        RevokeOpenFiles();
+        break;
+    }
+  }
+
+  void ScheduleDrop(Instant lease_expiry_time) {
+    const Duration delay = lease_expiry_time - kMinLeaseForPages - clock_.Now();
+    if (delay < kMinPageLifetime && lease_timer_.IsPending()) return;
+    lease_timer_.Start(std::max(delay, kMinPageLifetime), [this] { DropAllPages(); });
+  }
+
+  // Makes each read of them a request. The kernel ends some reads at its own size without one.
+  void RevokeOpenFiles() {
+    DropAllPages();
+    for (const InodeNumber inode : std::exchange(open_inodes_, {})) {
+      SendSizeNotification(kWatchdogDeviceFd, inode, 2 * kMaxFileBytes);
+    }
+  }
+
+  Task<> DropPagesAndReply(InodeNumber inode, ByteRange range) {
+    co_await DropPages(inode, range);
+    send(kWatchdogSocketFd, "", 1, MSG_NOSIGNAL);  // Fails only if the mount has ended.
+  }
+
   void DropAllPages() {
+    loaded_bytes_ = 0;
     for (const auto& [inode, end_offset] : std::exchange(end_offsets_, {})) {
       drops_.Add(DropPages(inode, {0, AlignUp(end_offset, page_bytes_)}));
     }
@@ -132,6 +176,8 @@ class PageWatchdog {
   Clock& clock_ = thread_.GetRuntime().clock;
   const uint64_t page_bytes_ = getpagesize();
   std::map<InodeNumber, uint64_t> end_offsets_;  // Of the inodes that may have pages.
+  uint64_t loaded_bytes_ = 0;                    // Since the last drop of all pages.
+  std::set<InodeNumber> open_inodes_;
   Timer lease_timer_{clock_};
   size_t notification_count_ = 0;
   Condition notification_finished_;

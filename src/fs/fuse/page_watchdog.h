@@ -6,6 +6,7 @@
 
 #include <string_view>
 
+#include "base/byte_range.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "fs/records.h"
@@ -18,12 +19,22 @@ inline constexpr std::string_view kPageWatchdogCommand = "mount-watchdog";
 inline constexpr int kWatchdogSocketFd = 0;
 inline constexpr int kWatchdogDeviceFd = 1;
 
-// From the mount to the watchdog, which sends only one byte when it is ready.
+// From the mount to the watchdog, which sends one byte when it is ready, and one after each kDrop.
 struct WatchdogMessage {
+  enum class Kind : uint64_t {
+    kOpen,     // The inode is open.
+    kRelease,  // It no longer is.
+    kPages,  // It may have pages below the end of `range`, of which those in `range` are new. Also
+             // extends the lease.
+    kLease,  // Only extends the lease.
+    kDrop,   // Its pages in `range` have been overwritten.
+    kFailure,  // The mount fails every further call.
+  };
+
+  Kind kind = Kind::kLease;
+  InodeNumber inode = 0;
+  ByteRange range;
   Instant lease_expiry_time;
-  InodeNumber inode = 0;  // Zero if the message only extends the lease.
-  // The inode may have pages below this offset from now on. Zero if it is no longer open.
-  uint64_t end_offset = 0;
 };
 
 // Returns after the mount has closed the socket, and its pages have been dropped.

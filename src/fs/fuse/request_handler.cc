@@ -51,10 +51,10 @@ RequestHandler::RequestHandler(fuse_session* session, Runtime& runtime, FileSyst
       executor_(runtime.executor),
       file_system_(file_system),
       writer_(writer),
-      notifier_(session, runtime.executor),
+      notifier_(session, runtime.executor, watchdog),
       size_notifier_(notifier_, runtime.clock, file_system),
       lease_(file_system, runtime.clock),
-      page_invalidator_(notifier_, watchdog, runtime.clock, lease_) {}
+      page_invalidator_(notifier_, watchdog, runtime.clock, file_system, lease_) {}
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
 void RequestHandler::StartRequest(const fuse_buf& request) {

@@ -29,6 +29,10 @@ class RequestHandler {
   // `request` is as the kernel sent it.
   void StartRequest(const fuse_buf& request);
   Task<> WaitForActiveCountAtMost(size_t count);
+  // Must run while a writer handles requests. Returns when the watchdog has ended.
+  Task<> ReceiveWatchdogReplies(IoThread& thread) {
+    return notifier_.ReceiveWatchdogReplies(thread);
+  }
   Task<> DropAllPages() { return page_invalidator_.DropAllPages(); }
   // Must complete before the last StartRequest.
   Task<> StopNotifications() { return notifier_.StopNotifications(); }

@@ -25,7 +25,8 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   } else {
     page_invalidator_.RecordOpen(number);
     if (!file.keep_cache) return;
-    page_invalidator_.RecordPages(number, GetMetadata().FindInode(number)->attributes.size_bytes);
+    page_invalidator_.RecordPages(number,
+                                  {GetMetadata().FindInode(number)->attributes.size_bytes, 0});
   }
 }
 
@@ -135,7 +136,7 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
   }
   if (const Errno error = co_await StoreWrite(number, offset, std::move(data))) co_return error;
   if (cached_inodes_.contains(number)) {
-    if (const Errno error = page_invalidator_.RecordPages(number, offset + data_bytes))
+    if (const Errno error = page_invalidator_.RecordPages(number, {offset, data_bytes}))
       co_return error;
   } else if (const Errno error =
                  co_await page_invalidator_.DropOverwrittenPages(number, {offset, data_bytes})) {

@@ -23,6 +23,8 @@ constexpr size_t kMaxActiveRequests = 1024;
 constexpr int kMaxRequestBatch = 8;
 // Longer than a failover.
 constexpr Duration kUnmountTimeout = 30s;
+// A mount that has nothing to sync does not wait out an outage.
+constexpr Duration kFenceCheckTimeout = 2s;
 
 // The buffer that libfuse allocates at the first receive.
 struct ReceiveBuffer {
@@ -132,8 +134,14 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
   CLEAT_CO_ASSIGN_OR_RETURN(const auto writer, co_await Writer::Open(volume, clock));
   const Status status =
       co_await ServeFileSystem(thread, *writer, writer.get(), std::move(report_ready), stop);
+  // After an unmount, a successor may start at once, and its fence is no failure.
+  if (!is_unmounted_) {
+    const Task<Status> check = writer->CheckNotFenced();
+    co_await WaitWithTimeout(clock, check,
+                             std::min(kFenceCheckTimeout, GetRemainingUnmountTime(clock)));
+  }
   const Task<Status> sync = writer->Close();
-  if (!co_await WaitWithTimeout(clock, sync, kUnmountTimeout)) {
+  if (!co_await WaitWithTimeout(clock, sync, GetRemainingUnmountTime(clock))) {
     co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after {}",
                      FormatDuration(kUnmountTimeout));
   }
@@ -152,12 +160,17 @@ Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_sys
   const Status status = co_await stop.GetTask();
   startup = {};
   Clock& clock = thread.GetRuntime().clock;
+  unmount_deadline_ = clock.Now() + kUnmountTimeout;
   const Task<> notifications = handler.StopNotifications();
-  co_await WaitWithTimeout(clock, notifications, kUnmountTimeout);
+  co_await WaitWithTimeout(clock, notifications, GetRemainingUnmountTime(clock));
   receiver = {};
   const Task<> idle = handler.WaitForActiveCountAtMost(0);
-  co_await WaitWithTimeout(clock, idle, kUnmountTimeout);
+  co_await WaitWithTimeout(clock, idle, GetRemainingUnmountTime(clock));
   co_return status;
+}
+
+Duration FuseSession::GetRemainingUnmountTime(Clock& clock) const {
+  return std::max(unmount_deadline_ - clock.Now(), Duration());
 }
 
 Task<> FuseSession::ReceiveRequests(IoThread& thread, Promise<Status> stop) {
@@ -172,13 +185,14 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, Promise<Status> stop) {
       handler_->StartRequest(buffer.value);
     }
   } while (result > 0 || result == -EAGAIN || result == -EINTR);
+  is_unmounted_ = result == 0;
   if (stop.IsSet()) co_return;
   stop.Set(result == 0 ? Status() : Status::FromErrno(-result, "cannot receive a FUSE request"));
 }
 
 Task<> FuseSession::SuperviseWatchdog(IoThread& thread, Promise<Status> stop) {
   if (!watchdog_) co_return;
-  co_await thread.WaitForDescriptor(watchdog_->GetSocket(), POLLIN);
+  co_await handler_->ReceiveWatchdogReplies(thread);
   co_await handler_->DropAllPages();
   if (stop.IsSet()) co_return;
   stop.Set(Status(StatusCode::kIoError, "the mount's watchdog process has ended"));

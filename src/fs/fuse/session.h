@@ -47,6 +47,7 @@ class FuseSession {
   Status MountOnDevice(const std::string& device_path);
   Task<Status> ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
                                Callback<> report_ready, Promise<Status> stop);
+  Duration GetRemainingUnmountTime(Clock& clock) const;
   // Sets `stop` when the connection ends.
   Task<> ReceiveRequests(IoThread& thread, Promise<Status> stop);
   // Sets `stop` if a writer's watchdog ends.
@@ -59,6 +60,8 @@ class FuseSession {
   RequestHandler* handler_ = nullptr;  // While ServeFileSystem runs.
   fuse_session* session_ = nullptr;
   dev_t device_number_ = 0;
+  Instant unmount_deadline_;                   // Of all waits after a stop.
+  bool is_unmounted_ = false;                  // By another program.
   std::unique_ptr<WatchdogProcess> watchdog_;  // Null for a read-only mount.
 };
 
