@@ -232,7 +232,8 @@ def test_fenced_writer_cannot_sync(shared_cluster: Cluster, volume: str, writer:
     write_durably(writer.path / "file", b"old")
     with open_descriptor(writer.path / "file") as descriptor, \
             mount_volume(shared_cluster.config, volume) as successor:
-        os.write(descriptor, b"new")
+        with contextlib.suppress(OSError):  # Fails if a renewal has found the fence.
+            os.write(descriptor, b"new")
         assert get_errno(os.fsync, descriptor) == errno.EIO
         assert (successor.path / "file").read_bytes() == b"old"
     assert writer.terminate() == 1

@@ -35,7 +35,7 @@ struct ReceiveBuffer {
 Status CheckMountPoint(const std::filesystem::path& directory) {
   std::error_code error;
   const std::filesystem::directory_iterator first_entry(directory, error);
-  if (error == std::errc::not_connected) {
+  if (error == std::errc::not_connected || error == std::errc::connection_aborted) {
     return {StatusCode::kUnavailable,
             "the process that served the mount on {} has ended; run `fusermount3 -uz` on it first",
             directory.string()};

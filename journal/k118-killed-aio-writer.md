@@ -1,0 +1,16 @@
+# K118: a killed AIO writer tore a page
+
+**Found by** an independent test of the connectors (model-run).
+
+**Symptom.** `SIGKILL` during `io_submit` left a page half new.
+
+**Cause.** The signal ends the pinning of the buffer, and the kernel sends the pinned part. It cannot withdraw a background
+request.
+
+**Fix.** A writer's mount turns `FUSE_ASYNC_DIO` off, so the kernel withdraws the request. In principle the mount could still read
+it in the instant between its queueing and its withdrawal, as for `pwrite`. No test has shown that, and the request does not say
+that it is a part.
+
+**Cost.** Linux AIO on the writer completes within `io_submit`, so one thread has one read in flight. The rate was not measured.
+
+**Tests.** `test_killed_writer_tears_page`, which is probabilistic.
