@@ -316,3 +316,99 @@ def test_scrubs_restart_with_each_epoch():
         f" {len(images)} still damaged"
     )
     check_outcome(damaged_count == 0, summary)
+
+
+@pytest.mark.parametrize("variant", ["table", "block", "both"])
+def test_damage_copy_overwrites_good_block(variant):
+    """K129: a lagging member returns with the only good copy of blocks that are damaged at its
+    source, in a table sector or a data block. The third member is lost, or with `both` has the same
+    damage. Control: no bit flips."""
+    damaged_offset = 4 * MIB
+    cluster = start_cluster("--controllers", "1")
+    source, lost, lagging = CHUNKSERVERS
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True), os.urandom(256 * KIB)
+    volume.write_checked(damaged_offset, expected)
+    wait_for_checkpoint(cluster, damaged_offset, expected)
+    time.sleep(2)
+    cluster.stop_node(lagging)
+    if variant == "block":
+        volume.write_checked(damaged_offset + BLOCK_SIZE, expected[BLOCK_SIZE:2 * BLOCK_SIZE])
+    for index in range(100):
+        volume.write_checked(GIB + index % 8 * MIB, bytes([1 + index]) * MIB)
+    time.sleep(2)
+    for name in (source, lost):
+        cluster.stop_node(name)
+    file_offset = (
+        TABLE_SIZE + damaged_offset
+        if variant == "block"
+        else damaged_offset // (2 * MIB) * BLOCK_SIZE + 300
+    )
+    for name in [] if IS_CONTROL else [source, lost] if variant == "both" else [source]:
+        image = find_image(cluster, name)
+        write_file_range(image, file_offset, bytes([read_file_range(image, file_offset, 1)[0] ^ 1]))
+    if variant != "both":
+        shutil.rmtree(cluster.get_data_directory(lost))
+
+    def has_good_copy():
+        return (
+            read_file_range(
+                find_image(cluster, lagging), TABLE_SIZE + damaged_offset, len(expected)
+            )
+            == expected
+        )
+
+    assert has_good_copy(), f"{lagging} lacks the blocks before its start"
+    cluster.try_start_nodes(CHUNKSERVERS)
+    poll_until(cluster.is_healthy, 20)
+    status, data = volume.read_range(damaged_offset, len(expected))
+    summary = (
+        f"expected the blocks that {lagging} held intact; got '{status[:90]}', and `volume verify`"
+        f" gives {cluster.try_verify()}"
+    )
+    log_step(cluster.get_status_text(), has_good_copy())
+    check_outcome(status == "ok" and data == expected, summary)
+
+
+def test_late_mount_makes_damage_permanent():
+    """K130: one member lags, one has a damaged block, and the intact one runs on an empty directory
+    for 15 s. Control: it starts only on its disk."""
+    damaged_offset = 4 * MIB
+    cluster = start_cluster("--controllers", "1")
+    damaged, unmounted, lagging = CHUNKSERVERS
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True, timeout_s=30), os.urandom(16 * KIB)
+    cluster.stop_node(lagging)
+    volume.write_checked(damaged_offset, expected)
+    for index in range(100):
+        volume.write_checked(GIB + index % 8 * MIB, bytes([1 + index]) * MIB)
+    wait_for_checkpoint(cluster, damaged_offset, expected, [damaged])
+    time.sleep(2)
+    for name in (damaged, unmounted):
+        cluster.stop_node(name)
+    write_file_range(
+        find_image(cluster, damaged), TABLE_SIZE + damaged_offset, bytes([expected[0] ^ 1])
+    )
+    data_directory, real_disk = cluster.get_data_directory(unmounted), cluster.root / "real-disk"
+    data_directory.rename(real_disk)
+    for name in (damaged, lagging) if IS_CONTROL else CHUNKSERVERS:
+        cluster.try_start_node(name)
+    time.sleep(15)
+    log_step(cluster.get_status_text())
+    cluster.stop_node(unmounted)
+    shutil.rmtree(data_directory, ignore_errors=True)
+    real_disk.rename(data_directory)
+    cluster.try_start_node(unmounted)
+    poll_until(cluster.is_healthy, 20)
+    status, data = volume.read_range(damaged_offset, len(expected))
+    good_count = sum(
+        read_file_range(path, TABLE_SIZE + damaged_offset, len(expected)) == expected
+        for path in cluster.directory.glob("*/data/*.image")
+    )
+    summary = (
+        f"expected the acknowledged write; got '{status[:90]}', and {good_count} images that"
+        " hold it"
+    )
+    check_outcome(status == "ok" and data == expected, summary)

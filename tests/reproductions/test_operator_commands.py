@@ -13,7 +13,7 @@ from testbed.client import (
 from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
 from testbed.disks import roll_back_disk, save_disk
 from testbed.loads import start_verified_load
-from testbed.metadata import back_up_metadata
+from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.nbd_client import connect_nbd, start_nbd_server
 from testbed.network import add_packet_filter, match_ports
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -394,4 +394,27 @@ def test_removed_disk_rejoins_without_restart(variant):
     check_outcome(
         data == make_page("acknowledged") and not any("/" in name for name in replicas),
         f"expected no replica on a removed disk; {outcome}",
+    )
+
+
+def test_delete_destroys_volume_opened_after_backup():
+    """K132: a writer opens after the backup, continues after the restore, and is paused for 32 s.
+    `volume delete` then runs without --force. Control: it opens after the restore."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    backup_path = back_up_metadata(cluster)
+    uri, server = (None, None) if IS_CONTROL else start_nbd_server(cluster)
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.wait_until_healthy()
+    if IS_CONTROL:
+        uri, server = start_nbd_server(cluster)
+    time.sleep(15)
+    connect_nbd(uri).pwrite(b"data", 0)
+    server.send_signal(signal.SIGSTOP)
+    time.sleep(32)
+    deletion = cluster.run("volume", "delete", "db", check=False)
+    check_outcome(
+        deletion.returncode != 0,
+        f"expected a refusal because the volume is open; got: {get_output(deletion)[:80]}",
     )

@@ -7,12 +7,14 @@ import time
 import pytest
 
 from harness.command import run_program
-from testbed.client import Volume, make_page, write_and_close, write_pages
+from testbed.client import (
+    OpenError, Volume, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.loads import finish_verified_load, start_verified_load
 from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.nbd_client import connect_nbd, make_buffer, poll_handle, start_nbd_server
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import get_output
 from testbed.timing import poll_until
 from testbed.units import GIB, KIB, PAGE_SIZE, STALL_BOUND_S
 
@@ -316,3 +318,60 @@ def test_disk_from_restore_drill_freezes_cluster():
     check_outcome(
         status == "ok", f"expected the disk to be refused and the write to succeed; {outcome}"
     )
+
+
+def check_new_disk(cluster):
+    cluster.stop_node("chunkserver-1")
+    cluster.wipe_node("chunkserver-1")
+    cluster.start_child_node("chunkserver-1")
+    time.sleep(6)
+    writer, error = try_open_writer()
+    summary = (
+        f"expected the open of volume db to succeed; got {error}; {cluster.get_status_text()[:140]}"
+    )
+    check_outcome(writer, summary)
+
+
+@pytest.mark.parametrize("variant", ["revocation", "new-disk"])
+def test_controller_with_wrong_prefix_captures_requests(variant):
+    """K131: the first controller of the address list has a wrong `etcd.prefix`. A credential is
+    then revoked, or a chunkserver starts on a new disk. Control: the right prefix."""
+    controller = "controller-1"
+    cluster = start_cluster()
+    cluster.create_volume()
+    bundle = cluster.root / "writer"
+    cluster.run(
+        "credentials", "issue", "--dir", cluster.directory / "credentials", "--role", "writer",
+        "--volume", "db", "--output", bundle,
+    )
+    addresses = re.search(r"controllers = \[.*?\]", cluster.config.read_text(), re.S)[0]
+    writer_config = bundle / "client.toml"
+    writer_config.write_text(
+        f'{addresses}\npolling = false\ntls.authority = "authority.pem"\ntls.certificate ='
+        ' "credential.pem"\n'
+    )
+    config_path = cluster.directory / controller / "config.toml"
+    correct_config = config_path.read_text()
+    cluster.stop_node(controller)
+    if not IS_CONTROL:
+        cluster.set_node_option(controller, "etcd.prefix", "/other/")
+    cluster.start_child_node(controller)
+    time.sleep(5)
+    if variant == "new-disk":
+        check_new_disk(cluster)
+        return
+    revocation = cluster.run("credentials", "revoke", bundle, check=False)
+    status = cluster.get_status_text()[:80]
+    cluster.stop_node(controller)
+    config_path.write_text(correct_config)
+    cluster.start_child_node(controller)
+    time.sleep(6)
+    try:
+        write_status = Volume(is_writer=True, config=writer_config).write_range(0, b"data")
+    except OpenError as error:
+        write_status = str(error)[:100]
+    summary = (
+        f"expected a refused write after {get_output(revocation)!r}; got {write_status}; the status"
+        f" was {status}"
+    )
+    check_outcome(revocation.returncode != 0 or write_status != "ok", summary)

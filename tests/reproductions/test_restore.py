@@ -1,6 +1,9 @@
 """`metadata backup` and `metadata restore`."""
 
+import shutil
 import time
+
+import pytest
 
 from testbed.client import Volume, describe_page, make_page, write_and_close, write_pages
 from testbed.cluster import CHUNKSERVERS, start_cluster
@@ -288,3 +291,45 @@ def test_resize_after_restore_fences_writer():
     statuses = [writer.write_range(offset, make_page("after-resize")) for offset in (CHUNK_SIZE, 0)]
     outcome = f"writes to chunks 1 and 0 gave {statuses}"
     check_outcome(statuses == ["ok", "ok"], f"expected both writes to succeed; {outcome}")
+
+
+@pytest.mark.parametrize("variant", ["two-restores", "single-restore"])
+def test_restore_forgets_deletion_of_unlisted_volume(variant):
+    """K133: a volume is deleted while two of its nodes are down. A backup from before its creation
+    is restored, and with `two-restores` then one that has it. Control: only the latter."""
+    is_single_restore = variant == "single-restore"
+    cluster = start_cluster("--chunkservers", "6", "--lease-duration", "5s")
+    older_backup = back_up_metadata(cluster, "older.backup")
+    cluster.create_volume()
+    write_and_close({0: "deleted"})
+    newest_backup = back_up_metadata(cluster)
+    down_names = cluster.get_backups()
+    time.sleep(3)
+    cluster.kill_nodes(down_names)
+    cluster.run("volume", "delete", "db", "--force")
+    cluster.create_volume()
+    write_and_close({0: "current"})
+    time.sleep(2)
+    controllers = cluster.list_names("controller")
+    members = cluster.list_names("etcd")
+    cluster.kill_nodes(controllers + members)
+    for name in members:
+        shutil.rmtree(cluster.get_data_directory(name))
+    cluster.try_start_nodes(members + controllers)
+    cluster.get_leader()
+    if not IS_CONTROL:
+        cluster.run("metadata", "restore", older_backup)
+        time.sleep(5)
+    if IS_CONTROL or not is_single_restore:
+        cluster.run("metadata", "restore", newest_backup, "--overwrite")
+    cluster.try_start_nodes(down_names)
+    is_healthy = poll_until(cluster.is_healthy, 20, 0.5)
+    contents = {}
+    for volume in cluster.query_json("volume", "list")["volumes"]:
+        status, data = Volume(volume["name"], timeout_s=2).read_range(0, PAGE_SIZE)
+        contents[volume["name"]] = describe_page(data) if status == "ok" else status[:7]
+    outcome = (
+        f"expected no volume to serve 'deleted'; healthy is {is_healthy}, and the reads gave"
+        f" {contents}"
+    )
+    check_outcome("'deleted'" not in contents.values(), outcome)
