@@ -50,7 +50,7 @@ test-fault: build
 
 test-reproductions: build
 	cmake --build build --parallel $(JOBS) --target reproduction_programs
-	$(PYTHON) -m pytest --jobs $(shell echo $$(( $(JOBS) * 3 / 4 + 1 ))) -rfEx tests/reproductions
+	$(PYTHON) -m pytest tests/reproductions -rfEx --jobs=$(shell echo $$(( $(JOBS) * 3 / 4 + 1 )))
 
 # The other tests with hooks run under the asan preset.
 test-simulation: packages
