@@ -19,7 +19,7 @@ from testbed.client import OpenError, Volume, try_open_writer, write_and_close
 from testbed.cluster import CHUNKSERVERS, Cluster, start_cluster
 from testbed.metadata import back_up_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.processes import run_in_child
+from testbed.processes import get_output, run_in_child
 from testbed.proxy import TcpProxy
 from testbed.timing import poll_until
 from testbed.units import PAGE_SIZE
@@ -368,3 +368,35 @@ def test_half_upgraded_restore_loses_revocation(variant):
         revoked_ids and status != "ok",
         f"expected 1 revoked ID and a refused write; got {revoked_ids} and '{status}'",
     )
+
+
+def test_revocation_on_one_chunkserver_is_lost():
+    """K137: only one chunkserver has saved a revocation when etcd is lost, and it starts last after
+    the restore. Control: two have."""
+    credential_id = "0123456789abcdef"
+    cluster = start_cluster()
+    cluster.create_volume()
+    backup_path = back_up_metadata(cluster)
+    chunkservers, controllers, members = (
+        cluster.list_names(role) for role in ("chunkserver", "controller", "etcd")
+    )
+    cluster.kill_nodes(chunkservers[:1 if IS_CONTROL else 2])
+    cluster.run("credentials", "revoke", "--id", credential_id)
+    time.sleep(7)
+    cluster.kill_nodes(chunkservers + controllers + members)
+    for name in members:
+        shutil.rmtree(cluster.get_data_directory(name))
+    cluster.try_start_nodes(members + controllers)
+    cluster.get_leader()
+    cluster.run("metadata", "restore", backup_path)
+    cluster.try_start_nodes(chunkservers[:2])
+    time.sleep(5)
+    cluster.try_start_nodes(chunkservers[2:])
+    cluster.wait_until_healthy()
+    time.sleep(7)
+    revoked = get_output(cluster.run("credentials", "list-revoked"))
+    outcome = (
+        f"expected {credential_id} in `list-revoked`; got {revoked!r}, and the warnings"
+        f" {cluster.query_json('status').get('warnings')}"
+    )
+    check_outcome(credential_id in revoked, outcome)

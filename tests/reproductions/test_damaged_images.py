@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import struct
 import time
 
@@ -412,3 +413,65 @@ def test_late_mount_makes_damage_permanent():
         " hold it"
     )
     check_outcome(status == "ok" and data == expected, summary)
+
+
+def test_lost_table_write_after_crash():
+    """K134: a node is killed between a checkpoint's table write and its snapshot, and the next
+    write of that table page is lost. Control: it is killed after the snapshot."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True), os.urandom(16 * KIB)
+    volume.write_checked(0, os.urandom(16 * KIB))
+    time.sleep(1.5)
+    faulty = cluster.list_chunks()[0]["replicas"][0]
+    cluster.stop_node(faulty)
+    cluster.set_node_option(faulty, "injection.disk_latency", "100ms")
+    cluster.try_start_node(faulty)
+    time.sleep(4)
+    pid, image = cluster.get_pid(faulty), find_image(cluster, faulty)
+    volume.write_checked(2 * MIB, os.urandom(16 * KIB))  # Brings page 1 into the cache.
+    time.sleep(3)
+
+    def read_sector():
+        return read_file_range(image, BLOCK_SIZE, 512)
+
+    first_sector = read_sector()
+    for offset in (0, 4 * MIB):
+        volume.write_checked(offset, os.urandom(16 * KIB))
+    assert poll_until(
+        lambda: read_sector() != first_sector, interval_s=0.001
+    ), "no checkpoint wrote the table"
+    if IS_CONTROL:
+        time.sleep(2)
+    os.kill(pid, signal.SIGKILL)
+    old_sector = read_sector()
+    cluster.set_node_option(faulty, "injection.disk_latency", "0ms")
+    time.sleep(1)
+    cluster.try_start_node(faulty)
+    cluster.wait_until_healthy()
+    time.sleep(3)
+    volume.write_checked(2 * MIB + 32 * KIB, expected)
+    assert poll_until(lambda: read_sector() != old_sector), "no checkpoint after the restart"
+    time.sleep(2)
+    generations = [
+        struct.unpack_from("<Q", sector, 24)[0]
+        for sector in (first_sector, old_sector, read_sector())
+    ]
+    cluster.stop_node(faulty)
+    write_file_range(image, BLOCK_SIZE, old_sector)
+    cluster.try_start_node(faulty)
+    cluster.wait_until_healthy()
+    for _ in range(10):
+        if (primary := cluster.get_primary()) == faulty:
+            break
+        cluster.restart_nodes([primary])
+    assert primary == faulty, f"{faulty} did not become the primary"
+    status, data = volume.read_range(2 * MIB + 32 * KIB, len(expected))
+    result = (
+        status
+        if status != "ok"
+        else "the data" if data == expected else "zeros" if not any(data) else "other bytes"
+    )
+    summary = f"expected the data; got {result}, with the generations {generations}"
+    check_outcome(result == "the data", summary)

@@ -418,3 +418,52 @@ def test_delete_destroys_volume_opened_after_backup():
         deletion.returncode != 0,
         f"expected a refusal because the volume is open; got: {get_output(deletion)[:80]}",
     )
+
+
+@pytest.mark.parametrize("variant", ["bench", "leader-change"])
+def test_closed_writer_blocks_deletion(variant):
+    """K135: `cleat bench` ends, or a writer closes during a change of leader, 35 s before `volume
+    delete`. Control: a writer closes with no fault."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    if IS_CONTROL:
+        write_and_close({0: "data"})
+    elif variant == "leader-change":
+        writer = Volume(is_writer=True)
+        cluster.kill_nodes([cluster.get_leader()])
+        writer.close_volume()
+    else:
+        cluster.run(
+            "bench", "db", "--duration", "1s", "--warmup", "0s", "--rate", "200", "--working-set",
+            "8MiB", "--spin", "0s",
+        )
+    time.sleep(35)
+    deletion = cluster.run("volume", "delete", "db", check=False)
+    outcome = (
+        f"expected the deletion of a volume without users; it exited with {deletion.returncode}:"
+        f" {get_output(deletion)[:120]}"
+    )
+    check_outcome(deletion.returncode == 0, outcome)
+
+
+def test_resize_unfences_writer_after_forced_recovery():
+    """K136: a forced recovery fences an idle writer, which then writes to a chunk that a later
+    resize adds. Control: the resize comes first."""
+    cluster = start_cluster("--chunkservers", "6")
+    cluster.create_volume("db", "20GiB")
+    writer = Volume(is_writer=True, timeout_s=10)
+    if IS_CONTROL:
+        cluster.run("volume", "resize", "db", "--size", "30GiB")
+    survivor, *lost_names = cluster.list_chunks()[1]["replicas"]
+    write_pages(writer, {0: "log", CHUNK_SIZE: "page"})
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(lost_names)
+    for name in lost_names:
+        cluster.wipe_node(name)
+    cluster.try_start_nodes(lost_names)
+    cluster.run("volume", "force-recover", "db", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    cluster.run("volume", "resize", "db", "--size", "30GiB")
+    status = writer.write_range(2 * CHUNK_SIZE, make_page("later"))
+    outcome = f"expected fenced; the old writer's write to chunk 2 gave {status[:40]}"
+    check_outcome(status.startswith("fenced"), outcome)
