@@ -324,6 +324,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_is_lease_renewed(RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
   response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));
+  response.set_is_removed(node.IsRemoved());
   context.summaries.AddToResponse(node, context.Now(), response);
   AddLostMembers(context.state, request.stats(), response);
   BuildAssignment(context.state, node, request.assignment_version(), response);

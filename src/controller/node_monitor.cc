@@ -49,6 +49,7 @@ void NodeMonitor::Tick() {
   for (NodeState* node : context_.state.GetNodes()) {
     UpdateLiveness(*node, now);
     UpdateReconciledFloor(*node);
+    RepeatLostRemoval(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
   }
   UpdateAbsence(now);
@@ -177,6 +178,18 @@ void NodeMonitor::UpdateReconciledFloor(NodeState& node) {
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 
+// The process was removed after a backup that has been restored.
+void NodeMonitor::RepeatLostRemoval(NodeState& node) {
+  if (!node.session.stats.was_removed() || node.IsBeingRemoved() || node.IsRemoved() ||
+      context_.writer.HasPendingWrite(node.id)) {
+    return;
+  }
+  spdlog::info("node {} was removed after the backup: removing it again", node.record.name());
+  proto::NodeRecord record = node.record;
+  record.set_state(proto::NodeRecord::REMOVING);
+  std::ignore = context_.writer.WriteNode(std::move(record));
+}
+
 void NodeMonitor::FinishRemoval(NodeState& node) {
   if (!node.chunks.empty() || node.usage.replica_count != 0 ||
       context_.writer.HasPendingWrite(node.id)) {
@@ -185,10 +198,23 @@ void NodeMonitor::FinishRemoval(NodeState& node) {
   // Every running node has reported once the earlier leader's leases have expired.
   const bool is_lost = IsDeclaredLost(node) && context_.Now() >= context_.inherited_lease_expiry;
   if (!is_lost && MayHoldUnverifiedReplicas(context_.state, node)) return;
+  tasks_.Add(StoreRemoval(node));
+}
+
+Task<> NodeMonitor::StoreRemoval(NodeState& node) {
   spdlog::info("node {} is removed", node.record.name());
   proto::NodeRecord record = node.record;
   record.set_state(proto::NodeRecord::REMOVED);
-  std::ignore = context_.writer.WriteNode(std::move(record));
+  // The disk may not have started in the running process, which its other disks then identify.
+  absl::btree_set<uint64_t> exit_tokens;
+  for (const NodeState* other : context_.state.GetNodes()) {
+    if (GetChunkserverName(other->record.name()) != GetChunkserverName(record.name())) continue;
+    exit_tokens.insert({other->record.exit_token(), other->session.stats.exit_token()});
+  }
+  exit_tokens.erase(0);
+  record.mutable_removal_exit_tokens()->Assign(exit_tokens.begin(), exit_tokens.end());
+  co_await context_.writer.WriteNode(std::move(record));
+  if (node.is_up) context_.state.RequestHeartbeat(node);
 }
 
 // So that a later leader also detects a rollback of the node's disk (M3).

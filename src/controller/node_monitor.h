@@ -23,7 +23,9 @@ class NodeMonitor {
   void UpdateSlowness(Instant now);
   void UpdateCopyRate();
   void UpdateReconciledFloor(NodeState& node);
+  void RepeatLostRemoval(NodeState& node);
   void FinishRemoval(NodeState& node);
+  Task<> StoreRemoval(NodeState& node);
   Task<> StorePositions(NodeState& node);
 
   LeaderContext& context_;

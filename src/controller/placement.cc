@@ -127,7 +127,7 @@ double GetFillRatio(const NodeState& node, int64_t extra_weight) {
 
 bool AcceptsReplicas(const NodeState& node) {
   return node.HasRunningShards() && node.IsActive() && !node.IsFull() && !node.is_being_replaced &&
-         !node.session.stats.is_stopping() &&
+         !node.session.stats.is_stopping() && !node.session.stats.was_removed() &&
          node.usage.replica_count < static_cast<int64_t>(kMaxReplicasPerNode);
 }
 

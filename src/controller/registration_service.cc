@@ -120,7 +120,13 @@ proto::NodeRecord MakeRecord(const NodeState* node, const proto::RegisterRequest
   record.set_boot_token(identity.boot_token());
   record.set_process_token(request.process_token());
   *record.mutable_positions() = request.positions();
-  if (record.state() == proto::NodeRecord::REMOVED) record.set_state(proto::NodeRecord::ACTIVE);
+  record.set_exit_token(request.exit_token());
+  // A process starts a disk's node again by itself, so only a new process shows an operator's
+  // intent.
+  if (record.state() == proto::NodeRecord::REMOVED &&
+      std::ranges::count(record.removal_exit_tokens(), request.exit_token()) == 0) {
+    record.set_state(proto::NodeRecord::ACTIVE);
+  }
   return record;
 }
 

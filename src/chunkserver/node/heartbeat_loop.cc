@@ -148,6 +148,7 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   if (response.needs_complete_report()) RequestHeartbeat();
   peers_.ApplyReleases(response);
   summary_.Apply(response);
+  if (response.is_removed()) conditions_.set_was_removed(true);
   if (!response.allows_floors() && context_.options.shard.supports_floors &&
       !release_check_.IsRunning()) {
     release_check_ = CheckControllerReleases();

@@ -25,6 +25,7 @@ proto::RegisterRequest MakeRequest(const NodeContext& context) {
   request.set_rack(context.options.rack);
   request.set_address(context.options.advertised_address);
   request.set_process_token(context.process_token);
+  request.set_exit_token(context.options.exit_token);
   request.set_known_version(context.known_version);
   request.set_revocation_digest(context.rpc.GetRevocations().GetDigest());
   for (const uint64_t position : context.GetPositions()) request.add_positions(position);

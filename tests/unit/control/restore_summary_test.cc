@@ -190,6 +190,23 @@ TEST_F(SummaryRestoreTest, ChunkWaitsForLaterNodesIfAMemberHasDeletedItsReplica)
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
+TEST_F(SummaryRestoreTest, NodeThatWasRemovedAfterTheBackupStaysRemovedUntilItRestarts) {
+  StartWithVolume(3, 3);
+  StartNode(AddNode("spare", nodes_[0].rack));
+  simulation_.RunFor(2s);
+  const proto::RestoreRequest backup = BackUp();
+  RemoveNode("node0");
+  ASSERT_TRUE(WaitUntil([&] { return DescribeNode("node0").name().empty(); }));
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  simulation_.RunFor(2s);
+  EXPECT_EQ(DescribeNode("node0").name(), "");
+  nodes_[0].machine->LosePower();
+  StartNode(nodes_[0]);
+  EXPECT_TRUE(WaitUntil([&] { return DescribeNode("node0").state() == "up"; }));
+}
+
 // The three old members agree with the backup, because the survivor of a forced recovery is rolled
 // back. Its two new members are stopped.
 class WitnessedForkRestoreTest : public SummaryRestoreTest {
