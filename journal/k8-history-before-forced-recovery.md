@@ -1,0 +1,25 @@
+# After a restore, a chunk served its history from before a forced recovery
+
+**Found by** the project's journal ([rollback-and-restore.md](rollback-and-restore.md)), which called it impossible to cover. An independent test of the operator's tools (model-run) showed it.
+
+**Symptom.** A forced recovery replaced two members. Its survivor was then rolled back, and the new members were stopped during a restore. The three old
+members agreed with the backup, and served old data. The same happened without a rollback or a forced recovery if two members were replaced while down and the third was drained.
+
+**Cause.** Three agreeing members were final. If one lacked its replica, every node had to report, but only those that the backup or a record named.
+
+**Fix.** The [cluster summary](k10-restore-undoes-resize.md) gives every node the names of all nodes, and the version of the last forced recovery. After a forced
+recovery that is later than the backup and than a chunk's record, that chunk waits for every node, and the status names one. In the reported case no running
+chunkserver had seen the recovery, but the controllers had. So a controller keeps the summary of metadata that it discards, as leader or as standby, and a restore over
+live metadata keeps its nodes.
+
+**Wrong guesses.** The forced bit of a record is cleared once the chunk serves, so a standby's copy no longer had it; the source's marker stays. The version was at first
+only in memory, and a simulator seed restarted the leader after the restore. It is now in the cluster record too.
+
+**What no process can know.** Let every node that ran during or after the recovery be stopped or rolled back, and let the controller that leads be restarted. Then the backup and
+each running disk have the same bytes as if all machines had stopped before the recovery, where serving is right. Only never serving would cover both. The
+new members then [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A standby that remembers more than the leader is not asked.
+
+**Cost.** After such a forced recovery, one lost node holds back every restored chunk until it is removed.
+
+**Tests.** `WitnessedForkRestoreTest`, `SummaryRestoreTest.ChunkWaitsForLaterNodesIfAMemberHasDeletedItsReplica`, `test_restore_serves_history_before_forced_recovery`, and
+`HideForcedRecovery` in the simulator, which catches the mutation `ignore_forced_recovery_after_backup`. `HiddenForkRestoreTest` has the case that no process can know.
