@@ -11,6 +11,9 @@ returned zeros. A drain copied them, and `cleat volume verify` then overwrote th
 each. A sector of an earlier generation is damage: it is neither read nor copied, and is repaired. The next generation is accepted too,
 because a crash can come between the table's write and the snapshot. The field was reserved and zero, so old images need no migration.
 
+An earlier release may already have spread such a loss. So a verification no longer overwrites the odd replica where the other two have
+never been written: its data is provably later, and they take it. Elsewhere a block's `seq` is only an upper bound, and proves nothing.
+
 **Rejected.** A checksum of each page in the snapshot: it is four times as large, and an interrupted update leaves a mixture of old and
 new sectors. One checksum for many pages: a read would have to load them all. A new image version: log version 4 already keeps earlier
 releases away.
@@ -18,4 +21,5 @@ releases away.
 **Cost.** The snapshot of a full chunk grows from 800 bytes to 6 KiB, and each checkpoint logs two. A full chunk takes about 25 KiB of
 memory. A sector that has missed a multiple of 256 writes, or one less, is not detected; a lost write misses exactly one.
 
-**Tests.** `DamageTest.LostTableWriteIsNotReadAsZeros`, `CorruptionTest.TablePageOfEveryEarlierCheckpointIsDamage`.
+**Tests.** `DamageTest.LostTableWriteIsNotReadAsZeros`, `DamageTest.TwoReplicasThatLackAWriteDoNotOverwriteTheThird`,
+`CorruptionTest.TablePageOfEveryEarlierCheckpointIsDamage`.

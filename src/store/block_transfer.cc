@@ -188,11 +188,12 @@ Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
   co_return digest;
 }
 
-Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, ImageBlocks blocks,
-                                          std::optional<Seq> changed_after,
+Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const CheckpointOverlay& overlay,
+                                          ImageBlocks blocks, std::optional<Seq> changed_after,
                                           uint64_t max_read_bytes) {
-  CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
-                            co_await view.ScanRuns(blocks.range, changed_after, max_read_bytes));
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const ChunkView::Scan scan,
+      co_await view.ScanRuns(blocks.range, changed_after, max_read_bytes, &overlay.written_pages));
   std::vector<TransferRun> runs;
   runs.reserve(scan.runs.size());
   for (const BlockRun& run : scan.runs) {
@@ -255,6 +256,18 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
   }
   if (data_offset != blocks.encoded.size()) co_return malformed;
   co_return runs;
+}
+
+std::vector<ByteRange> ListExportedRanges(std::string_view encoded) {
+  const uint64_t run_count =
+      ConsumeStruct<TransferHeader>(encoded).value_or(TransferHeader()).run_count;
+  std::vector<ByteRange> ranges;
+  while (ranges.size() < run_count) {
+    const auto run = ConsumeStruct<TransferRun>(encoded);
+    if (!run) break;
+    ranges.push_back(run->range);
+  }
+  return ranges;
 }
 
 Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update) {

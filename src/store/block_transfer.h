@@ -27,8 +27,9 @@ struct ExportedBlocks {
 };
 
 // See StoredReplica::ReadImage. `blocks` has the block-aligned range and the seq values.
-Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, ImageBlocks blocks,
-                                          std::optional<Seq> changed_after,
+// `overlay` is that of `view`.
+Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const CheckpointOverlay& overlay,
+                                          ImageBlocks blocks, std::optional<Seq> changed_after,
                                           uint64_t max_read_bytes);
 
 struct ImportedRun : BlockRun {
@@ -39,6 +40,8 @@ struct ImportedRun : BlockRun {
 // Validates what ExportBlocks returned on another machine.
 Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
                                                     const ImageBlocks& blocks);
+// Returns the ranges that `encoded`, from ExportBlocks, holds. Does not validate it.
+std::vector<ByteRange> ListExportedRanges(std::string_view encoded);
 // Writes each block atomically.
 Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update);
 

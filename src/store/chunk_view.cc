@@ -44,6 +44,30 @@ Task<Status> CopyParts(Task<Result<VerifiedBytes>> read, std::span<const ByteRan
 
 }  // namespace
 
+void CheckpointOverlay::Insert(const std::shared_ptr<const LoggedRecord>& record) {
+  const ByteRange range = record->header.range;
+  extents.Insert({range, record});
+  if (record->header.type != RecordType::kWrite) return;
+  for (uint64_t index = range.offset / kTablePageSpanBytes;
+       index * kTablePageSpanBytes < range.end(); ++index) {
+    written_pages.set(index);
+  }
+}
+
+BlockRun ChunkView::ClipToPages(BlockRun run,
+                                const std::bitset<kTablePageCount>& written_pages) const {
+  const auto has_page = [&](uint64_t index) {
+    return written_pages[index] || image_.IsMapped(index);
+  };
+  uint64_t index = run.range.offset / kTablePageSpanBytes;
+  const bool starts_with_page = has_page(index);
+  while (index * kTablePageSpanBytes < run.range.end() && has_page(index) == starts_with_page) {
+    ++index;
+  }
+  run.range = run.range.Intersect({0, index * kTablePageSpanBytes});
+  return starts_with_page ? run : BlockRun{run.range};
+}
+
 Task<> ChunkView::WaitForSlice() const {
   const bool is_foreground = flow_.work_class == WorkClass::kForeground;
   return image_.GetScheduler().WaitForSlice(is_foreground ? WorkClass::kBacklog : flow_.work_class);
@@ -178,8 +202,9 @@ std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange rang
   return blocks;
 }
 
-Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(ByteRange range, std::optional<Seq> changed_after,
-                                                  uint64_t max_read_bytes) const {
+Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(
+    ByteRange range, std::optional<Seq> changed_after, uint64_t max_read_bytes,
+    const std::bitset<kTablePageCount>* written_pages) const {
   Scan scan{.range = {range.offset, 0}};
   max_read_bytes = std::clamp<uint64_t>(max_read_bytes, 1, kMaxRequestBytes);
   uint64_t read_bytes = 0;
@@ -191,6 +216,7 @@ Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(ByteRange range, std::optional
     BlockRun run;
     if (changed && changed->range.offset == rest.offset) {
       run = {changed->range.Intersect(rest), changed->seq, changed->has_data};
+      if (written_pages != nullptr) run = ClipToPages(run, *written_pages);
     } else {
       if (rest.offset >= loaded_page_end && image_.EvictTablePage(rest.offset)) {
         loaded_page_end = AlignUp(rest.offset + 1, kTablePageSpanBytes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "store/concurrency.h"
@@ -17,6 +18,15 @@ struct OverlayRun : BlockRun {
   // If not, it is a single block, whose other bytes come from the image.
   bool is_covered = true;
   bool has_discard = false;
+};
+
+// The records of a checkpoint in progress.
+struct CheckpointOverlay {
+  void Insert(const std::shared_ptr<const LoggedRecord>& record);
+
+  ExtentMap extents;
+  // The table pages that a record writes, even if a later one discards those bytes.
+  std::bitset<kTablePageCount> written_pages;
 };
 
 // An image overlaid with log records. The caller keeps the records in the log, and keeps updates
@@ -46,11 +56,15 @@ class ChunkView {
   };
   // Lists the runs of the block-aligned `range` that changed after `changed_after`, or all of them,
   // until reading them would take about `max_read_bytes`. Reads the block table from disk.
+  // With `written_pages` of the overlay, a discard is no change to a page that was never written.
   Task<Result<Scan>> ScanRuns(ByteRange range, std::optional<Seq> changed_after,
-                              uint64_t max_read_bytes) const;
+                              uint64_t max_read_bytes,
+                              const std::bitset<kTablePageCount>* written_pages = nullptr) const;
 
  private:
   Task<> WaitForSlice() const;
+  // Returns the start of `run`. It is an unchanged hole if its pages will not exist.
+  BlockRun ClipToPages(BlockRun run, const std::bitset<kTablePageCount>& written_pages) const;
   Task<Result<VerifiedBytes>> ReadPiece(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadPieces(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadImageBytes(ByteRange range) const;

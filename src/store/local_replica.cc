@@ -52,18 +52,16 @@ Status LocalReplica::CheckRecoveredParts(bool has_image_file) const {
 void LocalReplica::FinishRecovery(bool has_image_file) {
   records_.AdvancePrefix();
   if (const Status status = CheckRecoveredParts(has_image_file); !status.ok()) Retire(status);
-  ExtentMap applying;
+  CheckpointOverlay applying;
   std::vector<ByteRange> damaged;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     // Its identity is intact, so it stays in the log, and its blocks are repaired like any others.
     if (record->IsDamaged()) damaged.push_back(record->header.range);
-    if (record->header.seq <= durable_.applying_seq) {
-      applying.Insert({record->header.range, record});
-    }
+    if (record->header.seq <= durable_.applying_seq) applying.Insert(record);
   });
-  if (!applying.IsEmpty()) {
+  if (!applying.extents.IsEmpty()) {
     CLEAT_COVER("store_recovered_interrupted_checkpoint");
-    applying_ = std::make_shared<ExtentMap>(std::move(applying));
+    applying_ = std::make_shared<CheckpointOverlay>(std::move(applying));
   }
   if (!damaged.empty()) CLEAT_COVER("store_recovered_damaged_record");
   state_.damage = durable_.damage;

@@ -151,6 +151,7 @@ class LocalReplica final : public StoredReplica,
   // In local_replica_reads.cc.
   // The image, overlaid with `applying_`, reflects every record through this seq.
   Seq GetImageSeq() const { return std::max(durable_.checkpoint.seq, next_.applying_seq); }
+  const ExtentMap* FindApplyingExtents() const { return applying_ ? &applying_->extents : nullptr; }
   ChunkView MakeView(const ExtentMap& overlay, DiskFlow flow);
   Task<Result<Buffer>> ReadPublished(ByteRange range, WorkClass work_class);
   Task<Result<RangeDigest>> DigestAt(ByteRange range, Seq seq, uint64_t max_read_bytes);
@@ -161,7 +162,8 @@ class LocalReplica final : public StoredReplica,
   Task<ImageLock> LockImage();
   Seq GetCheckpointLimit() const;
   Task<Result<Checkpoint>> WaitForCheckpoint(Seq last_seq);
-  Task<Checkpoint> CollectRecords(uint64_t max_charge, ExtentMap& overlay, ImageUpdate& update);
+  Task<Checkpoint> CollectRecords(uint64_t max_charge, CheckpointOverlay& overlay,
+                                  ImageUpdate& update);
   Task<Status> BeginUpdate(ImageUpdate& update, bool is_requested);
   Status FinishUpdate(ImageUpdate& update, const Status& status,
                       std::span<const ByteRange> written);
@@ -178,7 +180,7 @@ class LocalReplica final : public StoredReplica,
   RecordIndex records_;
   Image image_;
   // The records above the checkpoint through `next_.applying_seq`. Every read overlays them.
-  std::shared_ptr<const ExtentMap> applying_;
+  std::shared_ptr<const CheckpointOverlay> applying_;
   Epoch stable_epoch_ = 0;  // The sealed epoch at the last SetStableSeq.
   Seq retained_seq_ = UINT64_MAX;
   Seq required_seq_ = 0;  // Checkpoint through it without delay.

@@ -53,7 +53,7 @@ Result<LeadingRun> LocalReplica::FindLeadingRun(ByteRange range) const {
   const auto is_hole = [this](uint64_t page_index) {
     const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
     return !image_.IsMapped(page_index) && !HasWrite(&records_.GetPublished(), span) &&
-           !HasWrite(applying_.get(), span);
+           !HasWrite(FindApplyingExtents(), span);
   };
   uint64_t page_index = range.offset / kTablePageSpanBytes;
   const bool starts_with_hole = is_hole(page_index);
@@ -75,7 +75,7 @@ Task<Result<Buffer>> LocalReplica::ReadPublished(ByteRange range, WorkClass work
   if (range.empty()) co_return Buffer();
   const OperationBarrier::Token token = reads_.BeginOperation();
   ExtentMap overlay;
-  for (const ExtentMap* source : {&records_.GetPublished(), applying_.get()}) {
+  for (const ExtentMap* source : {&records_.GetPublished(), FindApplyingExtents()}) {
     if (source == nullptr) continue;
     for (const Extent& extent : source->FindAll(range)) {
       if (extent.GetSeq() > durable_.checkpoint.seq) overlay.Insert(extent);
@@ -138,14 +138,15 @@ Task<Result<ImageBlocks>> LocalReplica::ExportImage(ByteRange range,
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   CLEAT_CO_RETURN_IF_ERROR(ValidateRange(range));
   const OperationBarrier::Token token = reads_.BeginOperation();
-  const std::shared_ptr<const ExtentMap> overlay =
-      applying_ ? applying_ : std::make_shared<ExtentMap>();
-  const ChunkView view = MakeView(*overlay, {WorkClass::kRepair});
+  const std::shared_ptr<const CheckpointOverlay> overlay =
+      applying_ ? applying_ : std::make_shared<CheckpointOverlay>();
+  const ChunkView view = MakeView(overlay->extents, {WorkClass::kRepair});
   const ImageBlocks blocks{.range = WidenToBlocks(range),
                            .checkpoint_seq = GetImageSeq(),
                            .valid_at = std::max(GetImageSeq(), next_.image_valid_at)};
-  CLEAT_CO_ASSIGN_OR_RETURN(ExportedBlocks exported,
-                            co_await ExportBlocks(view, blocks, changed_after, max_read_bytes));
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      ExportedBlocks exported,
+      co_await ExportBlocks(view, *overlay, blocks, changed_after, max_read_bytes));
   if (exported.damage.IsEmpty()) co_return std::move(exported.blocks);
   AddDamage(exported.damage.GetRanges());
   if (policy == DamagePolicy::kMark &&

@@ -96,23 +96,23 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
   const ImageLock lock = co_await LockImage();
   if (!CheckUsable().ok() || GetCheckpointNeed() < Need::kEventual) co_return Status();
   ImageUpdate update(image_, reads_, WorkClass::kCheckpoint);
-  auto overlay = std::make_shared<ExtentMap>();
+  auto overlay = std::make_shared<CheckpointOverlay>();
   Checkpoint checkpoint = co_await CollectRecords(max_charge, *overlay, update);
   // A floor that was raised meanwhile releases the other records.
   if (next_.floor.seq != 0 && checkpoint.seq > next_.applying_seq) co_return Status();
   next_.stable_epoch = std::max(next_.stable_epoch, stable_epoch_);
   Status status;
-  if (!overlay->IsEmpty()) {
+  if (!overlay->extents.IsEmpty()) {
     applying_ = overlay;
     next_.applying_seq = std::max(next_.applying_seq, checkpoint.seq);
     status = co_await BeginUpdate(update, /*is_requested=*/false);
     // A damaged record becomes damaged blocks, which can be repaired.
-    const ChunkView view = MakeView(*overlay, {WorkClass::kCheckpoint});
+    const ChunkView view = MakeView(overlay->extents, {WorkClass::kCheckpoint});
     if (status.ok())
       status = co_await ApplyOverlay(view, update, context_.scheduler.GetSubmissionLock());
     if (status.ok()) status = co_await update.Commit();
     if (status.ok()) co_await context_.scheduler.WaitForRound();
-    status = FinishUpdate(update, status, ListOverwrittenRanges(*overlay, state_.damage));
+    status = FinishUpdate(update, status, ListOverwrittenRanges(overlay->extents, state_.damage));
   }
   overlay.reset();  // Otherwise it would keep the records, and then free them all in one slice.
   if (status.ok()) {
@@ -125,7 +125,7 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
   co_return status;
 }
 
-Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& overlay,
+Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, CheckpointOverlay& overlay,
                                               ImageUpdate& update) {
   Checkpoint checkpoint = next_.checkpoint;
   const Seq limit_seq = GetCheckpointLimit();
@@ -137,7 +137,7 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, ExtentMap& ov
     CLEAT_CHECK(record != nullptr);  // P3: only a partial replica lacks a final record.
     const RecordHeader& header = record->header;
     checkpoint.request_table.Apply(header);
-    overlay.Insert({header.range, record});
+    overlay.Insert(record);
     if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
     if (header.type == RecordType::kDiscard) update.MarkDiscarded(header.range);
     charge += record->GetCharge(context_.log) + record->GetOverflowCharge();
@@ -189,12 +189,11 @@ Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint, bool is_requ
   CLEAT_CO_RETURN_IF_ERROR(co_await SaveSnapshot(is_requested));
   if (applying_) {
     // Only a copy's target can be below it.
-    auto rest = std::make_shared<ExtentMap>();
+    auto rest = std::make_shared<CheckpointOverlay>();
     for (Seq next_seq = seq + 1; next_seq <= next_.applying_seq; ++next_seq) {
-      if (const auto record = records_.GetLive(next_seq))
-        rest->Insert({record->header.range, record});
+      if (const auto record = records_.GetLive(next_seq)) rest->Insert(record);
     }
-    applying_ = rest->IsEmpty() ? nullptr : std::move(rest);
+    applying_ = rest->extents.IsEmpty() ? nullptr : std::move(rest);
   }
   co_await reads_.WaitForEarlierOperations();
   do {

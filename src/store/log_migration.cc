@@ -90,8 +90,10 @@ class LogMerger {
     for (const LogFile& old_log : old_logs_) {
       superblock_.generation = std::max(superblock_.generation, old_log.GetSuperblock().generation);
     }
-    // With a lower version, a replica that a shard has lost would be created again (M2).
-    entries_.push_back({EncodeDescriptor(AssignmentDescriptor{assignment_version_})});
+    // With the lowest version alone, a replica that a shard has lost would be created again (M2).
+    // With the highest, one that a slower shard has not created yet would count as lost.
+    entries_.push_back({EncodeDescriptor(
+        AssignmentDescriptor{std::ranges::max(assignment_versions_), assignment_versions_})});
     const uint64_t max_entry_bytes = LogLimits(file.GetCapacity()).group_commit_bytes;
     for (std::span<const MergedEntry> rest = entries_; !rest.empty();) {
       size_t count = 1;
@@ -112,6 +114,7 @@ class LogMerger {
   Status SelectEntries(LogFile& file, const std::vector<RecoveredBatch>& batches) {
     absl::btree_map<uint64_t, ReplicaSnapshot> snapshots;  // By image ID.
     std::vector<std::pair<RecordDescriptor, MergedEntry>> records;
+    uint64_t& assignment_version = assignment_versions_.emplace_back(0);
     for (const RecoveredBatch& batch : batches) {
       for (const RecoveredEntry& entry : batch.entries) {
         CLEAT_ASSIGN_OR_RETURN(Descriptor descriptor,
@@ -128,7 +131,7 @@ class LogMerger {
         } else if (const auto* deletion = std::get_if<DeletionDescriptor>(&descriptor)) {
           snapshots.erase(deletion->image_id);
         } else if (const auto* assignment = std::get_if<AssignmentDescriptor>(&descriptor)) {
-          assignment_version_ = std::max(assignment_version_, assignment->version);
+          assignment_version = std::max(assignment_version, assignment->version);
         } else {
           return {StatusCode::kCorruptData, "the log is the result of another merge"};
         }
@@ -186,8 +189,8 @@ class LogMerger {
   Disk& disk_;
   std::deque<LogFile> old_logs_;
   std::vector<MergedEntry> entries_;
-  uint64_t assignment_version_ = 0;
-  Superblock superblock_;  // Of the merged log. `durable_position` is its head.
+  std::vector<uint64_t> assignment_versions_;  // By shard index.
+  Superblock superblock_;                      // Of the merged log. `durable_position` is its head.
 };
 
 Task<Status> ReplaceFirstLog(Disk& disk, uint32_t shard_count, uint64_t log_bytes) {

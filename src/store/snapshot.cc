@@ -147,6 +147,15 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
   return snapshot;
 }
 
+std::optional<Descriptor> DecodeAssignment(std::string_view bytes) {
+  const auto version = ConsumeStruct<uint64_t>(bytes);
+  if (!version) return std::nullopt;
+  AssignmentDescriptor assignment{*version};
+  ConsumeArray(bytes, bytes.size() / sizeof(uint64_t), assignment.shard_versions);
+  if (!bytes.empty()) return std::nullopt;
+  return assignment;
+}
+
 std::optional<Descriptor> DecodeDescriptor(std::string_view bytes) {
   switch (ConsumeStruct<DescriptorType>(bytes).value_or(DescriptorType())) {
     case DescriptorType::kRecord:
@@ -156,7 +165,7 @@ std::optional<Descriptor> DecodeDescriptor(std::string_view bytes) {
     case DescriptorType::kDeletion:
       return DecodeStruct<DeletionDescriptor>(bytes);
     case DescriptorType::kAssignment:
-      return DecodeStruct<AssignmentDescriptor>(bytes);
+      return DecodeAssignment(bytes);
     case DescriptorType::kPositionOffsets: {
       PositionOffsetsDescriptor positions;
       ConsumeArray(bytes, bytes.size() / sizeof(uint64_t), positions.offsets);
@@ -218,7 +227,8 @@ std::string EncodeDescriptor(const DeletionDescriptor& deletion) {
 }
 
 std::string EncodeDescriptor(const AssignmentDescriptor& assignment) {
-  return EncodeStruct(DescriptorType::kAssignment, assignment);
+  return EncodeStruct(DescriptorType::kAssignment, assignment.version)
+      .append(ViewArrayBytes<uint64_t>(assignment.shard_versions));
 }
 
 std::string EncodeDescriptor(const PositionOffsetsDescriptor& positions) {

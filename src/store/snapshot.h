@@ -55,6 +55,9 @@ struct DeletionDescriptor {
 
 struct AssignmentDescriptor {
   uint64_t version = 0;
+  // After a merge of logs, until the next version is stored: the version of each former shard, of
+  // which `version` is the highest. Otherwise empty.
+  std::vector<uint64_t> shard_versions;
 };
 
 // Only in a merged log, which keeps it for good. See Store::GetPositionOffsets.

@@ -59,6 +59,7 @@ class LocalStore final : public Store {
   Task<Status> DeleteReplica(ChunkId chunk) override;
   Task<Status> SetAssignmentVersion(uint64_t version) override;
   uint64_t GetAssignmentVersion() const override { return assignment_version_; }
+  uint64_t GetCreationVersion(ChunkId chunk) const override;
   Status CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const override;
   bool HasReserveFor(uint64_t payload_bytes) const override;
   bool IsLowOnSpace() const override;
@@ -92,6 +93,7 @@ class LocalStore final : public Store {
   uint64_t assignment_version_ = 0;
   uint64_t next_assignment_version_ = 0;        // Possibly not durable yet.
   std::shared_ptr<LogEntry> assignment_entry_;  // The last one appended.
+  std::vector<uint64_t> shard_versions_;        // See AssignmentDescriptor.
   std::vector<uint64_t> position_offsets_;
   mutable std::optional<Instant> space_sample_time_;
   mutable bool is_low_on_space_ = false;
@@ -129,8 +131,9 @@ Status LocalStore::ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& 
     superseded = std::exchange(state.position_offsets_entry, std::move(entry));
     position_offsets_ = std::move(positions->offsets);
   } else {
-    assignment_version_ = next_assignment_version_ =
-        std::get<AssignmentDescriptor>(descriptor).version;
+    auto& assignment = std::get<AssignmentDescriptor>(descriptor);
+    assignment_version_ = next_assignment_version_ = assignment.version;
+    shard_versions_ = std::move(assignment.shard_versions);
     superseded = std::exchange(assignment_entry_, std::move(entry));
   }
   if (superseded) log_.Release(*superseded);
@@ -260,10 +263,18 @@ Task<Status> LocalStore::SetAssignmentVersion(uint64_t version) {
   log_.AppendMetadata({.entry = entry,
                        .predecessor = std::exchange(assignment_entry_, entry),
                        .on_completion = [this, version, promise](const Status& status) {
-                         if (status.ok()) assignment_version_ = version;
+                         if (status.ok()) {
+                           assignment_version_ = version;
+                           shard_versions_.clear();
+                         }
                          promise.Set(status);
                        }});
   return promise.GetTask();
+}
+
+uint64_t LocalStore::GetCreationVersion(ChunkId chunk) const {
+  if (shard_versions_.empty()) return assignment_version_;
+  return shard_versions_[GetShardIndex(chunk, static_cast<uint32_t>(shard_versions_.size()))];
 }
 
 Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const {

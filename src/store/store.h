@@ -63,6 +63,9 @@ class Store {
   virtual Task<Status> DeleteReplica(ChunkId chunk) = 0;
   virtual Task<Status> SetAssignmentVersion(uint64_t version) = 0;
   virtual uint64_t GetAssignmentVersion() const = 0;
+  // The version through which the replica of `chunk` has been created, if it was assigned. It is
+  // lower than the above only between a merge of logs and the next SetAssignmentVersion.
+  virtual uint64_t GetCreationVersion(ChunkId chunk) const = 0;
 
   // Whether a new record should be accepted now. Fails with kTooLarge if it can never fit, with
   // kNoSpace if the log is full because the disk is, and with kUnavailable if the log or the queue

@@ -39,6 +39,7 @@ class Startup {
   Task<Status> Run() {
     CLEAT_CO_RETURN_IF_ERROR(co_await LoadIdentity());
     const Task<> version_load = LoadKnownVersion(context_);
+    if (identity_.cluster_id() != 0) CLEAT_CO_RETURN_IF_ERROR(co_await CheckCluster(version_load));
     if (!is_damaged_) {
       // M3: the disk has the new boot count before etcd does.
       if (identity_.registered_boot_count() == identity_.boot_count()) {
@@ -146,8 +147,48 @@ class Startup {
     co_return status.WithContext("opening the data directory");
   }
 
-  Task<Status> Register() {
+  // Waits for a leader.
+  template <typename Request, typename Response>
+  Task<Result<Response>> CallLeader(Method<Request, Response> method, Request request) {
     for (size_t conflict_count = 0;;) {
+      Result<Response> response =
+          co_await context_.controllers.Call(method, request, kQueuedCallTimeout, kAttemptTimeout);
+      if (response.status().code() == StatusCode::kTimeout) {
+        spdlog::warn("not registered yet: {}", response.status());
+        continue;
+      }
+      // One of the controllers may lead another cluster.
+      if (response.status().code() != StatusCode::kConflict ||
+          ++conflict_count >= context_.controllers.GetControllerCount()) {
+        co_return response;
+      }
+    }
+  }
+
+  // Before the first write, so that another cluster's directory stays as it is. A leader of any
+  // release compares the cluster IDs first, and then refuses a boot count that it has not seen.
+  Task<Status> CheckCluster(const Task<>& version_load) {
+    proto::HeartbeatRequest request;
+    request.set_cluster_id(identity_.cluster_id());
+    request.set_node_id(context_.id.value);
+    request.set_boot_count(UINT64_MAX);
+    const auto is_own_cluster = [](const Status& status) {
+      return status.code() == StatusCode::kNotFound || status.code() == StatusCode::kFenced;
+    };
+    // A failover may be waiting for this node, so the first attempt does not wait for the disk.
+    Status status =
+        (co_await context_.controllers.Call(kHeartbeat, request, kResendDelay)).status();
+    if (is_own_cluster(status)) co_return Status();
+    // A restore of lost metadata needs the version.
+    co_await version_load.WaitUntilDone();
+    request.set_known_version(context_.known_version);
+    status = (co_await CallLeader(kHeartbeat, request)).status();
+    co_return is_own_cluster(status) ? Status()
+                                     : status.WithContext("registering with the controller");
+  }
+
+  Task<Status> Register() {
+    while (true) {
       proto::RegisterRequest request = MakeRequest(context_);
       request.set_is_new_disk(is_new_disk_);
       request.set_is_damaged(is_damaged_);
@@ -158,17 +199,7 @@ class Startup {
       }
       request.set_can_raise_boot_count(true);
       request.set_erased_disk_id(erased_disk_id_);
-      const auto response = co_await context_.controllers.Call(kRegister, request,
-                                                               kQueuedCallTimeout, kAttemptTimeout);
-      if (response.status().code() == StatusCode::kTimeout) {
-        spdlog::warn("not registered yet: {}", response.status());
-        continue;
-      }
-      // One of the controllers may lead another cluster.
-      if (response.status().code() == StatusCode::kConflict &&
-          ++conflict_count < context_.controllers.GetControllerCount()) {
-        continue;
-      }
+      const auto response = co_await CallLeader(kRegister, request);
       CLEAT_CO_RETURN_IF_ERROR(response.status().WithContext("registering with the controller"));
       identity_.set_cluster_id(response->cluster_id());
       if (response->reset_boot_count() != 0) {

@@ -66,7 +66,7 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
                  replica_.GetChunk(), range.offset, range.end());
       const std::optional<size_t> outlier = FindOutlier(values);
       repair = step.finding;
-      if (outlier) repair = co_await RepairBlocks(*outlier, {.corrupt_ranges = {range}});
+      if (outlier) repair = co_await RepairDifference(*outlier, range);
     }
     RecordDifference(range, /*is_unrepaired=*/!repair.ok());
   }

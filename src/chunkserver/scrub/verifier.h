@@ -69,12 +69,17 @@ class Verifier {
   Task<Result<bool>> RepairStep(size_t index, ByteRange& range);
   // Replaces the corrupt ranges of `damage`, as far as a source has them. Fails as RepairLocal.
   Task<Status> RepairBlocks(size_t target, RangeDigest damage);
+  // `outlier` differs from the other two in `range`, with valid checksums.
+  Task<Status> RepairDifference(size_t outlier, ByteRange range);
+  // Copies the blocks of `range` that `source` has ever had written or discarded, and returns the
+  // others.
+  Task<Result<RangeSet>> CopyWrittenBlocks(size_t source, size_t target, ByteRange range);
   // Removes what it has copied from `ranges`.
   Task<Status> CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
                                 bool is_target_unreadable);
-  // Copies the beginning of `range`, and returns the offset that it reached.
-  Task<Result<uint64_t>> CopyBlocks(size_t source, size_t target, ByteRange range,
-                                    uint32_t max_read_bytes);
+  // Copies the beginning of `request.range`, and returns what the source has sent.
+  Task<Result<Packet<ImageHeader>>> CopyBlocks(size_t source, size_t target,
+                                               ReadImageRequest request);
 
   // Runs a peer method on the replica with `index`, local or remote.
   template <typename Request, typename Body>

@@ -7,8 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/scrub/verifier.h"
-#include "store/block_table.h"
-#include "store/chunk_view.h"
+#include "store/block_transfer.h"
 
 namespace cleat {
 namespace {
@@ -167,15 +166,19 @@ Task<Status> Verifier::CopyIntactBlocks(size_t source, size_t target, RangeSet& 
       for (const ByteRange corrupt : digest.corrupt_ranges) intact.Erase(corrupt);
       while (!intact.IsEmpty()) {
         const ByteRange range = intact.GetRanges().front();
-        Result<uint64_t> end = co_await CopyBlocks(source, target, range, kRepairStepBytes);
-        if (end.status().code() == StatusCode::kUnavailable && is_target_unreadable) {
+        ReadImageRequest request{
+            .range = range, .includes_unchanged = 1, .max_read_bytes = kRepairStepBytes};
+        auto image = co_await CopyBlocks(source, target, request);
+        if (image.status().code() == StatusCode::kUnavailable && is_target_unreadable) {
           // An unreadable table page can only be replaced whole.
-          const ByteRange span{AlignDown(range.offset, kTablePageSpanBytes), kTablePageSpanBytes};
-          end = co_await CopyBlocks(source, target, span, 2 * kTablePageSpanBytes);
+          request.range = {AlignDown(range.offset, kTablePageSpanBytes), kTablePageSpanBytes};
+          request.max_read_bytes = 2 * kTablePageSpanBytes;
+          image = co_await CopyBlocks(source, target, request);
         }
-        CLEAT_CO_RETURN_IF_ERROR(end);
-        const ByteRange copied = ByteRange::FromBounds(range.offset, *end);
-        if (copied.empty()) co_return Status(StatusCode::kUnavailable, "the source sent no block");
+        CLEAT_CO_RETURN_IF_ERROR(image);
+        const ByteRange copied = image->body.range;
+        if (!copied.Overlaps(range))
+          co_return Status(StatusCode::kUnavailable, "no block was sent");
         intact.Erase(copied);
         ranges.Erase(copied);
       }
@@ -184,17 +187,48 @@ Task<Status> Verifier::CopyIntactBlocks(size_t source, size_t target, RangeSet& 
   co_return failure;
 }
 
-Task<Result<uint64_t>> Verifier::CopyBlocks(size_t source, size_t target, ByteRange range,
-                                            uint32_t max_read_bytes) {
+// Two replicas may agree because one was copied from the other, which had lost a write. Where they
+// have never been written, the outlier's data is provably later.
+Task<Status> Verifier::RepairDifference(size_t outlier, ByteRange range) {
+  checkpoint_limit_ = std::min(checkpoint_limit_, sequencer_.GetStableSeq());
+  const size_t first = (outlier + 1) % kReplicaCount;
+  const size_t second = (outlier + 2) % kReplicaCount;
+  CLEAT_CO_ASSIGN_OR_RETURN(const RangeSet unwritten,
+                            co_await CopyWrittenBlocks(first, outlier, range));
+  for (const ByteRange gap : unwritten.GetRanges()) {
+    for (const size_t target : {first, second}) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await CopyWrittenBlocks(outlier, target, gap));
+    }
+  }
+  CLEAT_COVER("blocks_repaired");
+  ++replica_.GetContext().metrics.repair_count;
+  co_return Status();
+}
+
+Task<Result<RangeSet>> Verifier::CopyWrittenBlocks(size_t source, size_t target, ByteRange range) {
+  RangeSet unwritten;
+  unwritten.Insert(range);
+  while (!range.empty()) {
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const Packet<ImageHeader> image,
+        co_await CopyBlocks(source, target, {.range = range, .max_read_bytes = kRepairStepBytes}));
+    for (const ByteRange copied : ListExportedRanges(image.payload.view())) unwritten.Erase(copied);
+    range = ByteRange::FromBounds(image.body.range.end(), range.end());
+  }
+  co_return unwritten;
+}
+
+Task<Result<Packet<ImageHeader>>> Verifier::CopyBlocks(size_t source, size_t target,
+                                                       ReadImageRequest request) {
+  request.min_checkpoint_seq = checkpoint_limit_;
   CLEAT_CO_ASSIGN_OR_RETURN(Packet<ImageHeader> image,
-                            co_await Call(source, kReadImage, ServeReadImage,
-                                          {{.range = range,
-                                            .min_checkpoint_seq = checkpoint_limit_,
-                                            .includes_unchanged = 1,
-                                            .max_read_bytes = max_read_bytes}}));
+                            co_await Call(source, kReadImage, ServeReadImage, {request}));
+  if (image.body.range.offset != request.range.offset || image.body.range.empty()) {
+    co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
+  }
   CLEAT_CO_RETURN_IF_ERROR(
-      co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, std::move(image.payload)}));
-  co_return image.body.range.end();
+      co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, image.payload}));
+  co_return image;
 }
 
 }  // namespace cleat

@@ -165,7 +165,7 @@ bool ChunkTable::Assign(ChunkAssignment assignment) {
   }
   Entry& entry = entries_[id];
   entry.assignment = std::move(assignment);
-  if (entry.assignment.added_version > durable_version_) {
+  if (entry.assignment.added_version > context_.store.GetCreationVersion(id)) {
     // Repeating it for a replica that a crash left behind changes nothing.
     entry.creation = CreateReplica(entry);
     return true;
@@ -192,20 +192,21 @@ Task<> ChunkTable::CreateReplica(Entry& entry) {
       assignment.chunk, assignment.replica_id, assignment.epoch, assignment.initial_writer_epoch);
   if (!status.ok()) co_return;
   // Until then a restart would create it again, so it must not vote.
-  while (durable_version_ < assignment.added_version) co_await version_became_durable_.Wait();
+  while (context_.store.GetCreationVersion(assignment.chunk) < assignment.added_version) {
+    co_await version_became_durable_.Wait();
+  }
   Activate(entry);
 }
 
 Task<> ChunkTable::StoreVersion(uint64_t version) {
   if (!(co_await context_.store.SetAssignmentVersion(version)).ok()) co_return;
-  durable_version_ = std::max(durable_version_, version);
   version_became_durable_.NotifyAll();
 }
 
 void ChunkTable::Activate(Entry& entry) {
-  // M2: a replica that a restart would create again must not vote.
-  CLEAT_CHECK(durable_version_ >= entry.assignment.added_version);
   const ChunkId id = entry.assignment.chunk;
+  // M2: a replica that a restart would create again must not vote.
+  CLEAT_CHECK(context_.store.GetCreationVersion(id) >= entry.assignment.added_version);
   std::shared_ptr<StoredReplica> stored = context_.store.FindReplica(id);
   const bool is_present = stored && stored->GetState().replica_id == entry.assignment.replica_id;
   if (!is_present || stored->GetState().is_damaged) {

@@ -16,7 +16,6 @@ class ChunkTable {
   explicit ChunkTable(ShardContext& context)
       : context_(context),
         applied_version_(context.store.GetAssignmentVersion()),
-        durable_version_(applied_version_),
         file_checks_(RunFileChecks()) {}
 
   // See ShardControl.
@@ -54,7 +53,6 @@ class ChunkTable {
 
   ShardContext& context_;
   uint64_t applied_version_;
-  uint64_t durable_version_;
   Condition version_became_durable_;
   bool is_stopped_ = false;
   // An epoch has one merge, even if its chunk is unassigned and assigned again.

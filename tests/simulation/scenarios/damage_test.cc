@@ -14,6 +14,7 @@ class DamageTest : public ScenarioTest {
   static constexpr size_t kCellCount = 8;
   static constexpr uint64_t kCellBytes = 16 * kKiB;
   static constexpr size_t kDamagedCell = 3;
+  static constexpr size_t kGenerationOffset = 24;  // In a table sector.
 
   void StartWithWriter(ClusterOptions options = {}) {
     StartCluster(std::move(options), kCellCount, kCellBytes);
@@ -48,6 +49,11 @@ class DamageTest : public ScenarioTest {
   static std::string FindImageName(Node& node) {
     std::vector<std::string> names = node.machine.GetDrive().ListFileNames();
     return *std::ranges::find_if(names, [](const auto& name) { return name.ends_with(".image"); });
+  }
+
+  static std::string ReadTablePage(Node& node) {
+    return std::string(
+        node.machine.GetDrive().FindFile(FindImageName(node))->GetBlock(0).data.view());
   }
 
   void CorruptBlock(Node& node, size_t cell = kDamagedCell) {
@@ -254,6 +260,29 @@ TEST_F(DamageTest, LostTableWriteIsNotReadAsZeros) {
   WipeNode(*second_backup_);
   StartNodes({second_backup_});
   simulation.RunFor(15s);
+  CheckContents();
+}
+
+// An earlier release may have left such replicas: its table pages had no generation.
+TEST_F(DamageTest, TwoReplicasThatLackAWriteDoNotOverwriteTheThird) {
+  StartWithWriter();
+  ASSERT_TRUE(IsOk(WriteCell(0)));
+  simulation.RunFor(1s);
+  std::map<Node*, std::string> old_pages;
+  for (Node* node : {primary_, first_backup_}) old_pages[node] = ReadTablePage(*node);
+  ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+  simulation.RunFor(1s);
+  for (auto& [node, page] : old_pages) {
+    const std::string new_page = ReadTablePage(*node);
+    page.replace(kGenerationOffset, 1, new_page, kGenerationOffset, 1);
+    page.replace(kSectorBytes, std::string::npos, new_page, kSectorBytes);
+    page.replace(0, 4, ViewBytes(ComputeCrc32c(page.substr(4, kSectorBytes - 4))));
+    node->machine.GetDrive()
+        .FindFile(FindImageName(*node))
+        ->SetBlock(0, FileBlock::CopyFrom(page.data()), /*durable=*/true);
+  }
+  ASSERT_EQ(cluster->RunTask(GetAdministrator().VerifyChunk({volume->id, 0})).code(),
+            StatusCode::kCorruptData);
   CheckContents();
 }
 

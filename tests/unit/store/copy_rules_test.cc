@@ -48,6 +48,23 @@ TEST_F(CopyRulesTest, CopyResumesAtTheFirstRangeThatItLacks) {
   EXPECT_EQ(target_->GetState().copy->next_offset, kGiB);
 }
 
+TEST_F(CopyRulesTest, DiscardInCheckpointInProgressCreatesNoTablePageForUnwrittenRange) {
+  BeginCopy();
+  store_.GetDrive().SetFilter(
+      [](const DiskOperation& operation) { return operation.type == DiskOperationType::kSync; });
+  Write(kGiB, "written");
+  Discard({kGiB, 2 * kGiB + 1});
+  const Task<Result<Checkpoint>> checkpoint = replica_->CheckpointNow();
+  simulation_.RunFor(1s);
+  ASSERT_FALSE(checkpoint.IsDone());
+  EXPECT_OK(Await(target_->WriteImage(ReadBlocks())));
+  // A replica that holds the write must still learn of its discard from this one.
+  EXPECT_EQ(target_->FindLeadingRun({kGiB, 3 * kGiB})->length, 2 * kMiB);
+  const LeadingRun rest = *target_->FindLeadingRun({kGiB + 2 * kMiB, 3 * kGiB});
+  EXPECT_TRUE(rest.is_hole);
+  EXPECT_EQ(rest.length, 3 * kGiB);
+}
+
 // Otherwise a replica of epoch 1 would trust its own records below the copied checkpoint.
 TEST_F(CopyRulesTest, CopiedCheckpointCountsAsStableInTheSealedEpoch) {
   EXPECT_OK(Await(target_->Seal(3)));

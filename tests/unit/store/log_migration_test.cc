@@ -366,6 +366,27 @@ TEST_F(LogMigrationTest, DamagedPayloadCostsOnlyItsRecord) {
   EXPECT_EQ(ReadContents().replicas, expected_.replicas);
 }
 
+TEST_F(LogMigrationTest, EachShardKeepsItsVersionUntilTheNextIsStored) {
+  FillStores();
+  const auto list_versions = [this] {
+    std::vector<uint64_t> versions;
+    for (uint64_t index = 0; index < kShardCount; ++index) {
+      versions.push_back(stores_[0]->GetCreationVersion({VolumeId{kShardCount}, index}));
+    }
+    return versions;
+  };
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    Crash();
+    EXPECT_OK(Await(MergeAndOpen()));
+    EXPECT_EQ(list_versions(), (std::vector<uint64_t>{40, 90, 40}));
+  }
+  EXPECT_OK(Await(stores_[0]->SetAssignmentVersion(90)));
+  EXPECT_EQ(list_versions(), std::vector<uint64_t>(kShardCount, 90));
+  Crash();
+  EXPECT_OK(Await(MergeAndOpen()));
+  EXPECT_EQ(list_versions(), std::vector<uint64_t>(kShardCount, 90));
+}
+
 TEST_F(LogMigrationTest, MissingLogIsDamageAndChangesNoFile) {
   FillStores();
   drive_.DeleteFiles(GetLogFileName(2));
