@@ -19,7 +19,7 @@ member would return to a later epoch, and would have to replace its good copy wi
 transfer with marks, so its copy waits for its upgrade.
 
 **What remains.** If the controller counts a member as lost although its disk will return, and the other two lack the block, the block
-is lost. The marks cover 16 KiB or, for a damaged table sector, 256 KiB, in which the receiver's older blocks cannot be shown current.
+is lost. The first version of this fix could also [overwrite a good copy](damage-mark-overwrote-good-block.md).
 
 **Tests.** `DamageTest.*StopsNo*`, `DamageTest.DamageIsNotCopiedWhileAnAbsentMemberHasTheBlock`,
 `test_export_keeps_the_intact_blocks_of_a_damaged_replica`.

@@ -54,6 +54,8 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
     sector = {};
     sector.states.fill(BlockState::kDamaged);
     sector.seqs.fill(std::numeric_limits<Seq>::max());
+    // Beside a sector that has missed a write, the slots may have missed it too.
+    if (!is_own) sector.lost_entries = UINT64_MAX;
   }
   return {};
 }
@@ -83,6 +85,7 @@ void TablePage::SetBlock(uint64_t offset, BlockState state, BlockChecksum checks
   sector.states[index] = state;
   sector.crcs[index] = checksum.value;
   const uint64_t bit = uint64_t{1} << index;
+  sector.lost_entries &= ~bit;
   sector.hashed_blocks = (sector.hashed_blocks & ~bit) | (checksum.has_hash ? bit : 0);
   Seq& last_modified = sector.seqs[index / kBlocksPerSeq];
   last_modified = std::max(last_modified, seq);

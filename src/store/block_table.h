@@ -69,6 +69,11 @@ class TablePage {
 
   BlockState GetState(uint64_t offset) const { return GetSector(offset).states[GetIndex(offset)]; }
   BlockChecksum GetChecksum(uint64_t offset) const;
+  // Whether the block is kDamaged only because its sector failed its checksum, and has not been
+  // written since. Its slots then hold its contents.
+  bool HasLostEntry(uint64_t offset) const {
+    return (GetSector(offset).lost_entries >> GetIndex(offset) & 1) != 0;
+  }
   // No record after this seq changed the block.
   Seq GetSeq(uint64_t offset) const {
     return GetSector(offset).seqs[GetIndex(offset) / kBlocksPerSeq];
@@ -88,7 +93,8 @@ class TablePage {
     uint64_t sector_index = 0;
     uint64_t generation = 0;
     uint64_t hashed_blocks = 0;  // A bit for each block: BlockChecksum::has_hash.
-    std::array<uint64_t, 3> reserved{};
+    uint64_t lost_entries = 0;   // A bit for each block: see HasLostEntry.
+    std::array<uint64_t, 2> reserved{};
     std::array<BlockState, kBlocksPerTableSector> states{};
     std::array<Seq, kBlocksPerTableSector / kBlocksPerSeq> seqs{};
     std::array<uint32_t, kBlocksPerTableSector> crcs{};

@@ -1,6 +1,7 @@
 #include "store/block_transfer.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
@@ -13,7 +14,12 @@ constexpr uint32_t kTransferFormatVersion = 1;
 // Only for a transfer that has a damaged run, so that earlier releases accept all others.
 constexpr uint32_t kDamageTransferVersion = 2;
 
-enum class RunType : uint32_t { kHole = 0, kData = 1, kDamaged = 2 };
+enum class RunType : uint32_t {
+  kHole = 0,
+  kData = 1,
+  kDamaged = 2,
+  kDamagedWithChecksum = 3,  // One block. `data_crc` is its Image::FindExpectedChecksum.
+};
 
 // ImageBlocks::encoded is this, a TransferRun for each run, and then the runs' data.
 struct TransferHeader {
@@ -110,15 +116,28 @@ void EncodeRuns(ImageBlocks& blocks, const std::vector<TransferRun>& runs, uint3
 
 // Encodes `runs`, whose bytes are `data`, with the blocks of `exported.damage` as runs of their
 // own.
-void EncodeWithDamage(ExportedBlocks& exported, const std::vector<TransferRun>& runs,
-                      std::string_view data) {
+Task<> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
+                        const std::vector<TransferRun>& runs, std::string_view data) {
+  std::map<uint64_t, Task<std::optional<uint32_t>>> checksums;  // By offset.
+  for (const ByteRange range : exported.damage.GetRanges()) {
+    for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
+      checksums.emplace(offset, view.FindExpectedChecksum(offset));
+    }
+  }
+  for (const auto& [offset, checksum] : checksums) co_await checksum.WaitUntilDone();
   std::vector<TransferRun> parts;
   std::string intact_data;
   for (const TransferRun& run : runs) {
     if (run.type == RunType::kHole) parts.push_back(run);
     for (uint64_t offset = 0; offset < run.GetDataBytes(); offset += kBlockBytes) {
       const ByteRange block{run.range.offset + offset, kBlockBytes};
-      const RunType type = exported.damage.Contains(block) ? RunType::kDamaged : RunType::kData;
+      const auto damaged = checksums.find(block.offset);
+      const RunType type = damaged == checksums.end() ? RunType::kData : RunType::kDamaged;
+      if (const auto checksum =
+              type == RunType::kDamaged ? damaged->second.TakeResult() : std::nullopt) {
+        parts.push_back({block, run.seq, RunType::kDamagedWithChecksum, *checksum});
+        continue;
+      }
       if (offset == 0 || parts.back().type != type)
         parts.push_back({{block.offset}, run.seq, type});
       parts.back().range.length += kBlockBytes;
@@ -136,7 +155,8 @@ void EncodeWithDamage(ExportedBlocks& exported, const std::vector<TransferRun>& 
 bool IsValidRun(const TransferRun& run, uint64_t min_offset, const ImageBlocks& blocks) {
   return run.range.FitsWithin(kChunkBytes) && WidenToBlocks(run.range) == run.range &&
          !run.range.empty() && run.range.offset >= min_offset &&
-         run.range.end() <= blocks.range.end() && run.type <= RunType::kDamaged &&
+         run.range.end() <= blocks.range.end() && run.type <= RunType::kDamagedWithChecksum &&
+         (run.type != RunType::kDamagedWithChecksum || run.range.length == kBlockBytes) &&
          (run.type == RunType::kHole || run.range.length <= kMaxRunBytes);
 }
 
@@ -190,7 +210,7 @@ Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
 
 Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const CheckpointOverlay& overlay,
                                           ImageBlocks blocks, std::optional<Seq> changed_after,
-                                          uint64_t max_read_bytes) {
+                                          uint64_t max_read_bytes, DamagePolicy policy) {
   CLEAT_CO_ASSIGN_OR_RETURN(
       const ChunkView::Scan scan,
       co_await view.ScanRuns(blocks.range, changed_after, max_read_bytes, &overlay.written_pages));
@@ -213,8 +233,8 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
   if (exported.damage.IsEmpty()) {
     EncodeRuns(exported.blocks, runs, kTransferFormatVersion);
-  } else {
-    EncodeWithDamage(exported, runs, data.view());
+  } else if (policy == DamagePolicy::kMark) {
+    co_await EncodeWithDamage(view, exported, runs, data.view());
   }
   co_return exported;
 }
@@ -247,8 +267,12 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
     }
     runs.push_back({{run->range, run->seq, run->type != RunType::kHole},
                     blocks.encoded.Slice(data.offset, data.length),
-                    run->type == RunType::kDamaged});
-    if (ComputeCrc32c(runs.back().data.view()) != run->data_crc) co_return malformed;
+                    run->type >= RunType::kDamaged});
+    if (run->type == RunType::kDamagedWithChecksum) {
+      runs.back().expected_checksum = {run->data_crc, /*has_hash=*/true};
+    } else if (ComputeCrc32c(runs.back().data.view()) != run->data_crc) {
+      co_return malformed;
+    }
     data_offset = data.end();
     if (data_offset < slice_end) continue;
     slice_end = data_offset + kMaxRunBytes;

@@ -22,7 +22,7 @@ Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
 
 struct ExportedBlocks {
   ImageBlocks blocks;
-  RangeSet damage;              // `blocks` marks these as damaged.
+  RangeSet damage;              // If there is any, `blocks` is valid only with kMark.
   bool has_read_error = false;  // As in VerifiedBytes.
 };
 
@@ -30,11 +30,13 @@ struct ExportedBlocks {
 // `overlay` is that of `view`.
 Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const CheckpointOverlay& overlay,
                                           ImageBlocks blocks, std::optional<Seq> changed_after,
-                                          uint64_t max_read_bytes);
+                                          uint64_t max_read_bytes, DamagePolicy policy);
 
 struct ImportedRun : BlockRun {
   Buffer data;
   bool is_damaged = false;  // If so, `has_data` is set and `data` is empty.
+  // Set only for a single damaged block. A local copy that matches it is good.
+  std::optional<BlockChecksum> expected_checksum;
 };
 
 // Validates what ExportBlocks returned on another machine.

@@ -202,6 +202,11 @@ std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange rang
   return blocks;
 }
 
+Task<std::optional<uint32_t>> ChunkView::FindExpectedChecksum(uint64_t offset) const {
+  if (!overlay_.FindAll({offset, kBlockBytes}).empty()) co_return std::nullopt;
+  co_return co_await image_.FindExpectedChecksum(offset);
+}
+
 Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(
     ByteRange range, std::optional<Seq> changed_after, uint64_t max_read_bytes,
     const std::bitset<kTablePageCount>* written_pages) const {

@@ -50,6 +50,9 @@ class ChunkView {
   // Returns nothing unless each block of `range` is a block of a cached payload.
   std::optional<ChecksummedBlocks> FindChecksummedBlocks(ByteRange range) const;
 
+  // As Image::FindExpectedChecksum. Returns nothing for a block that the overlay changes.
+  Task<std::optional<uint32_t>> FindExpectedChecksum(uint64_t offset) const;
+
   struct Scan {
     ByteRange range;  // What was examined.
     std::vector<BlockRun> runs;

@@ -228,6 +228,27 @@ Task<Result<VerifiedBytes>> Image::ReadAndVerify(ByteRange range, BlockState slo
   co_return result;
 }
 
+Task<std::optional<uint32_t>> Image::FindExpectedChecksum(uint64_t offset) {
+  if (!IsMapped(offset / kTablePageSpanBytes)) co_return std::nullopt;
+  const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
+  if (page.ok() && !(*page)->table.HasLostEntry(offset)) {
+    const TablePage& table = (*page)->table;
+    const BlockChecksum checksum = table.GetChecksum(offset);
+    const bool is_known = checksum.has_hash && table.GetState(offset) != BlockState::kDamaged;
+    co_return is_known ? std::optional(checksum.value) : std::nullopt;
+  }
+  // A slot that a block has left is punched out. Zeros prove nothing, since data may be lost too.
+  std::optional<uint32_t> value;
+  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
+    const Result<Buffer> block = co_await ReadFile({GetFileOffset(offset, slot), kBlockBytes});
+    if (!block.ok()) co_return std::nullopt;
+    if (block->view().find_first_not_of('\0') == std::string_view::npos) continue;
+    if (value) co_return std::nullopt;
+    value = BlockChecksum::Compute(block->view(), ComputeCrc32c(block->view()), offset).value;
+  }
+  co_return value;
+}
+
 Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
   uint64_t page_index = range.offset / kTablePageSpanBytes;
   if (!IsMapped(page_index)) {

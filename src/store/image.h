@@ -104,6 +104,9 @@ class Image {
   // Returns a run from the start of `range`. Its blocks either all changed after `changed_after`,
   // or none did. Reads at most one table page. An unreadable one counts as changed data.
   Task<Result<BlockRun>> FindRun(ByteRange range, Seq changed_after);
+  // For a block that Read reports as corrupt: returns the value of the BlockChecksum, with the
+  // hash, that a good copy has, if that is known.
+  Task<std::optional<uint32_t>> FindExpectedChecksum(uint64_t offset);
   // Returns whether the block at `offset` has a table page, and makes the next access to that page
   // read it from disk.
   bool EvictTablePage(uint64_t offset);

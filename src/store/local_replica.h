@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/task_group.h"
+#include "store/block_transfer.h"
 #include "store/checkpoint_scheduler.h"
 #include "store/chunk_view.h"
 #include "store/image_update.h"
@@ -135,6 +136,9 @@ class LocalReplica final : public StoredReplica,
   void ReplaceDamage(std::span<const ByteRange> examined, std::span<const ByteRange> damaged);
   void AddDamage(std::span<const ByteRange> damaged);
   Task<Status> SaveDamage();
+  // Gives a damaged run its data if the image or the log has the contents that the source expects.
+  Task<Status> RestoreDamagedRuns(std::vector<ImportedRun>& runs);
+  Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);
   // Sets ReplicaState::is_damaged. The files and records stay as they are until the deletion.
   void Retire(const Status& cause);
 

@@ -3,6 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "store/local_replica.h"
@@ -43,6 +45,42 @@ Task<Status> LocalReplica::SaveDamage() {
   is_saving_damage_ = false;
   damage_changed_.NotifyAll();
   co_return status;
+}
+
+Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs) {
+  if (std::ranges::none_of(runs, &ImportedRun::is_damaged)) co_return Status();
+  const OperationBarrier::Token token = reads_.BeginOperation();
+  ExtentMap records;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    if (record->is_durable) records.Insert({record->header.range, record});
+  });
+  TaskWindow reads;
+  for (ImportedRun& run : runs) {
+    if (run.expected_checksum) reads.Add(RestoreDamagedRun(run, records));
+    co_await reads.WaitUntilBelow(kItemsPerSlice);
+  }
+  co_return co_await reads.Drain();
+}
+
+// The checksum alone decides, so a record may be used even if a later epoch has voided it.
+Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& records) {
+  const ExtentMap no_records;
+  Status failure;
+  for (const ExtentMap* overlay : {&no_records, &records}) {
+    const ChunkView view = MakeView(*overlay, {WorkClass::kRepair});
+    const Result<VerifiedBytes> block = co_await view.Read(run.range);
+    if (!block.ok() || block->has_read_error) {
+      failure = {StatusCode::kUnavailable, "the block at offset {} is unreadable",
+                 run.range.offset};
+    } else if (block->corrupt_ranges.empty() &&
+               run.expected_checksum->Matches(block->bytes.view(), run.range.offset)) {
+      CLEAT_COVER("store_kept_good_copy_of_damaged_block");
+      run.data = block->bytes;
+      run.is_damaged = false;
+      co_return Status();
+    }
+  }
+  co_return failure.ok() || scan_errors_.AddError(context_.images.clock.Now()) ? Status() : failure;
 }
 
 void LocalReplica::Retire(const Status& cause) {

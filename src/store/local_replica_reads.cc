@@ -146,7 +146,7 @@ Task<Result<ImageBlocks>> LocalReplica::ExportImage(ByteRange range,
                            .valid_at = std::max(GetImageSeq(), next_.image_valid_at)};
   CLEAT_CO_ASSIGN_OR_RETURN(
       ExportedBlocks exported,
-      co_await ExportBlocks(view, *overlay, blocks, changed_after, max_read_bytes));
+      co_await ExportBlocks(view, *overlay, blocks, changed_after, max_read_bytes, policy));
   if (exported.damage.IsEmpty()) co_return std::move(exported.blocks);
   AddDamage(exported.damage.GetRanges());
   if (policy == DamagePolicy::kMark &&

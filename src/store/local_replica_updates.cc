@@ -242,6 +242,7 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
     std::ranges::move(decoded, std::back_inserter(runs));
     valid_at = std::max(valid_at, blocks.valid_at);
   }
+  CLEAT_CO_RETURN_IF_ERROR(co_await RestoreDamagedRuns(runs));
   next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
     ImageUpdate update(image_, reads_, WorkClass::kRepair);

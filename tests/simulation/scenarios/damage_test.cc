@@ -37,11 +37,7 @@ class DamageTest : public ScenarioTest {
   }
 
   // Several times the size of the log, so that the members checkpoint despite an absent one.
-  void WriteCellsPastRetention() {
-    for (int round = 0; round < 20; ++round) {
-      for (size_t cell = 0; cell < kCellCount; ++cell) ASSERT_TRUE(IsOk(WriteCell(cell)));
-    }
-    WriteCells();
+  void FillLogs() {
     for (int count = 0; count < 200; ++count) ASSERT_TRUE(IsOk(WriteCell(0)));
     simulation.RunFor(1s);
   }
@@ -333,7 +329,8 @@ TEST_F(DamageTest, UnreadableBlockWithNoOtherCopyStopsNoForcedRecovery) {
 TEST_F(DamageTest, BlockWithNoGoodCopyStopsNoLaggingMember) {
   StartWithWriter(MakeSmallLogOptions());
   second_backup_->machine.LosePower();
-  WriteCellsPastRetention();
+  WriteCells();
+  FillLogs();
   primary_->machine.LosePower();
   WipeNode(*first_backup_);
   CorruptBlock(*primary_);
@@ -341,10 +338,44 @@ TEST_F(DamageTest, BlockWithNoGoodCopyStopsNoLaggingMember) {
   CheckOnlyOneCellIsLost();
 }
 
+TEST_F(DamageTest, LaggingMemberKeepsBlocksWhoseTableSectorIsDamagedAtTheSource) {
+  StartWithWriter(MakeSmallLogOptions());
+  WriteCells();
+  second_backup_->machine.LosePower();
+  ASSERT_TRUE(IsOk(WriteCell(1)));
+  FillLogs();
+  primary_->machine.LosePower();
+  WipeNode(*first_backup_);
+  primary_->machine.GetDrive().CorruptByte(FindImageName(*primary_), 300);
+  StartNodes({primary_, first_backup_, second_backup_});
+  for (size_t cell = 2; cell < kCellCount; ++cell) ASSERT_TRUE(IsOk(ReadCell(cell)));
+  // Its own copy of this one is outdated.
+  volume->may_have_bit_rot = true;
+  EXPECT_EQ(ReadCell(1).code(), StatusCode::kCorruptData);
+}
+
+TEST_F(DamageTest, LaggingMemberKeepsLoggedBlockThatIsDamagedAtTheSource) {
+  StartWithWriter(MakeSmallLogOptions());
+  ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+  simulation.RunFor(10ms);
+  second_backup_->machine.LosePower();
+  contents_ = cluster->RunTask(writer_->ReadAll())->front();
+  // In a later epoch, so that the lagging member cannot apply its own records.
+  RestartNodes({primary_, first_backup_});
+  FillLogs();
+  primary_->machine.LosePower();
+  WipeNode(*first_backup_);
+  CorruptBlock(*primary_);
+  StartNodes({primary_, first_backup_, second_backup_});
+  simulation.RunFor(15s);
+  CheckContents();
+}
+
 TEST_F(DamageTest, DamageIsNotCopiedWhileAnAbsentMemberHasTheBlock) {
   StartWithWriter(MakeSmallLogOptions());
   second_backup_->machine.LosePower();
-  WriteCellsPastRetention();
+  WriteCells();
+  FillLogs();
   for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
   CorruptBlock(*primary_);
   StartNodes({primary_, second_backup_});
