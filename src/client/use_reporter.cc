@@ -9,6 +9,12 @@
 #include "rpc/routing_methods.h"
 
 namespace cleat {
+namespace {
+
+// Longer than the session of a leader that has died.
+constexpr Duration kElectionTimeout = 6s;
+
+}  // namespace
 
 Task<> UseReporter::ReportUntilClosed(std::shared_ptr<const proto::ReportUseRequest> request) {
   size_t controller_index = route_source_.GetLeaderIndex();
@@ -27,7 +33,7 @@ Task<> UseReporter::ReportUntilClosed(std::shared_ptr<const proto::ReportUseRequ
 Task<> UseReporter::WaitForCloseReports() {
   const Instant deadline = runtime_.clock.Now() + kUnusableServerTimeout;
   while (std::ranges::any_of(close_reports_, &Task<Status>::IsRunning) &&
-         runtime_.clock.Now() < deadline) {
+         runtime_.clock.Now() < std::max(deadline, election_deadline_)) {
     co_await Sleep(runtime_.clock, kConditionPollInterval);
   }
 }
@@ -38,15 +44,23 @@ Task<Status> UseReporter::SendReport(size_t controller_index, proto::ReportUseRe
       .status();
 }
 
-// The leader may have changed since the last report.
+// The leader may have changed since the last report. A writer's close also waits out an election.
 Task<Status> UseReporter::SendClose(size_t controller_index, proto::ReportUseRequest request) {
   const size_t controller_count = route_source_.GetControllerCount();
-  Status status;
-  for (size_t distance = 0; distance < controller_count; ++distance) {
-    status = co_await SendReport((controller_index + distance) % controller_count, request);
-    if (!ControllerClient::IsRetryable(status)) break;
+  const Instant deadline = runtime_.clock.Now() + kElectionTimeout;
+  for (;; co_await Sleep(runtime_.clock, kMaxRetryDelay)) {
+    Status status;
+    bool has_found_standby = false;
+    for (size_t distance = 0; distance < controller_count; ++distance) {
+      status = co_await SendReport((controller_index + distance) % controller_count, request);
+      if (!ControllerClient::IsRetryable(status)) co_return status;
+      has_found_standby |= status.code() == StatusCode::kNotLeader;
+    }
+    if (!request.has_fenced() || !has_found_standby || runtime_.clock.Now() >= deadline) {
+      co_return status;
+    }
+    election_deadline_ = std::max(election_deadline_, deadline);
   }
-  co_return status;
 }
 
 // If this report is lost, a reader's entry expires, and a writer's stays until another has closed.

@@ -28,6 +28,7 @@ class UseReporter {
   Runtime& runtime_;
   Rpc& rpc_;
   RouteSource& route_source_;
+  Instant election_deadline_ = Instant::min();  // Until then a close may wait for a leader.
   std::list<Task<Status>> close_reports_;
 };
 

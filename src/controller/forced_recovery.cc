@@ -95,6 +95,10 @@ void FenceOtherChunks(LeaderContext& context, VolumeState& volume,
       FenceWriters(context, chunk);
     }
   }
+  // For the chunks that a resize adds.
+  proto::VolumeRecord record = volume.record;
+  record.set_writer_epoch(record.writer_epoch() + 1);
+  std::ignore = context.writer.WriteVolume(std::move(record));
 }
 
 // With no `chunk_indexes`, only lists the chunks.

@@ -144,21 +144,21 @@ class Router {
 
   // A leader that cannot reach etcd still records a report: its term may continue afterwards.
   void ServeUseReports() {
-    rpc_.Serve(kReportUse,
-               [&leader = leader_, slot = pending_slot_](Packet<proto::ReportUseRequest>&& request,
-                                                         const Responder& responder) {
-                 Status status;
-                 if (leader && CheckRequestCluster(leader->GetContext(), request.body).ok()) {
-                   status = ReportUse(leader->GetContext(), request.body, responder.GetPeer());
-                 }
-                 if (!CheckLeadership(leader.get(), request.body, responder)) return;
-                 if (!status.ok() || !request.body.is_closed() ||
-                     !kWriters.Contains(responder.GetPeer().role)) {
-                   return responder.SendStatus(status);
-                 }
-                 leader->AddRequest(RespondLater<Empty>(
-                     responder, StoreClose(leader->GetContext(), std::move(request.body)), slot));
-               });
+    rpc_.Serve(
+        kReportUse, [&leader = leader_, slot = pending_slot_](
+                        Packet<proto::ReportUseRequest>&& request, const Responder& responder) {
+          Status status;
+          if (leader && CheckRequestCluster(leader->GetContext(), request.body).ok()) {
+            status = ReportUse(leader->GetContext(), request.body, responder.GetPeer());
+          }
+          if (!CheckLeadership(leader.get(), request.body, responder)) return;
+          if (!status.ok() || !kWriters.Contains(responder.GetPeer().role)) {
+            return responder.SendStatus(status);
+          }
+          leader->AddRequest(RespondLater<Empty>(
+              responder,
+              StoreUse(leader->GetContext(), std::move(request.body), responder.GetPeer()), slot));
+        });
   }
 
  private:

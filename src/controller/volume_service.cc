@@ -438,7 +438,8 @@ Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
   return {};
 }
 
-Task<Result<Empty>> StoreClose(LeaderContext& context, proto::ReportUseRequest request) {
+Task<Result<Empty>> StoreUse(LeaderContext& context, proto::ReportUseRequest request,
+                             PeerIdentity peer) {
   const VolumeState* volume = nullptr;
   while ((volume = context.state.FindVolume({request.volume_id()})) != nullptr &&
          (volume->has_pending_write || volume->is_being_deleted)) {
@@ -446,7 +447,7 @@ Task<Result<Empty>> StoreClose(LeaderContext& context, proto::ReportUseRequest r
   }
   if (volume == nullptr) co_return Empty{};
   proto::VolumeRecord record = volume->record;
-  if (!RemoveOpenWriter(record, request)) co_return Empty{};
+  if (!UpdateOpenWriters(record, request, peer)) co_return Empty{};
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
   co_await context.writer.WriteVolume(std::move(record));
   co_return Empty{};

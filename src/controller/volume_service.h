@@ -28,8 +28,9 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
                                              proto::OpenVolumeRequest request, PeerIdentity peer);
 Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
                  const PeerIdentity& peer);
-// Follows the ReportUse of a writer's close.
-Task<Result<Empty>> StoreClose(LeaderContext& context, proto::ReportUseRequest request);
+// Follows the ReportUse of a credential that may write.
+Task<Result<Empty>> StoreUse(LeaderContext& context, proto::ReportUseRequest request,
+                             PeerIdentity peer);
 Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& verifier,
                                       const proto::GetRoutesRequest& request,
                                       const PeerIdentity& peer);

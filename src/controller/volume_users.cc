@@ -37,12 +37,21 @@ void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
   writer.set_description(DescribeUser(user, peer));
 }
 
-bool RemoveOpenWriter(proto::VolumeRecord& volume, const proto::ReportUseRequest& close) {
+bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseRequest& report,
+                       const PeerIdentity& peer) {
   auto& writers = *volume.mutable_open_writers();
+  if (!report.is_closed()) {
+    // A client of an earlier release states its mode only in its description.
+    const bool is_writer =
+        report.has_fenced() || report.user().description().starts_with("a writer ");
+    if (!is_writer || !writers.empty()) return false;
+    AddOpenWriter(volume, report.user(), peer);
+    return true;
+  }
   const auto writer =
-      std::ranges::find(writers, close.user().handle_id(), &proto::OpenWriter::handle_id);
+      std::ranges::find(writers, report.user().handle_id(), &proto::OpenWriter::handle_id);
   if (writer == writers.end()) return false;
-  writers.erase(close.has_fenced() ? writers.begin() : writer, writer + 1);
+  writers.erase(report.has_fenced() ? writers.begin() : writer, writer + 1);
   return true;
 }
 

@@ -13,8 +13,10 @@ namespace cleat {
 // Silence does not show that a writer has ended, so the volume's record lists it until it closes.
 void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
                    const PeerIdentity& peer);
-// Also removes the writers that this one has fenced. Returns whether it was listed.
-bool RemoveOpenWriter(proto::VolumeRecord& volume, const proto::ReportUseRequest& close);
+// Removes a writer that has closed, and those that it has fenced. Adds one that opened before the
+// record was upgraded or restored. Returns whether `volume` has changed.
+bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseRequest& report,
+                       const PeerIdentity& peer);
 
 // The open handles that this leader has heard from. Not thread-safe.
 class VolumeUsers {

@@ -42,8 +42,9 @@ Result<Json> AwaitNextPhase(const Channel& channel, const Json& result) {
   return channel.Receive();
 }
 
-// `options` is the object that `worker` refers to. A null request selects the read-back.
-Status RunWorkerPhases(Worker& worker, BenchmarkOptions& options, const Channel& channel) {
+// `options` is the object that `worker` refers to. A null request selects the read-back, whose
+// result is returned.
+Result<Json> RunWorkerPhases(Worker& worker, BenchmarkOptions& options, const Channel& channel) {
   CLEAT_RETURN_IF_ERROR(worker.InspectVolumes());
   CLEAT_RETURN_IF_ERROR(AwaitNextPhase(channel, Json::object()));
   CLEAT_RETURN_IF_ERROR(worker.PrepareVolumes());
@@ -55,7 +56,7 @@ Status RunWorkerPhases(Worker& worker, BenchmarkOptions& options, const Channel&
     const Measurement& measurement = worker.RunLoad(TimePoint(request.at("start").get<Duration>()));
     CLEAT_ASSIGN_OR_RETURN(request, AwaitNextPhase(channel, measurement.ToJson()));
   }
-  return channel.Send(worker.ReadBackVolumes().ToJson());
+  return worker.ReadBackVolumes().ToJson();
 }
 
 Result<WorkerProcesses> StartWorkers(const BenchmarkOptions& options,
@@ -63,16 +64,19 @@ Result<WorkerProcesses> StartWorkers(const BenchmarkOptions& options,
   const size_t count = GetWorkerCount(options);
   WorkerProcesses workers;
   for (size_t index = 0; index < count; ++index) {
-    const auto run_phases = [&](const Channel& channel) -> Status {
+    const auto run_phases = [&](const Channel& channel) -> Result<Json> {
       CLEAT_ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend, create_backend());
       BenchmarkOptions current_options = options;
       Worker worker(current_options, index, count, std::move(backend));
       return RunWorkerPhases(worker, current_options, channel);
     };
-    CLEAT_ASSIGN_OR_RETURN(auto worker, ChildProcess::Start([&](const Channel& channel) {
-                             const Status status = run_phases(channel);
-                             if (!status.ok()) (void)channel.Send({{"error", status.message()}});
-                           }));
+    // The parent kills a worker after its last message, so the volumes are closed before that.
+    const auto run_worker = [&](const Channel& channel) {
+      const Result<Json> result = run_phases(channel);
+      std::ignore =
+          channel.Send(result.ok() ? *result : Json{{"error", result.status().message()}});
+    };
+    CLEAT_ASSIGN_OR_RETURN(auto worker, ChildProcess::Start(run_worker));
     workers.push_back(std::move(worker));
   }
   return workers;

@@ -156,6 +156,18 @@ TEST_F(ForcedRecoveryTest, WriterIsFencedOnTheChunksThatLostNothing) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+TEST_F(ForcedRecoveryTest, WriterIsFencedOnTheChunksOfALaterResize) {
+  StartWithVolume(3, 3);
+  LoseTwoDisks();
+  ASSERT_TRUE(ForceChunks().ok());
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  ASSERT_TRUE(Call(kResizeVolume, resize).ok());
+  EXPECT_EQ(simulation_.RunUntilDone(volume_->Write(kChunkBytes, Buffer::CopyFrom("new"))).code(),
+            StatusCode::kFenced);
+}
+
 TEST_F(ForcedRecoveryTest, ChunksAreRebuiltFromTheLastReplica) {
   StartWithVolume(3, 3, 6);
   LoseTwoDisks();

@@ -81,11 +81,24 @@ TEST_F(VolumeUseTest, FailedOpenDoesNotHideASilentWriter) {
   EXPECT_EQ(DeleteVolume().code(), StatusCode::kConflict);
 }
 
-TEST_F(VolumeUseTest, WriterThatClosesRightAfterAFailoverIsClosed) {
+TEST_F(VolumeUseTest, WriterThatClosesDuringAnElectionIsClosed) {
   GetLeader().process->Crash();
-  simulation_.RunFor(5s);
   CloseVolume();
   EXPECT_TRUE(DeleteVolume().ok());
+}
+
+TEST(OpenWritersTest, ReportAddsAWriterOnlyIfNoneIsListed) {
+  proto::VolumeRecord volume;
+  proto::ReportUseRequest report;
+  report.mutable_user()->set_handle_id(1);
+  report.mutable_user()->set_description("a reader in process 1");
+  EXPECT_FALSE(UpdateOpenWriters(volume, report, {}));
+  report.set_has_fenced(true);
+  EXPECT_TRUE(UpdateOpenWriters(volume, report, {}));
+  report.mutable_user()->set_handle_id(3);
+  EXPECT_FALSE(UpdateOpenWriters(volume, report, {}));
+  ASSERT_EQ(volume.open_writers_size(), 1);
+  EXPECT_EQ(volume.open_writers(0).handle_id(), 1);
 }
 
 TEST_F(VolumeUseTest, ForceDeletesOnlyTheVolumeWithTheGivenId) {
