@@ -16,9 +16,7 @@ records reports during an etcd outage. A client tries each controller with its c
 | Treating a closed connection as a dead client | A proxy or a firewall's reset closes it too |
 | Storing readers | Nothing supersedes a killed reader, so its volume would need `--force` for ever. A reader has no writes to lose, and still expires after 30 s |
 
-**The first fix was incomplete.** An independent test of it (model-run) found three cases. `cleat bench` killed its workers before they had closed, and a close during an
-election was lost, so both volumes needed `--force` for ever. A writer that had opened before the upgrade, or after a restored backup, was not listed and so not protected. Now the workers close first, a writer's
-close waits up to 6 s for a leader, and a writer's report adds it to an empty list.
+The first fix was incomplete: see [K132](k132-writer-from-before-upgrade.md) and [K135](k135-closed-writer-blocks-deletion.md).
 
 **Cost.** A volume whose last writer was killed, or closed it while the controllers were down, needs `--force`; 30 s of waiting used to suffice. Closing a writer takes one etcd transaction.
 

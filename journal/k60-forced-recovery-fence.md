@@ -11,7 +11,7 @@
 Five of 600 seeds then failed with an unexpected `fenced`. The simulator allowed that error from the survivor's first seal on, and the other chunks now fence earlier. It is allowed from the transaction
 that stores the recovery.
 
-An independent test of the fix (model-run) then found that a chunk which a later resize added accepted the old writer. The recovery now also raises the volume's writer epoch, from which new chunks take theirs.
+The chunks of a later resize were missed at first: see [K136](k136-resize-after-forced-recovery.md).
 
 **Cost.** One planned handover for each chunk of the volume.
 
