@@ -60,6 +60,8 @@ void VolumeWriter::HandleWriteFinished(RequestId request_id, const Status& statu
 // The queue is emptied too, so that a discard, which frees space, does not wait in it forever.
 void VolumeWriter::HandleNoSpace(RequestId request_id, const Status& status) {
   NotifyWaiters(requests_.at(request_id), status);
+  if (!MayCancelWrites())
+    return;  // The caller cannot lose a write, and the reserve drains the queue.
   for (const RequestId queued_id : std::exchange(queued_, {})) {
     if (requests_.at(queued_id).data.empty()) {
       queued_.insert(queued_id);

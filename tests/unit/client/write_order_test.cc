@@ -171,6 +171,15 @@ TEST_F(FullDiskTest, WritesToTwoChunksInTurnWaitOnceForTheReserve) {
   EXPECT_LT(simulation.GetTime() - start_time, 5100ms);
 }
 
+TEST_F(FullDiskTest, QueuedWriteIsKeptIfCancellationIsDisabled) {
+  volume->DisableWriteCancellation();
+  for (uint64_t index = 0; index <= kMaxOutstandingRequests; ++index)
+    std::ignore = Write({index, 1});
+  EXPECT_EQ(WaitForCode(volume->Retry(1)), StatusCode::kNoSpace);
+  is_full = false;
+  EXPECT_EQ(WaitForCode(volume->Retry(kMaxOutstandingRequests + 1)), StatusCode::kOk);
+}
+
 TEST_F(FullDiskTest, DiscardPassesTheLimitOnOutstandingWrites) {
   for (uint64_t index = 0; index < kMaxOutstandingRequests; ++index) std::ignore = Write({0, 1});
   EXPECT_EQ(WaitForCode(volume->Discard({100, 100}, 7s)), StatusCode::kOk);
