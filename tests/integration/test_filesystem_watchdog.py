@@ -111,6 +111,9 @@ def test_ended_mount_leaves_no_pages(shared_cluster: Cluster, volume: str, write
         assert writer.process.wait(COMMAND_TIMEOUT_S) in (0, -signal.SIGKILL)
         with mount_volume(shared_cluster.config, volume):
             assert read_through_pipe(send_page, descriptor) in (errno.ENOTCONN, errno.EIO)
+            assert read_through_pipe(
+                lambda source, target: os.sendfile(target, source, FILE_BYTES, 1),
+                descriptor) in (errno.ENOTCONN, errno.EIO)
             mapper.start_read(0)
             mapper.assert_read_gets_sigbus()
     with contextlib.suppress(OSError):
