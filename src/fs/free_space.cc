@@ -21,6 +21,12 @@ Result<FreeSpace> FreeSpace::Compute(const Metadata& metadata, uint64_t data_off
   return space;
 }
 
+ByteRange FreeSpace::FindFirstRange(ByteRange range) const {
+  const auto found = begin_by_end_.upper_bound(range.offset);
+  if (found == begin_by_end_.end()) return {};
+  return range.Intersect(ByteRange::FromBounds(found->second, found->first));
+}
+
 ByteRange FreeSpace::AllocateRange(uint64_t preferred_offset, uint64_t max_bytes) {
   CLEAT_CHECK(free_bytes_ > 0 && max_bytes > 0);
   auto found = begin_by_end_.upper_bound(preferred_offset);

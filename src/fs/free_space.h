@@ -19,6 +19,8 @@ class FreeSpace {
   // The end of the data area.
   uint64_t GetEndOffset() const { return end_offset_; }
 
+  // Returns the first free bytes within `range`, or an empty range.
+  ByteRange FindFirstRange(ByteRange range) const;
   // Takes the first free bytes at or after `preferred_offset`, wrapping around: at most
   // `max_bytes`, and at least one. Requires GetFreeBytes() > 0.
   ByteRange AllocateRange(uint64_t preferred_offset, uint64_t max_bytes);

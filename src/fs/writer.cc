@@ -97,6 +97,24 @@ Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
   reclaimed_.NotifyAll();
 }
 
+Task<> Writer::TrimFreeSpace() {
+  const uint64_t end = free_space_.GetEndOffset();
+  for (uint64_t offset = 0; queue_.GetFailure().ok();) {
+    const ByteRange range = free_space_.FindFirstRange(ByteRange::FromBounds(offset, end));
+    if (range.empty()) co_return;
+    const Result<LeadingRun> run = co_await GetVolume().FindLeadingRun(range);
+    if (!run.ok()) co_return;
+    offset = range.offset + run->length;
+    if (run->is_hole) continue;
+    // Files may have taken parts of the run meanwhile.
+    const ByteRange stored = free_space_.FindFirstRange({range.offset, run->length});
+    if (stored.empty()) continue;
+    offset = stored.end();
+    queue_.StartDiscard(stored, {});
+    std::ignore = co_await queue_.WaitForRange(stored);
+  }
+}
+
 Task<Errno> Writer::Sync(InodeNumber number) {
   const ChangeNumber change = GetInodeState(number).last_change;
   if (!(co_await queue_.WaitForInode(number)).ok()) co_return EIO;

@@ -79,6 +79,9 @@ class Writer final : public FileSystem {
   Task<Errno> SyncWithTimes(InodeNumber number);
   // Waits for every earlier change.
   Task<Status> SyncAll();
+  // Returns to the cluster whatever it stores in free space, as after a crash between a truncation
+  // and its discards. Runs beside other operations, one request at a time, and may be cancelled.
+  Task<> TrimFreeSpace();
   // As SyncAll, and waits until the space of deleted files is returned. No change may follow.
   Task<Status> Close();
 

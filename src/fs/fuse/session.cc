@@ -24,7 +24,7 @@ constexpr int kMaxRequestBatch = 8;
 // Longer than a failover.
 constexpr Duration kUnmountTimeout = 30s;
 // A mount that has nothing to sync does not wait out an outage.
-constexpr Duration kFenceCheckTimeout = 2s;
+constexpr Duration kOptionalWorkTimeout = 2s;
 
 // The buffer that libfuse allocates at the first receive.
 struct ReceiveBuffer {
@@ -132,14 +132,18 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
   }
   Clock& clock = thread.GetRuntime().clock;
   CLEAT_CO_ASSIGN_OR_RETURN(const auto writer, co_await Writer::Open(volume, clock));
+  Task<> trim = writer->TrimFreeSpace();
   const Status status =
       co_await ServeFileSystem(thread, *writer, writer.get(), std::move(report_ready), stop);
   // After an unmount, a successor may start at once, and its fence is no failure.
   if (!is_unmounted_) {
     const Task<Status> check = writer->CheckNotFenced();
     co_await WaitWithTimeout(clock, check,
-                             std::min(kFenceCheckTimeout, GetRemainingUnmountTime(clock)));
+                             std::min(kOptionalWorkTimeout, GetRemainingUnmountTime(clock)));
   }
+  co_await WaitWithTimeout(clock, trim,
+                           std::min(kOptionalWorkTimeout, GetRemainingUnmountTime(clock)));
+  trim = {};
   const Task<Status> sync = writer->Close();
   if (!co_await WaitWithTimeout(clock, sync, GetRemainingUnmountTime(clock))) {
     co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after {}",

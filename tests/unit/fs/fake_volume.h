@@ -40,6 +40,7 @@ class FakeVolume : public Volume {
   Task<bool> IsChunkFull(uint64_t /*chunk_index*/) override { co_return storage_.reports_full; }
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override {
+    co_await WaitForLatency();
     co_return LeadingRun{range.length};
   }
 

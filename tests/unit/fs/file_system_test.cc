@@ -291,6 +291,20 @@ TEST(FileSystemTest, LargeEntryFitsSmallestLogAndIsAtomic) {
   EXPECT_LE(system.storage.max_write_bytes, 128 * kKiB);
 }
 
+TEST(FileSystemTest, TrimZeroesFreeSpaceAndSparesFilesCreatedMeanwhile) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    TestFileSystem system(seed);
+    std::vector<InodeNumber> files = {system.CreateFile("first", "data")};
+    Task<> trim = system.writer->TrimFreeSpace();
+    for (int index = 0; index < 5; ++index) {
+      files.push_back(system.CreateFile(std::to_string(index), "data"));
+    }
+    system.Run(std::move(trim));
+    for (const InodeNumber file : files) ASSERT_EQ(system.ReadFile(*system.reader, file), "data");
+    ASSERT_EQ(system.storage.bytes.back(), '\0');
+  }
+}
+
 TEST(FileSystemTest, NeitherEntryNorSnapshotPrecedesAppendedData) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "a");
