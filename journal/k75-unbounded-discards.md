@@ -12,6 +12,8 @@ journal's write, and failed it for good at the next report of a full disk. The m
 order that matters. Only the file that has deferred discards waits for them. Splitting the operation instead would have made
 `fallocate` non-atomic.
 
+The client also keeps the queued writes of a caller that has disabled cancellation (`QueuedWriteIsKeptIfCancellationIsDisabled`).
+
 **Cost.** A write scans the deferred discards while there are any. Syncing an append still waits for the discards of an earlier
 `fallocate`.
 
