@@ -18,8 +18,8 @@ member would return to a later epoch, and would have to replace its good copy wi
 **Cost.** In that case the chunk stays unavailable until the third node returns or is removed. A node of an earlier release refuses a
 transfer with marks, so its copy waits for its upgrade.
 
-**What remains.** If the controller counts a member as lost although its disk will return, and the other two lack the block, the block
-is lost. The first version of this fix could also [overwrite a good copy](damage-mark-overwrote-good-block.md).
+**What remains.** If an operator removes the member that has the only good copy, or its replica is reported lost, the block
+is lost. The first version of this fix could also [overwrite a good copy](k129-damage-mark-overwrote-good-block.md).
 
 **Tests.** `DamageTest.*StopsNo*`, `DamageTest.DamageIsNotCopiedWhileAnAbsentMemberHasTheBlock`,
 `test_export_keeps_the_intact_blocks_of_a_damaged_replica`.

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/test_hooks.h"
+#include "controller/disk_history.h"
 #include "replication/peer_support.h"
 
 namespace cleat {
@@ -202,8 +203,19 @@ int GetImpairment(const NodeState& node) {
   return node.IsActive() ? 0 : 1;
 }
 
+bool MayMemberReturn(const ChunkState& chunk, uint8_t index) {
+  const NodeState& node = *chunk.nodes[index];
+  const proto::DiskRecord* disk = FindFormerDisk(node, chunk.record.replicas[index].disk);
+  return node.IsActive() && disk != nullptr && !disk->is_erased();
+}
+
+bool MustKeepMember(const ChunkState& chunk, uint8_t index) {
+  return chunk.has_unrepairable_data && MayMemberReturn(chunk, index);
+}
+
 std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t index) {
   const NodeState& node = *chunk.nodes[index];
+  if (MustKeepMember(chunk, index)) return std::nullopt;
   if (!IsReplicaIntact(chunk, index) || node.HasFailedDisk()) return RepairUrgency::kCopyDestroyed;
   if (!node.is_up && (node.is_absent || !node.IsActive())) return RepairUrgency::kCopyAbsent;
   if (!node.IsActive() || (node.IsFull() && chunk.allocated_bytes > 0)) {

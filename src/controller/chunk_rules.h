@@ -55,6 +55,11 @@ std::optional<uint8_t> SelectEvacuationTarget(const ChunkState& chunk);
 int GetImpairment(const NodeState& node);
 
 std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t index);
+// Whether the member's node runs on another disk, as it does before its own is mounted, and no
+// operator has drained or removed the node.
+bool MayMemberReturn(const ChunkState& chunk, uint8_t index);
+// Whether such a member may hold the only good copy of a block, and so must not be replaced (V3).
+bool MustKeepMember(const ChunkState& chunk, uint8_t index);
 // Returns the member that most urgently needs to be replaced.
 // Members before `first_index` are skipped.
 std::optional<RepairNeed> FindRepairNeed(const ChunkState& chunk, uint8_t first_index = 0);

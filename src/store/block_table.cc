@@ -45,10 +45,14 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
               "image format version {} is not supported; this program reads version {}",
               sector.version, kStoreFormatVersion};
     }
-    const bool is_current = static_cast<PageGeneration>(sector.generation - generation) <= 1;
-    const bool is_intact = is_own && is_current && sector.sector_index == sector_index;
+    const auto lead = static_cast<PageGeneration>(sector.generation - generation);
+    const bool is_intact =
+        is_own && lead <= kMaxGenerationLead && sector.sector_index == sector_index;
     ++sector_index;
-    if (is_intact) continue;
+    if (is_intact) {
+      generation_lead_ = std::max(generation_lead_, lead);
+      continue;
+    }
     CLEAT_COVER("store_found_damaged_table_sector");
     had_damaged_sector_ = true;
     sector = {};

@@ -35,8 +35,10 @@ constexpr uint64_t GetFileOffset(uint64_t offset, BlockState slot) {
 inline constexpr uint64_t kImageFileBytes =
     GetFileOffset(kChunkBytes, BlockState::kAlternateSlot) + kBlockBytes;
 
-// Counts the writes of one table page, modulo 256.
+// Rises with each write of one table page, modulo 256.
 using PageGeneration = uint8_t;
+// Each interrupted update may leave a page one more generation ahead of the snapshot, up to this.
+inline constexpr PageGeneration kMaxGenerationLead = 3;
 
 // A hash that is no CRC. All blocks that end with their own CRC32C have the same CRC32C.
 uint64_t HashBlock(std::string_view block, uint64_t offset);
@@ -57,7 +59,7 @@ class TablePage {
  public:
   // `image_id` and `page_index` are part of the checksums. The blocks of a sector that fails its
   // checksum are kDamaged, and count as modified after every seq. So are those of a sector that has
-  // missed a write: it must have `generation`, or the next one after an interrupted update. Fails
+  // missed a write: it must have `generation`, or be at most kMaxGenerationLead ahead of it. Fails
   // with kUnsupportedVersion.
   Status Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index,
                 PageGeneration generation);
@@ -83,6 +85,8 @@ class TablePage {
 
   // Blocks that are not holes.
   uint64_t CountAllocatedBlocks() const;
+  // By how much the latest sector was ahead of the generation that Decode was given.
+  PageGeneration GetGenerationLead() const { return generation_lead_; }
   bool HadDamagedSector() const { return had_damaged_sector_; }
 
  private:
@@ -110,6 +114,7 @@ class TablePage {
 
   std::array<Sector, kSectorsPerTablePage> sectors_{};
   bool had_damaged_sector_ = false;
+  PageGeneration generation_lead_ = 0;
 };
 
 }  // namespace cleat

@@ -300,9 +300,11 @@ Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& upd
     if (writes.HasFailed()) break;
     co_await update.Schedule(writes, run.data.size(), [&] {
       if (!run.has_data) return update.DiscardBlocks(run.range, run.seq);
-      VerifiedBytes blocks{run.data};
-      if (run.is_damaged) blocks = {AllocateZeros(run.range.length), {run.range}};
-      return update.WriteBlocks(run.range.offset, std::move(blocks), run.seq, UpdateMode::kAtomic);
+      if (run.is_damaged) {
+        return update.MarkDamaged(run.range, run.expected_checksum.value_or(BlockChecksum()),
+                                  run.seq);
+      }
+      return update.WriteBlocks(run.range.offset, {run.data}, run.seq, UpdateMode::kAtomic);
     });
   }
   co_return co_await writes.Drain();

@@ -143,6 +143,8 @@ Task<Result<std::shared_ptr<CachedTablePage>>> Image::LoadPage(uint64_t page_ind
     page->load_status = bytes.ok() ? page->table.Decode(bytes->view(), id_, page_index,
                                                         summary_.GetGeneration(page_index))
                                    : bytes.status();
+    page->next_generation = summary_.GetGeneration(page_index) +
+                            std::min<int>(page->table.GetGenerationLead() + 1, kMaxGenerationLead);
     // An update may have replaced the page meanwhile.
     if (!page->load_status->ok() && context_.pages.Find({id_, page_index}) == page) {
       context_.pages.Erase({id_, page_index});
@@ -232,10 +234,8 @@ Task<std::optional<uint32_t>> Image::FindExpectedChecksum(uint64_t offset) {
   if (!IsMapped(offset / kTablePageSpanBytes)) co_return std::nullopt;
   const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
   if (page.ok() && !(*page)->table.HasLostEntry(offset)) {
-    const TablePage& table = (*page)->table;
-    const BlockChecksum checksum = table.GetChecksum(offset);
-    const bool is_known = checksum.has_hash && table.GetState(offset) != BlockState::kDamaged;
-    co_return is_known ? std::optional(checksum.value) : std::nullopt;
+    const BlockChecksum checksum = (*page)->table.GetChecksum(offset);
+    co_return checksum.has_hash ? std::optional(checksum.value) : std::nullopt;
   }
   // A slot that a block has left is punched out. Zeros prove nothing, since data may be lost too.
   std::optional<uint32_t> value;

@@ -66,7 +66,8 @@ struct BlockRun {
 
 struct CachedTablePage {
   TablePage table;
-  std::optional<Status> load_status;  // Absent while it is being read.
+  PageGeneration next_generation = 0;  // Of its next write. No sector in the file has it yet.
+  std::optional<Status> load_status;   // Absent while it is being read.
   Condition loaded;
 };
 
@@ -81,6 +82,8 @@ struct ImageContext {
   LruCache<std::pair<uint64_t, uint64_t>, CachedTablePage> pages;  // By image ID and page index.
   Semaphore pinned_pages;  // Table pages that updates hold until they commit.
   uint64_t written_bytes = 0;
+  // Of new pages. It changes after an interrupted update, which may have written such a page.
+  PageGeneration first_generation = 0;
 };
 
 // Every returned Task must be awaited. Not thread-safe.

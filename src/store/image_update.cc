@@ -127,9 +127,11 @@ Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
   if (page) co_return &page->table;
   page = std::make_shared<CachedTablePage>();
   page->load_status = Status();
+  page->next_generation = image_.context_.first_generation;
   if (image_.IsMapped(page_index)) {
     CLEAT_COVER("store_replaced_unreadable_table_page");
     page->table.MarkAllDamaged();
+    page->next_generation = image_.summary_.GetGeneration(page_index) + kMaxGenerationLead;
     needs_recount_ = true;
     image_.context_.pages.Insert({image_.id_, page_index}, page);
   }
@@ -195,8 +197,19 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
     // Readers follow the cached table, so it changes only after the data is in the file.
     for (; offset < end; offset += kBlockBytes) {
       const BlockChecksum checksum = checksums[(offset - range.offset) / kBlockBytes];
-      SetBlock(*table, offset, state, checksum, seq, /*is_freed=*/false);
+      SetBlock(*table, offset, state, state == BlockState::kDamaged ? BlockChecksum() : checksum,
+               seq, /*is_freed=*/false);
     }
+  }
+  co_return Status();
+}
+
+Task<Status> ImageUpdate::MarkDamaged(ByteRange range, BlockChecksum expected_checksum, Seq seq) {
+  CLEAT_COVER("store_kept_block_marked_damaged");
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
+    CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
+                              co_await GetTable(offset / kTablePageSpanBytes));
+    SetBlock(*table, offset, BlockState::kDamaged, expected_checksum, seq, /*is_freed=*/false);
   }
   co_return Status();
 }
@@ -278,8 +291,7 @@ Task<Status> ImageUpdate::WritePages(uint64_t first_index, const Pages& pages) {
   Buffer bytes = Buffer::AllocateAligned(pages.size() * kBlockBytes);
   for (size_t index = 0; index < pages.size(); ++index) {
     const uint64_t page_index = first_index + index;
-    pages[index]->table.Encode(image_.id_, page_index,
-                               image_.summary_.GetGeneration(page_index) + 1,
+    pages[index]->table.Encode(image_.id_, page_index, pages[index]->next_generation,
                                bytes.data() + index * kBlockBytes);
   }
   return WriteFile(first_index * kBlockBytes, std::move(bytes));
@@ -316,7 +328,7 @@ Task<Status> ImageUpdate::Commit() {
 void ImageUpdate::InstallPages() {
   std::vector<uint64_t>& words = image_.summary_.mapped_pages;
   for (auto& [index, page] : std::exchange(changed_pages_, {})) {
-    image_.summary_.SetGeneration(index, image_.summary_.GetGeneration(index) + 1);
+    image_.summary_.SetGeneration(index, page->next_generation++);
     if (page->table.HadDamagedSector()) CollectDamage(index, page->table);
     if (image_.IsMapped(index)) continue;
     image_.context_.pages.Insert({image_.id_, index}, std::move(page));
@@ -367,6 +379,7 @@ void ImageUpdate::Abort() {
     image_.context_.pages.Erase({image_.id_, index});
   }
   image_.was_interrupted_ = true;
+  image_.context_.first_generation += kMaxGenerationLead + 1;
 }
 
 }  // namespace cleat

@@ -56,6 +56,8 @@ class ImageUpdate {
   // As WriteBlocks with kReplayable, within the span of one table page. It keeps the payload's
   // checksums, so a byte that was damaged in memory fails its checksum later.
   Task<Status> OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq);
+  // The table keeps `expected_checksum`, by which a later copy can recognize a good block.
+  Task<Status> MarkDamaged(ByteRange range, BlockChecksum expected_checksum, Seq seq);
   // Commit frees the space. With `punches`, the change is replayable, needs no space, and frees it
   // at once, in tasks of that window.
   Task<Status> DiscardBlocks(ByteRange range, Seq seq, TaskWindow* punches = nullptr);

@@ -16,6 +16,8 @@ namespace {
 
 // An empty replica takes 150 bytes, and a full one 6 KiB, of which a disk holds far fewer.
 constexpr uint64_t kTypicalSnapshotBytes = 512;
+// Keeps the generations of new table pages apart between processes, with room for aborted updates.
+constexpr uint64_t kFirstGenerationStride = 13 * (uint64_t{kMaxGenerationLead} + 1);
 constexpr std::string_view kImageSuffix = ".image";
 
 std::string GetFilePrefix(uint64_t shard_index) {
@@ -47,7 +49,9 @@ class LocalStore final : public Store {
         scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes),
         context_{log_, images_, scheduler_, tasks_, GetFilePrefix(options.shard_index)},
         last_image_id_(log_.GetGeneration() << 32),
-        failure_timer_(runtime.clock) {}
+        failure_timer_(runtime.clock) {
+    images_.first_generation = log_.GetGeneration() * kFirstGenerationStride;
+  }
 
   Task<Status> Recover(std::vector<std::shared_ptr<LogEntry>> entries,
                        absl::btree_set<std::string> files);

@@ -106,6 +106,20 @@ class DamageTest : public ScenarioTest {
     ASSERT_NE(writer_->GetWriterEpoch(), 0);
   }
 
+  // The first backup has the only good copy, and runs on an empty directory for a minute.
+  void CheckRepairAfterLateMount() {
+    first_backup_->machine.LosePower();
+    const DriveSnapshot disk = first_backup_->machine.GetDrive().TakeSnapshot();
+    WipeNode(*first_backup_);
+    StartNodes({primary_, first_backup_, second_backup_});
+    simulation.RunFor(60s);
+    first_backup_->machine.LosePower();
+    first_backup_->machine.GetDrive().RestoreSnapshot(disk);
+    StartNodes({first_backup_});
+    simulation.RunFor(15s);
+    CheckContents();
+  }
+
   // Only kDamagedCell fails to read, and status reports that until it is overwritten.
   void CheckOnlyOneCellIsLost() {
     volume->may_have_bit_rot = true;
@@ -369,6 +383,16 @@ TEST_F(DamageTest, LaggingMemberKeepsLoggedBlockThatIsDamagedAtTheSource) {
   StartNodes({primary_, first_backup_, second_backup_});
   simulation.RunFor(15s);
   CheckContents();
+}
+
+TEST_F(DamageTest, DiskThatIsMountedLateRepairsBlockThatWasCopiedAsDamaged) {
+  StartWithWriter(MakeSmallLogOptions());
+  second_backup_->machine.LosePower();
+  WriteCells();
+  FillLogs();
+  primary_->machine.LosePower();
+  CorruptBlock(*primary_);
+  CheckRepairAfterLateMount();
 }
 
 TEST_F(DamageTest, DamageIsNotCopiedWhileAnAbsentMemberHasTheBlock) {

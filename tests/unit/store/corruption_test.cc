@@ -256,6 +256,34 @@ TEST_F(CorruptionTest, TablePageOfEveryEarlierCheckpointIsDamage) {
   }
 }
 
+TEST_F(CorruptionTest, TablePageOfInterruptedCheckpointIsDamageOnceItIsRewritten) {
+  WriteImageContents();
+  const std::string name = store_.GetImageFileName();
+  // The first page exists, and the second is new.
+  for (const uint64_t page_index : {0, 1}) {
+    const uint64_t offset = page_index * kTablePageSpanBytes + kMiB;
+    GetDrive().SetFilter(
+        [](const DiskOperation& operation) { return operation.type == DiskOperationType::kSync; });
+    Write(offset, contents_);
+    simulation_.RunFor(1s);
+    const FileBlock interrupted_page = GetDrive().FindFile(name)->GetBlock(page_index);
+    GetDrive().SetFilter(nullptr);
+    store_.Crash(/*loses_power=*/false);
+    store_.BeginOpen();
+    ASSERT_TRUE(store_.FinishOpen().ok());
+    replica_ = store_->FindReplica(kChunk);
+    // The repeated checkpoint takes this record too.
+    const Task<Status> append =
+        replica_->Append(MakeWrite(++last_seq_, offset + contents_.size(), contents_));
+    replica_->SetStableSeq(last_seq_);
+    RunUntilIdle();
+    ASSERT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+    GetDrive().FindFile(name)->SetBlock(page_index, interrupted_page, /*durable=*/true);
+    Restart();
+    EXPECT_EQ(Read({offset + contents_.size(), 1}), kCorrupt) << page_index;
+  }
+}
+
 TEST_F(CorruptionTest, LostAndMisdirectedWritesOfSelfCheckingPagesAreDamage) {
   Write(0, MakeSelfCheckingPage(1));
   RunCheckpoint();

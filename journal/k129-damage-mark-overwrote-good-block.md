@@ -1,4 +1,4 @@
-# A copied damage mark overwrote the last good copy
+# K129: a copied damage mark overwrote the last good copy
 
 **Found by** an independent test of the fix of [K47](k47-one-bad-block-stopped-copies.md) (model-run).
 
