@@ -44,6 +44,7 @@ def configure_replication(name: str, parameters: str, is_large: bool = False) ->
 
 REQUESTS = Configuration("requests", "requests.pml")
 TAKEOVER = Configuration("takeover", "takeover.pml")
+ROLLBACK = Configuration("rollback", "rollback.pml")
 FAILOVER = configure_replication("failover", "EPOCH_COUNT=3 SEQ_COUNT=2")
 MEMBERSHIP = configure_replication(
     "membership", "EPOCH_COUNT=3 SEQ_COUNT=1 MEMBERSHIP=1 BLOCK_COPY=0"
@@ -66,6 +67,7 @@ CONFIGURATIONS = [
     LEARNER,
     REQUESTS,
     TAKEOVER,
+    ROLLBACK,
     configure_replication("large_failover", "EPOCH_COUNT=4 SEQ_COUNT=2", is_large=True),
     configure_replication("large_floors", "EPOCH_COUNT=4 SEQ_COUNT=2 FLOORS=1", is_large=True),
     configure_replication(
@@ -125,6 +127,9 @@ MUTATIONS = {
     "TAKEOVER_ON_RESET": TAKEOVER,
     "EXIT_OF_ANY_PROCESS": TAKEOVER,
     "WATCHER_TIMEOUT": TAKEOVER,
+    "COPY_VOTES": ROLLBACK,
+    "COPY_FORGETS_SEAL": ROLLBACK,
+    "COPY_CONFIRMED_EARLY": ROLLBACK,
 }
 
 

@@ -6,6 +6,7 @@
 
 #include "base/byte_range.h"
 #include "replication/floor.h"
+#include "replication/log_trust.h"
 #include "replication/record.h"
 #include "rpc/wire.h"
 
@@ -55,6 +56,13 @@ struct StartMessage {
   Epoch stable_epoch = 0;
 };
 
+// M5. The trailer of kProbe. No earlier process of the follower's node has acknowledged a record
+// above `last_seq` in this epoch.
+struct RejoinTarget {
+  uint64_t boot_count = 0;
+  Seq last_seq = 0;
+};
+
 struct ProbeMessage {
   ReplicaAddress address;
   ReplicaId primary_id;
@@ -95,7 +103,7 @@ struct ConfirmMessage {
 };
 
 // The trailer is the replica's records, as LogRun values. A floor is reported as the checkpoint
-// (P4).
+// (P4). The payload is its LogTrust, which earlier releases omit.
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;

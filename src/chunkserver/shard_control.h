@@ -134,6 +134,7 @@ struct ShardReport {
   std::vector<CopyReport> copies;
   std::vector<ChunkId> damaged_chunks;  // Their assigned replicas have known damage.
   StoreStats store;
+  bool has_copied_replicas = false;  // Some replica may still have LogTrust::kCopied.
   bool is_low_on_space = false;
 };
 
@@ -148,6 +149,7 @@ struct ShardEvents {
 struct ShardOptions {
   uint64_t cluster_id = 0;
   uint64_t boot_count = 0;
+  bool is_unconfirmed_copy = false;  // See DiskIdentity.
   // This shard's budget for receiving block copies. Copies that restore a write quorum ignore it.
   uint64_t copy_bytes_per_second = 512 * kMiB;
   uint32_t copy_step_bytes = kCopyStepBytes;  // The simulator lowers it for its small chunks.

@@ -55,6 +55,13 @@ void MoveInSyncBootCounts(ChunkState& chunk, const ChunkRecord& record) {
   chunk.in_sync_boot_counts = boot_counts;
 }
 
+// Positions are stored every second, and affect no chunk.
+std::string EncodeWithoutPositions(proto::NodeRecord record) {
+  record.clear_version();
+  record.clear_positions();
+  return record.SerializeAsString();
+}
+
 }  // namespace
 
 void ClusterState::IndexChunk(ChunkState& chunk, int64_t sign) {
@@ -166,13 +173,14 @@ NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) 
   }
   node.rack_index = rack_indexes_.try_emplace(record.rack(), rack_indexes_.size()).first->second;
   const bool has_new_disk = record.disk_id() != node.record.disk_id();
+  const bool needs_review = EncodeWithoutPositions(record) != EncodeWithoutPositions(node.record);
   node.record = std::move(record);
   node.revision = revision;
   if (has_new_disk) {
     node.assigned_chunk_count = std::ranges::count_if(
         node.chunks, [&](const auto& chunk) { return chunk.second->IsAssignedTo(node); });
   }
-  QueueForReview(node);
+  if (needs_review) QueueForReview(node);
   return node;
 }
 

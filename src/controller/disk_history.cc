@@ -1,5 +1,7 @@
 #include "controller/disk_history.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/test_hooks.h"
@@ -10,12 +12,15 @@ namespace {
 // This many are kept although no chunk names them: a pending transaction may, or a record that
 // verification adopts after a restore.
 constexpr int kRecentDiskCount = 8;
+// A running node has registered and sent a heartbeat by then.
+constexpr Duration kWitnessStartTimeout = 3s;
 
 proto::DiskRecord DescribeCurrentDisk(const NodeState& node) {
   proto::DiskRecord disk;
   disk.set_disk_id(node.record.disk_id());
   disk.set_boot_count(node.record.boot_count());
   disk.set_boot_token(node.record.boot_token());
+  disk.set_is_provisional(node.record.has_provisional_disk());
   disk.mutable_positions()->Assign(node.positions.begin(), node.positions.end());
   return disk;
 }
@@ -96,6 +101,59 @@ const proto::DiskRecord* FindFormerDisk(const NodeState& node, DiskId disk) {
   const auto& disks = node.record.former_disks();
   const auto entry = std::ranges::find(disks, disk.value, &proto::DiskRecord::disk_id);
   return entry == disks.end() ? nullptr : &*entry;
+}
+
+bool IsDiskProvisional(const NodeState& node, const proto::RegisterRequest& request) {
+  const uint64_t disk_id = request.identity().disk_id();
+  if (node.IsRemoved() || node.record.disk_id() == 0) return false;
+  if (disk_id == node.record.disk_id()) return node.record.has_provisional_disk();
+  if (const proto::DiskRecord* disk = FindFormerDisk(node, {disk_id}))
+    return disk->is_provisional();
+  // A directory that has registered before is the node's own, even if a restored record lacks it.
+  return request.identity().registered_boot_count() == 0 && request.erased_disk_id() == 0;
+}
+
+bool HasReplacedFormerDisks(const NodeState& node) {
+  return !node.chunks.empty() && std::ranges::all_of(node.chunks, [&](const auto& entry) {
+    const ChunkRecord& record = entry.second->record;
+    return !record.is_unverified &&
+           record.FindAssignedIndex(node.id, node.GetDisk()).value_or(kNoIndex) < kReplicaCount;
+  });
+}
+
+Status CheckProvisionalDisks(const ClusterState& state, const NodeState* new_provisional_node) {
+  absl::btree_set<uint32_t> established_racks;
+  std::vector<std::string_view> provisional_names;
+  for (const NodeState* node : state.GetNodes()) {
+    if (node == new_provisional_node ||
+        (node->record.has_provisional_disk() && !node->IsRemoved())) {
+      provisional_names.push_back(node->record.name());
+    } else if (!node->IsRemoved()) {
+      established_racks.insert(node->rack_index);
+    }
+  }
+  if (provisional_names.size() < kQuorumSize || established_racks.size() >= kQuorumSize) return {};
+  return {
+      StatusCode::kConflict,
+      "nodes {} have started on empty directories instead of their disks, and a new chunk would "
+      "be lost when those are mounted; mount them, or for a disk that is gone, run `cleat node "
+      "remove` and start its node again",
+      fmt::join(provisional_names, ", ")};
+}
+
+bool IsWitnessStarting(const ChunkState& chunk, Instant elected_at, Instant now) {
+  bool has_restarted_member = false;
+  bool has_starting_member = false;
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    const NodeState& node = *chunk.nodes[index];
+    if (node.session.sequence == 0) {
+      has_starting_member |= now < std::max(elected_at, node.registered_at) + kWitnessStartTimeout;
+    } else {
+      has_restarted_member |= node.registered_at != Instant::min() &&
+                              chunk.in_sync_boot_counts[index] != node.record.boot_count();
+    }
+  }
+  return has_restarted_member && has_starting_member;
 }
 
 bool IsFormerDiskNeeded(const NodeState& node) {

@@ -19,13 +19,26 @@ bool IsMemberLostForGood(const ChunkState& chunk, uint8_t index) {
          (node.is_up && !node.is_being_replaced && !IsReplicaIntact(chunk, index));
 }
 
+// M5. If one member is lost, and another runs on a copy of its directory, the chunk never gets a
+// quorum. Returns the index of the third.
+std::optional<uint8_t> FindSurvivorBesideCopy(const ChunkState& chunk) {
+  if (IsServing(chunk) || chunk.record.IsForcedRecovery()) return std::nullopt;
+  for (uint8_t lost = 0; lost < kReplicaCount; ++lost) {
+    for (uint8_t copied = 0; copied < kReplicaCount && IsMemberLostForGood(chunk, lost); ++copied) {
+      const auto third = static_cast<uint8_t>(kReplicaCount - lost - copied);
+      if (copied != lost && chunk.nodes[copied]->session.stats.is_unconfirmed_copy()) return third;
+    }
+  }
+  return std::nullopt;
+}
+
 // Returns the index of the chunk's only member that is not lost for good.
 std::optional<uint8_t> FindSoleSurvivor(const ChunkState& chunk) {
   if (!chunk.IsStored() || chunk.record.is_unverified) return std::nullopt;
   std::optional<uint8_t> survivor;
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
     if (IsMemberLostForGood(chunk, index)) continue;
-    if (survivor) return std::nullopt;
+    if (survivor) return FindSurvivorBesideCopy(chunk);
     survivor = index;
   }
   if (survivor && !IsReplicaIntact(chunk, *survivor)) return std::nullopt;

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
+#include "controller/disk_history.h"
 #include "controller/peer_positions.h"
 #include "controller/restored_replicas.h"
 #include "controller/unusable_primaries.h"
@@ -29,6 +30,11 @@ constexpr Duration kSlowRecoveryDelay = 30s;
 constexpr uint32_t kMaxExtraCopyRatePercent = 100;
 constexpr uint32_t kCopyRateStepPercent = 25;
 
+// Just under the longest heartbeat interval, so that no heartbeat's positions wait for the next.
+constexpr Duration kPositionStoreInterval = 900ms;
+// One transaction. With over 1,000 busy nodes, each one's positions are stored less often.
+constexpr size_t kMaxPositionWritesPerTick = 100;
+
 bool IsReceivingBlocks(const NodeState* node) {
   return node->usage.incoming_copy_cost >= kCopySlotCost;
 }
@@ -51,10 +57,12 @@ void NodeMonitor::Tick() {
     UpdateReconciledFloor(*node);
     RepeatLostRemoval(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
+    if (node->record.has_provisional_disk()) EstablishDisk(*node);
   }
   UpdateAbsence(now);
   UpdateSlowness(now);
   UpdateCopyRate();
+  StoreAdvancedPositions(now);
   ExpireUnusableMembers(context_);
 }
 
@@ -86,7 +94,7 @@ void NodeMonitor::MarkDown(NodeState& node) {
   spdlog::warn("node {} is down", node.record.name());
   node.liveness_changed_at = context_.Now();
   context_.state.QueueForReview(node);
-  tasks_.Add(StorePositions(node));
+  tasks_.Add(StoreWitnessedPositions(node));
 }
 
 void NodeMonitor::UpdateAbsence(Instant now) {
@@ -190,6 +198,13 @@ void NodeMonitor::RepeatLostRemoval(NodeState& node) {
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 
+void NodeMonitor::EstablishDisk(NodeState& node) {
+  if (context_.writer.HasPendingWrite(node.id) || !HasReplacedFormerDisks(node)) return;
+  proto::NodeRecord record = node.record;
+  record.clear_has_provisional_disk();
+  std::ignore = context_.writer.WriteNode(std::move(record));
+}
+
 void NodeMonitor::FinishRemoval(NodeState& node) {
   if (!node.chunks.empty() || node.usage.replica_count != 0 ||
       context_.writer.HasPendingWrite(node.id)) {
@@ -217,16 +232,37 @@ Task<> NodeMonitor::StoreRemoval(NodeState& node) {
   if (node.is_up) context_.state.RequestHeartbeat(node);
 }
 
-// So that a later leader also detects a rollback of the node's disk (M3).
-Task<> NodeMonitor::StorePositions(NodeState& node) {
+// So that a later leader also detects a rollback of a disk, even if all processes stop at once
+// (M3).
+void NodeMonitor::StoreAdvancedPositions(Instant now) {
+  const std::vector<NodeState*>& nodes = context_.state.GetNodes();
+  size_t write_count = context_.transactions.GetWaitingCount();  // Takeovers must not queue longer.
+  for (size_t count = 0; count < nodes.size() && write_count < kMaxPositionWritesPerTick; ++count) {
+    NodeState& node = *nodes[next_positions_index_++ % nodes.size()];
+    if (now < node.positions_stored_at + kPositionStoreInterval) continue;
+    if (StorePositions(node)) ++write_count;
+  }
+}
+
+Task<> NodeMonitor::StoreWitnessedPositions(NodeState& node) {
   co_await CollectPeerPositions(context_, node);
-  if (!context_.CanChangeMetadata() || context_.writer.HasPendingWrite(node.id) || node.is_up ||
-      std::ranges::equal(node.positions, node.record.positions())) {
-    co_return;
+  if (context_.CanChangeMetadata() && !node.is_up) StorePositions(node);
+}
+
+bool NodeMonitor::StorePositions(NodeState& node) {
+  const bool has_final_positions =
+      node.session.has_final_positions || node.record.has_final_positions();
+  if (context_.writer.HasPendingWrite(node.id) ||
+      (std::ranges::equal(node.positions, node.record.positions()) &&
+       has_final_positions == node.record.has_final_positions())) {
+    return false;
   }
   proto::NodeRecord record = node.record;
   record.mutable_positions()->Assign(node.positions.begin(), node.positions.end());
-  co_await context_.writer.WriteNode(std::move(record));
+  record.set_has_final_positions(has_final_positions);
+  node.positions_stored_at = context_.Now();
+  std::ignore = context_.writer.WriteNode(std::move(record));
+  return true;
 }
 
 }  // namespace cleat

@@ -26,10 +26,15 @@ class NodeMonitor {
   void RepeatLostRemoval(NodeState& node);
   void FinishRemoval(NodeState& node);
   Task<> StoreRemoval(NodeState& node);
-  Task<> StorePositions(NodeState& node);
+  void EstablishDisk(NodeState& node);
+  void StoreAdvancedPositions(Instant now);
+  Task<> StoreWitnessedPositions(NodeState& node);
+  // Returns whether it has started a write.
+  bool StorePositions(NodeState& node);
 
   LeaderContext& context_;
   Instant last_tick_at_;
+  size_t next_positions_index_ = 0;   // In the list of nodes.
   uint32_t peak_receiver_count_ = 0;  // Since no node last received blocks.
   TaskGroup tasks_;
 };

@@ -29,7 +29,8 @@ struct NodeSession {
   uint64_t sequence = 0;
   uint64_t reported_version = 0;  // The assignment version that its last report reflects.
   bool has_complete_report = false;
-  bool is_notified = false;  // It was asked for a heartbeat that has not arrived yet.
+  bool has_final_positions = false;  // See NodeRecord.
+  bool is_notified = false;          // It was asked for a heartbeat that has not arrived yet.
   proto::NodeStats stats;
   absl::btree_set<NodeId> withdrawn_from;  // Peers whose support from this node has expired (L4).
   Instant withdrawals_changed_at;
@@ -88,7 +89,9 @@ struct NodeState {
 
   NodeSession session;
   ReportTurn report_turn = ReportTurn::kNone;
-  std::vector<uint64_t> positions;  // The highest seen for the current disk (M3).
+  std::vector<uint64_t> positions;         // The highest seen for the current disk (M3).
+  Instant registered_at = Instant::min();  // With this leader.
+  Instant positions_stored_at = Instant::min();
   Instant last_heartbeat_at;
   Instant lease_expiry;
   bool is_lease_expired = false;

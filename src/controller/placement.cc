@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
 #include "controller/restored_replicas.h"
 #include "rpc/heartbeat_methods.h"
@@ -87,13 +88,14 @@ absl::InlinedVector<NodeId, 8> FindThirdNodes(const NodeState& first, const Node
 }  // namespace
 
 std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkState& chunk,
-                                        NodeState& anchor) {
+                                        NodeState& anchor, bool allows_provisional_disks) {
   Copyset copyset{&anchor};
   for (size_t size = 1; size < kReplicaCount; ++size) {
     const auto members = std::span(copyset).first(size);
     copyset[size] = SelectNode(
         state, chunk,
         [&](const NodeState& node) {
+          if (!allows_provisional_disks && node.record.has_provisional_disk()) return false;
           return std::ranges::none_of(members, [&](const NodeState* member) {
             return member->rack_index == node.rack_index;
           });
@@ -150,6 +152,24 @@ std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState
     if (const auto copyset = SelectExistingCopyset(state, chunk, *anchor)) return copyset;
   }
   return SelectNewCopyset(state, chunk, *anchor);
+}
+
+std::optional<Copyset> SelectInitialCopyset(const ClusterState& state, const ChunkState& chunk) {
+  const auto is_provisional = [](const NodeState* node) {
+    return node->record.has_provisional_disk();
+  };
+  const std::optional<Copyset> preferred = SelectCopyset(state, chunk);
+  if (!preferred || std::ranges::count_if(*preferred, is_provisional) <= 1 ||
+      CLEAT_MUTATION("create_on_provisional_disks")) {
+    return preferred;
+  }
+  // The three are on different racks. If only two racks have established disks, one is on another.
+  for (NodeState* anchor : *preferred) {
+    const auto copyset =
+        SelectNewCopyset(state, chunk, *anchor, /*allows_provisional_disks=*/false);
+    if (copyset) return copyset;
+  }
+  return std::nullopt;
 }
 
 uint8_t SelectFirstPrimary(const Copyset& copyset) {

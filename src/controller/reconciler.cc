@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
 #include "controller/chunk_transitions.h"
+#include "controller/disk_history.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -164,6 +165,8 @@ void Reconciler::Review(ChunkState& chunk) {
     PlaceChunk(chunk);
   } else if (GetGrantStatus(chunk) == GrantStatus::kHeld) {
     AdvanceGrant(chunk);
+  } else if (IsWitnessStarting(chunk, context_.elected_at, context_.Now())) {
+    Defer(chunk);
   } else if (!GrantNextEpoch(context_, chunk)) {
     if (const NodeState* node = FindAwaitedMember(chunk)) verifier_.SetAwaitedNode(*node);
     Defer(chunk);
@@ -171,7 +174,7 @@ void Reconciler::Review(ChunkState& chunk) {
 }
 
 void Reconciler::PlaceChunk(ChunkState& chunk) {
-  if (const std::optional<Copyset> copyset = SelectCopyset(state_, chunk)) {
+  if (const std::optional<Copyset> copyset = SelectInitialCopyset(state_, chunk)) {
     CreateChunk(context_, chunk, *copyset);
   } else {
     Defer(chunk);

@@ -109,6 +109,7 @@ proto::NodeRecord MakeRecord(const NodeState* node, const proto::RegisterRequest
   const proto::DiskIdentity& identity = request.identity();
   proto::NodeRecord record = node == nullptr ? proto::NodeRecord() : node->record;
   if (node != nullptr) *record.mutable_former_disks() = ListFormerDisks(*node, request);
+  record.set_has_provisional_disk(node != nullptr && IsDiskProvisional(*node, request));
   record.set_node_id(ComputeNodeId(identity.node_name()).value);
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
@@ -120,6 +121,7 @@ proto::NodeRecord MakeRecord(const NodeState* node, const proto::RegisterRequest
   record.set_boot_token(identity.boot_token());
   record.set_process_token(request.process_token());
   *record.mutable_positions() = request.positions();
+  record.clear_has_final_positions();
   record.set_exit_token(request.exit_token());
   // A process starts a disk's node again by itself, so only a new process shows an operator's
   // intent.
@@ -162,6 +164,11 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
     CLEAT_RETURN_IF_ERROR(CheckDiskIsRedundant(verifier, node, request));
   } else if (!has_history) {
     return response;
+  }
+  // With a volume, its chunks show the missing disks, and a forced recovery may need these nodes.
+  if (!request.is_damaged() && context.state.GetVolumesByName().empty() &&
+      IsDiskProvisional(*node, request)) {
+    CLEAT_RETURN_IF_ERROR(CheckProvisionalDisks(context.state, node));
   }
   const uint64_t boot_count = node->record.boot_count();
   if (request.is_damaged() || !IsDiskCurrent(context.state, *node, request, peer_positions)) {
@@ -234,10 +241,17 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
                             CheckDisk(context, verifier, node, request, peer_positions));
   response.MergeFrom(verdict);
   if (verdict.reset_boot_count() != 0 || verdict.next_boot_count() != 0) co_return response;
+  // A restored record may be from an earlier stop.
+  response.set_has_final_positions(
+      node != nullptr && node->record.disk_id() == request.identity().disk_id() &&
+      request.identity().registered_boot_count() == node->record.boot_count() &&
+      (node->session.has_final_positions ||
+       (node->record.has_final_positions() && context.state.IsReconciled(*node))));
   if (node != nullptr) node->is_being_replaced = true;
   co_await context.writer.WriteNode(MakeRecord(node, request));
   node = context.state.FindNode(id);
   node->has_damaged_store = false;
+  node->registered_at = context.Now();
   if (!node->is_up) node->liveness_changed_at = context.Now();
   spdlog::info("node {} registered at {} with boot count {}", node->record.name(),
                node->record.address(), node->record.boot_count());

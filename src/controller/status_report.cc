@@ -138,6 +138,20 @@ void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
   unavailable_count += report(ChunkHealth::kUnavailable,
                               "have no serving primary; each needs two of its nodes to be up, so "
                               "start them with their disks and do not wipe or remove them");
+  for (const NodeState* node : state.GetNodes()) {
+    // A replica that restored metadata does not explain keeps the flag set.
+    if (!node->session.stats.is_unconfirmed_copy() ||
+        (unavailable_count == 0 && !state.IsReconciled(*node))) {
+      continue;
+    }
+    AddMessage(
+        *status.mutable_reasons(),
+        fmt::format("node {} runs on a copy of its data directory, which may lack writes, so "
+                    "its chunks need both other members until it has caught up; if one will not "
+                    "return, remove "
+                    "it and see `cleat volume force-recover`",
+                    node->record.name()));
+  }
   status.set_unavailable_chunk_count(unavailable_count);
   status.set_damaged_chunk_count(
       report(ChunkHealth::kDamaged,

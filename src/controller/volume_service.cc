@@ -8,6 +8,7 @@
 #include "base/parse.h"
 #include "controller/chunk_rules.h"
 #include "controller/cluster_history.h"
+#include "controller/disk_history.h"
 #include "controller/placement.h"
 #include "controller/unusable_primaries.h"
 #include "rpc/heartbeat_methods.h"
@@ -65,6 +66,7 @@ Status CheckCapacity(const ClusterState& state, uint64_t chunk_count) {
             "draining and has space",
             kReplicaCount, free_slots_by_rack.size()};
   }
+  CLEAT_RETURN_IF_ERROR(CheckProvisionalDisks(state, nullptr));
   uint64_t usable_slots = 0;
   for (const auto& [rack, slots] : free_slots_by_rack) usable_slots += std::min(slots, chunk_count);
   if (usable_slots >= kReplicaCount * chunk_count) return {};

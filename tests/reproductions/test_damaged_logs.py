@@ -47,7 +47,9 @@ def test_damaged_last_batch():
     )
 
 
-@pytest.mark.parametrize("variant", ["rollback", "power-loss", "flip-bit"])
+@pytest.mark.parametrize("variant", [
+    "rollback", "power-loss", "flip-bit", "in-place", "power-loss-in-place",
+])
 def test_undetected_rollback_loses_write(variant):
     """K2: with one backup down, the other members crash after an acknowledgment. One loses that
     write, and the intact primary starts last. With `power-loss`, the controllers crash too, 3 s
@@ -67,11 +69,10 @@ def test_undetected_rollback_loses_write(variant):
     time.sleep(1.5)  # The idle disks no longer change, so the copy is consistent.
     run_program("cp", "-a", data_directory, snapshot_directory)
     volume.write_checked(0, new_data)
-    if variant == "power-loss":
+    loses_power = variant.startswith("power-loss")
+    if loses_power:
         time.sleep(3)
-    crashed = [
-        backup, primary, *(cluster.list_names("controller") if variant == "power-loss" else []),
-    ]
+    crashed = [backup, primary, *(cluster.list_names("controller") if loses_power else [])]
     for name in crashed:
         os.kill(cluster.get_pid(name), signal.SIGSTOP)
     for name in reversed(crashed):
@@ -79,7 +80,7 @@ def test_undetected_rollback_loses_write(variant):
     if variant == "flip-bit" and not IS_CONTROL:
         flip_bit(get_log_path(cluster, backup), new_data[:64])
     elif not IS_CONTROL:
-        roll_back_disk(cluster, backup, snapshot_directory)
+        roll_back_disk(cluster, backup, snapshot_directory, variant.endswith("in-place"))
     for name in [*crashed[2:], backup, lagging_backup]:
         cluster.start_child_node(name)
     time.sleep(10)

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from testbed.client import Volume, describe_page, make_page, write_and_close, write_pages
 from testbed.cluster import start_cluster
 from testbed.disks import roll_back_disk, save_disk
@@ -204,7 +206,8 @@ def test_restore_serves_history_before_forced_recovery():
     )
 
 
-def test_restore_with_rollback_and_removal_loses_write():
+@pytest.mark.parametrize("variant", ["copy", "in-place"])
+def test_restore_with_rollback_and_removal_loses_write(variant):
     """K9: of the two members that have a write, one is rolled back, and one is removed after the
     restore. Control: no rollback."""
     cluster = start_cluster("--lease-duration", "5s")
@@ -218,7 +221,7 @@ def test_restore_with_rollback_and_removal_loses_write():
     write_and_close({0: "new"})
     cluster.kill_nodes([rolled_back, removed])
     if not IS_CONTROL:
-        roll_back_disk(cluster, rolled_back, copy_path)
+        roll_back_disk(cluster, rolled_back, copy_path, variant == "in-place")
     replace_etcd(cluster)
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([rolled_back, lagging])

@@ -65,6 +65,7 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
   if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
   co_return Packet<SealResponse>{
       .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage(), log.stable_epoch},
+      .payload = Buffer::CopyFrom(ViewBytes(replica.GetLogTrust())),
       .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log.records))};
 }
 

@@ -50,7 +50,10 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
     CLEAT_COVER("append_beyond_distance");
     return;
   }
-  const Status capacity = CheckCapacity(record);
+  // During a copy, a record that passed the backlog would keep the space that the backlog awaits.
+  const bool must_queue =
+      !backlog_.empty() && replica_.GetState().copy && !replica_.GetState().IsPartial();
+  const Status capacity = must_queue ? Status(StatusCode::kUnavailable) : CheckCapacity(record);
   if (capacity.ok()) {
     if (record.header.seq <= received_seq_ + 1) ++ordered_append_count_;
     appends_.Add(AppendRecord(channel, std::move(record)));
@@ -89,6 +92,11 @@ void Follower::HandleProbe(const std::shared_ptr<Channel>& channel,
     const FloorTerms terms = DecodeFloorTerms(packet.payload);
     replica_.RaiseCompletePrefix({terms.complete_seq, epoch_});
     expected_seq_ = std::max(expected_seq_, message.expected_seq);
+    std::string_view trailer = packet.trailer.view();
+    if (const std::optional<RejoinTarget> target = ConsumeStruct<RejoinTarget>(trailer);
+        target && target->boot_count == replica_.GetContext().options.boot_count) {
+      rejoin_seq_ = target->last_seq;
+    }
     const Seq received_seq = AdvanceReceivedSeq();
     const uint64_t progress = received_seq + ordered_append_count_;
     const bool is_stuck = std::exchange(progress_at_probe_, progress) == progress;
@@ -238,6 +246,7 @@ void Follower::SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId pri
 void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   CLEAT_CHECK(replica_.GetSealedEpoch() == epoch_);  // R1: a seal ends all acknowledgments.
   StatusMessage status = BuildStatus(replica_, epoch_);
+  if (status.contiguous_seq >= rejoin_seq_) replica_.SetLogTrust(LogTrust::kConfirmed);
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();

@@ -51,6 +51,7 @@ class Follower {
   // Appends that left no gap. While it rises, the missing records are late, not lost.
   uint64_t ordered_append_count_ = 0;
   uint64_t progress_at_probe_ = UINT64_MAX;
+  Seq rejoin_seq_ = UINT64_MAX;  // See RejoinTarget.
   Seq expected_seq_ = 0;
   Seq acknowledged_prefix_ = 0;  // The last `contiguous_seq` that an append reported.
   std::deque<BacklogEntry> backlog_;

@@ -75,6 +75,7 @@ class RunningChunkserver final : public Chunkserver {
     if (status.ok()) status = co_await StartNode(context_);
     if (status.ok()) {
       disk_checks_ = MonitorDisk();
+      copy_confirmation_ = ConfirmCopy(context_);
       status = co_await heartbeats_->Run(std::move(events_.on_ready));
     }
     co_await StopShard();
@@ -141,6 +142,7 @@ class RunningChunkserver final : public Chunkserver {
   Task<> runner_;
   Task<> failure_handler_;
   Task<> disk_checks_;
+  Task<> copy_confirmation_;
   Task<> exit_;
 };
 

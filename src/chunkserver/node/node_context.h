@@ -39,7 +39,7 @@ struct NodeContext {
   ControllerClient controllers;
   ShardHost shard;
 
-  proto::DiskIdentity identity;             // Constant once the node has registered.
+  proto::DiskIdentity identity;             // After the registration, only ConfirmCopy changes it.
   uint64_t known_version = 0;               // The highest metadata version seen.
   uint64_t term = 0;                        // The highest seen.
   uint64_t applied_version = 0;             // The assignment version that the shard has applied.

@@ -183,6 +183,7 @@ void ReportBuilder::AddIrregularReplicas(proto::IrregularReplicas& list) const {
 void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   stats.MergeFrom(periodic_stats_);
   stats.set_saved_records_version(archive_.GetSavedVersion());
+  stats.set_is_unconfirmed_copy(context_.identity.is_unconfirmed_copy());
   stats.set_disk_replacement_version(context_.identity.replacement_version());
   const bool was_paused = context_.Now() < context_.last_paused_at + kPausedLatencyLifetime;
   stats.set_is_low_on_space(is_low_on_space_);

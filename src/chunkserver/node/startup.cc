@@ -9,6 +9,7 @@
 #include "chunkserver/node/record_archive.h"
 #include "chunkserver/node/revocation_archive.h"
 #include "chunkserver/node/version_archive.h"
+#include "replication/peer_support.h"
 #include "rpc/heartbeat_methods.h"
 #include "store/log_file.h"
 
@@ -30,6 +31,12 @@ proto::RegisterRequest MakeRequest(const NodeContext& context) {
   request.set_revocation_digest(context.rpc.GetRevocations().GetDigest());
   for (const uint64_t position : context.GetPositions()) request.add_positions(position);
   return request;
+}
+
+Task<Status> WriteIdentityFile(Disk& disk, proto::DiskIdentity identity) {
+  const Status status = co_await OverwriteCheckedFile(disk, std::string(kIdentityFileName),
+                                                      identity.SerializeAsString());
+  co_return status.WithContext("writing the identity file");
 }
 
 class Startup {
@@ -56,6 +63,7 @@ class Startup {
     ShardOptions options = context_.options.shard;
     options.cluster_id = identity_.cluster_id();
     options.boot_count = identity_.boot_count();
+    options.is_unconfirmed_copy = identity_.is_unconfirmed_copy();
     context_.rpc.SetClusterId(identity_.cluster_id());
     co_await context_.shard.StartShard(options);
     co_return Status();
@@ -117,10 +125,25 @@ class Startup {
     is_new_disk_ = true;
   }
 
-  Task<Status> StoreIdentity() {
-    const Status status = co_await OverwriteCheckedFile(
-        context_.disk, std::string(kIdentityFileName), identity_.SerializeAsString());
-    co_return status.WithContext("writing the identity file");
+  Task<Status> StoreIdentity() { return WriteIdentityFile(context_.disk, identity_); }
+
+  // M5. Tools that copy files create new ones, so a restored backup has another log file.
+  Status DetectCopy(const proto::RegisterResponse& response) {
+    CLEAT_ASSIGN_OR_RETURN(const FileAttributes log,
+                           context_.disk.GetAttributes(GetLogFileName(0)));
+    if (identity_.registered_boot_count() == 0) {
+      identity_.set_is_unconfirmed_copy(false);  // No chunk names the disk ID yet.
+    } else if (identity_.log_file_id() != 0 && identity_.log_file_id() != log.id &&
+               !response.has_final_positions()) {
+      identity_.set_is_unconfirmed_copy(true);
+    }
+    identity_.set_log_file_id(log.id);
+    if (!identity_.is_unconfirmed_copy()) return {};
+    CLEAT_COVER("copied_directory_detected");
+    spdlog::warn(
+        "the data directory is a copy, which may lack acknowledged writes: each replica votes only "
+        "together with both other members until it has caught up");
+    return {};
   }
 
   Task<Status> FormatStore() {
@@ -208,6 +231,7 @@ class Startup {
         identity_.set_boot_count(response->next_boot_count());
         CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
       } else {
+        CLEAT_CO_RETURN_IF_ERROR(DetectCopy(*response));
         if (identity_.registered_boot_count() == 0) {
           identity_.set_replacement_version(response->replacement_version());
         }
@@ -247,6 +271,21 @@ class Startup {
 Task<Status> StartNode(NodeContext& context) {
   Startup startup(context);
   co_return co_await startup.Run();
+}
+
+Task<> ConfirmCopy(NodeContext& context) {
+  if (!context.identity.is_unconfirmed_copy()) co_return;
+  while (context.shard.HasCopiedReplicas()) co_await Sleep(context.runtime.clock, kPingInterval);
+  proto::DiskIdentity confirmed = context.identity;
+  confirmed.set_is_unconfirmed_copy(false);
+  while (true) {
+    const Status status = co_await WriteIdentityFile(context.disk, confirmed);
+    if (status.ok()) break;
+    spdlog::warn("{}", status);
+    co_await Sleep(context.runtime.clock, kDiskFailureTimeout);
+  }
+  spdlog::info("every replica of the copied data directory has caught up");
+  context.identity = std::move(confirmed);
 }
 
 Task<Status> RegisterAgain(NodeContext& context) {

@@ -11,4 +11,7 @@ Task<Status> StartNode(NodeContext& context);
 // Registers the running process once more, with a controller whose metadata was restored.
 Task<Status> RegisterAgain(NodeContext& context);
 
+// Clears DiskIdentity::is_unconfirmed_copy once every replica has caught up. After StartNode.
+Task<> ConfirmCopy(NodeContext& context);
+
 }  // namespace cleat

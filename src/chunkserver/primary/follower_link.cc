@@ -97,10 +97,15 @@ void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits 
 
 bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   last_seq_at_poll_ = last_seq;
+  if (rejoin_target_.boot_count != status_.boot_count) {
+    rejoin_target_ = {status_.boot_count, last_seq};
+  }
   AdvanceExpectedSeq(last_seq, now);
   UpdateInSync(now);
   // Appends carry the checkpoint limits. A probe does so once they have ceased.
-  const bool has_new_limits = !KnowsLimits(limits) && now - append_time_ >= kIdlePeriod;
+  const bool has_new_limits =
+      !KnowsLimits(limits) &&
+      (now - append_time_ >= kIdlePeriod || sent_rejoin_boot_count_ != status_.boot_count);
   const bool is_silent = progress_.GetSilence(now) >= kMaxProbeInterval;
   const bool is_due = !IsConfirmed() || status_.contiguous_seq < expected_seq_ || has_new_limits ||
                       status_.is_low_on_space != 0 || !IsInSync() || is_silent;
@@ -118,7 +123,9 @@ void FollowerLink::SendProbe(CheckpointLimits limits, bool is_urgent, FloorTerms
   terms.complete_seq = sent_complete_seq_ = GetCompleteSeq();
   SendNotification(*GetChannel(Lane::kRepair), kProbe,
                    {{address_, primary_.GetId(), limits, expected_seq_, is_urgent},
-                    Buffer::CopyFrom(ViewBytes(terms))});
+                    Buffer::CopyFrom(ViewBytes(terms)),
+                    Buffer::CopyFrom(ViewBytes(rejoin_target_))});
+  sent_rejoin_boot_count_ = rejoin_target_.boot_count;
   sent_retained_seq_ = limits.retained_seq;
 }
 
@@ -134,7 +141,7 @@ Seq FollowerLink::GetCompleteSeq() const {
 
 bool FollowerLink::KnowsLimits(CheckpointLimits limits) const {
   return status_.stable_seq >= limits.stable_seq && sent_retained_seq_ >= limits.retained_seq &&
-         sent_complete_seq_ >= GetCompleteSeq();
+         sent_complete_seq_ >= GetCompleteSeq() && sent_rejoin_boot_count_ == status_.boot_count;
 }
 
 // A follower that fetched records which are only queued would double the load on its slow path.

@@ -97,6 +97,8 @@ class FollowerLink {
   Instant append_time_;
   Seq sent_retained_seq_ = 0;
   Seq sent_complete_seq_ = 0;
+  RejoinTarget rejoin_target_;
+  uint64_t sent_rejoin_boot_count_ = 0;
   Instant next_probe_time_ = Instant::min();
   // One record at a time is timed, for metrics. Zero if none is.
   Seq timed_seq_ = 0;

@@ -194,6 +194,7 @@ Task<> Primary::Recover(Grant grant) {
     co_return;
   }
   log_ = *std::move(log);
+  replica_.SetLogTrust(LogTrust::kConfirmed);
   progress_time_ = context_.Now();
   if (CLEAT_MUTATION("stable_before_serving")) {
     replica_.SetCheckpointLimits({log_->last_seq, UINT64_MAX});

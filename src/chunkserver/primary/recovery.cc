@@ -15,6 +15,7 @@ struct SealReply {
   LogSummary log;
   bool has_damaged_image = false;
   std::shared_ptr<const SupportExpiry> support_expiry;
+  LogTrust trust = LogTrust::kConfirmed;
 };
 
 struct SealRound {
@@ -30,12 +31,14 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
         co_await context.rpc.Call(lanes->GetChannel(Lane::kForeground), kSeal, {address}, timeout);
     const bool is_valid = response.ok() && response->body.checkpoint_seq <= kMaxSeq;
     if (auto runs = is_valid ? DecodeRuns(response->trailer.view()) : std::nullopt) {
+      std::string_view payload = response->payload.view();
       round.replies.push_back({lanes,
                                address.replica_id,
                                {response->body.started_epoch, response->body.checkpoint_seq,
                                 *std::move(runs), response->body.stable_epoch},
                                response->body.has_damaged_image != 0,
-                               member.support_expiry});
+                               member.support_expiry,
+                               ConsumeStruct<LogTrust>(payload).value_or(LogTrust::kConfirmed)});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -48,12 +51,34 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
   round.changed.NotifyAll();
 }
 
+// M5. A forced recovery accepts the loss of what its survivor lacks.
+size_t CountCopiedReplies(const SealRound& round, const Grant& grant) {
+  if (grant.is_forced_recovery || CLEAT_MUTATION("copied_replica_votes")) return 0;
+  return std::ranges::count(round.replies, LogTrust::kCopied, &SealReply::trust);
+}
+
 bool HasEnoughReplies(const SealRound& round, const Grant& grant) {
   const size_t quorum_size = CLEAT_MUTATION("one_seal") ? 1 : kQuorumSize;
-  return round.replies.size() >= quorum_size &&
+  return (round.replies.size() - CountCopiedReplies(round, grant) >= quorum_size ||
+          round.replies.size() == kReplicaCount) &&
          std::ranges::all_of(grant.required_seals, [&](ReplicaId id) {
            return std::ranges::count(round.replies, id, &SealReply::replica_id) > 0;
          });
+}
+
+// M5. A member that has restarted may have lost its last records to a rollback that no check shows.
+// The third member then has them.
+Task<> WaitForThirdReply(Clock& clock, SealRound& round, LogSync& sync) {
+  const auto is_confirmed = [](const SealReply& reply) {
+    return reply.trust == LogTrust::kConfirmed;
+  };
+  if (round.replies.size() == kReplicaCount || std::ranges::all_of(round.replies, is_confirmed)) {
+    co_return;
+  }
+  CLEAT_COVER("merge_waited_for_third_reply");
+  sync.RecordStep();
+  const Task<> change = round.changed.Wait();
+  co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
 }
 
 // Any two replies are a quorum, if they include the required ones. A merge that includes a replica
@@ -67,29 +92,30 @@ Task<> ExcludeDamagedReplica(Clock& clock, const Grant& grant, SealRound& round)
     const Task<> change = round.changed.Wait();
     co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
   }
-  if (round.replies.size() < kReplicaCount) co_return;
+  if (round.replies.size() < kReplicaCount || CountCopiedReplies(round, grant) > 0) co_return;
   CLEAT_COVER("merge_excluded_damaged_replica");
   round.replies.erase(std::ranges::find(round.replies, id, &SealReply::replica_id));
 }
 
-Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant) {
+Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant,
+                                                LogSync& sync) {
   // First, so that this process cannot be the primary of a lower epoch after a restart.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
   SealRound round;
   TaskGroup calls;
   for (const Member& member : grant.members) {
     if (member.replica_id == replica.GetId()) {
-      round.replies.push_back(
-          {nullptr, member.replica_id, replica.SummarizeLog(), replica.HasDamagedImage()});
+      round.replies.push_back({nullptr, member.replica_id, replica.SummarizeLog(),
+                               replica.HasDamagedImage(), nullptr, replica.GetLogTrust()});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
                            member, round));
     }
   }
   while (!HasEnoughReplies(round, grant) && round.failure.ok()) co_await round.changed.Wait();
-  if (round.failure.ok()) {
-    co_await ExcludeDamagedReplica(replica.GetContext().runtime.clock, grant, round);
-  }
+  Clock& clock = replica.GetContext().runtime.clock;
+  if (round.failure.ok()) co_await WaitForThirdReply(clock, round, sync);
+  if (round.failure.ok()) co_await ExcludeDamagedReplica(clock, grant, round);
   CLEAT_CO_RETURN_IF_ERROR(round.failure);
   co_return std::move(round.replies);
 }
@@ -185,7 +211,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     co_await Sleep(replica.GetContext().runtime.clock, kRecoveryRetryDelay);
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
-                            co_await SealQuorum(replica, epoch, grant));
+                            co_await SealQuorum(replica, epoch, grant, sync));
   CLEAT_CHECK(replies.size() >= kQuorumSize || CLEAT_MUTATION("one_seal"));  // R1
   std::vector<LogSummary> summaries;
   summaries.reserve(replies.size());

@@ -27,6 +27,7 @@ Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
   }
   if (is_stopped_) return {};
   if (update.is_complete) {
+    if (!first_version_) first_version_ = update.version;
     std::set<ChunkId> assigned;
     for (const ChunkAssignment& assignment : update.assigned) assigned.insert(assignment.chunk);
     for (const auto& [id, entry] : entries_) {
@@ -60,6 +61,7 @@ Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
 
 ShardReport ChunkTable::BuildReport() {
   ShardReport report{.store = context_.store.GetStats(),
+                     .has_copied_replicas = HasCopiedReplicas(),
                      .is_low_on_space = context_.store.IsLowOnSpace()};
   // The replicas are not lost: they serve again if the disk works after a restart.
   if (is_stopped_) return report;
@@ -218,7 +220,30 @@ void ChunkTable::Activate(Entry& entry) {
   }
   entry.chunk = std::make_unique<Chunk>(context_, id, std::move(stored));
   active_chunks_[id] = entry.chunk.get();
+  // M5. An earlier process may have used it, even if this one has had to create it.
+  if (entry.assignment.added_version <= first_version_) {
+    Replica& replica = entry.chunk->GetReplica();
+    if (context_.options.is_unconfirmed_copy) {
+      replica.SetLogTrust(LogTrust::kCopied);
+      std::ignore = replica.Seal(entry.assignment.epoch);  // The copy may lack a seal.
+    } else if (replica.GetState().started_epoch != 0) {
+      replica.SetLogTrust(LogTrust::kRestarted);
+    }
+  }
   ApplyGrant(entry);
+}
+
+bool ChunkTable::HasCopiedReplicas() const {
+  if (!context_.options.is_unconfirmed_copy) return false;
+  const auto is_copied = [](const auto& item) {
+    const Entry& entry = item.second;
+    return entry.chunk ? entry.chunk->GetReplica().GetLogTrust() == LogTrust::kCopied
+                       : entry.creation.IsRunning();
+  };
+  // After a metadata restore, a replica is unassigned until its chunk is verified.
+  const auto is_unassigned = [this](ChunkId id) { return !entries_.contains(id); };
+  return !first_version_ || is_stopped_ || std::ranges::any_of(entries_, is_copied) ||
+         std::ranges::any_of(context_.store.ListReplicas(), is_unassigned);
 }
 
 void ChunkTable::Deactivate(Entry& entry) {

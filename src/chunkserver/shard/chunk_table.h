@@ -48,10 +48,12 @@ class ChunkTable {
   Task<> CreateReplica(Entry& entry);
   Task<> StoreVersion(uint64_t version);
   void Activate(Entry& entry);
+  bool HasCopiedReplicas() const;
   void Deactivate(Entry& entry);
   void ApplyGrant(Entry& entry);
 
   ShardContext& context_;
+  std::optional<uint64_t> first_version_;  // Of the first complete assignment.
   uint64_t applied_version_;
   Condition version_became_durable_;
   bool is_stopped_ = false;

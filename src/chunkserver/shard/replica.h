@@ -54,6 +54,9 @@ class Replica {
   bool HasDeclinedGrant() const { return has_declined_grant_; }
   void SetDeclinedGrant(bool has_declined) { has_declined_grant_ = has_declined; }
 
+  LogTrust GetLogTrust() const { return log_trust_; }
+  void SetLogTrust(LogTrust trust) { log_trust_ = trust; }
+
   // See ChunkAssignment::can_vote.
   bool CanVote() const { return can_vote_; }
   void SetCanVote(bool can_vote) { can_vote_ = can_vote; }
@@ -84,6 +87,7 @@ class Replica {
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
   Floor complete_prefix_;
+  LogTrust log_trust_ = LogTrust::kConfirmed;
   bool has_declined_grant_ = false;
   bool can_vote_ = false;
   int sync_timeout_factor_ = 1;

@@ -104,6 +104,14 @@ def save_disk(cluster: Cluster, name: str) -> Path:
     return copy_path
 
 
-def roll_back_disk(cluster: Cluster, name: str, copy_path: Path) -> None:
+def roll_back_disk(cluster: Cluster, name: str, copy_path: Path, is_in_place: bool = False) -> None:
+    """With `is_in_place`, the files keep their inodes, as under a block-level snapshot."""
+    if is_in_place:
+        data_directory = cluster.get_data_directory(name)
+        for path in data_directory.iterdir():
+            if not (copy_path / path.name).exists():
+                path.unlink()
+        run_program("cp", "-a", "--sparse=always", f"{copy_path}/.", data_directory)
+        return
     shutil.rmtree(cluster.get_data_directory(name))
     copy_path.rename(cluster.get_data_directory(name))

@@ -106,6 +106,12 @@ void ReplicaMonitor::ObserveRollback(NodeId node) {
   }
 }
 
+void ReplicaMonitor::ForgetReplicas(NodeId node) {
+  for (const auto& [id, replica_node] : replica_nodes_) {
+    if (replica_node == node) replicas_[id] = {.is_rolled_back = true};
+  }
+}
+
 void ReplicaMonitor::ObserveForcedRecovery(ChunkId chunk, Epoch epoch, Seq final_seq) {
   chunks_[chunk].forced_epoch = epoch;
   chunks_[chunk].replicated_seq = final_seq;

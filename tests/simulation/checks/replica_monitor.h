@@ -28,8 +28,13 @@ class ReplicaMonitor {
   // If a restore hides this rollback, the node's replicas keep their IDs. What each has reported so
   // far then ceases to bind it when its chunk is verified, and not before.
   void ObserveRollback(NodeId node);
+  // The node starts on a copy, and its replicas may then report less than before (M5).
+  void ForgetReplicas(NodeId node);
   // From `epoch` on, only the survivor's log through `final_seq` is known to be stable.
   void ObserveForcedRecovery(ChunkId chunk, Epoch epoch, Seq final_seq);
+
+  // Of the chunks that have ever existed.
+  size_t GetChunkCount() const { return chunks_.size(); }
 
  private:
   struct ReplicaHistory {

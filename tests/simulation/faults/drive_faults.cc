@@ -49,19 +49,21 @@ Task<> RestartAfterFileLoss(FaultContext& context, Node& node) {
   context.RestartNode(node);
 }
 
-// Stops a third node, and then kills `node` and a witness just after the two have committed writes.
-// Returns the witness.
-Task<Node*> LeaveOneWitness(FaultContext& context, Node& node) {
+// Stops a node, so that writes may depend on `node` and one witness. Returns the witness.
+Task<Node*> StopThirdNode(FaultContext& context, Node& node) {
   std::vector<Node*> others = context.cluster.ListNodes(NodeKind::kChunkserver);
   std::erase(others, &node);
   Node* witness = context.random.DrawElement(others);
   std::erase(others, witness);
   KillNode(context, *context.random.DrawElement(others));
   co_await context.simulation.Sleep(context.random.DrawDuration({500ms, 1500ms}));
+  co_return witness;
+}
+
+Task<> KillUnderLoad(FaultContext& context, Node& node, Node& witness) {
   co_await context.WaitForLoad();
   KillNode(context, node);
-  KillNode(context, *witness);
-  co_return witness;
+  KillNode(context, witness);
 }
 
 Task<> RestartWitnessLast(FaultContext& context, Node& witness) {
@@ -100,7 +102,7 @@ Node& DrawDamageTarget(FaultContext& context) {
 }
 
 bool ClaimDamage(FaultContext& context, Node& node) {
-  if (context.has_unmounted_disks || context.damage_limit == DamageLimit::kNoNode) return false;
+  if (context.may_lack_copy || context.damage_limit == DamageLimit::kNoNode) return false;
   const bool is_second_node = context.damaged_node != nullptr && context.damaged_node != &node;
   if (is_second_node && context.damage_limit == DamageLimit::kOneNode) return false;
   context.damaged_node = &node;
@@ -326,6 +328,26 @@ Task<> RollBackDrive(FaultContext& context) {
   }
 }
 
+// The copy may be only moments old, so no log position need reveal the rollback (M5).
+Task<> RestoreCopiedDirectory(FaultContext& context) {
+  Node& node = DrawDamageTarget(context);
+  if (!node.is_ready || !context.ClaimRemovalOrRollback(node)) co_return;
+  const uint64_t damage_count = context.damage_count;
+  Node& witness = *co_await StopThirdNode(context, node);
+  const DriveSnapshot snapshot = node.machine.GetDrive().TakeDurableSnapshot();
+  const bool was_ready = node.is_ready;
+  co_await KillUnderLoad(context, node, witness);
+  const bool rolls_back =
+      was_ready && context.damage_count == damage_count && ClaimDamage(context, node);
+  if (rolls_back) {
+    spdlog::info("fault: restoring a copy of the directory of {}", node.GetName());
+    context.cluster.GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
+    node.machine.GetDrive().RestoreCopy(snapshot);
+  }
+  co_await RestartWitnessLast(context, witness);
+  if (rolls_back) co_await ReleaseDamagedNode(context, node, damage_count + 1);
+}
+
 Task<> RollBackBeforeRestore(FaultContext& context) {
   const auto backup = co_await context.cluster.GetAdministrator().Call(kBackUpMetadata, {});
   Node& node = DrawDamageTarget(context);
@@ -370,7 +392,8 @@ Task<> CorruptDrive(FaultContext& context) {
 // The last batch holds acknowledged records, and no later batch declares it durable (M4).
 Task<> CorruptLastBatch(FaultContext& context) {
   Node& node = DrawDamageTarget(context);
-  Node* witness = co_await LeaveOneWitness(context, node);
+  Node& witness = *co_await StopThirdNode(context, node);
+  co_await KillUnderLoad(context, node, witness);
   SimulatedDrive& drive = node.machine.GetDrive();
   const std::string name = GetLogFileName(0);
   const FileContents* log = drive.FindFile(name);
@@ -388,7 +411,7 @@ Task<> CorruptLastBatch(FaultContext& context) {
       if (offset < log->GetSize()) drive.CorruptByte(name, offset);
     }
   }
-  co_await RestartWitnessLast(context, *witness);
+  co_await RestartWitnessLast(context, witness);
 }
 
 }  // namespace cleat

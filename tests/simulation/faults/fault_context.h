@@ -76,7 +76,9 @@ class FaultContext {
   // The original sizes of the truncated logs and images of `damaged_node`, by file name.
   std::map<std::string, uint64_t> truncated_file_sizes;
   bool has_truncated_file = false;
-  bool has_unmounted_disks = false;        // No drive may be damaged or audited meanwhile.
+  // Disks are unmounted, or a chunk that was created meanwhile has not been repaired. No drive may
+  // be damaged or audited.
+  bool may_lack_copy = false;
   std::set<std::string> recovery_sources;  // The nodes that a plan of a forced recovery has listed.
   bool has_failed_drive = false;
   bool has_failed_reads = false;  // By FailReadsBriefly.

@@ -52,23 +52,28 @@ Task<> ReturnRolledBackDisk(FaultContext& context) {
   co_await ReleaseDamagedNode(context, node, damage_count);
 }
 
-// No chunk has a quorum meanwhile, so no empty directory becomes a member and nothing may be lost.
+// No earlier chunk has a quorum meanwhile, and so none may lose a copy. A new one may lose one.
 Task<> StartWithoutDisks(FaultContext& context) {
   co_await context.WaitForLoad();
-  if (context.damaged_node != nullptr || context.has_unmounted_disks) co_return;
+  if (context.damaged_node != nullptr || context.may_lack_copy) co_return;
+  const auto has_new_chunk = [&monitor = context.cluster.GetReplicaMonitor(),
+                              count = context.cluster.GetReplicaMonitor().GetChunkCount()] {
+    return monitor.GetChunkCount() > count;
+  };
+  context.may_lack_copy = true;
+  absl::Cleanup on_cancellation = [&] { context.may_lack_copy = has_new_chunk(); };
   std::vector<Node*> nodes = context.cluster.ListNodes(NodeKind::kChunkserver);
   if (context.random.DrawBool()) std::erase(nodes, &context.DrawChunkserver());
   std::vector<DriveSnapshot> other_disks(nodes.size());
-  const auto set_unmounted = [&](bool is_unmounted) {
-    context.has_unmounted_disks = is_unmounted;
+  const auto exchange_all_disks = [&] {
     ++context.damage_count;
     for (size_t index = 0; index < nodes.size(); ++index) {
       ExchangeDisks(context, *nodes[index], other_disks[index]);
     }
   };
   {
-    set_unmounted(true);
-    const absl::Cleanup mount = [&] { set_unmounted(false); };  // Also on cancellation.
+    exchange_all_disks();
+    const absl::Cleanup mount = exchange_all_disks;  // Also on cancellation.
     for (Node* node : nodes) context.RestartNode(*node);
     co_await context.simulation.Sleep(context.DrawDuration());
   }
@@ -76,6 +81,12 @@ Task<> StartWithoutDisks(FaultContext& context) {
     context.RestartNode(*node);
     co_await context.simulation.Sleep(context.DrawDuration() / 8);
   }
+  for (const Node* node : nodes) co_await WaitUntilReady(context, *node);
+  if (has_new_chunk() && !(co_await context.cluster.GetAdministrator().WaitUntilHealthy(1h)).ok()) {
+    co_return;
+  }
+  std::move(on_cancellation).Cancel();
+  context.may_lack_copy = false;
 }
 
 }  // namespace cleat

@@ -149,12 +149,8 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   }
   if (std::ranges::any_of(plan.faults, IsRestore) && random.DrawBool(0.3))
     plan.initial_chunk_count = 1;
-  // A chunk that is created on empty directories is lost with them.
-  const bool unmounts_disks = std::ranges::any_of(
-      plan.faults, [](const WeightedFault& fault) { return fault.type->run == StartWithoutDisks; });
-  if (unmounts_disks) plan.initial_chunk_count = plan.chunk_count;
   // The operator forces the recovery of the checked volume only.
-  if (unmounts_disks || plan.forces_recovery) RemoveFault(plan, CreateAndDeleteVolume);
+  if (plan.forces_recovery) RemoveFault(plan, CreateAndDeleteVolume);
   if (plan.faults.empty()) plan.faults.push_back({&ListFaultTypes().front(), 1});
   return plan;
 }

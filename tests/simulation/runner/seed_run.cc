@@ -55,8 +55,8 @@ class SeedRun {
     if (plan_.has_unlimited_damage) return CheckRemainingData();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
     // A restored chunk waits for all its members.
-    if (faults_->damaged_node == nullptr && !has_restored && !growth_.IsRunning() &&
-        random_.DrawBool()) {
+    if (faults_->damaged_node == nullptr && !faults_->may_lack_copy && !has_restored &&
+        !growth_.IsRunning() && random_.DrawBool()) {
       RestartServers();
       ImpairNode(*faults_, faults_->DrawChunkserver());
       CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
@@ -97,7 +97,8 @@ class SeedRun {
     if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
     faults_->combines_removal_rollback_and_restore =
         HasFault(RemoveNode) && (HasFault(RollBackBeforeRestore) ||
-                                 ((HasFault(RollBackDrive) || HasFault(ReturnRolledBackDisk)) &&
+                                 ((HasFault(RollBackDrive) || HasFault(ReturnRolledBackDisk) ||
+                                   HasFault(RestoreCopiedDirectory)) &&
                                   HasFault(RestoreStaleMetadata)));
     // Some seeds have faults while the first primaries start.
     return random_.DrawBool(0.1) ? Status() : WaitUntilHealthy();
@@ -193,7 +194,7 @@ class SeedRun {
     const uint64_t count = volume_->history.GetAcknowledgmentCount() + random_.DrawInteger(1, 8);
     std::ignore =
         cluster_.RunUntil([&] { return volume_->history.GetAcknowledgmentCount() >= count; }, 2s);
-    if (!faults_->has_unmounted_disks) AuditDurability(cluster_, *volume_, faults_->damaged_node);
+    if (!faults_->may_lack_copy) AuditDurability(cluster_, *volume_, faults_->damaged_node);
   }
 
   Status RunSingleFaults() {
@@ -426,11 +427,12 @@ class SeedRun {
   Status CheckRepairsHadCause() const {
     std::vector<std::string_view> paths = {"replicas_differ"};
     if (faults_->damage_count == 0) {
-      paths.insert(paths.end(), {"replica_lost", "disk_identity_replaced",
-                                 "store_retired_damaged_replica", "store_recovered_damaged_record",
-                                 "store_found_damaged_table_sector", "lost_file_detected",
-                                 "store_found_truncated_image", "store_could_not_open_image",
-                                 "disk_found_unreadable", "store_found_damaged_tail"});
+      paths.insert(
+          paths.end(),
+          {"replica_lost", "disk_identity_replaced", "store_retired_damaged_replica",
+           "store_recovered_damaged_record", "store_found_damaged_table_sector",
+           "lost_file_detected", "store_found_truncated_image", "store_could_not_open_image",
+           "disk_found_unreadable", "store_found_damaged_tail", "copied_directory_detected"});
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_reads) {
       paths.insert(paths.end(), {"blocks_repaired", "store_read_found_corruption"});

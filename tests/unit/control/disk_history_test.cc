@@ -69,6 +69,59 @@ TEST_F(DiskHistoryTest, AllDisksReturnSeveralTimesUnderChangingLeaders) {
   }
 }
 
+TEST_F(DiskHistoryTest, NoVolumeIsCreatedOnEmptyDirectories) {
+  StartWithVolume(3, 3);
+  std::vector<DriveSnapshot> disks(2);
+  ExchangeDisks(disks);
+  ReplaceLeader();
+  EXPECT_THAT(CreateVolume("w", 1).status().message(), HasSubstr("empty directories"));
+  ExchangeDisks(disks);
+  EXPECT_TRUE(CreateVolume("w", 1).ok());
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(DiskHistoryTest, NewChunksHaveAtMostOneEmptyDirectory) {
+  StartWithVolume(4, 4, 8);
+  std::vector<DriveSnapshot> disks(2);
+  ExchangeDisks(disks);
+  ASSERT_TRUE(CreateVolume("w", 8).ok());
+  simulation_.RunFor(2s);
+  OpenWriter("w");
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  ExchangeDisks(disks);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(DiskHistoryTest, ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRemoval) {
+  StartCluster(3, 3);
+  simulation_.RunFor(5s);
+  for (const size_t index : {0, 1}) {
+    MountDisk(nodes_[index], {});
+    simulation_.RunFor(5s);
+  }
+  EXPECT_TRUE(nodes_[0].fatal_error.ok());
+  EXPECT_THAT(nodes_[1].fatal_error.message(), HasSubstr("empty directories"));
+  proto::RemoveNodeRequest request;
+  request.set_name("node1");
+  ASSERT_TRUE(Call(kRemoveNode, request).ok());
+  simulation_.RunFor(2s);
+  MountDisk(nodes_[1], {});
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(CreateVolume("v", 1).ok());
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(DiskHistoryTest, DisksThatWereRebuiltInTurnTakeNewChunks) {
+  StartWithVolume(3, 3);
+  for (TestNode& node : nodes_) {
+    MountDisk(node, {});
+    simulation_.RunFor(2s);
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+  EXPECT_TRUE(CreateVolume("w", 1).ok());
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 TEST_F(DiskHistoryTest, DisksReturnAfterManyEmptyDirectories) {
   StartWithVolume(3, 3);
   std::vector<DriveSnapshot> disks(3);
@@ -195,6 +248,110 @@ TEST_F(DiskHistoryTest, DisksThatTheBackupDoesNotKnowReturnAfterARestore) {
   ExchangeDisks(disks);
   ASSERT_TRUE(WaitUntilHealthy());
   OpenWriter();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(DiskHistoryTest, RollbackIsDetectedAfterAllProcessesHaveStoppedTogether) {
+  StartWithVolume(3, 3);
+  const DriveSnapshot rolled_back = WriteWithoutNode2();
+  simulation_.RunFor(2s);
+  for (TestController& controller : controllers_) controller.machine->LosePower();
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  for (size_t index = 0; index < controllers_.size(); ++index) StartController(index);
+  MountDisk(nodes_[0], rolled_back);
+  StartNode(nodes_[2]);
+  EXPECT_FALSE(IsReadable());
+  StartNode(nodes_[1]);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+// Rollbacks of the last moment, which no log position reveals (M5).
+class RecentRollbackTest : public DiskHistoryTest {
+ protected:
+  // Stops node0 and node1 as soon as they, and not node2, have "new". Returns node0's disk from
+  // just before that write.
+  DriveSnapshot CrashAfterWrite() {
+    StartWithVolume(3, 3);
+    nodes_[2].machine->LosePower();
+    simulation_.RunFor(2s);
+    DriveSnapshot snapshot = nodes_[0].machine->GetDrive().TakeSnapshot();
+    EXPECT_TRUE(WriteToEachChunk("new").ok());
+    for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+    return snapshot;
+  }
+
+  void StartOnCopy(TestNode& node, const DriveSnapshot& disk) {
+    node.machine->GetDrive().RestoreCopy(disk);
+    StartNode(node);
+  }
+};
+
+TEST_F(RecentRollbackTest, CopyWaitsForBothOtherMembersAcrossRestarts) {
+  StartOnCopy(nodes_[0], CrashAfterWrite());
+  StartNode(nodes_[2]);
+  EXPECT_FALSE(IsReadable());
+  EXPECT_THAT(GetStatusText(), HasSubstr("node0 runs on a copy"));
+  EXPECT_EQ(CountRecoverableChunks(), 0);
+  nodes_[0].machine->LosePower();
+  StartNode(nodes_[0]);
+  EXPECT_FALSE(IsReadable());
+  StartNode(nodes_[1]);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RecentRollbackTest, CopyVotesOnceItHasCaughtUpWithinAnEpoch) {
+  StartWithVolume(3, 3);
+  TestNode& copied = GetBackup();
+  TestNode& primary = GetPrimary();
+  const std::vector<uint64_t> epochs = ListEpochs();
+  copied.machine->LosePower();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  StartOnCopy(copied, copied.machine->GetDrive().TakeSnapshot());
+  simulation_.RunFor(5s);
+  ASSERT_EQ(ListEpochs(), epochs);
+  for (TestNode* node : {&primary, &copied}) node->machine->LosePower();
+  StartNode(copied);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RecentRollbackTest, CopyAfterGracefulStopVotesAtOnce) {
+  StartWithVolume(3, 3);
+  WriteWithoutNode2();
+  simulation_.RunUntilDone(nodes_[0].server->Stop(1s));
+  nodes_[0].machine->LosePower();
+  nodes_[1].machine->LosePower();
+  simulation_.RunFor(2s);
+  ReplaceLeader();
+  StartOnCopy(nodes_[0], nodes_[0].machine->GetDrive().TakeSnapshot());
+  StartNode(nodes_[2]);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RecentRollbackTest, CopyBesideWipedMemberCanBeForced) {
+  CrashAfterWrite();
+  StartOnCopy(nodes_[0], nodes_[0].machine->GetDrive().TakeSnapshot());
+  MountDisk(nodes_[1], {});
+  StartNode(nodes_[2]);
+  EXPECT_FALSE(IsReadable());
+  proto::ForceRecoveryRequest request;
+  request.set_name("v");
+  request.set_volume_id(Call(kForceRecovery, request)->volume_id());
+  request.add_chunk_indexes(0);
+  ASSERT_TRUE(Call(kForceRecovery, request).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RecentRollbackTest, MergeHearsSlowerMemberAfterRollbackInPlace) {
+  const DriveSnapshot rolled_back = CrashAfterWrite();
+  // No epoch is granted until all three run.
+  for (TestController& controller : controllers_) controller.machine->LosePower();
+  MountDisk(nodes_[0], rolled_back);
+  for (const size_t index : {1, 2}) StartNode(nodes_[index]);
+  simulation_.RunFor(5s);
+  nodes_[1].machine->GetDrive().GetOptions().latency.usual = {10ms, 10ms};
+  for (size_t index = 0; index < controllers_.size(); ++index) StartController(index);
   EXPECT_TRUE(EachChunkContains("new"));
 }
 

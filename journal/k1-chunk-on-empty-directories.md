@@ -1,0 +1,24 @@
+# K1: a chunk that was created on empty directories disappeared under the real disks
+
+**Found by** the project's simulator, which excluded the case. An independent test of real processes (model-run) showed it.
+
+**How it showed.** Three nodes started before their disks were mounted. A volume was created and written. After a restart on the real disks, its chunk had no replica.
+
+**Cause.** A node cannot tell a wiped disk from a mount point, and placement used every new disk at once.
+
+**Fix.** A disk that replaces another is *provisional*, in the node's record, until it is a member of each of the node's chunks, or the operator has removed the
+node and started it again. A new chunk gets at most one provisional disk, so that the real disks' return costs it one copy, which is rebuilt.
+If no such placement exists, the creation or resize is refused with the nodes' names. A cluster without volumes has no chunk that
+would show the missing disks, so there the node that would block placement does not start.
+
+**Rejected.** Refusing every empty directory of a known node ends the automatic rebuild of a replaced disk, and the forced recovery of two.
+Deriving the state from the chunks, without a stored flag, blocks creation for good once two disks have been replaced and all volumes deleted.
+
+**Cost.** After two of three racks have lost their disks, new volumes wait for the forced recovery, or for `cleat node remove`.
+
+**What remains.** A directory that has been rebuilt is a member like any other. Mounting a disk over it removes that copy, so an operator must
+correct one node at a time, as the runbook says. The hidden directories keep their data, and count again when they are uncovered.
+
+**Tests.** `DiskHistoryTest.NoVolumeIsCreatedOnEmptyDirectories`, `NewChunksHaveAtMostOneEmptyDirectory` and
+`ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRemoval`. The simulator now resizes and creates volumes during `start_without_disks`, and catches the mutation
+`create_on_provisional_disks`.

@@ -1,0 +1,138 @@
+/*
+ * A replica that starts on a copy of its data directory, which may be from any earlier time (M5).
+ *
+ * The log has one seq. Its record is named by the epoch that wrote it, and zero is no record. Any
+ * number of replicas may start on a copy, and replica 0 may be rolled back with it.
+ */
+
+#include "common.pml"
+
+#define EPOCH_COUNT 3
+#define ALL_REPLICAS 7
+#define IS_QUORUM(set) (((set) & ((set) - 1)) != 0)
+
+typedef Replica {
+  byte sealed_epoch;
+  byte started_epoch;
+  byte record
+}
+
+Replica replicas[3];
+Replica copy;
+byte unconfirmed;                  /* Set of the replicas that may be rolled back. */
+byte current_epoch = 1;
+bit is_merged[EPOCH_COUNT + 1];
+byte merged_record[EPOCH_COUNT + 1];
+byte started[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged the start. */
+bit has_written[EPOCH_COUNT + 1];
+byte holders[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged that write. */
+hidden byte committed_record_is_kept, merged_epoch;
+
+#define SELF replicas[self]
+#define EPOCH SELF.sealed_epoch
+#define IS_FOLLOWING (SELF.started_epoch == EPOCH)
+#define LAST_RECORD (has_written[EPOCH] -> EPOCH : merged_record[EPOCH])
+
+inline merge_logs(replies) {
+  d_step {
+    !is_merged[current_epoch] &&
+    (IS_QUORUM(replies & ~unconfirmed) || replies == ALL_REPLICAS || MUTATED(COPY_VOTES)) ->
+    merged_epoch = 0;
+    for (j : 0 .. 2) {
+      if
+      :: CONTAINS(replies, j) ->
+         replicas[j].sealed_epoch = current_epoch;
+         if
+         :: replicas[j].started_epoch > merged_epoch ->
+            merged_epoch = replicas[j].started_epoch;
+            merged_record[current_epoch] = replicas[j].record
+         :: replicas[j].started_epoch == merged_epoch && replicas[j].record != 0 ->
+            merged_record[current_epoch] = replicas[j].record
+         :: else
+         fi
+      :: else
+      fi
+    }
+    is_merged[current_epoch] = true
+  }
+}
+
+inline start_epoch(e) {
+  d_step {
+    is_merged[e] && EPOCH <= e && SELF.started_epoch < e ->
+    SELF.sealed_epoch = e;
+    SELF.started_epoch = e;
+    SELF.record = merged_record[e];
+    started[e] = started[e] | BIT(self)
+  }
+}
+
+inline take_step() {
+  if
+  :: d_step { self == 0 && current_epoch < EPOCH_COUNT -> current_epoch++ }
+  :: merge_logs(3) :: merge_logs(5) :: merge_logs(6) :: merge_logs(ALL_REPLICAS)
+  :: start_epoch(2) :: start_epoch(3)
+  :: d_step {
+       IS_FOLLOWING && IS_QUORUM(started[EPOCH]) && merged_record[EPOCH] == 0 ->
+       has_written[EPOCH] = true;
+       SELF.record = EPOCH;
+       holders[EPOCH] = holders[EPOCH] | BIT(self)
+     }
+  :: d_step {
+       self == 0 ->
+       copy.sealed_epoch = SELF.sealed_epoch;
+       copy.started_epoch = SELF.started_epoch;
+       copy.record = SELF.record
+     }
+  :: d_step { /* The node starts on a copy, and its first assignment has the current epoch. */
+       if
+       :: self == 0 ->
+          SELF.sealed_epoch = copy.sealed_epoch;
+          SELF.started_epoch = copy.started_epoch;
+          SELF.record = copy.record
+       :: else
+       fi;
+       SELF.sealed_epoch = (MUTATED(COPY_FORGETS_SEAL) -> SELF.sealed_epoch : current_epoch);
+       unconfirmed = unconfirmed | BIT(self)
+     }
+  :: d_step {
+       IS_FOLLOWING && (SELF.record == LAST_RECORD || MUTATED(COPY_CONFIRMED_EARLY)) ->
+       unconfirmed = unconfirmed & ~BIT(self)
+     }
+  fi
+}
+
+inline check_invariants() {
+  for (i : 1 .. current_epoch) {
+    for (k : i + 1 .. current_epoch) {
+      committed_record_is_kept = !IS_QUORUM(holders[i]) || !is_merged[k] || merged_record[k] == i;
+      assert(committed_record_is_kept)
+    }
+  }
+}
+
+proctype run_replica(byte self) {
+end:
+  do
+  :: atomic { take_step(); d_step { check_invariants(); skip } }
+  od
+}
+
+init {
+  atomic {
+    d_step {
+      is_merged[1] = true;
+      started[1] = ALL_REPLICAS;
+      copy.sealed_epoch = 1;
+      copy.started_epoch = 1;
+      for (i : 0 .. 2) {
+        replicas[i].sealed_epoch = 1;
+        replicas[i].started_epoch = 1
+      }
+      skip
+    }
+    run run_replica(0);
+    run run_replica(1);
+    run run_replica(2)
+  }
+}
