@@ -11,7 +11,12 @@ space. A restored volume that any summary shows as deleted is not verified, and 
 
 **Option not taken.** Deleting it automatically. A restore may be an operator's attempt to undo a deletion, which `force-recover` still allows.
 
-**Left.** If no running node or controller saw the deletion, the volume is served, as in [K8](k8-history-before-forced-recovery.md). A volume that was both created and
-deleted after the backup may return as `recovered-ID`, which hides no other.
+**Left.** If no running node or controller saw the deletion, the volume is served, as in [K8](k8-history-before-forced-recovery.md).
 
-**Tests.** `SummaryRestoreTest.DeletedVolumeIsNotServedFromTheReplicasOfStoppedNodes`, `test_restore_revives_deleted_volume`. The simulator now deletes volumes in seeds with a restore.
+**Two breaks of the first fix**, both found by an independent test of the metadata (model-run). It marked only the volumes that the metadata had, so
+the restore of an older backup erased the deletion from every summary. The leader now keeps the deleted IDs as ranges. And a disk from a rehearsal of the restore in
+a separate cluster, which has the same cluster ID, marked a live volume as deleted. Deletions and sizes are now not taken from a disk that was first used after
+another restore which the backup does not know. The cost is that such disks are no witnesses after a real second restore either.
+
+**Tests.** `SummaryRestoreTest.DeletedVolumeIsNotServedFromTheReplicasOfStoppedNodes`, `DeletionOutlastsTheRestoreOfABackupThatLacksTheVolume`,
+`DiskOfARehearsedRestoreMarksNoVolumeAsDeleted`, `test_restore_revives_deleted_volume`. The simulator now deletes volumes in seeds with a restore.

@@ -13,7 +13,8 @@ chunkserver had seen the recovery, but the controllers had. So a controller keep
 live metadata keeps its nodes.
 
 **Wrong guesses.** The forced bit of a record is cleared once the chunk serves, so a standby's copy no longer had it; the source's marker stays. The version was at first
-only in memory, and a simulator seed restarted the leader after the restore. It is now in the cluster record too.
+only in memory, and a simulator seed restarted the leader after the restore. It is now in the cluster record too. An independent test of the metadata
+(model-run) then found that a forced recovery without a source did not count (`ChunkThatAForcedRecoveryCreatedEmptyOutlastsASecondRestore`).
 
 **What no process can know.** Let every node that ran during or after the recovery be stopped or rolled back, and let the controller that leads be restarted. Then the backup and
 each running disk have the same bytes as if all machines had stopped before the recovery, where serving is right. Only never serving would cover both. The

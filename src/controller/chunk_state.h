@@ -67,7 +67,6 @@ struct VolumeState {
   bool has_pending_write = false;
   bool is_being_deleted = false;
   uint64_t announced_size_bytes = 0;  // That of a resize that waits for nodes to save it.
-  bool is_reported_deleted = false;   // By a node's summary.
   bool is_created_in_term = false;    // No earlier leader can have opened it.
 
   VolumeId GetId() const { return {record.volume_id()}; }
@@ -75,8 +74,6 @@ struct VolumeState {
     return std::ranges::any_of(chunks,
                                [](const ChunkState& chunk) { return !chunk.record.is_unverified; });
   }
-  // Whether the volume was deleted, and exists again only because a backup had it.
-  bool IsRevived() const { return is_reported_deleted && !HasVerifiedChunk(); }
 };
 
 constexpr uint64_t GetChunkCount(uint64_t size_bytes) {

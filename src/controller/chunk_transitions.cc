@@ -41,6 +41,11 @@ void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const 
 
 void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copyset) {
   SupersedeSurveyedReplicas(context.state, chunk);
+  // This forced recovery has no source, so its record does not show it.
+  if (chunk.record.is_unverified) {
+    context.state.forced_recovery_version = context.transactions.GetVersion() + 1;
+    context.state.NoteSummaryChange(SummaryChange::kUrgent);
+  }
   // The volume's size was stored first, so a writer that opens later fences this chunk too (W7).
   ChunkRecord record = GetTrustedRecord(context, chunk);
   // A restored volume may have had this chunk after its backup, and an epoch is granted only once.

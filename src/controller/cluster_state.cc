@@ -143,7 +143,7 @@ uint64_t ClusterState::GetReportedSize(VolumeId id) {
   const VolumeState* volume = FindVolume(id);
   const bool is_outdated =
       volume != nullptr &&
-      (volume->IsRevived() || volume->chunks.size() > volume->record.recovered_chunk_count());
+      (IsRevived(*volume) || volume->chunks.size() > volume->record.recovered_chunk_count());
   return is_outdated ? 0 : entry->second;
 }
 
@@ -220,7 +220,7 @@ void ClusterState::ApplyChunk(const ChunkRecord& record, Revision revision) {
     forced_recovery_version = record.GetForcedVersion();
     NoteSummaryChange(SummaryChange::kUrgent);
   }
-  if (volume.is_reported_deleted) NoteSummaryChange(SummaryChange::kUrgent);
+  if (IsRevived(volume)) NoteSummaryChange(SummaryChange::kUrgent);
   if (record.epoch != chunk.record.epoch) chunk.phase = proto::PrimaryReport::RECOVERING;
   CountAssignments(chunk, -1);
   if (record.replicas != chunk.record.replicas) {

@@ -10,6 +10,7 @@
 
 #include "base/synchronization.h"
 #include "controller/chunk_state.h"
+#include "controller/id_set.h"
 
 namespace cleat {
 
@@ -35,6 +36,7 @@ class ClusterState {
   uint64_t forced_recovery_version = 0;
   absl::btree_set<std::string> unlisted_node_names;  // Each until it has a record.
   absl::btree_map<VolumeId, uint64_t> reported_sizes;
+  IdSet reported_deletions;
   SummaryChange summary_change = SummaryChange::kUrgent;  // Since it was last published.
 
   NodeState* FindNode(NodeId id) const;
@@ -50,6 +52,10 @@ class ClusterState {
   // Whether the volume existed and was deleted, as opposed to being unknown after a restore.
   bool IsVolumeDeleted(VolumeId id) const;
   bool IsVolumeUnknown(VolumeId id) const;
+  // Whether the volume was deleted, and exists again only because a backup or a node had it.
+  bool IsRevived(const VolumeState& volume) const {
+    return reported_deletions.Contains(volume.GetId().value) && !volume.HasVerifiedChunk();
+  }
   // Returns the size that a restored volume had before the restore, or zero if it is unknown or the
   // volume has had chunks created since.
   uint64_t GetReportedSize(VolumeId id);

@@ -181,7 +181,7 @@ void ApplyReport(LeaderContext& context, RestoreVerifier& verifier, NodeState& n
     session.has_complete_report = request.report_kind() == proto::HeartbeatRequest::COMPLETE;
   }
   if (!session.has_complete_report) return;
-  verifier.AddSummary(request.cluster_summary());
+  verifier.AddSummary(request.cluster_summary(), session.stats.disk_replacement_version());
   session.reported_version = request.assignment_version();
   for (const proto::PrimaryReport& report : request.primaries()) {
     ApplyPrimaryReport(context.state, node, report);

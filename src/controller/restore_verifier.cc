@@ -11,23 +11,22 @@
 namespace cleat {
 namespace {
 
-// Whether the metadata that `summary` describes had the volume, and had deleted it.
-bool IsDeletedIn(const proto::ClusterSummary& summary, VolumeId id) {
-  const auto contains_id = [&](const proto::IdRange& range) {
-    return range.begin() <= id.value && id.value < range.end();
-  };
-  return id.value < summary.next_volume_id() &&
-         !std::ranges::binary_search(summary.volumes(), id.value, {},
-                                     &proto::VolumeSize::volume_id) &&
-         std::ranges::none_of(summary.unknown_volume_ids(), contains_id);
+IdSet ListDeletedVolumes(const proto::ClusterSummary& summary) {
+  IdSet ids;
+  ids.AddRange(1, summary.next_volume_id());
+  ids.RemoveSet(IdSet(summary.unknown_volume_ids()));
+  for (const proto::VolumeSize& volume : summary.volumes()) {
+    ids.RemoveRange(volume.volume_id(), volume.volume_id() + 1);
+  }
+  return ids;
 }
 
 }  // namespace
 
-void RestoreVerifier::AddSummary(std::string_view bytes) {
+void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) {
   ClusterState& state = context_.state;
   proto::ClusterSummary summary;
-  if (bytes.empty() || !summary_digests_.insert(ComputeSummaryDigest(bytes)).second ||
+  if (bytes.empty() || summary_digests_.contains(ComputeSummaryDigest(bytes)) ||
       !summary.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       summary.cluster_id() != state.cluster.record.cluster_id()) {
     return;
@@ -37,12 +36,23 @@ void RestoreVerifier::AddSummary(std::string_view bytes) {
   state.forced_recovery_version =
       std::max(state.forced_recovery_version, summary.forced_recovery_version());
   const uint64_t floor = state.cluster.record.restore_floor();
-  if (floor == 0) return;
+  if (floor == 0) {
+    summary_digests_.insert(ComputeSummaryDigest(bytes));
+    return;
+  }
   for (const std::string& name : summary.node_names()) {
     if (ValidateNodeName(name).ok() && state.FindNode(ComputeNodeId(name)) == nullptr) {
       state.unlisted_node_names.insert(name);
     }
   }
+  // A disk that was first used after another restore of this backup may be from a rehearsal in a
+  // separate cluster. It can make chunks wait, but has no say in sizes and deletions.
+  const auto is_rehearsal = [&](uint64_t other_floor) {
+    return state.cluster.record.backup_version() < other_floor && other_floor < floor &&
+           other_floor <= disk_version;
+  };
+  if (std::ranges::any_of(summary.restore_floors(), is_rehearsal)) return Tick();
+  summary_digests_.insert(ComputeSummaryDigest(bytes));
   const bool is_from_before_restore = std::ranges::count(summary.restore_floors(), floor) == 0;
   for (const proto::VolumeSize& volume : summary.volumes()) {
     // A later size is in the metadata, or is that of a resize which did not take effect.
@@ -51,10 +61,7 @@ void RestoreVerifier::AddSummary(std::string_view bytes) {
     uint64_t& size_bytes = state.reported_sizes[{volume.volume_id()}];
     size_bytes = std::max(size_bytes, volume.size_bytes());
   }
-  for (const auto& [name, volume] : state.GetVolumesByName()) {
-    if (!volume->HasVerifiedChunk() && IsDeletedIn(summary, volume->GetId()))
-      volume->is_reported_deleted = true;
-  }
+  state.reported_deletions.AddSet(ListDeletedVolumes(summary));
   Tick();
 }
 
@@ -262,7 +269,7 @@ RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record)
   // Running nodes have reported by then. After a forced recovery, only they may know its members.
   if (context_.Now() < context_.inherited_lease_expiry) return Verdict::kAwaitsNodes;
   ClusterState& state = context_.state;
-  const bool is_revived = state.FindVolume(record.chunk.volume)->IsRevived();
+  const bool is_revived = state.IsRevived(*state.FindVolume(record.chunk.volume));
   const bool may_be_forked = !CLEAT_MUTATION("ignore_forced_recovery_after_backup") &&
                              state.forced_recovery_version >
                                  std::max(record.version, state.cluster.record.backup_version());

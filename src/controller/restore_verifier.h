@@ -28,7 +28,8 @@ class RestoreVerifier {
   explicit RestoreVerifier(LeaderContext& context) : context_(context) {}
 
   // `bytes` is a proto::ClusterSummary that a node or this controller has kept, and may be empty.
-  void AddSummary(std::string_view bytes);
+  // `disk_version` is the node's DiskIdentity::replacement_version.
+  void AddSummary(std::string_view bytes, uint64_t disk_version = 0);
   // Stores what the summaries add to the metadata. Call periodically.
   void Tick();
   // Adds `replica` to the node's session, and its last record to the evidence.

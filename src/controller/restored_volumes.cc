@@ -8,21 +8,6 @@
 namespace cleat {
 namespace {
 
-void RemoveUnknownVolumeId(proto::ClusterRecord& cluster, VolumeId id) {
-  google::protobuf::RepeatedPtrField<proto::IdRange> ranges;
-  const auto add_range = [&](uint64_t begin, uint64_t end) {
-    if (begin >= end) return;
-    proto::IdRange& range = *ranges.Add();
-    range.set_begin(begin);
-    range.set_end(end);
-  };
-  for (const proto::IdRange& range : cluster.unknown_volume_ids()) {
-    add_range(range.begin(), std::min(range.end(), id.value));
-    add_range(std::max(range.begin(), id.value + 1), range.end());
-  }
-  cluster.mutable_unknown_volume_ids()->Swap(&ranges);
-}
-
 bool AreAllReplicasReported(const LeaderContext& context) {
   const ClusterState& state = context.state;
   const auto has_truncated_list = [](const NodeState* node) {
@@ -120,7 +105,9 @@ Task<> RestoredVolumes::RecoverVolume(VolumeId id) {
   record.set_name(name);
   record.set_writer_epoch(state.cluster.record.restore_floor());
   proto::ClusterRecord cluster = state.cluster.record;
-  RemoveUnknownVolumeId(cluster, id);
+  IdSet unknown_ids(cluster.unknown_volume_ids());
+  unknown_ids.RemoveRange(id.value, id.value + 1);
+  *cluster.mutable_unknown_volume_ids() = unknown_ids.Encode();
   co_await context_.writer.CreateVolume(std::move(cluster), std::move(record));
 }
 

@@ -69,7 +69,7 @@ std::string DescribeVerification(const RestoreVerifier& verifier) {
 
 void AddMissingReplicas(ClusterState& state, const ChunkState& chunk,
                         proto::ClusterStatus& status) {
-  if (state.FindVolume(chunk.record.chunk.volume)->IsRevived()) return;
+  if (state.IsRevived(*state.FindVolume(chunk.record.chunk.volume))) return;
   const NodeState* node = FindUnreportedNode(state);
   status.add_reasons(fmt::format(
       "restored chunk {0} of {1} has fewer than two known replicas; if the volume was deleted "
@@ -83,7 +83,7 @@ void AddRestoredVolumes(ClusterState& state, proto::ClusterStatus& status) {
   if (state.cluster.record.restore_floor() == 0) return;
   const NodeState* node = FindUnreportedNode(state);
   for (const auto& [name, volume] : state.GetVolumesByName()) {
-    if (volume->IsRevived()) {
+    if (state.IsRevived(*volume)) {
       AddMessage(
           *status.mutable_reasons(),
           fmt::format("volume {} was deleted after the backup, and is not served; delete it again",

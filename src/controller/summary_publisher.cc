@@ -18,7 +18,9 @@ std::string EncodeSummary(ClusterState& state) {
   proto::ClusterSummary summary;
   summary.set_cluster_id(state.cluster.record.cluster_id());
   summary.set_next_volume_id(state.cluster.record.next_volume_id());
-  *summary.mutable_unknown_volume_ids() = state.cluster.record.unknown_volume_ids();
+  IdSet unknown_ids(state.cluster.record.unknown_volume_ids());
+  unknown_ids.RemoveSet(state.reported_deletions);
+  *summary.mutable_unknown_volume_ids() = unknown_ids.Encode();
   summary.set_forced_recovery_version(state.forced_recovery_version);
   summary.mutable_restore_floors()->Add(state.restore_floors.begin(), state.restore_floors.end());
 
@@ -32,10 +34,10 @@ std::string EncodeSummary(ClusterState& state) {
 
   absl::btree_map<VolumeId, uint64_t> sizes;
   for (const auto& [id, size_bytes] : state.reported_sizes) {
-    if (state.IsVolumeUnknown(id)) sizes[id] = size_bytes;
+    if (unknown_ids.Contains(id.value)) sizes[id] = size_bytes;
   }
   for (const auto& [name, volume] : state.GetVolumesByName()) {
-    if (volume->IsRevived()) continue;
+    if (state.IsRevived(*volume)) continue;
     sizes[volume->GetId()] = std::max({volume->record.size_bytes(), volume->announced_size_bytes,
                                        state.GetReportedSize(volume->GetId())});
   }

@@ -171,6 +171,70 @@ TEST_F(SummaryRestoreTest, DeletedVolumeIsNotServedFromTheReplicasOfStoppedNodes
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
+TEST_F(SummaryRestoreTest, DeletionOutlastsTheRestoreOfABackupThatLacksTheVolume) {
+  StartCluster(4, 4);
+  const proto::RestoreRequest older_backup = BackUp();
+  const uint64_t id = CreateVolume("v", 1)->volume_id();
+  ASSERT_TRUE(WaitUntilHealthy());
+  simulation_.RunFor(3s);
+  const proto::RestoreRequest newer_backup = BackUp();
+  for (const std::string& name : ListReplicaNodes()) GetNode(name).machine->LosePower();
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_force(true);
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  simulation_.RunFor(2s);
+  for (const auto& [backup, name] : {std::pair(older_backup, fmt::format("recovered-{}", id)),
+                                     std::pair(newer_backup, std::string("v"))}) {
+    RestoreAfterPowerLoss(backup);
+    StartNodes({0, 1, 2, 3});
+    simulation_.RunFor(60s);
+    EXPECT_EQ(DescribeVolume(name).chunks(0).primary(), "");
+    EXPECT_THAT(GetStatusText(), HasSubstr(fmt::format("volume {} was deleted", name)));
+  }
+}
+
+TEST_F(SummaryRestoreTest, DiskOfARehearsedRestoreMarksNoVolumeAsDeleted) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  RestoreAfterPowerLoss(backup);
+  StartNode(AddNode("rehearsal", "rack0"));
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_force(true);
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  simulation_.RunFor(10s);
+  RestoreAfterPowerLoss(backup);
+  StartNodes({0, 1, 2, 3});
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
+TEST_F(SummaryRestoreTest, ChunkThatAForcedRecoveryCreatedEmptyOutlastsASecondRestore) {
+  StartWithVolume(7, 3);
+  const proto::RestoreRequest backup = BackUp();
+  const std::set<std::string> old_members = ListReplicaNodes();
+  RestoreAfterPowerLoss(backup);
+  for (TestNode& node : nodes_) {
+    old_members.contains(node.name) ? RemoveNode(node.name) : StartNode(node);
+  }
+  simulation_.RunFor(20s);
+  ASSERT_EQ(ForceRecovery().chunks_size(), 1);
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(3s);
+  const std::set<std::string> new_members = ListReplicaNodes();
+  RestoreAfterPowerLoss(backup);
+  for (TestNode& node : nodes_) {
+    if (!new_members.contains(node.name)) StartNode(node);
+  }
+  simulation_.RunFor(60s);
+  EXPECT_EQ(DescribeFirstChunk().primary(), "");
+  for (const std::string& name : new_members) StartNode(GetNode(name));
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
 TEST_F(SummaryRestoreTest, ChunkWaitsForLaterNodesIfAMemberHasDeletedItsReplica) {
   StartWithVolume(3, 3);
   const proto::RestoreRequest backup = BackUp();
