@@ -475,3 +475,48 @@ def test_lost_table_write_after_crash():
     )
     summary = f"expected the data; got {result}, with the generations {generations}"
     check_outcome(result == "the data", summary)
+
+
+@pytest.mark.parametrize("variant", ["lost-write", "zeros"])
+def test_damage_without_checksum_overwrites_good_block(variant):
+    """K138: a lagging member returns with the only good copy of a block, and the third member is
+    lost. The source has lost a write of that table sector, or the block has zeros and the sector a
+    flipped bit. Control: no damage."""
+    damaged_offset = 4 * MIB
+    sector_offset = damaged_offset // (2 * MIB) * BLOCK_SIZE
+    loses_write, writes_zeros = variant == "lost-write", variant == "zeros"
+    cluster = start_cluster("--controllers", "1")
+    source, lost, lagging = CHUNKSERVERS
+
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True), (
+        bytes(BLOCK_SIZE) if writes_zeros else os.urandom(BLOCK_SIZE)
+    )
+    volume.write_checked(damaged_offset, expected)
+    time.sleep(2)
+    wait_for_checkpoint(cluster, damaged_offset, expected)
+    cluster.stop_node(lagging)
+    image = find_image(cluster, source)
+    old_sector = read_file_range(image, sector_offset, 512)
+    volume.write_checked(damaged_offset + 128 * KIB, os.urandom(BLOCK_SIZE))
+    for index in range(100):
+        volume.write_checked(GIB + index % 8 * MIB, bytes([1 + index]) * MIB)
+    time.sleep(2)
+    for name in (source, lost):
+        cluster.stop_node(name)
+    if not IS_CONTROL and loses_write:
+        write_file_range(image, sector_offset, old_sector)
+    elif not IS_CONTROL:
+        file_offset = sector_offset + 300
+        write_file_range(image, file_offset, bytes([read_file_range(image, file_offset, 1)[0] ^ 1]))
+    shutil.rmtree(cluster.get_data_directory(lost))
+    assert (
+        read_file_range(find_image(cluster, lagging), TABLE_SIZE + damaged_offset, BLOCK_SIZE)
+        == expected
+    ), f"{lagging} lacks the block before its start"
+    cluster.try_start_nodes(CHUNKSERVERS)
+    poll_until(cluster.is_healthy, 12)
+    status, data = volume.read_range(damaged_offset, BLOCK_SIZE)
+    summary = f"expected the block that {lagging} held intact; got '{status[:90]}'"
+    check_outcome(status == "ok" and data == expected, summary)

@@ -1,6 +1,7 @@
 """Logs that are damaged, rolled back, deleted or not mounted."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -12,8 +13,8 @@ from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import roll_back_disk
 from testbed.network import Network
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.processes import signal_processes
-from testbed.store_files import flip_bit, get_log_path
+from testbed.processes import pause_processes, signal_processes, start_thread
+from testbed.store_files import find_pattern, flip_bit, get_log_path
 from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE, GIB, KIB, MIB
 
@@ -223,3 +224,37 @@ def test_writes_into_deleted_log():
         f"expected each acknowledged write in two logs; got {single_count} of {len(pages)} in fewer"
     )
     check_outcome(single_count == 0, summary)
+
+
+def test_retry_acknowledges_lost_payload():
+    """K139: only the primary has logged a write when all nodes are killed. That record is damaged,
+    one backup loses its disk, and the client resends the write. Control: no damage."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected, statuses = Volume(is_writer=True, timeout_s=40), os.urandom(16 * KIB), []
+    volume.write_checked(0, os.urandom(16 * KIB))
+    time.sleep(1.5)
+    primary, (survivor, lost) = cluster.get_primary(), cluster.get_backups()
+    pids = {name: cluster.get_pid(name) for name in CHUNKSERVERS}
+    pause_processes([pids[survivor], pids[lost]])
+    time.sleep(0.02)
+    writer = start_thread(lambda: statuses.append(volume.write_range(0, expected)))
+    assert poll_until(lambda: find_pattern(get_log_path(cluster, primary), expected[10000:10032]))
+    time.sleep(0.2)
+    for pid in pids.values():
+        os.kill(pid, signal.SIGKILL)
+    time.sleep(1)
+    assert not statuses, f"the write completed before the kill: {statuses}"
+    if not IS_CONTROL:
+        flip_bit(get_log_path(cluster, primary), expected[10000:10032])
+    shutil.rmtree(cluster.get_data_directory(lost))
+    cluster.try_start_nodes((primary, survivor, lost))
+    writer.join()
+    poll_until(cluster.is_healthy, 10)
+    status, data = volume.read_range(0, len(expected))
+    summary = (
+        f"expected a write that succeeds to be readable; got '{statuses[0][:60]}' for the write,"
+        f" and '{status[:80]}' for the read"
+    )
+    check_outcome(statuses[0] != "ok" or (status, data) == ("ok", expected), summary)

@@ -8,7 +8,7 @@ import pytest
 
 from harness.command import run_program
 from testbed.client import (
-    OpenError, Volume, make_page, try_open_writer, write_and_close, write_pages)
+    OpenError, Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.loads import finish_verified_load, start_verified_load
 from testbed.metadata import back_up_metadata, replace_etcd
@@ -375,3 +375,54 @@ def test_controller_with_wrong_prefix_captures_requests(variant):
         f" was {status}"
     )
     check_outcome(revocation.returncode != 0 or write_status != "ok", summary)
+
+
+def make_disk_with_deletion(backup_path, output_directory):
+    test_cluster = start_cluster(*DRILL_FLAGS)
+    test_cluster.kill_nodes(CHUNKSERVERS)
+    test_cluster.run("metadata", "restore", backup_path)
+    name = test_cluster.add_chunkserver("rack-1")
+    if not IS_CONTROL:
+        test_cluster.run("volume", "delete", "db", "--force")
+    time.sleep(3)
+    test_cluster.stop_node(name)
+    run_program(
+        "cp", "-a", "--sparse=always", test_cluster.get_data_directory(name), output_directory
+    )
+    test_cluster.stop()
+
+
+def read_first_block():
+    try:
+        status, data = Volume(timeout_s=10).read_range(0, PAGE_SIZE)
+    except OpenError as error:
+        return str(error)[:60]
+    return describe_page(data) if status == "ok" else status[:7]
+
+
+def test_drill_disk_marks_live_volume_deleted():
+    """K141: a backup is restored into a test cluster, where its volume is deleted. A disk of that
+    cluster starts in the original one after a restore. Control: no deletion."""
+    cluster = start_cluster(*DRILL_FLAGS)
+    name = "chunkserver-4"
+    cluster.create_volume()
+    write_and_close({0: "live"})
+    backup_path = back_up_metadata(cluster)
+    cluster.configure_chunkserver(name, "rack-1", "127.0.0.1:7001")
+    make_disk_with_deletion(backup_path, cluster.get_data_directory(name))
+    cluster.select_config()
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.start_child_node(name)
+    first_read = read_first_block()
+    cluster.kill_node(name)
+    cluster.stop_node("controller-1")
+    cluster.try_start_node("controller-1")
+    cluster.run("metadata", "restore", backup_path, "--overwrite")
+    cluster.run("node", "remove", name, "--no-wait", check=False)
+    second_read = read_first_block()
+    outcome = (
+        f"expected 'live' twice; got {first_read}, and {second_read} after a second restore;"
+        f" {cluster.get_status_field('reasons')[-1:]}"
+    )
+    check_outcome(first_read == second_read == "'live'", outcome)

@@ -5,7 +5,9 @@ import time
 
 import pytest
 
-from testbed.client import Volume, describe_page, make_page, write_and_close, write_pages
+from harness.command import CLEAT
+from testbed.client import (
+    Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.outcome import IS_CONTROL, check_outcome
@@ -333,3 +335,69 @@ def test_restore_forgets_deletion_of_unlisted_volume(variant):
         f" {contents}"
     )
     check_outcome("'deleted'" not in contents.values(), outcome)
+
+
+def test_damaged_store_is_kept_after_restore():
+    """K140: a chunk's newest member has a damaged `identity` during a restore, and is replaced
+    before its disk can be erased. Control: one of the first members."""
+    cluster = start_cluster(
+        "--chunkservers", "6", "--lease-duration", "2s", "--rebuild-delay", "4s",
+        "--balance-interval", "1h",
+    )
+    cluster.create_volume()
+    write_and_close({0: "data"})
+    first_members = cluster.list_chunks()[0]["replicas"]
+    cluster.run("node", "drain", first_members[0])
+    cluster.run("node", "drain", first_members[0], "--cancel")
+    members = cluster.list_chunks()[0]["replicas"]
+    name = first_members[1] if IS_CONTROL else (set(members) - set(first_members)).pop()
+    cluster.create_volume("obsolete")
+    backup_path = back_up_metadata(cluster)
+    cluster.run("volume", "delete", "obsolete")
+    time.sleep(2)
+    cluster.kill_node(name)
+    with open(cluster.directory / name / "data/identity", "r+b") as identity:
+        identity.seek(20)
+        identity.write(b"\xff\xee")
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.start_child_node(name)
+    assert poll_until(
+        lambda: name not in cluster.list_chunks()[0]["replicas"]
+    ), cluster.get_status_text()
+    cluster.run("volume", "delete", "obsolete", "--force")
+    is_up = poll_until(lambda: cluster.get_node_states()[name]["state"] == "up", 30, 0.5)
+    outcome = (
+        f"expected {name} to be erased and up; up is {is_up}, with the warnings"
+        f" {cluster.get_status_field('warnings')}"
+    )
+    check_outcome(is_up, outcome)
+
+
+def test_failed_resize_disables_restored_volume():
+    """K142: a disk is replaced after the backup, and a resize is issued just after etcd is lost.
+    Control: no resize."""
+    cluster = start_cluster("--lease-duration", "3s")
+    cluster.create_volume()
+    write_and_close({0: "data"})
+    backup_path = back_up_metadata(cluster)
+    cluster.kill_nodes(["chunkserver-1"])
+    cluster.wipe_node("chunkserver-1")
+    cluster.try_start_node("chunkserver-1")
+    time.sleep(3)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(cluster.list_names("etcd"))
+    if not IS_CONTROL:
+        resize = cluster.spawn_process(CLEAT, "volume", "resize", "db", "--size", "20GiB")
+        time.sleep(3)
+        assert resize.poll() != 0, "the resize succeeded without etcd"
+        resize.kill()
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    time.sleep(6)
+    writer, error = try_open_writer()
+    outcome = (
+        f"expected a writer's open to succeed; got {error[:70]};"
+        f" {cluster.get_status_field('reasons')[-1:]}"
+    )
+    check_outcome(writer, outcome)

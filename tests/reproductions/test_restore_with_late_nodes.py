@@ -232,3 +232,40 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
         data == make_page("new") or (status != "ok" and not IS_CONTROL),
         f"expected 'new' or no answer; {outcome}",
     )
+
+
+def restore_metadata(cluster, backup_path):
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+
+
+def test_restore_serves_history_before_empty_recreation():
+    """K143: `force-recover` creates a restored chunk empty on other nodes. The same backup is
+    restored again while only the old nodes run. Control: the new ones run too."""
+    cluster = start_cluster("--chunkservers", "7", "--lease-duration", "3s")
+    cluster.create_volume()
+    write_and_close({0: "abandoned"})
+    old_names = cluster.list_chunks()[0]["replicas"]
+    backup_path = back_up_metadata(cluster)
+    time.sleep(2)
+    cluster.kill_nodes(old_names)
+    restore_metadata(cluster, backup_path)
+    for name in old_names:
+        cluster.run("node", "remove", name, "--no-wait")
+    assert poll_until(
+        lambda: "fewer than two" in cluster.get_status_text()
+    ), cluster.get_status_text()
+    cluster.run("volume", "force-recover", "db", "--accept-data-loss")
+    write_and_close({0: "current"})
+    new_names = cluster.list_chunks()[0]["replicas"]
+    time.sleep(3)
+    if not IS_CONTROL:
+        cluster.kill_nodes(new_names)
+    restore_metadata(cluster, backup_path)
+    cluster.try_start_nodes(old_names)
+    status, data = Volume(timeout_s=10).read_range(0, PAGE_SIZE)
+    outcome = (
+        f"expected 'current' or an unavailable chunk; the read gave {status[:7]} and"
+        f" {describe_page(data)}"
+    )
+    check_outcome(status != "ok" or data == make_page("current"), outcome)
