@@ -33,7 +33,7 @@ Status RunChunkserver(const GlobalOptions& global) {
   CLEAT_ASSIGN_OR_RETURN(const auto exit_watcher,
                          ExitWatcher::Start([&config] { SendExitReport(config); }));
   MetricsEndpoint metrics({"chunkserver", config.options.name, config.io.tls});
-  DiskSupervisor disks(config, process);
+  DiskSupervisor disks(config, process, [&metrics] { metrics.CloseServer(); });
   CLEAT_RETURN_IF_ERROR(disks.WaitForFirstListener());
   Status status =
       metrics.Start(config.metrics, [&] { return DescribeChunkserver(disks.CollectMetrics()); });

@@ -35,8 +35,9 @@ Result<ChunkserverMetrics> WaitForMetrics(const std::shared_future<ChunkserverMe
 
 }  // namespace
 
-DiskSupervisor::DiskSupervisor(const ChunkserverConfig& config, DaemonProcess& process)
-    : config_(config), process_(process) {
+DiskSupervisor::DiskSupervisor(const ChunkserverConfig& config, DaemonProcess& process,
+                               Callback<> release_ports)
+    : config_(config), process_(process), release_ports_(std::move(release_ports)) {
   for (const DiskConfig& disk : config.disks) disks_.push_back({.config = disk});
   for (DiskState& disk : disks_) disk.thread = std::thread([this, &disk] { SuperviseDisk(disk); });
 }
@@ -49,6 +50,8 @@ DiskSupervisor::~DiskSupervisor() {
     if (!changed_.wait_until(lock, deadline, [&] { return disk.is_finished; })) {
       spdlog::error("the disk of node {} ({}) did not stop within {}", disk.config.node_name,
                     disk.config.directory.string(), FormatDuration(kDiskStopTimeout));
+      lock.unlock();
+      release_ports_();
       DrainLog();
       std::_Exit(EXIT_FAILURE);
     }

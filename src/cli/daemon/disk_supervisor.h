@@ -17,8 +17,9 @@ namespace cleat {
 // disk can, it reports a fatal error. No method waits for a hung disk for good. Thread-safe.
 class DiskSupervisor {
  public:
-  // Both arguments outlive it.
-  DiskSupervisor(const ChunkserverConfig& config, DaemonProcess& process);
+  // `config` and `process` outlive it. `release_ports` runs before it ends the process, whose
+  // descriptors stay open for as long as one of its threads is blocked on a disk.
+  DiskSupervisor(const ChunkserverConfig& config, DaemonProcess& process, Callback<> release_ports);
   // Stops the nodes, after a handover of their primaries. If a disk hangs, ends the process with
   // exit status 1.
   ~DiskSupervisor();
@@ -63,6 +64,7 @@ class DiskSupervisor {
 
   const ChunkserverConfig& config_;
   DaemonProcess& process_;
+  Callback<> release_ports_;
   std::mutex mutex_;  // Guards the rest. Never held during a disk operation.
   std::condition_variable changed_;
   std::deque<DiskState> disks_;

@@ -45,6 +45,8 @@ class MetricsEndpoint {
                std::function<Task<ProcessSnapshot>()> collect);
   // `collect` does not run after this. Call it before the daemon begins to stop.
   void StopCollecting();
+  // Releases the port.
+  void CloseServer() { server_.reset(); }
 
  private:
   const Identity identity_;
