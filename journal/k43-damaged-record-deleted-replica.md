@@ -9,7 +9,7 @@ replicas at the next start, and 100 of 100 acknowledged writes were lost, althou
 
 **Fix.** Recovery deletes nothing of a replica. A damaged payload leaves the record's identity intact, so the replica can still say
 that the record exists, which is all that a merge asks. The record stays in the log, its range is known damage (V2), and the primary
-repairs the blocks from another member. A record with no other copy is passed on without its payload (V3). A replica that lacks its
+repairs the blocks from another member. A forced recovery passes on a record with no other copy without its payload (V3). A replica that lacks its
 image or a record is reported lost, and stays on the disk until the controller has replaced it.
 
 **Rejected.** Keeping the replica but barring it from the vote, which was the first idea. In the case above two members are barred, so

@@ -37,6 +37,7 @@ class Primary {
   void ScheduleRepairs();
   // Whether a follower may copy the local replica's damage as such (V3).
   bool MayPassOnDamage() const;
+  bool IsForcedRecovery() const { return is_forced_recovery_; }
 
   PrimaryReport BuildReport() const;
   void AddMetrics(ShardMetrics& metrics) const;

@@ -122,7 +122,10 @@ void Chunk::ServeInEpoch(Epoch epoch, Packet<Request> request, Responder respond
 Response<Empty> Chunk::Fetch(Packet<ReplicaAddress> request) {
   Result<Packet<Empty>> response = co_await ServeFetch(replica_, request);
   if (response.status().code() != StatusCode::kCorruptData) co_return response;
-  if (MayPassOnDamage(request.body.epoch)) co_return EncodeLostRecord(replica_, request);
+  // Otherwise a member may return with the payload, or the writer resend it and get a success.
+  if (MayPassOnDamage(request.body.epoch) && primary_->IsForcedRecovery()) {
+    co_return EncodeLostRecord(replica_, request);
+  }
   const std::vector<ByteRange>& damage = replica_.GetState().damage.GetRanges();
   HandleDamagedSource(damage.empty() ? 0 : damage.front().offset);
   co_return response;

@@ -234,15 +234,36 @@ TEST_F(DamageTest, DamagedRecordWaitsForTheAbsentMemberThatHoldsIt) {
   CheckContents();
 }
 
-TEST_F(DamageTest, DamagedRecordWithNoOtherCopyCostsOnlyItsBytes) {
+TEST_F(DamageTest, DiskThatIsMountedLateRepairsDamagedRecord) {
   StartWithWriter();
   second_backup_->machine.LosePower();
   WriteCells();
   primary_->machine.LosePower();
-  WipeNode(*first_backup_);
   CorruptRecord(*primary_, kDamagedCell);
+  CheckRepairAfterLateMount();
+}
+
+TEST_F(DamageTest, WriteWhoseOnlyRecordIsDamagedIsNotAcknowledged) {
+  StartWithWriter();
+  WriteCells();
+  for (Node* node : {first_backup_, second_backup_}) node->machine.LosePower();
+  SimulatedDrive& drive = primary_->machine.GetDrive();
+  uint64_t payload_offset = 0;
+  drive.SetFilter([&payload_offset](const DiskOperation& operation) {
+    if (operation.type == DiskOperationType::kWrite && operation.range.length > kCellBytes) {
+      payload_offset = operation.range.offset + kCellBytes / 2 + 100;
+    }
+    return false;
+  });
+  Task<Status> write = writer_->Write({0, 1}, 60s);
+  simulation.RunFor(100ms);
+  drive.SetFilter(nullptr);
+  primary_->machine.LosePower();
+  ASSERT_NE(payload_offset, 0);
+  drive.CorruptByte(GetLogFileName(0), payload_offset);
+  WipeNode(*first_backup_);
   StartNodes({primary_, first_backup_, second_backup_});
-  CheckOnlyOneCellIsLost();
+  EXPECT_EQ(cluster->RunTask(std::move(write)).code(), StatusCode::kTimeout);
 }
 
 TEST_F(DamageTest, DamagedRecordStopsNoForcedRecovery) {
