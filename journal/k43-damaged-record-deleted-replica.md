@@ -19,6 +19,9 @@ checkpointed it, so the repair of blocks is needed anyway.
 **Cost.** A lost replica keeps its log space until it is replaced. All bytes of a damaged record count as damaged, not only the block
 that failed. One damaged byte of an overflow file still makes its replica lost, since the file has one checksum.
 
+**What remains.** A merge leaves out a damaged replica only if it is the only one, and no restore or copied directory needs its reply.
+Otherwise a damaged record that was never acknowledged, and that no other member has, stops the chunk until that node is stopped.
+
 **Tests.** `DamageTest.DifferentDamagedRecordsOfTwoReplicasAreRepairedFromEachOther`, `DamageTest.DamagedRecord*`,
 `CorruptionTest.MissingImageRetiresOnlyItsReplicaAndDeletesNothing`. The store's tests that asserted the deletion now assert that the
 record or file is kept, and that its bytes cannot be read.

@@ -294,7 +294,8 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
                                                  const proto::HeartbeatRequest& request,
                                                  const std::shared_ptr<Channel>& channel) {
   CLEAT_RETURN_IF_ERROR(CheckNodeRequest(context, channel->GetPeer(), {request.node_id()},
-                                         request.cluster_id(), request.known_version()));
+                                         request.cluster_id(), request.known_version(),
+                                         {request.disk_id()}));
   if (HasReplacedCluster(context.state.cluster.record, request.cluster_id())) {
     return Status(StatusCode::kFenced,
                   "this process joined an empty cluster that `cleat metadata restore` has "

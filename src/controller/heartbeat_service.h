@@ -22,7 +22,7 @@ const NodeState* FindOutdatedNode(const ClusterState& state);
 
 // Checks the credential and the cluster of a chunkserver's request. If the node has seen a version
 // that this leader lacks, the metadata store was rolled back: this freezes the metadata. `disk` is
-// that of a registration.
+// that of a node which has not registered yet.
 Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId node,
                         uint64_t cluster_id, uint64_t known_version, DiskId disk = {});
 

@@ -41,6 +41,7 @@ bool IsLearnerObsolete(const ChunkState& chunk, Instant now) {
     return true;
   }
   const uint8_t replaced_index = chunk.record.replaced_index;
+  if (MustKeepMember(chunk, replaced_index)) return true;
   const std::optional<RepairUrgency> urgency = GetRepairUrgency(chunk, replaced_index);
   // A move gives way to the repair of another member.
   const std::optional<RepairNeed> need = FindRepairNeed(chunk);

@@ -194,6 +194,7 @@ class Startup {
     proto::HeartbeatRequest request;
     request.set_cluster_id(identity_.cluster_id());
     request.set_node_id(context_.id.value);
+    request.set_disk_id(identity_.disk_id());
     request.set_boot_count(UINT64_MAX);
     const auto is_own_cluster = [](const Status& status) {
       return status.code() == StatusCode::kNotFound || status.code() == StatusCode::kFenced;

@@ -416,6 +416,13 @@ TEST_F(DamageTest, DiskThatIsMountedLateRepairsBlockThatWasCopiedAsDamaged) {
   CheckRepairAfterLateMount();
 }
 
+TEST_F(DamageTest, DiskThatIsMountedLateRepairsDamageThatItsReplacementFinds) {
+  StartWithWriter();
+  WriteCells();
+  for (Node* node : {primary_, second_backup_}) CorruptBlock(*node);
+  CheckRepairAfterLateMount();
+}
+
 TEST_F(DamageTest, DamageIsNotCopiedWhileAnAbsentMemberHasTheBlock) {
   StartWithWriter(MakeSmallLogOptions());
   second_backup_->machine.LosePower();
