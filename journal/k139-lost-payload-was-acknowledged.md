@@ -1,4 +1,4 @@
-# A write was acknowledged after its only payload was lost
+# K139: a write was acknowledged after its only payload was lost
 
 **Found by** an independent test of the fix of [K43](k43-damaged-record-deleted-replica.md) (model-run).
 
