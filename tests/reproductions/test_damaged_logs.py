@@ -8,13 +8,15 @@ import time
 import pytest
 
 from harness.command import run_program
-from testbed.client import Volume
+from testbed.client import Volume, write_in_parallel
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import roll_back_disk
 from testbed.network import Network
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import pause_processes, signal_processes, start_thread
-from testbed.store_files import find_pattern, flip_bit, get_log_path
+from testbed.store_files import (
+    TABLE_SIZE, find_image, find_pattern, flip_bit, get_log_path, wait_for_checkpoint,
+    write_file_range)
 from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE, GIB, KIB, MIB
 
@@ -48,9 +50,9 @@ def test_damaged_last_batch():
     )
 
 
-@pytest.mark.parametrize("variant", [
-    "rollback", "power-loss", "flip-bit", "in-place", "power-loss-in-place",
-])
+@pytest.mark.parametrize(
+    "variant", ["rollback", "power-loss", "flip-bit", "in-place", "power-loss-in-place"]
+)
 def test_undetected_rollback_loses_write(variant):
     """K2: with one backup down, the other members crash after an acknowledgment. One loses that
     write, and the intact primary starts last. With `power-loss`, the controllers crash too, 3 s
@@ -258,3 +260,41 @@ def test_retry_acknowledges_lost_payload():
         f" and '{status[:80]}' for the read"
     )
     check_outcome(statuses[0] != "ok" or (status, data) == ("ok", expected), summary)
+
+
+def test_damaged_chunk_stalls_on_unacknowledged_record():
+    """K146: a chunk has a block with no good copy. Only the primary has logged a later write when
+    all nodes are killed, and that record is damaged. Control: no damaged block."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, page = Volume(is_writer=True, timeout_s=30), os.urandom(16 * KIB)
+    for offset in (0, 8 * MIB):
+        wait_for_checkpoint(cluster, offset, write_in_parallel(volume, [offset], 16 * KIB))
+    time.sleep(2)
+    for name in [] if IS_CONTROL else CHUNKSERVERS:
+        write_file_range(find_image(cluster, name), TABLE_SIZE + 8 * MIB, b"corrupt!")
+    cluster.try_verify()
+    time.sleep(1)
+    primary, backups = cluster.get_primary(), cluster.get_backups()
+    pids = {name: cluster.get_pid(name) for name in CHUNKSERVERS}
+    pause_processes([pids[name] for name in backups])
+    time.sleep(0.02)
+    start_thread(volume.write_range, MIB, page)
+    assert poll_until(lambda: find_pattern(get_log_path(cluster, primary), page[10000:10032]))
+    time.sleep(0.2)
+    for pid in pids.values():
+        os.kill(pid, signal.SIGKILL)
+    time.sleep(1)
+    flip_bit(get_log_path(cluster, primary), page[10000:10032])
+    for name in backups:
+        cluster.set_node_option(name, "injection.disk_latency", "20ms")
+    for name in (primary, *backups):
+        cluster.try_start_node(name)
+    status = volume.read_range(0, 16 * KIB)[0]
+    summary = (
+        f"expected a read of intact bytes to succeed; got '{status[:120]}' in epoch"
+        f" {cluster.get_epoch()}"
+    )
+    log_step(cluster.get_status_text())
+    check_outcome(status == "ok", summary)

@@ -191,3 +191,37 @@ def test_killed_writer_tears_page():
     )
     summary = f"expected no torn page, got {torn_count} in {kill_count} kills"
     check_outcome(torn_count == 0, summary)
+
+
+OVERSIZED_WRITE_SOURCE = """
+import os, sys
+os.setgid(65534); os.setuid(65534)
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, 1 << 50)
+try:
+    print(os.pwrite(descriptor, b"x" * 8192, (1 << 50) - 4096))
+except OSError as error:
+    print(error)
+"""
+
+
+def test_refused_write_fails_whole_mount():
+    """K145: a user writes across the size limit of a file whose name ends with -shm. Control:
+    another name."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "writer")
+    (path / "tmp").mkdir()
+    (path / "tmp").chmod(0o1777)
+    result = (
+        start_python(OVERSIZED_WRITE_SOURCE, path / "tmp" / ("x" if IS_CONTROL else "x-shm"))
+        .stdout.read()
+        .strip()
+    )
+    try:
+        write_and_sync(path / "table", b"row")
+    except OSError as error:
+        raise BugReproduced(
+            f"expected another user's commit to succeed after `{result}`, got {error}; log:"
+            f" {mount.get_last_log_line()}"
+        )

@@ -1,8 +1,10 @@
 """The order and atomicity of requests to `cleat nbd`."""
 
+import errno
 import os
 import signal
 import socket
+import threading
 import time
 
 import nbd
@@ -14,8 +16,9 @@ from testbed.nbd_client import (
     NBD_PORT, connect_nbd, export_over_tcp, export_volume, make_buffer, poll_handle,
     start_nbd_server, wait_for_command)
 from testbed.network import add_packet_filter, remove_packet_filter
-from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.processes import run_in_child, signal_processes, start_thread
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import (
+    pause_processes, resume_processes, run_in_child, signal_processes, start_thread)
 from testbed.timing import measure_call, poll_until
 from testbed.units import CHUNK_SIZE, KIB, MIB
 
@@ -179,3 +182,60 @@ def test_nbd_probe_waits_for_unrelated_write():
         f" {duration_s:.1f} s"
     )
     check_outcome(result == "ok", summary)
+
+
+def test_nbd_live_connection_gets_eperm():
+    """K144: over TCP, one connection writes to a chunk that is unavailable for 12 s, while another
+    writes to a healthy chunk. No writes overlap. Control: no outage."""
+    stall_s = 12
+    cluster = start_cluster("--chunkservers", "6")
+    cluster.create_volume(size="60GiB")
+    cluster.wait_until_healthy()
+    chunks = cluster.list_chunks()
+    healthy_index, stalled_index, names = next(
+        (healthy["index"], stalled["index"], own_names[:2])
+        for healthy in chunks
+        for stalled in chunks
+        if len(own_names := sorted(set(stalled["replicas"]) - set(healthy["replicas"]))) >= 2
+    )
+    uri = export_over_tcp(cluster)
+    first, second = connect_nbd(uri), connect_nbd(uri)
+    stopping, write_counts = threading.Event(), [0]
+
+    def write_healthy_chunk():
+        while not stopping.is_set():
+            cookies = [
+                second.aio_pwrite(b"b" * 4096, healthy_index * CHUNK_SIZE + index * 4096)
+                for index in range(16)
+            ]
+            while second.aio_in_flight():
+                second.poll(100)
+            write_counts[0] += sum(map(second.aio_command_completed, cookies))
+
+    start_thread(write_healthy_chunk)
+    first.pwrite(b"a" * 4096, stalled_index * CHUNK_SIZE)
+    pids = [] if IS_CONTROL else [cluster.get_pid(name) for name in names]
+    pause_processes(pids)
+    threading.Timer(stall_s, resume_processes, [pids]).start()
+    results = []
+    try:
+        for index in range(1, 2 * stall_s + 6):
+            first.aio_pwrite(
+                b"a" * 4096, stalled_index * CHUNK_SIZE + index * 4096,
+                completion=lambda error: results.append(error.value) or 1,
+            )
+            deadline = time.monotonic() + 0.5
+            while time.monotonic() < deadline:
+                first.poll(20)
+        while first.aio_in_flight():
+            first.poll(100)
+    except nbd.Error as error:
+        log_step(error)
+    stopping.set()
+    errors = [errno.errorcode[value] for value in results if value]
+    summary = (
+        f"expected no error on a live connection, got {len(errors)} of {len(results)} writes failed"
+        f" {sorted(set(errors))}, is_connected={first.aio_is_ready()}; the other connection"
+        f" completed {write_counts[0]} writes"
+    )
+    check_outcome(not errors and first.aio_is_ready(), summary)
