@@ -1,0 +1,33 @@
+# The suite of reproductions
+
+## Problem
+
+Independent tests of real processes (model-run) left 152 scripts on a dozen harness modules. An error of a harness
+exited with the same status as the bug, several scripts could leave mounts and loop devices, and CI ran none of them.
+
+## Design
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| What counts as the bug | Only `BugReproduced`, from `check_outcome` | A failed set-up step or a timeout must not pass for an open bug |
+| Isolation | Mount, network and PID namespaces, whose first process forks the test | That process can clean up after a test that is blocked in the kernel, and the namespaces own every mount and file |
+| Parallelism | A pool in `conftest.py`, longest test first | Each test is a process anyway. pytest-xdist hands each worker consecutive tests, so one worker would get the longest ones |
+| Release 0.1.0 | Stored directories (K50, K51) | They need no second build. K111 needs the old program running, and is skipped without `CLEAT_OLD_BUILD` |
+| etcd 3.4.16 (K83) | A proxy that returns the error which that version was seen to return | Debian 12 has 3.4.23 |
+
+With 24 tests at once on 32 cores, beside other work at a load average of 100, 223 tests took 372 s.
+
+## What went wrong
+
+- All sandboxes first shared the runner's process group. When that group was orphaned while one test had paused a node,
+  the kernel sent `SIGHUP`, and that node stopped. Each sandbox now has its own session.
+- `pytest --jobs 25 DIRECTORY` took `25` for the path, loaded no `conftest.py`, and so refused the option.
+- The first test of K38 passed although every thread had reached its limit of connections. It showed the bug once the
+  attacker kept taking the slots that became free.
+
+## What the suite does not show
+
+- K40 is a rate on 600 machines, and has no test.
+- K28's test has not shown a stall, so it only watches for one.
+- `test_killed_mount_never_exits` and `test_killed_watchdog_hangs_mount` (K33) passed on 282ee11 under Linux 7.3, as did
+  the scripts from which they came. A pass there proves no fix.
