@@ -355,6 +355,18 @@ TEST_F(RecentRollbackTest, MergeHearsSlowerMemberAfterRollbackInPlace) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
+TEST_F(RecentRollbackTest, FirstGrantAfterPowerLossWaitsForMemberThatStartsLater) {
+  const DriveSnapshot rolled_back = CrashAfterWrite();
+  for (TestController& controller : controllers_) controller.machine->LosePower();
+  MountDisk(nodes_[0], rolled_back);
+  StartNode(nodes_[2]);
+  for (size_t index = 0; index < controllers_.size(); ++index) StartController(index);
+  ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().live_node_count() == 2; }));
+  simulation_.RunFor(700ms);
+  StartNode(nodes_[1]);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
 // Release 0.1.0 takes any response without `reset_boot_count` as an admission.
 TEST_F(DiskHistoryTest, EarlierReleaseKeepsItsFormerDiskAndErasedDiskIsForgotten) {
   StartControllers();
