@@ -37,16 +37,21 @@ void RestoredVolumes::RequireChunk(ChunkId chunk) {
 
 void RestoredVolumes::AdoptReportedSizes() {
   ClusterState& state = context_.state;
-  absl::erase_if(state.reported_sizes, [&](const auto& entry) {
-    const VolumeState* volume = state.FindVolume(entry.first);
-    if (volume == nullptr) return !state.IsVolumeUnknown(entry.first);
-    if (state.GetReportedSize(entry.first) <= volume->record.size_bytes()) return true;
-    if (CorrectSize(volume->record, volume->chunks.size()).size_bytes() >
-        volume->record.size_bytes()) {
-      ScheduleRecovery(entry.first, 0);
+  // Not absl::erase_if, whose predicate must not read the map.
+  for (auto entry = state.reported_sizes.begin(); entry != state.reported_sizes.end();) {
+    const VolumeId id = entry->first;
+    const VolumeState* volume = state.FindVolume(id);
+    if (volume == nullptr ? !state.IsVolumeUnknown(id)
+                          : state.GetReportedSize(id) <= volume->record.size_bytes()) {
+      entry = state.reported_sizes.erase(entry);
+      continue;
     }
-    return false;
-  });
+    if (volume != nullptr && CorrectSize(volume->record, volume->chunks.size()).size_bytes() >
+                                 volume->record.size_bytes()) {
+      ScheduleRecovery(id, 0);
+    }
+    ++entry;
+  }
 }
 
 proto::VolumeRecord RestoredVolumes::CorrectSize(proto::VolumeRecord record,
