@@ -8,12 +8,15 @@
 
 **Fix.** A node's list is needed only if the metadata has lost revocations, and then many nodes have the same IDs. So an ID needs two
 chunkservers of this cluster, with different names in their credentials. One suffices on metadata that never had a volume, for a node of another
-cluster, and after a restore until a second has reported. The end of that period is stored, or each election would reopen it.
+cluster, and in each chunkserver's first report after a restore. The names that have reported are stored, or each election would give them another turn.
+
+**Failed attempt.** The first fix stopped trusting single reports once any two chunkservers had reported. An independent test (model-run) lost a revocation
+that only the third had, and showed that this was worse than the release.
 
 **Option not taken.** Signed revocations would need no such period, but an empty etcd has no key to check them with, and the existing lists have no signatures.
 
-**Left.** One credential can still revoke others in those two periods, and two credentials can at any time.
+**Left.** One credential can still revoke others on those two occasions, and two credentials can at any time.
 
-**Cost.** A revocation that reached only one chunkserver before etcd was lost is not recovered if two others report first.
+**Cost.** After a restore, the revocation record has each chunkserver's name.
 
-**Tests.** `ReportedRevocationTest`.
+**Tests.** `ReportedRevocationTest`, and `RestoreTest.RevocationOnOnlyTheLastChunkserverToStartIsKept`.

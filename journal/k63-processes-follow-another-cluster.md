@@ -11,10 +11,16 @@
 **Options not taken.** Refusing blank disks while foreign nodes connect loses the race in which the blank one comes first. Letting any
 empty node change its cluster would let a misconfigured controller split a new one.
 
-**Left.** `cleat volume list` and `status` show the cluster of whichever leader they reach first.
+**The first fix was incomplete.** An independent test (model-run) showed that the misconfigured controller still took `credentials revoke` and `status`, and
+admitted a blank disk, after which it said that volumes did not exist. No controller can tell that it is the wrong one, but a caller can: it already asks
+each for its revocations. Each answer now names the controller's cluster, and a caller without a cluster ID passes over one that is outranked.
+A first version trusted a controller whose cluster was unknown at the last poll, and failed on a busy machine; it is now asked again first.
+
+**Left.** If the misconfigured controller is the only one that answers, it is used.
 
 **Cost.** A controller that starts while most etcd members are silent waits 0.5 s for them. If most members are lost and a single one
 replaces them with a new cluster ID, the controllers need a restart. On a cluster without chunkservers, a command that names a volume fails only at its timeout.
 
 **Tests.** `EtcdFailoverTest.MemberWithAClusterOfItsOwnIsNotUsed`; `ClusterIdentityTest.ControllerOfAnotherClusterIsPassedOver`,
-`RunningNodesLeaveAControllerOfAnotherCluster` and `NewDiskThatJoinedAnEmptyEtcdRejoinsAfterTheRestore`.
+`RunningNodesLeaveAControllerOfAnotherCluster`, `NewDiskDoesNotJoinAControllerOfAnotherCluster` and `NewDiskThatJoinedAnEmptyEtcdRejoinsAfterTheRestore`;
+`test_credential_scope.py::test_commands_pass_over_a_controller_with_a_wrong_prefix`.

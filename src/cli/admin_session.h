@@ -23,7 +23,11 @@ class AdminSession {
         : runtime(thread_runtime),
           controller_addresses(std::move(addresses)),
           rpc(runtime),
-          controllers(runtime, rpc, controller_addresses) {}
+          controllers(runtime, rpc, controller_addresses) {
+      controllers.SetControllerCheck([this](size_t index, Duration timeout) {
+        return revocations.CheckController(index, timeout);
+      });
+    }
 
     Runtime& runtime;
     const std::vector<std::string> controller_addresses;

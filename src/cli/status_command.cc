@@ -89,6 +89,13 @@ std::vector<std::string> InspectControlPlane(AdminSession& session) {
   });
   if (own) AddCredential(certificates, "this administrator", own->expiration);
   std::vector<std::string> messages = DescribeControlPlane(probes);
+  for (size_t index = 0; index < probes.size(); ++index) {
+    const Status status = session.Run([index](AdminSession::Context& context) {
+      return MakeCompletedTask(context.revocations.CompareClusters(index));
+    });
+    if (!status.ok())
+      messages.push_back(fmt::format("controller {}: {}", probes[index].address, status));
+  }
   std::ranges::move(DescribeExpirations(certificates), std::back_inserter(messages));
   return messages;
 }

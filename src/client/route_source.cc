@@ -75,6 +75,16 @@ Task<Result<proto::VolumeRoutes>> RouteSource::CallLeader(CallKind kind, Sender 
   co_return co_await call.result.GetTask();
 }
 
+Task<Result<Packet<proto::VolumeRoutes>>> RouteSource::CallController(LeaderCall& call,
+                                                                      size_t controller_index,
+                                                                      Duration timeout) {
+  // A refresh names its cluster, and an open cannot.
+  if (call.kind == CallKind::kOpen) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await revocations_->CheckController(controller_index, timeout));
+  }
+  co_return co_await call.send(channels_[controller_index], timeout);
+}
+
 Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index) {
   // Each execution of an open increments the writer epoch, so it starts with the longest timeout.
   Duration attempt_timeout =
@@ -82,7 +92,7 @@ Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index) {
   const Instant start_time = clock_.Now();
   if (controller_index != leader_index_) co_await call.fan_out.Wait();
   while (!call.result.IsSet()) {
-    auto response = co_await call.send(channels_[controller_index], attempt_timeout);
+    auto response = co_await CallController(call, controller_index, attempt_timeout);
     if (response.ok()) {
       leader_index_ = controller_index;
       call.Finish(std::move(response->body));

@@ -36,6 +36,9 @@ class RouteSource {
   enum class CallKind : uint8_t { kOpen, kRefresh };
 
   Task<Result<proto::VolumeRoutes>> CallLeader(CallKind kind, Sender send, Duration timeout);
+  Task<Result<Packet<proto::VolumeRoutes>>> CallController(LeaderCall& call,
+                                                           size_t controller_index,
+                                                           Duration timeout);
   Task<> CallRepeatedly(LeaderCall& call, size_t controller_index);
 
   Clock& clock_;

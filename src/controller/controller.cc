@@ -3,12 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "controller/cluster_history.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
 #include "controller/node_service.h"
 #include "controller/request_router.h"
 #include "rpc/admin_methods.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/revocation_exchange.h"
 
 namespace cleat {
 namespace {
@@ -46,6 +48,7 @@ class ElectedController final : public Controller {
     own_record_.set_name(options_.name);
     own_record_.set_process_token(runtime.random());
     ServeControllerMethods(runtime.clock, rpc_, leader_);
+    ServeRevocations(rpc_, kGetRevocations, [this] { return DescribeServedCluster(); });
     rpc_.Serve(kGetControllerState, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendResponse(Packet<proto::ControllerState>{DescribeState()});
     });
@@ -100,6 +103,30 @@ class ElectedController final : public Controller {
           "etcd is unreachable or has no quorum; start a majority of its members");
     }
     return state;
+  }
+
+  proto::ServedCluster DescribeServedCluster() const {
+    proto::ServedCluster served;
+    if (!IsLeader() && runtime_.clock.Now() >= standby_cluster_seen_at_ + kMetadataContactLifetime)
+      return served;
+    const proto::ClusterRecord& cluster =
+        IsLeader() ? leader_->GetContext().state.cluster.record : standby_cluster_;
+    served.set_cluster_id(cluster.cluster_id());
+    served.set_has_had_volumes(!HasNeverHadVolumes(cluster));
+    return served;
+  }
+
+  // A copy without the store's present leader key may be of an etcd that has been replaced.
+  void UpdateStandbyCluster(const MetadataCache& cache, const KeyValue& leader_key) {
+    const StoredValue* cached_key = cache.FindValue(kLeaderKey);
+    const StoredValue* cluster = cache.FindValue(kClusterKey);
+    const bool is_current = cached_key == nullptr
+                                ? leader_key.mod_revision == 0
+                                : cached_key->mod_revision == leader_key.mod_revision &&
+                                      cached_key->value == leader_key.value;
+    if (is_current && cluster != nullptr && standby_cluster_.ParseFromString(cluster->value)) {
+      standby_cluster_seen_at_ = runtime_.clock.Now();
+    }
   }
 
   // A leader that no peer accepts would keep the other controllers from leading.
@@ -183,11 +210,11 @@ class ElectedController final : public Controller {
       const Task<> change = cache.WaitForLeaderChange();
       AddCachedRevocations(cache);
       const bool is_candidate = cache.IsLoaded() && CheckOwnCredential().ok();
-      const Result<bool> is_elected =
-          is_candidate ? co_await TryToLead(cache.GetRevision()) : false;
+      const Result<bool> is_elected = is_candidate ? co_await TryToLead(cache) : false;
       if (is_elected.status().code() == StatusCode::kOutOfRange) {
         spdlog::warn("reloading the metadata: {}", is_elected.status());
         cache.Reload();
+        standby_cluster_seen_at_ = Instant::min();
       } else if (!is_elected.ok()) {
         if (!std::exchange(has_warned, true)) spdlog::warn("election: {}", is_elected.status());
         co_await Sleep(runtime_.clock, kElectionRetryDelay);
@@ -199,9 +226,10 @@ class ElectedController final : public Controller {
     }
   }
 
-  Task<Result<bool>> TryToLead(Revision cached_revision) {
-    CLEAT_CO_ASSIGN_OR_RETURN(const KeyValue key,
-                              co_await ReadKey(store_, std::string(kLeaderKey), cached_revision));
+  Task<Result<bool>> TryToLead(const MetadataCache& cache) {
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const KeyValue key, co_await ReadKey(store_, std::string(kLeaderKey), cache.GetRevision()));
+    UpdateStandbyCluster(cache, key);
     metadata_contact_at_ = runtime_.clock.Now();
     if (!first_seen_revision_) first_seen_revision_ = key.mod_revision;
     // This process, or the one that it replaces, need not wait for its own session to expire.
@@ -246,6 +274,8 @@ class ElectedController final : public Controller {
   std::optional<Revision> first_seen_revision_;
   Revision revocation_revision_ = 0;  // Identifies the last cached list that was added.
   Instant metadata_contact_at_ = Instant::min();
+  proto::ClusterRecord standby_cluster_;
+  Instant standby_cluster_seen_at_ = Instant::min();
   Status metadata_error_;  // Why the last term could not load the metadata.
   Rpc rpc_;
   std::unique_ptr<Leadership> leadership_;

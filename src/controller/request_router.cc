@@ -7,7 +7,6 @@
 #include "controller/volume_service.h"
 #include "rpc/admin_methods.h"
 #include "rpc/heartbeat_methods.h"
-#include "rpc/revocation_exchange.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
@@ -242,7 +241,6 @@ void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader
   ServeNodeMethods(router);
   ServeVolumeMethods(router);
   ServeClusterMethods(router);
-  ServeRevocations(rpc, kGetRevocations);
   rpc.SetDisconnectHandler([&leader](const Channel& channel) {
     if (leader && kChunkservers.Contains(channel.GetPeer().role)) leader->HandleDisconnect(channel);
   });

@@ -12,13 +12,18 @@ namespace cleat {
 namespace {
 
 constexpr Duration kListFetchTimeout = 2s;
-constexpr size_t kConfirmingReporterCount = 2;
 
 bool IsFull(const proto::RevocationRecord& record) {
   return std::cmp_greater_equal(record.credential_ids_size(), RevocationList::kMaxRevocationCount);
 }
 
 }  // namespace
+
+RevocationService::RevocationService(LeaderContext& context) : context_(context) {
+  const proto::RevocationRecord& record = context.state.revocations.record;
+  if (record.collected_floor() != context.state.cluster.record.restore_floor()) return;
+  collected_names_.insert(record.collected_names().begin(), record.collected_names().end());
+}
 
 Task<Result<Empty>> RevocationService::RevokeCredential(uint64_t credential_id, PeerIdentity peer) {
   if (credential_id == 0 || credential_id == peer.credential_id) {
@@ -52,7 +57,7 @@ void RevocationService::CollectList(const std::shared_ptr<Channel>& channel, uin
   if (!is_member && (cluster_id == 0 || !HasNeverHadVolumes(cluster))) return;
   const std::string& name = channel->GetPeer().name;
   if (digest == context_.rpc.GetRevocations().GetDigest() || known_digests_.contains(digest)) {
-    if (is_member && IsCollectingAfterRestore()) collected_names_.insert(name);
+    if (is_member) RecordCollection(name);
     return;
   }
   Reporter& reporter = reporters_[name];
@@ -69,7 +74,7 @@ Task<> RevocationService::FetchList(Reporter& reporter, std::shared_ptr<Channel>
   if (reporter.fetched_digests.size() >= kMaxDiskCount) reporter.fetched_digests.clear();
   reporter.fetched_digests.insert(digest);
   const bool is_trusted =
-      !is_member || IsCollectingAfterRestore() || peer.role == Role::kUnrestricted;
+      !is_member || IsListAwaited(peer.name) || peer.role == Role::kUnrestricted;
   std::vector<uint64_t> confirmed_ids;
   for (const uint64_t id : list->body.credential_ids()) {
     if (context_.rpc.GetRevocations().Contains(id)) continue;
@@ -83,25 +88,23 @@ Task<> RevocationService::FetchList(Reporter& reporter, std::shared_ptr<Channel>
     }
   }
   context_.rpc.AddRevocations(confirmed_ids);
-  if (is_member) collected_names_.insert(peer.name);
+  if (is_member) RecordCollection(peer.name);
   StoreCollectedIds();
 }
 
-bool RevocationService::IsCollectingAfterRestore() const {
-  return collected_names_.size() < kConfirmingReporterCount &&
-         context_.state.revocations.record.collected_floor() <
-             context_.state.cluster.record.restore_floor();
+bool RevocationService::IsListAwaited(const std::string& name) const {
+  return context_.state.cluster.record.restore_floor() != 0 && !collected_names_.contains(name);
 }
 
-bool RevocationService::HasFinishedCollecting() const {
-  return collected_names_.size() >= kConfirmingReporterCount &&
-         context_.state.revocations.record.collected_floor() <
-             context_.state.cluster.record.restore_floor();
+void RevocationService::RecordCollection(const std::string& name) {
+  if (!IsListAwaited(name)) return;
+  collected_names_.insert(name);
+  has_unstored_names_ = true;
 }
 
 void RevocationService::StoreCollectedIds() {
   const bool has_changed =
-      stored_digest_ != context_.rpc.GetRevocations().GetDigest() || HasFinishedCollecting();
+      stored_digest_ != context_.rpc.GetRevocations().GetDigest() || has_unstored_names_;
   if (has_changed && !writer_.IsRunning()) writer_ = StoreList();
 }
 
@@ -115,11 +118,12 @@ Task<> RevocationService::StoreList() {
     spdlog::warn(
         "storing {} revocations that the metadata lacks",
         record.credential_ids_size() - context_.state.revocations.record.credential_ids_size());
-  } else if (!HasFinishedCollecting()) {
+  } else if (!has_unstored_names_) {
     co_return;
   }
-  if (HasFinishedCollecting())
-    record.set_collected_floor(context_.state.cluster.record.restore_floor());
+  has_unstored_names_ = false;
+  record.set_collected_floor(context_.state.cluster.record.restore_floor());
+  record.mutable_collected_names()->Assign(collected_names_.begin(), collected_names_.end());
   co_await context_.writer.WriteRevocations(std::move(record));
 }
 

@@ -11,10 +11,10 @@ namespace cleat {
 
 // Stores revocations. The stored list may be from a backup, so it also gets every ID that this
 // process or two chunkservers know of. One chunkserver suffices only after the loss of the
-// metadata, until a second has reported. Not thread-safe.
+// metadata, with its first report. Not thread-safe.
 class RevocationService {
  public:
-  explicit RevocationService(LeaderContext& context) : context_(context) {}
+  explicit RevocationService(LeaderContext& context);
 
   Task<Result<Empty>> RevokeCredential(uint64_t credential_id, PeerIdentity peer);
   // Fetches the list of the chunkserver at `channel`, unless `digest` is that of a known list.
@@ -33,10 +33,9 @@ class RevocationService {
 
   Task<> FetchList(Reporter& reporter, std::shared_ptr<Channel> channel, bool is_member,
                    uint64_t digest);
-  // Whether the stored list is from a backup, and two chunkservers have yet to complete it.
-  bool IsCollectingAfterRestore() const;
-  // Whether they have, and that is not stored yet.
-  bool HasFinishedCollecting() const;
+  // Whether the stored list is from a backup, and this chunkserver has yet to add to it.
+  bool IsListAwaited(const std::string& name) const;
+  void RecordCollection(const std::string& name);
   Task<> StoreList();
 
   LeaderContext& context_;
@@ -44,8 +43,9 @@ class RevocationService {
   absl::flat_hash_set<uint64_t> known_digests_ = {0};
   // The list's digest at its last comparison with the stored one.
   uint64_t stored_digest_ = 0;
-  absl::flat_hash_set<std::string> collected_names_;  // Of this cluster's chunkservers.
-  std::map<std::string, Reporter> reporters_;         // By the credential's name.
+  absl::btree_set<std::string> collected_names_;  // As in RevocationRecord.
+  bool has_unstored_names_ = false;
+  std::map<std::string, Reporter> reporters_;  // By the credential's name.
   Task<> writer_;
 };
 

@@ -12,6 +12,8 @@ namespace cleat {
 // Finds the leader among the controllers and calls it. Not thread-safe.
 class ControllerClient {
  public:
+  using ControllerCheck = Callback<Task<Status>(size_t index, Duration timeout)>;
+
   ControllerClient(Runtime& runtime, Rpc& rpc, std::vector<std::string> addresses);
 
   // Calls the presumed leader once. After a failure that another controller might not have, the
@@ -20,6 +22,10 @@ class ControllerClient {
   Task<Result<Response>> CallOnce(Method<Request, Response> method,
                                   std::type_identity_t<Request> request, Duration timeout) {
     const size_t index = leader_index_;
+    if (check_) {
+      const Status status = co_await check_(index, timeout);
+      if (!status.ok()) co_return HandleFailure(index, status);
+    }
     auto response = co_await rpc_.Call(channels_[index], method, {std::move(request)}, timeout);
     if (!response.ok()) co_return HandleFailure(index, response.status());
     co_return std::move(response->body);
@@ -50,6 +56,9 @@ class ControllerClient {
     }
   }
 
+  // A controller is passed over while `check` returns a retryable error for its index.
+  void SetControllerCheck(ControllerCheck check) { check_ = std::move(check); }
+
   size_t GetControllerCount() const { return channels_.size(); }
   const std::vector<std::shared_ptr<Channel>>& GetChannels() const { return channels_; }
 
@@ -69,6 +78,7 @@ class ControllerClient {
   std::vector<std::string> addresses_;
   std::vector<std::shared_ptr<Channel>> channels_;
   size_t leader_index_ = 0;
+  ControllerCheck check_;
 };
 
 }  // namespace cleat

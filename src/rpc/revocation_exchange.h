@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -18,29 +19,47 @@ inline constexpr RevocationMethod kGetRevocations{
 inline constexpr RevocationMethod kGetNodeRevocations{103, kControllers};
 
 // Answers `method` from the list of `rpc`.
-void ServeRevocations(Rpc& rpc, RevocationMethod method);
+void ServeRevocations(Rpc& rpc, RevocationMethod method,
+                      const std::function<proto::ServedCluster()>& get_cluster = nullptr);
 
 // Adds the lists of all controllers to that of `rpc`, periodically. It does not rely on the leader,
-// because a revoked controller may claim to lead, and omit its own ID. Not thread-safe.
+// because a revoked controller may claim to lead, and omit its own ID. For the same reason it
+// compares their clusters. Not thread-safe.
 class RevocationPoller {
  public:
   RevocationPoller(Clock& clock, Rpc& rpc,
                    const std::vector<std::shared_ptr<Channel>>& controllers);
   RevocationPoller(const RevocationPoller&) = delete;
 
-  // Completes once a majority of the controllers has sent its list or every first call has ended,
-  // and at the latest after `timeout` or one second.
+  // Completes once a majority of the controllers has sent its list and agrees on the cluster, or
+  // every first call has ended, and at the latest after `timeout` or one second.
   Task<> WaitForFirstLists(Duration timeout = kNoTimeout);
+  // For a caller that knows no cluster ID. Fails with kUnavailable if another cluster than that of
+  // this controller has had volumes while its own has not, or else has more controllers.
+  Status CompareClusters(size_t index) const;
+  // As CompareClusters, but first asks the controller if its cluster is unknown. Fails only with a
+  // retryable error.
+  Task<Status> CheckController(size_t index, Duration timeout);
 
  private:
-  Task<> PollController(std::shared_ptr<Channel> channel);
+  struct ControllerView {
+    std::shared_ptr<Channel> channel;
+    proto::RevocationQuery query;
+    proto::ServedCluster cluster;     // From the last call.
+    bool is_earlier_release = false;  // It names no cluster.
+  };
+
+  Task<> PollController(size_t index);
+  Task<Status> FetchUpdate(size_t index, Duration timeout);
   Task<> WaitForMajority();
+  bool HasMajority() const;
+  // Orders the clusters by which is more likely to be meant.
+  std::pair<bool, size_t> GetClusterRank(uint64_t cluster_id) const;
 
   Clock& clock_;
   Rpc& rpc_;
-  const size_t controller_count_;
-  size_t first_answer_count_ = 0;
-  size_t first_failure_count_ = 0;
+  std::vector<ControllerView> controllers_;
+  size_t first_call_count_ = 0;  // Those that have ended.
   Condition first_call_ended_;
   std::vector<Task<>> pollers_;
 };

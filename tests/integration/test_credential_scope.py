@@ -2,10 +2,11 @@
 
 import shutil
 import signal
+import subprocess
 
 import pytest
 
-from harness.command import get_error, get_report, run_program, wait_until
+from harness.command import CLEAT, get_error, get_report, run_program, wait_until
 
 CREATE = ("credentials", "create", "--etcd", "127.0.0.1", "--chunkservers", "a")
 
@@ -88,6 +89,25 @@ def test_revoked_controller_loses_access_to_etcd(shared_cluster, directory, sele
                                            else [bundle]))
     assert not is_accepted()
     cluster.wait_until_healthy()
+
+
+def test_commands_pass_over_a_controller_with_a_wrong_prefix(cluster):
+    cluster.create_volume("v")
+    controller = cluster.get_node("controller-1")
+    cluster.kill_node(controller.name, signal.SIGTERM)
+    controller.config.write_text('etcd.prefix = "/other/"\n' + controller.config.read_text())
+    with subprocess.Popen([CLEAT, "controller", "--config", controller.config],
+                          stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("leading cluster" in line for line in process.stderr)
+            wait_until(lambda: "etcd.prefix" in cluster.run("status", check=False).stdout,
+                       "the status to name the controller")
+            assert [volume["name"] for volume in cluster.get_report("volume", "list")["volumes"]
+                    ] == ["v"]
+            cluster.run("credentials", "revoke", "--id", "00000000000000ab")
+        finally:
+            process.kill()
+    assert cluster.get_report("credentials", "list-revoked")["credential_ids"] != []
 
 
 def test_restore_keeps_a_revocation_that_no_daemon_has(start_cluster, directory):

@@ -38,6 +38,11 @@ Task<> RevocationArchive::Load() {
     }
   }
   poller_.emplace(context_.runtime.clock, context_.rpc, context_.controllers.GetChannels());
+  // Every cluster admits a disk that has none yet.
+  context_.controllers.SetControllerCheck([this](size_t index, Duration timeout) {
+    return context_.identity.cluster_id() == 0 ? poller_->CheckController(index, timeout)
+                                               : MakeCompletedTask(Status());
+  });
 }
 
 void RevocationArchive::SaveIfChanged() {

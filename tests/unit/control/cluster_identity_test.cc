@@ -219,6 +219,15 @@ TEST_F(ClusterIdentityTest, ControllerOfAnotherClusterIsPassedOver) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+TEST_F(ClusterIdentityTest, NewDiskDoesNotJoinAControllerOfAnotherCluster) {
+  StartWithVolume(3, 3);
+  MoveControllerToEmptyEtcd(0);
+  StartNode(AddNode("added", "rack0"));
+  simulation_.RunFor(10s);
+  controllers_[0].machine->CrashProcesses();
+  EXPECT_EQ(GetClusterStatus().live_node_count(), 4);
+}
+
 TEST_F(ClusterIdentityTest, RunningNodesLeaveAControllerOfAnotherCluster) {
   StartWithVolume(3, 3);
   // The nodes try the controller after the leader first.

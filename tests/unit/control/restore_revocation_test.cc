@@ -77,6 +77,24 @@ TEST_F(RevocationRestoreTest, ConnectionOfARevokedCredentialEndsAfterTheRefusal)
   caller_.rpc.SetDisconnectHandler([](Channel&) {});
 }
 
+TEST_F(RestoreTest, RevocationOnOnlyTheLastChunkserverToStartIsKept) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+  proto::RevokeCredentialRequest request;
+  request.set_credential_id(77);
+  ASSERT_TRUE(Call(kRevokeCredential, request).ok());
+  simulation_.RunFor(3s);
+  nodes_[2].machine->LosePower();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  for (TestNode& node : nodes_) {
+    StartNode(node);
+    simulation_.RunFor(5s);
+  }
+  EXPECT_THAT(Call(kListRevokedCredentials, {})->credential_ids(), testing::ElementsAre(77));
+}
+
 // Chunkserver credentials report a revocation that the metadata lacks.
 class ReportedRevocationTest : public RestoreTest {
  protected:
