@@ -16,6 +16,8 @@ admitted a blank disk, after which it said that volumes did not exist. No contro
 each for its revocations. Each answer now names the controller's cluster, and a caller without a cluster ID passes over one that is outranked.
 A first version trusted a controller whose cluster was unknown at the last poll, and failed on a busy machine; it is now asked again first.
 
+The etcd check was incomplete too: its test failed once, when a member was replaced between two probes. Each response's cluster ID is now checked.
+
 **Left.** If the misconfigured controller is the only one that answers, it is used.
 
 **Cost.** A controller that starts while most etcd members are silent waits 0.5 s for them. If most members are lost and a single one

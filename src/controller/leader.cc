@@ -91,8 +91,16 @@ Task<Result<proto::ClusterStatus>> Leader::GetClusterStatus() {
 proto::ClusterStatus Leader::BuildStatus() const { return BuildClusterStatus(context_, verifier_); }
 
 void Leader::ServeHeartbeat(proto::HeartbeatRequest request, const Responder& responder) {
-  revocations_.CollectList(responder.GetChannel(), request.cluster_id(),
-                           request.revocation_digest());
+  // A starting node's check of the cluster names no disk and has no digest.
+  if (request.boot_count() != UINT64_MAX) {
+    revocations_.CollectList(responder.GetChannel(), request.cluster_id(),
+                             request.revocation_digest());
+  } else if (request.cluster_id() == state_->cluster.record.cluster_id()) {
+    request.clear_known_version();  // Its registration follows, and has both.
+  } else {
+    revocations_.CollectList(responder.GetChannel(), request.cluster_id(),
+                             RevocationService::kUnknownDigest);
+  }
   if (request.assignment_version() != 0) {
     AnswerHeartbeat(request, responder);
   } else if (!assignment_answers_.Add([this, request = std::move(request), responder] {

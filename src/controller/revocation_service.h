@@ -14,6 +14,8 @@ namespace cleat {
 // metadata, with its first report. Not thread-safe.
 class RevocationService {
  public:
+  static constexpr uint64_t kUnknownDigest = UINT64_MAX;
+
   explicit RevocationService(LeaderContext& context);
 
   Task<Result<Empty>> RevokeCredential(uint64_t credential_id, PeerIdentity peer);

@@ -175,6 +175,8 @@ class EtcdStore final : public MetadataStore {
       HttpProgress progress = exchange->TakeProgress();
       body += progress.body;
       if (progress.result) {
+        if (progress.result->ok())
+          progress.result = router_.CheckClusterId(GatewayCodec::DecodeClusterId(body));
         if (!progress.result->ok()) router_.ReportFailure(route, *progress.result);
         progress.body = std::move(body);
         co_return progress;

@@ -253,6 +253,21 @@ Result<EtcdMemberStatus> GatewayCodec::DecodeMemberStatus(std::string_view respo
   });
 }
 
+uint64_t GatewayCodec::DecodeClusterId(std::string_view response) {
+  if (response.starts_with(kGrpcUncompressedFlag)) {
+    response.remove_prefix(std::min(response.size(), 1 + sizeof(uint32_t)));
+    proto::EtcdRangeResponse::HeaderOnly message;
+    return message.ParseFromArray(response.data(), static_cast<int>(response.size()))
+               ? message.header().cluster_id()
+               : 0;
+  }
+  const Result<uint64_t> cluster_id =
+      DecodeResponse(response, [](const Json& message) -> Result<uint64_t> {
+        return GetInteger<uint64_t>(message.at("header"), "cluster_id");
+      });
+  return cluster_id.ok() ? *cluster_id : 0;
+}
+
 Status GatewayCodec::DecodeCompaction(std::string_view response) {
   const Status status = DecodeEmpty(response);
   return status.message().ends_with("has been compacted") ? Status() : status;

@@ -49,6 +49,8 @@ class GatewayCodec {
   static Status DecodeLeaseRenewal(std::string_view response);
   static Status DecodeEmpty(std::string_view response);
   static Result<EtcdMemberStatus> DecodeMemberStatus(std::string_view response);
+  // Returns the etcd cluster ID of any response, or zero if it has none, as an error has.
+  static uint64_t DecodeClusterId(std::string_view response);
   // Succeeds if the revision was already compacted.
   static Status DecodeCompaction(std::string_view response);
   // For defragmentation and alarms, whose responses have no header in etcd 3.4.

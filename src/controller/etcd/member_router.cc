@@ -183,25 +183,30 @@ void MemberRouter::SelectCluster() {
   const auto count_members = [this](uint64_t cluster_id) {
     return cluster_id == 0 ? 0 : std::ranges::count(members_, cluster_id, &Member::cluster_id);
   };
-  const bool are_all_probed = std::ranges::all_of(members_, &Member::is_probed);
+  // Only a majority replaces a cluster that has been selected.
+  const bool accepts_minority =
+      cluster_id_ == 0 && std::ranges::all_of(members_, &Member::is_probed);
   for (const Member& member : members_) {
     const auto member_count = count_members(member.cluster_id);
     if (member_count > count_members(cluster_id_) &&
-        (are_all_probed || 2 * member_count > std::ssize(members_))) {
+        (accepts_minority || 2 * member_count > std::ssize(members_))) {
       cluster_id_ = member.cluster_id;
     }
   }
+}
+
+Status MemberRouter::CheckClusterId(uint64_t cluster_id) const {
+  if (cluster_id == 0 || cluster_id == cluster_id_) return {};
+  return {StatusCode::kUnavailable,
+          "it belongs to etcd cluster {:x}, but the other members to {:x}", cluster_id,
+          cluster_id_};
 }
 
 Status MemberRouter::CheckMember(const Member& member) const {
   CLEAT_RETURN_IF_ERROR(member.status.status());
   if (cluster_id_ == 0)
     return {StatusCode::kUnavailable, "the other members have not answered yet"};
-  if (member.cluster_id != cluster_id_) {
-    return {StatusCode::kUnavailable,
-            "it belongs to etcd cluster {:x}, but the other members to {:x}", member.cluster_id,
-            cluster_id_};
-  }
+  CLEAT_RETURN_IF_ERROR(CheckClusterId(member.cluster_id));
   // `etcd --force-new-cluster` keeps the cluster ID, and may have the highest Raft term.
   const auto is_leader_of_majority = [&](const Member& leader) {
     const auto is_follower = [&](const Member& other) {

@@ -37,6 +37,9 @@ class MemberRouter {
   // Returns each usable member in turn, for reads that any member can serve. Requires a route.
   Route SelectReadRoute();
   bool IsUsable(const Route& route) const;
+  // Fails if a response's `cluster_id` is of another etcd cluster: its member may have been
+  // replaced since its last probe.
+  Status CheckClusterId(uint64_t cluster_id) const;
   // Says why there is no route.
   Status DescribeOutage() const;
   // See MetadataStore.

@@ -140,15 +140,28 @@ TEST_F(EtcdFailoverTest, MemberWithAClusterOfItsOwnIsNotUsed) {
   PutValue("a", "1");
   const std::vector<DevNode> others(members_.begin() + 1, members_.end());
   const auto directory = cluster_.GetNodeDirectory(members_[0]);
-  ASSERT_TRUE(StopNodes(cluster_, {members_[0]}).ok());
-  std::filesystem::remove_all(directory / "data");
   const std::string config = *ReadWholeFile(directory / "config.yaml", kMiB);
   ASSERT_TRUE(
       WriteWholeFile(directory / "config.yaml",
                      std::regex_replace(config, std::regex(",etcd-[23]=https://[0-9.:]+"), ""))
           .ok());
-  StartMembers({members_[0]});
-  EXPECT_EQ(ReadRange({"a", "b"})->entries.size(), 1);
+  // The store's thread is blocked meanwhile, so no probe precedes the reads. Pages of several keys
+  // go to each member in turn.
+  std::vector<Task<Result<RangePage>>> reads;
+  thread_->RunAndWait([&] {
+    ASSERT_TRUE(StopNodes(cluster_, {members_[0]}).ok());
+    std::filesystem::remove_all(directory / "data");
+    StartMembers({members_[0]});
+    for (const size_t limit : {1, 2, 2, 2}) reads.push_back(store_->ReadRange({"a", "b", limit}));
+  });
+  for (Task<Result<RangePage>>& read : reads) {
+    Result<RangePage> page = RunTaskAndWait(*thread_, [&] { return std::move(read); });
+    // The others may be electing a leader.
+    for (int attempt = 0; !page.ok() && attempt < kMaxAttemptCount; ++attempt)
+      page = ReadRange({"a", "b"});
+    ASSERT_TRUE(page.ok()) << page.status().message();
+    EXPECT_EQ(page->entries.size(), 1);
+  }
 
   // Neither is it once the others are down.
   ASSERT_TRUE(StopNodes(cluster_, others).ok());
