@@ -92,7 +92,13 @@ Task<> ExcludeDamagedReplica(Clock& clock, const Grant& grant, SealRound& round)
     const Task<> change = round.changed.Wait();
     co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
   }
-  if (round.replies.size() < kReplicaCount || CountCopiedReplies(round, grant) > 0) co_return;
+  const auto allows_exclusion = [id](const SealReply& reply) {
+    return reply.replica_id == id || reply.trust != LogTrust::kCopied;  // M5
+  };
+  if (round.replies.size() < kReplicaCount ||
+      !(grant.is_forced_recovery || std::ranges::all_of(round.replies, allows_exclusion))) {
+    co_return;
+  }
   CLEAT_COVER("merge_excluded_damaged_replica");
   round.replies.erase(std::ranges::find(round.replies, id, &SealReply::replica_id));
 }

@@ -171,6 +171,22 @@ TEST_F(MergeRulesTest, MergeIncludesDamagedReplicaWhoseSealIsRequired) {
   ExpectMergeThrough(1);
 }
 
+TEST_F(MergeRulesTest, MergeExcludesDamagedReplicaThatIsACopy) {
+  AnswerSealWithDamagedImage();
+  (*first_peer.seal_response)->payload = Buffer::CopyFrom(ViewBytes(LogTrust::kCopied));
+  second_peer.seal_response = MakeSealResponse(1);
+  AssignPrimary(2, MakeGrant());
+  ExpectMergeThrough(0);
+}
+
+TEST_F(MergeRulesTest, MergeIncludesDamagedReplicaBesideACopy) {
+  AnswerSealWithDamagedImage();
+  second_peer.seal_response = MakeSealResponse(1);
+  (*second_peer.seal_response)->payload = Buffer::CopyFrom(ViewBytes(LogTrust::kCopied));
+  AssignPrimary(2, MakeGrant());
+  ExpectMergeThrough(1);
+}
+
 TEST_F(MergeRulesTest, EpochThatAMemberHasStartedIsNotMergedAgain) {
   first_peer.seal_response = MakeSealResponse(/*started_epoch=*/2);
   AssignPrimary(2, MakeGrant());
