@@ -36,6 +36,9 @@ A chunk whose member runs on a copy made after a crash is unavailable while anot
 The extra probe shifted the timing of `InterruptedCopyEndsAfterLateAppendsCloseTheGap`, which then showed an older race: during a copy, a record could pass
 an earlier one that waited for log space, and take that space. It now queues behind it.
 
+The first version never left a damaged replica out of a merge that had a copy. If the copy was the damaged one, the chunk then changed epochs for good. The simulator found that
+in one of 1,500 seeds with both faults (`MergeRulesTest.MergeExcludesDamagedReplicaThatIsACopy`).
+
 **Tests.** `DiskHistoryTest.RollbackIsDetectedAfterAllProcessesHaveStoppedTogether` and `RecentRollbackTest`. The simulator's
 `restore_copied_directory` rolls back by as little as a few microseconds among all other faults, and catches the mutation `copied_replica_votes`.
 `test_undetected_rollback_loses_write[in-place]` shows what remains, and is expected to fail.

@@ -10,6 +10,8 @@ restart, the node served the old data.
 **Fix.** That of [K7](k7-writes-into-deleted-files.md). The monitor keeps each file's ID, and compares it at each open, poll and sync. A checkpoint
 into a replaced image fails before it releases anything. The node restarts on the copy and repeats the checkpoint there.
 
+A copy that is older than the last checkpoint is found by the generations of its table pages (K45), and repaired.
+
 **Cost.** A node restarts when one of its files is replaced, even by an exact copy.
 
 **Tests.** `DriveFailureTest.NoCheckpointEndsInReplacedImage`, and the simulator's fault `replace_image_with_copy`.
