@@ -125,8 +125,7 @@ Status CheckProvisionalDisks(const ClusterState& state, const NodeState* new_pro
   absl::btree_set<uint32_t> established_racks;
   std::vector<std::string_view> provisional_names;
   for (const NodeState* node : state.GetNodes()) {
-    if (node == new_provisional_node ||
-        (node->record.has_provisional_disk() && !node->IsRemoved())) {
+    if (node == new_provisional_node || (HasProvisionalDisk(*node) && !node->IsRemoved())) {
       provisional_names.push_back(node->record.name());
     } else if (!node->IsRemoved()) {
       established_racks.insert(node->rack_index);

@@ -26,6 +26,11 @@ bool IsDiskProvisional(const NodeState& node, const proto::RegisterRequest& requ
 // Returns whether the node has chunks, and its current disk is a member of each.
 bool HasReplacedFormerDisks(const NodeState& node);
 
+// The stored flag is cleared only a moment after the disk has replaced the former ones.
+inline bool HasProvisionalDisk(const NodeState& node) {
+  return node.record.has_provisional_disk() && !HasReplacedFormerDisks(node);
+}
+
 // A new chunk has at most one provisional disk. Fails if that leaves no placement, also with
 // `new_provisional_node`, which may be null.
 Status CheckProvisionalDisks(const ClusterState& state, const NodeState* new_provisional_node);

@@ -7,6 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
+#include "controller/disk_history.h"
 #include "controller/restored_replicas.h"
 #include "rpc/heartbeat_methods.h"
 
@@ -95,7 +96,7 @@ std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkSt
     copyset[size] = SelectNode(
         state, chunk,
         [&](const NodeState& node) {
-          if (!allows_provisional_disks && node.record.has_provisional_disk()) return false;
+          if (!allows_provisional_disks && HasProvisionalDisk(node)) return false;
           return std::ranges::none_of(members, [&](const NodeState* member) {
             return member->rack_index == node.rack_index;
           });
@@ -155,9 +156,7 @@ std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState
 }
 
 std::optional<Copyset> SelectInitialCopyset(const ClusterState& state, const ChunkState& chunk) {
-  const auto is_provisional = [](const NodeState* node) {
-    return node->record.has_provisional_disk();
-  };
+  const auto is_provisional = [](const NodeState* node) { return HasProvisionalDisk(*node); };
   const std::optional<Copyset> preferred = SelectCopyset(state, chunk);
   if (!preferred || std::ranges::count_if(*preferred, is_provisional) <= 1 ||
       CLEAT_MUTATION("create_on_provisional_disks")) {
