@@ -16,8 +16,5 @@ write looks the same, and could pass a later one.
 **Cost.** If one member is lost, one lags, and the third has a damaged record that the lagging one lacks, the chunk waits for the lost
 disk or for a forced recovery, as it did before K43's fix. The recovery now loses only that record, if the lagging member has no other.
 
-**What remains.** A member that has not restarted knows which records are stable, and its checkpoint turns a damaged one into blocks without
-a checksum. If those are copied while a third member is mounted late, and that member has the write only in its log, it takes the marks.
-
 **Tests.** `DamageTest.WriteWhoseOnlyRecordIsDamagedIsNotAcknowledged`, `DamageTest.DiskThatIsMountedLateRepairsDamagedRecord`. They replace
 a test which asserted that such a chunk serves.

@@ -19,8 +19,11 @@ checkpointed it, so the repair of blocks is needed anyway.
 **Cost.** A lost replica keeps its log space until it is replaced. All bytes of a damaged record count as damaged, not only the block
 that failed. One damaged byte of an overflow file still makes its replica lost, since the file has one checksum.
 
-**What remains.** A merge leaves out a damaged replica only if it is the only one, and no restore or copied directory needs its reply.
-Otherwise a damaged record that was never acknowledged, and that no other member has, stops the chunk until that node is stopped.
+The first version left a damaged replica out of a merge only if it was the only one. An independent test (model-run) showed (K146) that a damaged
+record that was never acknowledged then stopped a chunk whose members all knew of other damage. After three failed epochs, a merge now
+leaves out one of them at random.
+
+**What remains.** No replica is left out while a restore or a copied directory needs all replies. Such a record then stops the chunk.
 
 **Tests.** `DamageTest.DifferentDamagedRecordsOfTwoReplicasAreRepairedFromEachOther`, `DamageTest.DamagedRecord*`,
 `CorruptionTest.MissingImageRetiresOnlyItsReplicaAndDeletesNothing`. The store's tests that asserted the deletion now assert that the

@@ -79,6 +79,8 @@ struct StatusMessage {
   static constexpr uint8_t kVoterWithFloors = 2;
 
   bool SupportsFloors() const { return can_vote == kVoterWithFloors; }
+  // Release 0.1.0 uses that byte for another purpose.
+  bool HasDamagedBlocks() const { return SupportsFloors() && has_damaged_blocks != 0; }
 
   ReplicaAddress address;
   Epoch sealed_epoch = 0;

@@ -137,8 +137,11 @@ class LocalReplica final : public StoredReplica,
   void AddDamage(std::span<const ByteRange> damaged);
   Task<Status> SaveDamage();
   // Gives a damaged run its data if the image or the log has the contents that the source expects.
+  // Fails if they have data that the source cannot show to be outdated.
   Task<Status> RestoreDamagedRuns(std::vector<ImportedRun>& runs);
   Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);
+  // Fails with kUnavailable unless each block of `range` is a hole or damaged.
+  Task<Status> CheckHasNoIntactData(ByteRange range, const ExtentMap& records);
   // Sets ReplicaState::is_damaged. The files and records stay as they are until the deletion.
   void Retire(const Status& cause);
 
@@ -195,6 +198,7 @@ class LocalReplica final : public StoredReplica,
   bool is_spilling_ = false;
   bool is_saving_damage_ = false;
   bool is_retired_ = false;
+  bool has_refused_damage_ = false;
   bool is_created_;
   bool is_deleted_ = false;
   bool is_image_locked_ = false;

@@ -56,10 +56,35 @@ Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs) {
   });
   TaskWindow reads;
   for (ImportedRun& run : runs) {
-    if (run.expected_checksum) reads.Add(RestoreDamagedRun(run, records));
+    if (!run.is_damaged) continue;
+    reads.Add(run.expected_checksum ? RestoreDamagedRun(run, records)
+                                    : CheckHasNoIntactData(run.range, records));
     co_await reads.WaitUntilBelow(kItemsPerSlice);
   }
   co_return co_await reads.Drain();
+}
+
+Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap& records) {
+  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+  CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
+                            co_await view.ScanRuns(range, std::nullopt, kMaxRequestBytes));
+  for (const BlockRun& run : scan.runs) {
+    if (!run.has_data) continue;
+    const Result<VerifiedBytes> blocks = co_await view.Read(run.range);
+    RangeSet damage;
+    if (blocks.ok() && !blocks->has_read_error) {
+      for (const ByteRange corrupt : blocks->corrupt_ranges) damage.Insert(WidenToBlocks(corrupt));
+    }
+    if (damage.Contains(run.range)) continue;
+    CLEAT_COVER("store_refused_damage_over_data");
+    const Status refusal(StatusCode::kUnavailable,
+                         "the source of chunk {} is damaged at offset {}, where this replica may "
+                         "have the last good copy",
+                         durable_.chunk, run.range.offset);
+    if (!std::exchange(has_refused_damage_, true)) spdlog::error("{}", refusal);
+    co_return refusal;
+  }
+  co_return Status();
 }
 
 // The checksum alone decides, so a record may be used even if a later epoch has voided it.

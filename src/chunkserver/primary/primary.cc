@@ -101,7 +101,7 @@ void Primary::HandleStatus(const Packet<StatusMessage>& message) {
   if (group_.GetLinks()[*index]->HandleStatus(message, now) && is_voter) progress_time_ = now;
   if (serving_ && is_voter && status.started_epoch == epoch_ && status.can_vote != 0) {
     serving_->HandleVoterStatus(*index, status.durable_seq, status.contiguous_seq);
-    if (status.has_damaged_blocks != 0) serving_->GetVerifier().HandleDamagedVoter(*index);
+    if (status.HasDamagedBlocks()) serving_->GetVerifier().HandleDamagedVoter(*index);
   }
   AdvancePhase();
 }

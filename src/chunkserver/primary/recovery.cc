@@ -81,12 +81,25 @@ Task<> WaitForThirdReply(Clock& clock, SealRound& round, LogSync& sync) {
   co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
 }
 
+// Returns the replica with damage that the merge should do without, if any. Of several, each gets a
+// turn, but only once some epochs have failed: the third reply is also evidence against a rollback.
+std::optional<ReplicaId> SelectDamagedReplica(Runtime& runtime, const SealRound& round,
+                                              Epoch epoch) {
+  std::vector<ReplicaId> ids;
+  size_t recent_count = 0;
+  for (const SealReply& reply : round.replies) {
+    if (reply.has_damaged_image) ids.push_back(reply.replica_id);
+    if (reply.log.started_epoch + kMaxFailedAttempts >= epoch) ++recent_count;
+  }
+  if (ids.size() == 1) return ids.front();
+  if (ids.empty() || recent_count >= kQuorumSize) return std::nullopt;
+  const size_t index = runtime.random() % (ids.size() + 1);
+  return index < ids.size() ? std::optional(ids[index]) : std::nullopt;
+}
+
 // Any two replies are a quorum, if they include the required ones. A merge that includes a replica
-// with a damaged image can make a lagging replica copy that image, which can never succeed.
-Task<> ExcludeDamagedReplica(Clock& clock, const Grant& grant, SealRound& round) {
-  if (std::ranges::count(round.replies, true, &SealReply::has_damaged_image) != 1) co_return;
-  const ReplicaId id =
-      std::ranges::find(round.replies, true, &SealReply::has_damaged_image)->replica_id;
+// with damage can make a lagging replica copy that block or record, which may never succeed.
+Task<> ExcludeDamagedReplica(Clock& clock, const Grant& grant, SealRound& round, ReplicaId id) {
   if (std::ranges::count(grant.required_seals, id) > 0) co_return;
   if (round.replies.size() < kReplicaCount) {
     const Task<> change = round.changed.Wait();
@@ -121,7 +134,10 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   while (!HasEnoughReplies(round, grant) && round.failure.ok()) co_await round.changed.Wait();
   Clock& clock = replica.GetContext().runtime.clock;
   if (round.failure.ok()) co_await WaitForThirdReply(clock, round, sync);
-  if (round.failure.ok()) co_await ExcludeDamagedReplica(clock, grant, round);
+  const auto damaged_id = SelectDamagedReplica(replica.GetContext().runtime, round, epoch);
+  if (round.failure.ok() && damaged_id) {
+    co_await ExcludeDamagedReplica(clock, grant, round, *damaged_id);
+  }
   CLEAT_CO_RETURN_IF_ERROR(round.failure);
   co_return std::move(round.replies);
 }

@@ -23,7 +23,7 @@ Verifier::Verifier(Replica& replica, Epoch epoch, const ReplicaGroup& group,
                    const Sequencer& sequencer)
     : replica_(replica), epoch_(epoch), group_(group), sequencer_(sequencer) {
   for (size_t index = 1; index < kReplicaCount; ++index) {
-    has_reported_damage_[index] = group.GetVoters()[index - 1]->GetStatus().has_damaged_blocks != 0;
+    has_reported_damage_[index] = group.GetVoters()[index - 1]->GetStatus().HasDamagedBlocks();
   }
 }
 

@@ -15,6 +15,7 @@ class DamageTest : public ScenarioTest {
   static constexpr uint64_t kCellBytes = 16 * kKiB;
   static constexpr size_t kDamagedCell = 3;
   static constexpr size_t kGenerationOffset = 24;  // In a table sector.
+  static constexpr size_t kStatesOffset = 64;
 
   void StartWithWriter(ClusterOptions options = {}) {
     StartCluster(std::move(options), kCellCount, kCellBytes);
@@ -104,6 +105,26 @@ class DamageTest : public ScenarioTest {
     ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kForceRecovery, request)).status()));
     writer_ = &OpenClient(AccessMode::kWriter);
     ASSERT_NE(writer_->GetWriterEpoch(), 0);
+  }
+
+  // Leaves all three nodes stopped.
+  Task<Status> StartWriteAndDamageItsOnlyRecord() {
+    for (Node* node : {first_backup_, second_backup_}) node->machine.LosePower();
+    SimulatedDrive& drive = primary_->machine.GetDrive();
+    uint64_t payload_offset = 0;
+    drive.SetFilter([&payload_offset](const DiskOperation& operation) {
+      if (operation.type == DiskOperationType::kWrite && operation.range.length > kCellBytes) {
+        payload_offset = operation.range.offset + kCellBytes / 2 + 100;
+      }
+      return false;
+    });
+    Task<Status> write = writer_->Write({0, 1}, 60s);
+    simulation.RunFor(100ms);
+    drive.SetFilter(nullptr);
+    primary_->machine.LosePower();
+    EXPECT_NE(payload_offset, 0);
+    drive.CorruptByte(GetLogFileName(0), payload_offset);
+    return write;
   }
 
   // The first backup has the only good copy, and runs on an empty directory for a minute.
@@ -246,21 +267,7 @@ TEST_F(DamageTest, DiskThatIsMountedLateRepairsDamagedRecord) {
 TEST_F(DamageTest, WriteWhoseOnlyRecordIsDamagedIsNotAcknowledged) {
   StartWithWriter();
   WriteCells();
-  for (Node* node : {first_backup_, second_backup_}) node->machine.LosePower();
-  SimulatedDrive& drive = primary_->machine.GetDrive();
-  uint64_t payload_offset = 0;
-  drive.SetFilter([&payload_offset](const DiskOperation& operation) {
-    if (operation.type == DiskOperationType::kWrite && operation.range.length > kCellBytes) {
-      payload_offset = operation.range.offset + kCellBytes / 2 + 100;
-    }
-    return false;
-  });
-  Task<Status> write = writer_->Write({0, 1}, 60s);
-  simulation.RunFor(100ms);
-  drive.SetFilter(nullptr);
-  primary_->machine.LosePower();
-  ASSERT_NE(payload_offset, 0);
-  drive.CorruptByte(GetLogFileName(0), payload_offset);
+  Task<Status> write = StartWriteAndDamageItsOnlyRecord();
   WipeNode(*first_backup_);
   StartNodes({primary_, first_backup_, second_backup_});
   EXPECT_EQ(cluster->RunTask(std::move(write)).code(), StatusCode::kTimeout);
@@ -387,6 +394,40 @@ TEST_F(DamageTest, LaggingMemberKeepsBlocksWhoseTableSectorIsDamagedAtTheSource)
   // Its own copy of this one is outdated.
   volume->may_have_bit_rot = true;
   EXPECT_EQ(ReadCell(1).code(), StatusCode::kCorruptData);
+}
+
+TEST_F(DamageTest, LaggingMemberRefusesDamageThatItCannotCompareWithItsOwnBlocks) {
+  StartWithWriter(MakeSmallLogOptions());
+  WriteCells();
+  second_backup_->machine.LosePower();
+  const std::string old_page = ReadTablePage(*primary_);
+  FillLogs();
+  primary_->machine.LosePower();
+  WipeNode(*first_backup_);
+  primary_->machine.GetDrive()
+      .FindFile(FindImageName(*primary_))
+      ->SetBlock(0, FileBlock::CopyFrom(old_page.data()), /*durable=*/true);
+  StartNodes({primary_, first_backup_, second_backup_});
+  simulation.RunFor(30s);
+  const std::string states =
+      ReadTablePage(*second_backup_).substr(kStatesOffset, kCellCount * kCellBytes / kBlockBytes);
+  EXPECT_EQ(std::ranges::count(states, static_cast<char>(BlockState::kDamaged)), 0);
+}
+
+TEST_F(DamageTest, UnacknowledgedDamagedRecordDoesNotStopChunkThatHasOtherDamage) {
+  StartWithWriter();
+  WriteCells();
+  volume->may_have_bit_rot = true;
+  for (Node* node : FindMembers()) CorruptBlock(*node);
+  ASSERT_EQ(ReadCell(kDamagedCell).code(), StatusCode::kCorruptData);
+  simulation.RunFor(1s);
+  Task<Status> write = StartWriteAndDamageItsOnlyRecord();
+  for (Node* node : {first_backup_, second_backup_}) {
+    node->machine.GetDrive().GetOptions().latency = {.usual = {20ms, 20ms}};
+  }
+  StartNodes({primary_, first_backup_, second_backup_});
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  EXPECT_TRUE(IsOk(ReadCell(0)));
 }
 
 TEST_F(DamageTest, LaggingMemberKeepsLoggedBlockThatIsDamagedAtTheSource) {
