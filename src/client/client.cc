@@ -42,14 +42,14 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   proto::OpenVolumeRequest request;
   request.set_name(std::move(name));
   request.set_as_writer(mode == AccessMode::kWriter);
+  request.set_obeys_size_check(true);
   const auto use = std::make_shared<proto::ReportUseRequest>();
   use->mutable_user()->set_handle_id(handle_id);
   use->mutable_user()->set_description(
       fmt::format("a {} in {}", request.as_writer() ? "writer" : "reader", description_));
   *request.mutable_user() = use->user();
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const proto::VolumeRoutes routes,
-      co_await connections_->GetRouteSource().OpenVolume(std::move(request), timeout));
+  CLEAT_CO_ASSIGN_OR_RETURN(const proto::VolumeRoutes routes,
+                            co_await connections_->GetRouteSource().OpenVolume(request, timeout));
   use->set_volume_id(routes.volume_id());
   use->set_cluster_id(routes.cluster_id());
   auto volume = std::make_unique<RemoteVolume>(
@@ -58,6 +58,16 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   if (mode == AccessMode::kReader) co_return std::move(volume);
   CLEAT_CO_RETURN_IF_ERROR(co_await volume->FenceEarlierWriters(
       handle_id, std::max(deadline - clock.Now(), Duration())));
+  if (routes.needs_size_check()) {
+    request.set_as_writer(false);
+    request.set_is_size_check(true);
+    CLEAT_CO_ASSIGN_OR_RETURN(const proto::VolumeRoutes current,
+                              co_await connections_->GetRouteSource().OpenVolume(
+                                  request, std::max(deadline - clock.Now(), Duration())));
+    if (current.volume_id() != routes.volume_id() || current.size_bytes() != routes.size_bytes()) {
+      co_return Status(StatusCode::kAlreadyExists, "the volume has changed during the open");
+    }
+  }
   use->set_has_fenced(true);
   const bool has_predecessor = routes.writer_epoch() > 1;
   if (has_predecessor) co_await Sleep(connections_->GetClock(), kCacheLeaseDuration);

@@ -9,6 +9,7 @@
 #include "controller/metadata_loader.h"
 #include "controller/restored_replicas.h"
 #include "controller/revocation_service.h"
+#include "controller/writer_epochs.h"
 
 namespace cleat {
 namespace {
@@ -51,7 +52,8 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t floor
   if (!key.starts_with(kVolumeKeyPrefix)) return value;
   proto::VolumeRecord volume;
   CLEAT_CHECK(volume.ParseFromString(value));
-  volume.set_writer_epoch(floor);
+  AddCheckedWriterEpochs(volume, floor);
+  volume.mutable_checked_epochs()->clear_size_bytes();
   volume.set_recovered_chunk_count(GetChunkCount(volume.size_bytes()));
   return volume.SerializeAsString();
 }

@@ -67,7 +67,8 @@ struct VolumeState {
   bool has_pending_write = false;
   bool is_being_deleted = false;
   uint64_t announced_size_bytes = 0;  // That of a resize that waits for nodes to save it.
-  bool is_created_in_term = false;    // No earlier leader can have opened it.
+  uint32_t pending_resize_count = 0;
+  bool is_created_in_term = false;  // No earlier leader can have opened it.
 
   VolumeId GetId() const { return {record.volume_id()}; }
   bool HasVerifiedChunk() const {

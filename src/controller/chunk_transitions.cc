@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
+#include "controller/writer_epochs.h"
 
 namespace cleat {
 namespace {
@@ -51,8 +52,9 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
   // A restored volume may have had this chunk after its backup, and an epoch is granted only once.
   const uint64_t restore_floor = context.state.cluster.record.restore_floor();
   if (record.chunk.volume.value < restore_floor) record.epoch = restore_floor;
+  const proto::VolumeRecord& volume = context.state.FindVolume(record.chunk.volume)->record;
   record.initial_writer_epoch =
-      context.state.FindVolume(record.chunk.volume)->record.writer_epoch();
+      chunk.record.is_unverified ? volume.writer_epoch() : GetWriterEpochOfNewChunks(volume);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     record.replicas[index] = MakeReplica(context, *copyset[index]);
   }

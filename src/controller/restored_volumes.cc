@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/restored_replicas.h"
+#include "controller/writer_epochs.h"
 
 namespace cleat {
 namespace {
@@ -108,7 +109,7 @@ Task<> RestoredVolumes::RecoverVolume(VolumeId id) {
   while (state.FindVolumeByName(name) != nullptr) name += '_';
   spdlog::warn("volume {} was created after the backup; it is now named {}", id, name);
   record.set_name(name);
-  record.set_writer_epoch(state.cluster.record.restore_floor());
+  AddCheckedWriterEpochs(record, state.cluster.record.restore_floor());
   proto::ClusterRecord cluster = state.cluster.record;
   IdSet unknown_ids(cluster.unknown_volume_ids());
   unknown_ids.RemoveRange(id.value, id.value + 1);

@@ -1,5 +1,6 @@
 #include "controller/volume_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
@@ -11,6 +12,7 @@
 #include "controller/disk_history.h"
 #include "controller/placement.h"
 #include "controller/unusable_primaries.h"
+#include "controller/writer_epochs.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/volume_limits.h"
 
@@ -320,6 +322,13 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreV
                                                 proto::ResizeVolumeRequest request) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateSize(request.size_bytes()));
   co_await WaitForNodes(context);
+  std::vector<VolumeId> counted_volumes;
+  absl::Cleanup end_resize = [&] {
+    for (const VolumeId id : counted_volumes) {
+      if (VolumeState* volume = context.state.FindVolume(id)) --volume->pending_resize_count;
+    }
+  };
+  std::optional<WriterEpoch> fenced_epoch;
   // The last chunk whose members have saved the size. The volume may change meanwhile.
   for (ChunkId saved_chunk;;) {
     co_await WaitUntilWritable(context, request.name());
@@ -330,12 +339,18 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreV
     if (request.size_bytes() > volume->record.size_bytes()) {
       if (std::exchange(saved_chunk, last_chunk) != last_chunk) {
         CLEAT_CO_RETURN_IF_ERROR(co_await SaveSizeOnNodes(context, *volume, request.size_bytes()));
+        if (VolumeState* resized = context.state.FindVolume(last_chunk.volume)) {
+          ++resized->pending_resize_count;
+          counted_volumes.push_back(last_chunk.volume);
+        }
+        CLEAT_CO_ASSIGN_OR_RETURN(fenced_epoch, co_await QueryWriterEpoch(context, last_chunk));
         continue;
       }
       proto::VolumeRecord record = volume->record;
-      record.set_size_bytes(request.size_bytes());
+      SetVolumeSize(record, request.size_bytes(), fenced_epoch);
       co_await context.writer.WriteVolume(std::move(record));
     }
+    std::move(end_resize).Invoke();
     co_return co_await WaitForChunks(context, last_chunk.volume);
   }
 }
@@ -404,10 +419,14 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
     }
     co_await WaitUntilWritable(context, request.name());
   }
+  if (request.is_size_check()) CLEAT_CO_RETURN_IF_ERROR(co_await ConfirmLeadership(context));
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
                             FindPermittedVolume(context.state, request.name(), peer));
   if (volume->is_being_deleted) {
     co_return Status(StatusCode::kUnavailable, "volume {} is being deleted", request.name());
+  }
+  if (request.is_size_check() && volume->pending_resize_count > 0) {
+    co_return Status(StatusCode::kUnavailable, "volume {} is being resized", request.name());
   }
   CLEAT_CO_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
   if (request.has_user()) {
@@ -418,6 +437,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   const VolumeId id = volume->GetId();
   const WriterEpoch writer_epoch = volume->record.writer_epoch() + 1;
   proto::VolumeRecord record = volume->record;
+  if (request.obeys_size_check()) AddCheckedWriterEpochs(record, writer_epoch);
   record.set_writer_epoch(writer_epoch);
   if (request.has_user()) AddOpenWriter(record, request.user(), peer);
   co_await context.writer.WriteVolume(std::move(record));
@@ -425,6 +445,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
   proto::VolumeRoutes routes = BuildRoutes(*volume, {});
   routes.set_writer_epoch(writer_epoch);
+  routes.set_needs_size_check(request.obeys_size_check());
   co_return routes;
 }
 

@@ -105,6 +105,9 @@ struct ShardHost::Remote {
       for (const LogRun& run : runs) log.mutable_runs()->append(ViewBytes(run));
       log.set_floor_seq(state.floor.seq);
       log.set_is_damaged(state.is_damaged);
+      if (request.needs_writer_epoch() && !state.is_damaged) {
+        log.set_writer_epoch(replica->BuildRequestTable().GetWriterEpoch());
+      }
     }
     return logs;
   }

@@ -146,7 +146,7 @@ Task<> RestoreDuringCreation(FaultContext& context) {
 
 void StartRestore(FaultContext& context, const proto::BackupPage& backup) {
   if (context.restore.IsRunning() || context.restore.IsDone()) return;
-  // A chunk that is created after the restore starts with the raised writer epoch.
+  // If the restore interrupts the creation of a chunk, that chunk gets the raised writer epoch.
   const bool may_grow = context.volume.acknowledged_size_bytes != UINT64_MAX;
   if (may_grow) ++context.volume.writer_count;
   context.restore = RestoreUntilDone(context, backup);

@@ -1,0 +1,29 @@
+#pragma once
+
+// The writer epoch of the chunks that a resize adds (W7).
+//
+// The volume's last epoch may belong to no writer, as after an open that was abandoned or a
+// restore. New chunks at that epoch would fence the only writer, so they take that of the last
+// chunk. An open that is still fencing then either has fenced that chunk, or finds the new size
+// when it checks the size afterwards. Clients of earlier releases make no such check, so their
+// epochs count.
+
+#include "controller/leader_context.h"
+
+namespace cleat {
+
+// Sets the volume's writer epoch to `epoch`, and notes that no open can succeed with one of the
+// added epochs unless it checks the size.
+void AddCheckedWriterEpochs(proto::VolumeRecord& volume, WriterEpoch epoch);
+// Returns the epoch of the last fence of `chunk`, or nothing if a member runs an earlier release.
+// Fails with kUnavailable unless the serving primary and another member answer.
+// The volume must count as being resized from before the call until its new size is stored.
+Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context, ChunkId chunk);
+// Sets the size, and notes the result of QueryWriterEpoch for the chunks that this adds.
+void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,
+                   std::optional<WriterEpoch> fenced_epoch);
+WriterEpoch GetWriterEpochOfNewChunks(const proto::VolumeRecord& volume);
+// Succeeds if no other controller has led, and so resized a volume, before this call.
+Task<Status> ConfirmLeadership(LeaderContext& context);
+
+}  // namespace cleat

@@ -1,0 +1,72 @@
+// Which writers the chunks of a resize accept.
+
+#include "rpc/routing_methods.h"
+#include "unit/control/restore_fixture.h"
+
+namespace cleat {
+namespace {
+
+class ResizeWriterEpochTest : public RestoreTest {
+ protected:
+  void SetUp() override { StartWithVolume(3, 3); }
+
+  void AddChunk() {
+    proto::ResizeVolumeRequest request;
+    request.set_name("v");
+    request.set_size_bytes(2 * kChunkBytes);
+    ASSERT_TRUE(Call(kResizeVolume, request).ok());
+  }
+
+  // The controller grants an epoch, and no fence follows.
+  void AbandonOpen(bool obeys_size_check) {
+    proto::OpenVolumeRequest request;
+    request.set_name("v");
+    request.set_as_writer(true);
+    request.set_obeys_size_check(obeys_size_check);
+    ASSERT_TRUE(Call(kOpenVolume, request).ok());
+  }
+
+  StatusCode WriteToNewChunk(Volume& writer) {
+    return simulation_.RunUntilDone(writer.Write(kChunkBytes, Buffer::CopyFrom("x"), 30s)).code();
+  }
+};
+
+TEST_F(ResizeWriterEpochTest, AbandonedOpenFencesNoWriter) {
+  AbandonOpen(/*obeys_size_check=*/true);
+  AddChunk();
+  EXPECT_EQ(WriteToNewChunk(*volume_), StatusCode::kOk);
+}
+
+TEST_F(ResizeWriterEpochTest, OpenOfAnEarlierReleaseMayStillSucceedAndSoFences) {
+  AbandonOpen(/*obeys_size_check=*/false);
+  AbandonOpen(/*obeys_size_check=*/true);
+  AddChunk();
+  EXPECT_EQ(WriteToNewChunk(*volume_), StatusCode::kFenced);
+}
+
+TEST_F(ResizeWriterEpochTest, RestoreFencesOnlyTheWriterThatWasReplacedAfterTheBackup) {
+  const proto::RestoreRequest backup = BackUp();
+  const std::unique_ptr<Volume> old_writer = std::move(volume_);
+  OpenWriter();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  AddChunk();
+  EXPECT_EQ(WriteToNewChunk(*old_writer), StatusCode::kFenced);
+  EXPECT_EQ(WriteToNewChunk(*volume_), StatusCode::kOk);
+}
+
+TEST_F(ResizeWriterEpochTest, OpenWhoseFencesFollowTheResizeFencesTheNewChunk) {
+  Isolate("client", /*from_controllers=*/false, /*from_nodes=*/true);
+  const uint64_t old_epoch = volume_->GetWriterEpoch();
+  auto open = client_->OpenVolume("v", AccessMode::kWriter);
+  ASSERT_TRUE(WaitUntil([&] { return DescribeVolume().volume().writer_epoch() > old_epoch; }));
+  AddChunk();
+  simulation_.GetNetwork().HealAllPartitions();
+  const std::unique_ptr<Volume> writer = *simulation_.RunUntilDone(std::move(open));
+  EXPECT_EQ(WriteToNewChunk(*volume_), StatusCode::kFenced);
+  EXPECT_EQ(WriteToNewChunk(*writer), StatusCode::kOk);
+}
+
+}  // namespace
+}  // namespace cleat
