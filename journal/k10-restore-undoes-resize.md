@@ -19,6 +19,10 @@ a client can write beyond the saved one. Sending each size only to its volume's 
 **Wrong guess.** At first every reported size counted. A resize that was interrupted after its announcement then looked like lost chunks to the next leader. Sizes now count
 only in summaries from before the restore, or if they are marked as carried over from one.
 
+An independent test of the metadata (model-run) then found the same across a restore (K142): etcd was lost between the announcement and the transaction, and a disk had been
+replaced since the backup, so the new chunk needed a forced recovery. A summary now tells an announced size from a stored one, and the chunks of the former are created
+(`ResizeThatEtcdNeverStoredNeedsNoForcedRecovery`). A resize that timed out may thus take effect at a restore.
+
 **Cost.** A resize waits for two small file syncs, and fails while the last chunk has fewer than two running nodes. Each deletion, resize or forced recovery, and at most once
 a second a new volume or node, sends every node about 17 bytes for each volume, and costs it two syncs. Complete reports carry the summary too.
 A resize by an earlier release is covered once the upgraded nodes have saved a summary.

@@ -191,7 +191,9 @@ VolumeState& ClusterState::ApplyVolume(proto::VolumeRecord record, Revision revi
     volumes_by_name_[record.name()] = entry.get();
   }
   VolumeState& volume = *entry;
-  if (record.size_bytes() != volume.record.size_bytes()) NoteSummaryChange(SummaryChange::kRoutine);
+  if (record.size_bytes() != volume.record.size_bytes()) {
+    NoteSummaryChange(volume.revision == 0 ? SummaryChange::kRoutine : SummaryChange::kUrgent);
+  }
   if (record.has_changed_limits() &&
       (volume.revision == 0 || DecodeLimits(record) != DecodeLimits(volume.record))) {
     volume.limits_version = record.version();

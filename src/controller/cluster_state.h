@@ -36,6 +36,7 @@ class ClusterState {
   uint64_t forced_recovery_version = 0;
   absl::btree_set<std::string> unlisted_node_names;  // Each until it has a record.
   absl::btree_map<VolumeId, uint64_t> reported_sizes;
+  absl::btree_map<VolumeId, uint64_t> reported_stored_sizes;  // Without sizes only announced.
   IdSet reported_deletions;
   SummaryChange summary_change = SummaryChange::kUrgent;  // Since it was last published.
 

@@ -60,6 +60,10 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
     if (volume.volume_id() >= floor || volume.size_bytes() > kMaxVolumeBytes) continue;
     uint64_t& size_bytes = state.reported_sizes[{volume.volume_id()}];
     size_bytes = std::max(size_bytes, volume.size_bytes());
+    uint64_t& stored_bytes = state.reported_stored_sizes[{volume.volume_id()}];
+    stored_bytes =
+        std::max(stored_bytes,
+                 volume.has_stored_size_bytes() ? volume.stored_size_bytes() : volume.size_bytes());
   }
   state.reported_deletions.AddSet(ListDeletedVolumes(summary));
   Tick();
@@ -104,7 +108,8 @@ Status RestoreVerifier::CheckCanEraseStore(const NodeState& node, std::string_vi
     const ChunkState* chunk = state.FindChunk(record.chunk);
     if (chunk == nullptr || chunk->record.is_unverified) {
       status = {StatusCode::kUnavailable, "restored chunk {} is verified", record.chunk};
-    } else if (!IsReplicaExplained(state, *chunk, own->id, record)) {
+    } else if (!node.superseded_replicas.contains(own->id) &&
+               !IsReplicaExplained(state, *chunk, own->id, record)) {
       status = {StatusCode::kUnavailable,
                 "it is emptied, as it may have writes that restored chunk {} lacks", record.chunk};
     }
@@ -151,6 +156,11 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     if (CheckReport(record.chunk, member) != ReplicaReport::kNeverCreated) continue;
     CLEAT_COVER("verification_added_empty_members");
     member = {.id = {context_.GenerateId()}, .node = member.node, .disk = member.disk};
+  }
+  // The repair of such a member may leave nothing in the record that explains its replica.
+  for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
+    NodeState& node = *context_.state.FindNode(member.node);
+    if (node.has_damaged_store) node.superseded_replicas.insert(member.id);
   }
   latest_records_.erase(record.chunk);
   record.RemoveLearner();

@@ -67,7 +67,11 @@ proto::VolumeRecord RestoredVolumes::CorrectSize(proto::VolumeRecord record,
                           (reported_chunk_count > chunk_count && AreAllReplicasReported(context_));
   record.set_size_bytes(is_adopted ? reported_bytes : chunk_count * kChunkBytes);
   // Otherwise the chunks that no node has reported were never created, and are created now.
-  if (is_adopted && IsAnyDiskMissing(state)) chunk_count = reported_chunk_count;
+  // So are those of a size that was only announced.
+  if (is_adopted && IsAnyDiskMissing(state)) {
+    const uint64_t stored_bytes = state.reported_stored_sizes[{record.volume_id()}];
+    chunk_count = std::clamp(GetChunkCount(stored_bytes), chunk_count, reported_chunk_count);
+  }
   if (chunk_count > old_chunk_count) record.set_recovered_chunk_count(chunk_count);
   return record;
 }

@@ -12,6 +12,13 @@ namespace {
 constexpr Duration kRoutinePublicationInterval = 1s;
 constexpr size_t kMaxRecentDigests = 1024;
 
+uint64_t GetStoredSize(ClusterState& state, VolumeId id) {
+  const VolumeState* volume = state.FindVolume(id);
+  const uint64_t own_bytes = volume == nullptr ? 0 : volume->record.size_bytes();
+  return state.GetReportedSize(id) == 0 ? own_bytes
+                                        : std::max(own_bytes, state.reported_stored_sizes[id]);
+}
+
 }  // namespace
 
 std::string EncodeSummary(ClusterState& state) {
@@ -45,6 +52,8 @@ std::string EncodeSummary(ClusterState& state) {
     proto::VolumeSize& volume = *summary.add_volumes();
     volume.set_volume_id(id.value);
     volume.set_size_bytes(size_bytes);
+    const uint64_t stored_bytes = GetStoredSize(state, id);
+    if (stored_bytes < size_bytes) volume.set_stored_size_bytes(stored_bytes);
     volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
   }
   return summary.SerializeAsString();

@@ -137,11 +137,34 @@ TEST_F(SummaryRestoreTest, GrownVolumeWaitsForNodesThatJoinedAfterTheBackup) {
   EXPECT_TRUE(EachChunkContains("two"));
 }
 
+TEST_F(SummaryRestoreTest, ResizeThatEtcdNeverStoredNeedsNoForcedRecovery) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  nodes_[0].machine->LosePower();
+  nodes_[0].machine->GetDrive().Wipe();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(20s);
+  ASSERT_TRUE(WaitUntilHealthy());
+  etcds_.back().SetAvailable(false);
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  ASSERT_FALSE(
+      simulation_.RunUntilDone(administrator_->controllers.Call(kResizeVolume, resize, 1s)).ok());
+  RestoreAfterPowerLoss(backup);
+  StartNodes({0, 1, 2});
+  simulation_.RunFor(30s);
+  ASSERT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  EXPECT_TRUE(WriteToEachChunk("new").ok());
+}
+
 TEST_F(SummaryRestoreTest, GrownChunkWhoseNodesAreLostDoesNotReturnEmpty) {
   StartWithVolume(6, 3);
   const proto::RestoreRequest backup = BackUp();
   const std::set<std::string> first_members = ListReplicaNodes();
   ASSERT_TRUE(Resize(2 * kChunkBytes).ok());
+  simulation_.RunFor(2s);
   RestoreAfterPowerLoss(backup);
   for (TestNode& node : nodes_) {
     first_members.contains(node.name) ? StartNode(node) : RemoveNode(node.name);
