@@ -12,7 +12,7 @@ memory limit. A delay in the network triggers none of them. And a paused client 
 
 - Each TCP connection lists the writes of other connections, with the count of bytes that it had been sent by then. It overwrites one only after
   its peer has acknowledged a later byte. A closed socket never does. Replies serve as that byte, so a busy connection rarely needs a probe.
-- A connection's first write waits until all others have answered a keepalive, and later writes wait for a writer that has been silent for 2 s.
+- A connection's first write waits until all others have answered a keepalive, and later writes wait for a writer on another host that has been silent for 2 s.
   After 5 s the silent connection is superseded, and its writes over other connections' are refused.
 
 | Rejected | Reason |
@@ -30,3 +30,7 @@ had a median of 0.27, 0.32 and 0.31 ms, against 0.17, 0.27 and 0.14 ms at `282ee
 segments of one byte, which Linux acknowledges as soon as they are read. Disjoint writes did not get slower. A writer that is cut off delays the others once, by 5 s.
 
 **Test.** `test_write_behind_a_hidden_hangup_never_overwrites_a_later_one[older connection]` reads the old bytes without the fix.
+
+The first version refused writes of healthy clients: see [K144](k144-nbd-refused-live-client.md).
+
+The setup of `test_unread_write_never_overwrites_a_later_one` expected 32 MiB to exceed TCP's buffers, which may grow to 36 MiB here. With the first write delayed, it did so in three of six runs, against none of eight at `282ee11`. The setup now sends twice as much; the assertions are the same.

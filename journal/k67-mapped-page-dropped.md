@@ -7,7 +7,7 @@
 **Cause.** When the lease lapses, the kernel writes back the dirty pages of the `-shm` mapping and drops them. On a full cluster the mount refused that write
 like a new one. The kernel marks a page clean whatever the result, so the next access loaded an older WAL index, and SQLite overwrote its later commits.
 
-**Fix.** A write-back uses the cluster's reserve, as accepted writes do, and waits if that is exhausted. If it fails for any other reason, such as a hole in a
+**Fix.** A write-back uses the cluster's reserve, as accepted writes do, and waits if that is exhausted. If it cannot be stored, as in a hole of a
 full volume, the mount fails.
 
 The request's flag for write-backs was not used to select them. A failed `write` to a cached page also makes the kernel load that page again. So the rule covers every write

@@ -10,6 +10,9 @@ class ForkGuard {
   ForkGuard();
   ForkGuard(const ForkGuard&) = delete;
   ~ForkGuard();
+
+  // Call before work that takes many guards, and while holding none, so that fork does not starve.
+  static void WaitForPendingFork();
 };
 
 }  // namespace cleat

@@ -64,7 +64,7 @@ class Writer final : public FileSystem {
   // kMaxRequestBytes.
   Task<Errno> Write(InodeNumber number, uint64_t offset, Buffer data);
   // For bytes of which the caller discards its only other copy, whatever the result. It uses the
-  // reserve of a full cluster. If it fails, so does every later operation.
+  // reserve of a full cluster. If the volume lacks space, every later operation fails.
   Task<Errno> WriteBack(InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size);
   // Zeroes the range and returns its space to the cluster. It stays allocated to the file.

@@ -102,7 +102,7 @@ Task<Errno> Writer::Write(InodeNumber number, uint64_t offset, Buffer data) {
 Task<Errno> Writer::WriteBack(InodeNumber number, uint64_t offset, Buffer data) {
   const Errno error =
       co_await RunAllocatingChange(number, [&] { return StartWrite(number, offset, data); });
-  if (error != 0 && error != ESTALE) {
+  if (error == ENOSPC) {
     queue_.RecordFailure(Status::FromErrno(
         error,
         fmt::format("cannot store the mapped page at offset {} of inode {}", offset, number)));

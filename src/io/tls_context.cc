@@ -1,12 +1,12 @@
 #include "io/tls_context.h"
 
 #include <openssl/x509v3.h>
-
-#include "io/authority_trust.h"
+#include <spdlog/spdlog.h>
 
 #include <cstdio>
 
 #include "base/fork_guard.h"
+#include "io/authority_trust.h"
 
 namespace cleat {
 namespace {
@@ -71,6 +71,13 @@ Result<OpenSslPtr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   return context;
 }
 
+// Only the program has this logger. In libcleat, spdlog's default one would write to the
+// application's stdout, and fmt::print would throw if stderr cannot be written.
+void LogWarning(const std::string& message) {
+  if (const auto logger = spdlog::get("cleat")) return logger->warn(message);
+  std::fputs(fmt::format("cleat: {}\n", message).c_str(), stderr);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<TlsContext>> TlsContext::Load(const TlsFiles& files) {
@@ -89,10 +96,7 @@ OpenSslPtr<SSL> TlsContext::CreateSsl(TrafficSecrets& secrets) {
   const std::lock_guard lock(mutex_);
   const Status status = ReloadIfChanged();
   if (std::exchange(reload_error_, status.message()) != status.message() && !status.ok()) {
-    // Not spdlog: in libcleat its default logger would write to the application's stdout.
-    // Not fmt::print, which throws if stderr cannot be written.
-    std::fputs(fmt::format("cleat: keeping the previous TLS credentials: {}\n", status).c_str(),
-               stderr);
+    LogWarning(fmt::format("keeping the previous TLS credentials: {}", status));
   }
   OpenSslPtr<SSL> ssl(SSL_new(context_.get()));
   CLEAT_CHECK(ssl != nullptr && SSL_set_app_data(ssl.get(), &secrets) == 1);

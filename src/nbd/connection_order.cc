@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kPredecessorPollInterval = 1ms;
 constexpr Duration kMaxPeerSilence = 2 * kKeepaliveInterval;
 // Beyond this count, a connection's foreign writes are merged into one that overlaps everything.
-constexpr size_t kMaxForeignWriteCount = 256;
+constexpr size_t kMaxForeignWriteCount = 16384;
+constexpr size_t kForeignWritesPerRemoval = 256;
 
 void RemoveOutlivedWrites(ConnectionOrder::Connection& connection) {
   if (connection.is_superseded) return;
@@ -30,10 +31,11 @@ std::optional<ConnectionOrder::ForeignWrite> ConnectionOrder::Connection::FindCo
 }
 
 void ConnectionOrder::Connection::AddForeignWrite(ByteRange range, Instant now) {
-  if (foreign_writes.size() == kMaxForeignWriteCount) RemoveOutlivedWrites(*this);
+  if ((foreign_writes.size() + 1) % kForeignWritesPerRemoval == 0) RemoveOutlivedWrites(*this);
   if (foreign_writes.size() == kMaxForeignWriteCount) {
     foreign_writes = {foreign_writes.back()};
     foreign_writes.back().range = {0, INT64_MAX};
+    foreign_writes.back().issue_time = Instant::min();  // No write is known to wait for a probe.
   }
   foreign_writes.push_back({range, stream.GetSentBytes(), now});
 }
@@ -81,7 +83,11 @@ ConnectionOrder::Connection* ConnectionOrder::FindPredecessor(const Connection& 
     if (other == &writer || !other->is_receiving || other->is_superseded) continue;
     if (other->hangup_rank < writer.hangup_rank) return other;
     // A peer that is cut off may have a write in the network. A first write may be its successor's.
-    if (writer.has_written && !other->has_written) continue;
+    // Connections from one host share their network, and recover from a cut at different times.
+    if (writer.has_written &&
+        (!other->has_written || other->stream.GetPeerHost() == writer.stream.GetPeerHost())) {
+      continue;
+    }
     const Duration max_silence = writer.has_written ? kMaxPeerSilence : 0ns;
     if (other->hangup_rank == UINT64_MAX &&
         other->stream.IsSilentSince(arrival_time - max_silence)) {

@@ -31,6 +31,13 @@ bool IsTcpSocket(int fd) {
   return domain != AF_UNIX;
 }
 
+std::string FindPeerHost(int fd) {
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  if (getpeername(fd, address.get(), &address.length) != 0) return {};  // It has been reset.
+  const std::string text = FormatAddress(address);
+  return text.substr(0, text.rfind(':'));
+}
+
 absl::InlinedVector<iovec, 8> GetSlice(std::span<std::string_view> parts) {
   absl::InlinedVector<iovec, 8> slice;
   size_t remaining_bytes = kSliceBytes;
@@ -56,6 +63,7 @@ SocketStream::SocketStream(IoThread& thread, UniqueFd fd)
     : thread_(thread),
       fd_(std::move(fd)),
       is_tcp_(IsTcpSocket(fd_.get())),
+      peer_host_(is_tcp_ ? FindPeerHost(fd_.get()) : ""),
       receive_buffer_(kReceiveBufferBytes, '\0') {}
 
 Task<Status> SocketStream::Receive(std::span<char> output, uint32_t* crc) {

@@ -52,6 +52,8 @@ class SocketStream {
   bool IsClosed() const;
 
   bool IsTcp() const { return is_tcp_; }
+  // The peer's IP address. Empty for a Unix socket.
+  const std::string& GetPeerHost() const { return peer_host_; }
   int64_t GetSentBytes() const { return sent_bytes_; }
   // How many of those the peer's TCP has acknowledged. A closed socket acknowledges none. TCP only.
   int64_t GetAcknowledgedBytes() const;
@@ -67,6 +69,7 @@ class SocketStream {
   IoThread& thread_;
   UniqueFd fd_;
   const bool is_tcp_;
+  const std::string peer_host_;
   int64_t sent_bytes_ = 0;
   Instant last_segment_time_;  // A lower bound.
   std::unique_ptr<TlsStream> tls_;

@@ -90,7 +90,7 @@ Task<Status> Transmission::ProbeClient(ByteRange range, ConnectionOrder::Foreign
     const Instant now = runtime_.clock.Now();
     if (stream_.IsClosed() || now >= deadline) break;
     if (const auto latest = connection_.FindConflict(range);
-        latest && latest->issue_time > start_time) {
+        latest && latest->issue_time > start_time && stream_.GetSentBytes() > conflict.sent_bytes) {
       deadline = std::min(deadline, now + ConnectionOrder::kPredecessorTimeout);  // That one waits.
     }
     if (poll_count < kProbeSegmentCount && replies_.empty() &&

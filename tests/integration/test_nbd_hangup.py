@@ -66,8 +66,8 @@ def test_unread_write_never_overwrites_a_later_one(cluster: Cluster, transport: 
             old.sendall(encode_request(COMMAND_READ, 0, MIB) + encode_write(0, b"old-old"))
             if ending == "close behind unread data":
                 old.settimeout(0.5)
-                with pytest.raises(TimeoutError):
-                    old.sendall(encode_write(MIB, bytes(32 * MIB)))
+                with pytest.raises(TimeoutError):  # Linux may buffer more than one such write.
+                    old.sendall(encode_write(MIB, bytes(32 * MIB)) * 2)
             elif ending != "close":
                 old.sendall(encode_request(COMMAND_DISCONNECT))
             if ending == "half-close":

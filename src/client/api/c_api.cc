@@ -82,6 +82,7 @@ Duration ToDuration(int64_t timeout_us) {
 Status Connect(const char* config_path, cleat_client** client) {
   CLEAT_RETURN_IF_ERROR(CheckNotNull(client, "client"));
   *client = nullptr;
+  ForkGuard::WaitForPendingFork();
   const ForkGuard fork_guard;
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config,
                          LoadClientConfig(config_path == nullptr ? "" : config_path));

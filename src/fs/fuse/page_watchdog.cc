@@ -27,6 +27,10 @@ constexpr uint64_t kMaxLoadedBytes = 64 * kMiB;
 constexpr Duration kMinPageLifetime = 2ms;
 // A notification that runs for this long is probably waiting for a locked page.
 constexpr Duration kBlockedNotificationTime = 1ms;
+// A negative offset.
+constexpr ByteRange kOnlyAttributes = {UINT64_MAX, 0};
+// Lets the calls that have already checked an inode's attributes read its size.
+constexpr Duration kSizeRaiseDelay = 50ms;
 constexpr uint64_t kPartCount = 16;
 // The kernel reads a request only into a buffer that holds the largest write, and its headers.
 constexpr size_t kMaxRequestPageCount = 257;
@@ -101,9 +105,19 @@ class PageWatchdog {
   // Makes each read of them a request. The kernel ends some reads at its own size without one.
   void RevokeOpenFiles() {
     DropAllPages();
-    for (const InodeNumber inode : std::exchange(open_inodes_, {})) {
+    if (!open_inodes_.empty()) drops_.Add(RaiseSizes(std::exchange(open_inodes_, {})));
+  }
+
+  // A call that has found its attributes valid would return the false size, so they expire first.
+  Task<> RaiseSizes(std::set<InodeNumber> inodes) {
+    ++notification_count_;
+    for (const InodeNumber inode : inodes) SendInvalidation(inode, kOnlyAttributes);
+    co_await Sleep(clock_, kSizeRaiseDelay);
+    for (const InodeNumber inode : inodes) {
       SendSizeNotification(kWatchdogDeviceFd, inode, 2 * kMaxFileBytes);
     }
+    --notification_count_;
+    notification_finished_.NotifyAll();
   }
 
   Task<> DropPagesAndReply(InodeNumber inode, ByteRange range) {

@@ -160,6 +160,7 @@ TEST_F(ForcedRecoveryTest, WriterIsFencedOnTheChunksOfALaterResize) {
   StartWithVolume(3, 3);
   LoseTwoDisks();
   ASSERT_TRUE(ForceChunks().ok());
+  ASSERT_TRUE(WaitUntilHealthy());
   proto::ResizeVolumeRequest resize;
   resize.set_name("v");
   resize.set_size_bytes(2 * kChunkBytes);
