@@ -9,7 +9,8 @@
 **Fix.** A disk that replaces another is *provisional*, in the node's record, until it is a member of each of the node's chunks, or the operator has removed the
 node and started it again. A new chunk gets at most one provisional disk, so that the real disks' return costs it one copy, which is rebuilt.
 If no such placement exists, the creation or resize is refused with the nodes' names. A cluster without volumes has no chunk that
-would show the missing disks, so there the node that would block placement does not start.
+would show the missing disks, so there the node that would block placement does not start. The first version also refused an operator who reformatted
+a new cluster node by node. So without a volume, a disk is established at once if another chunkserver is up on an established disk.
 
 **Rejected.** Refusing every empty directory of a known node ends the automatic rebuild of a replaced disk, and the forced recovery of two.
 Deriving the state from the chunks, without a stored flag, blocks creation for good once two disks have been replaced and all volumes deleted.
@@ -17,7 +18,8 @@ Deriving the state from the chunks, without a stored flag, blocks creation for g
 **Cost.** After two of three racks have lost their disks, new volumes wait for the forced recovery, or for `cleat node remove`.
 
 **What remains.** A directory that has been rebuilt is a member like any other. Mounting a disk over it removes that copy, so an operator must
-correct one node at a time, as the runbook says. The hidden directories keep their data, and count again when they are uncovered.
+correct one node at a time, as the runbook says. The hidden directories keep their data, and count again when they are uncovered. In a cluster that has no volume yet,
+two missing mounts beside a running chunkserver look like a reformat, and are not caught.
 
 **Tests.** `DiskHistoryTest.NoVolumeIsCreatedOnEmptyDirectories`, `NewChunksHaveAtMostOneEmptyDirectory` and
 `ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRemoval`. The simulator now resizes and creates volumes during `start_without_disks`, and catches the mutation

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -103,12 +104,22 @@ const proto::DiskRecord* FindFormerDisk(const NodeState& node, DiskId disk) {
   return entry == disks.end() ? nullptr : &*entry;
 }
 
-bool IsDiskProvisional(const NodeState& node, const proto::RegisterRequest& request) {
+bool IsDiskProvisional(const ClusterState& state, const NodeState& node,
+                       const proto::RegisterRequest& request) {
   const uint64_t disk_id = request.identity().disk_id();
   if (node.IsRemoved() || node.record.disk_id() == 0) return false;
   if (disk_id == node.record.disk_id()) return node.record.has_provisional_disk();
   if (const proto::DiskRecord* disk = FindFormerDisk(node, {disk_id}))
     return disk->is_provisional();
+  // Without a volume, no rebuild could establish the disk. While another chunkserver runs on its
+  // own disk, this is a reformat, and not the start of a cluster that lacks its mounts.
+  const auto runs_on_own_disk = [&](const NodeState* other) {
+    return GetChunkserverName(other->record.name()) != GetChunkserverName(node.record.name()) &&
+           other->is_up && !other->record.has_provisional_disk();
+  };
+  if (state.GetVolumesByName().empty() && std::ranges::any_of(state.GetNodes(), runs_on_own_disk)) {
+    return false;
+  }
   // A directory that has registered before is the node's own, even if a restored record lacks it.
   return request.identity().registered_boot_count() == 0 && request.erased_disk_id() == 0;
 }

@@ -21,7 +21,8 @@ google::protobuf::RepeatedPtrField<proto::DiskRecord> ListFormerDisks(
 const proto::DiskRecord* FindFormerDisk(const NodeState& node, DiskId disk);
 
 // Returns NodeRecord::has_provisional_disk as it is once `request` is stored.
-bool IsDiskProvisional(const NodeState& node, const proto::RegisterRequest& request);
+bool IsDiskProvisional(const ClusterState& state, const NodeState& node,
+                       const proto::RegisterRequest& request);
 
 // Returns whether the node has chunks, and its current disk is a member of each.
 bool HasReplacedFormerDisks(const NodeState& node);

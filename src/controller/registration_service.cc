@@ -105,11 +105,12 @@ Status CheckDiskIsRedundant(RestoreVerifier& verifier, NodeState* node,
   return {StatusCode::kUnavailable, "the data directory is damaged; keeping it until {}", status};
 }
 
-proto::NodeRecord MakeRecord(const NodeState* node, const proto::RegisterRequest& request) {
+proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
+                             const proto::RegisterRequest& request) {
   const proto::DiskIdentity& identity = request.identity();
   proto::NodeRecord record = node == nullptr ? proto::NodeRecord() : node->record;
   if (node != nullptr) *record.mutable_former_disks() = ListFormerDisks(*node, request);
-  record.set_has_provisional_disk(node != nullptr && IsDiskProvisional(*node, request));
+  record.set_has_provisional_disk(node != nullptr && IsDiskProvisional(state, *node, request));
   record.set_node_id(ComputeNodeId(identity.node_name()).value);
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
@@ -167,7 +168,7 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   }
   // With a volume, its chunks show the missing disks, and a forced recovery may need these nodes.
   if (!request.is_damaged() && context.state.GetVolumesByName().empty() &&
-      IsDiskProvisional(*node, request)) {
+      IsDiskProvisional(context.state, *node, request)) {
     CLEAT_RETURN_IF_ERROR(CheckProvisionalDisks(context.state, node));
   }
   const uint64_t boot_count = node->record.boot_count();
@@ -248,7 +249,7 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
       (node->session.has_final_positions ||
        (node->record.has_final_positions() && context.state.IsReconciled(*node))));
   if (node != nullptr) node->is_being_replaced = true;
-  co_await context.writer.WriteNode(MakeRecord(node, request));
+  co_await context.writer.WriteNode(MakeRecord(context.state, node, request));
   node = context.state.FindNode(id);
   node->has_damaged_store = false;
   node->registered_at = context.Now();

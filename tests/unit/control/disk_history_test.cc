@@ -92,8 +92,21 @@ TEST_F(DiskHistoryTest, NewChunksHaveAtMostOneEmptyDirectory) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
+TEST_F(DiskHistoryTest, ClusterWithoutVolumesIsReformattedOneNodeAtATime) {
+  StartCluster(3, 3);
+  simulation_.RunFor(5s);
+  for (TestNode& node : nodes_) {
+    MountDisk(node, {});
+    simulation_.RunFor(2s);
+  }
+  EXPECT_TRUE(CreateVolume("v", 1).ok());
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 TEST_F(DiskHistoryTest, ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRemoval) {
   StartCluster(3, 3);
+  simulation_.RunFor(5s);
+  for (TestNode& node : nodes_) node.machine->LosePower();
   simulation_.RunFor(5s);
   for (const size_t index : {0, 1}) {
     MountDisk(nodes_[index], {});
@@ -101,6 +114,7 @@ TEST_F(DiskHistoryTest, ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRem
   }
   EXPECT_TRUE(nodes_[0].fatal_error.ok());
   EXPECT_THAT(nodes_[1].fatal_error.message(), HasSubstr("empty directories"));
+  StartNode(nodes_[2]);
   proto::RemoveNodeRequest request;
   request.set_name("node1");
   ASSERT_TRUE(Call(kRemoveNode, request).ok());
