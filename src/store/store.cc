@@ -81,7 +81,8 @@ class LocalStore final : public Store {
                                             std::shared_ptr<LogEntry> entry);
   Status ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state);
   Status RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entries);
-  Task<Status> RecoverOverflowFile(std::string name, std::vector<std::string>& unused_files);
+  Task<Status> RecoverOverflowFile(std::string name);
+  Task<Status> RemoveUnusableFiles();
   void HandleFailure();
 
   Runtime runtime_;
@@ -92,6 +93,7 @@ class LocalStore final : public Store {
   CheckpointScheduler scheduler_;
   ReplicaContext context_;
   absl::btree_map<ChunkId, std::shared_ptr<LocalReplica>> replicas_;
+  std::vector<std::string> unusable_files_;  // Overflow files that recovery found no entries in.
   uint64_t last_image_id_;
   ChunkId last_checked_chunk_;
   uint64_t assignment_version_ = 0;
@@ -167,16 +169,25 @@ Status LocalStore::RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entrie
   return {};
 }
 
-Task<Status> LocalStore::RecoverOverflowFile(std::string name,
-                                             std::vector<std::string>& unused_files) {
+Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await OverflowFile::Open(images_.disk, name));
-  if (file->GetEntries().empty()) unused_files.push_back(std::move(name));
+  if (file->GetEntries().empty()) unusable_files_.push_back(std::move(name));
   for (LoggedRecord& record : ListOverflowRecords(file)) {
     if (const auto found = replicas_.find(record.header.chunk); found != replicas_.end()) {
       found->second->RecoverRecord(std::move(record));
     } else {
       record.Release(log_);
     }
+  }
+  co_return Status();
+}
+
+// Such a file may be unreadable rather than torn, and hold what a damaged replica lacks.
+Task<Status> LocalStore::RemoveUnusableFiles() {
+  const auto is_damaged = [](const auto& entry) { return entry.second->GetState().is_damaged; };
+  if (unusable_files_.empty() || std::ranges::any_of(replicas_, is_damaged)) co_return Status();
+  for (const std::string& name : std::exchange(unusable_files_, {})) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await images_.disk.Remove(name));
   }
   co_return Status();
 }
@@ -190,23 +201,20 @@ Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
     co_await version_checks.WaitUntilBelow(kUrgentDepth);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await version_checks.Drain());
-  std::vector<std::string> unused_files;
   TaskWindow overflow_reads;
   for (const std::string& name : files) {
     if (!IsOwnFile(name, kOverflowFileSuffix)) continue;
-    overflow_reads.Add(RecoverOverflowFile(name, unused_files));
+    overflow_reads.Add(RecoverOverflowFile(name));
     co_await overflow_reads.WaitUntilBelow(kRecoveryWindowBytes / kUrgentBatchBytes);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await overflow_reads.Drain());
   for (const auto& [chunk, replica] : replicas_) {
     replica->FinishRecovery(files.erase(replica->GetFileName()) > 0);
-    // An overflow file without entries may be unreadable rather than torn, and hold what it lacks.
-    if (replica->GetState().is_damaged) unused_files.clear();
   }
+  CLEAT_CO_RETURN_IF_ERROR(co_await RemoveUnusableFiles());
   // A crash came between a replica's deletion and the removal of its file.
-  std::ranges::copy_if(files, std::back_inserter(unused_files),
-                       [this](const std::string& name) { return IsOwnFile(name, kImageSuffix); });
-  for (const std::string& name : unused_files) {
+  for (const std::string& name : files) {
+    if (!IsOwnFile(name, kImageSuffix)) continue;
     CLEAT_CO_RETURN_IF_ERROR(co_await images_.disk.Remove(name));
   }
   co_return log_.GetFailure();
@@ -344,6 +352,7 @@ Task<Status> LocalStore::CheckFiles() {
     CLEAT_COVER("store_found_truncated_log");
     co_return status.WithContext(GetLogFileName(options_.shard_index));
   }
+  std::ignore = co_await RemoveUnusableFiles();  // After a failure, the next recovery does it.
   const size_t max_count = CountFilesPerCheck(replicas_.size(), kStateRefreshInterval);
   for (size_t count = 0; count < std::min(max_count, replicas_.size()); ++count) {
     const auto next = replicas_.upper_bound(last_checked_chunk_);

@@ -114,7 +114,12 @@ TEST_F(FloorTest, UnreadableOverflowFileRetiresItsReplicaAndIsKept) {
   store_.GetDrive().MakeBlockUnreadable(names.front(), 5000);
   Restart();
   EXPECT_TRUE(replica_->GetState().is_damaged);
+  EXPECT_OK(Await(store_->CheckFiles()));
   EXPECT_EQ(ListOverflowFiles(), names);
+  EXPECT_OK(Await(store_->DeleteReplica(kChunk)));
+  EXPECT_OK(Await(store_->CheckFiles()));
+  RunUntilIdle();
+  EXPECT_TRUE(ListOverflowFiles().empty());
 }
 
 TEST_F(FloorTest, CheckpointInProgressKeepsItsRecordsAcrossStartAndRestart) {

@@ -370,6 +370,7 @@ TEST_F(LogMigrationTest, EachShardKeepsItsVersionUntilTheNextIsStored) {
   FillStores();
   const auto list_versions = [this] {
     std::vector<uint64_t> versions;
+    versions.reserve(kShardCount);
     for (uint64_t index = 0; index < kShardCount; ++index) {
       versions.push_back(stores_[0]->GetCreationVersion({VolumeId{kShardCount}, index}));
     }
