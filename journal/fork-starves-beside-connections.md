@@ -4,7 +4,7 @@
 
 **Symptom.** With 16 threads that kept connecting, no `fork` returned in 20 s.
 
-**Cause.** Their guards overlapped without end, and the lock prefers readers, because guards nest.
+**Cause.** Their guards overlapped without end, and a pending `fork` cannot exclude new guards, because they nest.
 
 **Fix.** `cleat_connect` first waits for a pending `fork`, so the guards that exist run out.
 

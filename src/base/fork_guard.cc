@@ -2,30 +2,37 @@
 
 #include <pthread.h>
 
+#include <atomic>
+#include <thread>
+
 #include "base/check.h"
+#include "base/units.h"
 
 namespace cleat {
 namespace {
 
-// glibc prefers readers, so a waiting fork blocks no guard.
-pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
+constexpr int kForking = -1;
+constexpr Duration kForkPollInterval = 100us;
 
-pthread_mutex_t pending_fork_mutex = PTHREAD_MUTEX_INITIALIZER;
+// Not a pthread lock, which the child could not unlock: its thread has a new ID.
+constinit std::atomic<int> guard_count = 0;  // Or kForking.
+constinit std::atomic<int> pending_fork_count = 0;
 
 void PrepareFork() {
-  pthread_mutex_lock(&pending_fork_mutex);
-  pthread_rwlock_wrlock(&fork_lock);
+  ++pending_fork_count;
+  for (int count = 0; !guard_count.compare_exchange_strong(count, kForking); count = 0) {
+    std::this_thread::sleep_for(kForkPollInterval);
+  }
 }
 
 void FinishForkInParent() {
-  pthread_rwlock_unlock(&fork_lock);
-  pthread_mutex_unlock(&pending_fork_mutex);
+  guard_count = 0;
+  --pending_fork_count;
 }
 
-// The child's thread has a new ID, and so cannot unlock.
 void FinishForkInChild() {
-  pthread_rwlock_init(&fork_lock, nullptr);
-  pthread_mutex_init(&pending_fork_mutex, nullptr);
+  guard_count = 0;
+  pending_fork_count = 0;
 }
 
 const int kRegistrationError = pthread_atfork(PrepareFork, FinishForkInParent, FinishForkInChild);
@@ -33,14 +40,21 @@ const int kRegistrationError = pthread_atfork(PrepareFork, FinishForkInParent, F
 }  // namespace
 
 ForkGuard::ForkGuard() {
-  CLEAT_CHECK(kRegistrationError == 0 && pthread_rwlock_rdlock(&fork_lock) == 0);
+  CLEAT_CHECK(kRegistrationError == 0);
+  for (int count = guard_count;;) {
+    if (count == kForking) {
+      std::this_thread::sleep_for(kForkPollInterval);
+      count = guard_count;
+    } else if (guard_count.compare_exchange_weak(count, count + 1)) {
+      return;
+    }
+  }
 }
+
+ForkGuard::~ForkGuard() { --guard_count; }
 
 void ForkGuard::WaitForPendingFork() {
-  pthread_mutex_lock(&pending_fork_mutex);
-  pthread_mutex_unlock(&pending_fork_mutex);
+  while (pending_fork_count > 0) std::this_thread::sleep_for(kForkPollInterval);
 }
-
-ForkGuard::~ForkGuard() { pthread_rwlock_unlock(&fork_lock); }
 
 }  // namespace cleat
