@@ -19,7 +19,7 @@ Deriving the state from the chunks, without a stored flag, blocks creation for g
 
 **What remains.** A directory that has been rebuilt is a member like any other. Mounting a disk over it removes that copy, so an operator must
 correct one node at a time, as the runbook says. The hidden directories keep their data, and count again when they are uncovered. In a cluster that has no volume yet,
-two missing mounts beside a running chunkserver look like a reformat, and are not caught.
+two missing mounts beside a running chunkserver look like a reformat, and are not caught (`test_chunk_created_before_late_mount[2]`, expected to fail).
 
 **Tests.** `DiskHistoryTest.NoVolumeIsCreatedOnEmptyDirectories`, `NewChunksHaveAtMostOneEmptyDirectory` and
 `ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRemoval`. The simulator now resizes and creates volumes during `start_without_disks`, and catches the mutation

@@ -167,35 +167,37 @@ def test_damaged_log_record_deletes_intact_image():
     check_outcome(lost_count <= 2, summary)
 
 
-def test_chunk_created_before_late_mount():
-    """K1: a volume is created and written while three nodes run on the empty mount points of their
-    disks. Control: the disks are mounted first."""
+@pytest.mark.parametrize("variant", ["3", "2"])
+def test_chunk_created_before_late_mount(variant):
+    """K1: a volume is created and written while `variant` nodes run on the empty mount points of
+    their disks. Control: the disks are mounted first."""
     cluster = start_cluster("--controllers", "1")
+    names = CHUNKSERVERS[:int(variant)]
 
     def mount_disks():
-        for name in CHUNKSERVERS:
+        for name in names:
             run_program(
                 "mount", "--bind", cluster.directory / name / "real",
                 cluster.get_data_directory(name),
             )
 
-    for name in CHUNKSERVERS:
+    for name in names:
         cluster.stop_node(name)
         cluster.get_data_directory(name).rename(cluster.directory / name / "real")
         cluster.get_data_directory(name).mkdir()
     if IS_CONTROL:
         mount_disks()
-    if not all([cluster.try_start_node(name) for name in CHUNKSERVERS]):
+    if not all([cluster.try_start_node(name) for name in names]):
         log_step("expected and got a refusal of the empty directories")
         return
     cluster.create_volume()
     expected = os.urandom(MIB)
     Volume(is_writer=True).write_checked(0, expected)
-    for name in CHUNKSERVERS:
+    for name in names:
         cluster.stop_node(name)
     if not IS_CONTROL:
         mount_disks()
-    cluster.try_start_nodes(CHUNKSERVERS)
+    cluster.try_start_nodes(names)
     status, data = Volume(timeout_s=25).read_range(0, MIB)
     log_step(cluster.get_status_text())
     check_outcome(
