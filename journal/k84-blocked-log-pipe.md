@@ -8,7 +8,7 @@
 
 **Fix.** Daemons, mounts and NBD servers hand their lines to a thread, through a queue of 1 MiB. Beyond that, lines are dropped and counted. The exit waits for the queue for 1 s.
 
-Checking with `poll` before each write needs no thread, but does not help with a log file on a hung disk. spdlog's thread pool joins its thread at the exit, and a forked child, such as the exit watcher, would have none.
+Checking with `poll` before each write needs no thread, but does not help with a log file on a hung disk. spdlog's thread pool joins its thread at the exit. The thread first started before the exit watcher was forked, which ThreadSanitizer refuses.
 
 **Cost.** One thread. The last lines before a kill or an abort can be lost; the message of a violated invariant is written directly.
 

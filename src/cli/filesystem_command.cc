@@ -6,6 +6,7 @@
 #include "base/parse.h"
 #include "cli/admin_session.h"
 #include "cli/daemon/daemon_process.h"
+#include "cli/log_sink.h"
 #include "cli/monitoring/volume_monitor.h"
 #include "cli/report.h"
 #include "client/client_thread.h"
@@ -111,6 +112,7 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   mount.source_name = options.volume_name;
   mount.allow_other |= geteuid() == 0;
   DaemonProcess process;
+  StartLogThread();
   CLEAT_ASSIGN_OR_RETURN(const auto session, cleatfs::FuseSession::Mount(mount));
   const AccessMode mode = mount.read_only ? AccessMode::kReader : AccessMode::kWriter;
   CLEAT_ASSIGN_OR_RETURN(auto volume,

@@ -25,7 +25,7 @@ void WriteToStderr(std::string_view text) {
   }
 }
 
-// spdlog's own thread pool would block the exit on a full pipe, and does not survive fork.
+// spdlog's own thread pool would block the exit on a full pipe.
 class LogQueue {
  public:
   // Never destroyed, because its thread may be blocked at the exit.
@@ -38,11 +38,11 @@ class LogQueue {
     Result<std::thread> thread = StartThread([this] { WriteLines(); });
     if (!thread.ok()) return;  // The daemon's next thread reports that.
     thread->detach();
-    process_id_ = getpid();
+    is_queueing_ = true;
   }
 
   void AddLine(std::string_view line) {
-    if (process_id_ != getpid()) return WriteToStderr(line);
+    if (!is_queueing_) return WriteToStderr(line);
     const std::lock_guard lock(mutex_);
     if (dropped_line_count_ > 0 || lines_.size() >= kMaxQueuedLogBytes) {
       ++dropped_line_count_;
@@ -55,7 +55,7 @@ class LogQueue {
   void Drain() {
     std::unique_lock lock(mutex_);
     const auto is_drained = [this] { return lines_.empty() && !is_writing_; };
-    if (changed_.wait_for(lock, kLogDrainTimeout, is_drained)) process_id_ = 0;
+    if (changed_.wait_for(lock, kLogDrainTimeout, is_drained)) is_queueing_ = false;
   }
 
  private:
@@ -74,8 +74,7 @@ class LogQueue {
     }
   }
 
-  std::atomic<pid_t> process_id_ =
-      0;  // Of the process whose lines are queued. A child has no thread.
+  std::atomic<bool> is_queueing_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::string lines_;

@@ -8,7 +8,7 @@ namespace cleat {
 spdlog::sink_ptr CreateLogSink();
 
 // From now on, logging in this process never waits for stderr. Lines that exceed a bounded queue
-// are dropped and counted. Call it at most once.
+// are dropped and counted. Call it at most once, and after the last fork.
 void StartLogThread();
 // Waits briefly for the queued lines. If they were written, later ones are written directly.
 void DrainLog();

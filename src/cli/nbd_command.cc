@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/daemon/daemon_process.h"
+#include "cli/log_sink.h"
 #include "cli/monitoring/volume_monitor.h"
 #include "client/client_thread.h"
 #include "io/run_task.h"
@@ -86,6 +87,7 @@ Status RunNbd(const GlobalOptions& global, NbdOptions options) {
   };
   // Created only now, so that a signal interrupts the open. The I/O thread blocks all signals.
   DaemonProcess process;
+  StartLogThread();
   IoThread& thread = client->GetIoThread();
   Status status = ServeUntilTerminated(process, thread, *volume, *socket, options.server);
   thread.RunAndWait([&] { volume.reset(); });

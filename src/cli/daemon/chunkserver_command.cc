@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/daemon/disk_supervisor.h"
 #include "cli/daemon/exit_watcher.h"
+#include "cli/log_sink.h"
 #include "io/run_task.h"
 
 namespace cleat {
@@ -32,6 +33,7 @@ Status RunChunkserver(const GlobalOptions& global) {
   config.options.exit_token = std::uniform_int_distribution<uint64_t>(1)(device);
   CLEAT_ASSIGN_OR_RETURN(const auto exit_watcher,
                          ExitWatcher::Start([&config] { SendExitReport(config); }));
+  StartLogThread();  // The watcher must be forked from a single thread.
   MetricsEndpoint metrics({"chunkserver", config.options.name, config.io.tls});
   DiskSupervisor disks(config, process, [&metrics] { metrics.CloseServer(); });
   CLEAT_RETURN_IF_ERROR(disks.WaitForFirstListener());

@@ -4,6 +4,7 @@
 
 #include "cli/daemon/daemon_config.h"
 #include "cli/daemon/daemon_process.h"
+#include "cli/log_sink.h"
 #include "cli/monitoring/daemon_metrics.h"
 #include "controller/controller.h"
 #include "io/run_task.h"
@@ -13,6 +14,7 @@ namespace {
 
 Status RunController(const GlobalOptions& global) {
   DaemonProcess process;
+  StartLogThread();
   CLEAT_ASSIGN_OR_RETURN(ControllerConfig config, LoadControllerConfig(global.config));
   config.options.get_wall_time = [] { return std::chrono::system_clock::now(); };
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kController, config.options.name));

@@ -50,7 +50,6 @@ DaemonProcess::DaemonProcess() {
   std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails like any other.
   umask(S_IRWXG | S_IRWXO);
   RaiseDescriptorLimit();
-  StartLogThread();
 }
 
 DaemonProcess::~DaemonProcess() { DrainLog(); }

@@ -11,11 +11,11 @@
 namespace cleat {
 
 // The process-wide state of a daemon. Create it on the main thread before any other thread starts:
-// it blocks the termination signals, makes new files private, raises the descriptor limit and
-// keeps logging from blocking.
+// it blocks the termination signals, makes new files private and raises the descriptor limit.
 class DaemonProcess {
  public:
   DaemonProcess();
+  // Drains the log.
   ~DaemonProcess();
 
   // Thread-safe. The first sends READY=1 to $NOTIFY_SOCKET, for systemd and `cleat dev`.
