@@ -1,6 +1,7 @@
 # Programs that the tests start.
-set(programs exit_with_open_volume fork_beside_connect kill_during_write read_after_append
-             read_after_truncation submit_under_memory_limit)
+set(programs exit_with_open_volume fork_beside_connect fork_beside_many_connects kill_during_write
+             poll_file_size read_after_append read_after_truncation submit_pages_under_memory_limit
+             submit_under_memory_limit)
 foreach(program ${programs})
   add_executable(${program} programs/${program}.c)
   target_compile_definitions(${program} PRIVATE _GNU_SOURCE)
@@ -8,7 +9,9 @@ foreach(program ${programs})
 endforeach()
 target_link_libraries(exit_with_open_volume PRIVATE cleat_shared OpenSSL::SSL)
 target_link_libraries(fork_beside_connect PRIVATE cleat_shared)
+target_link_libraries(fork_beside_many_connects PRIVATE cleat_shared)
 target_link_libraries(read_after_append PRIVATE PkgConfig::uring)
+target_link_libraries(submit_pages_under_memory_limit PRIVATE cleat_shared)
 target_link_libraries(submit_under_memory_limit PRIVATE cleat_shared)
 
 add_custom_target(reproduction_programs DEPENDS ${programs})

@@ -13,7 +13,7 @@ import time
 import pytest
 
 from harness.command import CLEAT, run_program
-from testbed.client import Volume, make_page
+from testbed.client import OpenError, Volume, make_page
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import restart_on_disk
 from testbed.loads import finish_verified_load, start_verified_load, start_write_probe
@@ -22,6 +22,7 @@ from testbed.mounts import create_file_system, start_mount, write_and_sync
 from testbed.nbd_client import connect_nbd, export_volume
 from testbed.network import Network, become_client
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import start_thread
 from testbed.proxy import TcpProxy
 from testbed.timing import measure_call
 from testbed.units import GIB, MIB, STALL_BOUND_S
@@ -375,3 +376,40 @@ def test_restarted_node_cannot_serve_without_leader():
         status == "ok" and stall_s <= 15,
         f"expected a write within 15 s; got {status[:7]!r} after {stall_s:.1f} s",
     )
+
+
+def read_with_new_client():
+    try:
+        volume = Volume(timeout_s=20)
+    except OpenError as error:
+        return str(error)
+    return volume.read_range(0, 4096)[0]
+
+
+def test_blocked_stderr_stops_handshakes():
+    """K147: the chunkservers' stderr pipes are full, and their credential files are empty for 2 s
+    while a client connects. Control: no pipe is full."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    assert Volume(is_writer=True).write_range(0, b"x" * 4096) == "ok"
+    pipes = [restart_with_log_pipe(cluster, name)[1] for name in CHUNKSERVERS]
+    time.sleep(2)
+    for write_end in () if IS_CONTROL else pipes:
+        fill_pipe(write_end)
+    assert read_with_new_client() == "ok"
+    paths = [cluster.directory / name / "credential.pem" for name in CHUNKSERVERS]
+    contents = [path.read_bytes() for path in paths]
+    for path in paths:
+        path.write_bytes(b"")
+    start_thread(read_with_new_client)
+    time.sleep(2)
+    for path, content in zip(paths, contents):
+        path.write_bytes(content)
+    time.sleep(2)
+    result = read_with_new_client()
+    summary = (
+        "expected a new client to read within 20 s after the credentials were restored, got"
+        f" {result}; healthy={cluster.is_healthy()}"
+    )
+    check_outcome(result == "ok", summary)

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import ctypes
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -236,3 +237,45 @@ def test_retry_timeout_cancels_queued_write():
         (statuses, data) == (["ok"], b"data"),
         f"expected the write without a timeout to succeed; got {statuses} and {data}",
     )
+
+
+def test_fork_starves_beside_connecting_threads():
+    """K150: a process forks while 16 threads on 3 cores keep connecting. Control: one thread."""
+    timeout_s = 20
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    program = get_program("fork_beside_many_connects")
+    cores = ",".join(
+        map(str, sorted(os.sched_getaffinity(0), key=lambda core: random.random())[:3])
+    )
+    start = time.monotonic()
+    result = run_program(
+        "taskset", "-c", cores, program, 1 if IS_CONTROL else 16, timeout_s, check=False
+    )
+    assert result.returncode in (0, -signal.SIGALRM), result
+    summary = (
+        f"expected 10 forks within {timeout_s} s, got {len(result.stdout)} in"
+        f" {time.monotonic() - start - 1:.1f} s"
+    )
+    check_outcome(result.returncode == 0, summary)
+
+
+@pytest.mark.parametrize("variant", ["data", "address-space"])
+def test_small_writes_abort_under_memory_limit(variant):
+    """K152: a program submits pages with 8 to 40 MiB left under its limit on data or on address
+    space. Control: 4 GiB."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    program = get_program("submit_pages_under_memory_limit")
+    margins_mib = [4096] if IS_CONTROL else range(8, 41, 4)
+    results = [
+        run_program("timeout", 40, program, margin, int(variant == "address-space"), check=False)
+        for margin in margins_mib
+    ]
+    summary = (
+        f"expected exit status 0 for each limit, got {[result.returncode for result in results]}: "
+        f"{next((result.stderr[-150:] for result in results if result.returncode), '')}"
+    )
+    check_outcome(not any(result.returncode for result in results), summary)

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -10,7 +11,7 @@ from harness.command import run_program
 from testbed.cluster import start_cluster
 from testbed.mounts import create_file_system, get_watchdog_pid, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.processes import get_thread_states, pause_processes, start_python
+from testbed.processes import get_program, get_thread_states, pause_processes, start_python
 from testbed.timing import poll_until
 from testbed.units import MIB
 
@@ -146,3 +147,63 @@ def test_mount_exceeds_termination_timeout(variant):
         "expected an exit within 30 s of SIGTERM; after at most 35 s, the exit status is"
         f" {mount.poll()}, and the log ends with: {mount.get_last_log_line()}",
     )
+
+
+def test_clean_unmount_fails_during_trim():
+    """K148: a file system with fragmented free space is mounted, unmounted, and mounted elsewhere
+    at once. Control: after the first process has exited."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "first")
+    for index in range(20000):
+        (path / str(index)).write_bytes(b"x" * 512)
+    for index in range(0, 20000, 2):
+        (path / str(index)).unlink()
+    run_program("umount", path)
+    assert mount.wait(40) == 0
+    exit_statuses, last_error = [], ""
+    path, mount = start_mount(cluster, "mount")
+    for index in range(8):
+        run_program("umount", path)
+        if IS_CONTROL:
+            mount.wait(40)
+        path, successor = start_mount(cluster, f"mount{index}")
+        exit_statuses.append(mount.wait(40))
+        last_error = mount.get_last_log_line() if exit_statuses[-1] else last_error
+        mount = successor
+    summary = f"expected exit status 0 after each unmount, got {exit_statuses}: {last_error}"
+    check_outcome(not any(exit_statuses), summary)
+
+
+@pytest.mark.parametrize("variant", ["terminate", "kill"])
+def test_ending_mount_reports_huge_file_size(variant):
+    """K149: processes ask for the size of an open file in a loop while the mount is terminated or
+    killed. Control: they end first."""
+    round_count = 20
+    cluster = start_cluster()
+    create_file_system(cluster)
+    program = get_program("poll_file_size")
+    wrong_answers = []
+    for index in range(round_count):
+        path, mount = start_mount(cluster, f"writer{index}")
+        write_and_sync(path / "table", b"x" * 8192)
+        clients = [
+            subprocess.Popen(
+                [program, path / "table", call, "1" if IS_CONTROL else "5"], stdout=subprocess.PIPE,
+                text=True,
+            )
+            for call in ("lseek", "fstat")
+        ]
+        for client in clients:
+            client.stdout.readline()
+            if IS_CONTROL:
+                client.wait()
+        time.sleep(0.1)
+        mount.send_signal(signal.SIGKILL if variant == "kill" else signal.SIGTERM)
+        wrong_answers += filter(None, [client.stdout.read() for client in clients])
+        mount.wait(40)
+    summary = (
+        f"expected 8192 or an error, got {len(wrong_answers)} wrong sizes in {round_count} stops:"
+        f" {sorted(set(wrong_answers))}"
+    )
+    check_outcome(not wrong_answers, summary)

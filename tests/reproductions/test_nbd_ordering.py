@@ -20,7 +20,7 @@ from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import (
     pause_processes, resume_processes, run_in_child, signal_processes, start_thread)
 from testbed.timing import measure_call, poll_until
-from testbed.units import CHUNK_SIZE, KIB, MIB
+from testbed.units import CHUNK_SIZE, GIB, KIB, MIB
 
 CLIENT_PORT = 7010
 
@@ -239,3 +239,42 @@ def test_nbd_live_connection_gets_eperm():
         f" completed {write_counts[0]} writes"
     )
     check_outcome(not errors and first.aio_is_ready(), summary)
+
+
+def test_nbd_connection_stays_superseded_after_partition():
+    """K151: a client with two TCP connections is cut off for 7.2 s while a reply is in transit. No
+    writes overlap. Control: for 1 s."""
+    partition_s = 1 if IS_CONTROL else 7.2
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    uri = export_over_tcp(cluster)
+    first, second = connect_nbd(uri), connect_nbd(uri)
+    first.pwrite(b"a" * 4096, 0)
+    second.pwrite(b"b" * 4096, GIB)
+    add_packet_filter("cut", f"tcp sport {NBD_PORT}")
+    cookie = second.aio_pwrite(b"b" * 4096, GIB + 4096)
+    time.sleep(0.05)  # The request has arrived, and its reply is lost.
+    add_packet_filter("cut", f"tcp sport {NBD_PORT}", f"tcp dport {NBD_PORT}")
+    time.sleep(partition_s)
+    remove_packet_filter("cut")
+    start = time.monotonic()
+    first.pwrite(b"a" * 4096, 4096)
+    stall_s = time.monotonic() - start
+    while not second.aio_command_completed(cookie):
+        second.poll(100)
+    for _ in range(50):
+        first.pread(4096, 0), second.pread(4096, GIB)
+        time.sleep(0.1)
+    for index in range(300):
+        first.pwrite(b"a" * 4096, index * 4096)
+    try:
+        second.pwrite(b"b" * 4096, 2 * GIB)
+        result = "success"
+    except nbd.Error as error:
+        result = str(error)
+    summary = (
+        "expected a write of an unused block to succeed 5 s after both connections recovered, got"
+        f" {result}; the first write after the partition took {stall_s:.2f} s"
+    )
+    check_outcome(result == "success", summary)
