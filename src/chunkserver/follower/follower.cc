@@ -62,7 +62,8 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
   } else if (auto reservation =
                  replica_.GetContext().append_backlog.TryReserve(record.payload.size())) {
     CLEAT_COVER("append_backlogged");
-    backlog_.push_back({channel, std::move(record), std::move(reservation)});
+    backlog_.push_back(
+        {channel, std::move(record), std::move(reservation), replica_.GetContext().Now()});
     if (!drain_task_.IsRunning()) drain_task_ = DrainBacklog();
   }
 }
@@ -169,12 +170,28 @@ Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
   context.metrics.log_latency.Record(context.Now() - start_time);
 }
 
+// Two primaries may each have admitted a record that leaves no room for the other's. Neither can be
+// checkpointed before it commits.
+bool Follower::MayUseReserve(const BacklogEntry& entry) const {
+  const ShardContext& context = replica_.GetContext();
+  const ReplicaState& state = replica_.GetState();
+  const Record& record = entry.record;
+  return context.Now() - entry.arrival_time >= kStallTimeout / 2 && !state.copy &&
+         record.header.seq == state.contiguous_seq + 1 &&
+         record.header.seq > replica_.GetStableSeq() && !context.store.IsLowOnSpace() &&
+         context.store.HasReserveFor(record.payload.size());
+}
+
 Task<> Follower::DrainBacklog() {
   while (!backlog_.empty()) {
     co_await Sleep(replica_.GetContext().runtime.clock, kConditionPollInterval);
     while (!backlog_.empty()) {
       BacklogEntry& entry = backlog_.front();
-      const Status capacity = CheckCapacity(entry.record);
+      Status capacity = CheckCapacity(entry.record);
+      if (capacity.code() == StatusCode::kUnavailable && MayUseReserve(entry)) {
+        CLEAT_COVER("append_used_reserve");
+        capacity = {};
+      }
       // A record behind a gap is dropped rather than waited for: it can be fetched later.
       if (capacity.code() == StatusCode::kUnavailable &&
           entry.record.header.seq == received_seq_ + 1) {

@@ -28,6 +28,7 @@ class Follower {
     std::shared_ptr<Channel> channel;
     Record record;
     ByteBudget::Reservation reservation;
+    Instant arrival_time;
   };
 
   // Every record through the result is logged or on its way to the disk.
@@ -35,6 +36,7 @@ class Follower {
   bool IsWithinDistance(const RecordHeader& header) const;
   Status CheckCapacity(const Record& record);
   Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record);
+  bool MayUseReserve(const BacklogEntry& entry) const;
   Task<> DrainBacklog();
   // Returns whether a floor is being raised, which excludes `sync_task_`.
   bool ConsiderFloor(Floor offer);
