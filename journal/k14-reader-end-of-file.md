@@ -14,6 +14,9 @@ is preceded by a notification.
 size at the maximum would turn them into requests. But `SEEK_END` returns the same field, so it would have to fall and rise again
 around a call whose end the mount cannot see.
 
+On a busy machine, `test_direct_read_misses_synced_data` also still got one false end of file in 11,001 reads, against 5 in 41
+before the fix. The cause is unknown, and that test is marked again.
+
 **Cost.** A notification at a file's first `open`, and at a `stat` of an open file that has grown.
 
 **Tests.** `test_direct_read_misses_synced_data`. `test_reader_size_lags` and `test_reader_false_end_of_file` are expected to

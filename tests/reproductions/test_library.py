@@ -263,7 +263,7 @@ def test_fork_starves_beside_connecting_threads():
 
 @pytest.mark.parametrize("variant", ["data", "address-space"])
 def test_small_writes_abort_under_memory_limit(variant):
-    """K152: a program submits pages with 8 to 40 MiB left under its limit on data or on address
+    """K76: a program submits pages with 8 to 40 MiB left under its limit on data or on address
     space. Control: 4 GiB."""
     cluster = start_cluster()
     cluster.create_volume()

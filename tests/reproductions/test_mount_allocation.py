@@ -12,7 +12,7 @@ from harness.command import run_program
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import restart_on_disk
 from testbed.mounts import create_file_system, start_mount, write_and_sync
-from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import pause_processes, resume_processes, start_python
 from testbed.timing import poll_until
 from testbed.units import GIB, KIB, MIB
@@ -225,3 +225,99 @@ def test_killed_mount_leaks_cluster_space():
         f"fsck has allocated_bytes={cluster.query_json('fsck', 'db')['allocated_bytes']}"
     )
     check_outcome(leaked_mib < file_mib // 4, summary)
+
+
+def test_deletion_on_stalled_chunk_blocks_healthy_chunks():
+    """K153: 70 files of an unavailable chunk are deleted, and a file of a healthy chunk then gets
+    fallocate and fsync. Control: none is deleted."""
+    stall_s = 20
+    chunk_count = 6
+    cluster = start_cluster("--chunkservers", "6")
+    create_file_system(cluster, f"{10 * chunk_count}GiB")
+    chunks = cluster.list_chunks()
+    differences = [sorted(set(chunk["replicas"]) - set(chunks[0]["replicas"])) for chunk in chunks]
+    stalled_index = next(index for index, names in enumerate(differences) if len(names) >= 2)
+    path, _ = start_mount(cluster, "writer")
+    paths_by_chunk = [[] for _ in chunks]
+    for index in range(70 * chunk_count):
+        (path / str(index)).write_bytes(b"x" * 4096)
+        # As Writer::ChoosePreferredOffset.
+        paths_by_chunk[(path / str(index)).stat().st_ino % chunk_count].append(path / str(index))
+    run_program("sync", "-f", path)
+    pids = [cluster.get_pid(name) for name in differences[stalled_index][:2]]
+    pause_processes(pids)
+    threading.Timer(stall_s, resume_processes, [pids]).start()
+    for file_path in () if IS_CONTROL else paths_by_chunk[stalled_index]:
+        file_path.unlink()
+    time.sleep(1)
+    start = time.monotonic()
+    descriptor = os.open(paths_by_chunk[0][0], os.O_WRONLY)
+    os.posix_fallocate(descriptor, 0, MIB)
+    os.fsync(descriptor)
+    elapsed_s = time.monotonic() - start
+    resume_processes(pids)
+    summary = (
+        "expected fallocate and fsync on the healthy chunk 0 to take under 3 s, got"
+        f" {elapsed_s:.2f} s"
+    )
+    check_outcome(elapsed_s < 3, summary)
+
+
+APPEND_SOURCE = """
+import os, select, sys, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC | os.O_CREAT | os.O_APPEND)
+latencies = []
+print("started")
+while not select.select([sys.stdin], [], [], 0)[0]:
+    start = time.monotonic()
+    os.write(descriptor, os.urandom(4096))
+    latencies.append(time.monotonic() - start)
+print(max(latencies), len(latencies) / sum(latencies))
+"""
+
+
+def measure_commits(path, action):
+    """Returns the longest latency and the rate of commits during action()."""
+    committer = start_python(APPEND_SOURCE, path / "log")
+    committer.stdout.readline()
+    action()
+    return map(float, committer.communicate("\n", timeout=60)[0].split())
+
+
+@pytest.mark.parametrize("variant", ["fallocate", "trim"])
+def test_fragmented_space_delays_commits(variant):
+    """K154: with 12,000 free gaps and a limit of 1,000 IOPS, a log is appended to during a
+    fallocate, or with `trim` after a remount. Control: the free space is contiguous."""
+    fragment_count = 12_000
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "first")
+    for index in range(2 * fragment_count):
+        (path / f"file{index}").write_bytes(b"x")
+    for index in range(fragment_count):
+        (path / f"file{index if IS_CONTROL else 2 * index}").unlink()
+    run_program("sync", "-f", path)
+    time.sleep(3)
+    cluster.run("volume", "limit", "db", "--iops", "1000")
+    _, initial_rate = measure_commits(path, lambda: time.sleep(2))
+    if variant == "trim":
+        _, initial_rate = measure_commits(path, lambda: time.sleep(5))
+        run_program("umount", path)
+        assert mount.wait(40) == 0
+        path, mount = start_mount(cluster, "second")
+        _, rate = measure_commits(path, lambda: time.sleep(10))
+        summary = (
+            f"expected about {initial_rate:.0f} commits/s in the 10 s after a clean remount, got"
+            f" {rate:.0f}"
+        )
+        check_outcome(rate > 0.7 * initial_rate, summary)
+        log_step(summary)
+        return
+    stall_s, _ = measure_commits(
+        path,
+        lambda: run_program(
+            "fallocate", "--length", fragment_count * 64 * KIB, path / "tablespace"
+        ),
+    )
+    summary = f"expected appending commits to take under 3 s, the longest took {stall_s:.2f} s"
+    check_outcome(stall_s < 3, summary)

@@ -278,3 +278,39 @@ def test_nbd_connection_stays_superseded_after_partition():
         f" {result}; the first write after the partition took {stall_s:.2f} s"
     )
     check_outcome(result == "success", summary)
+
+
+def test_nbd_probe_still_waits_for_unrelated_write():
+    """K155: over TCP, a connection has 4 writes to an unavailable chunk, each sent after 300 of
+    another connection, and then writes to a healthy chunk. Control: the other is idle."""
+    stall_s = 20
+    cluster = start_cluster("--chunkservers", "6")
+    cluster.create_volume(size="60GiB")
+    cluster.wait_until_healthy()
+    chunks = cluster.list_chunks()
+    differences = [sorted(set(chunk["replicas"]) - set(chunks[0]["replicas"])) for chunk in chunks]
+    stalled_index = next(index for index, names in enumerate(differences) if len(names) >= 2)
+    uri = export_over_tcp(cluster)
+    first, second = connect_nbd(uri), connect_nbd(uri)
+    first.pwrite(b"a", 2 * GIB)
+    second.pwrite(b"b", 0)
+
+    def write_on_second_connection():
+        for index in range(0 if IS_CONTROL else 300):
+            second.pwrite(b"b" * 4096, index * 4096)
+
+    pids = [cluster.get_pid(name) for name in differences[stalled_index][:2]]
+    pause_processes(pids)
+    threading.Timer(stall_s, resume_processes, [pids]).start()
+    for index in range(4):
+        write_on_second_connection()
+        first.aio_pwrite(b"a" * 4096, stalled_index * CHUNK_SIZE + index * 4096)
+        for _ in range(5):
+            first.poll(10)
+    write_on_second_connection()
+    start = time.monotonic()
+    first.pwrite(b"a" * 4096, GIB)
+    elapsed_s = time.monotonic() - start
+    resume_processes(pids)
+    summary = f"expected a write to the healthy chunk 0 to take under 3 s, got {elapsed_s:.2f} s"
+    check_outcome(elapsed_s < 3, summary)

@@ -9,8 +9,8 @@ from testbed.cluster import Cluster
 from testbed.processes import LoggedProcess
 
 
-def create_file_system(cluster: Cluster) -> None:
-    cluster.create_volume()
+def create_file_system(cluster: Cluster, size: str = "10GiB") -> None:
+    cluster.create_volume(size=size)
     cluster.wait_until_healthy()
     cluster.run("mkfs", "db")
 
