@@ -8,7 +8,7 @@ import time
 import pytest
 
 from harness.command import run_program
-from testbed.client import Volume, write_in_parallel
+from testbed.client import Volume, make_page, write_in_parallel, write_pages
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import roll_back_disk
 from testbed.network import Network
@@ -18,7 +18,7 @@ from testbed.store_files import (
     TABLE_SIZE, find_image, find_pattern, flip_bit, get_log_path, wait_for_checkpoint,
     write_file_range)
 from testbed.timing import poll_until
-from testbed.units import BLOCK_SIZE, GIB, KIB, MIB
+from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 
 
 def test_damaged_last_batch():
@@ -300,3 +300,93 @@ def test_damaged_chunk_stalls_on_unacknowledged_record():
     )
     log_step(cluster.get_status_text())
     check_outcome(status == "ok", summary)
+
+
+def test_graceful_stop_distrusts_moved_directory():
+    """K157: after `cleat dev down`, one data directory is moved with `cp -a`, and another node's
+    disk is replaced. Control: the chunkservers stop before the controller."""
+    cluster = start_cluster("--controllers", "1")
+    moved, replaced, unchanged = servers = cluster.list_names("chunkserver")
+    controllers, members = cluster.list_names("controller"), cluster.list_names("etcd")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    writer = Volume(is_writer=True)
+    for _ in range(30):
+        write_pages(writer, {0: "committed"})
+        time.sleep(0.1)
+    writer.close_volume()
+    if IS_CONTROL:
+        for names in (servers, controllers, members):
+            cluster.stop_nodes(names)
+            time.sleep(2)
+    else:
+        cluster.stop()
+    data_directory = cluster.get_data_directory(moved)
+    run_program("cp", "-a", data_directory, cluster.root / "moved")
+    shutil.rmtree(data_directory)
+    (cluster.root / "moved").rename(data_directory)
+    cluster.wipe_node(replaced)
+    cluster.try_start_nodes(members + controllers + servers)
+    is_healthy = poll_until(cluster.is_healthy, 40, 0.5)
+    status, data = Volume(timeout_s=3).read_range(0, PAGE_SIZE)
+    summary = (
+        f"expected recovery from two intact replicas within 40 s; the read gave '{status[:60]}';"
+        f" {cluster.get_status_text()[:800]}"
+    )
+    check_outcome(is_healthy and data == make_page("committed"), summary)
+
+
+def test_new_chunk_establishes_empty_directory():
+    """K1: three nodes without replicas run on empty mount points while two volumes are created.
+    Control: the disks are mounted first."""
+    chunk_count = 10
+    cluster = start_cluster("--controllers", "1", "--chunkservers", "6")
+
+    def mount_disks():
+        for name in names:
+            run_program(
+                "mount", "--bind", cluster.directory / name / "real",
+                cluster.get_data_directory(name),
+            )
+
+    cluster.create_volume("first")
+    cluster.wait_until_healthy()
+    names = sorted(
+        set(cluster.get_node_states()) - set(cluster.list_chunks("first")[0]["replicas"])
+    )
+    for name in names:
+        cluster.stop_node(name)
+        cluster.get_data_directory(name).rename(cluster.directory / name / "real")
+        cluster.get_data_directory(name).mkdir()
+    if IS_CONTROL:
+        mount_disks()
+    if not all([cluster.try_start_node(name) for name in names]):
+        log_step("expected and got a refusal of the empty directories")
+        return
+    cluster.wait_until_healthy()
+    cluster.create_volume("second", "30GiB")
+    cluster.create_volume("db", f"{chunk_count * 10}GiB")
+    empty_directory_counts = [
+        len(set(chunk["replicas"]) & set(names)) for chunk in cluster.list_chunks()
+    ]
+    writer, expected = Volume(is_writer=True), os.urandom(BLOCK_SIZE)
+    for index in range(chunk_count):
+        writer.write_checked(index * CHUNK_SIZE, expected)
+    writer.close_volume()
+    for name in names:
+        cluster.stop_node(name)
+    if not IS_CONTROL:
+        mount_disks()
+    cluster.try_start_nodes(names)
+    poll_until(cluster.is_healthy, 25)
+    reader = Volume(timeout_s=1)
+    lost_indexes = [
+        index
+        for index in range(chunk_count)
+        if reader.read_range(index * CHUNK_SIZE, BLOCK_SIZE) != ("ok", expected)
+    ]
+    summary = (
+        f"expected every acknowledged write; chunks {lost_indexes} are unreadable; members on the"
+        f" late nodes by chunk: {empty_directory_counts}"
+    )
+    check_outcome(not lost_indexes, f"{summary}; {cluster.get_status_text()[:500]}")

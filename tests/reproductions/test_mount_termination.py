@@ -1,5 +1,6 @@
 """A mount that is killed or terminated, and its callers."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -7,7 +8,8 @@ import time
 
 import pytest
 
-from harness.command import run_program
+from harness.command import CLEAT, run_program
+from testbed.client import Volume
 from testbed.cluster import start_cluster
 from testbed.mounts import create_file_system, get_watchdog_pid, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
@@ -207,3 +209,25 @@ def test_ending_mount_reports_huge_file_size(variant):
         f" {sorted(set(wrong_answers))}"
     )
     check_outcome(not wrong_answers, summary)
+
+
+def test_blocked_stderr_prevents_error_exit():
+    """K156: a fenced mount whose stderr pipe is full gets SIGTERM. Control: the pipe is empty."""
+    timeout_s = 35
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path = cluster.root / "writer"
+    path.mkdir()
+    read_end, write_end = os.pipe()
+    mount = subprocess.Popen([CLEAT, "mount", "db", path], stderr=write_end)
+    while b"ready" not in os.read(read_end, 4096):
+        pass
+    descriptor = os.open(f"/proc/self/fd/{write_end}", os.O_WRONLY | os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while not IS_CONTROL:
+            os.write(descriptor, b"\n")
+    Volume(is_writer=True).close_volume()
+    mount.terminate()
+    poll_until(lambda: mount.poll() is not None, timeout_s)
+    summary = f"expected an exit within {timeout_s} s, got exit status {mount.poll()}"
+    check_outcome(mount.poll() is not None, summary)

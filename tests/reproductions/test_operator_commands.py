@@ -15,7 +15,7 @@ from testbed.disks import roll_back_disk, save_disk
 from testbed.loads import start_verified_load
 from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.nbd_client import connect_nbd, start_nbd_server
-from testbed.network import add_packet_filter, match_ports
+from testbed.network import Network, add_packet_filter, become_client, match_ports
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output, signal_processes, start_thread
 from testbed.timing import poll_until
@@ -467,3 +467,42 @@ def test_resize_unfences_writer_after_forced_recovery():
     status = writer.write_range(2 * CHUNK_SIZE, make_page("later"))
     outcome = f"expected fenced; the old writer's write to chunk 2 gave {status[:40]}"
     check_outcome(status.startswith("fenced"), outcome)
+
+
+def test_voided_fence_fences_only_writer():
+    """K159: a second writer's open fails with its fence logged on an isolated primary alone, and
+    the volume grows. Control: the partition ends first."""
+    cluster = start_cluster("--controllers", "1")
+    network = Network(cluster)
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    primary, backups = cluster.get_primary(), cluster.get_backups()
+    become_client("writer")
+    writer = Volume(is_writer=True)
+    writer.write_checked(0, b"data")
+    become_client("reader")
+    standby = Volume()
+    standby.read_range(0, 4)
+    for name in (primary, "reader"):
+        network.cut_links(name, backups)
+    try:
+        Volume(is_writer=True, client=standby.client, open_timeout_s=2)
+        raise RuntimeError("the second open succeeded")
+    except OpenError as error:
+        log_step(error)
+    standby.close_volume()
+    become_client("writer")
+    status = writer.write_range(0, b"data")
+    assert status == "ok", f"the write before the resize gave {status}"
+    if IS_CONTROL:
+        network.restore_links()
+        cluster.wait_until_healthy()
+    cluster.run("volume", "resize", "db", "--size", "20GiB")
+    network.restore_links()
+    cluster.wait_until_healthy()
+    statuses = [writer.write_range(offset, b"data") for offset in (0, CHUNK_SIZE, 0)]
+    summary = (
+        "expected the only writer to continue after the resize; its writes to the old, new and old"
+        f" chunk gave {statuses}"
+    )
+    check_outcome(statuses == ["ok"] * 3, summary)

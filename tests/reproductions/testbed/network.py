@@ -126,6 +126,10 @@ class Network:
                             for match in self.match_packets(*link)]
         replace_chain("links", "dropping", "input", self.drop_rules)
 
+    def restore_links(self) -> None:
+        self.drop_rules = []
+        replace_chain("links", "dropping", "input", [])
+
     def limit_bandwidth(self, megabits_per_second: int, names: Iterable[str] = ()) -> None:
         """Limit what each of `names`, or else each process, sends, as its own interface would."""
         run_program("ip", "link", "set", "lo", "mtu", 9000)
