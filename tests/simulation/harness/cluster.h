@@ -98,9 +98,9 @@ class Cluster {
     forced_recovery_observer_ = std::move(observer);
   }
 
-  // Whether a forced recovery has been stored, which fences the writer on the other chunks at once.
-  bool HasForcedRecovery(VolumeId volume) const {
-    return force_recovered_volumes_.contains(volume);
+  // The stored forced recoveries of `volume`. Each fences the writer of that time on all chunks.
+  size_t CountForcedRecoveries(VolumeId volume) const {
+    return force_recovered_volumes_.count(volume);
   }
 
   // `observer` runs when a forced recovery creates a restored chunk again, without a source.
@@ -144,7 +144,7 @@ class Cluster {
   MessageFilter filter_;
   Callback<void(const ChunkRecord&, Node&)> forced_recovery_observer_;
   std::map<ChunkId, ChunkRecord> unsealed_forced_records_;
-  std::set<VolumeId> force_recovered_volumes_;
+  std::multiset<VolumeId> force_recovered_volumes_;
   Callback<void(const ChunkRecord&)> recreation_observer_;
   std::map<ChunkId, bool> is_unverified_;
   std::vector<Promise<ChunkRecord>> record_waiters_;

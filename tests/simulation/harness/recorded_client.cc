@@ -43,6 +43,7 @@ RecordedClient::RecordedClient(Cluster& cluster, Node& node, CheckedVolume& volu
 }
 
 Task<Status> RecordedClient::Open(Duration timeout) {
+  forced_recovery_count_at_open_ = cluster_.CountForcedRecoveries(volume_.id);
   Result<std::unique_ptr<Volume>> handle =
       co_await client_.OpenVolume(volume_.name, mode_, timeout);
   if (!handle.ok()) {
@@ -173,7 +174,8 @@ void RecordedClient::ResolveWrite(RequestId id, const Status& status) {
 void RecordedClient::CheckError(const Status& status) {
   const StatusCode code = status.code();
   if (code == StatusCode::kFenced && mode_ == AccessMode::kWriter &&
-      (volume_.writer_count > 1 || cluster_.HasForcedRecovery(volume_.id))) {
+      (volume_.writer_count > 1 ||
+       cluster_.CountForcedRecoveries(volume_.id) > forced_recovery_count_at_open_)) {
     is_fenced_ = true;
   } else if (code != StatusCode::kTimeout &&
              !(code == StatusCode::kCorruptData && volume_.may_have_bit_rot) &&

@@ -82,6 +82,7 @@ class RecordedClient {
   CheckedVolume& volume_;
   AccessMode mode_;
   bool is_fenced_ = false;
+  size_t forced_recovery_count_at_open_ = 0;
   std::map<RequestId, UnresolvedWrite> unresolved_writes_;
   std::set<RequestId> writes_beyond_end_;
   std::optional<CancellationChecker> cancellations_;  // Checks `handle_`.
