@@ -1,0 +1,12 @@
+# K113: An isolated idle primary kept its lease
+
+**Found by** an independent test of failovers and write ordering (model-run).
+
+**Symptom.** With one backup cut off from the controllers, a primary that reached only the controllers was never replaced.
+
+**Cause.** `GetGrantStatus` needs both backups' withdrawals or an expired lease. Only one withdrawal arrives, and `RenewLease` continues. The primary
+releases its epoch only on a request, and none reaches it.
+
+**State.** Open, and no fix was tried.
+
+**Test.** `test_isolated_idle_primary_is_never_replaced`, an expected failure.
