@@ -24,3 +24,8 @@ two missing mounts beside a running chunkserver look like a reformat, and are no
 **Tests.** `DiskHistoryTest.NoVolumeIsCreatedOnEmptyDirectories`, `NewChunksHaveAtMostOneEmptyDirectory` and
 `ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRemoval`. The simulator now resizes and creates volumes during `start_without_disks`, and catches the mutation
 `create_on_provisional_disks`.
+
+**Independent test of the fix (model-run).** One new chunk satisfies `HasReplacedFormerDisks` on a node without replicas, so the next volume lost 6 of
+its 10 chunks (`test_new_chunk_establishes_empty_directory`). Its review also found the simulator's checks too weak around this fault: `may_lack_copy`
+suspends the durability audit for older chunks too, and the check of impaired nodes. In `seed_run.cc`, `GiveUpRetainedReplicas` wipes a drive before the
+health check, and a failed read excuses a repair.

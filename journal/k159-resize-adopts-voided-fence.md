@@ -6,6 +6,10 @@
 
 **Cause.** `QueryWriterEpoch` takes the maximum over all online members. That includes a former primary, whose uncommitted records the next epoch voids.
 
+**Related cases, without a test.** The same test saw the only writer fenced after the failed open of an earlier release's client (one run), and after an
+open that failed while a restore was being verified (two runs; also on `282ee11`). It read, but did not test, that a failed `QueryWriterEpoch` leaves
+`announced_size_bytes` set.
+
 **State.** Open, and no fix was tried.
 
 **Test.** `test_voided_fence_fences_only_writer`, an expected failure.
