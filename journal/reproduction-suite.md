@@ -31,3 +31,6 @@ With 24 tests at once on 32 cores, beside other work at a load average of 100, 2
 - K28's test has not shown a stall, so it only watches for one.
 - `test_killed_mount_never_exits` and `test_killed_watchdog_hangs_mount` (K33) passed on 282ee11 under Linux 7.3, as did
   the scripts from which they came. A pass there proves no fix.
+
+**A write succeeded after `SIGSTOP` to both backups.** One run of K71's test failed in its setup. Threads continue until the one that takes the signal is
+scheduled: a write right after `kill` succeeded in 11 of 693 attempts, and in 0 of 692 after a wait for the stopped state. Four tests now wait for it.

@@ -17,7 +17,8 @@ from testbed.client import Queue, Volume
 from testbed.cluster import CHUNKSERVERS, SCRATCH_DIRECTORY, start_cluster
 from testbed.mounts import create_file_system
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.processes import get_output, get_program, signal_processes, start_python
+from testbed.processes import (
+    get_output, get_program, pause_processes, signal_processes, start_python)
 from testbed.timing import poll_until
 from testbed.units import GIB, MIB
 
@@ -30,7 +31,7 @@ def test_retry_reports_busy_for_applied_write():
     volume, queue, buffer = Volume(is_writer=True), Queue(), ctypes.create_string_buffer(MIB)
     volume.write_checked(0, b"OLD!")
     pids = [cluster.get_pid(name) for name in cluster.get_backups()]
-    signal_processes(pids, signal.SIGSTOP)
+    pause_processes(pids)
     volume.set_timeout(1)
     status, request_id = volume.write_with_id(0, b"NEW!")
     assert status.startswith("timeout"), status
@@ -220,7 +221,7 @@ def test_retry_timeout_cancels_queued_write():
     cluster.wait_until_healthy()
     volume, queue, data = Volume(is_writer=True, timeout_s=0.01), Queue(1), os.urandom(4 * MIB)
     pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
-    signal_processes(pids, signal.SIGSTOP)
+    pause_processes(pids)
     for index in range(64):
         assert volume.write_range(index * 4 * MIB, data).startswith("timeout")
     volume.set_timeout(-1)

@@ -46,7 +46,7 @@ def test_nbd_half_close_lets_dead_client_overwrite(variant):
     successor = connect_nbd(uri)
     successor.pwrite(b"0" * 4 * KIB, 0)
     pids = [cluster.get_pid(name) for name in cluster.get_backups()]
-    signal_processes(pids, signal.SIGSTOP)
+    pause_processes(pids)
     os.waitpid(run_in_child(queue_writes_and_exit, uri), 0)
     time.sleep(0.5)
     cookie = successor.aio_pwrite(make_buffer(b"NEW!" * KIB), 0)

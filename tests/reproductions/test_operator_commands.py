@@ -17,7 +17,7 @@ from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.nbd_client import connect_nbd, start_nbd_server
 from testbed.network import Network, add_packet_filter, become_client, match_ports
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.processes import get_output, signal_processes, start_thread
+from testbed.processes import get_output, pause_processes, signal_processes, start_thread
 from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 
@@ -234,7 +234,7 @@ def test_resize_fences_only_writer():
     cluster.create_volume()
     writer, standby = Volume(is_writer=True), Volume()
     pids = [node.pid for node in cluster.list_nodes("controller")]
-    signal_processes(pids, signal.SIGSTOP)
+    pause_processes(pids)
     if IS_CONTROL:
         time.sleep(1)
     else:
