@@ -34,3 +34,6 @@ With 24 tests at once on 32 cores, beside other work at a load average of 100, 2
 
 **A write succeeded after `SIGSTOP` to both backups.** One run of K71's test failed in its setup. Threads continue until the one that takes the signal is
 scheduled: a write right after `kill` succeeded in 11 of 693 attempts, and in 0 of 692 after a wait for the stopped state. Four tests now wait for it.
+
+**K83's hung follower does not always stall the cluster.** One run had no stall, on the same product code as four that had one, so its mark is `sometimes`. The
+test is unchanged. The probable reason, not confirmed, is which etcd member the last leader uses.
