@@ -14,6 +14,9 @@ constexpr uint32_t kTransferFormatVersion = 1;
 // Only for a transfer that has a damaged run, so that earlier releases accept all others.
 constexpr uint32_t kDamageTransferVersion = 2;
 
+// Checkpoints wait for an export, so it starts no further read after this long.
+constexpr Duration kMaxCopyStepDuration = kTransferTimeout / 4;
+
 enum class RunType : uint32_t {
   kHole = 0,
   kData = 1,
@@ -201,7 +204,8 @@ Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
   RangeSet damage;
   TaskWindow reads;
   for (const BlockRun& run : scan.runs) {
-    if (run.has_data) co_await view.AddRead(reads, DigestRun(view, run.range, digest, damage));
+    if (!run.has_data) continue;
+    co_await view.AddRead(reads, run.range.length, DigestRun(view, run.range, digest, damage));
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
   digest.corrupt_ranges = damage.GetRanges();
@@ -225,12 +229,21 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
   const Buffer data = AllocateTransfer(exported.blocks, runs);
   char* output = data.data();
   TaskWindow reads;
-  for (TransferRun& run : runs) {
-    if (run.type == RunType::kHole || reads.HasFailed()) continue;
-    co_await view.AddRead(reads, ExportRun(view, run, output, exported));
-    output += run.range.length;
+  const Instant deadline = view.GetClock().Now() + kMaxCopyStepDuration;
+  auto run = runs.begin();
+  for (; run != runs.end(); ++run) {
+    if (run->type == RunType::kHole || reads.HasFailed()) continue;
+    if (output != data.data() && view.GetClock().Now() > deadline) break;
+    co_await view.AddRead(reads, run->range.length, ExportRun(view, *run, output, exported));
+    output += run->range.length;
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
+  if (run != runs.end()) {
+    CLEAT_COVER("store_ended_slow_export");
+    exported.blocks.range = ByteRange::FromBounds(scan.range.offset, run->range.offset);
+    runs.erase(run, runs.end());
+    std::copy(data.data(), output, AllocateTransfer(exported.blocks, runs).data());
+  }
   if (exported.damage.IsEmpty()) {
     EncodeRuns(exported.blocks, runs, kTransferFormatVersion);
   } else if (policy == DamagePolicy::kMark) {

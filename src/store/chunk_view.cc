@@ -42,6 +42,15 @@ Task<Status> CopyParts(Task<Result<VerifiedBytes>> read, std::span<const ByteRan
   co_return Status();
 }
 
+// Returns the start of `range` that lies in the spans of its first `page_count` mapped pages.
+ByteRange ClipToMappedPages(const Image& image, ByteRange range, uint64_t page_count) {
+  uint64_t index = range.offset / kTablePageSpanBytes;
+  for (; page_count > 0 && index * kTablePageSpanBytes < range.end(); ++index) {
+    if (image.IsMapped(index)) --page_count;
+  }
+  return range.Intersect({0, index * kTablePageSpanBytes});
+}
+
 }  // namespace
 
 void CheckpointOverlay::Insert(const std::shared_ptr<const LoggedRecord>& record) {
@@ -86,17 +95,19 @@ Task<Result<VerifiedBytes>> ChunkView::ReadPieces(ByteRange range) const {
   TaskWindow reads;
   for (const ByteRange& piece : pieces) {
     if (reads.HasFailed()) break;
-    co_await AddRead(reads, CopyParts(ReadPiece(piece), {&piece, 1}, range.offset, whole));
+    co_await AddRead(reads, piece.length,
+                     CopyParts(ReadPiece(piece), {&piece, 1}, range.offset, whole));
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
   co_return whole;
 }
 
-Task<> ChunkView::AddRead(TaskWindow& window, Task<Status> read) const {
+Task<> ChunkView::AddRead(TaskWindow& window, uint64_t length, Task<Status> read) const {
   const bool needed_no_io = read.IsDone();
   window.Add(std::move(read));
   if (needed_no_io) co_await WaitForSlice();
-  co_await window.WaitUntilBelow(kBackgroundDepth);
+  co_await window.WaitUntilBelow(
+      std::min(kBackgroundDepth * GetCost(kMaxRunBytes) / GetCost(length), kItemsPerSlice));
 }
 
 Task<Result<VerifiedBytes>> ChunkView::ReadPiece(ByteRange range) const {
@@ -214,6 +225,10 @@ Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(
   max_read_bytes = std::clamp<uint64_t>(max_read_bytes, 1, kMaxRequestBytes);
   uint64_t read_bytes = 0;
   uint64_t loaded_page_end = 0;
+  // One page may describe all the data that fits, so the read-ahead starts there and then grows.
+  uint64_t read_ahead_count = 1;
+  uint64_t read_ahead_end = 0;
+  TablePages pinned_pages;
   for (uint64_t run_count = 1; scan.range != range && read_bytes < max_read_bytes; ++run_count) {
     const ByteRange rest = ByteRange::FromBounds(scan.range.end(), range.end());
     const uint64_t remaining_bytes = AlignUp(max_read_bytes - read_bytes, kBlockBytes);
@@ -223,7 +238,14 @@ Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(
       run = {changed->range.Intersect(rest), changed->seq, changed->has_data};
       if (written_pages != nullptr) run = ClipToPages(run, *written_pages);
     } else {
-      if (rest.offset >= loaded_page_end && image_.EvictTablePage(rest.offset)) {
+      if (rest.offset >= loaded_page_end && image_.IsMapped(rest.offset / kTablePageSpanBytes)) {
+        if (rest.offset >= read_ahead_end) {
+          const ByteRange span = ClipToMappedPages(
+              image_, rest, std::min(read_ahead_count, remaining_bytes / kBlockBytes));
+          pinned_pages = co_await image_.ReloadTablePages(span);
+          read_ahead_end = span.end();
+          read_ahead_count = std::min(8 * read_ahead_count, kSequentialIoBytes / kBlockBytes);
+        }
         loaded_page_end = AlignUp(rest.offset + 1, kTablePageSpanBytes);
         read_bytes += kBlockBytes;
       }

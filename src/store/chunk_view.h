@@ -38,11 +38,14 @@ class ChunkView {
   ChunkView(Image& image, Log& log, const ExtentMap& overlay, DiskFlow flow)
       : image_(image), log_(log), overlay_(overlay), flow_(flow) {}
 
+  Clock& GetClock() const { return image_.GetClock(); }
+
   // `range` is not empty and needs no alignment. The image is read only for uncovered bytes. Fails
   // with kIoError if a record is unreadable.
   Task<Result<VerifiedBytes>> Read(ByteRange range) const;
-  // Adds `read`, one of a long series, to `window`, and waits until the next may start.
-  Task<> AddRead(TaskWindow& window, Task<Status> read) const;
+  // Adds `read`, one of a long series, to `window`, and waits until the next may start. Its
+  // `length` is at most kMaxRunBytes. More short reads than long ones run concurrently.
+  Task<> AddRead(TaskWindow& window, uint64_t length, Task<Status> read) const;
   // Returns the first run at or after the block-aligned `offset`. One with data is within the span
   // of one table page.
   std::optional<OverlayRun> FindOverlayRun(uint64_t offset) const;

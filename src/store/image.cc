@@ -139,26 +139,75 @@ Task<Result<std::shared_ptr<CachedTablePage>>> Image::LoadPage(uint64_t page_ind
   if (!page) {
     page = std::make_shared<CachedTablePage>();
     context_.pages.Insert({id_, page_index}, page);
-    const Result<Buffer> bytes = co_await ReadFile({page_index * kBlockBytes, kBlockBytes});
-    page->load_status = bytes.ok() ? page->table.Decode(bytes->view(), id_, page_index,
-                                                        summary_.GetGeneration(page_index))
-                                   : bytes.status();
-    page->next_generation = summary_.GetGeneration(page_index) +
-                            std::min<int>(page->table.GetGenerationLead() + 1, kMaxGenerationLead);
-    // An update may have replaced the page meanwhile.
-    if (!page->load_status->ok() && context_.pages.Find({id_, page_index}) == page) {
-      context_.pages.Erase({id_, page_index});
-    }
-    page->loaded.NotifyAll();
+    co_await ReadPages(page_index, TablePages(1, page));
   }
   while (!page->load_status) co_await page->loaded.Wait();
   CLEAT_CO_RETURN_IF_ERROR(*page->load_status);
   co_return page;
 }
 
-bool Image::EvictTablePage(uint64_t offset) {
-  context_.pages.EraseUnlessPinned({id_, offset / kTablePageSpanBytes});
-  return IsMapped(offset / kTablePageSpanBytes);
+Task<TablePages> Image::LoadPages(uint64_t first_index, uint64_t end_index) {
+  TablePages pages;
+  std::vector<std::pair<uint64_t, TablePages>> batches;  // The arguments of ReadPages.
+  for (uint64_t index = first_index; index < end_index; ++index) {
+    if (!IsMapped(index)) continue;
+    std::shared_ptr<CachedTablePage>& page = pages.emplace_back(context_.pages.Find({id_, index}));
+    if (page) continue;
+    page = std::make_shared<CachedTablePage>();
+    context_.pages.Insert({id_, index}, page);
+    if (batches.empty() || index - batches.back().first >= kItemsPerSlice) {
+      batches.emplace_back(index, TablePages());
+    }
+    auto& [batch_index, batch] = batches.back();
+    batch.resize(index - batch_index);
+    batch.push_back(page);
+  }
+  std::vector<Task<>> reads;
+  reads.reserve(batches.size());
+  for (auto& [index, batch] : batches) reads.push_back(ReadPages(index, std::move(batch)));
+  for (const Task<>& read : reads) co_await read;
+  for (const std::shared_ptr<CachedTablePage>& page : pages) {
+    while (!page->load_status) co_await page->loaded.Wait();
+  }
+  co_return pages;
+}
+
+Task<> Image::ReadPages(uint64_t first_index, TablePages pages) {
+  const Result<Buffer> bytes =
+      co_await ReadFile({first_index * kBlockBytes, pages.size() * kBlockBytes});
+  std::vector<Task<>> retries;
+  for (size_t position = 0; position < pages.size(); ++position) {
+    const std::shared_ptr<CachedTablePage> page = std::move(pages[position]);
+    const uint64_t index = first_index + position;
+    if (!page) continue;
+    // One bad sector fails a whole read.
+    if (bytes.status().code() == StatusCode::kIoError && pages.size() > 1) {
+      retries.push_back(ReadPages(index, TablePages(1, page)));
+      continue;
+    }
+    const PageGeneration generation = summary_.GetGeneration(index);
+    page->load_status =
+        bytes.ok() ? page->table.Decode(bytes->view().substr(position * kBlockBytes, kBlockBytes),
+                                        id_, index, generation)
+                   : bytes.status();
+    page->next_generation =
+        generation + std::min<int>(page->table.GetGenerationLead() + 1, kMaxGenerationLead);
+    // An update may have replaced the page meanwhile.
+    if (!page->load_status->ok() && context_.pages.Find({id_, index}) == page) {
+      context_.pages.Erase({id_, index});
+    }
+    page->loaded.NotifyAll();
+  }
+  for (const Task<>& retry : retries) co_await retry;
+}
+
+Task<TablePages> Image::ReloadTablePages(ByteRange range) {
+  const uint64_t first_index = range.offset / kTablePageSpanBytes;
+  const uint64_t end_index = AlignUp(range.end(), kTablePageSpanBytes) / kTablePageSpanBytes;
+  for (uint64_t index = first_index; index < end_index; ++index) {
+    if (IsMapped(index)) context_.pages.EraseUnlessPinned({id_, index});
+  }
+  return LoadPages(first_index, end_index);
 }
 
 Task<Result<VerifiedBytes>> Image::Read(ByteRange range) {

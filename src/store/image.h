@@ -71,6 +71,8 @@ struct CachedTablePage {
   Condition loaded;
 };
 
+using TablePages = std::vector<std::shared_ptr<CachedTablePage>>;
+
 // What the images of one shard share.
 struct ImageContext {
   ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes);
@@ -95,6 +97,7 @@ class Image {
 
   const ImageSummary& GetSummary() const { return summary_; }
   DiskScheduler& GetScheduler() const { return context_.scheduler; }
+  Clock& GetClock() const { return context_.clock; }
   const std::string& GetFileName() const { return file_name_; }
   // Whether the file is needed, and so whether its absence is damage.
   bool HasContents() const { return !summary_.mapped_pages.empty(); }
@@ -110,9 +113,9 @@ class Image {
   // For a block that Read reports as corrupt: returns the value of the BlockChecksum, with the
   // hash, that a good copy has, if that is known.
   Task<std::optional<uint32_t>> FindExpectedChecksum(uint64_t offset);
-  // Returns whether the block at `offset` has a table page, and makes the next access to that page
-  // read it from disk.
-  bool EvictTablePage(uint64_t offset);
+  // Reads from disk the table pages of the span `range`, except those that are pinned. All reads
+  // are concurrent. The pages that could be read stay cached while the result exists.
+  Task<TablePages> ReloadTablePages(ByteRange range);
   // Fails if the file is needed, and is truncated or persistently cannot be opened or created. The
   // Task may be dropped.
   Task<Status> CheckFile();
@@ -138,6 +141,11 @@ class Image {
   Task<Result<Buffer>> ReadFile(ByteRange file_range);
   // The page is mapped. A failure is not cached.
   Task<Result<std::shared_ptr<CachedTablePage>>> LoadPage(uint64_t page_index);
+  // As LoadPage for each mapped page of the interval, with one read for neighboring pages. Each
+  // result has its `load_status`.
+  Task<TablePages> LoadPages(uint64_t first_index, uint64_t end_index);
+  // Completes the load of `pages`, which are consecutive from `first_index`. Null ones are skipped.
+  Task<> ReadPages(uint64_t first_index, TablePages pages);
   Task<Result<VerifiedBytes>> ReadWithinPage(ByteRange range);
   Task<Result<VerifiedBytes>> ReadSlot(ByteRange range, const TablePage& table);
   Task<Result<VerifiedBytes>> ReadAndVerify(ByteRange range, BlockState slot,

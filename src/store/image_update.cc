@@ -41,6 +41,15 @@ Task<Status> FreeSlot(File& file, ByteRange range) {
 
 Task<Status> WaitForTable(Task<Result<TablePage*>> table) { co_return (co_await table).status(); }
 
+Task<Status> CountBlocks(Task<TablePages> load, uint64_t& block_count) {
+  for (const TablePages pages = co_await load; const auto& page : pages) {
+    // The count is a statistic, and the changes are durable already.
+    block_count += page->load_status->ok() ? page->table.CountAllocatedBlocks()
+                                           : kTablePageSpanBytes / kBlockBytes;
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 void ImageUpdate::MarkWritten(ByteRange range) {
@@ -346,15 +355,16 @@ void ImageUpdate::CollectDamage(uint64_t page_index, const TablePage& table) {
 
 Task<Status> ImageUpdate::RecountBlocks() {
   uint64_t block_count = 0;
-  uint64_t page_count = 0;
+  TaskWindow loads;
   for (uint64_t index = 0; index < kTablePageCount; ++index) {
     if (!image_.IsMapped(index)) continue;
-    const auto page = co_await image_.LoadPage(index);
-    // The count is a statistic, and the changes are durable already.
-    block_count +=
-        page.ok() ? (*page)->table.CountAllocatedBlocks() : kTablePageSpanBytes / kBlockBytes;
-    if (++page_count % kItemsPerSlice == 0) co_await WaitForSlice();
+    uint64_t end_index = index + kItemsPerSlice;
+    while (!image_.IsMapped(end_index - 1)) --end_index;
+    co_await Schedule(loads, (end_index - index) * kBlockBytes,
+                      [&] { return CountBlocks(image_.LoadPages(index, end_index), block_count); });
+    index = end_index - 1;
   }
+  CLEAT_CO_RETURN_IF_ERROR(co_await loads.Drain());
   image_.summary_.allocated_bytes = block_count * kBlockBytes;
   co_return Status();
 }

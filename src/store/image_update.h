@@ -70,7 +70,7 @@ class ImageUpdate {
   bool HasReadError() const { return has_read_error_; }
 
  private:
-  using Pages = std::vector<std::shared_ptr<CachedTablePage>>;
+  using Pages = TablePages;
 
   bool IsTracked(uint64_t page_index) const {
     return written_pages_[page_index] || image_.IsMapped(page_index);

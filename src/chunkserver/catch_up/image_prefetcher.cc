@@ -17,7 +17,8 @@ Task<Result<ImagePrefetcher::Step>> ImagePrefetcher::ReadNext() {
   if (examined.offset != requested.offset || examined.empty() || examined.end() > requested.end()) {
     co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
   }
-  if (examined.end() < requested.end()) {
+  const bool has_ended_early = examined.end() < requested.end();
+  if (has_ended_early) {
     if (!requests_.empty()) CLEAT_COVER("copy_prefetch_discarded");
     requests_.clear();
     next_offset_ = examined.end();
@@ -26,7 +27,15 @@ Task<Result<ImagePrefetcher::Step>> ImagePrefetcher::ReadNext() {
   // One empty step says little about the next, so the length grows by a bounded factor.
   const uint64_t received_bytes =
       std::max<uint64_t>(step.blocks.encoded.size(), expected_bytes_ / 8);
-  request_length_ = AlignUp(examined.length * expected_bytes_ / received_bytes, kBlockBytes);
+  // A step that ends early with few bytes has reached the source's limit of time or of table pages.
+  if (has_ended_early && received_bytes < expected_bytes_) {
+    max_request_length_ = examined.length / 2;
+  } else {
+    max_request_length_ = std::min(max_request_length_ + max_request_length_ / 8, kChunkBytes);
+  }
+  request_length_ =
+      AlignUp(std::min(examined.length * expected_bytes_ / received_bytes, max_request_length_),
+              kBlockBytes);
   StartRequests();
   co_return step;
 }

@@ -43,6 +43,7 @@ class ImagePrefetcher {
   uint64_t expected_bytes_;
   uint64_t next_offset_;  // The start of the next request.
   uint64_t request_length_ = kChunkBytes;
+  uint64_t max_request_length_ = kChunkBytes;
   size_t depth_ = 1;
   std::deque<Request> requests_;
 };
