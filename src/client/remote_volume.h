@@ -27,6 +27,7 @@ class RemoteVolume final : public Volume {
   WriterEpoch GetWriterEpoch() const override { return writer_epoch_; }
   uint64_t GetSizeBytes() const override { return router_.GetSizeBytes(); }
   Task<Status> RefreshSize(Duration timeout) override { return router_.RefreshSize(timeout); }
+  uint64_t GetMaxWriteBytes() const override { return router_.GetMaxWriteBytes(); }
   RequestId GetNextRequestId() const override { return writer_.GetNextRequestId(); }
 
   Task<Status> Write(uint64_t offset, Buffer data, Duration timeout,

@@ -43,6 +43,7 @@ Task<Status> Router::RefreshSize(Duration timeout, uint64_t required_size_bytes)
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   proto::GetRoutesRequest request;
   request.set_required_size_bytes(required_size_bytes);
+  request.set_needs_max_write_bytes(is_writer_);
   request.add_chunk_indexes(0);  // An empty list would select every chunk.
   return FetchRoutes(std::move(request), timeout);
 }
@@ -159,6 +160,9 @@ Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeo
 void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
   if (cluster_id_ == 0) cluster_id_ = routes.cluster_id();
   size_bytes_ = std::clamp(routes.size_bytes(), size_bytes_, kMaxVolumeBytes);
+  if (routes.max_write_bytes() != 0) {
+    max_write_bytes_ = std::min(max_write_bytes_, routes.max_write_bytes());
+  }
   if (failure_.ok()) throttle_.SetLimits(DecodeLimits(routes));
   PrimaryCaller::Listener& listener = *this;
   while (chunks_.size() * kChunkBytes < size_bytes_)

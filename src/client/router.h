@@ -23,6 +23,7 @@ class Router final : private PrimaryCaller::Listener {
   Rpc& GetRpc() { return cluster_.GetRpc(); }
   VolumeId GetVolumeId() const { return volume_id_; }
   uint64_t GetSizeBytes() const { return size_bytes_; }
+  uint64_t GetMaxWriteBytes() const { return max_write_bytes_; }
 
   // See PrimaryCaller::Call. The chunk lies within GetSizeBytes. Completes inline only with
   // GetFailure.
@@ -63,6 +64,8 @@ class Router final : private PrimaryCaller::Listener {
   uint64_t cluster_id_ = 0;  // Zero until a controller has named it.
   bool is_writer_;
   uint64_t size_bytes_ = 0;
+  // The lowest reported value: a new leader has not heard from every node yet.
+  uint64_t max_write_bytes_ = kMaxRequestBytes;
   Status failure_;
   Promise<> failed_;
   Status controller_error_;  // The result of the last call.

@@ -6,6 +6,7 @@
 #include "base/buffer.h"
 #include "base/byte_range.h"
 #include "base/ids.h"
+#include "base/product_limits.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "base/units.h"
@@ -47,6 +48,8 @@ class Volume {
   // The last known size. A request beyond it asks the controller before it fails (kOutOfRange).
   virtual uint64_t GetSizeBytes() const = 0;
   virtual Task<Status> RefreshSize(Duration timeout = kDefaultRequestTimeout) = 0;
+  // A longer write may fail with kTooLarge, because of a small log. RefreshSize may lower it.
+  virtual uint64_t GetMaxWriteBytes() const { return kMaxRequestBytes; }
 
   // The ID of the next call of Write or Discard. Each call takes one, even if it fails.
   virtual RequestId GetNextRequestId() const = 0;

@@ -241,6 +241,16 @@ void DescribeChunk(const ChunkState& chunk, proto::ChunkInfo& info) {
   }
 }
 
+// Covers all nodes, because a chunk can move to any. Returns zero if none has reported its limit.
+uint64_t FindMaxWriteBytes(const ClusterState& state) {
+  uint64_t limit_bytes = UINT64_MAX;
+  for (const NodeState* node : state.GetNodes()) {
+    const uint64_t node_bytes = node->session.stats.max_write_bytes();
+    if (node_bytes != 0 && !node->IsRemoved()) limit_bytes = std::min(limit_bytes, node_bytes);
+  }
+  return limit_bytes == UINT64_MAX ? 0 : limit_bytes;
+}
+
 // The routes of `relayed_indexes` also list the backups.
 proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint64_t> indexes,
                                 const absl::btree_set<uint64_t>& relayed_indexes = {}) {
@@ -446,6 +456,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   proto::VolumeRoutes routes = BuildRoutes(*volume, {});
   routes.set_writer_epoch(writer_epoch);
   routes.set_needs_size_check(request.obeys_size_check());
+  routes.set_max_write_bytes(FindMaxWriteBytes(context.state));
   co_return routes;
 }
 
@@ -497,8 +508,11 @@ Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& v
     if (request.required_size_bytes() > volume->record.size_bytes()) {
       CLEAT_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
     }
-    return BuildRoutes(*volume, {indexes.data(), static_cast<size_t>(indexes.size())},
-                       HandleUnansweredChunks(context, *volume, request, peer));
+    proto::VolumeRoutes routes =
+        BuildRoutes(*volume, {indexes.data(), static_cast<size_t>(indexes.size())},
+                    HandleUnansweredChunks(context, *volume, request, peer));
+    if (request.needs_max_write_bytes()) routes.set_max_write_bytes(FindMaxWriteBytes(state));
+    return routes;
   }
   // kNotFound ends the client's handle for good. An ID that this metadata never allocated was not
   // deleted: etcd has lost data, and a restore may follow.

@@ -107,7 +107,8 @@ Negotiation::Step Negotiation::HandleInfoOrGo(std::string_view data) const {
   if (!IsExportName(*name)) return MakeUnknownExportStep();
   const std::string block_sizes =
       EncodeFields(InfoType::kBlockSize, /*minimum*/ uint32_t{1},
-                   /*preferred*/ uint32_t{kBlockBytes}, /*maximum*/ uint32_t{kMaxRequestBytes});
+                   /*preferred*/ uint32_t{kBlockBytes},
+                   /*maximum*/ static_cast<uint32_t>(export_.max_payload_bytes));
   return {option_ == OptionType::kGo ? Action::kStartTransmission : Action::kContinue,
           EncodeReply(ReplyType::kInfo, EncodeFields(InfoType::kExport) + EncodeSizeAndFlags()) +
               EncodeReply(ReplyType::kInfo, EncodeFields(InfoType::kName) + export_.name) +

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/product_limits.h"
 #include "base/status.h"
 #include "nbd/protocol.h"
 
@@ -12,6 +13,7 @@ struct ExportInfo {
   std::string name;  // The empty name selects the export too.
   uint64_t size_bytes = 0;
   bool read_only = false;
+  uint64_t max_payload_bytes = kMaxRequestBytes;
   // The extensions that the client has asked for.
   bool has_structured_replies = false;
   bool has_block_status = false;

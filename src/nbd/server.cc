@@ -155,7 +155,8 @@ Task<Result<ExportInfo>> Server::GetExportFor(PeerIdentity peer) {
   }
   co_return ExportInfo{.name = options_.export_name,
                        .size_bytes = volume_.GetSizeBytes(),
-                       .read_only = volume_.GetWriterEpoch() == 0 || !kWriters.Contains(peer.role)};
+                       .read_only = volume_.GetWriterEpoch() == 0 || !kWriters.Contains(peer.role),
+                       .max_payload_bytes = AlignDown(volume_.GetMaxWriteBytes(), kBlockBytes)};
 }
 
 void Server::LogWarning(const Status& status) {

@@ -1,6 +1,7 @@
 #include "nbd/transmission.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/product_limits.h"
 
@@ -8,7 +9,7 @@ namespace cleat::nbd {
 namespace {
 
 // A quarter of the smallest log, so no chunkserver refuses it.
-constexpr uint64_t kMaxUnrepeatedBytes = 256 * kKiB;
+constexpr uint64_t kZeroWriteBytes = 256 * kKiB;
 
 // Linux delays the acknowledgment of one small segment by 40 ms, but not that of two.
 constexpr int kProbeSegmentCount = 2;
@@ -132,7 +133,7 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
       co_return QueueReply({EncodeBlockStatusReply(request, *run), {}, std::move(permit)});
     status = run.status();
   } else if (ModifiesVolume(request)) {
-    const auto repetition = GetBufferBytes(request) > kMaxUnrepeatedBytes
+    const auto repetition = WritesZeroData(request) && request.range.length > kZeroWriteBytes
                                 ? WriteOrder::Repetition::kPossible
                                 : WriteOrder::Repetition::kNever;
     std::optional<Task<Status>> probe;
@@ -162,38 +163,31 @@ Task<Status> Transmission::WritePayload(const Request& request, Buffer payload,
                                         uint32_t payload_crc) {
   size_t& write_count = write_counts_[(request.flags & kCommandFlagFua) != 0 ? 1 : 0];
   const WriteOptions options{payload_crc, /*is_serial=*/write_count++ == 0};
-  const Status status = co_await WriteData(request.range.offset, std::move(payload), options);
+  const Status status =
+      co_await volume_.Write(request.range.offset, std::move(payload), kNoTimeout, options);
   --write_count;
   co_return status;
 }
 
-// A chunkserver with a small log accepts less than the advertised maximum. NBD does not promise
-// atomicity, so such a write is repeated in halves.
-Task<Status> Transmission::WriteData(uint64_t offset, Buffer data, WriteOptions options) {
-  const Status status = co_await volume_.Write(offset, data, kNoTimeout, options);
-  if (status.code() != StatusCode::kTooLarge || data.size() <= kMaxUnrepeatedBytes)
-    co_return status;
-  const uint64_t half_bytes = AlignUp(data.size() / 2, kBlockBytes);
-  CLEAT_CO_RETURN_IF_ERROR(co_await WriteData(offset, data.Slice(0, half_bytes)));
-  co_return co_await WriteData(offset + half_bytes,
-                               data.Slice(half_bytes, data.size() - half_bytes));
-}
-
-// All writes are issued before the first suspension, so no later request comes between them.
+// The discard makes a request of several writes atomic: they only allocate the range. They have a
+// window, so that they leave the volume's limits to other connections.
 Task<Status> Transmission::WriteZeros(ByteRange range) {
-  const Buffer zeros = Buffer::Allocate(std::min(range.length, kMaxRequestBytes));
+  if (range.length > kZeroWriteBytes) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await volume_.Discard(range, kNoTimeout));
+  }
+  const Buffer zeros = Buffer::Allocate(std::min(range.length, kZeroWriteBytes));
   std::fill_n(zeros.data(), zeros.size(), '\0');
-  std::vector<Task<Status>> writes;
+  std::deque<Task<Status>> writes;
   for (uint64_t offset = range.offset; offset < range.end(); offset += zeros.size()) {
+    if (writes.size() * kZeroWriteBytes == kMaxRequestBytes) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await writes.front());
+      writes.pop_front();
+    }
     const uint64_t length = std::min(zeros.size(), range.end() - offset);
-    writes.push_back(WriteData(offset, zeros.Slice(0, length)));
+    writes.push_back(volume_.Write(offset, zeros.Slice(0, length), kNoTimeout));
   }
-  Status first_error;
-  for (const Task<Status>& write : writes) {
-    const Status status = co_await write;
-    if (first_error.ok()) first_error = status;
-  }
-  co_return first_error;
+  for (const Task<Status>& write : writes) CLEAT_CO_RETURN_IF_ERROR(co_await write);
+  co_return Status();
 }
 
 std::string Transmission::EncodeHeader(const Request& request, ErrorCode error) const {

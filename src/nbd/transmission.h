@@ -46,7 +46,6 @@ class Transmission {
   Task<> Execute(Request request, Buffer payload, uint32_t payload_crc, Semaphore::Permit permit);
   Task<Status> IssueModification(const Request& request, Buffer payload, uint32_t payload_crc);
   Task<Status> WritePayload(const Request& request, Buffer payload, uint32_t payload_crc);
-  Task<Status> WriteData(uint64_t offset, Buffer data, WriteOptions options = {});
   Task<Status> WriteZeros(ByteRange range);
   std::string EncodeHeader(const Request& request, ErrorCode error) const;
   // Omits the bytes that a probe has sent.

@@ -11,7 +11,7 @@
 namespace cleat::nbd {
 
 // Keeps overlapping writes and discards in order of arrival. The volume orders its calls, but a
-// write that it refuses as too large is issued again in parts, after later requests have arrived,
+// large request to write zeros is issued in parts, after later requests have arrived,
 // and a write may first wait for proof that its client exists.
 // Not thread-safe.
 class WriteOrder {

@@ -55,21 +55,24 @@ def test_nbd_accepts_its_advertised_maximum_with_small_logs(cluster: Cluster) ->
     with serve_nbd(cluster.config, cluster.create_volume("data")) as server:
         handle = server.connect()
         payload = random.Random(1).randbytes(handle.get_block_size(nbd.SIZE_MAXIMUM))
+        assert len(payload) == 4 << 20
         handle.pwrite(payload, 5)
-        zeroed_bytes = len(LARGE_PAYLOAD) + 1
+        zeroed_bytes = len(payload) // 2 + 1
         handle.zero(zeroed_bytes, 5, nbd.CMD_FLAG_NO_HOLE)
         assert handle.pread(len(payload), 5) == bytes(zeroed_bytes) + payload[zeroed_bytes:]
 
 
-def test_nbd_keeps_the_order_of_a_write_that_is_repeated_in_halves(cluster: Cluster) -> None:
+def test_nbd_keeps_the_order_of_zeros_that_are_written_in_parts(cluster: Cluster) -> None:
     with serve_nbd(cluster.config, cluster.create_volume("data")) as server:
         handle = server.connect()
-        cookies = [handle.aio_pwrite(LARGE_PAYLOAD, 0), handle.aio_pwrite(b"later", 0),
-                   handle.aio_pwrite(b"L", 0), handle.aio_trim(1, 1)]
+        cookies = [handle.aio_pwrite(b"oldest", 0),
+                   handle.aio_zero(len(LARGE_PAYLOAD), 0, flags=nbd.CMD_FLAG_NO_HOLE),
+                   handle.aio_pwrite(b"later", 0), handle.aio_pwrite(b"L", 0),
+                   handle.aio_trim(1, 1)]
         while handle.aio_in_flight():
             handle.poll(-1)
         assert all(handle.aio_command_completed(cookie) for cookie in cookies)
-        assert handle.pread(6, 0) == b"L\0terx"
+        assert handle.pread(6, 0) == b"L\0ter\0"
 
 
 def test_replica_catches_up_past_a_record_that_exceeds_its_log(cluster: Cluster) -> None:

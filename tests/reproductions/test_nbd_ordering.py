@@ -95,27 +95,36 @@ def test_delayed_nbd_write_overwrites_successor(variant):
     check_outcome(data == b"NEW!", summary)
 
 
-def test_large_nbd_write_is_torn():
-    """K5: `cleat nbd` is killed during a write that exceeds a quarter of `log_size`. Control: a
-    larger log."""
+@pytest.mark.parametrize("variant", ["advertised", "oversized", "zeros"])
+def test_large_nbd_write_is_torn(variant):
+    """K5: with a small log, `cleat nbd` is killed during a write of the advertised maximum, of
+    32 MiB, or of zeros without a hole. Control: a larger log."""
     cluster = start_cluster(
         "--log-size", "128MiB" if IS_CONTROL else "16MiB", "--bulk-write-latency", "20ms"
     )
     cluster.create_volume()
     uri, server = start_nbd_server(cluster)
     handle, reader = connect_nbd(uri), Volume()
-    cookie = handle.aio_pwrite(make_buffer(b"N" * 32 * MIB), 0)
-    start_thread(wait_for_command, handle, cookie, 60)
+    handle.set_strict_mode(0)
+    size = handle.get_block_size(nbd.SIZE_MAXIMUM) if variant == "advertised" else 32 * MIB
+    for offset in range(0, size, MIB):
+        handle.pwrite(b"O" * MIB, offset)
+    if variant == "zeros":
+        cookie = handle.aio_zero(size, 0, flags=nbd.CMD_FLAG_NO_HOLE)
+    else:
+        cookie = handle.aio_pwrite(make_buffer(b"N" * size), 0)
+    results = []
+    start_thread(lambda: results.append(wait_for_command(handle, cookie, 60)))
     assert poll_until(
-        lambda: reader.read_range(0, 1)[1] == b"N", interval_s=0.001
+        lambda: results or reader.read_range(0, 1)[1] != b"O", interval_s=0.001
     ), "the write did not begin"
+    is_refused = results == ["EINVAL"]
+    assert variant == "oversized" or not is_refused
     server.kill()
-    status, data = Volume(is_writer=True).read_range(0, 32 * MIB)
-    summary = (
-        f"expected 0 or 32 MiB of the write; the read gave '{status}' and"
-        f" {data.count(b'N') / MIB:.0f} MiB"
-    )
-    check_outcome(data.count(b"N") in (0, len(data)), summary)
+    status, data = Volume(is_writer=True).read_range(0, size)
+    old_size, expected_size = data.count(b"O"), size if is_refused else 0
+    summary = f"expected {expected_size} old bytes; the read gave '{status}' and {old_size}"
+    check_outcome(status == "ok" and old_size == expected_size, summary)
 
 
 def read_volume(uri):

@@ -68,6 +68,7 @@ Task<> ReportBuilder::Collect(bool is_periodic) {
 
 void ReportBuilder::Update(ShardReport report) {
   const Instant now = context_.Now();
+  max_write_bytes_ = report.store.max_payload_bytes;
   copies_ = std::move(report.copies);
   damaged_chunks_ = std::move(report.damaged_chunks);
   damaged_chunks_.resize(std::min(damaged_chunks_.size(), kMaxReportedDamagedChunks));
@@ -182,6 +183,7 @@ void ReportBuilder::AddIrregularReplicas(proto::IrregularReplicas& list) const {
 
 void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   stats.MergeFrom(periodic_stats_);
+  stats.set_max_write_bytes(max_write_bytes_);
   stats.set_saved_records_version(archive_.GetSavedVersion());
   stats.set_is_unconfirmed_copy(context_.identity.is_unconfirmed_copy());
   stats.set_disk_replacement_version(context_.identity.replacement_version());

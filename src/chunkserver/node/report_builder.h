@@ -49,6 +49,7 @@ class ReportBuilder {
   absl::btree_map<ChunkId, PrimaryState> primaries_;
   absl::btree_set<ChunkId> changed_primaries_;
   absl::btree_map<ChunkId, IrregularReplica> irregular_;
+  uint64_t max_write_bytes_ = 0;
   std::vector<CopyReport> copies_;
   std::vector<ChunkId> damaged_chunks_;
   Duration log_write_latency_{};

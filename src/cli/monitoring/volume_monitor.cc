@@ -14,6 +14,7 @@ class MeasuredVolume final : public Volume {
   WriterEpoch GetWriterEpoch() const override { return volume_->GetWriterEpoch(); }
   uint64_t GetSizeBytes() const override { return volume_->GetSizeBytes(); }
   Task<Status> RefreshSize(Duration timeout) override { return volume_->RefreshSize(timeout); }
+  uint64_t GetMaxWriteBytes() const override { return volume_->GetMaxWriteBytes(); }
   RequestId GetNextRequestId() const override { return volume_->GetNextRequestId(); }
   void DisableWriteCancellation() override { volume_->DisableWriteCancellation(); }
   Task<bool> IsChunkFull(uint64_t chunk_index) override {
