@@ -6,6 +6,8 @@
 
 **Cause.** The program prints its final error through stdio, which bypasses the log's queue.
 
-**State.** Open, and no fix was tried.
+**Fix.** The final error of every command goes through the queue, which now stays in use until the exit.
 
-**Test.** `test_blocked_stderr_prevents_error_exit`, an expected failure.
+**Cost.** With a blocked stderr, the exit takes 1 s more, and the message is lost.
+
+**Test.** `test_blocked_stderr_prevents_error_exit`.

@@ -218,9 +218,9 @@ int RunCommandLine(int argument_count, char** arguments) {
   Status status = program.selected_action(global);
   if ((fflush(stdout) != 0 || ferror(stdout)) && status.ok())
     status = Status::FromErrno(errno, "cannot write output");
-  if (status.ok()) return 0;
-  fmt::print(stderr, "cleat: {}\n", status);
-  return kFailureExitStatus;
+  if (!status.ok()) WriteLogText(fmt::format("cleat: {}\n", status));
+  DrainLog();
+  return status.ok() ? 0 : kFailureExitStatus;
 }
 
 }  // namespace cleat

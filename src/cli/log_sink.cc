@@ -54,8 +54,7 @@ class LogQueue {
 
   void Drain() {
     std::unique_lock lock(mutex_);
-    const auto is_drained = [this] { return lines_.empty() && !is_writing_; };
-    if (changed_.wait_for(lock, kLogDrainTimeout, is_drained)) is_queueing_ = false;
+    changed_.wait_for(lock, kLogDrainTimeout, [this] { return lines_.empty() && !is_writing_; });
   }
 
  private:
@@ -96,6 +95,8 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
 spdlog::sink_ptr CreateLogSink() { return std::make_shared<StderrSink>(); }
 
 void StartLogThread() { LogQueue::GetInstance().Start(); }
+
+void WriteLogText(std::string_view text) { LogQueue::GetInstance().AddLine(text); }
 
 void DrainLog() { LogQueue::GetInstance().Drain(); }
 
