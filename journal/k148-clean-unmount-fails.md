@@ -6,6 +6,8 @@
 
 **Cause.** `TrimFreeSpace` continues for 2 s after the unmount. Its fenced discard becomes the write queue's failure, which `Close` returns.
 
-**State.** Open, and no fix was tried. `282ee11` does not have it.
+**Fix.** A discard of free space is no longer one of the queue's requests, so its failure is not the mount's. The exit status depends only on the final sync.
 
-**Test.** `test_clean_unmount_fails_during_trim`, an expected failure.
+**Cost.** None: the next mount repeats such a discard.
+
+**Tests.** `test_clean_unmount_fails_during_trim` and `DiscardTest.FencedTrimIsNoFailure`.

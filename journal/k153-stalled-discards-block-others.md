@@ -7,6 +7,10 @@
 **Cause.** Their discards hold all 64 slots of `WriteQueue::SendDeferredDiscards`. Another file's zeroing stays deferred, and later journal entries
 wait for it.
 
-**State.** Open, and no fix was tried. `282ee11` does not have it.
+**Fix.** `DiscardScheduler` has a queue for each file and chunk. The queues share the 64 slots, and each has at least one. Discards of free space
+take none of the write queue's capacity. Two siblings went with it: `syncfs` waited for those discards, and a write that lacked space waited for
+all deleted extents instead of the first that suffice.
 
-**Test.** `test_deletion_on_stalled_chunk_blocks_healthy_chunks`, an expected failure.
+**Cost.** A deletion can have one incomplete discard in every chunk.
+
+**Tests.** `test_deletion_on_stalled_chunk_blocks_healthy_chunks` and `tests/unit/fs/discard_test.cc`.

@@ -11,9 +11,6 @@ namespace {
 constexpr size_t kMaxQueuedRequests = 128;
 constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr uint64_t kReserveFactor = 2;
-// One operation starts a discard for each of any number of extents. This leaves capacity for
-// writes.
-constexpr size_t kMaxSentDiscards = kMaxQueuedRequests / 2;
 constexpr Duration kNoSpaceWarningInterval = 10s;
 // PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
 constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
@@ -50,29 +47,45 @@ void WriteQueue::StartWrite(uint64_t offset, Buffer data, Dependents dependents)
 
 void WriteQueue::StartDiscard(ByteRange range, Dependents dependents) {
   recent_writes_.RecordWrite(range, {});
-  deferred_discards_.push_back({range, dependents});
+  const auto discard = deferred_discards_.insert(deferred_discards_.end(), {range, dependents});
+  discard->is_deferred = std::make_shared<bool>(true);
   ++deferred_discard_counts_[dependents.inode];
-  if (!discard_sender_.IsRunning()) discard_sender_ = SendDeferredDiscards();
+  discard_scheduler_.AddDiscard(dependents.inode, range,
+                                [this, discard, is_deferred = discard->is_deferred] {
+                                  return *is_deferred ? RunDeferredDiscard(discard) : Task<>();
+                                });
 }
 
-Task<> WriteQueue::SendDeferredDiscards() {
-  while (!deferred_discards_.empty()) {
-    if (sent_discard_count_ < kMaxSentDiscards) {
-      tasks_.Add(RunDeferredDiscard(deferred_discards_.begin()));
-    } else {
-      co_await discard_completed_.Wait();
-    }
-  }
+Task<> WriteQueue::DiscardUnusedRange(ByteRange range) {
+  if (!failure_.ok()) co_return;
+  recent_writes_.RecordWrite(range, {});
+  std::ignore = co_await SendRequest(range, {}, {});
+}
+
+void WriteQueue::ScheduleUnusedRangeDiscard(ByteRange range, std::function<void()> on_sent) {
+  ++unused_range_count_;
+  discard_scheduler_.AddDiscard(/*inode=*/0, range, [this, range, on_sent = std::move(on_sent)] {
+    Task<> discard = RunUnusedRangeDiscard(range);
+    on_sent();
+    return discard;
+  });
+}
+
+Task<> WriteQueue::RunUnusedRangeDiscard(ByteRange range) {
+  co_await DiscardUnusedRange(range);
+  if (--unused_range_count_ == 0) unused_ranges_discarded_.NotifyAll();
+}
+
+Task<> WriteQueue::WaitForUnusedRangeDiscards() {
+  while (unused_range_count_ > 0) co_await unused_ranges_discarded_.Wait();
 }
 
 Task<> WriteQueue::RunDeferredDiscard(RequestList::iterator discard) {
   const InodeNumber inode = discard->dependents.inode;
   if (--deferred_discard_counts_[inode] == 0) deferred_discard_counts_.erase(inode);
   requests_.splice(requests_.end(), deferred_discards_, discard);
-  ++sent_discard_count_;
-  co_await RunRequest(discard, {}, {});
-  --sent_discard_count_;
-  discard_completed_.NotifyAll();
+  *discard->is_deferred = false;
+  return RunRequest(discard, {}, {});
 }
 
 Task<Status> WriteQueue::WriteAndWait(uint64_t offset, Buffer data) {

@@ -7,6 +7,7 @@
 #include "base/synchronization.h"
 #include "base/task_group.h"
 #include "client/volume.h"
+#include "fs/discard_scheduler.h"
 #include "fs/recent_writes.h"
 #include "fs/records.h"
 #include "io/clock.h"
@@ -34,6 +35,14 @@ class WriteQueue {
   void StartDiscard(ByteRange range, Dependents dependents);
   Task<Status> WriteAndWait(uint64_t offset, Buffer data);
 
+  // These discard a range that no file uses, only to return its space to the cluster. No sync waits
+  // for such a request, it takes no capacity, and its failure is not the queue's. The first sends
+  // it at once. The second calls `on_sent` when it has, and the range may then be written again.
+  Task<> DiscardUnusedRange(ByteRange range);
+  void ScheduleUnusedRangeDiscard(ByteRange range, std::function<void()> on_sent);
+  // Waits until no scheduled one is incomplete.
+  Task<> WaitForUnusedRangeDiscards();
+
   // These wait for the matching requests started before the call, and return GetFailure().
   Task<Status> WaitForRange(ByteRange range);
   Task<Status> WaitForInode(InodeNumber inode);
@@ -57,12 +66,13 @@ class WriteQueue {
     Dependents dependents;
     bool has_payload = false;
     Condition completed;
+    std::shared_ptr<bool> is_deferred;  // Set for a discard. Outlives the request.
   };
 
   using RequestList = std::list<Request>;
 
-  Task<> SendDeferredDiscards();
   Task<> RunDeferredDiscard(RequestList::iterator discard);
+  Task<> RunUnusedRangeDiscard(ByteRange range);
   // These discard the range if `data` is empty.
   Task<> RunRequest(RequestList::iterator request, Buffer data, WriteOptions options);
   Task<Status> SendRequest(ByteRange range, Buffer data, WriteOptions options);
@@ -75,15 +85,15 @@ class WriteQueue {
   RequestList requests_;  // Those that have been sent.
   RequestList deferred_discards_;
   std::unordered_map<InodeNumber, size_t> deferred_discard_counts_;  // Without zeros.
-  size_t sent_discard_count_ = 0;
-  Condition discard_completed_;
+  size_t unused_range_count_ = 0;
+  Condition unused_ranges_discarded_;
   std::set<uint64_t> full_chunk_indexes_;
   RecentWrites recent_writes_;
   uint64_t payload_bytes_ = 0;
   Condition capacity_freed_;
   Instant next_warning_time_;
   TaskGroup tasks_;
-  Task<> discard_sender_;
+  DiscardScheduler discard_scheduler_;
 };
 
 }  // namespace cleat::cleatfs

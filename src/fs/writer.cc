@@ -3,6 +3,15 @@
 #include "base/product_limits.h"
 
 namespace cleat::cleatfs {
+namespace {
+
+// A trim's requests count against the volume's IOPS limit, and take longer once that is reached. So
+// each step is followed by a pause of this multiple of its duration, within these bounds.
+constexpr int kTrimPauseFactor = 10;
+constexpr Duration kMinTrimPause = 20ms;
+constexpr Duration kMaxTrimPause = 1s;
+
+}  // namespace
 
 Task<Result<std::unique_ptr<Writer>>> Writer::Open(Volume& volume, Clock& clock) {
   JournalReader journal(volume);
@@ -20,6 +29,7 @@ Task<Result<std::unique_ptr<Writer>>> Writer::Open(Volume& volume, Clock& clock)
 
 Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space)
     : FileSystem(volume),
+      clock_(clock),
       queue_(volume, clock),
       journal_(std::move(state), queue_),
       free_space_(std::move(free_space)) {}
@@ -87,10 +97,13 @@ Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
   ++reclamation_count_;
   if ((co_await journal_.WaitUntilDurable(journal_.GetLastChange())).ok()) {
     for (const Extent& extent : extents) {
-      while (!queue_.HasCapacity(/*inode=*/0)) co_await queue_.WaitForAnyCompletion();
+      ++reclamation_count_;
       // Only to return the space to the cluster: its next file does not rely on zeros.
-      queue_.StartDiscard(extent.volume_range, {});
-      free_space_.FreeRange(extent.volume_range);
+      queue_.ScheduleUnusedRangeDiscard(extent.volume_range, [this, range = extent.volume_range] {
+        free_space_.FreeRange(range);
+        --reclamation_count_;
+        reclaimed_.NotifyAll();
+      });
     }
   }
   --reclamation_count_;
@@ -99,7 +112,14 @@ Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
 
 Task<> Writer::TrimFreeSpace() {
   const uint64_t end = free_space_.GetEndOffset();
+  Instant step_time = clock_.Now();
   for (uint64_t offset = 0; queue_.GetFailure().ok();) {
+    if (offset > 0 && is_trim_paced_ && !queue_.HasLackedSpace()) {
+      const Task<> unpaced = trim_unpaced_.Wait();
+      const Duration pause = (clock_.Now() - step_time) * kTrimPauseFactor;
+      co_await WaitWithTimeout(clock_, unpaced, std::clamp(pause, kMinTrimPause, kMaxTrimPause));
+    }
+    step_time = clock_.Now();
     const ByteRange range = free_space_.FindFirstRange(ByteRange::FromBounds(offset, end));
     if (range.empty()) co_return;
     const Result<LeadingRun> run = co_await GetVolume().FindLeadingRun(range);
@@ -110,9 +130,13 @@ Task<> Writer::TrimFreeSpace() {
     const ByteRange stored = free_space_.FindFirstRange({range.offset, run->length});
     if (stored.empty()) continue;
     offset = stored.end();
-    queue_.StartDiscard(stored, {});
-    std::ignore = co_await queue_.WaitForRange(stored);
+    co_await queue_.DiscardUnusedRange(stored);
   }
+}
+
+void Writer::StopTrimPacing() {
+  is_trim_paced_ = false;
+  trim_unpaced_.NotifyAll();
 }
 
 Task<Errno> Writer::Sync(InodeNumber number) {
@@ -138,7 +162,8 @@ Task<Status> Writer::SyncAll() {
 Task<Status> Writer::Close() {
   CLEAT_CO_RETURN_IF_ERROR(co_await SyncAll());
   while (reclamation_count_ > 0) co_await reclaimed_.Wait();
-  co_return co_await queue_.WaitForRange({0, kMaxVolumeBytes});
+  co_await queue_.WaitForUnusedRangeDiscards();
+  co_return Status();
 }
 
 }  // namespace cleat::cleatfs

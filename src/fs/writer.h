@@ -80,8 +80,11 @@ class Writer final : public FileSystem {
   // Waits for every earlier change.
   Task<Status> SyncAll();
   // Returns to the cluster whatever it stores in free space, as after a crash between a truncation
-  // and its discards. Runs beside other operations, one request at a time, and may be cancelled.
+  // and its discards. Runs beside other operations, one request at a time and with pauses. It may
+  // be cancelled.
   Task<> TrimFreeSpace();
+  // For when no other operation follows.
+  void StopTrimPacing();
   // As SyncAll, and waits until the space of deleted files is returned. No change may follow.
   Task<Status> Close();
 
@@ -92,7 +95,11 @@ class Writer final : public FileSystem {
     ChangeNumber last_time_change = 0;
     ChangeNumber last_partial_truncation = 0;  // The last that left truncated bytes mapped.
     bool has_unsaved_times = false;
+    bool is_zeroing = false;  // A DataChange is suspended.
   };
+
+  // Suspends only in ZeroExtents, before it has any effect.
+  using DataChange = std::function<Task<Errno>()>;
 
   const Superblock& GetSuperblock() const override { return journal_.GetSuperblock(); }
   Task<Result<Buffer>> ReadVolume(ByteRange range) override;
@@ -119,32 +126,37 @@ class Writer final : public FileSystem {
   // Runs `change` as soon as the journal and the queue have capacity. It may overwrite truncated
   // bytes in place, so it also waits until no crash can undo their truncation. Fails with ENOSPC
   // instead if a write of `checked_range` lacks space in the cluster.
-  Task<Errno> RunDataChange(InodeNumber number, std::function<Errno()> change,
-                            ByteRange checked_range = {});
-  // As RunDataChange. If `change` returns ENOSPC, looks for more space and runs it once more.
-  Task<Errno> RunAllocatingChange(InodeNumber number, std::function<Errno()> change,
+  Task<Errno> RunDataChange(InodeNumber number, DataChange change, ByteRange checked_range = {});
+  // As RunDataChange. If `change` returns ENOSPC, looks for more space and runs it again.
+  Task<Errno> RunAllocatingChange(InodeNumber number, DataChange change,
                                   ByteRange checked_range = {});
   // Whether a write of `range` would go to a chunk that is known to be full.
   Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
-  Errno StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
-  Errno StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
-  Errno StartPunchHole(InodeNumber number, ByteRange range);
-  Errno StartAttributeChange(InodeNumber number, const AttributeChanges& changes);
+  Task<Errno> StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
+  Task<Errno> StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
+  Task<Errno> StartPunchHole(InodeNumber number, ByteRange range);
+  Task<Errno> StartAttributeChange(InodeNumber number, const AttributeChanges& changes);
   // Takes free space for the holes of `range`. Returns nothing if there is too little.
   std::optional<ExtentMap> ReserveExtents(InodeNumber number, ByteRange range);
   uint64_t ChoosePreferredOffset(InodeNumber number, uint64_t file_offset) const;
-  // Zeroes the bytes of `extents` in `file_range`, before the next journal entry exposes them.
-  void ZeroRange(InodeNumber number, const ExtentMap& extents, ByteRange file_range);
-  // Zeroes the mapped bytes from the end of the file to `end`, whose contents are arbitrary.
-  void ZeroPastEnd(InodeNumber number, uint64_t end);
+  // Returns the mapped bytes from the end of the file to `end`, whose contents are arbitrary.
+  std::vector<Extent> FindExtentsPastEnd(InodeNumber number, uint64_t end) const;
+  // Zeroes `extents` before the next journal entry exposes them. Every file's entries would wait
+  // for those discards, so it waits itself if they are many. Frees `reserved` unless it succeeds.
+  Task<Errno> ZeroExtents(InodeNumber number, const std::vector<Extent>& extents,
+                          const ExtentMap& reserved);
   void MarkModified(InodeNumber number);
 
+  Clock& clock_;
   WriteQueue queue_;
   JournalWriter journal_;
   FreeSpace free_space_;
   std::unordered_map<InodeNumber, InodeState> inode_states_;
   uint64_t reclamation_count_ = 0;
   Condition reclaimed_;
+  Condition zeroing_finished_;
+  bool is_trim_paced_ = true;
+  Condition trim_unpaced_;
   TaskGroup reclamations_;
 };
 

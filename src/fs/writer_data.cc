@@ -1,5 +1,7 @@
 // The Writer's operations on file contents and attributes.
 
+#include <absl/cleanup/cleanup.h>
+
 #include <bit>
 
 #include "base/product_limits.h"
@@ -10,6 +12,8 @@ namespace {
 
 constexpr uint64_t kMaxAllocationUnitBytes = 16 * kMiB;
 constexpr uint32_t kPermissionBits = 07777;
+// The most discards of one change that a journal entry waits for.
+constexpr uint64_t kMaxJournalDiscards = 16;
 
 ByteRange AlignOutward(ByteRange range, uint64_t alignment) {
   return ByteRange::FromBounds(AlignDown(range.offset, alignment), AlignUp(range.end(), alignment));
@@ -50,6 +54,10 @@ void AddExtentRecords(Transaction& transaction, InodeNumber number, const Extent
   for (const Extent& extent : extents.FindExtents()) transaction.MapExtent(number, extent);
 }
 
+void AppendExtents(std::vector<Extent>& result, const ExtentMap& extents, ByteRange file_range) {
+  std::ranges::copy(extents.FindExtents(file_range), std::back_inserter(result));
+}
+
 }  // namespace
 
 Errno Writer::CheckFileRange(InodeNumber number, ByteRange range) const {
@@ -61,8 +69,7 @@ Errno Writer::CheckFileRange(InodeNumber number, ByteRange range) const {
 
 // The conditions are tested in the coroutine that runs `change`. A caller would resume only after
 // every other waiter had passed the same test.
-Task<Errno> Writer::RunDataChange(InodeNumber number, std::function<Errno()> change,
-                                  ByteRange checked_range) {
+Task<Errno> Writer::RunDataChange(InodeNumber number, DataChange change, ByteRange checked_range) {
   const auto may_lack_space = [&] { return !checked_range.empty() && queue_.HasLackedSpace(); };
   while (true) {
     if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) co_return ENOSPC;
@@ -74,24 +81,42 @@ Task<Errno> Writer::RunDataChange(InodeNumber number, std::function<Errno()> cha
       co_await journal_.WaitForCapacity();
     } else if (!journal_.IsDurable(truncation)) {
       std::ignore = co_await journal_.WaitUntilDurable(truncation);
+    } else if (GetInodeState(number).is_zeroing) {
+      co_await zeroing_finished_.Wait();
     } else {
-      co_return change();
+      break;
     }
   }
+  const Task<Errno> result = change();
+  if (result.IsDone()) co_return co_await result;
+  inode_states_[number].is_zeroing = true;
+  AddReference(number);
+  const absl::Cleanup finish = [&] {
+    inode_states_[number].is_zeroing = false;
+    zeroing_finished_.NotifyAll();
+    DropReferences(number, 1);
+  };
+  co_return co_await result;
 }
 
-Task<Errno> Writer::RunAllocatingChange(InodeNumber number, std::function<Errno()> change,
+Task<Errno> Writer::RunAllocatingChange(InodeNumber number, DataChange change,
                                         ByteRange checked_range) {
   bool has_run = false;
-  const std::function<Errno()> first_attempt = [&] {
+  const DataChange attempt = [&] {
     has_run = true;
     return change();
   };
-  const Errno error = co_await RunDataChange(number, first_attempt, checked_range);
+  Errno error = co_await RunDataChange(number, attempt, checked_range);
   if (error != ENOSPC || !has_run) co_return error;
   co_await RefreshVolumeSize(kNoTimeout);  // ENOSPC stops a database, and waiting does not.
-  while (reclamation_count_ > 0) co_await reclaimed_.Wait();
-  co_return co_await RunDataChange(number, change, checked_range);
+  while (true) {
+    const bool is_last_attempt = reclamation_count_ == 0;
+    const Task<> reclaimed = is_last_attempt ? Task<>() : reclaimed_.Wait();
+    has_run = false;
+    error = co_await RunDataChange(number, attempt, checked_range);
+    if (error != ENOSPC || !has_run || is_last_attempt) co_return error;
+    co_await reclaimed;
+  }
 }
 
 Task<Errno> Writer::Write(InodeNumber number, uint64_t offset, Buffer data) {
@@ -120,26 +145,34 @@ Task<bool> Writer::LacksClusterSpace(InodeNumber number, ByteRange range) {
   co_return false;
 }
 
-Errno Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data) {
+Task<Errno> Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data) {
   const ByteRange range = {offset, data.size()};
-  if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) return error;
+  if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) {
+    co_return error;
+  }
   const Inode& inode = GetInode(number);
   std::vector<Extent> parts = inode.extents.FindExtents(range);
   const bool has_holes = !inode.extents.FindHoles(range).empty();
   const bool changes_metadata = has_holes || range.end() > inode.attributes.size_bytes;
 
-  Transaction transaction;
+  ExtentMap reserved;
   if (has_holes) {
     auto extents = ReserveExtents(number, AlignOutward(range, ChooseAllocationUnit(offset)));
     if (!extents) extents = ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
-    if (!extents) return ENOSPC;
-    AddExtentRecords(transaction, number, *extents);
-    // These do not overlap the write, so it does not queue behind them.
-    ZeroRange(number, *extents, {0, offset});
-    ZeroRange(number, *extents, ByteRange::FromBounds(range.end(), inode.attributes.size_bytes));
-    std::ranges::copy(extents->FindExtents(range), std::back_inserter(parts));
+    if (!extents) co_return ENOSPC;
+    reserved = *std::move(extents);
   }
-  ZeroPastEnd(number, offset);
+  Transaction transaction;
+  if (changes_metadata) {
+    // These do not overlap the write, so it does not queue behind them.
+    std::vector<Extent> exposed = FindExtentsPastEnd(number, offset);
+    AppendExtents(exposed, reserved, {0, offset});
+    AppendExtents(exposed, reserved,
+                  ByteRange::FromBounds(range.end(), inode.attributes.size_bytes));
+    if (const Errno error = co_await ZeroExtents(number, exposed, reserved)) co_return error;
+    AddExtentRecords(transaction, number, reserved);
+    AppendExtents(parts, reserved, range);
+  }
   for (const Extent& part : parts) {
     queue_.StartWrite(part.volume_range.offset,
                       data.Slice(part.file_offset - offset, part.volume_range.length),
@@ -151,26 +184,29 @@ Errno Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data
   } else {
     MarkModified(number);
   }
-  return 0;
+  co_return 0;
 }
 
 Task<Errno> Writer::Allocate(InodeNumber number, ByteRange range, bool keep_size) {
   return RunAllocatingChange(number, [=, this] { return StartAllocate(number, range, keep_size); });
 }
 
-Errno Writer::StartAllocate(InodeNumber number, ByteRange range, bool keep_size) {
-  if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) return error;
+Task<Errno> Writer::StartAllocate(InodeNumber number, ByteRange range, bool keep_size) {
+  if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) {
+    co_return error;
+  }
   const auto extents = ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
-  if (!extents) return ENOSPC;
+  if (!extents) co_return ENOSPC;
+  const uint64_t size_bytes =
+      std::max(GetInode(number).attributes.size_bytes, keep_size ? 0 : range.end());
+  std::vector<Extent> exposed = FindExtentsPastEnd(number, size_bytes);
+  AppendExtents(exposed, *extents, {0, size_bytes});
+  if (const Errno error = co_await ZeroExtents(number, exposed, *extents)) co_return error;
   Transaction transaction;
-  const Attributes attributes =
-      MakeModifiedAttributes(GetInode(number), keep_size ? 0 : range.end());
   AddExtentRecords(transaction, number, *extents);
-  ZeroRange(number, *extents, {0, attributes.size_bytes});
-  ZeroPastEnd(number, attributes.size_bytes);
-  transaction.PutInode(number, attributes);
+  transaction.PutInode(number, MakeModifiedAttributes(GetInode(number), size_bytes));
   Commit(transaction, {number});
-  return 0;
+  co_return 0;
 }
 
 std::optional<ExtentMap> Writer::ReserveExtents(InodeNumber number, ByteRange range) {
@@ -206,15 +242,28 @@ uint64_t Writer::ChoosePreferredOffset(InodeNumber number, uint64_t file_offset)
   return number % chunk_count * kChunkBytes;
 }
 
-void Writer::ZeroRange(InodeNumber number, const ExtentMap& extents, ByteRange file_range) {
-  for (const Extent& extent : extents.FindExtents(file_range)) {
-    queue_.StartDiscard(extent.volume_range, {.inode = number, .journal = true});
-  }
+std::vector<Extent> Writer::FindExtentsPastEnd(InodeNumber number, uint64_t end) const {
+  const Inode& inode = GetInode(number);
+  return inode.extents.FindExtents(ByteRange::FromBounds(inode.attributes.size_bytes, end));
 }
 
-void Writer::ZeroPastEnd(InodeNumber number, uint64_t end) {
-  const Inode& inode = GetInode(number);
-  ZeroRange(number, inode.extents, ByteRange::FromBounds(inode.attributes.size_bytes, end));
+Task<Errno> Writer::ZeroExtents(InodeNumber number, const std::vector<Extent>& extents,
+                                const ExtentMap& reserved) {
+  uint64_t request_count = 0;
+  for (const Extent& extent : extents)
+    request_count += 1 + extent.volume_range.length / kChunkBytes;
+  const bool delays_journal = request_count <= kMaxJournalDiscards;
+  for (const Extent& extent : extents) {
+    queue_.StartDiscard(extent.volume_range, {.inode = number, .journal = delays_journal});
+  }
+  if (delays_journal) co_return 0;
+  absl::Cleanup free_reserved = [&] {
+    for (const Extent& extent : reserved.FindExtents()) free_space_.FreeRange(extent.volume_range);
+  };
+  if (!(co_await queue_.WaitForInode(number)).ok()) co_return EIO;
+  if (!journal_.HasMetadataSpace(reserved.GetExtentCount() * kExtentRecordBytes)) co_return ENOSPC;
+  std::move(free_reserved).Cancel();
+  co_return 0;
 }
 
 void Writer::MarkModified(InodeNumber number) {
@@ -237,34 +286,36 @@ Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {
   return RunDataChange(number, [=, this] { return StartPunchHole(number, range); });
 }
 
-Errno Writer::StartPunchHole(InodeNumber number, ByteRange range) {
-  if (const Errno error = CheckFileRange(number, range)) return error;
+Task<Errno> Writer::StartPunchHole(InodeNumber number, ByteRange range) {
+  if (const Errno error = CheckFileRange(number, range)) co_return error;
   for (const Extent& extent : GetInode(number).extents.FindExtents(range)) {
     queue_.StartDiscard(extent.volume_range, {.inode = number});
   }
   MarkModified(number);
-  return 0;
+  co_return 0;
 }
 
 Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges changes) {
   return RunDataChange(number, [=, this] { return StartAttributeChange(number, changes); });
 }
 
-Errno Writer::StartAttributeChange(InodeNumber number, const AttributeChanges& changes) {
+Task<Errno> Writer::StartAttributeChange(InodeNumber number, const AttributeChanges& changes) {
   const Inode* inode = GetMetadata().FindInode(number);
-  if (inode == nullptr) return ESTALE;
+  if (inode == nullptr) co_return ESTALE;
+  if (changes.size_bytes) {
+    if (const Errno error = CheckFileRange(number, {0, *changes.size_bytes})) co_return error;
+    const std::vector<Extent> exposed = FindExtentsPastEnd(number, *changes.size_bytes);
+    const ExtentMap reserved;
+    if (const Errno error = co_await ZeroExtents(number, exposed, reserved)) co_return error;
+  }
   Attributes attributes = ApplyChanges(inode->attributes, changes);
   const bool shrinks = attributes.size_bytes < inode->attributes.size_bytes;
   Transaction transaction;
   std::vector<Extent> freed;
-  if (changes.size_bytes) {
-    if (const Errno error = CheckFileRange(number, {0, attributes.size_bytes})) return error;
-    ZeroPastEnd(number, attributes.size_bytes);
-    if (attributes.size_bytes <= inode->attributes.size_bytes) {
-      const uint64_t mapped_end = AlignUp(attributes.size_bytes, kExtentAlignmentBytes);
-      freed = inode->extents.FindExtents(ByteRange::FromBounds(mapped_end, kMaxFileBytes));
-      transaction.UnmapTail(number, mapped_end);
-    }
+  if (changes.size_bytes && attributes.size_bytes <= inode->attributes.size_bytes) {
+    const uint64_t mapped_end = AlignUp(attributes.size_bytes, kExtentAlignmentBytes);
+    freed = inode->extents.FindExtents(ByteRange::FromBounds(mapped_end, kMaxFileBytes));
+    transaction.UnmapTail(number, mapped_end);
   }
   if (shrinks) ++attributes.truncation_count;
   transaction.PutInode(number, attributes);
@@ -273,7 +324,7 @@ Errno Writer::StartAttributeChange(InodeNumber number, const AttributeChanges& c
     inode_states_[number].last_partial_truncation = journal_.GetLastChange();
   }
   reclamations_.Add(ReclaimExtents(std::move(freed)));
-  return 0;
+  co_return 0;
 }
 
 }  // namespace cleat::cleatfs

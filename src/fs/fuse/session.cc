@@ -135,6 +135,7 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
   Task<> trim = writer->TrimFreeSpace();
   const Status status =
       co_await ServeFileSystem(thread, *writer, writer.get(), std::move(report_ready), stop);
+  writer->StopTrimPacing();
   // After an unmount, a successor may start at once, and its fence is no failure.
   if (!is_unmounted_) {
     const Task<Status> check = writer->CheckNotFenced();
@@ -144,12 +145,15 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
   co_await WaitWithTimeout(clock, trim,
                            std::min(kOptionalWorkTimeout, GetRemainingUnmountTime(clock)));
   trim = {};
-  const Task<Status> sync = writer->Close();
+  const Task<Status> sync = writer->SyncAll();
   if (!co_await WaitWithTimeout(clock, sync, GetRemainingUnmountTime(clock))) {
     co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after {}",
                      FormatDuration(kUnmountTimeout));
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await sync);
+  // Only returns space, as the next mount would otherwise.
+  const Task<Status> close = writer->Close();
+  co_await WaitWithTimeout(clock, close, GetRemainingUnmountTime(clock));
   co_return status;
 }
 
