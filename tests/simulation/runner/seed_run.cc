@@ -38,6 +38,7 @@ class SeedRun {
 
   SeedResult Run() {
     if (const Status status = RunPhases(); !status.ok()) {
+      if (status.code() == StatusCode::kTimeout) LogClusterStatus();
       cluster_.GetVerdict().ReportViolation("{}", status);
     }
     GetTestHooks().coverage_counts["simulated_events"] += simulation_.GetEventCount();
@@ -76,6 +77,11 @@ class SeedRun {
     CLEAT_RETURN_IF_ERROR(CheckHealth());
     CLEAT_RETURN_IF_ERROR(CheckReplicas());
     return CheckRepairsHadCause();
+  }
+
+  void LogClusterStatus() {
+    const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
+    if (status.ok()) spdlog::info("cluster status: {}", status->ShortDebugString());
   }
 
   Status WaitForTask(const Task<>& task, std::string_view description) {
