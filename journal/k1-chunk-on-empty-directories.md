@@ -17,9 +17,8 @@ Deriving the state from the chunks, without a stored flag, blocks creation for g
 
 **Cost.** After two of three racks have lost their disks, new volumes wait for the forced recovery, or for `cleat node remove`.
 
-**What remains.** A directory that has been rebuilt is a member like any other. Mounting a disk over it removes that copy, so an operator must
-correct one node at a time, as the runbook says. The hidden directories keep their data, and count again when they are uncovered. In a cluster that has no volume yet,
-two missing mounts beside a running chunkserver look like a reformat, and are not caught (`test_chunk_created_before_late_mount[2]`, expected to fail).
+**What the first fix left.** A chunk could be rebuilt onto two empty mount points in turn. In a cluster without volumes, two missing mounts
+beside a running chunkserver looked like a reformat.
 
 **Tests.** `DiskHistoryTest.NoVolumeIsCreatedOnEmptyDirectories`, `NewChunksHaveAtMostOneEmptyDirectory` and
 `ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRemoval`. The simulator now resizes and creates volumes during `start_without_disks`, and catches the mutation
@@ -29,3 +28,17 @@ two missing mounts beside a running chunkserver look like a reformat, and are no
 its 10 chunks (`test_new_chunk_establishes_empty_directory`). Its review also found the simulator's checks too weak around this fault: `may_lack_copy`
 suspends the durability audit for older chunks too, and the check of impaired nodes. In `seed_run.cc`, `GiveUpRetainedReplicas` wipes a drive before the
 health check, and a failed read excuses a repair.
+
+**Second fix.** The premise was wrong: a node often can tell a wiped disk from a mount point. It now reports where its directory is, and the
+controller compares that with the last report. If the path has lost a mount, the disk stays provisional, and no rebuild gives a chunk two such disks.
+The mount point alone was not enough, because systemd's `ReadWritePaths` makes every data directory one, so the device boundary is compared too.
+A node without replicas is established only on evidence that its disk is gone, and never by a new chunk. That also ends the refusal of a
+cluster without volumes whose directories were all emptied in place.
+
+It costs a repair: while two nodes of a chunk lack their mounts, the chunk stays on two copies unless another node can take one. Three copies of
+which two will be hidden are worth less. One case has no evidence: a directory that never was on a mount, is emptied and rebuilt, and is later covered.
+Up to the mount, that is a wiped disk, which must be rebuilt.
+
+Tests: `NewChunksDoNotEstablishEmptyDirectories`, `ChunkIsNotRebuiltOntoSecondMissingMount`, `ClusterWithoutVolumesIsEmptiedInPlaceAllAtOnce` and
+`test_chunk_is_rebuilt_onto_missing_mounts`. The simulator again audits the older chunks and impairs a node after this fault, and audits the other drives
+before it gives up retained replicas.

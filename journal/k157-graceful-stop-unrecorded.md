@@ -7,6 +7,11 @@
 **Cause.** Only the leader records a graceful stop, and the controllers had stopped first. `Startup::DetectCopy` then needs a reply of the member whose
 disk was replaced.
 
-**State.** Open, and no fix was tried. `282ee11` does not have it.
+**Fix.** The node records a graceful stop in its own `identity` file, with the boot count and the log's final position. A copy is complete if it has that
+record, its log has reached the position, and the controller knows no later boot. The position catches a copy that took the log before the stop and the
+identity after it. The leader's record of final positions is gone. `282ee11` did not have the bug.
 
-**Test.** `test_graceful_stop_distrusts_moved_directory`, an expected failure.
+**Cost.** One durable write at each stop, beside the last heartbeat.
+
+**Tests.** `RecentRollbackTest.CopyAfterGracefulStopWithoutControllerVotesAtOnce`, `CopyWithLogFromBeforeGracefulStopDoesNotVote` and
+`test_graceful_stop_distrusts_moved_directory`.

@@ -1,11 +1,8 @@
 #include "controller/disk_history.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
 #include "base/test_hooks.h"
-#include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
@@ -21,7 +18,7 @@ proto::DiskRecord DescribeCurrentDisk(const NodeState& node) {
   disk.set_disk_id(node.record.disk_id());
   disk.set_boot_count(node.record.boot_count());
   disk.set_boot_token(node.record.boot_token());
-  disk.set_is_provisional(node.record.has_provisional_disk());
+  disk.set_state(node.record.disk_state());
   disk.mutable_positions()->Assign(node.positions.begin(), node.positions.end());
   return disk;
 }
@@ -102,53 +99,6 @@ const proto::DiskRecord* FindFormerDisk(const NodeState& node, DiskId disk) {
   const auto& disks = node.record.former_disks();
   const auto entry = std::ranges::find(disks, disk.value, &proto::DiskRecord::disk_id);
   return entry == disks.end() ? nullptr : &*entry;
-}
-
-bool IsDiskProvisional(const ClusterState& state, const NodeState& node,
-                       const proto::RegisterRequest& request) {
-  const uint64_t disk_id = request.identity().disk_id();
-  if (node.IsRemoved() || node.record.disk_id() == 0) return false;
-  if (disk_id == node.record.disk_id()) return node.record.has_provisional_disk();
-  if (const proto::DiskRecord* disk = FindFormerDisk(node, {disk_id}))
-    return disk->is_provisional();
-  // Without a volume, no rebuild could establish the disk. While another chunkserver runs on its
-  // own disk, this is a reformat, and not the start of a cluster that lacks its mounts.
-  const auto runs_on_own_disk = [&](const NodeState* other) {
-    return GetChunkserverName(other->record.name()) != GetChunkserverName(node.record.name()) &&
-           other->is_up && !other->record.has_provisional_disk();
-  };
-  if (state.GetVolumesByName().empty() && std::ranges::any_of(state.GetNodes(), runs_on_own_disk)) {
-    return false;
-  }
-  // A directory that has registered before is the node's own, even if a restored record lacks it.
-  return request.identity().registered_boot_count() == 0 && request.erased_disk_id() == 0;
-}
-
-bool HasReplacedFormerDisks(const NodeState& node) {
-  return !node.chunks.empty() && std::ranges::all_of(node.chunks, [&](const auto& entry) {
-    const ChunkRecord& record = entry.second->record;
-    return !record.is_unverified &&
-           record.FindAssignedIndex(node.id, node.GetDisk()).value_or(kNoIndex) < kReplicaCount;
-  });
-}
-
-Status CheckProvisionalDisks(const ClusterState& state, const NodeState* new_provisional_node) {
-  absl::btree_set<uint32_t> established_racks;
-  std::vector<std::string_view> provisional_names;
-  for (const NodeState* node : state.GetNodes()) {
-    if (node == new_provisional_node || (HasProvisionalDisk(*node) && !node->IsRemoved())) {
-      provisional_names.push_back(node->record.name());
-    } else if (!node->IsRemoved()) {
-      established_racks.insert(node->rack_index);
-    }
-  }
-  if (provisional_names.size() < kQuorumSize || established_racks.size() >= kQuorumSize) return {};
-  return {
-      StatusCode::kConflict,
-      "nodes {} have started on empty directories instead of their disks, and a new chunk would "
-      "be lost when those are mounted; mount them, or for a disk that is gone, run `cleat node "
-      "remove` and start its node again",
-      fmt::join(provisional_names, ", ")};
 }
 
 bool IsWitnessStarting(const ChunkState& chunk, Instant elected_at, Instant now) {

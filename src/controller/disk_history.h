@@ -20,22 +20,6 @@ google::protobuf::RepeatedPtrField<proto::DiskRecord> ListFormerDisks(
 // Returns the record of a disk that the node had before its current one, or null.
 const proto::DiskRecord* FindFormerDisk(const NodeState& node, DiskId disk);
 
-// Returns NodeRecord::has_provisional_disk as it is once `request` is stored.
-bool IsDiskProvisional(const ClusterState& state, const NodeState& node,
-                       const proto::RegisterRequest& request);
-
-// Returns whether the node has chunks, and its current disk is a member of each.
-bool HasReplacedFormerDisks(const NodeState& node);
-
-// The stored flag is cleared only a moment after the disk has replaced the former ones.
-inline bool HasProvisionalDisk(const NodeState& node) {
-  return node.record.has_provisional_disk() && !HasReplacedFormerDisks(node);
-}
-
-// A new chunk has at most one provisional disk. Fails if that leaves no placement, also with
-// `new_provisional_node`, which may be null.
-Status CheckProvisionalDisks(const ClusterState& state, const NodeState* new_provisional_node);
-
 // M5. Returns whether a grant should wait a moment: one member has restarted and has not been in
 // sync since, and another may be about to send its first heartbeat, as after a power loss.
 bool IsWitnessStarting(const ChunkState& chunk, Instant elected_at, Instant now);

@@ -83,7 +83,6 @@ void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats)
     context.state.QueueForReview(node);
   }
   RaisePositions(node.positions, stats.positions());
-  node.session.has_final_positions = stats.has_stopped_shards();
   // The first creation or deletion after a restore raises a shard's version above all earlier ones.
   if (stats.has_stored_version() &&
       stats.stored_version() < context.state.cluster.record.restore_floor()) {

@@ -6,8 +6,8 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
-#include "controller/disk_history.h"
 #include "controller/peer_positions.h"
+#include "controller/provisional_disks.h"
 #include "controller/restored_replicas.h"
 #include "controller/unusable_primaries.h"
 #include "rpc/node_name.h"
@@ -57,7 +57,7 @@ void NodeMonitor::Tick() {
     UpdateReconciledFloor(*node);
     RepeatLostRemoval(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
-    if (node->record.has_provisional_disk()) EstablishDisk(*node);
+    if (IsDiskReplacementComplete(*node)) EstablishDisk(*node);
   }
   UpdateAbsence(now);
   UpdateSlowness(now);
@@ -199,9 +199,9 @@ void NodeMonitor::RepeatLostRemoval(NodeState& node) {
 }
 
 void NodeMonitor::EstablishDisk(NodeState& node) {
-  if (context_.writer.HasPendingWrite(node.id) || !HasReplacedFormerDisks(node)) return;
+  if (context_.writer.HasPendingWrite(node.id)) return;
   proto::NodeRecord record = node.record;
-  record.clear_has_provisional_disk();
+  record.clear_disk_state();
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 
@@ -250,16 +250,12 @@ Task<> NodeMonitor::StoreWitnessedPositions(NodeState& node) {
 }
 
 bool NodeMonitor::StorePositions(NodeState& node) {
-  const bool has_final_positions =
-      node.session.has_final_positions || node.record.has_final_positions();
   if (context_.writer.HasPendingWrite(node.id) ||
-      (std::ranges::equal(node.positions, node.record.positions()) &&
-       has_final_positions == node.record.has_final_positions())) {
+      std::ranges::equal(node.positions, node.record.positions())) {
     return false;
   }
   proto::NodeRecord record = node.record;
   record.mutable_positions()->Assign(node.positions.begin(), node.positions.end());
-  record.set_has_final_positions(has_final_positions);
   node.positions_stored_at = context_.Now();
   std::ignore = context_.writer.WriteNode(std::move(record));
   return true;

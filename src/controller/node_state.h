@@ -29,8 +29,7 @@ struct NodeSession {
   uint64_t sequence = 0;
   uint64_t reported_version = 0;  // The assignment version that its last report reflects.
   bool has_complete_report = false;
-  bool has_final_positions = false;  // See NodeRecord.
-  bool is_notified = false;          // It was asked for a heartbeat that has not arrived yet.
+  bool is_notified = false;  // It was asked for a heartbeat that has not arrived yet.
   proto::NodeStats stats;
   absl::btree_set<NodeId> withdrawn_from;  // Peers whose support from this node has expired (L4).
   Instant withdrawals_changed_at;

@@ -7,7 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
-#include "controller/disk_history.h"
+#include "controller/provisional_disks.h"
 #include "controller/restored_replicas.h"
 #include "rpc/heartbeat_methods.h"
 
@@ -194,7 +194,8 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
       [&](const NodeState& node) {
         // The primary's withdrawal proves nothing: a new disk has no peers, and so sends no pings.
         return node.rack_index != first.rack_index && node.rack_index != second.rack_index &&
-               !(is_intact && &node == &replaced) && !node.HasWithdrawnFrom(*chunk.GetPrimary());
+               !(is_intact && &node == &replaced) && !node.HasWithdrawnFrom(*chunk.GetPrimary()) &&
+               CanReplaceMember(chunk, replaced_index, node);
       },
       [&](const NodeState& node) {
         const bool exceeds_copyset_limit =

@@ -10,6 +10,7 @@
 #include "controller/disk_history.h"
 #include "controller/heartbeat_service.h"
 #include "controller/peer_positions.h"
+#include "controller/provisional_disks.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/node_name.h"
 
@@ -17,6 +18,7 @@ namespace cleat {
 namespace {
 
 constexpr size_t kMaxAddressBytes = 300;
+constexpr size_t kMaxLocationBytes = 16 * kKiB;
 // A new leader has heard from every running node, and so from the witnesses, by then.
 constexpr Duration kWitnessDelay = 1200ms;
 
@@ -25,11 +27,12 @@ Status ValidateRequest(const proto::RegisterRequest& request) {
   CLEAT_RETURN_IF_ERROR(ValidateNodeName(identity.node_name()));
   CLEAT_RETURN_IF_ERROR(ValidateName("rack", request.rack()));
   if (request.address().empty() || request.address().size() > kMaxAddressBytes ||
-      identity.disk_id() == 0 || identity.boot_count() == 0 || identity.shard_count() == 0 ||
+      request.location().ByteSizeLong() > kMaxLocationBytes || identity.disk_id() == 0 ||
+      identity.boot_count() == 0 || identity.shard_count() == 0 ||
       identity.shard_count() > kMaxShardCount ||
       static_cast<uint32_t>(request.positions_size()) != identity.shard_count()) {
     return {StatusCode::kInvalidArgument,
-            "the registration has an invalid address, disk ID, boot count or shard count"};
+            "the registration has an invalid address, path, disk ID, boot count or shard count"};
   }
   return {};
 }
@@ -110,7 +113,10 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   const proto::DiskIdentity& identity = request.identity();
   proto::NodeRecord record = node == nullptr ? proto::NodeRecord() : node->record;
   if (node != nullptr) *record.mutable_former_disks() = ListFormerDisks(*node, request);
-  record.set_has_provisional_disk(node != nullptr && IsDiskProvisional(state, *node, request));
+  if (node != nullptr) record.set_disk_state(ClassifyDisk(state, *node, request));
+  if (record.disk_state() != proto::DISK_LACKS_MOUNT) {
+    *record.mutable_location() = request.location();
+  }
   record.set_node_id(ComputeNodeId(identity.node_name()).value);
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
@@ -122,7 +128,6 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   record.set_boot_token(identity.boot_token());
   record.set_process_token(request.process_token());
   *record.mutable_positions() = request.positions();
-  record.clear_has_final_positions();
   record.set_exit_token(request.exit_token());
   // A process starts a disk's node again by itself, so only a new process shows an operator's
   // intent.
@@ -168,7 +173,7 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   }
   // With a volume, its chunks show the missing disks, and a forced recovery may need these nodes.
   if (!request.is_damaged() && context.state.GetVolumesByName().empty() &&
-      IsDiskProvisional(context.state, *node, request)) {
+      ClassifyDisk(context.state, *node, request) != proto::DISK_ESTABLISHED) {
     CLEAT_RETURN_IF_ERROR(CheckProvisionalDisks(context.state, node));
   }
   const uint64_t boot_count = node->record.boot_count();
@@ -242,18 +247,17 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
                             CheckDisk(context, verifier, node, request, peer_positions));
   response.MergeFrom(verdict);
   if (verdict.reset_boot_count() != 0 || verdict.next_boot_count() != 0) co_return response;
-  // A restored record may be from an earlier stop.
-  response.set_has_final_positions(
+  // A restored record may be from an earlier boot.
+  response.set_has_latest_boot_count(
       node != nullptr && node->record.disk_id() == request.identity().disk_id() &&
       request.identity().registered_boot_count() == node->record.boot_count() &&
-      (node->session.has_final_positions ||
-       (node->record.has_final_positions() && context.state.IsReconciled(*node))));
+      context.state.IsReconciled(*node));
   if (node != nullptr) node->is_being_replaced = true;
   co_await context.writer.WriteNode(MakeRecord(context.state, node, request));
   node = context.state.FindNode(id);
   node->has_damaged_store = false;
   node->registered_at = context.Now();
-  if (!node->is_up) node->liveness_changed_at = context.Now();
+  if (!node->is_up) node->liveness_changed_at = node->registered_at;
   spdlog::info("node {} registered at {} with boot count {}", node->record.name(),
                node->record.address(), node->record.boot_count());
   co_return response;

@@ -212,6 +212,11 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
         "the disk",
         stats.log_write_latency_us() / 1000);
   }
+  if (node.record.disk_state() == proto::DISK_LACKS_MOUNT) {
+    return "runs without the mount that had its data directory, and no chunk gets a second such "
+           "member; stop the node, mount its disk or a new one or configure another path, and "
+           "start it";
+  }
   for (const NodeId id : node.session.withdrawn_from) {
     if (const NodeState& peer = *context.state.FindNode(id);
         peer.is_up && peer.HasWithdrawnFrom(node) && node.id < peer.id) {

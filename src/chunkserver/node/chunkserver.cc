@@ -54,9 +54,11 @@ class RunningChunkserver final : public Chunkserver {
     } else {
       runner_ = {};
     }
+    const bool has_failed_disk = context_.is_stopping_shards;
     co_await StopShard();
+    copy_confirmation_ = {};
     if (is_serving && runner_.IsRunning()) {
-      const Task<> report = heartbeats_->ReportStoppedShards({});
+      const Task<> report = ReportGracefulStop(has_failed_disk);
       co_await WaitWithTimeout(clock, report, kFinalHeartbeatTimeout);
     }
     runner_ = {};
@@ -80,6 +82,12 @@ class RunningChunkserver final : public Chunkserver {
     }
     co_await StopShard();
     ReportFatalError(status);
+  }
+
+  Task<> ReportGracefulStop(bool has_failed_disk) {
+    const Task<> report = heartbeats_->ReportStoppedShards({});
+    if (!has_failed_disk) co_await RecordGracefulStop(context_);
+    co_await report;
   }
 
   Task<> SendReplicaLogs(proto::ReplicaLogsRequest request, Responder responder) {

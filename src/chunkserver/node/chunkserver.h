@@ -8,6 +8,7 @@
 #include "chunkserver/shard_control.h"
 #include "io/disk.h"
 #include "io/runtime.h"
+#include "rpc/metadata.pb.h"
 #include "store/store.h"
 
 namespace cleat {
@@ -27,6 +28,7 @@ struct ChunkserverOptions {
   std::vector<std::string> controller_addresses;
   // Identifies the OS process in ReportExit, across restarts of its nodes. Zero without a watcher.
   uint64_t exit_token = 0;
+  proto::DirectoryLocation location;
   StoreOptions store;                                // `shard_index` is ignored.
   ShardOptions shard;                                // `boot_count` is ignored.
   std::function<OtherDisks()> describe_other_disks;  // Runs on the control thread. May be empty.

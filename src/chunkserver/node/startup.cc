@@ -22,6 +22,7 @@ constexpr Duration kAttemptTimeout = kQueuedCallTimeout / 2;
 proto::RegisterRequest MakeRequest(const NodeContext& context) {
   proto::RegisterRequest request;
   *request.mutable_identity() = context.identity;
+  *request.mutable_location() = context.options.location;
   request.set_has_one_shard(true);
   request.set_rack(context.options.rack);
   request.set_address(context.options.advertised_address);
@@ -109,9 +110,13 @@ class Startup {
     }
     for (const std::string& name : names) {
       if (name == kLockFileName || name == kIdentityFileName) continue;
-      // The previous process may have saved it after the directory was wiped.
+      // The previous process may have created these after the directory was wiped.
       if (name.starts_with(kRecordArchiveFileName)) continue;
       if (name.starts_with(kRevocationArchiveFileName) || name == kVersionArchiveFileName) continue;
+      if (name.starts_with(kStoreFilePrefix)) {
+        CLEAT_CO_ASSIGN_OR_RETURN(const FileAttributes file, context_.disk.GetAttributes(name));
+        if (file.size_bytes == 0) continue;
+      }
       co_return Status(StatusCode::kConflict,
                        "the data directory has no identity file but is not empty (it has \"{}\"); "
                        "empty it to use it as a new disk",
@@ -131,10 +136,12 @@ class Startup {
   Status DetectCopy(const proto::RegisterResponse& response) {
     CLEAT_ASSIGN_OR_RETURN(const FileAttributes log,
                            context_.disk.GetAttributes(GetLogFileName(0)));
+    const bool is_complete = response.has_latest_boot_count() &&
+                             identity_.stopped_boot_count() == identity_.registered_boot_count() &&
+                             context_.shard.GetPosition() >= identity_.stopped_position();
     if (identity_.registered_boot_count() == 0) {
       identity_.set_is_unconfirmed_copy(false);  // No chunk names the disk ID yet.
-    } else if (identity_.log_file_id() != 0 && identity_.log_file_id() != log.id &&
-               !response.has_final_positions()) {
+    } else if (identity_.log_file_id() != 0 && identity_.log_file_id() != log.id && !is_complete) {
       identity_.set_is_unconfirmed_copy(true);
     }
     identity_.set_log_file_id(log.id);
@@ -287,6 +294,18 @@ Task<> ConfirmCopy(NodeContext& context) {
   }
   spdlog::info("every replica of the copied data directory has caught up");
   context.identity = std::move(confirmed);
+}
+
+Task<> RecordGracefulStop(NodeContext& context) {
+  // A wiped directory must stay empty.
+  if (!(co_await context.disk.Open(std::string(kIdentityFileName), OpenMode::kExisting)).ok()) {
+    co_return;
+  }
+  proto::DiskIdentity identity = context.identity;
+  identity.set_stopped_boot_count(identity.boot_count());
+  identity.set_stopped_position(context.shard.GetPosition());
+  const Status status = co_await WriteIdentityFile(context.disk, std::move(identity));
+  if (!status.ok()) spdlog::warn("{}", status);
 }
 
 Task<Status> RegisterAgain(NodeContext& context) {

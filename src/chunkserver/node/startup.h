@@ -14,4 +14,7 @@ Task<Status> RegisterAgain(NodeContext& context);
 // Clears DiskIdentity::is_unconfirmed_copy once every replica has caught up. After StartNode.
 Task<> ConfirmCopy(NodeContext& context);
 
+// Lets a copy of the directory prove that it is complete (M5). After the shard has stopped.
+Task<> RecordGracefulStop(NodeContext& context);
+
 }  // namespace cleat

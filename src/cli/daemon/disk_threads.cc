@@ -5,6 +5,7 @@
 #include <sys/vfs.h>
 
 #include "base/files.h"
+#include "cli/daemon/directory_location.h"
 #include "cli/file_lock.h"
 #include "io/run_task.h"
 #include "rpc/heartbeat_methods.h"
@@ -31,6 +32,7 @@ Status CheckPersistentStorage(const std::filesystem::path& directory) {
 
 Result<std::unique_ptr<DiskThreads>> DiskThreads::Start(const ChunkserverConfig& config,
                                                         const DiskConfig& disk) {
+  const bool was_absent = !FileExists(disk.directory);
   if (disk.creates_directory) CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(disk.directory));
   struct stat attributes = {};
   if (stat(disk.directory.c_str(), &attributes) != 0) {
@@ -43,6 +45,8 @@ Result<std::unique_ptr<DiskThreads>> DiskThreads::Start(const ChunkserverConfig&
   auto result = std::make_unique<DiskThreads>();
   result->lock_ = *std::move(lock);
   result->device_id_ = attributes.st_dev;
+  CLEAT_ASSIGN_OR_RETURN(result->location_, LocateDirectory(disk.directory));
+  result->location_.set_was_created(was_absent);
   IoOptions control_options = config.io;
   control_options.polling = false;
   control_options.network_thread_count = 0;
@@ -66,6 +70,7 @@ DiskThreads::~DiskThreads() {
 
 Result<std::unique_ptr<Chunkserver>> DiskThreads::CreateChunkserver(
     ChunkserverOptions options, ChunkserverEvents events) const {
+  options.location = location_;
   return Chunkserver::Create({&threads_[0]->GetRuntime(), disks_[0].get()},
                              {&threads_[1]->GetRuntime(), disks_[1].get()}, std::move(options),
                              std::move(events));

@@ -29,6 +29,7 @@ class DiskThreads {
 
   UniqueFd lock_;
   uint64_t device_id_ = 0;
+  proto::DirectoryLocation location_;
   std::vector<std::unique_ptr<IoThread>> threads_;
   std::vector<std::unique_ptr<Disk>> disks_;  // Each thread's handle on the directory.
   std::unique_ptr<Listener> listener_;

@@ -33,8 +33,12 @@ class ReplicaMonitor {
   // From `epoch` on, only the survivor's log through `final_seq` is known to be stable.
   void ObserveForcedRecovery(ChunkId chunk, Epoch epoch, Seq final_seq);
 
-  // Of the chunks that have ever existed.
-  size_t GetChunkCount() const { return chunks_.size(); }
+  // Those that have ever existed.
+  std::set<ChunkId> ListChunks() const {
+    std::set<ChunkId> ids;
+    for (const auto& [id, history] : chunks_) ids.insert(id);
+    return ids;
+  }
 
  private:
   struct ReplicaHistory {

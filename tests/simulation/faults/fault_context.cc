@@ -104,8 +104,9 @@ void FaultContext::RepairAll() {
     const DriveOptions& options = drive.GetOptions();
     // A failed drive stays out of service until its process restarts.
     if (options.read_error_probability + options.write_error_probability +
-            options.sync_error_probability >
-        0) {
+                options.sync_error_probability >
+            0 ||
+        unreadable_machines.contains(node->GetName())) {
       node->machine.CrashProcesses();
     }
     drive.GetOptions() = {};

@@ -76,13 +76,18 @@ class FaultContext {
   // The original sizes of the truncated logs and images of `damaged_node`, by file name.
   std::map<std::string, uint64_t> truncated_file_sizes;
   bool has_truncated_file = false;
+  bool has_unmounted_disks = false;
   // Disks are unmounted, or a chunk that was created meanwhile has not been repaired. No drive may
-  // be damaged or audited.
+  // be damaged.
   bool may_lack_copy = false;
+  // Those chunks of `volume`. Each may have lost one copy.
+  std::set<uint64_t> degraded_chunk_indexes;
   std::set<std::string> recovery_sources;  // The nodes that a plan of a forced recovery has listed.
   bool has_failed_drive = false;
   bool has_failed_reads = false;  // By FailReadsBriefly.
   bool is_failing_reads = false;
+  // The machines on whose fast clocks those errors lasted for long enough to fail the disk.
+  std::set<std::string> unreadable_machines;
   bool has_removed_node = false;
   bool combines_removal_rollback_and_restore = false;
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.

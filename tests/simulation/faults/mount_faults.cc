@@ -56,19 +56,25 @@ Task<> ReturnRolledBackDisk(FaultContext& context) {
 Task<> StartWithoutDisks(FaultContext& context) {
   co_await context.WaitForLoad();
   if (context.damaged_node != nullptr || context.may_lack_copy) co_return;
-  const auto has_new_chunk = [&monitor = context.cluster.GetReplicaMonitor(),
-                              count = context.cluster.GetReplicaMonitor().GetChunkCount()] {
-    return monitor.GetChunkCount() > count;
-  };
+  const ReplicaMonitor& monitor = context.cluster.GetReplicaMonitor();
+  const std::set<ChunkId> earlier_chunks = monitor.ListChunks();
+  bool has_new_chunk = false;
   context.may_lack_copy = true;
-  absl::Cleanup on_cancellation = [&] { context.may_lack_copy = has_new_chunk(); };
+  absl::Cleanup on_cancellation = [&] { context.may_lack_copy = has_new_chunk; };
   std::vector<Node*> nodes = context.cluster.ListNodes(NodeKind::kChunkserver);
   if (context.random.DrawBool()) std::erase(nodes, &context.DrawChunkserver());
   std::vector<DriveSnapshot> other_disks(nodes.size());
   const auto exchange_all_disks = [&] {
     ++context.damage_count;
+    context.has_unmounted_disks = !context.has_unmounted_disks;
     for (size_t index = 0; index < nodes.size(); ++index) {
       ExchangeDisks(context, *nodes[index], other_disks[index]);
+      nodes[index]->location.set_inode(context.has_unmounted_disks ? 1 : 0);
+    }
+    for (const ChunkId chunk : monitor.ListChunks()) {
+      if (earlier_chunks.contains(chunk)) continue;
+      has_new_chunk = true;
+      if (chunk.volume == context.volume.id) context.degraded_chunk_indexes.insert(chunk.index);
     }
   };
   {
@@ -82,11 +88,12 @@ Task<> StartWithoutDisks(FaultContext& context) {
     co_await context.simulation.Sleep(context.DrawDuration() / 8);
   }
   for (const Node* node : nodes) co_await WaitUntilReady(context, *node);
-  if (has_new_chunk() && !(co_await context.cluster.GetAdministrator().WaitUntilHealthy(1h)).ok()) {
+  if (has_new_chunk && !(co_await context.cluster.GetAdministrator().WaitUntilHealthy(1h)).ok()) {
     co_return;
   }
   std::move(on_cancellation).Cancel();
   context.may_lack_copy = false;
+  context.degraded_chunk_indexes.clear();
 }
 
 }  // namespace cleat

@@ -43,6 +43,7 @@ struct Node {
   NodeKind kind;
   SimulatedMachine& machine;
   std::string rack;
+  proto::DirectoryLocation location;
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.
   bool is_ready = false;

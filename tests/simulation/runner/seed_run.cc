@@ -56,8 +56,8 @@ class SeedRun {
     if (plan_.has_unlimited_damage) return CheckRemainingData();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
     // A restored chunk waits for all its members.
-    if (faults_->damaged_node == nullptr && !faults_->may_lack_copy && !has_restored &&
-        !growth_.IsRunning() && random_.DrawBool()) {
+    if (faults_->damaged_node == nullptr && faults_->degraded_chunk_indexes.empty() &&
+        !has_restored && !growth_.IsRunning() && random_.DrawBool()) {
       RestartServers();
       ImpairNode(*faults_, faults_->DrawChunkserver());
       CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
@@ -200,7 +200,8 @@ class SeedRun {
     const uint64_t count = volume_->history.GetAcknowledgmentCount() + random_.DrawInteger(1, 8);
     std::ignore =
         cluster_.RunUntil([&] { return volume_->history.GetAcknowledgmentCount() >= count; }, 2s);
-    if (!faults_->may_lack_copy) AuditDurability(cluster_, *volume_, faults_->damaged_node);
+    if (faults_->has_unmounted_disks) return;
+    AuditDurability(cluster_, *volume_, faults_->damaged_node, faults_->degraded_chunk_indexes);
   }
 
   Status RunSingleFaults() {
@@ -316,6 +317,7 @@ class SeedRun {
         fmt::format("node {} (started too late|has a damaged.*it is emptied)", node->GetName()));
     if (!status.ok() || !std::regex_search(status->DebugString(), advice)) return;
     CLEAT_COVER("operator_gave_up_retained_replicas");
+    AuditDurability(cluster_, *volume_, node);
     KillNode(*faults_, *node);
     node->machine.GetDrive().Wipe();
     faults_->RestartNode(*node);
@@ -433,12 +435,14 @@ class SeedRun {
   Status CheckRepairsHadCause() const {
     std::vector<std::string_view> paths = {"replicas_differ"};
     if (faults_->damage_count == 0) {
-      paths.insert(
-          paths.end(),
-          {"replica_lost", "disk_identity_replaced", "store_retired_damaged_replica",
-           "store_recovered_damaged_record", "store_found_damaged_table_sector",
-           "lost_file_detected", "store_found_truncated_image", "store_could_not_open_image",
-           "disk_found_unreadable", "store_found_damaged_tail", "copied_directory_detected"});
+      paths.insert(paths.end(), {"replica_lost", "disk_identity_replaced",
+                                 "store_retired_damaged_replica", "store_recovered_damaged_record",
+                                 "store_found_damaged_table_sector", "lost_file_detected",
+                                 "store_found_truncated_image", "store_could_not_open_image",
+                                 "store_found_damaged_tail", "copied_directory_detected"});
+    }
+    if (faults_->damage_count == 0 && faults_->unreadable_machines.empty()) {
+      paths.emplace_back("disk_found_unreadable");
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_reads) {
       paths.insert(paths.end(), {"blocks_repaired", "store_read_found_corruption"});

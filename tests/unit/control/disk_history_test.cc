@@ -17,6 +17,7 @@ class DiskHistoryTest : public ClusterTest {
     node.machine->LosePower();
     DriveSnapshot previous = node.machine->GetDrive().TakeSnapshot();
     node.machine->GetDrive().RestoreSnapshot(disk);
+    node.location.set_inode(node.location.inode() + 1);
     StartNode(node);
     return previous;
   }
@@ -96,6 +97,7 @@ TEST_F(DiskHistoryTest, ClusterWithoutVolumesIsReformattedOneNodeAtATime) {
   StartCluster(3, 3);
   simulation_.RunFor(5s);
   for (TestNode& node : nodes_) {
+    node.location.set_was_created(true);
     MountDisk(node, {});
     simulation_.RunFor(2s);
   }
@@ -133,6 +135,55 @@ TEST_F(DiskHistoryTest, DisksThatWereRebuiltInTurnTakeNewChunks) {
     ASSERT_TRUE(WaitUntilHealthy());
   }
   EXPECT_TRUE(CreateVolume("w", 1).ok());
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(DiskHistoryTest, ClusterWithoutVolumesIsEmptiedInPlaceAllAtOnce) {
+  StartCluster(3, 3);
+  simulation_.RunFor(5s);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  simulation_.RunFor(5s);
+  for (TestNode& node : nodes_) {
+    node.machine->GetDrive().Wipe();
+    StartNode(node);
+  }
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(CreateVolume("v", 1).ok());
+}
+
+TEST_F(DiskHistoryTest, NewChunksDoNotEstablishEmptyDirectories) {
+  StartCluster(6, 6);
+  simulation_.RunFor(5s);
+  std::vector<DriveSnapshot> disks(3);
+  ExchangeDisks(disks);
+  ASSERT_TRUE(CreateVolume("v", 3).ok());
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(CreateVolume("w", 10).ok());
+  simulation_.RunFor(5min);  // The balancer finds those nodes emptier than the others.
+  OpenWriter("w");
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  ExchangeDisks(disks);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(DiskHistoryTest, ChunkIsNotRebuiltOntoSecondMissingMount) {
+  StartWithVolume(3, 3);
+  std::vector<DriveSnapshot> disks;
+  for (const size_t index : {0, 1}) {
+    TestNode& node = nodes_[index];
+    node.location.set_mount_point("/disk");
+    MountDisk(node, MountDisk(node, {}));
+    simulation_.RunFor(5s);
+    ASSERT_TRUE(WaitUntilHealthy());
+    node.location.clear_mount_point();
+    disks.push_back(MountDisk(node, {}));
+    simulation_.RunFor(20s);
+  }
+  EXPECT_THAT(GetStatusText(), HasSubstr("node1 runs without the mount"));
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  for (const size_t index : {0, 1}) nodes_[index].location.set_mount_point("/disk");
+  ExchangeDisks(disks);
+  EXPECT_TRUE(EachChunkContains("new"));
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
@@ -339,6 +390,35 @@ TEST_F(RecentRollbackTest, CopyAfterGracefulStopVotesAtOnce) {
   StartOnCopy(nodes_[0], nodes_[0].machine->GetDrive().TakeSnapshot());
   StartNode(nodes_[2]);
   EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RecentRollbackTest, CopyAfterGracefulStopWithoutControllerVotesAtOnce) {
+  StartWithVolume(3, 3);
+  WriteWithoutNode2();
+  for (TestController& controller : controllers_) controller.machine->LosePower();
+  simulation_.RunUntilDone(nodes_[0].server->Stop(1s));
+  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+  for (size_t index = 0; index < controllers_.size(); ++index) StartController(index);
+  StartOnCopy(nodes_[0], nodes_[0].machine->GetDrive().TakeSnapshot());
+  StartNode(nodes_[2]);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RecentRollbackTest, CopyWithLogFromBeforeGracefulStopDoesNotVote) {
+  StartWithVolume(3, 3);
+  TestNode& copied = GetPrimary();
+  TestNode& lagging = GetBackup();
+  for (TestController& controller : controllers_) controller.machine->LosePower();
+  lagging.machine->LosePower();
+  DriveSnapshot copy = copied.machine->GetDrive().TakeSnapshot();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunUntilDone(copied.server->Stop(1s));
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  copy.at("identity") = copied.machine->GetDrive().TakeSnapshot().at("identity");
+  for (size_t index = 0; index < controllers_.size(); ++index) StartController(index);
+  StartOnCopy(copied, copy);
+  StartNode(lagging);
+  EXPECT_FALSE(IsReadable());
 }
 
 TEST_F(RecentRollbackTest, CopyBesideWipedMemberCanBeForced) {

@@ -21,6 +21,7 @@ struct TestNode {
   SimulatedProcess* process = nullptr;
   Chunkserver* server = nullptr;
   Status fatal_error;
+  proto::DirectoryLocation location;
 };
 
 struct TestController {
