@@ -35,7 +35,9 @@ The mount point alone was not enough, because systemd's `ReadWritePaths` makes e
 A node without replicas is established only on evidence that its disk is gone, and never by a new chunk. That also ends the refusal of a
 cluster without volumes whose directories were all emptied in place.
 
-It costs a repair: while two nodes of a chunk lack their mounts, the chunk stays on two copies unless another node can take one. Three copies of
+A first version established a disk whose chunks had all been rebuilt elsewhere, and failed 6 of 150 simulations with these two faults.
+
+The fix costs a repair: while two nodes of a chunk lack their mounts, the chunk stays on two copies unless another node can take one. Three copies of
 which two will be hidden are worth less. One case has no evidence: a directory that never was on a mount, is emptied and rebuilt, and is later covered.
 Up to the mount, that is a wiped disk, which must be rebuilt.
 

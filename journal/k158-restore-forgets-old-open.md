@@ -7,6 +7,12 @@
 **Cause.** A restore declares every writer epoch after the backup to belong to a client that checks the volume's size after its open. A client of an
 earlier release does not check it.
 
-**State.** Open, and no fix was tried. `282ee11` does not have it. The test needs `CLEAT_OLD_BUILD`.
+**Fix.** The forgotten open cannot succeed. Heartbeats carry the restore's floor, and a chunkserver refuses a fence below it that has no open token, which
+only the earlier releases omit. A writer that had finished its open sends no fence, and continues. `282ee11` did not have the bug.
 
-**Test.** `test_restore_forgets_open_of_old_client`, an expected failure.
+**Rejected.** Counting the skipped epochs again fences every writer that was not reopened at the next resize. Deriving the floor from the chunk's epoch
+needs no message, but is wrong after a million failovers.
+
+**Cost.** An earlier release's open that spans a restore fails with "fenced", and must be repeated.
+
+**Tests.** `ResizeWriterEpochTest.OpenOfAnEarlierReleaseCannotFinishAfterARestore`, and `test_restore_forgets_open_of_old_client`, which needs `CLEAT_OLD_BUILD`.

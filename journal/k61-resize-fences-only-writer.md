@@ -18,6 +18,6 @@ count as before, as does the volume's epoch if a member does not report its own.
 **Cost.** One more request and one etcd read for each open of a writer. A resize waits while the last chunk does not serve.
 
 **Left.** A chunk whose creation a restore interrupts still starts at the raised epoch, and fences a writer that was not reopened, as the runbook asks.
-A restore also forgets an open by a client of an earlier release that came after the backup; if that open finishes only after a later resize, it does not fence the new chunks.
+[K158](k158-restore-forgets-old-open.md) and [K159](k159-resize-adopts-voided-fence.md) were further gaps.
 
 **Tests.** `ResizeWriterEpochTest`, `test_resize_fences_only_writer`, `test_resize_after_restore_fences_writer`.

@@ -12,9 +12,14 @@ for that reason, but excuses a removed one.
 only with both other members. The chunk waits, `cleat status` names B, and `cleat volume force-recover` lets the operator accept the loss.
 A graceful stop in a restored record exempts no copy, because it may be an earlier stop.
 
-**What remains, and why.** If B is rolled back in place, the write has lost both its copies, and the positions that would show it were lost with etcd. When C
-was down from before the write, nothing that survives differs from a run in which the write never happened, and in that run the removal must let B and C serve.
-Saving every node's boot count on its peers would catch the rollbacks that reach back past a restart which C has seen. That was not built.
+**Second fix, for a rollback in place.** The summary that every node stores now has each node's boot count. A node's first registration after a restore
+records the last boot that its disk knew of. If a summary has a later one, verification gives the member an unused disk ID, as an ordinary registration would have.
+The first design made the node exit and register again, which leaves it down wherever nothing restarts it. The fix costs 30 bytes of summary for each node,
+and a new summary at each restart.
 
-**Tests.** `test_restore_with_rollback_and_removal_loses_write[copy]`. Its variant `in-place` shows what remains, and is expected to fail.
+**What remains, and why.** B may be rolled back in place without passing a restart that a surviving node has seen. The write has then lost both its copies, and the
+positions that would show it were lost with etcd. When C was down from before the write, nothing that survives differs from a run in which the write never happened,
+and in that run the removal must let B and C serve.
+
+**Tests.** `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`. Its variant `same-boot` shows what remains, and is expected to fail.
 The simulator still keeps a removal and a rollback on one machine around a restore.

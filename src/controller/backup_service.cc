@@ -54,7 +54,7 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t floor
   CLEAT_CHECK(volume.ParseFromString(value));
   AddCheckedWriterEpochs(volume, floor);
   volume.mutable_checked_epochs()->clear_size_bytes();
-  volume.set_recovered_chunk_count(GetChunkCount(volume.size_bytes()));
+  SetRecoveredChunkCount(volume, GetChunkCount(volume.size_bytes()));
   return volume.SerializeAsString();
 }
 

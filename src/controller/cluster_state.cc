@@ -158,6 +158,9 @@ NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) 
   if (record.name() != node.record.name() || record.state() != node.record.state()) {
     NoteSummaryChange(SummaryChange::kRoutine);
   }
+  if (node.record.boot_count() != 0 && record.boot_count() != node.record.boot_count()) {
+    NoteSummaryChange(SummaryChange::kUrgent);
+  }
   absl::erase_if(unlisted_node_names,
                  [&](const std::string& name) { return ComputeNodeId(name) == node.id; });
   if (record.disk_id() != node.record.disk_id() || node.positions.empty()) {

@@ -11,6 +11,7 @@
 #include "base/synchronization.h"
 #include "controller/chunk_state.h"
 #include "controller/id_set.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 
@@ -38,7 +39,8 @@ class ClusterState {
   absl::btree_map<VolumeId, uint64_t> reported_sizes;
   absl::btree_map<VolumeId, uint64_t> reported_stored_sizes;  // Without sizes only announced.
   IdSet reported_deletions;
-  SummaryChange summary_change = SummaryChange::kUrgent;  // Since it was last published.
+  absl::btree_map<NodeId, proto::NodeBoot> reported_boots;  // The latest from before the restore.
+  SummaryChange summary_change = SummaryChange::kUrgent;    // Since it was last published.
 
   NodeState* FindNode(NodeId id) const;
   VolumeState* FindVolume(VolumeId id);

@@ -321,6 +321,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_clock_ns(context.Now().time_since_epoch().count());
   response.set_lease_duration_ns(context.options.lease_duration.count());
   response.set_extra_copy_rate_percent(context.extra_copy_rate_percent);
+  response.set_restore_floor(context.state.cluster.record.restore_floor());
   response.set_allows_floors(context.state.cluster.record.allows_floors());
   response.set_is_lease_renewed(RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));

@@ -122,6 +122,15 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   record.set_rack(request.rack());
   record.set_address(request.address());
   record.set_shard_count(request.has_one_shard() ? 1 : identity.shard_count());
+  const uint64_t floor = state.cluster.record.restore_floor();
+  if (floor != 0 &&
+      (record.registered_floor() != floor || record.disk_id() != identity.disk_id())) {
+    record.set_registered_floor(floor);
+    proto::DiskRecord& boot = *record.mutable_boot_before_restore();
+    boot.set_disk_id(identity.disk_id());
+    boot.set_boot_count(identity.registered_boot_count());
+    boot.set_boot_token(identity.boot_token());
+  }
   if (record.disk_id() != identity.disk_id()) record.clear_reconciled_floor();
   record.set_disk_id(identity.disk_id());
   record.set_boot_count(identity.boot_count());

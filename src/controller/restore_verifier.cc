@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
 #include "controller/restored_replicas.h"
+#include "controller/writer_epochs.h"
 #include "rpc/cluster_summary.pb.h"
 #include "rpc/node_name.h"
 #include "rpc/summary_digest.h"
@@ -65,6 +66,14 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
         std::max(stored_bytes,
                  volume.has_stored_size_bytes() ? volume.stored_size_bytes() : volume.size_bytes());
   }
+  const auto add_boots = [&](const auto& boots) {
+    for (const proto::NodeBoot& boot : boots) {
+      proto::NodeBoot& latest = state.reported_boots[{boot.node_id()}];
+      if (boot.boot_count() > latest.boot_count()) latest = boot;
+    }
+  };
+  add_boots(summary.boots_before_restore());
+  if (is_from_before_restore) add_boots(summary.boots());
   state.reported_deletions.AddSet(ListDeletedVolumes(summary));
   Tick();
 }
@@ -162,6 +171,13 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     NodeState& node = *context_.state.FindNode(member.node);
     if (node.has_damaged_store) node.superseded_replicas.insert(member.id);
   }
+  // As if the disk had got a new ID at its registration (M3).
+  for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
+    const NodeState& node = *context_.state.FindNode(member.node);
+    if (member.disk != node.GetDisk() || !IsRolledBackAcrossRestore(context_.state, node)) continue;
+    CLEAT_COVER("verification_found_rollback");
+    member.disk = {context_.GenerateId()};
+  }
   latest_records_.erase(record.chunk);
   record.RemoveLearner();
   record.is_unverified = 0;
@@ -172,9 +188,9 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   record.primary_index = record.successor_index = kNoIndex;
   record.epoch = context_.state.cluster.record.restore_floor();
   // A writer that opened since the restore has not fenced a chunk that the backup lacked (W7).
-  const WriterEpoch writer_epoch =
-      context_.state.FindVolume(record.chunk.volume)->record.writer_epoch();
-  if (writer_epoch > context_.state.cluster.record.restore_floor()) {
+  const WriterEpoch writer_epoch = GetWriterEpochOfRecoveredChunk(
+      context_.state.FindVolume(record.chunk.volume)->record, record.chunk.index);
+  if (!chunk.IsStored() && writer_epoch > context_.state.cluster.record.restore_floor()) {
     record.initial_writer_epoch = std::max(record.initial_writer_epoch, writer_epoch);
   }
   context_.writer.WriteChunk(chunk, record);

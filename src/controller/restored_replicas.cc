@@ -61,6 +61,16 @@ bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node) {
          });
 }
 
+bool IsRolledBackAcrossRestore(const ClusterState& state, const NodeState& node) {
+  const auto reported = state.reported_boots.find(node.id);
+  const proto::DiskRecord& own = node.record.boot_before_restore();
+  return reported != state.reported_boots.end() &&
+         node.record.registered_floor() == state.cluster.record.restore_floor() &&
+         own.disk_id() == reported->second.disk_id() &&
+         own.boot_count() < reported->second.boot_count() &&
+         own.boot_token() != reported->second.boot_token();
+}
+
 bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,
                         const ChunkRecord& last_record) {
   if (NamesReplica(chunk.record, replica)) return true;

@@ -72,7 +72,7 @@ proto::VolumeRecord RestoredVolumes::CorrectSize(proto::VolumeRecord record,
     const uint64_t stored_bytes = state.reported_stored_sizes[{record.volume_id()}];
     chunk_count = std::clamp(GetChunkCount(stored_bytes), chunk_count, reported_chunk_count);
   }
-  if (chunk_count > old_chunk_count) record.set_recovered_chunk_count(chunk_count);
+  if (chunk_count > old_chunk_count) SetRecoveredChunkCount(record, chunk_count);
   return record;
 }
 

@@ -19,6 +19,23 @@ uint64_t GetStoredSize(ClusterState& state, VolumeId id) {
                                         : std::max(own_bytes, state.reported_stored_sizes[id]);
 }
 
+void AddBoots(const ClusterState& state, proto::ClusterSummary& summary) {
+  std::vector<NodeState*> nodes = state.GetNodes();
+  std::ranges::sort(nodes, {}, &NodeState::id);
+  for (const NodeState* node : nodes) {
+    if (node->IsRemoved()) continue;
+    proto::NodeBoot& boot = *summary.add_boots();
+    boot.set_node_id(node->id.value);
+    boot.set_disk_id(node->record.disk_id());
+    boot.set_boot_count(node->record.boot_count());
+    boot.set_boot_token(node->record.boot_token());
+  }
+  for (const auto& [id, boot] : state.reported_boots) {
+    const NodeState* node = state.FindNode(id);
+    if (node == nullptr || !state.IsReconciled(*node)) *summary.add_boots_before_restore() = boot;
+  }
+}
+
 }  // namespace
 
 std::string EncodeSummary(ClusterState& state) {
@@ -38,6 +55,7 @@ std::string EncodeSummary(ClusterState& state) {
     if (!node->IsRemoved() && ComputeNodeId(name) == node->id) names.insert(name);
   }
   for (const std::string& name : names) summary.add_node_names(name);
+  AddBoots(state, summary);
 
   absl::btree_map<VolumeId, uint64_t> sizes;
   for (const auto& [id, size_bytes] : state.reported_sizes) {

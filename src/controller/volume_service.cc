@@ -132,6 +132,23 @@ Status CheckCanResize(LeaderContext& context, RestoreVerifier& verifier, const V
   return {};
 }
 
+// Nothing shows whether the open of an earlier release's client has failed or is still fencing.
+Status CheckWriterSurvives(const LeaderContext& context, const VolumeState& volume,
+                           const proto::VolumeRecord& resized,
+                           std::optional<WriterEpoch> fenced_epoch) {
+  if (!fenced_epoch || *fenced_epoch == 0 || *fenced_epoch >= GetWriterEpochOfNewChunks(resized) ||
+      GetChunkCount(resized.size_bytes()) == volume.chunks.size() ||
+      resized.open_writers().empty() ||
+      (context.volume_users.List(volume.GetId(), context.Now()).empty() &&
+       context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay)) {
+    return {};
+  }
+  return {StatusCode::kConflict,
+          "new chunks would fence the writer of volume {}, because a later open through an earlier "
+          "release has not finished; reopen the writer, and repeat the resize",
+          resized.name()};
+}
+
 // No client may use a new size that a restore could undo. A restored volume is opened only after
 // two members of its last chunk have reported, so two of them must have saved the size.
 Task<Status> SaveSizeOnNodes(LeaderContext& context, VolumeState& announced_volume,
@@ -157,8 +174,6 @@ Task<Status> SaveSizeOnNodes(LeaderContext& context, VolumeState& announced_volu
       co_return Status();
     }
     if (context.Now() >= deadline) {
-      volume->announced_size_bytes = 0;
-      context.state.NoteSummaryChange(SummaryChange::kUrgent);
       co_return Status(StatusCode::kTimeout,
                        "two nodes of chunk {} of volume {} must save the new size, and have not; "
                        "see `cleat status`",
@@ -335,7 +350,11 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreV
   std::vector<VolumeId> counted_volumes;
   absl::Cleanup end_resize = [&] {
     for (const VolumeId id : counted_volumes) {
-      if (VolumeState* volume = context.state.FindVolume(id)) --volume->pending_resize_count;
+      VolumeState* volume = context.state.FindVolume(id);
+      if (volume == nullptr || --volume->pending_resize_count > 0) continue;
+      if (std::exchange(volume->announced_size_bytes, 0) > volume->record.size_bytes()) {
+        context.state.NoteSummaryChange(SummaryChange::kUrgent);
+      }
     }
   };
   std::optional<WriterEpoch> fenced_epoch;
@@ -348,16 +367,15 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreV
     const ChunkId last_chunk = volume->chunks.back().record.chunk;
     if (request.size_bytes() > volume->record.size_bytes()) {
       if (std::exchange(saved_chunk, last_chunk) != last_chunk) {
+        ++volume->pending_resize_count;
+        counted_volumes.push_back(last_chunk.volume);
         CLEAT_CO_RETURN_IF_ERROR(co_await SaveSizeOnNodes(context, *volume, request.size_bytes()));
-        if (VolumeState* resized = context.state.FindVolume(last_chunk.volume)) {
-          ++resized->pending_resize_count;
-          counted_volumes.push_back(last_chunk.volume);
-        }
         CLEAT_CO_ASSIGN_OR_RETURN(fenced_epoch, co_await QueryWriterEpoch(context, last_chunk));
         continue;
       }
       proto::VolumeRecord record = volume->record;
       SetVolumeSize(record, request.size_bytes(), fenced_epoch);
+      CLEAT_CO_RETURN_IF_ERROR(CheckWriterSurvives(context, *volume, record, fenced_epoch));
       co_await context.writer.WriteVolume(std::move(record));
     }
     std::move(end_resize).Invoke();

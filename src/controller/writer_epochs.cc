@@ -42,8 +42,7 @@ Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context
                        context.rpc.Call(chunk->nodes[index]->session.channel, kGetReplicaLogs,
                                         {request}, kWriterEpochTimeout));
   }
-  WriterEpoch epoch = record.initial_writer_epoch;
-  size_t answer_count = 0;
+  std::vector<WriterEpoch> epochs;
   bool has_primary_answered = false;
   bool is_known = true;
   for (auto& [replica, call] : calls) {
@@ -52,16 +51,18 @@ Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context
     const proto::ReplicaLog& log = response->body.replicas(0);
     if (log.replica_id() != replica.value || log.is_damaged()) continue;
     is_known &= log.has_writer_epoch();
+    // The log of an earlier epoch may have a fence that is void.
+    if (log.started_epoch() != record.epoch) continue;
     has_primary_answered |= replica == record.replicas[record.primary_index].id;
-    epoch = std::max(epoch, log.writer_epoch());
-    ++answer_count;
+    epochs.push_back(std::max(record.initial_writer_epoch, log.writer_epoch()));
   }
+  std::ranges::sort(epochs, std::greater());
   chunk = context.state.FindChunk(id);
   if (chunk == nullptr || chunk->record.epoch != record.epoch || !has_primary_answered ||
-      answer_count < kQuorumSize) {
+      epochs.size() < kQuorumSize || (is_known && epochs[0] != epochs[kQuorumSize - 1])) {
     co_return unavailable;
   }
-  co_return is_known ? std::optional(epoch) : std::nullopt;
+  co_return is_known ? std::optional(epochs[0]) : std::nullopt;
 }
 
 void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,
@@ -71,6 +72,18 @@ void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,
   proto::CheckedEpochs& epochs = *volume.mutable_checked_epochs();
   epochs.set_base_epoch(std::max(epochs.base_epoch(), *fenced_epoch));
   epochs.set_size_bytes(size_bytes);
+}
+
+void SetRecoveredChunkCount(proto::VolumeRecord& volume, uint64_t chunk_count) {
+  volume.set_recovered_chunk_count(chunk_count);
+  volume.set_extension_chunk_count(chunk_count);
+  volume.set_extension_writer_epoch(volume.writer_epoch());
+}
+
+WriterEpoch GetWriterEpochOfRecoveredChunk(const proto::VolumeRecord& volume, uint64_t index) {
+  // A controller of an earlier release adds chunks without noting the epoch.
+  return index < volume.extension_chunk_count() ? volume.extension_writer_epoch()
+                                                : volume.writer_epoch();
 }
 
 WriterEpoch GetWriterEpochOfNewChunks(const proto::VolumeRecord& volume) {

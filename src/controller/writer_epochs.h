@@ -6,7 +6,7 @@
 // restore. New chunks at that epoch would fence the only writer, so they take that of the last
 // chunk. An open that is still fencing then either has fenced that chunk, or finds the new size
 // when it checks the size afterwards. Clients of earlier releases make no such check, so their
-// epochs count.
+// epochs count; a restore forgets those, and chunkservers then refuse their fences.
 
 #include "controller/leader_context.h"
 
@@ -15,14 +15,17 @@ namespace cleat {
 // Sets the volume's writer epoch to `epoch`, and notes that no open can succeed with one of the
 // added epochs unless it checks the size.
 void AddCheckedWriterEpochs(proto::VolumeRecord& volume, WriterEpoch epoch);
-// Returns the epoch of the last fence of `chunk`, or nothing if a member runs an earlier release.
-// Fails with kUnavailable unless the serving primary and another member answer.
+// Returns the epoch of the last committed fence of `chunk`, or nothing if a member runs an earlier
+// release. Fails with kUnavailable unless the serving primary answers, and two members agree.
 // The volume must count as being resized from before the call until its new size is stored.
 Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context, ChunkId chunk);
 // Sets the size, and notes the result of QueryWriterEpoch for the chunks that this adds.
 void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,
                    std::optional<WriterEpoch> fenced_epoch);
 WriterEpoch GetWriterEpochOfNewChunks(const proto::VolumeRecord& volume);
+void SetRecoveredChunkCount(proto::VolumeRecord& volume, uint64_t chunk_count);
+// Returns the last writer epoch whose open may not have known of the restored chunk.
+WriterEpoch GetWriterEpochOfRecoveredChunk(const proto::VolumeRecord& volume, uint64_t index);
 // Succeeds if no other controller has led, and so resized a volume, before this call.
 Task<Status> ConfirmLeadership(LeaderContext& context);
 

@@ -408,6 +408,7 @@ def test_failed_resize_disables_restored_volume():
     check_outcome(writer, outcome)
 
 
+CLEAT_FENCED = 6
 SUCCESSOR_SOURCE = """
 import ctypes, os, sys
 library, client, volume = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p(), ctypes.c_void_p()
@@ -423,7 +424,7 @@ for line in sys.stdin:
 @pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs a build of release 0.1.0")
 def test_restore_forgets_open_of_old_client():
     """K158: a client of an earlier release gets a writer epoch after the backup, and completes its
-    open after a restore and a resize. Control: no restore."""
+    open after a restore and a resize. Control: the partition ends before the restore."""
     cluster = start_cluster("--controllers", "1")
     cluster.create_volume()
     first_writer = Volume(is_writer=True)
@@ -443,19 +444,25 @@ def test_restore_forgets_open_of_old_client():
     assert poll_until(
         lambda: cluster.query_json("volume", "info", "db")["writer_epoch"] == 2
     ), "no second writer epoch"
-    if not IS_CONTROL:
-        replace_etcd(cluster)
-        cluster.run("metadata", "restore", backup_path)
-        cluster.wait_until_healthy()
+    if IS_CONTROL:
+        remove_packet_filter("partition")
+        open_status = int(successor.stdout.readline())
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.wait_until_healthy()
     assert poll_until(
         lambda: cluster.run("volume", "resize", "db", "--size", "20GiB", check=False).returncode
         == 0,
         interval_s=1,
     ), "the resize failed"
-    remove_packet_filter("partition")
-    assert (
-        open_status := successor.stdout.readline().strip()
-    ) == "0", f"the successor's open gave status {open_status}"
+    if not IS_CONTROL:
+        remove_packet_filter("partition")
+        open_status = int(successor.stdout.readline())
+    if open_status == CLEAT_FENCED:
+        statuses = [first_writer.write_range(offset, b"old") for offset in (0, CHUNK_SIZE)]
+        check_outcome(statuses == ["ok"] * 2, f"expected the only writer to continue: {statuses}")
+        return
+    assert open_status == 0, f"the successor's open gave status {open_status}"
     print(0, file=successor.stdin)
     assert successor.stdout.readline().strip() == "0", "the successor's write to chunk 0 failed"
     status = first_writer.write_range(CHUNK_SIZE, b"old")

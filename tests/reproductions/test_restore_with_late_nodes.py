@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_and_close, write_pages
 from testbed.cluster import start_cluster
 from testbed.disks import roll_back_disk, save_disk
@@ -206,22 +207,26 @@ def test_restore_serves_history_before_forced_recovery():
     )
 
 
-@pytest.mark.parametrize("variant", ["copy", "in-place"])
+@pytest.mark.parametrize("variant", ["copy", "in-place", "same-boot"])
 def test_restore_with_rollback_and_removal_loses_write(variant):
     """K9: of the two members that have a write, one is rolled back, and one is removed after the
-    restore. Control: no rollback."""
+    restore. The last variant rolls back in place, to no earlier boot. Control: no rollback."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
     backup_path = back_up_metadata(cluster)
     rolled_back, removed, lagging = cluster.list_chunks()[0]["replicas"]
-    copy_path = save_disk(cluster, rolled_back)
+    if variant == "same-boot":
+        copy_path = cluster.root / "snapshot"
+        run_program("cp", "-a", cluster.get_data_directory(rolled_back), copy_path)
+    else:
+        copy_path = save_disk(cluster, rolled_back)
     cluster.wait_until_healthy()
     cluster.kill_node(lagging)
     write_and_close({0: "new"})
     cluster.kill_nodes([rolled_back, removed])
     if not IS_CONTROL:
-        roll_back_disk(cluster, rolled_back, copy_path, variant == "in-place")
+        roll_back_disk(cluster, rolled_back, copy_path, variant != "copy")
     replace_etcd(cluster)
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([rolled_back, lagging])

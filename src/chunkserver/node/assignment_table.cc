@@ -17,6 +17,7 @@ Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& 
 
   AssignmentUpdate update{.version = response.assignment_version(),
                           .is_complete = response.is_complete()};
+  update.restore_floor = response.restore_floor();
   update.allows_floors = response.allows_floors();
   for (const uint64_t id : response.lost_replica_ids()) update.lost_replicas.push_back({id});
   update.extra_copy_rate_percent = response.extra_copy_rate_percent();

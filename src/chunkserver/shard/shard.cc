@@ -110,10 +110,17 @@ class Shard final : public ShardControl {
     }
     ServeOrRelay(kFence, [this](const Packet<FenceRequest>& request, Responder responder) {
       std::string_view trailer = request.trailer.view();
+      const uint64_t open_token = ConsumeStruct<uint64_t>(trailer).value_or(0);
+      // W7. The metadata has forgotten this open, and its client would miss a resize.
+      if (open_token == 0 && std::max(request.body.writer_epoch, request.body.chunk.volume.value) <
+                                 context_.restore_floor) {
+        return Submit(Status(StatusCode::kFenced, "the open began before a metadata restore"),
+                      std::move(responder));
+      }
       Submit(Submission{.record = {{.chunk = request.body.chunk,
                                     .writer_epoch = request.body.writer_epoch,
                                     .type = RecordType::kFence}},
-                        .open_token = ConsumeStruct<uint64_t>(trailer).value_or(0)},
+                        .open_token = open_token},
              std::move(responder));
     });
     ServeOrRelay(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {

@@ -55,6 +55,7 @@ struct ShardContext {
   VolumeTable volumes;
   Instant lease_expiry = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
+  uint64_t restore_floor = 0;                    // See AssignmentUpdate.
   bool allows_floors = false;                    // See AssignmentUpdate.
   absl::flat_hash_set<ReplicaId> lost_replicas;  // See AssignmentUpdate.
   ShardCounters metrics;

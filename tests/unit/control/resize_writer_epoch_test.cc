@@ -10,12 +10,14 @@ class ResizeWriterEpochTest : public RestoreTest {
  protected:
   void SetUp() override { StartWithVolume(3, 3); }
 
-  void AddChunk() {
+  Status TryAddChunk() {
     proto::ResizeVolumeRequest request;
     request.set_name("v");
     request.set_size_bytes(2 * kChunkBytes);
-    ASSERT_TRUE(Call(kResizeVolume, request).ok());
+    return Call(kResizeVolume, request).status();
   }
+
+  void AddChunk() { ASSERT_TRUE(TryAddChunk().ok()); }
 
   // The controller grants an epoch, and no fence follows.
   void AbandonOpen(bool obeys_size_check) {
@@ -37,11 +39,48 @@ TEST_F(ResizeWriterEpochTest, AbandonedOpenFencesNoWriter) {
   EXPECT_EQ(WriteToNewChunk(*volume_), StatusCode::kOk);
 }
 
-TEST_F(ResizeWriterEpochTest, OpenOfAnEarlierReleaseMayStillSucceedAndSoFences) {
+TEST_F(ResizeWriterEpochTest, OpenOfAnEarlierReleaseMayStillSucceedAndSoPreventsTheResize) {
   AbandonOpen(/*obeys_size_check=*/false);
   AbandonOpen(/*obeys_size_check=*/true);
+  EXPECT_EQ(TryAddChunk().code(), StatusCode::kConflict);
+  EXPECT_TRUE(WriteToEachChunk("new").ok());
+  const std::unique_ptr<Volume> old_writer = std::move(volume_);
+  OpenWriter();
   AddChunk();
-  EXPECT_EQ(WriteToNewChunk(*volume_), StatusCode::kFenced);
+  EXPECT_EQ(WriteToNewChunk(*old_writer), StatusCode::kFenced);
+  EXPECT_EQ(WriteToNewChunk(*volume_), StatusCode::kOk);
+}
+
+TEST_F(ResizeWriterEpochTest, OpenOfAnEarlierReleaseCannotFinishAfterARestore) {
+  const proto::RestoreRequest backup = BackUp();
+  AbandonOpen(/*obeys_size_check=*/false);
+  const proto::VolumeSummary forgotten = DescribeVolume().volume();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  Rpc& rpc = administrator_->rpc;
+  const auto channel = administrator_->network.Connect(
+      {GetPrimary().name + ":1", GetShardThreadIndex(0)}, Role::kChunkserver);
+  const auto send_fence = [&](WriterEpoch epoch) {
+    const ChunkId chunk{{forgotten.volume_id()}, 0};
+    return simulation_.RunUntilDone(rpc.Call(channel, kFence, {{chunk, epoch}}, 5s)).status();
+  };
+  EXPECT_EQ(send_fence(forgotten.writer_epoch()).code(), StatusCode::kFenced);
+  EXPECT_TRUE(WriteToEachChunk("new").ok());
+  AbandonOpen(/*obeys_size_check=*/false);
+  EXPECT_TRUE(send_fence(DescribeVolume().volume().writer_epoch()).ok());
+}
+
+TEST_F(ResizeWriterEpochTest, OpenThatIsAbandonedDuringVerificationFencesNoWriter) {
+  const proto::RestoreRequest backup = BackUp();
+  AddChunk();
+  ASSERT_EQ(WriteToNewChunk(*volume_), StatusCode::kOk);
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  AbandonOpen(/*obeys_size_check=*/true);
+  ASSERT_EQ(GetClusterStatus().unavailable_chunk_count(), 2);
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_TRUE(WriteToEachChunk("new").ok());
 }
 
 TEST_F(ResizeWriterEpochTest, RestoreFencesOnlyTheWriterThatWasReplacedAfterTheBackup) {

@@ -33,8 +33,9 @@ struct TestController {
 // A connection to the controllers with one credential.
 struct TestCaller {
   TestCaller(Runtime& runtime, std::vector<std::string> addresses)
-      : rpc(runtime), controllers(runtime, rpc, std::move(addresses)) {}
+      : network(runtime.network), rpc(runtime), controllers(runtime, rpc, std::move(addresses)) {}
 
+  Network& network;
   Rpc rpc;
   ControllerClient controllers;
 };
