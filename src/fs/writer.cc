@@ -10,6 +10,9 @@ namespace {
 constexpr int kTrimPauseFactor = 10;
 constexpr Duration kMinTrimPause = 20ms;
 constexpr Duration kMaxTrimPause = 1s;
+constexpr Duration kReplacedInodeLifetime = 2s;
+// More than any change of names needs.
+constexpr uint64_t kMinMetadataSpaceForReplacedInodes = 8 * kKiB;
 
 }  // namespace
 
@@ -65,6 +68,7 @@ Writer::InodeState Writer::GetInodeState(InodeNumber number) const {
 
 Task<Errno> Writer::AdmitChange() {
   co_await journal_.WaitForCapacity();
+  if (!journal_.HasMetadataSpace(kMinMetadataSpaceForReplacedInodes)) ReleaseReplacedInodes();
   co_return co_await Refresh();
 }
 
@@ -90,6 +94,28 @@ void Writer::DeleteIfUnused(InodeNumber number) {
   Commit(transaction, {});
   inode_states_.erase(number);
   reclamations_.Add(ReclaimExtents(std::move(extents)));
+}
+
+void Writer::RetainReplacedInode(InodeNumber number) {
+  AddReference(number);
+  replaced_inodes_.emplace_back(clock_.Now() + kReplacedInodeLifetime, number);
+  if (!replaced_inode_releaser_.IsRunning()) {
+    replaced_inode_releaser_ = ReleaseReplacedInodesWhenDue();
+  }
+}
+
+void Writer::ReleaseReplacedInodes(Instant max_release_time) {
+  while (!replaced_inodes_.empty() && replaced_inodes_.front().first <= max_release_time) {
+    DropReferences(replaced_inodes_.front().second, 1);
+    replaced_inodes_.pop_front();
+  }
+}
+
+Task<> Writer::ReleaseReplacedInodesWhenDue() {
+  while (!replaced_inodes_.empty()) {
+    co_await Sleep(clock_, std::max(replaced_inodes_.front().first - clock_.Now(), Duration()));
+    ReleaseReplacedInodes(clock_.Now());
+  }
 }
 
 Task<> Writer::ReclaimExtents(std::vector<Extent> extents) {
@@ -160,6 +186,7 @@ Task<Status> Writer::SyncAll() {
 }
 
 Task<Status> Writer::Close() {
+  ReleaseReplacedInodes();
   CLEAT_CO_RETURN_IF_ERROR(co_await SyncAll());
   while (reclamation_count_ > 0) co_await reclaimed_.Wait();
   co_await queue_.WaitForUnusedRangeDiscards();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <initializer_list>
 #include <memory>
@@ -67,7 +68,7 @@ class Writer final : public FileSystem {
   // reserve of a full cluster. If the volume lacks space, every later operation fails.
   Task<Errno> WriteBack(InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size);
-  // Zeroes the range and returns its space to the cluster. It stays allocated to the file.
+  // Zeroes the range and returns its space to the cluster, and usually to the file system.
   Task<Errno> PunchHole(InodeNumber number, ByteRange range);
   Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes);
   // Journals the modification time that overwrites have changed in memory only.
@@ -112,6 +113,11 @@ class Writer final : public FileSystem {
   // A Sync of any of `inodes` waits for the transaction.
   void Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes);
   void DeleteIfUnused(InodeNumber number);
+  // A reader's open is several requests, so an inode outlives the name that a rename gives to
+  // another, unless its space is needed.
+  void RetainReplacedInode(InodeNumber number);
+  void ReleaseReplacedInodes(Instant max_release_time = Instant::max());
+  Task<> ReleaseReplacedInodesWhenDue();
   // Frees `extents` once the last change, which unmapped them, is durable.
   Task<> ReclaimExtents(std::vector<Extent> extents);
 
@@ -136,6 +142,9 @@ class Writer final : public FileSystem {
   Task<Errno> StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
   Task<Errno> StartPunchHole(InodeNumber number, ByteRange range);
   Task<Errno> StartAttributeChange(InodeNumber number, const AttributeChanges& changes);
+  // Frees the extents of the aligned `range`, unless that takes more bytes of journal than it
+  // frees.
+  void TryUnmapRange(InodeNumber number, ByteRange range);
   // Takes free space for the holes of `range`. Returns nothing if there is too little.
   std::optional<ExtentMap> ReserveExtents(InodeNumber number, ByteRange range);
   uint64_t ChoosePreferredOffset(InodeNumber number, uint64_t file_offset) const;
@@ -157,7 +166,9 @@ class Writer final : public FileSystem {
   Condition zeroing_finished_;
   bool is_trim_paced_ = true;
   Condition trim_unpaced_;
+  std::deque<std::pair<Instant, InodeNumber>> replaced_inodes_;  // By release time.
   TaskGroup reclamations_;
+  Task<> replaced_inode_releaser_;
 };
 
 }  // namespace cleat::cleatfs

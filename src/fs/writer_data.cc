@@ -11,6 +11,9 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr uint64_t kMaxAllocationUnitBytes = 16 * kMiB;
+// Files that are written in any order fill a volume with under twice this many extents, if the
+// largest unit allows. The metadata holds about six times as many.
+constexpr uint64_t kAllocationUnitsPerVolume = uint64_t{1} << 19;
 constexpr uint32_t kPermissionBits = 07777;
 // The most discards of one change that a journal entry waits for.
 constexpr uint64_t kMaxJournalDiscards = 16;
@@ -20,10 +23,19 @@ ByteRange AlignOutward(ByteRange range, uint64_t alignment) {
 }
 
 // A write to a hole allocates in units of at most an eighth of its offset, so that a large file has
-// few extents and a small file wastes little.
-uint64_t ChooseAllocationUnit(uint64_t file_offset) {
-  return std::clamp(std::bit_floor(file_offset / 8), kExtentAlignmentBytes,
-                    kMaxAllocationUnitBytes);
+// few extents and a small file wastes little. So does a sparse one: a large unit needs eight times
+// its size in mapped bytes before it.
+uint64_t ChooseAllocationUnit(const ExtentMap& extents, uint64_t file_offset,
+                              uint64_t volume_bytes) {
+  const auto round_to_unit = [](uint64_t bytes) {
+    return std::clamp(std::bit_floor(bytes), kExtentAlignmentBytes, kMaxAllocationUnitBytes);
+  };
+  const uint64_t end = AlignDown(file_offset, kExtentAlignmentBytes);
+  const uint64_t begin = end - std::min(end, 8 * kMaxAllocationUnitBytes);
+  const std::vector<ByteRange> holes = extents.FindHoles(ByteRange::FromBounds(begin, end));
+  const uint64_t mapped_bytes = end - (holes.empty() ? begin : holes.back().end());
+  return round_to_unit(
+      std::clamp(volume_bytes / kAllocationUnitsPerVolume, mapped_bytes / 8, file_offset / 8));
 }
 
 Attributes MakeModifiedAttributes(const Inode& inode, uint64_t min_size_bytes) {
@@ -109,6 +121,7 @@ Task<Errno> Writer::RunAllocatingChange(InodeNumber number, DataChange change,
   Errno error = co_await RunDataChange(number, attempt, checked_range);
   if (error != ENOSPC || !has_run) co_return error;
   co_await RefreshVolumeSize(kNoTimeout);  // ENOSPC stops a database, and waiting does not.
+  ReleaseReplacedInodes();
   while (true) {
     const bool is_last_attempt = reclamation_count_ == 0;
     const Task<> reclaimed = is_last_attempt ? Task<>() : reclaimed_.Wait();
@@ -157,7 +170,9 @@ Task<Errno> Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer
 
   ExtentMap reserved;
   if (has_holes) {
-    auto extents = ReserveExtents(number, AlignOutward(range, ChooseAllocationUnit(offset)));
+    const uint64_t unit_bytes =
+        ChooseAllocationUnit(inode.extents, offset, GetVolume().GetSizeBytes());
+    auto extents = ReserveExtents(number, AlignOutward(range, unit_bytes));
     if (!extents) extents = ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
     if (!extents) co_return ENOSPC;
     reserved = *std::move(extents);
@@ -288,11 +303,38 @@ Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {
 
 Task<Errno> Writer::StartPunchHole(InodeNumber number, ByteRange range) {
   if (const Errno error = CheckFileRange(number, range)) co_return error;
+  const uint64_t size_bytes = GetInode(number).attributes.size_bytes;
+  // The bytes past the end of the file are arbitrary.
+  const uint64_t end = range.end() < size_bytes
+                           ? range.end()
+                           : std::max(range.end(), AlignUp(size_bytes, kExtentAlignmentBytes));
+  TryUnmapRange(number, ByteRange::FromBounds(AlignUp(range.offset, kExtentAlignmentBytes),
+                                              AlignDown(end, kExtentAlignmentBytes)));
   for (const Extent& extent : GetInode(number).extents.FindExtents(range)) {
     queue_.StartDiscard(extent.volume_range, {.inode = number});
   }
   MarkModified(number);
   co_return 0;
+}
+
+// The format can unmap only a tail, so the extents after `range` are mapped again.
+void Writer::TryUnmapRange(InodeNumber number, ByteRange range) {
+  const Inode& inode = GetInode(number);
+  std::vector<Extent> freed = inode.extents.FindExtents(range);
+  if (freed.empty() || !journal_.HasMetadataSpace(kExtentRecordBytes)) return;
+  uint64_t freed_bytes = 0;
+  for (const Extent& extent : freed) freed_bytes += extent.volume_range.length;
+  const std::vector<Extent> tail =
+      inode.extents.FindExtents(ByteRange::FromBounds(range.end(), kMaxFileBytes));
+  if (tail.size() * kExtentRecordBytes > freed_bytes) return;
+  Transaction transaction;
+  transaction.UnmapTail(number, range.offset);
+  for (const Extent& extent : tail) transaction.MapExtent(number, extent);
+  Attributes attributes = MakeModifiedAttributes(inode, 0);
+  ++attributes.truncation_count;
+  transaction.PutInode(number, attributes);
+  Commit(transaction, {number});
+  reclamations_.Add(ReclaimExtents(std::move(freed)));
 }
 
 Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges changes) {

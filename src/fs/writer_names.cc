@@ -122,7 +122,7 @@ Task<Errno> Writer::Rename(EntryName source, EntryName target, bool may_replace)
   TouchInode(transaction, target.directory, /*is_modified=*/true);
   TouchInode(transaction, number, /*is_modified=*/false);
   Commit(transaction, {source.directory, target.directory, number});
-  DeleteIfUnused(replaced);
+  if (replaced != 0) RetainReplacedInode(replaced);
   co_return 0;
 }
 

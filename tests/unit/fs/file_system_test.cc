@@ -268,6 +268,47 @@ TEST(FileSystemTest, LargePunchSendsFewDiscardsAndDelaysNoOtherFile) {
   EXPECT_EQ(system.Run(system.reader->Read(table, last_range)).data.view(), std::string(3, '\0'));
 }
 
+TEST(FileSystemTest, PunchFreesWholeUnitsAndKeepsOtherBytes) {
+  TestFileSystem system;
+  std::string contents(3 * kMiB, 'a');
+  const InodeNumber file = system.CreateFile("file", contents);
+  ASSERT_EQ(system.Run(system.writer->PunchHole(file, {1, 2 * kMiB})), 0);
+  system.CreateFile("other", std::string(2 * kMiB, 'b'));
+  ASSERT_EQ(system.Run(system.writer->Sync(file)), 0);
+  EXPECT_TRUE(system.ReadFile(*system.reader, file) ==
+              contents.replace(1, 2 * kMiB, 2 * kMiB, '\0'));
+  EXPECT_EQ(system.Run(CheckVolume(system.reader_volume))->allocated_bytes,
+            3 * kMiB + kExtentAlignmentBytes);
+}
+
+TEST(FileSystemTest, OnlyDenseFileAllocatesAhead) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", std::string(kMiB, 'a'));
+  for (const uint64_t offset : {kMiB, 8 * kMiB}) {
+    ASSERT_EQ(system.Run(system.writer->Write(file, offset, Buffer::CopyFrom("b"))), 0);
+  }
+  EXPECT_EQ(system.writer->GetMetadata().GetAllocatedBytes(),
+            kMiB + kMiB / 8 + kExtentAlignmentBytes);
+}
+
+TEST(FileSystemTest, ReplacedFileStaysReadableUntilTimeoutOrLackOfSpace) {
+  for (const bool needs_space : {false, true}) {
+    TestFileSystem system(/*seed=*/1, /*volume_bytes=*/4 * kMiB, /*region_bytes=*/64 * kKiB);
+    const InodeNumber file = system.CreateFile("file", std::string(3 * kMiB, 'a'));
+    system.CreateFile("next", "");
+    ASSERT_EQ(system.Run(system.writer->Rename({kRootInode, "next"}, {kRootInode, "file"}, true)),
+              0);
+    system.scheduler.RunFor(1s);
+    EXPECT_EQ(system.Run(system.reader->Read(file, {0, 1})).data.view(), "a");
+    if (needs_space) {
+      system.CreateFile("other", std::string(3 * kMiB, 'b'));
+    } else {
+      system.scheduler.RunFor(2s);
+    }
+    EXPECT_EQ(system.Run(system.reader->Read(file, {0, 1})).error, ESTALE);
+  }
+}
+
 TEST(FileSystemTest, WriteFollowsDeferredDiscardThatItOverlaps) {
   TestFileSystem system;
   WriteQueue queue(*system.writer_volume, system.clock);
