@@ -7,17 +7,26 @@
 **Cause.** The first reply after a truncation did not raise the kernel's size, and the kernel discards a reply that another update
 overlaps.
 
-**Fix.** The mount tracks a lower bound of the kernel's size of each open file. Replies lower it, and any reply with a larger size
-is preceded by a notification.
+**Fix.** The mount tracks bounds of the kernel's size of each file, and a reply with a larger size is preceded by a notification. That left one
+false end of file in 11,001 reads: a notification that changes no size discards no reply, so an older, smaller one could still be applied. An
+invalidation now precedes it.
 
-**Open.** Calls that [end at the kernel's size without a request](filesystem-kernel-cache.md) still lag by 40 ms. Holding that
-size at the maximum would turn them into requests. But `SEEK_END` returns the same field, so it would have to fall and rise again
-around a call whose end the mount cannot see.
+**Open.** `filemap_splice_read`, `generic_copy_file_checks` and `fuse_direct_IO` end at the kernel's size without a request, so those calls lag by
+40 ms. In Linux 6.1 that leaves `copy_file_range` and direct AIO.
 
-On a busy machine, `test_direct_read_misses_synced_data` also still got one false end of file in 11,001 reads, against 5 in 41
-before the fix. The cause is unknown, and that test is marked again.
+A prototype held that size at 2 PiB, made the kernel discard the replies to `stat`, which still returns their values, and gave the true size only to
+`SEEK_END`. It passed both open tests, and was worse:
 
-**Cost.** A notification at a file's first `open`, and at a `stat` of an open file that has grown.
+| Call | Result |
+| --- | --- |
+| `SEEK_END`, an append and sync, then `sendfile` | A false end of file in 20 of 20 |
+| `SEEK_END` beside four processes that call `fstat` | Wrong in 566 of 5,000 |
+| `statx` with `AT_STATX_DONT_SYNC` | 2 PiB |
+
+No variant can be exact. `fuse_file_llseek` returns the same field after the reply, so it must hold the true size until that call has ended, and the
+caller's next call can precede any notification. That leaves refusing `SEEK_END`, which PostgreSQL and `tail` need, or a writer whose syncs wait for its readers.
+
+**Cost.** Two notifications at a file's first `open`, and at a `stat` of an open file that has grown.
 
 **Tests.** `test_direct_read_misses_synced_data`. `test_reader_size_lags` and `test_reader_false_end_of_file` are expected to
 fail.

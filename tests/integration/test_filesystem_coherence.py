@@ -155,6 +155,45 @@ def test_seek_to_end_is_current_during_size_notifications(writer: Mount, reader:
             assert os.lseek(follower, 0, os.SEEK_END) == size
 
 
+@pytest.mark.sanitizers
+def test_truncation_is_seen_beside_other_attribute_requests(writer: Mount, reader: Mount) -> None:
+    """The kernel discards a reply that another overlaps."""
+    script = ("import os, select, sys\n"
+              "while not select.select([0], [], [], 0)[0]: os.stat(sys.argv[1])")
+    write_durably(writer.path / "file", b"")
+    with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS) as output, \
+            open_descriptor(reader.path / "file", os.O_RDONLY) as follower, \
+            contextlib.ExitStack() as stack:
+        for _ in range(4):
+            stack.enter_context(subprocess.Popen(
+                [sys.executable, "-c", script, reader.path / "file"], stdin=subprocess.PIPE))
+        for size in range(1, 300):
+            for expected_size in (MIB + size, size):
+                os.ftruncate(output, expected_size)
+                os.fsync(output)
+                assert os.lseek(follower, 0, os.SEEK_END) == expected_size
+
+
+def test_detached_reader_sees_truncation(writer: Mount, reader: Mount) -> None:
+    write_durably(writer.path / "file", b"data")
+    with open_descriptor(reader.path / "file", os.O_RDONLY) as follower:
+        run_program("fusermount3", "-uz", reader.path)
+        os.truncate(writer.path / "file", 1)
+        sync_path(writer.path / "file")
+        assert os.lseek(follower, 0, os.SEEK_END) == 1
+    assert reader.process.wait(COMMAND_TIMEOUT_S) == 0
+
+
+def test_open_file_is_renamed_and_truncated(writer: Mount, reader: Mount) -> None:
+    """The first lookup of a name locks its directory."""
+    write_durably(writer.path / "file", b"data")
+    with open_descriptor(reader.path / "file", os.O_RDONLY):
+        os.rename(writer.path / "file", writer.path / "renamed")
+        os.truncate(writer.path / "renamed", 1)
+        sync_path(writer.path / "renamed")
+        assert run_program("cat", reader.path / "renamed").stdout == "d"
+
+
 @pytest.mark.parametrize("size", [1, PAGE_BYTES + 1, MIB])
 def test_reader_caches_no_pages(writer: Mount, reader: Mount, size: int) -> None:
     """Neither a mapping nor a size notification may leave a page for sendfile."""

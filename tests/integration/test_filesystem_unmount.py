@@ -46,3 +46,17 @@ def test_stopped_mount_leaves_its_successor_mounted(shared_cluster: Cluster, vol
             successor.terminate()
         assert successor.wait(COMMAND_TIMEOUT_S) == 0
     assert not os.path.ismount(writer.path)
+
+
+def test_volume_is_mounted_inside_a_mount(shared_cluster: Cluster, volume: str,
+                                          writer: Mount) -> None:
+    inner_volume = shared_cluster.create_volume(f"{volume}-inner")
+    shared_cluster.run("mkfs", inner_volume)
+    with mount_volume(shared_cluster.config, inner_volume, parent=writer.path) as inner:
+        result = run_program(CLEAT, "--config", shared_cluster.config, "mount", inner_volume,
+                             inner.path, check=False)
+        assert "already a FUSE mount point" in result.stderr
+        (inner.path / "file").write_bytes(b"data")
+    assert not os.listdir(inner.path)
+    with mount_volume(shared_cluster.config, inner_volume) as mount:
+        assert (mount.path / "file").read_bytes() == b"data"

@@ -35,6 +35,7 @@ class KernelNotifier {
   Task<> ReceiveWatchdogReplies(IoThread& thread);
   // Waits for the notification in progress, which may need replies. Later ones fail with EIO.
   Task<> StopNotifications();
+  bool IsStopped() const { return is_stopped_; }
 
  private:
   Task<Errno> RunInThread(Callback<> notify);

@@ -45,20 +45,22 @@ struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
 
 }  // namespace
 
-RequestHandler::RequestHandler(fuse_session* session, Runtime& runtime, FileSystem& file_system,
+RequestHandler::RequestHandler(fuse_session* session, IoThread& thread,
+                               const std::filesystem::path& directory, FileSystem& file_system,
                                Writer* writer, const WatchdogProcess* watchdog)
     : session_(session),
-      executor_(runtime.executor),
+      executor_(thread.GetRuntime().executor),
       file_system_(file_system),
       writer_(writer),
-      notifier_(session, runtime.executor, watchdog),
-      size_notifier_(notifier_, runtime.clock, file_system),
-      lease_(file_system, runtime.clock),
-      page_invalidator_(notifier_, watchdog, runtime.clock, file_system, lease_) {}
+      notifier_(session, thread.GetRuntime().executor, watchdog),
+      size_notifier_(notifier_, thread, file_system, directory),
+      lease_(file_system, thread.GetRuntime().clock),
+      page_invalidator_(notifier_, watchdog, thread.GetRuntime().clock, file_system, lease_) {}
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
 void RequestHandler::StartRequest(const fuse_buf& request) {
   const auto& header = *static_cast<const fuse_in_header*>(request.mem);
+  size_notifier_.RecordRequest(static_cast<pid_t>(header.pid));
   if (writer_ == nullptr || (header.opcode != FUSE_SYNCFS && header.opcode != FUSE_DESTROY)) {
     fuse_session_process_buf(session_, &request);
     return;
@@ -73,6 +75,11 @@ Task<> RequestHandler::SyncFileSystem(uint64_t request_id) {
       .len = sizeof(reply), .error = status.ok() ? 0 : -EIO, .unique = request_id};
   // Fails only if the connection has ended.
   std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));
+}
+
+Task<> RequestHandler::StopNotifications() {
+  co_await notifier_.StopNotifications();
+  co_await size_notifier_.WaitForUpdates();
 }
 
 Task<> RequestHandler::WaitForActiveCountAtMost(size_t count) {
@@ -122,11 +129,16 @@ Task<Errno> RequestHandler::FinishChange(InodeNumber number, Task<Errno> change)
   co_return co_await writer_->Sync(number);
 }
 
+InodeNumber RequestHandler::FindEntry(fuse_req_t request, const EntryName& entry) const {
+  const InodeNumber reloaded = size_notifier_.FindReloadedInode(GetThreadId(request), entry.name);
+  const Inode* directory = GetMetadata().FindInode(entry.directory);
+  return reloaded != 0 || directory == nullptr ? reloaded : directory->FindEntry(entry.name);
+}
+
 Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                                      std::optional<fuse_file_info> file) {
-  const Inode* directory = GetMetadata().FindInode(entry.directory);
-  if (directory == nullptr) return ESTALE;
-  const InodeNumber number = directory->FindEntry(entry.name);
+  if (GetMetadata().FindInode(entry.directory) == nullptr) return ESTALE;
+  const InodeNumber number = FindEntry(request, entry);
   if (number == 0) return ENOENT;
   const Duration timeout = GetCacheTimeout();
   const fuse_entry_param reply{.ino = number,
@@ -136,7 +148,6 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   if (writer_ != nullptr && entry.name.ends_with(kSharedMemorySuffix)) {
     cached_inodes_.insert(number);
   }
-  size_notifier_.RecordSizeReply(number, reply.attr.st_size);
   if (file) PrepareOpenFile(number, *file);
   const int result =
       file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
@@ -144,6 +155,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   RevokeIfLate(number, timeout);
   if (result != 0 && file) ReleaseHandle(number, file->fh);
   if (result == 0 && writer_ != nullptr) writer_->AddReference(number);
+  if (result == 0 && writer_ == nullptr) size_notifier_.RecordLookup(number, reply.attr);
   if (result == 0 && writer_ == nullptr && S_ISDIR(reply.attr.st_mode)) {
     KnownDirectory& known = known_directories_[number];
     known.parent = entry.directory;
@@ -153,12 +165,11 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
 }
 
 Task<Errno> RequestHandler::LookUp(fuse_req_t request, EntryName entry) {
-  if (entry.name.size() > kMaxNameBytes) co_return ENAMETOOLONG;
+  if (entry.name.size() > kMaxNameBytes && FindEntry(request, entry) == 0) co_return ENAMETOOLONG;
   if (const Errno error = co_await Refresh()) co_return error;
-  if (const Inode* directory = GetMetadata().FindInode(entry.directory)) {
-    // If that file is deleted meanwhile, the reply names its replacement.
-    std::ignore = co_await size_notifier_.RaiseSize(directory->FindEntry(entry.name));
-  }
+  // The caller may hold a lock of the directory that a reload needs, so this must not wait for one.
+  // The kernel asks for the attributes again before it uses them.
+  co_await size_notifier_.WaitForEmptyReads(FindEntry(request, entry));
   co_return ReplyWithEntry(request, entry);
 }
 
@@ -174,10 +185,13 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
 
 Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number) {
   if (const Errno error = co_await RefreshInode(number)) co_return error;
-  if (const Errno error = co_await size_notifier_.RaiseSize(number)) co_return error;
+  if (const Errno error =
+          co_await size_notifier_.PrepareAttributeReply(number, GetThreadId(request))) {
+    co_return error;
+  }
   if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
   const struct stat attributes = MakeStat(GetMetadata(), number);
-  size_notifier_.RecordSizeReply(number, attributes.st_size);
+  size_notifier_.RecordAttributeReply(number, attributes);
   const Duration timeout = GetCacheTimeout();
   fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(timeout));
   RevokeIfLate(number, timeout);

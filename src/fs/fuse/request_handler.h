@@ -15,6 +15,9 @@ namespace cleat::cleatfs {
 
 inline constexpr ByteRange kWholeFileLockRange = {0, uint64_t{1} << 63};
 
+// Zero if the caller is outside the PID namespace of the mount.
+inline pid_t GetThreadId(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
+
 // Answers the kernel's requests from a FileSystem, asynchronously. Loop thread only.
 class RequestHandler {
  public:
@@ -23,8 +26,8 @@ class RequestHandler {
 
   // `writer` is `file_system`. It and `watchdog` are null for a read-only mount. Destruction
   // cancels the requests.
-  RequestHandler(fuse_session* session, Runtime& runtime, FileSystem& file_system, Writer* writer,
-                 const WatchdogProcess* watchdog);
+  RequestHandler(fuse_session* session, IoThread& thread, const std::filesystem::path& directory,
+                 FileSystem& file_system, Writer* writer, const WatchdogProcess* watchdog);
 
   // `request` is as the kernel sent it.
   void StartRequest(const fuse_buf& request);
@@ -35,7 +38,7 @@ class RequestHandler {
   }
   Task<> DropAllPages() { return page_invalidator_.DropAllPages(); }
   // Must complete before the last StartRequest.
-  Task<> StopNotifications() { return notifier_.StopNotifications(); }
+  Task<> StopNotifications();
 
   // Which changes return before they are durable.
   enum class WriteMode : uint8_t {
@@ -137,6 +140,8 @@ class RequestHandler {
   // Returns the result of `change`. Except with WriteMode::kBehind, first syncs the inode that it
   // changed.
   Task<Errno> FinishChange(InodeNumber number, Task<Errno> change);
+  // Returns 0 if there is no such entry or directory.
+  InodeNumber FindEntry(fuse_req_t request, const EntryName& entry) const;
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
   // How long the kernel may keep a name or attributes that are sent now.

@@ -47,7 +47,7 @@ bool RequestHandler::IsSizeCheckedByKernel(int open_flags) const {
 Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
   if (const Errno error = co_await RefreshInode(number)) co_return error;
   PrepareOpenFile(number, file);
-  // Otherwise a notification would follow a truncation, and discard the reply that lowers the size.
+  // The replies of this call may have been discarded, and a splice may follow.
   std::ignore = co_await size_notifier_.RaiseSize(number);
   if (fuse_reply_open(request, &file) != 0) ReleaseHandle(number, file.fh);
   co_return kReplied;
@@ -67,7 +67,12 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
   if (is_fill && writer_ == nullptr) co_return EINVAL;
   Task<ReadResult> read = file_system_.Read(number, range);
   if (is_fill) read = page_invalidator_.TrackFill(number, range, std::move(read));
-  const ReadResult result = co_await read;
+  ReadResult result = co_await read;
+  while (result.error == 0 && result.data.empty() && IsSizeCheckedByKernel(open_flags_[file.fh]) &&
+         !size_notifier_.AdmitEmptyRead(number, range.offset, GetThreadId(request))) {
+    if (co_await size_notifier_.ReloadIfStale(number) != 0) break;
+    result = co_await file_system_.Read(number, range);
+  }
   if (result.error != 0) co_return result.error;
   fuse_reply_buf(request, result.data.data(), result.data.size());
   co_return kReplied;

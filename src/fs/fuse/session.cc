@@ -41,9 +41,12 @@ Status CheckMountPoint(const std::filesystem::path& directory) {
             directory.string()};
   }
   if (error) return Status::FromErrno(error.value(), "cannot open " + directory.string());
-  if (struct statfs mounted = {};
-      statfs(directory.c_str(), &mounted) == 0 && mounted.f_type == FUSE_SUPER_MAGIC) {
-    return {StatusCode::kAlreadyExists, "{} is already in a FUSE mount", directory.string()};
+  struct statx attributes = {};
+  statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &attributes);
+  if (struct statfs mounted = {}; (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 &&
+                                  statfs(directory.c_str(), &mounted) == 0 &&
+                                  mounted.f_type == FUSE_SUPER_MAGIC) {
+    return {StatusCode::kAlreadyExists, "{} is already a FUSE mount point", directory.string()};
   }
   if (first_entry == std::filesystem::directory_iterator()) return {};
   return {StatusCode::kInvalidArgument, "the directory {} is not empty", directory.string()};
@@ -159,7 +162,8 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
 
 Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
                                           Callback<> report_ready, Promise<Status> stop) {
-  RequestHandler handler(session_, thread.GetRuntime(), file_system, writer, watchdog_.get());
+  RequestHandler handler(session_, thread, options_.directory, file_system, writer,
+                         watchdog_.get());
   handler_ = &handler;
   const absl::Cleanup detach = [this] { handler_ = nullptr; };
   Task<> receiver = ReceiveRequests(thread, stop);

@@ -1,49 +1,103 @@
 #pragma once
 
+#include <array>
+#include <filesystem>
 #include <map>
+#include <unordered_map>
 
 #include "fs/fuse/kernel_notifier.h"
 #include "io/clock.h"
 
 namespace cleat::cleatfs {
 
-// Bounds the age of the kernel's sizes of a reader's open files, at which some reads end without a
-// request. Loop thread only. See journal/filesystem-kernel-cache.md.
+// Maintains the kernel's sizes of a reader's open files, which SEEK_END returns and at which some
+// reads end. A reply does not suffice, because the kernel discards one that another update
+// overlaps. Loop thread only. See journal/filesystem-kernel-cache.md.
 class SizeNotifier {
  public:
-  SizeNotifier(KernelNotifier& notifier, Clock& clock, FileSystem& file_system)
-      : notifier_(notifier), clock_(clock), file_system_(file_system) {}
+  // `directory` is the mount point.
+  SizeNotifier(KernelNotifier& notifier, IoThread& thread, FileSystem& file_system,
+               std::filesystem::path directory)
+      : notifier_(notifier),
+        thread_(thread),
+        file_system_(file_system),
+        directory_(std::move(directory)) {}
 
+  void RecordLookup(InodeNumber number, const struct stat& attributes);
+  void RecordForget(InodeNumber number, uint64_t count);
   void RecordOpen(InodeNumber number);
   void RecordRelease(InodeNumber number);
+  // Call with each other reply that has attributes.
+  void RecordAttributeReply(InodeNumber number, const struct stat& attributes);
+  // The thread has finished its earlier reads.
+  void RecordRequest(pid_t thread_id) { empty_reads_.erase(thread_id); }
+  // Returns 0 unless this is the lookup of a reload, whose reply must name the returned inode.
+  InodeNumber FindReloadedInode(pid_t thread_id, std::string_view name) const;
 
   // These follow a FileSystem::Refresh, and ignore an inode that is not open.
-  // Makes the kernel's size at least the current one. Call before each reply with a size, because
-  // the kernel discards a reply that another update overlaps. It sends no notification unless the
-  // kernel's size may be too small, because only a reply can lower it.
+  // Makes the kernel's size at least the current one.
   Task<Errno> RaiseSize(InodeNumber number);
-  // Call with each such reply.
-  void RecordSizeReply(InodeNumber number, uint64_t size_bytes);
+  // Makes the kernel's size and permissions current. Call before each reply to FUSE_GETATTR.
+  Task<Errno> PrepareAttributeReply(InodeNumber number, pid_t thread_id);
+  // The kernel repeats an empty direct read through its page cache if its size exceeds `offset`.
+  // Returns whether it does not, and then keeps the size until the thread has compared it.
+  bool AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thread_id);
+  // Waits while the current size would turn an empty read into one through the page cache.
+  Task<> WaitForEmptyReads(InodeNumber number);
+  // Only a reply can lower the size or change the permissions. If the kernel may need that, has a
+  // child process look the inode up while no notification is sent.
+  Task<Errno> ReloadIfStale(InodeNumber number);
+  // Waits for the reloads in progress, which need replies.
+  Task<> WaitForUpdates();
 
  private:
+  using Permissions = std::array<uint32_t, 3>;  // Mode, user ID and group ID.
+
   struct SizeVersion {
     uint64_t size_bytes = 0;
     uint64_t truncation_count = 0;
   };
 
-  struct OpenInode {
-    size_t handle_count = 0;
-    uint64_t min_kernel_size_bytes = 0;  // Whichever replies the kernel has discarded.
+  // What the kernel may have of an inode, whichever replies it has discarded.
+  struct KnownInode {
+    uint64_t lookup_count = 0;
+    uint64_t min_size_bytes = 0;
+    uint64_t max_size_bytes = 0;
+    std::optional<Permissions> permissions;  // Empty if replies have differed.
+    bool was_reloaded = false;
+  };
+
+  struct Reload {
+    InodeNumber number = 0;
+    pid_t process_id = 0;
+    KnownInode result;  // Covers only the replies since its start.
+  };
+
+  struct EmptyRead {
+    InodeNumber number = 0;
+    uint64_t offset = 0;
+    Instant expiry_time;
   };
 
   // Returns nothing if the inode has been deleted.
   std::optional<SizeVersion> FindSize(InodeNumber number) const;
+  // Returns null unless the inode is open.
+  KnownInode* FindOpenInode(InodeNumber number);
+  bool NeedsRaise(InodeNumber number);
+  bool NeedsReload(InodeNumber number);
   Task<> FollowSizes();
 
   KernelNotifier& notifier_;
-  Clock& clock_;
+  IoThread& thread_;
+  Clock& clock_ = thread_.GetRuntime().clock;
   FileSystem& file_system_;
-  std::map<InodeNumber, OpenInode> open_inodes_;
+  const std::filesystem::path directory_;
+  std::unordered_map<InodeNumber, KnownInode> known_inodes_;
+  std::map<InodeNumber, size_t> handle_counts_;
+  std::map<pid_t, EmptyRead> empty_reads_;  // By thread ID.
+  Semaphore update_limit_{1};               // Of raises and reloads.
+  Reload reload_;
+  bool has_reload_failed_ = false;
   Task<> size_follower_;
 };
 

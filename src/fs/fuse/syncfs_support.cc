@@ -2,14 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/loop.h>
-#include <poll.h>
-#include <spawn.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
 
-#include <array>
+#include "fs/fuse/child_process.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -46,18 +42,10 @@ Result<PlaceholderDevice> CreatePlaceholderDevice(const std::string& label) {
 }
 
 Task<Status> RunSyncfs(IoThread& thread, std::filesystem::path directory) {
-  std::array<std::string, 3> words = {"/bin/sync", "--file-system", directory.string()};
-  const std::array<char*, 4> arguments = {words[0].data(), words[1].data(), words[2].data()};
-  pid_t child = 0;
-  if (const int error =
-          posix_spawn(&child, arguments[0], nullptr, nullptr, arguments.data(), environ)) {
-    co_return Status::FromErrno(error, "cannot run " + words[0]);
-  }
-  const UniqueFd process(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
-  if (!process) co_return Status::FromErrno(errno, "pidfd_open");
-  co_await thread.WaitForDescriptor(process.get(), POLLIN);
-  waitpid(child, nullptr, 0);
-  co_return Status();
+  const Result<ChildProcess> child =
+      StartChildProcess(thread, {"/bin/sync", "--file-system", directory}, kNoTimeout);
+  if (child.ok()) co_await child->has_succeeded;
+  co_return child.status();
 }
 
 }  // namespace cleat::cleatfs

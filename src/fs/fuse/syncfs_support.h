@@ -20,8 +20,7 @@ struct PlaceholderDevice {
 // Needs root. losetup(8) shows `label`.
 Result<PlaceholderDevice> CreatePlaceholderDevice(const std::string& label);
 
-// Loop thread only. Calls syncfs(2) on `directory` in a child process: a thread of the serving
-// process could not be killed while it waits for the reply.
+// Loop thread only. Calls syncfs(2) on `directory` in a child process.
 Task<Status> RunSyncfs(IoThread& thread, std::filesystem::path directory);
 
 }  // namespace cleat::cleatfs

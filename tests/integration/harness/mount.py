@@ -34,13 +34,13 @@ class Mount:
 
 @contextlib.contextmanager
 def mount_volume(config: Path, volume: str, *flags: Argument,
-                 launcher: Sequence[Argument] = ()) -> Iterator[Mount]:
+                 launcher: Sequence[Argument] = (), parent: Path | None = None) -> Iterator[Mount]:
     """Mount on a new directory that every user can reach. `launcher` precedes the command.
 
     At the end, assert that the process, unless its exit was awaited, exits cleanly on SIGTERM."""
     with tempfile.TemporaryDirectory(prefix="cleat-mount-") as directory:
         os.chmod(directory, 0o755)
-        path, log = Path(directory) / "mount", Path(directory) / "log"
+        path, log = (parent or Path(directory)) / "mount", Path(directory) / "log"
         path.mkdir()
         command = [str(word) for word in
                    (*launcher, CLEAT, "--config", config, "mount", volume, path, *flags)]

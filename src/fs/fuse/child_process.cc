@@ -1,0 +1,43 @@
+#include "fs/fuse/child_process.h"
+
+#include <poll.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include "io/unique_fd.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+Task<> WaitUntilReadable(IoThread& thread, int descriptor) {
+  co_await thread.WaitForDescriptor(descriptor, POLLIN);
+}
+
+Task<bool> WaitForSuccess(IoThread& thread, pid_t process_id, UniqueFd process, Duration timeout) {
+  const Task<> exit = WaitUntilReadable(thread, process.get());
+  if (!co_await WaitWithTimeout(thread.GetRuntime().clock, exit, timeout))
+    kill(process_id, SIGKILL);
+  co_await exit;
+  int wait_status = -1;
+  waitpid(process_id, &wait_status, 0);
+  co_return wait_status == 0;
+}
+
+}  // namespace
+
+Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string> words,
+                                       Duration timeout) {
+  std::vector<char*> arguments(words.size() + 1);
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+  pid_t child = 0;
+  if (const int error =
+          posix_spawn(&child, arguments[0], nullptr, nullptr, arguments.data(), environ)) {
+    return Status::FromErrno(error, "cannot run " + words[0]);
+  }
+  UniqueFd process(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
+  if (!process) return Status::FromErrno(errno, "pidfd_open");
+  return ChildProcess{child, WaitForSuccess(thread, child, std::move(process), timeout)};
+}
+
+}  // namespace cleat::cleatfs
