@@ -88,7 +88,11 @@ inline merge_logs(other) {
 #define IS_SYNCING \
   (!IS_STARTED(self) && SEALED.phase >= MERGED && (IS_PRIMARY || SEALED.started != 0))
 
-#define SYNC_END MAX(SEALED.end_seq, SELF.image_valid_at)
+/* C4. A checkpoint above the merged log shows that the epoch has served. */
+#define START_END(e) \
+  (SELF.checkpoint_seq > epochs[e].end_seq -> SELF.checkpoint_seq \
+                                            : MAX(epochs[e].end_seq, SELF.image_valid_at))
+#define SYNC_END START_END(SELF.sealed_epoch)
 #define IS_TRUSTED(seq)                                                         \
   (SELF.record[seq] != 0 &&                                                     \
    ((IS_PRIMARY && seq <= SEALED.peer_floor) ||                                 \
@@ -122,7 +126,7 @@ inline fetch_record(seq) {
 }
 
 inline write_epoch_start(e) {
-  value = MAX(epochs[e].end_seq, SELF.image_valid_at);
+  value = START_END(e);
   for (i : SELF.checkpoint_seq + 1 .. SEQ_COUNT) {
     if
     :: MUTATED(START_BEFORE_DURABLE) && SELF.fetched[i] != 0 && SELF.fetched[i] != SELF.record[i] ->

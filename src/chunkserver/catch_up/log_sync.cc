@@ -26,8 +26,11 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
   CLEAT_CO_RETURN_IF_ERROR(co_await replica_.Seal(session_.GetEpoch()));
   if (!stored.GetState().IsPartial()) CLEAT_CO_RETURN_IF_ERROR(co_await WaitForImageChanges());
   for (; stored.GetState().started_epoch < session_.GetEpoch(); session_.RecordStep()) {
+    // C4. A follower that has copied past the merged log is in the state of one that started first
+    // and copied afterwards. Only after its start can it log new records while it copies (P7).
+    const bool has_passed_log = stored.GetState().checkpoint_seq > log.last_seq;
     const Seq image_valid_at =
-        options.ignores_image_valid_at ? 0 : stored.GetState().image_valid_at;
+        options.ignores_image_valid_at || has_passed_log ? 0 : stored.GetState().image_valid_at;
     StartPlan plan = PlanStart(log, replica_.SummarizeLog(), image_valid_at);
     const LogRuns absent = ListAbsentRecords(stored, plan.missing);
     if (stored.GetState().IsPartial() && (plan.needs_copy || !options.allows_floor)) {

@@ -87,6 +87,20 @@ TEST_F(ConvergenceTest, RebuildEndsWhenEveryRoundOutlastsTheLog) {
   CheckContents();
 }
 
+// The epoch's log is not empty, so the learner has to copy before it can start.
+TEST_F(ConvergenceTest, RebuildEndsWhenEveryRoundOutlastsTheLogOfALaterEpoch) {
+  PrepareStaleBackup({.controller = {.rebuild_delay = 1s, .rack_rebuild_delay = 1s},
+                      .store = {.log_bytes = 64 * kMiB, .cache_bytes = 8 * kMiB}});
+  Node& primary = FindPrimary();
+  primary.machine.CrashProcesses();
+  cluster->StartNode(primary);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
+  Node& learner = cluster->AddChunkserver(/*rack_index=*/3);
+  learner.machine.GetDrive().GetOptions().latency.usual = {50ms, 50ms};
+  EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 800us, 15s));
+  CheckContents();
+}
+
 // The learner is promoted, and its start of the next epoch needs records that the source has
 // checkpointed. It copies again, and must get the floor before that start.
 TEST_F(ConvergenceTest, VoterThatHasNotStartedGetsAFloorInItsThirdRound) {
