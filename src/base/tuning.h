@@ -68,6 +68,8 @@ inline constexpr Duration kUnusableServerTimeout = 2s;
 inline constexpr Duration kCheckpointStallTimeout = 3s;
 // A disk whose opens or checks keep failing for this long has failed.
 inline constexpr Duration kDiskFailureTimeout = 3s;
+// A disk has stalled while one of its operations has been in progress for this long.
+inline constexpr Duration kDiskStallTimeout = 5s;
 inline constexpr Duration kDiskCheckInterval = 500ms;
 // The timeout of a call that may wait behind a queue.
 inline constexpr Duration kQueuedCallTimeout = 5s;

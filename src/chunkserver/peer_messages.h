@@ -192,5 +192,7 @@ inline constexpr Method<RepairRequest, Empty> kRepair{34, kChunkservers};
 inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers};
 // The response's trailer is ReplicaState::damage, as ByteRange values.
 inline constexpr Method<ListDamageRequest, Empty> kListDamage{36, kChunkservers};
+// Answered at once: with kIoError while the recipient's disk has stalled.
+inline constexpr Method<Empty, Empty> kCheckDisk{37, kChunkservers};
 
 }  // namespace cleat

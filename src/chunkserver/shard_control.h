@@ -180,6 +180,8 @@ class ShardControl {
   // follow in the background. Updates must arrive in order. One whose version is below the store's
   // durable version fails with kConflict and has no effect.
   virtual Status ApplyAssignment(AssignmentUpdate update) = 0;
+  // See StallDetectingDisk.
+  virtual void SetDiskStalled(bool is_stalled) = 0;
   virtual ShardReport BuildReport() = 0;
   virtual ShardMetrics CollectMetrics() const = 0;
 };

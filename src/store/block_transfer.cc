@@ -233,7 +233,10 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
   auto run = runs.begin();
   for (; run != runs.end(); ++run) {
     if (run->type == RunType::kHole || reads.HasFailed()) continue;
-    if (output != data.data() && view.GetClock().Now() > deadline) break;
+    // The repair of an unreadable table page needs its whole span.
+    if (output != data.data() && scan.range.length > kTablePageSpanBytes &&
+        view.GetClock().Now() > deadline)
+      break;
     co_await view.AddRead(reads, run->range.length, ExportRun(view, *run, output, exported));
     output += run->range.length;
   }

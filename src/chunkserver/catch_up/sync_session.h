@@ -43,17 +43,18 @@ class SyncSession {
   }
   TransferBudget& GetBudget() const;
 
-  // Fails with kUnavailable as soon as the source's machine is unreachable.
+  // Fails with kUnavailable as soon as the source's machine is unreachable, and with kIoError if
+  // the call waits for a disk that has stalled.
   template <typename Request, typename Body>
   Task<Result<Packet<Body>>> CallSource(const SyncSource& source, Method<Request, Body> method,
                                         std::type_identity_t<Packet<Request>> request) {
     ShardContext& context = replica_.GetContext();
     Task<Result<Packet<Body>>> call = context.rpc.Call(source.channel, method, std::move(request),
                                                        replica_.ScaleSyncTimeout(kTransferTimeout));
+    std::optional<Task<Result<Packet<Empty>>>> disk_check;
     while (source.support_expiry && !call.IsDone()) {
       co_await WaitWithTimeout(context.runtime.clock, call, kUnusableServerTimeout / 4);
-      if (call.IsDone() || source.IsReachable(context.Now())) continue;
-      co_return Status(StatusCode::kUnavailable, "the source's machine does not answer pings");
+      if (!call.IsDone()) CLEAT_CO_RETURN_IF_ERROR(CheckSource(source, disk_check));
     }
     Result<Packet<Body>> response = co_await call;
     if (response.status().code() == StatusCode::kTimeout) replica_.DoubleSyncTimeouts();
@@ -61,6 +62,10 @@ class SyncSession {
   }
 
  private:
+  // Call periodically, with the same `disk_check`.
+  Status CheckSource(const SyncSource& source,
+                     std::optional<Task<Result<Packet<Empty>>>>& disk_check) const;
+
   Replica& replica_;
   Epoch epoch_;
   std::vector<SyncSource> sources_;

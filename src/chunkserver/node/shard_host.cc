@@ -4,6 +4,7 @@
 #include "replication/peer_support.h"
 #include "store/log_migration.h"
 #include "store/retrying_disk.h"
+#include "store/stall_detecting_disk.h"
 
 namespace cleat {
 
@@ -22,7 +23,8 @@ struct ShardHost::Remote {
   std::atomic<uint64_t> stored_version = 0;
 
   uint64_t applied_version = 0;
-  RetryingDisk disk{thread.runtime->clock, *thread.disk};
+  StallDetectingDisk stall_detector{*thread.disk};
+  RetryingDisk disk{thread.runtime->clock, stall_detector};
   std::unique_ptr<Store> store;
   std::unique_ptr<ShardControl> shard;
   TaskGroup tasks;
@@ -59,6 +61,14 @@ struct ShardHost::Remote {
     };
     shard = ShardControl::Create(*thread.runtime, *store, shard_options, std::move(shard_events));
     tasks.Add(PublishPositions());
+    tasks.Add(DetectDiskStalls());
+  }
+
+  Task<> DetectDiskStalls() {
+    for (;;) {
+      co_await Sleep(thread.runtime->clock, kDiskCheckInterval);
+      shard->SetDiskStalled(stall_detector.DetectStall(kDiskCheckInterval));
+    }
   }
 
   Task<> PublishPositions() {

@@ -286,9 +286,15 @@ Status Primary::PollRecovery(Instant now) {
   // One step of a copy can include a whole checkpoint at its source.
   const Duration timeout =
       is_copying || awaits_last_voter ? kCheckpointStallTimeout : kStallTimeout;
-  const bool is_merged = log_ || sync_.IsStarting();
-  if (now - progress_time_ < (is_merged ? replica_.ScaleSyncTimeout(timeout) : timeout)) return {};
-  if (is_merged) replica_.DoubleSyncTimeouts();
+  if (now - progress_time_ < timeout) return {};
+  if (context_.is_disk_stalled) return {StatusCode::kUnavailable, "the local disk has stalled"};
+  if (log_ || sync_.IsStarting()) {
+    if (now - progress_time_ < replica_.ScaleSyncTimeout(timeout)) return {};
+    replica_.DoubleSyncTimeouts();
+  } else {
+    if (now - progress_time_ < replica_.GetSealTimeout()) return {};
+    replica_.DoubleSealTimeout();
+  }
   return {StatusCode::kUnavailable, "recovery makes no progress"};
 }
 

@@ -120,6 +120,7 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
                                                 LogSync& sync) {
   // First, so that this process cannot be the primary of a lower epoch after a restart.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
+  sync.RecordStep();
   SealRound round;
   TaskGroup calls;
   for (const Member& member : grant.members) {
@@ -235,6 +236,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
                             co_await SealQuorum(replica, epoch, grant, sync));
   CLEAT_CHECK(replies.size() >= kQuorumSize || CLEAT_MUTATION("one_seal"));  // R1
+  sync.RecordStep();
   std::vector<LogSummary> summaries;
   summaries.reserve(replies.size());
   for (const SealReply& reply : replies) summaries.push_back(reply.log);

@@ -101,6 +101,10 @@ ShardReport ChunkTable::BuildReport() {
         entries_.contains(id) ? nullptr : context_.store.FindReplica(id);
     if (stored) add_replica(id, stored->GetState(), ReplicaCondition::kUnassigned);
   }
+  // The log of a hung disk may be idle.
+  if (context_.is_disk_stalled) {
+    report.store.log_write_latency = std::max(report.store.log_write_latency, kDiskStallTimeout);
+  }
   return report;
 }
 

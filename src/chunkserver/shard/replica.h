@@ -68,7 +68,13 @@ class Replica {
   // timeouts double after each such attempt, across epochs, until the replica has caught up.
   Duration ScaleSyncTimeout(Duration timeout) const { return timeout * sync_timeout_factor_; }
   void DoubleSyncTimeouts() { sync_timeout_factor_ = std::min(2 * sync_timeout_factor_, 16); }
-  void ResetSyncTimeouts() { sync_timeout_factor_ = 1; }
+  // The same for the seals, separately, because a partition makes them time out too.
+  Duration GetSealTimeout() const { return seal_timeout_; }
+  void DoubleSealTimeout() { seal_timeout_ = std::min(2 * seal_timeout_, kDiskStallTimeout); }
+  void ResetSyncTimeouts() {
+    sync_timeout_factor_ = 1;
+    seal_timeout_ = kStallTimeout;
+  }
 
   CopyRounds& GetCopyRounds() { return copy_rounds_; }
 
@@ -91,6 +97,7 @@ class Replica {
   bool has_declined_grant_ = false;
   bool can_vote_ = false;
   int sync_timeout_factor_ = 1;
+  Duration seal_timeout_ = kStallTimeout;
   CopyRounds copy_rounds_;
   Semaphore image_lock_{1};
   Task<> image_change_;

@@ -84,6 +84,7 @@ class Shard final : public ShardControl {
     return chunks_.ApplyAssignment(std::move(update));
   }
 
+  void SetDiskStalled(bool is_stalled) override { context_.is_disk_stalled = is_stalled; }
   ShardReport BuildReport() override { return chunks_.BuildReport(); }
   ShardMetrics CollectMetrics() const override { return chunks_.CollectMetrics(); }
 
@@ -221,6 +222,9 @@ class Shard final : public ShardControl {
     });
     context_.rpc.Serve(kBarrier, [](const Packet<Empty>&, const Responder& responder) {
       responder.SendStatus({});
+    });
+    context_.rpc.Serve(kCheckDisk, [this](const Packet<Empty>&, const Responder& responder) {
+      responder.SendStatus(context_.is_disk_stalled ? Status(StatusCode::kIoError) : Status());
     });
     RouteToReplica(kStart, &Chunk::HandleStart);
     RouteToReplica(kProbe, &Chunk::HandleProbe);
