@@ -60,6 +60,15 @@ int GetMemberImpairment(const ChunkState& chunk, uint8_t index) {
   return is_unusable ? std::max(impairment + 1, kUnusableImpairment) : impairment;
 }
 
+// Its node may never be down for long, as in a crash loop. A member that catches up is usable.
+bool IsMemberUnusable(const ChunkState& chunk, uint8_t index) {
+  const NodeState& node = *chunk.nodes[index];
+  const NodeState* primary = chunk.GetPrimary();
+  return chunk.lag && chunk.lag->is_member_overdue &&
+         chunk.lag->member_id == chunk.record.replicas[index].id &&
+         (!node.IsWorking() || (primary != nullptr && !CanCommunicate(*primary, node)));
+}
+
 }  // namespace
 
 bool IsReplicaIntact(const ChunkState& chunk, uint8_t index) {
@@ -218,6 +227,7 @@ std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t i
   if (MustKeepMember(chunk, index)) return std::nullopt;
   if (!IsReplicaIntact(chunk, index) || node.HasFailedDisk()) return RepairUrgency::kCopyDestroyed;
   if (!node.is_up && (node.is_absent || !node.IsActive())) return RepairUrgency::kCopyAbsent;
+  if (IsMemberUnusable(chunk, index)) return RepairUrgency::kCopyAbsent;
   if (!node.IsActive() || (node.IsFull() && chunk.allocated_bytes > 0)) {
     return RepairUrgency::kCopyMisplaced;
   }

@@ -27,12 +27,30 @@ struct ChunkPlan {
   int64_t copy_cost = 0;
 };
 
+// See LagMonitor.
+struct ChunkLag {
+  struct Learner {
+    ReplicaId id;
+    uint64_t next_offset = 0;  // As in its last CopyReport.
+    Instant progress_time;
+    // When its node was first seen not to work, since its last progress.
+    std::optional<Instant> failure_time;
+    bool is_stalled = false;  // The copy holds no slots.
+  };
+
+  ReplicaId member_id;  // A member that is not in sync, if any.
+  Instant member_deadline;
+  bool is_member_overdue = false;  // It has not been in sync for the rebuild delay.
+  Learner learner;
+};
+
 // The leader's view of one chunk.
 struct ChunkState {
   ChunkRecord record;
   Revision revision = 0;  // Zero until the record is first stored.
   std::array<NodeState*, kReplicaSlotCount> nodes{};
   ChunkPlan plan;
+  std::unique_ptr<ChunkLag> lag;  // Null if no replica lags.
 
   // From the primary's reports. `in_sync_boot_counts` outlives the epoch, as a hint.
   std::array<uint64_t, kReplicaSlotCount> in_sync_boot_counts{};

@@ -317,6 +317,10 @@ void ClusterState::SetAllocatedBytes(ChunkState& chunk, uint64_t allocated_bytes
     if (member != nullptr) member->usage.allocated_bytes += delta;
   }
   chunk.allocated_bytes = allocated_bytes;
+  UpdateCopyCost(chunk);
+}
+
+void ClusterState::UpdateCopyCost(ChunkState& chunk) {
   if (chunk.plan.copy_target != nullptr) {
     ChunkPlan plan = chunk.plan;
     plan.copy_cost = GetCopyCost(chunk);

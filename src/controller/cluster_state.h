@@ -85,6 +85,8 @@ class ClusterState {
   // Accounts for `record`, which may be pending, in the nodes' PlannedUsage.
   void UpdatePlan(ChunkState& chunk, const ChunkRecord& record);
   void SetAllocatedBytes(ChunkState& chunk, uint64_t allocated_bytes);
+  // Call when the result of GetCopyCost may have changed.
+  void UpdateCopyCost(ChunkState& chunk);
   void SetHealth(ChunkState& chunk, ChunkHealth health);
 
   // ---- Work queues. Each holds a chunk or node at most once.
@@ -131,6 +133,7 @@ class ClusterState {
 // A copy of a nearly empty replica takes a fraction of a node's copy slot.
 inline constexpr int64_t kCopySlotCost = 64;
 inline int64_t GetCopyCost(const ChunkState& chunk) {
+  if (chunk.lag && chunk.lag->learner.is_stalled && chunk.record.HasLearner()) return 0;
   return chunk.allocated_bytes < 4 * kMiB ? 1 : kCopySlotCost;
 }
 

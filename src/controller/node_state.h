@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/tuning.h"
 #include "controller/metadata_store.h"
 #include "io/network.h"
 #include "rpc/chunk_record.h"
@@ -131,6 +132,10 @@ struct NodeState {
   bool IsBeingRemoved() const { return record.state() == proto::NodeRecord::REMOVING; }
   bool HasRunningShards() const {
     return is_up && !session.stats.has_stopped_shards() && !HasFailedDisk();
+  }
+  // Whether it also completes its disk operations.
+  bool IsWorking() const {
+    return HasRunningShards() && session.stats.log_write_latency_us() < kDiskStallTimeout / 1us;
   }
 };
 

@@ -33,6 +33,14 @@ void PrefetchChunk(const ChunkState& chunk) {
   }
 }
 
+bool HasLearnerFailed(const ChunkState& chunk, Instant now) {
+  const NodeState& node = *chunk.nodes[kLearnerIndex];
+  if (!node.IsWorking())
+    return now - chunk.lag->learner.failure_time.value_or(now) > kLearnerTimeout;
+  return node.HasWithdrawnFrom(*chunk.GetPrimary()) &&
+         now - node.session.withdrawals_changed_at > kLearnerTimeout;
+}
+
 bool IsLearnerObsolete(const ChunkState& chunk, Instant now) {
   const NodeState& node = *chunk.nodes[kLearnerIndex];
   if (!IsReplicaIntact(chunk, kLearnerIndex) || node.HasFailedDisk() || node.IsFull() ||
@@ -81,10 +89,12 @@ Reconciler::Reconciler(LeaderContext& context, RestoreVerifier& verifier)
     : context_(context),
       state_(context.state),
       verifier_(verifier),
+      lag_monitor_(context),
       repair_timer_(context.runtime.clock),
       runner_(Run()) {}
 
 void Reconciler::ResumeDeferredChunks() {
+  lag_monitor_.QueueOverdueChunks();
   const Instant now = context_.Now();
   for (size_t count = 0;
        count < kResumptionsPerCall && !deferred_.empty() && deferred_.front().first <= now;
@@ -160,6 +170,8 @@ void Reconciler::Review(ChunkState& chunk) {
   if (chunk.has_pending_write || state_.FindVolume(chunk.record.chunk.volume)->is_being_deleted) {
     return;
   }
+  lag_monitor_.UpdateLag(chunk);
+  if (chunk.record.HasLearner()) Defer(chunk);
   if (chunk.record.is_unverified) {
     if (!verifier_.VerifyChunk(chunk)) Defer(chunk);
   } else if (!chunk.IsStored()) {
@@ -197,7 +209,7 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
   } else if (const std::optional<uint8_t> successor = SelectEvacuationTarget(chunk)) {
     EvacuatePrimary(chunk, *successor);
   } else if (record.HasLearner()) {
-    if (!AdvanceLearner(chunk)) Defer(chunk);
+    AdvanceLearner(chunk);
   } else if (const std::optional<RepairNeed> need = FindRepairNeed(chunk); need) {
     chunk.GetPrimary()->repair_queues[static_cast<size_t>(need->urgency)].insert(record.chunk);
     has_queued_repairs_ = true;
@@ -228,18 +240,17 @@ Task<> Reconciler::ResumeEvacuations() {
   }
 }
 
-bool Reconciler::AdvanceLearner(ChunkState& chunk) {
+void Reconciler::AdvanceLearner(ChunkState& chunk) {
   NodeState& learner = *chunk.nodes[kLearnerIndex];
-  if (learner.is_up && learner.HasWithdrawnFrom(*chunk.GetPrimary()) &&
-      context_.Now() - learner.session.withdrawals_changed_at > kLearnerTimeout) {
+  if (HasLearnerFailed(chunk, context_.Now())) {
     ++learner.unreachable_learner_count;
   } else if (!IsLearnerObsolete(chunk, context_.Now())) {
-    if (!CanPromoteLearner(chunk)) return false;
+    if (!CanPromoteLearner(chunk)) return;
     learner.unreachable_learner_count = 0;
-    return RequestPromotion(context_, chunk);
+    RequestPromotion(context_, chunk);
+    return;
   }
   CancelLearner(context_, chunk);
-  return true;
 }
 
 void Reconciler::ScheduleRepairs() {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "controller/lag_monitor.h"
 #include "controller/leader_context.h"
 #include "controller/restore_verifier.h"
 
@@ -27,8 +28,7 @@ class Reconciler {
   void AdvanceGrant(ChunkState& chunk);
   void EvacuatePrimary(ChunkState& chunk, uint8_t successor_index);
   Task<> ResumeEvacuations();
-  // Returns whether it changed the chunk.
-  bool AdvanceLearner(ChunkState& chunk);
+  void AdvanceLearner(ChunkState& chunk);
   void ScheduleRepairs();
   void ScheduleRepairsFrom(NodeState& source, RepairUrgency urgency);
   // For a chunk that is blocked by something whose change does not queue it.
@@ -38,6 +38,7 @@ class Reconciler {
   LeaderContext& context_;
   ClusterState& state_;
   RestoreVerifier& verifier_;
+  LagMonitor lag_monitor_;
   std::deque<std::pair<Instant, ChunkId>> deferred_;
   bool has_queued_repairs_ = false;
   Timer repair_timer_;
