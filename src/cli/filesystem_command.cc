@@ -148,7 +148,8 @@ void DefineFileSystemCommands(Command cleat) {
   for (const Command& command : {mkfs, mount, fsck}) {
     command.AddOption("NAME", options.volume_name, "Volume name").Require();
   }
-  mkfs.AddOption("--force", options.force, "Erase a volume that has been written");
+  mkfs.AddOption("--force", options.force,
+                 "Erase a volume that has been opened for writing, and fence its writer");
   mount.AddOption("DIRECTORY", options.mount.directory, "An empty directory").Require();
   mount.AddOption("--read-only", options.mount.read_only, "Follow the writer, and do not fence it");
   VolumeMonitor::AddOption(mount, options.metrics_address);

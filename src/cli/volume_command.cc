@@ -157,10 +157,10 @@ Status CompareReplicas(const GlobalOptions& global, const VolumeOptions& options
 
 // Returns the options --iops and --bandwidth.
 std::pair<Option, Option> AddLimitOptions(const Command& command, VolumeLimits& limits) {
-  return {
-      command.AddOption("--iops", limits.iops, "Most reads and writes per second; 0 is unlimited"),
-      command.AddSizeOption("--bandwidth", limits.bytes_per_second,
-                            "Most bytes read and written per second; 0 is unlimited")};
+  return {command.AddOption("--iops", limits.iops,
+                            "Most reads, writes and discards per second; 0 is unlimited"),
+          command.AddSizeOption("--bandwidth", limits.bytes_per_second,
+                                "Most bytes read and written per second; 0 is unlimited")};
 }
 
 void DefineLimit(const Command& volume, VolumeOptions& options) {

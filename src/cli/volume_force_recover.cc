@@ -64,8 +64,8 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
 void DefineForceRecover(const Command& volume) {
   auto& options = volume.MakeOptions<ForceRecoverOptions>();
   const Command command = volume.AddSubcommand(
-      "force-recover", "Rebuild the chunks that have lost two replicas, from the third", options,
-      ForceRecover);
+      "force-recover", "Rebuild the chunks that have lost two replicas, from the most recent copy",
+      options, ForceRecover);
   command.AddOption("NAME", options.name, "Volume name").Require();
   command.AddOption("--accept-data-loss", options.accepts_data_loss,
                     "Proceed although acknowledged writes may be lost; otherwise only list");

@@ -12,6 +12,7 @@ import nbd
 import pytest
 
 from harness.cluster import Cluster
+from harness.command import pause_processes
 from harness.nbd_server import NbdServer, serve_nbd
 
 MIB = 1 << 20
@@ -43,8 +44,7 @@ def start_transmission(server: NbdServer) -> socket.socket:
 @contextlib.contextmanager
 def pause_chunkservers(cluster: Cluster) -> Iterator[None]:
     pids = [node.pid for node in cluster.list_nodes("chunkserver")]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    pause_processes(*pids)
     try:
         yield
     finally:

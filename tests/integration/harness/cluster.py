@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from harness.command import Argument, get_error, get_report, run_cleat, wait_until
+from harness.command import Argument, get_error, get_report, pause_processes, run_cleat, wait_until
 
 # Small, so that tests start quickly and wrap the log. A test's own flags override them.
 DEFAULT_FLAGS = {"--log-size": "64MiB"}
@@ -68,7 +68,10 @@ class Cluster:
     def signal_node(self, name: str, signal_number: int) -> None:
         node = self.get_node(name)
         assert node.running, f"{name} is not running"
-        os.kill(node.pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            pause_processes(node.pid)
+        else:
+            os.kill(node.pid, signal_number)
 
     def kill_node(self, name: str, signal_number: int = signal.SIGKILL) -> None:
         """Signal a node and wait until it has exited."""
