@@ -61,10 +61,14 @@ Status WriteWholeFile(const std::filesystem::path& path, std::string_view conten
   return SyncParentDirectory(path);
 }
 
-void RaiseDescriptorLimit() {
+uint64_t GetMaxDescriptorCount() {
   rlimit limit{};
   CLEAT_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  limit.rlim_cur = limit.rlim_max;
+  return limit.rlim_max;
+}
+
+void RaiseDescriptorLimit() {
+  const rlimit limit{GetMaxDescriptorCount(), GetMaxDescriptorCount()};
   if (setrlimit(RLIMIT_NOFILE, &limit) != 0) {
     spdlog::warn("{}", Status::FromErrno(errno, "cannot raise the file descriptor limit"));
   }

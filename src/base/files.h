@@ -21,5 +21,7 @@ Status CreatePrivateDirectory(const std::filesystem::path& path);
 bool FileExists(const std::filesystem::path& path);
 // Raises the soft limit on file descriptors to the hard limit.
 void RaiseDescriptorLimit();
+// The value that it raises the limit to.
+uint64_t GetMaxDescriptorCount();
 
 }  // namespace cleat

@@ -23,6 +23,7 @@ StatusCode GetCodeForErrno(int error_number) {
       return StatusCode::kAlreadyExists;
     case ENOSPC:
     case EDQUOT:
+    case EFBIG:
       return StatusCode::kNoSpace;
     case EACCES:
     case EPERM:

@@ -123,6 +123,8 @@ struct BeginCopyResponse {
   Seq checkpoint_seq = 0;
 };
 
+// A payload that is not empty asks for the holes alone, after a checkpoint of the stable discards.
+// Earlier releases ignore it.
 struct ReadImageRequest {
   ReplicaAddress address;
   ByteRange range;

@@ -9,6 +9,9 @@
 #include <bit>
 #include <system_error>
 
+#include "base/thread.h"
+#include "base/tuning.h"
+
 namespace cleat {
 namespace {
 
@@ -48,15 +51,28 @@ std::string GetResourceName(int error_number) {
       return "file descriptors";
     case ENOMEM:
       return "memory";
-    case EAGAIN:
-    case ECANCELED:  // io_uring could not start a worker.
-      return "threads";
     case EFBIG:
       return "file size allowance";
     default:
       return fmt::format("a writable data directory ({})",
                          std::generic_category().message(error_number));
   }
+}
+
+// Keeps `name` and the directory's descriptor alive until the operation completes.
+template <typename Prepare>
+void SubmitInDirectory(EventLoop& loop, const std::shared_ptr<UniqueFd>& fd,
+                       const std::shared_ptr<const std::string>& name, Prepare prepare,
+                       Callback<void(int32_t)> handler) {
+  loop.Submit([&](io_uring_sqe* entry) { prepare(entry, fd->get(), *name); },
+              [=, &loop, handler = std::move(handler)](int32_t result, uint32_t) mutable {
+                if (result != -ECANCELED) return handler(result);
+                // io_uring could not start a worker thread.
+                loop.Schedule(kSharedRetryDelay,
+                              [=, &loop, handler = std::move(handler)]() mutable {
+                                SubmitInDirectory(loop, fd, name, prepare, std::move(handler));
+                              });
+              });
 }
 
 class UringDisk final : public Disk {
@@ -146,6 +162,10 @@ class UringDisk final : public Disk {
   }
 
   Task<std::string> FindExhaustedResource(uint64_t file_bytes) override {
+    // io_uring starts its workers on demand, and this loop may still have an idle one.
+    Result<std::thread> thread = StartThread([] {});
+    if (!thread.ok()) co_return "threads";
+    thread->join();
     const Promise<int> promise;
     // Handlers, not a coroutine: the descriptor must be closed even if the Task is dropped.
     Submit(
@@ -175,13 +195,10 @@ class UringDisk final : public Disk {
  private:
   std::string GetPath(const std::string& name) const { return path_ / name; }
 
-  // Keeps `name` and the directory's descriptor alive until the operation completes.
   template <typename Prepare>
   void Submit(std::string name, Prepare prepare, Callback<void(int32_t)> handler) {
-    auto owned_name = std::make_shared<const std::string>(std::move(name));
-    loop_.Submit([&](io_uring_sqe* entry) { prepare(entry, fd_->get(), *owned_name); },
-                 [fd = fd_, owned_name, handler = std::move(handler)](
-                     int32_t result, uint32_t) mutable { handler(result); });
+    SubmitInDirectory(loop_, fd_, std::make_shared<const std::string>(std::move(name)), prepare,
+                      std::move(handler));
   }
 
   template <typename Prepare>

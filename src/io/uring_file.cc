@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/product_limits.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
@@ -66,6 +67,10 @@ Task<Result<Buffer>> UringFile::Read(ByteRange range) {
 }
 
 Task<Status> UringFile::Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) {
+  if (durability == Durability::kDurable) {
+    if (!reserve_) reserve_.emplace(std::filesystem::path(path_).parent_path());
+    reserve_->Refill(loop_.Now());
+  }
   const Promise<Status> promise;
   RunTransfer(durability, offset, std::move(buffers),
               [promise](Status status) { promise.Set(std::move(status)); });
@@ -116,6 +121,11 @@ void UringFile::SubmitOperation(Operation operation) {
                                        int32_t result, uint32_t) {
     --self->ring_operation_count_;
     if (result == -EINTR) return self->SubmitOperation(operation);
+    if (result == -ECANCELED) {  // io_uring could not start a worker thread.
+      self->loop_.Schedule(kSharedRetryDelay,
+                           [self, operation] { self->SubmitOperation(operation); });
+      return;
+    }
     if (result >= 0) return operation.promise.Set();
     operation.promise.Set(
         Status::FromErrno(-result, fmt::format("{} {}", operation.verb, self->path_)));
@@ -155,6 +165,16 @@ void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
 void UringFile::HandleTransferResult(std::unique_ptr<Transfer> transfer, int64_t result) {
   const bool is_read = transfer->IsRead();
   if (result == -EINTR || result == -EAGAIN) return ContinueTransfer(std::move(transfer));
+  if (result == -ENOSPC && reserve_ && reserve_->ReleasePart()) {
+    return ContinueTransfer(std::move(transfer));
+  }
+  if (result == -ECANCELED) {
+    loop_.Schedule(kSharedRetryDelay,
+                   [self = shared_from_this(), transfer = std::move(transfer)]() mutable {
+                     self->ContinueTransfer(std::move(transfer));
+                   });
+    return;
+  }
   if (result < 0 || (result == 0 && !is_read)) {
     return transfer->finish(Status::FromErrno(
         result < 0 ? static_cast<int>(-result) : EIO,

@@ -10,6 +10,7 @@
 
 #include "io/disk.h"
 #include "io/event_loop.h"
+#include "io/space_reserve.h"
 
 namespace cleat {
 
@@ -79,6 +80,7 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
   UniqueFd fd_;
   const std::string path_;
   size_t ring_operation_count_ = 0;
+  std::optional<SpaceReserve> reserve_;  // From the first durable write on.
 };
 
 }  // namespace cleat

@@ -221,6 +221,7 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
   std::vector<TransferRun> runs;
   runs.reserve(scan.runs.size());
   for (const BlockRun& run : scan.runs) {
+    if (run.has_data && policy == DamagePolicy::kOmitData) continue;
     runs.push_back({run.range, std::min(run.seq, blocks.valid_at),
                     run.has_data ? RunType::kData : RunType::kHole});
   }

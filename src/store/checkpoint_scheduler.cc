@@ -67,6 +67,19 @@ void CheckpointScheduler::Poll() {
   is_polling_ = false;
 }
 
+void CheckpointScheduler::FreeLogSpace() {
+  due_appended_bytes_ = log_.GetAppendedBytes() + 1;
+  Poll();
+}
+
+void CheckpointScheduler::FreeDiskSpace() {
+  // A copy, because the calls remove entries.
+  for (const auto retained = retained_; const auto& [image_id, source] : retained) {
+    source->RequireDiscards();
+  }
+  FreeLogSpace();
+}
+
 // Replicas that take turns hold only half of the bytes logged since the oldest began to wait, so
 // each can wait twice as long in the same cache, and needs half as many syncs.
 uint64_t CheckpointScheduler::GetBacklogBytes(uint64_t start_bytes) const {
@@ -83,6 +96,7 @@ bool CheckpointScheduler::StartNext() {
     next.source->is_urgent_ = false;
   } else if (!waiting_.empty() &&
              (GetBacklogBytes(waiting_.front().appended_bytes) >= interval_bytes_ ||
+              waiting_.front().appended_bytes < due_appended_bytes_ ||
               appended_bytes == idle_appended_bytes_)) {
     next = std::move(waiting_.front());
     waiting_.pop_front();
@@ -107,7 +121,7 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
   const uint64_t max_charge = std::max(2 * interval_bytes_, log_.GetLimits().capacity_bytes / 8);
   // Keeps the work out of the foreground request that made it due.
   co_await disk_.WaitForSlice(WorkClass::kCheckpoint);
-  Status status = co_await source->RunCheckpoint(max_charge);
+  Status status = co_await source->RunCheckpoint(max_charge, /*is_retry=*/false);
   running_.erase(running);
   if (!status.ok()) {
     ++stalled_count_;
@@ -117,8 +131,8 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
       const size_t increment = source->HasReadErrors() ? 1 : 0;
       unreadable_count_ += increment;
       co_await Sleep(clock_, kRetryDelay);
-      // Without a limit, so that it reaches any discard that would free space.
-      status = co_await source->RunCheckpoint(UINT64_MAX);
+      source->RequireDiscards();
+      status = co_await source->RunCheckpoint(max_charge, /*is_retry=*/true);
       unreadable_count_ -= increment;
     }
     --stalled_count_;
@@ -146,8 +160,10 @@ void CheckpointScheduler::UpdatePace() {
   // A checkpoint starts one interval behind, and the cache overflows at two.
   const uint64_t backlog_bytes = running_.empty() ? 0 : GetBacklogBytes(std::ranges::min(running_));
   const uint64_t late_bytes = backlog_bytes - std::min(backlog_bytes, interval_bytes_);
-  is_paced_ = late_bytes < interval_bytes_ * 5 / 8 && appended_bytes != idle_appended_bytes_ &&
-              urgency_.use_count() == 1 && !IsStalled() && log_.GetFailure().ok() &&
+  const bool is_awaited = !running_.empty() && std::ranges::min(running_) < due_appended_bytes_;
+  is_paced_ = !is_awaited && late_bytes < interval_bytes_ * 5 / 8 &&
+              appended_bytes != idle_appended_bytes_ && urgency_.use_count() == 1 && !IsStalled() &&
+              log_.GetFailure().ok() &&
               log_.GetLiveBytes() < log_.GetLimits().admission_limit_bytes / 2;
   // The factor rises from 0 to 2.5, and settles where checkpoints just keep up.
   const uint64_t cost = 4 * logged_cost * late_bytes / interval_bytes_;

@@ -26,8 +26,11 @@ class CheckpointSource {
   virtual uint64_t GetLogCharge() const = 0;
   // Makes the retained records urgent.
   virtual void OverrideRetention() = 0;
-  // Checkpoints records of about `max_charge`. An error means that it should be retried later.
-  virtual Task<Status> RunCheckpoint(uint64_t max_charge) = 0;
+  // Makes the records through its last discard urgent, retained or not.
+  virtual void RequireDiscards() = 0;
+  // Checkpoints records of about `max_charge`. An error means that it should be retried later. A
+  // retry also covers every discard, which may free the space that it lacks.
+  virtual Task<Status> RunCheckpoint(uint64_t max_charge, bool is_retry) = 0;
   // Whether the last update of its image failed because of a read error.
   virtual bool HasReadErrors() const = 0;
 
@@ -57,6 +60,12 @@ class CheckpointScheduler {
   void Update(const std::shared_ptr<CheckpointSource>& source);
   // Call after each append.
   void Poll();
+  // The log lacks space: runs the checkpoints that are waiting, without pacing.
+  void FreeLogSpace();
+  // The disk lacks space: as above, and no peer's retention delays a discard.
+  void FreeDiskSpace();
+  // Whether a checkpoint that has not failed is running or waiting.
+  bool HasWork() const { return !running_.empty() || !waiting_.empty(); }
 
   // Whether a checkpoint has failed and is being retried.
   bool IsStalled() const { return stalled_count_ > 0; }
@@ -94,6 +103,7 @@ class CheckpointScheduler {
   size_t stalled_count_ = 0;
   size_t unreadable_count_ = 0;       // Those of `stalled_count_` that wait for a read.
   uint64_t idle_appended_bytes_ = 0;  // The log is idle while its count is this.
+  uint64_t due_appended_bytes_ = 0;   // A candidate with a lower count is due, whatever its age.
   uint64_t next_retention_check_bytes_ = 0;
   bool is_polling_ = false;
   bool is_paced_ = false;

@@ -38,11 +38,12 @@ VerifiedBytes MakeUnreadableBytes(ByteRange range) {
 
 }  // namespace
 
-ImageContext::ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes)
+ImageContext::ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes,
+                           size_t max_file_count)
     : clock(clock),
       disk(disk),
       scheduler(scheduler),
-      files(kMaxOpenImageFiles),
+      files(max_file_count),
       pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
       pinned_pages(kMaxPinnedPages) {}
 
@@ -72,6 +73,8 @@ Task<Result<std::shared_ptr<File>>> Image::OpenFile(OpenMode mode) {
   }
   RecordOpenResult(file.status());
   if (file.ok()) context_.files.Insert(id_, *file);
+  // The cache may hold the descriptors that the next attempt needs.
+  if (file.status().code() == StatusCode::kUnavailable) context_.files.ShrinkTo(0);
   co_return file;
 }
 

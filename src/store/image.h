@@ -75,7 +75,8 @@ using TablePages = std::vector<std::shared_ptr<CachedTablePage>>;
 
 // What the images of one shard share.
 struct ImageContext {
-  ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes);
+  ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes,
+               size_t max_file_count);
 
   Clock& clock;
   Disk& disk;

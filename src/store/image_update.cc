@@ -319,7 +319,7 @@ Task<Status> ImageUpdate::WriteTable() {
 }
 
 Task<Status> ImageUpdate::Commit() {
-  if (changed_pages_.empty() && !needs_recount_) co_return Status();
+  if (changed_pages_.empty() && !needs_recount_) co_return co_await FreeOldSlots();
   if (needs_data_before_table_) CLEAT_CO_RETURN_IF_ERROR(co_await Sync());
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteTable());
   CLEAT_CO_RETURN_IF_ERROR(co_await Sync());

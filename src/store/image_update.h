@@ -46,6 +46,11 @@ class ImageUpdate {
   // Declares that every block of `range` will get known contents. A table page that lies within it
   // is replaced if it is unreadable. Any other unreadable one fails the update.
   void MarkReplaced(ByteRange range);
+  // `range` will be discarded. Commit frees both of its slots, whatever the table has listed.
+  void FreeAtCommit(ByteRange range) {
+    old_primary_slots_.push_back(range);
+    old_alternate_slots_.push_back(range);
+  }
   // Returns the error that ends the update, because it needs the unreadable bytes of `range`.
   Status FailOnReadError(ByteRange range);
 

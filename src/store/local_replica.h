@@ -73,6 +73,7 @@ class LocalReplica final : public StoredReplica,
   Seq GetStableSeq() const override { return records_.GetStableSeq(); }
   void SetRetainedSeq(Seq seq) override;
   Task<Result<Checkpoint>> CheckpointThrough(Seq last_seq) override;
+  Seq GetLastDiscardSeq() const override { return records_.GetLastDiscardSeq(); }
   void Publish(Seq seq) override;
   void PublishAll() override;
   Task<Result<Buffer>> Read(ByteRange range, WorkClass work_class) override;
@@ -83,6 +84,7 @@ class LocalReplica final : public StoredReplica,
                                       uint64_t max_read_bytes, DamagePolicy policy) override;
   Task<Status> BeginCopy(Checkpoint target) override;
   Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) override;
+  Task<Status> WriteHoles(ImageBlocks blocks) override;
   Task<Status> FinishCopy() override;
   Task<Status> AbortCopy() override;
 
@@ -92,7 +94,8 @@ class LocalReplica final : public StoredReplica,
   Need GetCheckpointNeed() const override;
   uint64_t GetLogCharge() const override { return records_.GetCharge(); }
   void OverrideRetention() override;
-  Task<Status> RunCheckpoint(uint64_t max_charge) override;
+  void RequireDiscards() override;
+  Task<Status> RunCheckpoint(uint64_t max_charge, bool is_retry) override;
   bool HasReadErrors() const override { return !update_errors_.IsEmpty(); }
 
  private:
@@ -169,14 +172,14 @@ class LocalReplica final : public StoredReplica,
   Task<ImageLock> LockImage();
   Seq GetCheckpointLimit() const;
   Task<Result<Checkpoint>> WaitForCheckpoint(Seq last_seq);
-  Task<Checkpoint> CollectRecords(uint64_t max_charge, CheckpointOverlay& overlay,
+  Task<Checkpoint> CollectRecords(uint64_t max_charge, Seq min_seq, CheckpointOverlay& overlay,
                                   ImageUpdate& update);
   Task<Status> BeginUpdate(ImageUpdate& update, bool is_requested);
   Status FinishUpdate(ImageUpdate& update, const Status& status,
                       std::span<const ByteRange> written);
   Task<Status> InstallCheckpoint(Checkpoint checkpoint, bool is_requested);
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
-  Task<Status> ImportImage(std::vector<ImageBlocks> batch);
+  Task<Status> ImportImage(std::vector<ImageBlocks> batch, bool omits_data);
   Task<Status> InstallCopyTarget();
 
   ReplicaContext& context_;

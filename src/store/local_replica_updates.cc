@@ -55,6 +55,11 @@ void LocalReplica::OverrideRetention() {
   context_.scheduler.Update(shared_from_this());
 }
 
+void LocalReplica::RequireDiscards() {
+  required_seq_ = std::max(required_seq_, std::min(GetLastDiscardSeq(), records_.GetFinalSeq()));
+  context_.scheduler.Update(shared_from_this());
+}
+
 Seq LocalReplica::GetCheckpointLimit() const {
   return std::min(records_.GetFinalSeq(),
                   std::max({retained_seq_, required_seq_, next_.applying_seq, next_.image_valid_at,
@@ -92,12 +97,14 @@ Task<Result<Checkpoint>> LocalReplica::WaitForCheckpoint(Seq last_seq) {
   co_return durable_.checkpoint;
 }
 
-Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
+Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge, bool is_retry) {
   const ImageLock lock = co_await LockImage();
   if (!CheckUsable().ok() || GetCheckpointNeed() < Need::kEventual) co_return Status();
   ImageUpdate update(image_, reads_, WorkClass::kCheckpoint);
   auto overlay = std::make_shared<CheckpointOverlay>();
-  Checkpoint checkpoint = co_await CollectRecords(max_charge, *overlay, update);
+  // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
+  const Seq min_seq = std::max(next_.applying_seq, is_retry ? GetLastDiscardSeq() : 0);
+  Checkpoint checkpoint = co_await CollectRecords(max_charge, min_seq, *overlay, update);
   // A floor that was raised meanwhile releases the other records.
   if (next_.floor.seq != 0 && checkpoint.seq > next_.applying_seq) co_return Status();
   next_.stable_epoch = std::max(next_.stable_epoch, stable_epoch_);
@@ -125,13 +132,12 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge) {
   co_return status;
 }
 
-Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, CheckpointOverlay& overlay,
-                                              ImageUpdate& update) {
+Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, Seq min_seq,
+                                              CheckpointOverlay& overlay, ImageUpdate& update) {
   Checkpoint checkpoint = next_.checkpoint;
   const Seq limit_seq = GetCheckpointLimit();
-  // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
   for (uint64_t charge = 0; checkpoint.seq < std::min(limit_seq, records_.GetFinalSeq()) &&
-                            (charge < max_charge || checkpoint.seq < next_.applying_seq);) {
+                            (charge < max_charge || checkpoint.seq < min_seq);) {
     if (checkpoint.seq % kPrefetchedRecordCount == 0) records_.PrefetchAfter(checkpoint.seq);
     const std::shared_ptr<LoggedRecord> record = records_.GetLive(++checkpoint.seq);
     CLEAT_CHECK(record != nullptr);  // P3: only a partial replica lacks a final record.
@@ -222,10 +228,14 @@ Task<Status> LocalReplica::SetCopyTarget(std::optional<Checkpoint> target) {
 }
 
 Task<Status> LocalReplica::WriteImageBatch(std::vector<ImageBlocks> batch) {
-  return Detach(ImportImage(std::move(batch)));
+  return Detach(ImportImage(std::move(batch), /*omits_data=*/false));
 }
 
-Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
+Task<Status> LocalReplica::WriteHoles(ImageBlocks blocks) {
+  return Detach(ImportImage({std::move(blocks)}, /*omits_data=*/true));
+}
+
+Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, bool omits_data) {
   const ImageLock lock = co_await LockImage();
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   std::vector<ImportedRun> runs;
@@ -242,14 +252,22 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
     std::ranges::move(decoded, std::back_inserter(runs));
     valid_at = std::max(valid_at, blocks.valid_at);
   }
+  if (omits_data) {
+    std::erase_if(runs, [](const ImportedRun& run) { return run.has_data; });
+    if (runs.empty() || !image_.HasContents()) co_return Status();
+  }
   CLEAT_CO_RETURN_IF_ERROR(co_await RestoreDamagedRuns(runs));
   next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
     ImageUpdate update(image_, reads_, WorkClass::kRepair);
     RangeSet replaced;
     for (const ImportedRun& run : runs) {
-      if (run.has_data || run.seq > 0) update.MarkWritten(run.range);
+      if (run.has_data || (run.seq > 0 && !omits_data)) update.MarkWritten(run.range);
       if (!run.has_data) update.MarkDiscarded(run.range);
+      // A failed update may have left blocks there that the table does not list.
+      if (!run.has_data && run.seq > 0 && run.range.length >= kMaxRunBytes) {
+        update.FreeAtCommit(run.range);
+      }
       if (!run.is_damaged) replaced.Insert(run.range);
     }
     for (const ByteRange range : replaced.GetRanges()) update.MarkReplaced(range);
@@ -259,7 +277,7 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch) {
     CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, replaced.GetRanges()));
   }
   for (const ImageBlocks& blocks : batch) {
-    if (next_.copy_target && blocks.range.offset <= next_.copy_offset) {
+    if (next_.copy_target && !omits_data && blocks.range.offset <= next_.copy_offset) {
       next_.copy_offset = std::max(next_.copy_offset, blocks.range.end());
     }
   }

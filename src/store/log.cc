@@ -287,7 +287,7 @@ Task<Status> Log::EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
 Task<Status> Log::WriteTimed(uint64_t position, Buffer blocks) {
   const auto start_time = write_start_times_.insert(write_start_times_.end(), runtime_.clock.Now());
   written_bytes_ += blocks.size();
-  const Status status = co_await file_.Write(position, std::move(blocks));
+  const Status status = co_await RepeatWhileFull([&] { return file_.Write(position, blocks); });
   const Instant now = runtime_.clock.Now();
   // Weighs a sample by the time that it stands for, so that the average spans about a second.
   const double weight =
@@ -297,6 +297,15 @@ Task<Status> Log::WriteTimed(uint64_t position, Buffer blocks) {
   last_completion_time_ = now;
   write_start_times_.erase(start_time);
   co_return status;
+}
+
+Task<Status> Log::RepeatWhileFull(Callback<Task<Status>()> write) {
+  while (true) {
+    const Status status = co_await write();
+    if (status.code() != StatusCode::kNoSpace || !failure_.ok()) co_return status;
+    CLEAT_COVER("store_repeated_log_write");
+    co_await Sleep(runtime_.clock, kSharedRetryDelay);
+  }
 }
 
 Duration Log::GetWriteLatency() const {

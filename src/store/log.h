@@ -161,6 +161,8 @@ class Log {
   Task<Status> EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
                               std::list<Instant>::iterator queue_time);
   Task<Status> WriteTimed(uint64_t position, Buffer blocks);
+  // A copy-on-write file system may lack space for an overwrite, which is then repeated.
+  Task<Status> RepeatWhileFull(Callback<Task<Status>()> write);
   void Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);
   void AddToCache(LogEntry& entry);

@@ -78,7 +78,9 @@ Task<> Log::Reclaim() {
       superblock.tail_position = FindOldestPosition();
       superblock.durable_position = GetDurablePosition();
       if (needs_floors_) superblock.allows_floors = 1;
-      if (Status status = co_await file_.WriteSuperblock(superblock); !status.ok()) Fail(status);
+      const Status status =
+          co_await RepeatWhileFull([&] { return file_.WriteSuperblock(superblock); });
+      if (!status.ok()) Fail(status);
       superblock_written_.NotifyAll();
       // Submission sets it again if the space is still not enough.
       for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_})

@@ -37,6 +37,14 @@ class LruCache {
     index_[key] = entries_.emplace(entries_.end(), key, std::move(value));
   }
 
+  // Evicts until `entry_count` values, or only pinned ones, are left.
+  void ShrinkTo(size_t entry_count) {
+    for (auto entry = entries_.begin(); entry != entries_.end() && entries_.size() > entry_count;) {
+      const Key key = (entry++)->first;
+      EraseUnlessPinned(key);
+    }
+  }
+
   void Erase(const Key& key) {
     if (const auto node = index_.extract(key)) entries_.erase(node.mapped());
   }

@@ -35,6 +35,7 @@ class RecordIndex {
   Seq GetFinalSeq() const { return final_seq_; }
   // The end of the gap-free records that are stable. Above a floor they are not final yet.
   Seq GetStablePrefixSeq() const { return std::min(stable_seq_, contiguous_seq_); }
+  Seq GetLastDiscardSeq() const { return last_discard_seq_; }
   uint64_t GetBytesPastPrefix() const { return bytes_past_prefix_; }
   uint64_t GetCharge() const { return charge_; }
   const ExtentMap& GetPublished() const { return published_; }
@@ -85,6 +86,7 @@ class RecordIndex {
   Seq contiguous_seq_;
   Seq stable_seq_ = 0;
   Seq final_seq_;
+  Seq last_discard_seq_ = 0;  // Among the records that have become final.
   uint64_t bytes_past_prefix_ = 0;
   uint64_t charge_ = 0;
 };

@@ -8,6 +8,7 @@
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "store/capacity_claim.h"
 #include "store/image_id.h"
 #include "store/local_replica.h"
 
@@ -45,7 +46,8 @@ class LocalStore final : public Store {
         disk_scheduler_(runtime_),
         log_(runtime_, disk_scheduler_, std::move(file), options.cache_bytes, std::move(batches),
              entries, [this] { HandleFailure(); }),
-        images_(runtime.clock, disk, disk_scheduler_, options.cache_bytes),
+        images_(runtime.clock, disk, disk_scheduler_, options.cache_bytes,
+                options.max_open_image_count),
         scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes),
         context_{log_, images_, scheduler_, tasks_, GetFilePrefix(options.shard_index)},
         last_image_id_(log_.GetGeneration() << 32),
@@ -65,8 +67,10 @@ class LocalStore final : public Store {
   uint64_t GetAssignmentVersion() const override { return assignment_version_; }
   uint64_t GetCreationVersion(ChunkId chunk) const override;
   Status CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const override;
+  Status RequestCapacity(uint64_t payload_bytes, bool extends_prefix) override;
   bool HasReserveFor(uint64_t payload_bytes) const override;
   bool IsLowOnSpace() const override;
+  bool IsOutOfSpace() const override { return scheduler_.LacksSpace() && IsLowOnSpace(); }
   StoreStats GetStats() const override;
   std::vector<uint64_t> GetPositionOffsets() const override { return position_offsets_; }
   Task<Status> CheckFiles() override;
@@ -82,7 +86,14 @@ class LocalStore final : public Store {
   Status ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state);
   Status RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entries);
   Task<Status> RecoverOverflowFile(std::string name);
-  Task<Status> RemoveUnusableFiles();
+  Task<> RemoveUnusableFiles();
+  Task<> RemoveUnneededFile(std::string name);
+  uint64_t GetRecordCharge(uint64_t payload_bytes) const {
+    return log_.GetLimits().GetCharge(payload_bytes + sizeof(RecordDescriptor));
+  }
+  // As CheckCapacity, with `claimed_bytes` left free.
+  Status CheckCapacityBeside(uint64_t claimed_bytes, uint64_t payload_bytes,
+                             bool extends_prefix) const;
   void HandleFailure();
 
   Runtime runtime_;
@@ -92,6 +103,7 @@ class LocalStore final : public Store {
   ImageContext images_;
   CheckpointScheduler scheduler_;
   ReplicaContext context_;
+  CapacityClaim claim_;
   absl::btree_map<ChunkId, std::shared_ptr<LocalReplica>> replicas_;
   std::vector<std::string> unusable_files_;  // Overflow files that recovery found no entries in.
   uint64_t last_image_id_;
@@ -182,14 +194,19 @@ Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
   co_return Status();
 }
 
+// No later file gets its name, so a failure costs only its space. The next recovery tries again.
+Task<> LocalStore::RemoveUnneededFile(std::string name) {
+  const Status status = co_await images_.disk.Remove(std::move(name));
+  if (!status.ok()) spdlog::warn("a file that no replica needs stays on the disk: {}", status);
+}
+
 // Such a file may be unreadable rather than torn, and hold what a damaged replica lacks.
-Task<Status> LocalStore::RemoveUnusableFiles() {
+Task<> LocalStore::RemoveUnusableFiles() {
   const auto is_damaged = [](const auto& entry) { return entry.second->GetState().is_damaged; };
-  if (unusable_files_.empty() || std::ranges::any_of(replicas_, is_damaged)) co_return Status();
+  if (unusable_files_.empty() || std::ranges::any_of(replicas_, is_damaged)) co_return;
   for (const std::string& name : std::exchange(unusable_files_, {})) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await images_.disk.Remove(name));
+    co_await RemoveUnneededFile(name);
   }
-  co_return Status();
 }
 
 Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
@@ -211,11 +228,10 @@ Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
   for (const auto& [chunk, replica] : replicas_) {
     replica->FinishRecovery(files.erase(replica->GetFileName()) > 0);
   }
-  CLEAT_CO_RETURN_IF_ERROR(co_await RemoveUnusableFiles());
+  co_await RemoveUnusableFiles();
   // A crash came between a replica's deletion and the removal of its file.
   for (const std::string& name : files) {
-    if (!IsOwnFile(name, kImageSuffix)) continue;
-    CLEAT_CO_RETURN_IF_ERROR(co_await images_.disk.Remove(name));
+    if (IsOwnFile(name, kImageSuffix)) co_await RemoveUnneededFile(name);
   }
   co_return log_.GetFailure();
 }
@@ -290,19 +306,45 @@ uint64_t LocalStore::GetCreationVersion(ChunkId chunk) const {
 }
 
 Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const {
+  return CheckCapacityBeside(0, payload_bytes, extends_prefix);
+}
+
+Status LocalStore::RequestCapacity(uint64_t payload_bytes, bool extends_prefix) {
+  const Instant now = runtime_.clock.Now();
+  const uint64_t charge = GetRecordCharge(payload_bytes);
+  const uint64_t claimed_bytes = payload_bytes == 0 ? 0 : claim_.GetClaimedBytes(charge, now);
+  Status status = CheckCapacityBeside(claimed_bytes, payload_bytes, extends_prefix);
+  if (status.ok()) claim_.RecordAdmission(charge, now);
+  if (status.code() != StatusCode::kUnavailable) return status;
+  claim_.RecordRefusal(charge, now);
+  if (log_.GetLiveBytes() + charge > log_.GetLimits().admission_limit_bytes) {
+    scheduler_.FreeLogSpace();
+  }
+  return status;
+}
+
+Status LocalStore::CheckCapacityBeside(uint64_t claimed_bytes, uint64_t payload_bytes,
+                                       bool extends_prefix) const {
   const LogLimits& limits = log_.GetLimits();
   CLEAT_RETURN_IF_ERROR(log_.GetFailure());
   CLEAT_RETURN_IF_ERROR(limits.CheckPayloadBytes(payload_bytes));
-  const uint64_t charge = limits.GetCharge(payload_bytes + sizeof(RecordDescriptor));
+  const uint64_t charge = GetRecordCharge(payload_bytes);
   // Records without a payload get further, so that a discard can free a full disk.
-  const uint64_t extra_bytes = payload_bytes == 0 ? limits.capacity_bytes / 32 : 0;
+  const uint64_t extra_bytes =
+      payload_bytes == 0 ? (IsLowOnSpace() ? 3 : 1) * (limits.capacity_bytes / 32) : 0;
   if (log_.GetLiveBytes() + charge > limits.admission_limit_bytes + extra_bytes) {
     CLEAT_COVER("store_log_full");
     if (scheduler_.LacksSpace()) return {StatusCode::kNoSpace, "the disk is full"};
     return {StatusCode::kUnavailable, "the log is full"};
   }
+  // With no checkpoint to wait for, this record may be what lets others be checkpointed.
+  if (claimed_bytes != 0 && scheduler_.HasWork() &&
+      log_.GetLiveBytes() + charge + claimed_bytes > limits.admission_limit_bytes) {
+    CLEAT_COVER("store_kept_space_for_larger_record");
+    return {StatusCode::kUnavailable, "a larger record is waiting for log space"};
+  }
   if (!extends_prefix &&
-      context_.totals.unstable_bytes + charge > limits.gap_admission_limit_bytes) {
+      context_.totals.unstable_bytes + charge + claimed_bytes > limits.gap_admission_limit_bytes) {
     return {StatusCode::kUnavailable, "the log holds {} bytes that cannot be checkpointed yet",
             context_.totals.unstable_bytes};
   }
@@ -317,9 +359,11 @@ Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) co
 
 bool LocalStore::HasReserveFor(uint64_t payload_bytes) const {
   const LogLimits& limits = log_.GetLimits();
-  const uint64_t charge = limits.GetCharge(payload_bytes + sizeof(RecordDescriptor));
-  // Copy-forward leaves up to 1/32 of the log unreclaimed.
-  return log_.GetLiveBytes() + charge + limits.capacity_bytes / 32 <= limits.record_limit_bytes;
+  // Copy-forward leaves up to 1/32 of the log unreclaimed. A full disk keeps as much for discards.
+  const uint64_t kept_bytes =
+      (payload_bytes != 0 && IsLowOnSpace() ? 2 : 1) * (limits.capacity_bytes / 32);
+  return log_.GetLiveBytes() + GetRecordCharge(payload_bytes) + kept_bytes <=
+         limits.record_limit_bytes;
 }
 
 bool LocalStore::IsLowOnSpace() const {
@@ -347,12 +391,14 @@ StoreStats LocalStore::GetStats() const {
 }
 
 Task<Status> LocalStore::CheckFiles() {
+  if (IsLowOnSpace() || scheduler_.LacksSpace()) scheduler_.FreeDiskSpace();
+  images_.files.ShrinkTo(options_.max_open_image_count);
   if (const Status status = co_await log_.CheckFileSize();
       status.code() == StatusCode::kCorruptData) {
     CLEAT_COVER("store_found_truncated_log");
     co_return status.WithContext(GetLogFileName(options_.shard_index));
   }
-  std::ignore = co_await RemoveUnusableFiles();  // After a failure, the next recovery does it.
+  co_await RemoveUnusableFiles();
   const size_t max_count = CountFilesPerCheck(replicas_.size(), kStateRefreshInterval);
   for (size_t count = 0; count < std::min(max_count, replicas_.size()); ++count) {
     const auto next = replicas_.upper_bound(last_checked_chunk_);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/callback.h"
+#include "base/tuning.h"
 #include "io/disk.h"
 #include "io/runtime.h"
 #include "store/stored_replica.h"
@@ -15,6 +16,7 @@ struct StoreOptions {
   uint32_t shard_index = 0;  // Above 0 only in a directory whose logs are not merged yet.
   uint64_t log_bytes = 1 * kGiB;
   uint64_t cache_bytes = 128 * kMiB;  // Payloads kept in memory until they are checkpointed.
+  size_t max_open_image_count = kMaxOpenImageFiles;  // Beyond those that are in use.
 };
 
 struct StoreStats {
@@ -73,11 +75,16 @@ class Store {
   // recovery's. A record that does not extend its replica's prefix is refused earlier than one that
   // does, so that records which cannot be checkpointed never fill the log.
   virtual Status CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const = 0;
+  // As CheckCapacity, for a caller that has such a record and repeats the call until it succeeds.
+  // A refusal starts checkpoints, and soon keeps smaller records from taking the space.
+  virtual Status RequestCapacity(uint64_t payload_bytes, bool extends_prefix) = 0;
   // Whether that reserve can take a record even if no checkpoint ever frees space. Otherwise its
   // append may wait for good, and every later Seal with it.
   virtual bool HasReserveFor(uint64_t payload_bytes) const = 0;
   // Whether the disk has too little free space to checkpoint a full log. Cheap.
   virtual bool IsLowOnSpace() const = 0;
+  // Whether a checkpoint has failed there too. Another payload could then stay in the log for good.
+  virtual bool IsOutOfSpace() const = 0;
   virtual StoreStats GetStats() const = 0;
   // Empty unless the log is merged. StoreStats::position plus an offset, modulo 2^64, continues the
   // position of one former shard's log. Constant.
@@ -86,7 +93,8 @@ class Store {
   // Looks for damage that no read or write reveals, in the log file and in a tenth of the images;
   // successive calls rotate through them. An image that is truncated or cannot be opened sets its
   // replica's `is_damaged`. Fails with kCorruptData if the log was resized: the store would not
-  // open again. Drop the Task before the store is destroyed.
+  // open again. Drop the Task before the store is destroyed. On a disk that is low on space, it
+  // also starts the checkpoints that would free some.
   virtual Task<Status> CheckFiles() = 0;
 
   // `handler` runs once, when a write or a sync has failed. The store is then out of service.

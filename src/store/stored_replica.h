@@ -70,7 +70,8 @@ struct RangeDigest {
 // What a copy does at a damaged block.
 enum class DamagePolicy : uint8_t {
   kFail,
-  kMark,  // The block becomes damaged at the receiver too.
+  kMark,      // The block becomes damaged at the receiver too.
+  kOmitData,  // It reads no block, damaged or not. The result is only for WriteHoles.
 };
 
 // The durable state of one replica: an image at a checkpoint, and a log above it that may have
@@ -144,6 +145,8 @@ class StoredReplica {
   Task<Result<Checkpoint>> CheckpointNow() { return CheckpointThrough(UINT64_MAX); }
   // As CheckpointNow, but the records after `last_seq` stay retained.
   virtual Task<Result<Checkpoint>> CheckpointThrough(Seq last_seq) = 0;
+  // No later discard may be checkpointed yet.
+  virtual Seq GetLastDiscardSeq() const = 0;
 
   // ---- Reads. Read first waits for a checkpoint through `image_valid_at`. That one ignores
   // retention, but like any other it needs SetStableSeq.
@@ -192,6 +195,8 @@ class StoredReplica {
   // As WriteImage for each element, with the disk round trips of one. The ranges ascend and do not
   // overlap.
   virtual Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) = 0;
+  // As WriteImage for the holes of `blocks` alone. It needs no disk space, and advances no copy.
+  virtual Task<Status> WriteHoles(ImageBlocks blocks) = 0;
   // Makes the copied blocks durable, and then installs the target as the checkpoint.
   virtual Task<Status> FinishCopy() = 0;
   // Ends the copy, if any, without installing its target. `image_valid_at` stays.

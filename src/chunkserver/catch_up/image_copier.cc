@@ -6,6 +6,12 @@
 #include "chunkserver/catch_up/peer_service.h"
 
 namespace cleat {
+namespace {
+
+// A full replica pauses between two searches for discarded blocks for this many times their length.
+constexpr int kHoleSearchPauseFactor = 8;
+
+}  // namespace
 
 Task<Status> ImageCopier::CopyImage() {
   is_copying_ = true;
@@ -101,7 +107,10 @@ Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps) {
   while (!steps.empty()) {
     std::vector<ImageBlocks> batch;
     std::vector<Semaphore::Permit> permits;
-    for (; !steps.empty() && batch.size() < kMaxCopyBatchSteps; steps.pop_front()) {
+    // An update needs space for its blocks before it frees those that they replace.
+    const size_t max_step_count =
+        replica_.GetContext().store.IsLowOnSpace() ? 1 : kMaxCopyBatchSteps;
+    for (; !steps.empty() && batch.size() < max_step_count; steps.pop_front()) {
       batch.push_back(std::move(steps.front().blocks));
       permits.push_back(std::move(steps.front().permit));
     }
@@ -134,6 +143,43 @@ Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
   CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
                             DecodeImage(response->body, std::move(response->payload)));
   co_return ImagePrefetcher::Step{std::move(blocks), std::move(permit)};
+}
+
+Task<> ImageCopier::CopyHoles() {
+  const ShardContext& context = replica_.GetContext();
+  if (context.Now() < next_hole_copy_time_ || session_.ListSources().empty()) co_return;
+  const Instant start_time = context.Now();
+  std::ignore = co_await CopyHolesFrom(session_.ListSources().front());
+  const Duration pause = kHoleSearchPauseFactor * (context.Now() - start_time);
+  next_hole_copy_time_ = context.Now() + std::max(pause, kDiskRetryDelay);
+}
+
+Task<Status> ImageCopier::CopyHolesFrom(SyncSource source) {
+  ReadImageRequest request{
+      .address = session_.GetAddress(source),
+      .range = {0, kChunkBytes},
+      .changed_after = std::max(replica_.GetState().checkpoint_seq, copied_holes_seq_),
+      .max_read_bytes = kMaxTransferBytes};
+  Seq covered_seq = UINT64_MAX;
+  while (!request.range.empty()) {
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        Packet<ImageHeader> response,
+        co_await session_.CallSource(source, kReadImage, {request, Buffer::CopyFrom("holes")}));
+    CLEAT_CO_ASSIGN_OR_RETURN(const ImageBlocks blocks,
+                              DecodeImage(response.body, std::move(response.payload)));
+    if (blocks.range.offset != request.range.offset) {
+      co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
+    }
+    covered_seq = std::min(covered_seq, blocks.checkpoint_seq);
+    if (covered_seq <= request.changed_after) co_return Status();
+    CLEAT_COVER("full_replica_copied_holes");
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
+        [&](StoredReplica& stored) { return stored.WriteHoles(blocks); }));
+    session_.RecordStep();
+    request.range = ByteRange::FromBounds(blocks.range.end(), kChunkBytes);
+  }
+  copied_holes_seq_ = covered_seq;
+  co_return Status();
 }
 
 Task<Status> ImageCopier::AbortCopy() {

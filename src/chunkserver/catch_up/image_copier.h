@@ -17,18 +17,24 @@ class ImageCopier {
   // Runs one round of copying, or resumes an interrupted one, from the first source that can.
   Task<Status> CopyImage();
   Task<Status> AbortCopy();
+  // For a replica that has no space to reach the first source's discards, in its log or by a copy:
+  // copies their holes alone (C6). Does nothing if the last call was recent.
+  Task<> CopyHoles();
 
  private:
   Task<Status> BeginCopy(SyncSource source);
   Task<Status> CopyBlocks(SyncSource source);
   // Writes `steps` in batches until none is left. The caller may add more meanwhile.
   Task<Status> WriteSteps(std::deque<ImagePrefetcher::Step>& steps);
+  Task<Status> CopyHolesFrom(SyncSource source);
   Task<> PaceCopy(uint64_t received_bytes);
   Task<Result<ImagePrefetcher::Step>> ReadBlocks(SyncSource source, ReadImageRequest request);
 
   SyncSession& session_;
   Replica& replica_;
   bool is_copying_ = false;
+  Seq copied_holes_seq_ = 0;  // CopyHoles has covered the discards through this seq.
+  Instant next_hole_copy_time_ = Instant::min();
 };
 
 }  // namespace cleat

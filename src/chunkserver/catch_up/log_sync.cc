@@ -17,6 +17,13 @@ std::vector<Record> MakeNoops(ChunkId chunk, const MergedLog& log, const LogRuns
   return noops;
 }
 
+// The primary may have admitted a record while this replica's limit was unknown. A start needs it
+// even if it is not stable, and stages it in an overflow file.
+bool CanStore(const Replica& replica, const Record& record, bool is_staged) {
+  return record.payload.size() <= replica.GetContext().max_payload_bytes ||
+         (is_staged && !record.is_payload_lost);
+}
+
 }  // namespace
 
 Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
@@ -89,15 +96,9 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
     co_return has_arrived ? Status() : co_await copier_.CopyImage();
   }
   CLEAT_CO_RETURN_IF_ERROR(records);
-  // The primary admitted it while this replica's limit was unknown.
-  if (records->front().payload.size() > replica_.GetContext().max_payload_bytes) {
-    co_return co_await copier_.CopyImage();
-  }
+  if (!CanStore(replica_, records->front(), is_staged)) co_return co_await copier_.CopyImage();
   if (replica_.GetState().copy) CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
-  const auto store_records = is_staged ? StageRecords : LogFetchedRecords;
-  CLEAT_CO_RETURN_IF_ERROR(co_await store_records(replica_, *std::move(records)));
-  session_.RecordStep();
-  co_return Status();
+  co_return co_await StoreRecords(*std::move(records), is_staged);
 }
 
 Task<Status> LogSync::ObtainRecordsAboveFloor(LogRuns missing, bool is_staged) {
@@ -113,7 +114,7 @@ Task<Status> LogSync::ObtainRecordsAboveFloor(LogRuns missing, bool is_staged) {
     if (!status.ok()) break;
     missing = ClipRuns(missing, fetched->back().header.seq + 1, UINT64_MAX);
     for (Record& record : *fetched) {
-      if (record.payload.size() > context.max_payload_bytes) status = Status(StatusCode::kNotFound);
+      if (!CanStore(replica_, record, is_staged)) status = Status(StatusCode::kNotFound);
       if (!status.ok()) break;
       payload_bytes += record.payload.size();
       records.push_back(std::move(record));
@@ -125,10 +126,28 @@ Task<Status> LogSync::ObtainRecordsAboveFloor(LogRuns missing, bool is_staged) {
     const bool needs_copy = is_staged && status.code() == StatusCode::kNotFound;
     co_return needs_copy ? co_await CopyTowardsFloor() : status;
   }
+  co_return co_await StoreRecords(std::move(records), is_staged);
+}
+
+Task<Status> LogSync::StoreRecords(std::vector<Record> records, bool is_staged) {
+  if (!MayLogPayloads()) {
+    const auto has_payload = [](const Record& record) { return !record.payload.empty(); };
+    records.erase(std::ranges::find_if(records, has_payload), records.end());
+    if (records.empty()) co_return Status(StatusCode::kNoSpace, "the disk is full");
+  }
   const auto store_records = is_staged ? StageRecords : LogFetchedRecords;
   CLEAT_CO_RETURN_IF_ERROR(co_await store_records(replica_, std::move(records)));
   session_.RecordStep();
   co_return Status();
+}
+
+Task<> LogSync::PrepareRetry(StatusCode failure) {
+  Clock& clock = replica_.GetContext().runtime.clock;
+  if (failure == StatusCode::kNoSpace) co_await copier_.CopyHoles();
+  const Instant deadline = clock.Now() + kDiskRetryDelay;
+  do {
+    co_await Sleep(clock, kTransientRetryDelay);
+  } while (failure == StatusCode::kNoSpace && !is_awaited_ && clock.Now() < deadline);
 }
 
 void LogSync::CompleteImage() {
@@ -137,8 +156,8 @@ void LogSync::CompleteImage() {
 
 Task<> LogSync::CopyUntilComplete() {
   while (replica_.GetState().IsPartial()) {
-    if ((co_await CopyTowardsFloor()).ok()) continue;
-    co_await Sleep(replica_.GetContext().runtime.clock, kTransientRetryDelay);
+    const Status status = co_await CopyTowardsFloor();
+    if (!status.ok()) co_await PrepareRetry(status.code());
   }
   CLEAT_COVER("partial_replica_completed");
 }

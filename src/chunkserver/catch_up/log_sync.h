@@ -21,6 +21,9 @@ class LogSync {
   // See SyncSession.
   void SetSources(std::vector<SyncSource> sources) { session_.SetSources(std::move(sources)); }
   void SetUrgent(bool is_urgent) { session_.SetUrgent(is_urgent); }
+  // Unless a write or a start waits for this replica, it logs no payload on a full disk (C6).
+  void SetAwaited(bool is_awaited) { is_awaited_ = is_awaited; }
+  bool MayLogPayloads() const { return is_awaited_ || !replica_.GetContext().store.IsOutOfSpace(); }
   void RecordStep() { session_.RecordStep(); }
   uint32_t GetStepCount() const { return session_.GetStepCount(); }
   bool IsStarting() const { return is_starting_; }
@@ -35,12 +38,15 @@ class LogSync {
   void CompleteImage();
   // For a replica that has started: obtains at least the first absent record through `last_seq`.
   Task<Status> FetchNext(Seq first_seq, Seq last_seq);
+  // Call before a step is repeated. After kNoSpace, it frees what the source has discarded.
+  Task<> PrepareRetry(StatusCode failure);
 
  private:
   // Makes progress on `missing`. Records that are `is_staged` cannot be checkpointed yet.
   Task<Status> ObtainRecords(LogRuns missing, bool is_staged);
   // As ObtainRecords, but leaves the image alone if the source still has the records.
   Task<Status> ObtainRecordsAboveFloor(LogRuns missing, bool is_staged);
+  Task<Status> StoreRecords(std::vector<Record> records, bool is_staged);
   bool CopiesInBackground() const {
     return replica_.GetState().IsPartial() || background_copy_.IsRunning();
   }
@@ -54,6 +60,7 @@ class LogSync {
   ImageCopier copier_;
   bool is_starting_ = false;  // StartEpoch has been called.
   bool has_copied_for_space_ = false;
+  bool is_awaited_ = true;
   Task<> background_copy_;
 };
 

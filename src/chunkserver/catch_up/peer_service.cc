@@ -106,9 +106,14 @@ Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq) {
                                       Buffer::CopyFrom(checkpoint.request_table.Encode())};
 }
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): all handlers have this signature.
 Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request) {
-  return ServeReadImageWithPolicy(replica, request.body, DamagePolicy::kFail);
+  const bool omits_data = !request.payload.empty();
+  if (StoredReplica& stored = replica.GetStored();
+      omits_data && stored.GetLastDiscardSeq() > request.body.changed_after) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await stored.CheckpointThrough(stored.GetLastDiscardSeq()));
+  }
+  co_return co_await ServeReadImageWithPolicy(
+      replica, request.body, omits_data ? DamagePolicy::kOmitData : DamagePolicy::kFail);
 }
 
 Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageRequest request,

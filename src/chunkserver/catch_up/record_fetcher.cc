@@ -21,7 +21,11 @@ Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool u
     if (!HasRoomFor(replica.GetContext().store, record, uses_reserve)) break;
     appends.push_back(replica.GetStored().Append(std::move(record)));
   }
-  if (appends.empty()) co_return Status(StatusCode::kUnavailable, "the log's reserve is full");
+  if (appends.empty()) {
+    const bool is_full = replica.GetContext().store.IsLowOnSpace();
+    co_return Status(is_full ? StatusCode::kNoSpace : StatusCode::kUnavailable,
+                     "the log's reserve is full");
+  }
   if (CLEAT_MUTATION("start_before_durable")) co_return Status();
   for (const Task<Status>& append : appends) CLEAT_CO_RETURN_IF_ERROR(co_await append);
   co_return Status();
@@ -30,7 +34,7 @@ Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool u
 Task<Status> WaitForLogSpace(ShardContext& context, uint64_t payload_bytes) {
   const Instant deadline = context.Now() + kTransferTimeout;
   while (true) {
-    const Status capacity = context.store.CheckCapacity(payload_bytes, /*extends_prefix=*/true);
+    const Status capacity = context.store.RequestCapacity(payload_bytes, /*extends_prefix=*/true);
     if (capacity.code() != StatusCode::kUnavailable || context.Now() >= deadline) {
       co_return capacity;
     }

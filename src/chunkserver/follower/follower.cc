@@ -72,6 +72,7 @@ void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
                            const Packet<StartMessage>& message) {
   const StartMessage& start = message.body;
   SetPrimary(channel, start.primary_id, start.is_urgent != 0);
+  sync_.SetAwaited(start.is_urgent != 0);
   std::optional<LogRuns> records = DecodeRuns(message.trailer.view());
   if (!records) return SendStatus(*channel, 0);
   MergedLog log{epoch_,         start.merged_epoch,  start.checkpoint_seq,
@@ -99,6 +100,8 @@ void Follower::HandleProbe(const std::shared_ptr<Channel>& channel,
       rejoin_seq_ = target->last_seq;
     }
     const Seq received_seq = AdvanceReceivedSeq();
+    sync_.SetAwaited(expected_seq_ > replica_.GetStableSeq() &&
+                     (message.is_urgent != 0 || received_seq >= replica_.GetStableSeq()));
     const uint64_t progress = received_seq + ordered_append_count_;
     const bool is_stuck = std::exchange(progress_at_probe_, progress) == progress;
     const bool is_in_backlog = std::ranges::any_of(backlog_, [&](const BacklogEntry& entry) {
@@ -139,6 +142,7 @@ bool Follower::IsWithinDistance(const RecordHeader& header) const {
 }
 
 Status Follower::CheckCapacity(const Record& record) {
+  if (!record.payload.empty() && !sync_.MayLogPayloads()) return Status(StatusCode::kNoSpace);
   const ReplicaState& state = replica_.GetState();
   if (replica_.GetStableSeq() > state.contiguous_seq &&
       replica_.GetContext().store.GetStats().log_queue_delay > kMaxLaggingQueueDelay) {
@@ -231,7 +235,7 @@ Task<> Follower::StartEpoch(MergedLog log, bool allows_floor) {
   SendStatus(*primary_channel_, 0);
   if (status.ok()) co_return replica_.ResetSyncTimeouts();
   spdlog::debug("chunk {}: starting epoch {} failed: {}", replica_.GetChunk(), epoch_, status);
-  co_await Sleep(replica_.GetContext().runtime.clock, kTransientRetryDelay);
+  co_await sync_.PrepareRetry(status.code());
 }
 
 Task<> Follower::CatchUp() {
@@ -244,7 +248,7 @@ Task<> Follower::CatchUp() {
     SendStatus(*primary_channel_, 0);
     if (!status.ok()) {
       spdlog::debug("chunk {}: catch-up failed: {}", replica_.GetChunk(), status);
-      co_await Sleep(replica_.GetContext().runtime.clock, kTransientRetryDelay);
+      co_await sync_.PrepareRetry(status.code());
       // If appends close the gap, no probe follows, and an open copy would suspend checkpoints.
       if (!sync_.HasOpenCopy()) co_return;
     }

@@ -34,9 +34,10 @@ struct ShardContext {
 
   Instant Now() const { return runtime.clock.Now(); }
 
-  // See Store::CheckCapacity. A record that is not foreground work leaves room for those that are.
+  // See Store::RequestCapacity. A record that is not foreground work leaves room for those that
+  // are.
   Status CheckLogCapacity(uint64_t payload_bytes, WorkClass work_class, bool extends_prefix) const {
-    CLEAT_RETURN_IF_ERROR(store.CheckCapacity(payload_bytes, extends_prefix));
+    CLEAT_RETURN_IF_ERROR(store.RequestCapacity(payload_bytes, extends_prefix));
     return work_class == WorkClass::kForeground ? Status() : CheckLogHeadroom();
   }
   // Fails with kUnavailable if the log has room for foreground records only.

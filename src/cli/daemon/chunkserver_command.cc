@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/files.h"
 #include "chunkserver/node/exit_report.h"
 #include "cli/command.h"
 #include "cli/daemon/disk_supervisor.h"
@@ -29,6 +30,9 @@ Status RunChunkserver(const GlobalOptions& global) {
   DaemonProcess process;
   CLEAT_ASSIGN_OR_RETURN(ChunkserverConfig config, LoadChunkserverConfig(global.config));
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kChunkserver, config.options.name));
+  // Connections, and images that are in use beyond the cache, need the other descriptors.
+  config.options.store.max_open_image_count =
+      std::clamp<size_t>(GetMaxDescriptorCount() / 8 / config.disks.size(), 1, kMaxOpenImageFiles);
   std::random_device device;
   config.options.exit_token = std::uniform_int_distribution<uint64_t>(1)(device);
   CLEAT_ASSIGN_OR_RETURN(const auto exit_watcher,

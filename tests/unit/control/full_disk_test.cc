@@ -1,0 +1,76 @@
+// Clusters whose disks are full. Each log has 8 MiB, and a disk with less free space is low.
+
+#include "unit/control/test_cluster.h"
+
+namespace cleat {
+namespace {
+
+class FullDiskTest : public ClusterTest {
+ protected:
+  static void SetFreeBytes(TestNode& node, uint64_t free_bytes) {
+    SimulatedDrive& drive = node.machine->GetDrive();
+    drive.GetOptions().capacity_bytes = drive.GetUsedBytes() + free_bytes;
+  }
+
+  static uint64_t GetUsedBytes(const TestNode& node) {
+    return node.machine->GetDrive().GetUsedBytes();
+  }
+
+  // Slowly enough that each disk's sample of its free space is current.
+  Status WriteRange(ByteRange range) {
+    const Buffer data = Buffer::CopyFrom(std::string(256 * kKiB, 'x'));
+    for (uint64_t offset = range.offset; offset < range.end(); offset += data.size()) {
+      CLEAT_RETURN_IF_ERROR(simulation_.RunUntilDone(volume_->Write(offset, data, 15s)));
+      simulation_.RunFor(30ms);
+    }
+    return {};
+  }
+
+  Status DiscardRange(ByteRange range) {
+    return simulation_.RunUntilDone(volume_->Discard(range, 15s));
+  }
+
+  bool WaitUntilFreed(const TestNode& node) {
+    return WaitUntil([&] { return GetUsedBytes(node) < 12 * kMiB; }, 15s);
+  }
+};
+
+TEST_F(FullDiskTest, AbsentMemberRetainsNoDiscard) {
+  StartWithVolume(3, 3);
+  ASSERT_EQ(WriteRange({kMiB, 16 * kMiB}).message(), "ok");
+  simulation_.RunFor(1s);
+  for (TestNode& node : nodes_) SetFreeBytes(node, kMiB);
+  simulation_.RunFor(3s);
+  TestNode& absent = GetBackup();
+  absent.machine->LosePower();
+  ASSERT_EQ(DiscardRange({kMiB, 16 * kMiB}).message(), "ok");
+  for (const TestNode& node : nodes_) EXPECT_TRUE(&node == &absent || WaitUntilFreed(node));
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
+TEST_F(FullDiskTest, LaggingReplicaFreesWhatWasDiscardedAfterItsGap) {
+  StartWithVolume(3, 3);
+  TestNode& backup = GetBackup();
+  SetFreeBytes(backup, 16 * kMiB);
+  ASSERT_EQ(WriteRange({8 * kMiB, 40 * kMiB}).message(), "ok");
+  ASSERT_EQ(WriteRange({0, 2 * kMiB}).message(), "ok");
+  ASSERT_EQ(DiscardRange({8 * kMiB, 40 * kMiB}).message(), "ok");
+  EXPECT_TRUE(WaitUntilFreed(backup));
+  ASSERT_TRUE(WaitUntilHealthy());
+  GetPrimary().machine->LosePower();
+  EXPECT_TRUE(EachChunkContains(std::string(2 * kMiB, 'x')));
+}
+
+TEST_F(FullDiskTest, LaggingReplicaCommitsDiscardWithoutThirdMember) {
+  StartWithVolume(3, 3);
+  TestNode& backup = GetBackup(0);
+  SetFreeBytes(backup, 16 * kMiB);
+  ASSERT_EQ(WriteRange({8 * kMiB, 40 * kMiB}).message(), "ok");
+  GetBackup(1).machine->LosePower();
+  ASSERT_EQ(DiscardRange({8 * kMiB, 40 * kMiB}).message(), "ok");
+  EXPECT_TRUE(WaitUntilFreed(backup));
+  EXPECT_EQ(WriteToEachChunk("new").message(), "ok");
+}
+
+}  // namespace
+}  // namespace cleat
