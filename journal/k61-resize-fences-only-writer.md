@@ -17,7 +17,6 @@ count as before, as does the volume's epoch if a member does not report its own.
 
 **Cost.** One more request and one etcd read for each open of a writer. A resize waits while the last chunk does not serve.
 
-**Left.** A chunk whose creation a restore interrupts still starts at the raised epoch, and fences a writer that was not reopened, as the runbook asks.
-[K158](k158-restore-forgets-old-open.md) and [K159](k159-resize-adopts-voided-fence.md) were further gaps.
+**Left.** [K163](k163-restore-completes-resize.md), [K158](k158-restore-forgets-old-open.md) and [K159](k159-resize-adopts-voided-fence.md) were further gaps.
 
 **Tests.** `ResizeWriterEpochTest`, `test_resize_fences_only_writer`, `test_resize_after_restore_fences_writer`.

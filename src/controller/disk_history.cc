@@ -107,7 +107,7 @@ bool IsWitnessStarting(const ChunkState& chunk, Instant elected_at, Instant now)
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
     const NodeState& node = *chunk.nodes[index];
     if (node.session.sequence == 0) {
-      has_starting_member |= now < std::max(elected_at, node.registered_at) + kWitnessStartTimeout;
+      has_starting_member |= now < std::max(elected_at, node.starting_since) + kWitnessStartTimeout;
     } else {
       has_restarted_member |= node.registered_at != Instant::min() &&
                               chunk.in_sync_boot_counts[index] != node.record.boot_count();

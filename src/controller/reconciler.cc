@@ -187,6 +187,8 @@ void Reconciler::Review(ChunkState& chunk) {
 }
 
 void Reconciler::PlaceChunk(ChunkState& chunk) {
+  if (!verifier_.PrepareNewChunks(*state_.FindVolume(chunk.record.chunk.volume)))
+    return Defer(chunk);
   if (const std::optional<Copyset> copyset = SelectInitialCopyset(state_, chunk)) {
     CreateChunk(context_, chunk, *copyset);
   } else {

@@ -147,18 +147,22 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   return record;
 }
 
+Task<Status> CheckProcessIsSilent(LeaderContext& context, NodeState& node) {
+  if (!co_await IsProcessAnswering(context, node)) co_return Status();
+  co_return Status(StatusCode::kAlreadyExists,
+                   "node {} is already running at {}; is this data directory a copy?",
+                   node.record.name(), node.record.address());
+}
+
 // Finds out what the earlier process of `node` did, and whether it still runs.
 Task<Status> InspectEarlierProcess(LeaderContext& context, NodeState& node) {
   if (!node.chunks.empty() && context.Now() < context.elected_at + kWitnessDelay) {
     co_await Sleep(context.runtime.clock, context.elected_at + kWitnessDelay - context.Now());
   }
   const Task<> positions = CollectPeerPositions(context, node);
-  const bool is_running = co_await IsProcessAnswering(context, node);
+  const Status status = co_await CheckProcessIsSilent(context, node);
   co_await positions;
-  if (!is_running) co_return Status();
-  co_return Status(StatusCode::kAlreadyExists,
-                   "node {} is already running at {}; is this data directory a copy?",
-                   node.record.name(), node.record.address());
+  co_return status;
 }
 
 // Returns a response without boot counts if the disk is admitted as it is.
@@ -209,6 +213,18 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
 }
 
 }  // namespace
+
+Task<Result<Empty>> CheckNodeIsNotRunning(LeaderContext& context, proto::RegisterRequest request,
+                                          PeerIdentity peer) {
+  const NodeId id = ComputeNodeId(request.identity().node_name());
+  CLEAT_CO_RETURN_IF_ERROR(CheckNodeRequest(context, peer, id, request.identity().cluster_id(), 0));
+  NodeState* node = context.state.FindNode(id);
+  // An ordinary restart must not wait for its predecessor twice.
+  if (node != nullptr && node->record.address() != request.address()) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await CheckProcessIsSilent(context, *node));
+  }
+  co_return Empty{};
+}
 
 Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
                                                    RestoreVerifier& verifier,
@@ -261,11 +277,14 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
       node != nullptr && node->record.disk_id() == request.identity().disk_id() &&
       request.identity().registered_boot_count() == node->record.boot_count() &&
       context.state.IsReconciled(*node));
+  const bool was_starting =
+      node != nullptr && node->session.sequence == 0 && node->registered_at != Instant::min();
   if (node != nullptr) node->is_being_replaced = true;
   co_await context.writer.WriteNode(MakeRecord(context.state, node, request));
   node = context.state.FindNode(id);
   node->has_damaged_store = false;
   node->registered_at = context.Now();
+  if (!was_starting) node->starting_since = node->registered_at;
   if (!node->is_up) node->liveness_changed_at = node->registered_at;
   spdlog::info("node {} registered at {} with boot count {}", node->record.name(),
                node->record.address(), node->record.boot_count());

@@ -5,6 +5,10 @@
 
 namespace cleat {
 
+// Fails with kAlreadyExists if the node's registered process answers at another address.
+Task<Result<Empty>> CheckNodeIsNotRunning(LeaderContext& context, proto::RegisterRequest request,
+                                          PeerIdentity peer);
+
 // Admits a chunkserver's new process, which releases the grants of the one before, or tells it to
 // become a new disk if its directory was rolled back or is damaged (M2, M3). A disk that the node
 // has had before keeps its ID if it passes the rollback checks.

@@ -168,6 +168,10 @@ class Router {
 };
 
 void ServeNodeMethods(Router& router) {
+  router.ServeTask(kCheckNodeIsNotRunning,
+                   [](Leader& leader, proto::RegisterRequest request, const auto& peer) {
+                     return CheckNodeIsNotRunning(leader.GetContext(), std::move(request), peer);
+                   });
   router.ServeTask(kRegister, [](Leader& leader, proto::RegisterRequest request, const auto& peer) {
     return RegisterNode(leader.GetContext(), leader.GetRestoreVerifier(), std::move(request), peer);
   });

@@ -37,6 +37,7 @@ class RestoreVerifier {
   // Adds the records of a node with a damaged store to the evidence. Fails if that store may have a
   // replica that the metadata does not account for; the message completes "keeping it until".
   Status CheckCanEraseStore(const NodeState& node, std::string_view chunk_records);
+  bool PrepareNewChunks(const VolumeState& volume) { return volumes_.PrepareNewChunks(volume); }
   // Stores the chunk's verified record, or returns false if it must wait.
   bool VerifyChunk(ChunkState& chunk);
   // Fails while a restored volume may have chunks that were added after the backup and that no

@@ -55,6 +55,31 @@ void RestoredVolumes::AdoptReportedSizes() {
   }
 }
 
+bool RestoredVolumes::PrepareNewChunks(const VolumeState& volume) {
+  // Every open fences the first chunk, so none has succeeded if that one was never created.
+  const ChunkState& first = volume.chunks.front();
+  if (volume.GetId().value >= context_.state.cluster.record.restore_floor() ||
+      !NeedsWriterEpochQuery(volume.record) || (!first.IsStored() && !first.record.is_unverified)) {
+    return true;
+  }
+  Task<>& query = epoch_queries_[volume.GetId()];
+  if (!query.IsRunning()) query = StoreWriterEpoch(volume.GetId(), volume.record.size_bytes());
+  return false;
+}
+
+Task<> RestoredVolumes::StoreWriterEpoch(VolumeId id, uint64_t size_bytes) {
+  const auto epoch = co_await QueryWriterEpoch(context_, {id, 0});
+  const VolumeState* volume = context_.state.FindVolume(id);
+  if (!epoch.ok() || !context_.CanChangeMetadata() || volume == nullptr ||
+      volume->has_pending_write || volume->is_being_deleted ||
+      volume->record.size_bytes() != size_bytes) {
+    co_return;
+  }
+  proto::VolumeRecord record = volume->record;
+  SetVolumeSize(record, size_bytes, epoch->value_or(record.writer_epoch()));
+  co_await context_.writer.WriteVolume(std::move(record));
+}
+
 proto::VolumeRecord RestoredVolumes::CorrectSize(proto::VolumeRecord record,
                                                  uint64_t chunk_count) const {
   ClusterState& state = context_.state;

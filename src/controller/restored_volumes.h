@@ -18,6 +18,8 @@ class RestoredVolumes {
   void RequireChunk(ChunkId chunk);
   // Adopts what is possible of ClusterState::reported_sizes.
   void AdoptReportedSizes();
+  // Returns whether the writer epoch of the volume's missing chunks is known. If not, asks for it.
+  bool PrepareNewChunks(const VolumeState& volume);
   bool IsBusy() const { return recovery_.IsRunning(); }
 
  private:
@@ -26,10 +28,12 @@ class RestoredVolumes {
   void ScheduleRecovery(VolumeId id, uint64_t chunk_count);
   Task<> RecoverVolumes();
   Task<> RecoverVolume(VolumeId id);
+  Task<> StoreWriterEpoch(VolumeId id, uint64_t size_bytes);
 
   LeaderContext& context_;
   absl::btree_map<VolumeId, uint64_t> required_chunk_counts_;
   Task<> recovery_;
+  absl::btree_map<VolumeId, Task<>> epoch_queries_;
 };
 
 }  // namespace cleat

@@ -44,13 +44,15 @@ Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context
   }
   std::vector<WriterEpoch> epochs;
   bool has_primary_answered = false;
-  bool is_known = true;
   for (auto& [replica, call] : calls) {
     const auto response = co_await call;
+    // Release 0.1.0 lacks the method.
+    if (response.status().code() == StatusCode::kInvalidArgument)
+      co_return std::optional<WriterEpoch>();
     if (!response.ok() || response->body.replicas_size() != 1) continue;
     const proto::ReplicaLog& log = response->body.replicas(0);
     if (log.replica_id() != replica.value || log.is_damaged()) continue;
-    is_known &= log.has_writer_epoch();
+    if (!log.has_writer_epoch()) co_return std::optional<WriterEpoch>();
     // The log of an earlier epoch may have a fence that is void.
     if (log.started_epoch() != record.epoch) continue;
     has_primary_answered |= replica == record.replicas[record.primary_index].id;
@@ -59,10 +61,10 @@ Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context
   std::ranges::sort(epochs, std::greater());
   chunk = context.state.FindChunk(id);
   if (chunk == nullptr || chunk->record.epoch != record.epoch || !has_primary_answered ||
-      epochs.size() < kQuorumSize || (is_known && epochs[0] != epochs[kQuorumSize - 1])) {
+      epochs.size() < kQuorumSize || epochs[0] != epochs[kQuorumSize - 1]) {
     co_return unavailable;
   }
-  co_return is_known ? std::optional(epochs[0]) : std::nullopt;
+  co_return std::optional(epochs[0]);
 }
 
 void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,
@@ -84,6 +86,10 @@ WriterEpoch GetWriterEpochOfRecoveredChunk(const proto::VolumeRecord& volume, ui
   // A controller of an earlier release adds chunks without noting the epoch.
   return index < volume.extension_chunk_count() ? volume.extension_writer_epoch()
                                                 : volume.writer_epoch();
+}
+
+bool NeedsWriterEpochQuery(const proto::VolumeRecord& volume) {
+  return HasCheckedEpochs(volume) && volume.checked_epochs().size_bytes() != volume.size_bytes();
 }
 
 WriterEpoch GetWriterEpochOfNewChunks(const proto::VolumeRecord& volume) {

@@ -22,6 +22,8 @@ Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context
 // Sets the size, and notes the result of QueryWriterEpoch for the chunks that this adds.
 void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,
                    std::optional<WriterEpoch> fenced_epoch);
+// Returns whether such a result could lower the epoch of the chunks of the present size.
+bool NeedsWriterEpochQuery(const proto::VolumeRecord& volume);
 WriterEpoch GetWriterEpochOfNewChunks(const proto::VolumeRecord& volume);
 void SetRecoveredChunkCount(proto::VolumeRecord& volume, uint64_t chunk_count);
 // Returns the last writer epoch whose open may not have known of the restored chunk.

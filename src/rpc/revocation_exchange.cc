@@ -64,7 +64,9 @@ Status RevocationPoller::CompareClusters(size_t index) const {
   if (own_id == 0) return {};
   for (const ControllerView& other : controllers_) {
     const uint64_t other_id = other.cluster.cluster_id();
-    if (other_id == 0 || GetClusterRank(other_id) <= GetClusterRank(own_id)) continue;
+    if (other_id == 0 || other_id == own_id) continue;
+    const auto order = GetClusterRank(other_id) <=> GetClusterRank(own_id);
+    if (std::is_lt(order) || (std::is_eq(order) && !other.cluster.has_had_volumes())) continue;
     return {StatusCode::kUnavailable,
             "it serves cluster {:016x}, but another controller serves cluster {:016x}; check its "
             "address, `etcd.addresses` and `etcd.prefix`",

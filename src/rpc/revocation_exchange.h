@@ -35,7 +35,8 @@ class RevocationPoller {
   // every first call has ended, and at the latest after `timeout` or one second.
   Task<> WaitForFirstLists(Duration timeout = kNoTimeout);
   // For a caller that knows no cluster ID. Fails with kUnavailable if another cluster than that of
-  // this controller has had volumes while its own has not, or else has more controllers.
+  // this controller has had volumes while its own has not, or else has more controllers. Two that
+  // have had volumes and have as many controllers both fail.
   Status CompareClusters(size_t index) const;
   // As CompareClusters, but first asks the controller if its cluster is unknown. Fails only with a
   // retryable error.

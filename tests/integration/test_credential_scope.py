@@ -49,10 +49,24 @@ def test_bundle_of_another_cluster_is_refused(shared_cluster, volume_name, direc
         files = {path: path.read_bytes() for path in bundle.iterdir()}
         assert "another cluster" in cluster.get_error("credentials", "rotate", bundle)
         assert {path: path.read_bytes() for path in bundle.iterdir()} == files
-    assert "is not signed by" in cluster.get_error("credentials", "revoke", other / "controller-1")
+    for path in ("controller-1", "etcd-1", "administrator/credential.pem"):
+        assert "is not signed by" in cluster.get_error("credentials", "revoke", other / path)
     assert "another cluster" in cluster.get_error(
         "credentials", "issue", "--dir", other, "--role", "writer",
         "--volume", cluster.create_volume(volume_name), "--output", directory / "writer")
+
+
+def test_both_ids_of_an_earlier_controller_bundle_are_shown_and_revoked(shared_cluster, directory):
+    cluster = shared_cluster
+    own_id, etcd_id = (
+        cluster.get_report("credentials", "issue", "--role", "controller",
+                           "--output", directory / name)["credential_id"]
+        for name in ("bundle", "other"))
+    shutil.copy(directory / "other/etcd-credential.pem", directory / "bundle")
+    assert get_report("credentials", "show", directory / "bundle")["etcd_credential_id"] == etcd_id
+    cluster.get_report("credentials", "revoke", directory / "bundle/credential.pem")
+    revoked_ids = cluster.get_report("credentials", "list-revoked")["credential_ids"]
+    assert {own_id, etcd_id} <= set(revoked_ids)
 
 
 def test_rotation_to_a_new_authority(directory):

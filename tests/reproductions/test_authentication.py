@@ -16,7 +16,7 @@ import pytest
 
 from harness.command import CLEAT, run_program
 from testbed.client import OpenError, Volume, try_open_writer, write_and_close
-from testbed.cluster import CHUNKSERVERS, Cluster, start_cluster
+from testbed.cluster import CHUNKSERVERS, get_old_program, start_cluster, start_old_cluster
 from testbed.metadata import back_up_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output, run_in_child
@@ -252,15 +252,38 @@ def test_chunkserver_revokes_other_credentials():
     )
 
 
-def test_revoked_controller_keeps_etcd_access():
-    """K37: a controller's bundle is revoked, and its holder then writes to etcd. Control: the
-    holder has only the bundle's credential for Cleat."""
+def replace_etcd_authority(cluster):
+    """Follow the runbook."""
+    old, new = cluster.directory / "credentials", cluster.root / "new-credentials"
+    controllers, members = cluster.list_names("controller"), cluster.list_names("etcd")
+    cluster.run(
+        "credentials", "create", "--dir", new, "--authority", old / "authority.pem",
+        "--authority-key", old / "authority.key", "--etcd", *["127.0.0.1"] * len(members),
+        "--controllers", *(cluster.get_node(name).address for name in controllers),
+    )
+    cluster.stop_nodes(controllers + members)
+    for name in controllers + members:
+        for path in (new / name).glob("etcd-*"):
+            shutil.copy(path, cluster.directory / name)
+    cluster.try_start_nodes(members + controllers)
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("variant", ["revocation", "new-authority"])
+def test_revoked_controller_keeps_etcd_access(variant):
+    """K37, K167: a controller's bundle is revoked, or etcd's authority is replaced. The holder then
+    writes to etcd. Control: the holder has only the bundle's credential for Cleat."""
     cluster = start_cluster()
     name = next(name for name in cluster.list_names("controller") if name != cluster.get_leader())
     bundle = cluster.directory / name
     cluster.stop_node(name)
-    cluster.run("credentials", "revoke", bundle)
-    credential = bundle / ("credential.pem" if IS_CONTROL else "etcd-credential.pem")
+    credential = shutil.copy(
+        bundle / ("credential.pem" if IS_CONTROL else "etcd-credential.pem"), cluster.root
+    )
+    if variant == "revocation":
+        cluster.run("credentials", "revoke", bundle)
+    else:
+        replace_etcd_authority(cluster)
 
     def is_refused():
         return (
@@ -331,13 +354,7 @@ def test_reader_takes_all_connections():
 def test_half_upgraded_restore_loses_revocation(variant):
     """K111: only the daemons of the role `variant` are upgraded from release 0.1.0. A credential is
     revoked after the last backup, and etcd is lost. Control: all are upgraded."""
-    old_program = Path(os.environ["CLEAT_OLD_BUILD"]).resolve() / "bin" / "cleat"
-    cluster = Cluster()
-    cluster.select_config()
-    run_program(
-        old_program, "dev", "up", "--dir", cluster.directory, "--polling=false", "--controllers", 1,
-        "--log-size", "16MiB", "--shards", 1, "--lease-duration", "3s",
-    )
+    cluster, old_program = start_old_cluster(), get_old_program()
     cluster.create_volume()
     write_and_close({0: "original"})
     if IS_CONTROL or variant == "controller":

@@ -47,7 +47,10 @@ class Startup {
   Task<Status> Run() {
     CLEAT_CO_RETURN_IF_ERROR(co_await LoadIdentity());
     const Task<> version_load = LoadKnownVersion(context_);
-    if (identity_.cluster_id() != 0) CLEAT_CO_RETURN_IF_ERROR(co_await CheckCluster(version_load));
+    if (identity_.cluster_id() != 0) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await CheckCluster(version_load));
+      CLEAT_CO_RETURN_IF_ERROR(co_await CheckIsNotRunning());
+    }
     if (!is_damaged_) {
       // M3: the disk has the new boot count before etcd does.
       if (identity_.registered_boot_count() == identity_.boot_count()) {
@@ -216,6 +219,14 @@ class Startup {
     status = (co_await CallLeader(kHeartbeat, request)).status();
     co_return is_own_cluster(status) ? Status()
                                      : status.WithContext("registering with the controller");
+  }
+
+  // Likewise for a copy of a running node's directory. The registration repeats the check.
+  Task<Status> CheckIsNotRunning() {
+    const Status status = (co_await context_.controllers.CallOnce(
+                               kCheckNodeIsNotRunning, MakeRequest(context_), kResendDelay))
+                              .status();
+    co_return status.code() == StatusCode::kAlreadyExists ? status : Status();
   }
 
   Task<Status> Register() {

@@ -50,7 +50,7 @@ Status ParseId(const std::string& text, uint64_t& credential_id) {
 }
 
 void PrintCredential(const GlobalOptions& global, const CertificateInfo& info,
-                     std::span<const uint64_t> previous_ids = {}) {
+                     const ReportJson& other_ids = ReportJson::object()) {
   const PeerIdentity& identity = info.identity;
   ReportJson report = {
       {"credential_id", FormatId(identity.credential_id)},
@@ -59,8 +59,7 @@ void PrintCredential(const GlobalOptions& global, const CertificateInfo& info,
       {"expires",
        fmt::format("{:%FT%TZ}", fmt::gmtime(info.expiration_time.time_since_epoch().count()))}};
   if (identity.volume) report["volume_id"] = identity.volume.value;
-  if (!previous_ids.empty()) report["previous_credential_id"] = FormatId(previous_ids[0]);
-  if (previous_ids.size() > 1) report["previous_etcd_credential_id"] = FormatId(previous_ids[1]);
+  report.update(other_ids);
   ReportRows rows;
   for (const auto& [key, value] : report.items()) {
     rows.push_back({key + ":", value.is_string() ? value.get<std::string>() : value.dump()});
@@ -69,22 +68,32 @@ void PrintCredential(const GlobalOptions& global, const CertificateInfo& info,
 }
 
 // `path` is a bundle or a PEM file.
-Result<CertificateInfo> ReadCredential(const fs::path& path) {
+fs::path FindCredentialFile(const fs::path& path) {
   for (const BundleFiles& files : {kClusterFiles, kEtcdFiles}) {
-    if (FileExists(path / files.credential)) return ReadCertificate(path / files.credential);
+    if (FileExists(path / files.credential)) return path / files.credential;
   }
-  if (std::error_code error; fs::is_directory(path, error)) {
+  return path;
+}
+
+Result<CertificateInfo> ReadCredential(const fs::path& path) {
+  const fs::path file = FindCredentialFile(path);
+  if (std::error_code error; fs::is_directory(file, error)) {
     return Status(StatusCode::kNotFound, "{} is not a bundle: it has no {}", path.string(),
                   kClusterFiles.credential);
   }
-  return ReadCertificate(path);
+  return ReadCertificate(file);
+}
+
+// A bundle's main file stands for the bundle.
+fs::path GetBundlePath(const fs::path& path) {
+  return path.filename() == kClusterFiles.credential ? path.parent_path() : path;
 }
 
 // In a controller's bundle from an earlier release, the credential for etcd has a second ID.
 Result<std::vector<uint64_t>> ReadCredentialIds(const fs::path& path) {
   CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, ReadCredential(path));
   std::vector<uint64_t> ids = {info.identity.credential_id};
-  const Result<CertificateInfo> etcd = ReadCertificate(path / kEtcdFiles.credential);
+  const Result<CertificateInfo> etcd = ReadCertificate(GetBundlePath(path) / kEtcdFiles.credential);
   if (etcd.ok() && etcd->identity.credential_id != ids[0])
     ids.push_back(etcd->identity.credential_id);
   return ids;
@@ -257,18 +266,22 @@ Status RotateBundle(const GlobalOptions& global, const CredentialOptions& option
           ? directory.IssueEtcdBundle(previous.hosts, options.GetLifetime(), options.bundle)
           : directory.IssueBundle({previous.identity, previous.hosts, options.GetLifetime()},
                                   options.bundle));
-  PrintCredential(global, info, previous_ids);
+  ReportJson other_ids = {{"previous_credential_id", FormatId(previous_ids[0])}};
+  if (previous_ids.size() > 1) other_ids["previous_etcd_credential_id"] = FormatId(previous_ids[1]);
+  PrintCredential(global, info, other_ids);
   return {};
 }
 
 // Revoking another cluster's bundle here would report success, and leave it valid.
-Status CheckBundleIsTrusted(const GlobalOptions& global, const fs::path& bundle) {
-  const fs::path credential = bundle / kClusterFiles.credential;
+Status CheckBundleIsTrusted(const GlobalOptions& global, const CredentialOptions& options) {
+  const fs::path credential = FindCredentialFile(options.bundle);
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
-  if (!config.io.tls || !FileExists(credential)) return {};
+  if (!config.io.tls) return {};
   CLEAT_ASSIGN_OR_RETURN(const bool is_signed,
                          IsSignedByOwnAuthority(credential, config.io.tls->authority));
   if (is_signed) return {};
+  const Result<CredentialDirectory> directory = FindDirectory(global, options);
+  if (directory.ok() && directory->CheckOwnsCredential(kEtcdFiles, credential).ok()) return {};
   return {StatusCode::kInvalidArgument,
           "{} is not signed by {}; select its cluster with --config, or pass its ID as --id",
           credential.string(), config.io.tls->authority.string()};
@@ -297,7 +310,7 @@ Status RevokeCredential(const GlobalOptions& arguments, const CredentialOptions&
   std::vector<uint64_t> ids = {options.credential_id};
   if (!options.bundle.empty()) {
     CLEAT_ASSIGN_OR_RETURN(ids, ReadCredentialIds(options.bundle));
-    CLEAT_RETURN_IF_ERROR(CheckBundleIsTrusted(global, options.bundle));
+    CLEAT_RETURN_IF_ERROR(CheckBundleIsTrusted(global, options));
   }
   for (const uint64_t id : ids) {
     proto::RevokeCredentialRequest request;
@@ -309,7 +322,7 @@ Status RevokeCredential(const GlobalOptions& arguments, const CredentialOptions&
   ReportRows rows = {{fmt::format("Credential {} was revoked", id)}};
   // Only a bundle shows whether the credential opens etcd.
   const bool opens_etcd =
-      !options.bundle.empty() && FileExists(options.bundle / kEtcdFiles.credential);
+      !options.bundle.empty() && FileExists(GetBundlePath(options.bundle) / kEtcdFiles.credential);
   const Result<fs::path> list = UpdateEtcdRevocationList(global, options);
   if (opens_etcd && !list.ok()) {
     return list.status().WithContext(
@@ -340,7 +353,10 @@ Status ListRevokedCredentials(const GlobalOptions& global, const CredentialOptio
 
 Status ShowCredential(const GlobalOptions& global, const CredentialOptions& options) {
   CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, ReadCredential(options.bundle));
-  PrintCredential(global, info);
+  CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ReadCredentialIds(options.bundle));
+  ReportJson other_ids = ReportJson::object();
+  if (ids.size() > 1) other_ids["etcd_credential_id"] = FormatId(ids[1]);
+  PrintCredential(global, info, other_ids);
   return {};
 }
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, Collection, Iterable, Sequence
 
 import harness.cluster
-from harness.command import CLEAT, Argument, run_cleat, wait_until
+from harness.command import CLEAT, Argument, run_cleat, wait_until, run_program
 from testbed.processes import LoggedProcess, get_output, signal_processes
 from testbed.timing import poll_until
 
@@ -221,4 +221,20 @@ def start_cluster(*flags: Argument) -> Cluster:
     cluster.select_config()
     cluster.start(*flags)
     cluster.config.write_text(cluster.config.read_text() + "polling = false\n")
+    return cluster
+
+
+def get_old_program() -> Path:
+    return Path(os.environ["CLEAT_OLD_BUILD"]).resolve() / "bin" / "cleat"
+
+
+def start_old_cluster() -> Cluster:
+    """Start a cluster of release 0.1.0, from CLEAT_OLD_BUILD."""
+    old_program = get_old_program()
+    cluster = Cluster()
+    cluster.select_config()
+    run_program(
+        old_program, "dev", "up", "--dir", cluster.directory, "--polling=false", "--controllers", 1,
+        "--log-size", "16MiB", "--shards", 1, "--lease-duration", "3s",
+    )
     return cluster

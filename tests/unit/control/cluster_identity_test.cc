@@ -219,6 +219,47 @@ TEST_F(ClusterIdentityTest, ControllerOfAnotherClusterIsPassedOver) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+TEST_F(ClusterIdentityTest, TieBetweenClustersWithVolumesOpensNeither) {
+  StartWithVolume(3, 3);
+  controllers_[2].machine->CrashProcesses();
+  MoveControllerToEmptyEtcd(0);
+  const auto all_addresses = std::exchange(controller_addresses_, {controller_addresses_[0]});
+  for (int index = 0; index < 3; ++index) {
+    StartNode(AddNode(fmt::format("other{}", index), fmt::format("rack{}", index)));
+  }
+  simulation_.RunFor(5s);
+  proto::CreateVolumeRequest request;
+  request.set_name("v");
+  request.set_size_bytes(kChunkBytes);
+  ASSERT_TRUE(
+      Call(kCreateVolume, request, &ConnectAs({.role = Role::kAdministrator, .credential_id = 8}))
+          .ok());
+  SimulatedProcess& process =
+      simulation_.AddMachine("new-client")
+          .StartProcess({.identity = {.role = Role::kAdministrator, .credential_id = 9}});
+  auto& client = process.Emplace<Client>(process.GetRuntime(), all_addresses);
+  const auto volume = simulation_.RunUntilDone(client.OpenVolume("v", AccessMode::kWriter, 10s));
+  EXPECT_THAT(volume.status().message(), HasSubstr("but another controller serves cluster"));
+}
+
+TEST_F(ClusterIdentityTest, CopyOfARunningNodeIsRefusedBeforeAnyWrite) {
+  StartWithVolume(3, 3);
+  TestNode& copy = AddNode("copy", nodes_[0].rack);
+  copy.name = nodes_[0].name;
+  SimulatedDrive& drive = copy.machine->GetDrive();
+  drive.RestoreCopy(nodes_[0].machine->GetDrive().TakeSnapshot());
+  int write_count = 0;
+  drive.SetFilter([&](const DiskOperation& operation) {
+    write_count += operation.type == DiskOperationType::kWrite ? 1 : 0;
+    return false;
+  });
+  StartNode(copy);
+  simulation_.RunFor(10s);
+  drive.SetFilter(nullptr);
+  EXPECT_THAT(copy.fatal_error.message(), HasSubstr("already running"));
+  EXPECT_EQ(write_count, 0);
+}
+
 TEST_F(ClusterIdentityTest, NewDiskDoesNotJoinAControllerOfAnotherCluster) {
   StartWithVolume(3, 3);
   MoveControllerToEmptyEtcd(0);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "chunkserver/node/checked_file.h"
 #include "rpc/heartbeat_methods.h"
 #include "unit/control/test_cluster.h"
 
@@ -459,6 +460,31 @@ TEST_F(RecentRollbackTest, FirstGrantAfterPowerLossWaitsForMemberThatStartsLater
   simulation_.RunFor(700ms);
   StartNode(nodes_[1]);
   EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(DiskHistoryTest, MemberThatCrashesAfterEachRegistrationDelaysOneGrantOnly) {
+  StartWithVolume(3, 3);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  TestCaller& caller = ConnectAs({.role = Role::kChunkserver, .name = "node2", .credential_id = 9});
+  const auto identity = simulation_.RunUntilDone(
+      ReadCheckedFile(nodes_[2].machine->StartProcess({}).GetDisk(), "identity"));
+  proto::RegisterRequest request;
+  ASSERT_TRUE(request.mutable_identity()->ParseFromString(*identity));
+  request.set_rack(nodes_[2].rack);
+  request.set_address("node2:1");
+  request.add_positions(kTiB);
+  const Task<Status> write = volume_->Write(0, Buffer::CopyFrom("new"), 60s);
+  for (uint64_t boot_count = 2; boot_count < 9; ++boot_count) {
+    request.mutable_identity()->set_registered_boot_count(boot_count - 1);
+    request.mutable_identity()->set_boot_count(boot_count);
+    request.set_process_token(boot_count);
+    ASSERT_EQ(Call(kRegister, request, &caller)->reset_boot_count(), 0);
+    for (const size_t index : {0, 1}) {
+      if (boot_count == 2) StartNode(nodes_[index]);
+    }
+    simulation_.RunFor(1500ms);
+  }
+  EXPECT_TRUE(write.IsDone());
 }
 
 // Release 0.1.0 takes any response without `reset_boot_count` as an admission.

@@ -83,6 +83,17 @@ TEST_F(ResizeWriterEpochTest, OpenThatIsAbandonedDuringVerificationFencesNoWrite
   EXPECT_TRUE(WriteToEachChunk("new").ok());
 }
 
+TEST_F(ResizeWriterEpochTest, ResizeThatARestoreCompletesFencesNoWriter) {
+  const proto::RestoreRequest backup = BackUp();
+  etcds_.back().SetAvailable(false);
+  ASSERT_FALSE(TryAddChunk().ok());
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  simulation_.RunFor(30s);
+  ASSERT_EQ(DescribeVolume().volume().chunk_count(), 2);
+  EXPECT_EQ(WriteToNewChunk(*volume_), StatusCode::kOk);
+}
+
 TEST_F(ResizeWriterEpochTest, RestoreFencesOnlyTheWriterThatWasReplacedAfterTheBackup) {
   const proto::RestoreRequest backup = BackUp();
   const std::unique_ptr<Volume> old_writer = std::move(volume_);
