@@ -10,7 +10,7 @@
 the handshake refuses a peer that reaches it through an unlisted intermediate.
 
 **Option not taken.** Ignoring such a root entirely would break a move from the root to an intermediate, and the promise that each listed
-certificate is trusted. So an existing bundle with the root still accepts what the root has signed directly.
+certificate is trusted. So an existing bundle with the root still accepted what the root had signed directly, until [K173](k173-root-signed-sibling.md).
 
 **Cost.** A few signature checks, only for a peer with an unlisted intermediate.
 

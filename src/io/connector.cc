@@ -43,7 +43,11 @@ Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, R
   uint16_t version = kTransportVersion;
   Result<EstablishedSocket> socket =
       co_await EstablishWithVersion(endpoint, expected_role, version);
-  if (version == kTransportVersion) co_return socket;
+  // A refusal fails requests for good, and no checksum covers it, so it counts only if it repeats.
+  const StatusCode code = socket.status().code();
+  const bool is_refused =
+      code == StatusCode::kUnsupportedVersion || code == StatusCode::kPermissionDenied;
+  if (version == kTransportVersion && !is_refused) co_return socket;
   co_return co_await EstablishWithVersion(endpoint, expected_role, version);
 }
 

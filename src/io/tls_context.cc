@@ -52,7 +52,6 @@ Result<OpenSslPtr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // A configured intermediate authority is a trust anchor, without its root's other descendants.
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
-  SSL_CTX_set_cert_verify_callback(context.get(), VerifyPeerChain, nullptr);
   // No resumption: every connection verifies a certificate against the current files.
   // Without tickets, OpenSSL also protects no record with the secrets that TlsStream takes over.
   SSL_CTX_set_num_tickets(context.get(), 0);
@@ -60,7 +59,7 @@ Result<OpenSslPtr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_keylog_callback(context.get(), CaptureSecret);
-  CLEAT_ASSIGN_OR_RETURN(const auto authorities, LoadCertificates(files.authority));
+  CLEAT_ASSIGN_OR_RETURN(const auto authorities, LoadOwnAuthorities(files.authority));
   for (const OpenSslPtr<X509>& authority : authorities) {
     // Fills the certificate's extension cache now. Otherwise a handshake thread does, and publishes
     // it to the others through an atomic flag that ThreadSanitizer cannot see.

@@ -37,8 +37,11 @@ def test_sibling_authority_is_not_trusted(start_cluster, directory, bundle_has_r
     shutil.copy(directory / "own.pem" if bundle_has_root else bundle / "authority.pem",
                 controller.config.parent / "authority.pem")
     get_report("--config", directory / "own/administrator/client.toml", "volume", "list")
-    assert "authentication failed" in get_error(
-        "--config", directory / "sibling/administrator/client.toml", "volume", "list")
+    get_report(*CREATE, "--dir", directory / "root", "--controllers", controller.address,
+               "--authority", directory / "root.pem", "--authority-key", directory / "root.key")
+    for name in ("sibling", "root"):
+        assert "authentication failed" in get_error(
+            "--config", directory / name / "administrator/client.toml", "volume", "list")
 
 
 def test_bundle_of_another_cluster_is_refused(shared_cluster, volume_name, directory):

@@ -1,3 +1,5 @@
+#include <poll.h>
+
 #include "io/source_queue.h"
 #include "unit/io/raw_client.h"
 #include "unit/io/test_node.h"
@@ -42,9 +44,14 @@ TEST(TransportLimitsTest, ClientReportsAnUnknownServerVersion) {
   ASSERT_EQ(getsockname(listening.get(), address.get(), &address.length), 0);
   TestNode client({});
   client.Send(client.Connect({FormatAddress(address)}), {});
-  const UniqueFd accepted(accept(listening.get(), nullptr, nullptr));
-  const Preamble preamble = {.version = 99};
-  ASSERT_EQ(write(accepted.get(), &preamble, sizeof(preamble)), sizeof(preamble));
+  // The first preamble may be damaged, so only the second counts.
+  std::vector<UniqueFd> connections;
+  for (const Preamble preamble : {Preamble{.version = 6}, Preamble{.version = 99}}) {
+    pollfd request = {.fd = listening.get(), .events = POLLIN};
+    ASSERT_EQ(poll(&request, 1, 20'000), 1);
+    const int fd = connections.emplace_back(accept(listening.get(), nullptr, nullptr)).get();
+    ASSERT_EQ(write(fd, &preamble, sizeof(preamble)), sizeof(preamble));
+  }
   EXPECT_THAT(client.WaitForDisconnect(), HasError(StatusCode::kUnsupportedVersion, "version 99"));
 }
 
