@@ -7,6 +7,8 @@
 **Cause.** Writes request their share of the connection's 64 MiB window when they are issued, and reads use the same FIFO semaphore. K96 has the same
 cause between chunks.
 
-**State.** Open, and no fix was tried.
+**Fix.** Reads have windows of their own, and a request [holds a window only in transit](k86-slow-requests.md).
 
-**Test.** `test_read_waits_for_incomplete_writes`, an expected failure.
+**Cost.** A client can have 80 MiB more in transit to a shard.
+
+**Test.** `test_read_waits_for_incomplete_writes` fails without the fix.

@@ -7,13 +7,28 @@
 namespace cleat {
 namespace {
 
-constexpr auto kCodeNames = std::to_array<std::string_view>(
-    {"ok",           "invalid argument", "not found",           "already exists",
-     "out of range", "too large",        "read-only",           "fenced",
-     "timeout",      "no space",         "permission denied",   "corrupt data",
-     "I/O error",    "unavailable",      "not primary",         "not leader",
-     "stale epoch",  "conflict",         "unsupported version", "cancelled",
-     "peer rejected"});
+constexpr auto kCodeNames = std::to_array<std::string_view>({"ok",
+                                                             "invalid argument",
+                                                             "not found",
+                                                             "already exists",
+                                                             "out of range",
+                                                             "too large",
+                                                             "read-only",
+                                                             "fenced",
+                                                             "timeout",
+                                                             "no space",
+                                                             "permission denied",
+                                                             "corrupt data",
+                                                             "I/O error",
+                                                             "unavailable",
+                                                             "not primary",
+                                                             "not leader",
+                                                             "stale epoch",
+                                                             "conflict",
+                                                             "unsupported version",
+                                                             "cancelled",
+                                                             "peer rejected",
+                                                             "overloaded"});
 
 StatusCode GetCodeForErrno(int error_number) {
   switch (error_number) {

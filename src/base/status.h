@@ -38,6 +38,7 @@ enum class StatusCode : uint8_t {
   // One side of a connection did not accept the other's certificate. Another server may work, and
   // this one may after a renewal.
   kPeerRejected = 20,
+  kOverloaded = 21,  // As kUnavailable, but the server works, and another would do no better.
 };
 
 std::string_view GetStatusCodeName(StatusCode code);

@@ -52,7 +52,7 @@ static_assert(kMinRetryDelay < kTransientRetryDelay && kTransientRetryDelay < kS
 inline constexpr Duration kPromptReplyTime = 50ms;
 // A client that has had no answer for this long continues without it, or refreshes its route.
 inline constexpr Duration kLateReplyTime = 2 * kPromptReplyTime;
-// A client repeats an unanswered request after this long.
+// A client checks whether an unanswered request is lost after this long.
 inline constexpr Duration kResendDelay = 500ms;
 // A primary gives up on a follower, a disk write or a recovery without progress for this long.
 inline constexpr Duration kStallTimeout = 1s;
@@ -62,7 +62,7 @@ inline constexpr Duration kMaxFollowerLag = 1s;
 inline constexpr Duration kReadStallPeriod = 2s;
 // A primary serves for at least this long before it gives up because of a failed read.
 inline constexpr Duration kMinServingTime = 500ms;
-// A server that has not answered for this long is given up.
+// A server is given up after this long without an answer or any progress towards one.
 inline constexpr Duration kUnusableServerTimeout = 2s;
 // The timeout for progress that can depend on a whole checkpoint.
 inline constexpr Duration kCheckpointStallTimeout = 3s;
@@ -156,12 +156,14 @@ inline constexpr size_t kMaxPendingLoadRequests = 32;
 
 // ---- Client
 
-inline constexpr Duration kMaxResendDelay = 4s;
 inline constexpr Duration kMaxRouteCallTimeout = 3s;
-// A resend is postponed while the send queue holds more than this.
-inline constexpr uint64_t kCongestedQueueBytes = 256 * kKiB;
-inline constexpr Duration kMaxResendPostponement = 10s;
-// Responses to this many of a request's latest copies are accepted.
+// See CallMonitor.
+inline constexpr Duration kCallProbeInterval = 200ms;
+inline constexpr Duration kCallProbeTimeout = 30s;
+inline constexpr uint64_t kMinCallProgressBytes = 16 * kKiB;
+// The first timeout for a write that a responsive primary has received.
+inline constexpr Duration kHeldWriteTimeout = 8s;
+// A client of an earlier release accepts responses to this many of a request's latest copies.
 inline constexpr size_t kMaxOpenAttempts = 3;
 inline constexpr Duration kRoutePollTimeout = 15s;
 inline constexpr Duration kMinNoSpaceRetryDelay = 10ms;
@@ -180,7 +182,7 @@ inline constexpr Duration kShardBurstDuration = 1s;
 // The read buffers that a completion queue returns to the client's thread at once.
 inline constexpr size_t kMaxSpentReadBuffers = 128;
 
-static_assert(kResendDelay < kMaxResendDelay && kMaxResendDelay < kMaxResendPostponement);
+static_assert(kResendDelay + 4 * kCallProbeInterval < kUnusableServerTimeout);
 // The copies of a full window fit in a channel.
 static_assert(kMaxOpenAttempts * kMaxQueueBytes < kMaxChannelQueueBytes);
 static_assert(kRelayDuration < kUnusableMemberDuration);
@@ -295,7 +297,10 @@ inline constexpr int kMaxReceiveSlices = 4;
 inline constexpr int kMaxOutputRounds = 4;
 // A thread polls without sleeping for this long after its last data transfer.
 inline constexpr Duration kPollingDuration = 100ms;
+// The first timeout is shorter than TCP's SYN retransmission, to notice a healed partition. It
+// doubles for a path with long queues.
 inline constexpr Duration kConnectTimeout = 500ms;
+inline constexpr Duration kMaxConnectTimeout = 2s;
 inline constexpr Duration kHandshakeTimeout = 5s;
 // The oldest handshake is aborted after this long if another connection needs its slot.
 inline constexpr Duration kContendedHandshakeTimeout = 1s;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <string>
@@ -9,33 +10,31 @@
 #include "base/tuning.h"
 #include "client/route_source.h"
 #include "client/use_reporter.h"
-#include "rpc/lanes.h"
+#include "rpc/request_lanes.h"
+#include "scheduling/cost_model.h"
 
 namespace cleat {
 
-// The lanes to one shard. The backlog and bulk lanes each have a limit on the payload bytes of
-// their unanswered requests, which keeps the send queues of both ends below the size at which they
-// drop messages.
+// The lanes to one shard.
 class ShardConnection {
  public:
-  ShardConnection(Network& network, Endpoint endpoint, bool is_relay)
-      : endpoint_(std::move(endpoint)), lanes_(network, endpoint_, WorkClass::kBacklog) {
-    if (is_relay) lanes_.AllowRelay();
-  }
+  ShardConnection(Runtime& runtime, Rpc& rpc, Endpoint endpoint, bool is_relay)
+      : endpoint_(std::move(endpoint)), lanes_(runtime, rpc, endpoint_, is_relay) {}
 
   const Endpoint& GetEndpoint() const { return endpoint_; }
-  const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_.GetChannel(lane); }
-  // Permits are granted in order of the calls, for each lane.
-  Task<Semaphore::Permit> AcquireWindow(Lane lane, uint64_t payload_bytes) {
-    Semaphore& window = lane == Lane::kBulk ? bulk_window_ : backlog_window_;
-    return window.Acquire(std::max(payload_bytes, kQueueEntryBytes));
+  CallMonitor& GetMonitor(Lane lane, bool is_read) { return lanes_.GetMonitor(lane, is_read); }
+  // Limits the payload bytes that each flow has in transit, which keeps the send queues of both
+  // ends below the size at which they drop messages. Permits are granted in order of the calls.
+  Task<Semaphore::Permit> AcquireWindow(RequestShape shape) {
+    return windows_[shape.GetFlowIndex()].Acquire(std::max(shape.payload_bytes, kQueueEntryBytes));
   }
 
  private:
   Endpoint endpoint_;
-  Lanes lanes_;
-  Semaphore backlog_window_{kMaxQueueBytes / 4};
-  Semaphore bulk_window_{kMaxQueueBytes};
+  RequestLanes lanes_;
+  std::array<Semaphore, RequestShape::kFlowCount> windows_{
+      Semaphore(kMaxQueueBytes / 4), Semaphore(kMaxQueueBytes), Semaphore(kMaxQueueBytes / 4),
+      Semaphore(kMaxQueueBytes)};
 };
 
 // What the volumes of one Client share. Not thread-safe.
@@ -55,7 +54,7 @@ class ClusterConnections {
   std::shared_ptr<ShardConnection> GetShard(const Endpoint& endpoint, bool is_relay) {
     std::weak_ptr<ShardConnection>& cached = shards_[{endpoint, is_relay}];
     if (auto shard = cached.lock()) return shard;
-    auto shard = std::make_shared<ShardConnection>(runtime_.network, endpoint, is_relay);
+    auto shard = std::make_shared<ShardConnection>(runtime_, rpc_, endpoint, is_relay);
     cached = shard;
     std::erase_if(shards_, [](const auto& entry) { return entry.second.expired(); });
     return shard;

@@ -1,7 +1,6 @@
 #include "client/primary_caller.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
@@ -55,14 +54,13 @@ struct PrimaryCaller::PendingCall {
   // A request without a payload is never held back.
   Lane lane = SelectLane(shape.payload_bytes, priority.is_foreground || shape.payload_bytes == 0);
   Promise<Status> result;
-  // Requested in the order of the calls, and held until the route changes. Otherwise the requests
-  // that depend on this one could fill the connection's window and exclude it.
-  Task<Semaphore::Permit> window_permit;
+  // The window is shared with other chunks, so it is held only while the request may be in transit.
+  Semaphore::Permit window_permit;
   // Set while it counts in its CongestionWindow, or on the foreground lane measures the path.
   std::optional<Instant> send_time;
-  Duration resend_delay = kResendDelay;
-  std::optional<Instant> resend_time;  // Set while the latest copy is unanswered.
-  absl::InlinedVector<Task<>, 1> attempts;
+  std::optional<Instant> attempt_time;  // Set while a copy is unanswered.
+  std::optional<Instant> held_time;     // When the server first confirmed that it has that copy.
+  Task<> attempt;
 };
 
 Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send,
@@ -71,7 +69,9 @@ Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send,
   PendingCall call{next_call_index_++,          shape, std::move(send),
                    priority_.AddRequest(shape), waits, now};
   if (!server_) call.first_attempt_time = now;
-  if (calls_.empty()) oldest_call_since_ += now - idle_since_;
+  if (calls_.empty()) {
+    oldest_call_since_ = std::max(oldest_call_since_, progress_time_) + (now - idle_since_);
+  }
   calls_.emplace_hint(calls_.end(), call.index, &call);
   const absl::Cleanup unregister = [this, &call] { Unregister(call); };
   if (!unanswered_since_) unanswered_since_ = now;
@@ -111,13 +111,11 @@ void PrimaryCaller::SetServer(std::shared_ptr<ShardConnection> server) {
   RestartServerTimeout();
   refused_calls_.clear();
   flows_ = {};
-  last_latency_ = {};
   for (const auto& [index, call] : calls_) {
     call->send_time.reset();
-    call->attempts.clear();
+    call->attempt = {};
     call->window_permit = {};
-    call->resend_delay = kResendDelay;
-    call->resend_time.reset();
+    call->attempt_time = call->held_time = std::nullopt;
   }
   if (!server_) return;
   for (const auto& [index, call] : calls_) {
@@ -126,10 +124,23 @@ void PrimaryCaller::SetServer(std::shared_ptr<ShardConnection> server) {
   }
 }
 
+void PrimaryCaller::RestartServerTimeout() {
+  oldest_call_since_ = idle_since_ = clock_.Now();
+  ignores_progress_ = false;
+}
+
+void PrimaryCaller::ExtendServerTimeout(Duration pause) {
+  if (!HasCalls()) return;
+  oldest_call_since_ = std::min(std::max(oldest_call_since_, progress_time_) + pause, clock_.Now());
+  ignores_progress_ = false;  // The pause may have ended the connection.
+}
+
 void PrimaryCaller::Tick(Instant now) {
-  if (server_ != primary_ && now >= relay_expiry_) SetServer(primary_);
-  // The requests of other chunks hold the connection's window.
-  if (HasCalls() && calls_.begin()->second->window_permit.IsRunning()) RestartServerTimeout();
+  // The relay first completes a call that is advancing.
+  if (server_ != primary_ && now >= relay_expiry_ &&
+      (oldest_call_since_ >= relay_expiry_ || IsServerUnusable(now))) {
+    SetServer(primary_);
+  }
   if (!refused_calls_.empty() && now >= next_probe_time_) {
     next_probe_time_ =
         now + GetRetryDelay(now - *unanswered_since_) +
@@ -137,7 +148,7 @@ void PrimaryCaller::Tick(Instant now) {
     ResendRefused(refused_calls_.begin());
     if (++probe_count_ % 2 == 0) ResendRefusedInRotation();
   }
-  ResendUnanswered(now);
+  MonitorOverdueCalls(now);
   for (Flow& flow : flows_) SendWaiting(flow);  // Cancelled calls have made room.
 }
 
@@ -158,7 +169,7 @@ std::optional<Duration> PrimaryCaller::GetStall(Instant now) const {
 
 Duration PrimaryCaller::GetOldestCallDelay(Instant now) const {
   if (calls_.empty() || !server_) return {};
-  return now - oldest_call_since_ -
+  return now - std::max(oldest_call_since_, progress_time_) -
          GetTransferAllowance(calls_.begin()->second->shape.payload_bytes);
 }
 
@@ -180,7 +191,6 @@ void PrimaryCaller::SendOrWait(PendingCall& call) {
     if (2 * calls_.size() * kPageCost <= kPriorityBudgetCost) call.send_time = clock_.Now();
     return Send(call);
   }
-  call.window_permit = server_->AcquireWindow(call.lane, call.shape.payload_bytes);
   Flow& flow = GetFlow(call);
   if (flow.waiting_calls.empty() && flow.window.HasRoom()) return SendInWindow(call);
   CLEAT_COVER("client_request_waited_for_window");
@@ -201,25 +211,20 @@ void PrimaryCaller::SendInWindow(PendingCall& call) {
   Send(call);
 }
 
-void PrimaryCaller::Send(PendingCall& call) {
-  // Responses to several of the latest copies are accepted, so that a slow request completes.
-  if (call.attempts.size() == kMaxOpenAttempts) call.attempts.erase(call.attempts.begin());
-  call.attempts.push_back(RunAttempt(call));
-}
+void PrimaryCaller::Send(PendingCall& call) { call.attempt = RunAttempt(call); }
 
 Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
-  const uint64_t payload_bytes = call.shape.payload_bytes;
-  if (call.window_permit.IsRunning()) {
-    co_await call.window_permit.WaitUntilDone();
-    if (call.send_time) call.send_time = clock_.Now();
-  }
-  // A resend would add to a queue, so it also waits for a multiple of the latest latency.
-  const Duration queue_allowance = std::min(2 * last_latency_, kMaxResendDelay);
+  if (call.lane != Lane::kForeground)
+    call.window_permit = co_await server_->AcquireWindow(call.shape);
   const Instant now = clock_.Now();
-  if (!call.first_attempt_time) call.first_attempt_time = now;
-  call.resend_time =
-      now + std::max(call.resend_delay, queue_allowance) + GetTransferAllowance(payload_bytes);
-  const Result<Buffer> trailer = co_await call.send(server_->GetChannel(call.lane));
+  if (!call.first_attempt_time) {
+    call.first_attempt_time = now;
+    if (call.send_time) call.send_time = now;
+  }
+  call.attempt_time = now;
+  const Result<Buffer> trailer = co_await call.send(GetMonitor(call).GetChannel());
+  call.window_permit = {};
+  call.attempt_time = call.held_time = std::nullopt;
   if (!call.result.IsSet()) HandleResponse(call, trailer, now);
 }
 
@@ -227,7 +232,7 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
                                    Instant attempt_time) {
   const Status& status = trailer.status();
   if (!IsDefinitive(status.code())) {
-    call.resend_time.reset();
+    if (call.index == calls_.begin()->first) RecordFailure(status);
     refused_calls_.insert(call.index);
     if (std::exchange(transient_error_, status).ok()) listener_.HandleStall();
     return;
@@ -237,11 +242,11 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
   if (call.send_time && trailer.ok() && call.lane == Lane::kForeground) {
     path_latency_ = std::min(now - *call.send_time, kMaxPathLatency);
   } else if (call.send_time && trailer.ok()) {
-    last_latency_ = now - *call.send_time;
-    path_latency_ = std::min(path_latency_, last_latency_);
+    const Duration latency = now - *call.send_time;
+    path_latency_ = std::min(path_latency_, latency);
     const Duration target_latency =
         GetTargetLatency(call.shape, path_latency_, DecodeDiskLatency(*trailer));
-    flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), last_latency_, target_latency);
+    flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), latency, target_latency);
   }
   if (call.waits != nullptr) {
     const Instant first_attempt_time = call.first_attempt_time.value_or(attempt_time);
@@ -250,7 +255,10 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
     call.waits->Add(ClientWait::kRoundTrip, now - attempt_time);
     ++call.waits->request_count;
   }
-  if (call.index == calls_.begin()->first) oldest_call_since_ = now;
+  if (call.index == calls_.begin()->first) {
+    RestartServerTimeout();
+    held_write_timeout_ = kHeldWriteTimeout;
+  }
   Unregister(call);
   call.result.Set(status);
   transient_error_ = {};
@@ -275,17 +283,38 @@ void PrimaryCaller::ResendRefusedInRotation() {
   ResendRefused(refused);
 }
 
-void PrimaryCaller::ResendUnanswered(Instant now) {
+CallMonitor& PrimaryCaller::GetMonitor(const PendingCall& call) const {
+  return server_->GetMonitor(call.lane, call.shape.is_read);
+}
+
+void PrimaryCaller::MonitorOverdueCalls(Instant now) {
   for (const auto& [index, call] : calls_) {
-    if (!call->resend_time || now < *call->resend_time) continue;
-    if (server_->GetChannel(call->lane)->GetQueuedBytes() > kCongestedQueueBytes &&
-        now < *call->resend_time + kMaxResendPostponement) {
-      continue;
-    }
-    CLEAT_COVER("client_resent_unanswered");
-    call->resend_delay = std::min(2 * call->resend_delay, kMaxResendDelay);
-    Send(*call);
+    if (!call->attempt_time || now - *call->attempt_time < kResendDelay) continue;
+    CallMonitor& monitor = GetMonitor(*call);
+    monitor.Poll(now);
+    if (call->held_time || !monitor.IsHeld(*call->attempt_time)) continue;
+    call->held_time = now;
+    call->window_permit = {};
   }
+  if (HasCalls()) RecordProgress(*calls_.begin()->second, now);
+}
+
+// The window and the connection are FIFO queues, so a call advances with those before it.
+void PrimaryCaller::RecordProgress(const PendingCall& oldest, Instant now) {
+  if (ignores_progress_ || !oldest.attempt.IsRunning()) return;
+  progress_time_ = std::max(progress_time_, GetMonitor(oldest).GetProgressTime());
+  // A primary detects a stalled read, but not one stalled record among others that commit.
+  if (!oldest.shape.is_read && oldest.held_time &&
+      now - std::max(*oldest.held_time, oldest_call_since_) >= held_write_timeout_) {
+    held_write_timeout_ *= 2;
+    RecordFailure(Status(StatusCode::kTimeout));
+  }
+}
+
+void PrimaryCaller::RecordFailure(const Status& status) {
+  if (status.code() == StatusCode::kOverloaded) return RestartServerTimeout();
+  progress_time_ = Instant::min();
+  ignores_progress_ = IsServerUnusable(clock_.Now());
 }
 
 void PrimaryCaller::Unregister(PendingCall& call) {

@@ -19,8 +19,8 @@ namespace cleat {
 // Sends one copy of a request, and completes with the error or the trailer of the response.
 using RequestSender = Callback<Task<Result<Buffer>>(const std::shared_ptr<Channel>&)>;
 
-// Repeats the requests for one chunk until its primary gives each a definitive answer.
-// Not thread-safe.
+// Repeats the requests for one chunk until its primary gives each a definitive answer. A request is
+// repeated only if it was refused or lost, or if its server has changed. Not thread-safe.
 class PrimaryCaller {
  public:
   // Its methods may call this object, but must not destroy it or its Tasks.
@@ -47,7 +47,9 @@ class PrimaryCaller {
   // If IsServerUnusable, continues with the next of `relays`, and after the last with the primary.
   void SwitchServer(const std::vector<std::shared_ptr<ShardConnection>>& relays);
   // The server is not at fault for the wait so far.
-  void RestartServerTimeout() { oldest_call_since_ = idle_since_ = clock_.Now(); }
+  void RestartServerTimeout();
+  // The server is not at fault for `pause`, during which this thread did not run.
+  void ExtendServerTimeout(Duration pause);
   // Resends what is due. To be called periodically while HasCalls.
   void Tick(Instant now);
   void FailCalls(const Status& status);
@@ -55,7 +57,7 @@ class PrimaryCaller {
   bool HasCalls() const { return !calls_.empty(); }
   // The time since the last definitive answer, if there is reason to refresh the route.
   std::optional<Duration> GetStall(Instant now) const;
-  // Whether the oldest call has had no definitive answer for too long, even if later ones have.
+  // Whether the oldest call has made no progress for too long, even if later ones have.
   bool IsServerUnusable(Instant now) const {
     return GetOldestCallDelay(now) >= kUnusableServerTimeout;
   }
@@ -73,7 +75,7 @@ class PrimaryCaller {
 
   // Sends all calls to `server`, which may be null.
   void SetServer(std::shared_ptr<ShardConnection> server);
-  // Beyond the time that the transfer of its payload may take.
+  // The time without progress, beyond what the transfer of its payload may take.
   Duration GetOldestCallDelay(Instant now) const;
   Flow& GetFlow(const PendingCall& call);
   void SendOrWait(PendingCall& call);
@@ -84,7 +86,10 @@ class PrimaryCaller {
   void HandleResponse(PendingCall& call, const Result<Buffer>& trailer, Instant attempt_time);
   void ResendRefused(absl::btree_set<uint64_t>::iterator refused);
   void ResendRefusedInRotation();
-  void ResendUnanswered(Instant now);
+  CallMonitor& GetMonitor(const PendingCall& call) const;
+  void MonitorOverdueCalls(Instant now);
+  void RecordProgress(const PendingCall& oldest, Instant now);
+  void RecordFailure(const Status& status);
   void Unregister(PendingCall& call);
 
   Clock& clock_;
@@ -99,10 +104,14 @@ class PrimaryCaller {
   // cancellation keeps it, or a reader with short timeouts would never give up on a server.
   Instant oldest_call_since_;
   Instant idle_since_;
+  // Of the oldest call's current attempt. It stops counting once an attempt has failed after
+  // kUnusableServerTimeout, or a path on which each attempt advances and then fails would be kept.
+  Instant progress_time_ = Instant::min();
+  bool ignores_progress_ = false;
+  Duration held_write_timeout_ = kHeldWriteTimeout;  // Doubles until there is an answer.
   uint64_t next_call_index_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;
   std::array<Flow, RequestShape::kFlowCount> flows_;  // For `server_`.
-  Duration last_latency_{};                           // Measured for a request in one of `flows_`.
   // The latency of the last foreground request that had few others before it, or of any faster
   // request since. It shows how long the path takes without this chunk's backlog.
   Duration path_latency_ = kMaxPathLatency;

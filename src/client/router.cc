@@ -35,7 +35,7 @@ Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape s
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   CLEAT_CHECK(chunk_index < chunks_.size());
   active_chunks_.insert(chunk_index);
-  if (!tick_timer_.IsPending()) tick_timer_.Start(kRequestTickInterval, [this] { Tick(); });
+  if (!tick_timer_.IsPending()) ScheduleTick();
   return chunks_[chunk_index].Call(shape, std::move(send), waits);
 }
 
@@ -102,18 +102,36 @@ void Router::Fail(const Status& status) {
   failed_.Set();
 }
 
-void Router::Tick() {
-  absl::erase_if(active_chunks_, [this](uint64_t index) { return !chunks_[index].HasCalls(); });
-  if (active_chunks_.empty()) return;
+void Router::ScheduleTick() {
+  DiscountPause();
+  tick_time_ = GetClock().Now() + kRequestTickInterval;
+  tick_timer_.Start(kRequestTickInterval, [this] { Tick(); });
+}
+
+void Router::DiscountPause() {
   const Instant now = GetClock().Now();
+  if (now - kLateReplyTime < tick_time_) return;
+  const Duration pause = now - std::exchange(tick_time_, now);
+  for (const uint64_t index : active_chunks_) chunks_[index].ExtendServerTimeout(pause);
+}
+
+void Router::Tick() {
+  const Instant now = GetClock().Now();
+  DiscountPause();
+  absl::erase_if(active_chunks_, [this](uint64_t index) { return !chunks_[index].HasCalls(); });
+  if (active_chunks_.empty()) {
+    tick_time_ = Instant::max();
+    return;
+  }
   for (const uint64_t index : active_chunks_) chunks_[index].Tick(now);
   PollIfDue();
-  tick_timer_.Start(kRequestTickInterval, [this] { Tick(); });
+  ScheduleTick();
 }
 
 void Router::PollIfDue() {
   if (poll_.IsRunning()) return;
   const Instant now = GetClock().Now();
+  DiscountPause();
   proto::GetRoutesRequest request;
   Duration shortest_stall = Duration::max();
   for (const uint64_t index : active_chunks_) {

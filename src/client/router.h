@@ -54,6 +54,9 @@ class Router final : private PrimaryCaller::Listener {
                                   const std::shared_ptr<Channel>& channel,
                                   ChargeResponse& response);
   void Fail(const Status& status);
+  void ScheduleTick();
+  // Keeps a pause of this thread from counting against the servers.
+  void DiscountPause();
   void Tick();
   void PollIfDue();
   Task<Status> FetchRoutes(proto::GetRoutesRequest request, Duration timeout);
@@ -74,7 +77,8 @@ class Router final : private PrimaryCaller::Listener {
   std::deque<PrimaryCaller> chunks_;
   absl::btree_set<uint64_t> active_chunks_;  // Includes every chunk that has calls.
   std::optional<Instant> last_poll_time_;
-  Timer tick_timer_;  // Pending while a chunk is active.
+  Instant tick_time_ = Instant::max();  // When `tick_timer_` is due.
+  Timer tick_timer_;                    // Pending while a chunk is active.
   Timer stall_timer_;
   VolumeThrottle throttle_{GetClock(), [this](LimitCost cost) { return ChargeLimits(cost); }};
   Task<Status> poll_;

@@ -17,10 +17,12 @@ Connector::~Connector() {
   loop_->Stop([this] { attempts_.CancelAll(); });
 }
 
-void Connector::Connect(Endpoint endpoint, Role expected_role, ResultHandler handler) {
-  loop_->Post([this, endpoint = std::move(endpoint), expected_role,
+void Connector::Connect(Endpoint endpoint, Role expected_role, Duration connect_timeout,
+                        ResultHandler handler) {
+  loop_->Post([this, endpoint = std::move(endpoint), expected_role, connect_timeout,
                handler = std::move(handler)]() mutable {
-    attempts_.Add(RunAttempt(std::move(endpoint), expected_role, std::move(handler)));
+    attempts_.Add(
+        RunAttempt(std::move(endpoint), expected_role, connect_timeout, std::move(handler)));
   });
 }
 
@@ -29,30 +31,33 @@ void Connector::ReadOwnCredential(Callback<void(OwnCredential)> handler) {
       [this, handler = std::move(handler)]() mutable { handler(tls_->ReadOwnCredential()); });
 }
 
-Task<> Connector::RunAttempt(Endpoint endpoint, Role expected_role, ResultHandler handler) {
+Task<> Connector::RunAttempt(Endpoint endpoint, Role expected_role, Duration connect_timeout,
+                             ResultHandler handler) {
   {
     // One attempt starts in each iteration. A burst that shared the CPU would time out as a whole.
     const Semaphore::Permit permit = co_await start_semaphore_.Acquire();
     co_await Sleep(*loop_, 0ns);
   }
-  handler(co_await CancelAfterTimeout(*loop_, Establish(endpoint, expected_role),
+  handler(co_await CancelAfterTimeout(*loop_, Establish(endpoint, expected_role, connect_timeout),
                                       limits_.handshake_timeout, "the handshake"));
 }
 
-Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, Role expected_role) {
+Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, Role expected_role,
+                                                     Duration connect_timeout) {
   uint16_t version = kTransportVersion;
   Result<EstablishedSocket> socket =
-      co_await EstablishWithVersion(endpoint, expected_role, version);
+      co_await EstablishWithVersion(endpoint, expected_role, connect_timeout, version);
   // A refusal fails requests for good, and no checksum covers it, so it counts only if it repeats.
   const StatusCode code = socket.status().code();
   const bool is_refused =
       code == StatusCode::kUnsupportedVersion || code == StatusCode::kPermissionDenied;
   if (version == kTransportVersion && !is_refused) co_return socket;
-  co_return co_await EstablishWithVersion(endpoint, expected_role, version);
+  co_return co_await EstablishWithVersion(endpoint, expected_role, connect_timeout, version);
 }
 
 Task<Result<EstablishedSocket>> Connector::EstablishWithVersion(const Endpoint& endpoint,
                                                                 Role expected_role,
+                                                                Duration connect_timeout,
                                                                 uint16_t& version) {
   const Addresses addresses = co_await Resolve(endpoint.address);
   if (!addresses.ok()) co_return Status(StatusCode::kUnavailable, "{}", addresses.status());
@@ -62,9 +67,8 @@ Task<Result<EstablishedSocket>> Connector::EstablishWithVersion(const Endpoint& 
     status = fd.status();
     if (!status.ok()) continue;
     AsyncSocket socket(*loop_, *std::move(fd));
-    // The timeout is shorter than TCP's first SYN retransmission, to notice a healed partition.
     status =
-        co_await CancelAfterTimeout(*loop_, socket.Connect(address), kConnectTimeout, "connect");
+        co_await CancelAfterTimeout(*loop_, socket.Connect(address), connect_timeout, "connect");
     if (!status.ok()) continue;
     co_return co_await RunClientHandshake(socket, tls_, endpoint, expected_role, limits_.is_server,
                                           version);

@@ -22,7 +22,8 @@ class Connector {
   ~Connector();
 
   // Makes one attempt. `handler` runs on the connector's thread. Thread-safe.
-  void Connect(Endpoint endpoint, Role expected_role, ResultHandler handler);
+  void Connect(Endpoint endpoint, Role expected_role, Duration connect_timeout,
+               ResultHandler handler);
   // Requires TLS. `handler` runs on the connector's thread. Thread-safe.
   void ReadOwnCredential(Callback<void(OwnCredential)> handler);
 
@@ -32,11 +33,13 @@ class Connector {
   Connector(std::unique_ptr<EventLoop> loop, TlsContext* tls, const TransportLimits& limits)
       : loop_(std::move(loop)), tls_(tls), limits_(limits) {}
 
-  Task<> RunAttempt(Endpoint endpoint, Role expected_role, ResultHandler handler);
-  Task<Result<EstablishedSocket>> Establish(const Endpoint& endpoint, Role expected_role);
+  Task<> RunAttempt(Endpoint endpoint, Role expected_role, Duration connect_timeout,
+                    ResultHandler handler);
+  Task<Result<EstablishedSocket>> Establish(const Endpoint& endpoint, Role expected_role,
+                                            Duration connect_timeout);
   // See RunClientHandshake for `version`.
   Task<Result<EstablishedSocket>> EstablishWithVersion(const Endpoint& endpoint, Role expected_role,
-                                                       uint16_t& version);
+                                                       Duration connect_timeout, uint16_t& version);
   Task<Addresses> Resolve(const std::string& address);
 
   const std::unique_ptr<EventLoop> loop_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -9,6 +11,7 @@
 #include "base/crc32c.h"
 #include "base/product_limits.h"
 #include "base/status.h"
+#include "base/tuning.h"
 #include "base/work_class.h"
 #include "io/certificate_expiration.h"
 #include "io/peer_identity.h"
@@ -41,6 +44,20 @@ struct Message {
   PayloadChecksums checksums;
 };
 
+// The progress of one connection, which includes parts of messages.
+struct TransferCounters {
+  uint64_t received_bytes = 0;
+  uint64_t acknowledged_bytes = 0;
+  uint64_t unacknowledged_bytes = 0;  // Taken by the operating system, whether sent or not.
+
+  // Whether a busy link has advanced. An idle one does not count, because the host of a hung peer
+  // also acknowledges new messages.
+  bool HasSentSince(uint64_t earlier_acknowledged_bytes) const {
+    return acknowledged_bytes >= earlier_acknowledged_bytes + kMinCallProgressBytes &&
+           unacknowledged_bytes >= kMinCallProgressBytes;
+  }
+};
+
 // A two-way path to one peer: one TCP connection at a time. Messages may be lost, duplicated or
 // reordered, but not altered. An outbound channel connects on first use and reconnects on later
 // use; an inbound channel stays closed once its connection ends. Not thread-safe.
@@ -53,6 +70,8 @@ class Channel {
   virtual bool Send(Message message) = 0;
   // Bytes queued and not yet taken by the operating system.
   virtual uint64_t GetQueuedBytes() const = 0;
+  // For the current connection, so they can decrease. They may date from the previous call.
+  virtual TransferCounters SampleTransfer() = 0;
   // Valid once a message has been received on the channel.
   virtual const PeerIdentity& GetPeer() const = 0;
   // Ends the current connection and drops its queue.
@@ -65,8 +84,11 @@ class Channel {
   // Whether the peer may forward this side's requests to another server.
   bool AllowsRelay() const { return allows_relay_; }
   void AllowRelay() { allows_relay_ = true; }
+  // The IDs of the peer's calls that await an answer, each with the number of its Responders.
+  absl::btree_map<uint64_t, uint32_t>& GetOpenCalls() { return open_calls_; }
 
  private:
+  absl::btree_map<uint64_t, uint32_t> open_calls_;
   WorkClass work_class_ = WorkClass::kForeground;
   bool allows_relay_ = false;
 };

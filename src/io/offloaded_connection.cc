@@ -55,6 +55,7 @@ void NetworkThread::ResumeConnections() {
 
 void OffloadedConnection::Start(ConnectionState state, FrameQueue& queue) {
   queue_.Prepend(queue);
+  transfer_ = ReadTransferCounters(state.socket.fd.get());
   pushed_bytes_ = submitted_bytes_ = queue_.GetQueuedBytes() + state.unsent_bytes.size();
   pushed_count_ = submitted_count_ = queue_.GetMessageCount();
   SetAccountedBytes(submitted_bytes_);
@@ -105,6 +106,17 @@ void OffloadedConnection::Close() {
 OffloadedConnection::Usage OffloadedConnection::TakeUsage() {
   SetAccountedBytes(GetQueuedBytes());
   return {std::exchange(cost_, 0), has_bulk_frames_.exchange(false, std::memory_order_relaxed)};
+}
+
+TransferCounters OffloadedConnection::SampleTransfer() {
+  if (is_running_) {
+    thread_.outgoing_.Post([this] {
+      if (!connection_) return;
+      thread_.incoming_.Post(
+          [this, sample = connection_->SampleTransfer()] { transfer_ = sample; });
+    });
+  }
+  return transfer_;
 }
 
 void OffloadedConnection::SetAccountedBytes(uint64_t byte_count) {

@@ -121,6 +121,8 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   }
   // Requires IsRunning().
   Usage TakeUsage();
+  // Returns the previous sample, and requests the next.
+  TransferCounters SampleTransfer();
 
   static void SendBatch(std::vector<MessageBatcher::Item>& batch);
   static void ReceiveBatch(std::vector<MessageBatcher::Item>& batch);
@@ -153,6 +155,7 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   uint64_t submitted_count_ = 0;
   uint64_t cost_ = 0;
   std::atomic<uint64_t> delivered_bytes_ = 0;
+  TransferCounters transfer_;
   bool is_running_ = true;
   bool is_delivery_scheduled_ = false;
   std::deque<Message> inbox_;

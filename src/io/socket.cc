@@ -1,9 +1,11 @@
 #include "io/socket.h"
 
+#include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <charconv>
@@ -96,6 +98,17 @@ Result<UniqueFd> CreateTcpSocket(const SocketAddress& address) {
   }
   CLEAT_RETURN_IF_ERROR(ReplaceBbr(fd.get()));
   return fd;
+}
+
+TransferCounters ReadTransferCounters(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  unsigned unacknowledged_bytes = 0;
+  if (getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      ioctl(fd, SIOCOUTQ, &unacknowledged_bytes) != 0) {
+    return {};
+  }
+  return {info.tcpi_bytes_received, info.tcpi_bytes_acked, unacknowledged_bytes};
 }
 
 Status MakeSocketError(int error_number, std::string_view operation) {

@@ -9,6 +9,7 @@
 
 #include "base/synchronization.h"
 #include "io/fd_watcher.h"
+#include "io/network.h"
 
 namespace cleat {
 
@@ -32,6 +33,8 @@ std::string FormatAddress(const SocketAddress& address);
 // Returns a non-blocking socket with the options of every Cleat connection. Accepted sockets
 // inherit them from the listening one.
 Result<UniqueFd> CreateTcpSocket(const SocketAddress& address);
+// Returns zeros on an error.
+TransferCounters ReadTransferCounters(int fd);
 
 // As Status::FromErrno, with the code kUnavailable: the peer or the network may recover.
 Status MakeSocketError(int error_number, std::string_view operation);

@@ -35,6 +35,10 @@ class TcpNetwork::TcpChannel : public Channel,
     return queue_.GetQueuedBytes() + (connection_ ? connection_->GetUnsentBytes() : 0) +
            (offloaded_ ? offloaded_->GetQueuedBytes() : 0);
   }
+  TransferCounters SampleTransfer() final {
+    if (offloaded_) return offloaded_->SampleTransfer();
+    return connection_ ? connection_->SampleTransfer() : TransferCounters();
+  }
   const PeerIdentity& GetPeer() const final { return peer_; }
 
   void Disconnect() final {
@@ -210,11 +214,14 @@ class TcpNetwork::OutboundChannel final : public TcpChannel {
         if (const auto current = attempt.lock()) current->channel.FinishAttempt(std::move(socket));
       });
     };
-    (*connector)->Connect(endpoint_, expected_role_, std::move(handler));
+    (*connector)->Connect(endpoint_, expected_role_, connect_timeout_, std::move(handler));
   }
 
   void FinishAttempt(Result<EstablishedSocket> socket) {
     attempt_.reset();
+    connect_timeout_ = socket.status().code() == StatusCode::kTimeout
+                           ? std::min(2 * connect_timeout_, kMaxConnectTimeout)
+                           : kConnectTimeout;
     if (!socket.ok()) return HandleFailure(socket.status());
     if (const MessageReceiver* receiver = GetNetwork().receiver_; receiver != nullptr) {
       if (const Status status = receiver->CheckServer(socket->peer); !status.ok())
@@ -237,6 +244,7 @@ class TcpNetwork::OutboundChannel final : public TcpChannel {
   const Endpoint endpoint_;
   const Role expected_role_;
   Instant next_attempt_time_;
+  Duration connect_timeout_ = kConnectTimeout;
   std::shared_ptr<Attempt> attempt_;
   Timer reconnect_timer_;
 };

@@ -76,7 +76,7 @@ void Sequencer::Submit(Submission submission) {
   if (request.reservation) {
     waiting_.emplace(key, std::move(request));
   } else {
-    request.waiters.Finish(Status(StatusCode::kUnavailable, "too many requests are waiting"));
+    request.waiters.Finish(Status(StatusCode::kOverloaded, "too many requests are waiting"));
   }
 }
 
@@ -96,7 +96,11 @@ void Sequencer::RetryWaiting() {
 void Sequencer::ExpireWaiting() {
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     if (std::exchange(entry->second.is_old, true)) {
-      entry->second.waiters.Finish(Status(StatusCode::kUnavailable, "the request waited too long"));
+      const std::optional<PrimaryWait> cause = entry->second.record.wait_cause;
+      const bool is_queued = cause == PrimaryWait::kLogSpace || cause == PrimaryWait::kReplication;
+      entry->second.waiters.Finish(
+          Status(is_queued ? StatusCode::kOverloaded : StatusCode::kUnavailable,
+                 "the request waited too long"));
       entry = waiting_.erase(entry);
     } else {
       ++entry;

@@ -2,7 +2,7 @@
 
 // Requests from a client to the shard of a chunk's primary. Ranges are relative to the chunk.
 //
-// Errors: kNotPrimary (refresh the route and retry); kUnavailable (recovering or overloaded: retry
+// Errors: kNotPrimary (refresh the route and retry); kUnavailable or kOverloaded (retry
 // after a short delay); kNoSpace (retry later); kFenced; kPermissionDenied; kTooLarge; kOutOfRange;
 // kInvalidArgument; kCorruptData (a read with no good copy, or a payload that fails its checksum).
 // A primary may hold a request without answering, for example while it recovers. The response

@@ -36,10 +36,6 @@ class Lanes {
     return channels_[static_cast<size_t>(lane)];
   }
 
-  void AllowRelay() {
-    for (const auto& channel : channels_) channel->AllowRelay();
-  }
-
  private:
   std::array<std::shared_ptr<Channel>, 4> channels_;
 };

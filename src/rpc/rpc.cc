@@ -1,13 +1,32 @@
 #include "rpc/rpc.h"
 
+#include <algorithm>
 #include <limits>
 
+#include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "io/identity_uri.h"
 
 namespace cleat {
 namespace {
 
 constexpr Duration kRevokedDisconnectDelay = 500ms;
+
+struct ListOpenCallsRequest {
+  uint64_t min_call_id = 0;  // The caller has abandoned the calls below it.
+};
+
+// The trailer of the response is the IDs, in ascending order.
+constexpr Method<ListOpenCallsRequest, Empty> kListOpenCalls{
+    19, {Role::kAdministrator, Role::kWriter, Role::kReader, Role::kChunkserver}};
+
+void ListOpenCalls(const Packet<ListOpenCallsRequest>& request, const Responder& responder) {
+  auto& calls = responder.GetChannel()->GetOpenCalls();
+  calls.erase(calls.begin(), calls.lower_bound(request.body.min_call_id));
+  std::vector<uint64_t> ids;
+  for (const auto& [id, responder_count] : calls) ids.push_back(id);
+  responder.SendResponse(Packet<Empty>{.trailer = Buffer::CopyFrom(ViewArrayBytes<uint64_t>(ids))});
+}
 
 // A channel never returns to the foreground, and a client cannot choose a class of higher weight.
 void AdoptWorkClass(Channel& channel, WorkClass requested) {
@@ -25,12 +44,38 @@ Responder::Responder(std::shared_ptr<Channel> channel, const Envelope& request)
       envelope_{.method_id = request.method_id,
                 .kind = MessageKind::kResponse,
                 .call_id = request.call_id},
-      allows_relay_(request.allows_relay != 0) {}
+      allows_relay_(request.allows_relay != 0) {
+  ++channel_->GetOpenCalls()[envelope_.call_id];
+}
+
+Responder::Responder(const Responder& other)
+    : channel_(other.channel_), envelope_(other.envelope_), allows_relay_(other.allows_relay_) {
+  if (channel_ && !IsAbandoned()) ++channel_->GetOpenCalls()[envelope_.call_id];
+}
+
+Responder& Responder::operator=(Responder other) noexcept {
+  std::swap(channel_, other.channel_);
+  std::swap(envelope_, other.envelope_);
+  allows_relay_ = other.allows_relay_;
+  return *this;
+}
+
+Responder::~Responder() {
+  if (!channel_) return;
+  auto& calls = channel_->GetOpenCalls();
+  const auto call = calls.find(envelope_.call_id);
+  if (call != calls.end() && --call->second == 0) calls.erase(call);
+}
+
+void Responder::SendMessage(Message message) const {
+  channel_->GetOpenCalls().erase(envelope_.call_id);
+  channel_->Send(std::move(message));
+}
 
 void Responder::SendStatus(const Status& status) const {
   Envelope envelope = envelope_;
   envelope.status_code = static_cast<uint16_t>(status.code());
-  channel_->Send({.header = EncodeHeader(envelope, status.ok() ? "" : status.message(), {})});
+  SendMessage({.header = EncodeHeader(envelope, status.ok() ? "" : status.message(), {})});
 }
 
 Rpc::PendingCall::PendingCall(Rpc& rpc, std::shared_ptr<Channel> channel)
@@ -73,11 +118,39 @@ Rpc::Rpc(Runtime& runtime)
       next_call_id_(runtime.random() >> 1),
       disconnect_timer_(runtime.clock) {
   runtime_.network.SetReceiver(this);
+  Serve(kListOpenCalls, &ListOpenCalls);
 }
 
 Rpc::~Rpc() {
   CLEAT_CHECK(calls_.empty());
   runtime_.network.SetReceiver(nullptr);
+}
+
+Task<Status> Rpc::FailLostCalls(std::shared_ptr<Channel> channel, Duration timeout) {
+  const auto first = std::ranges::find_if(
+      calls_, [&](const auto& entry) { return entry.second->UsesChannel(*channel); });
+  const uint64_t end_id = next_call_id_;
+  const uint64_t min_id = first == calls_.end() ? end_id : first->first;
+  const Packet<ListOpenCallsRequest> request{{min_id}};
+  const Result<Packet<Empty>> response = co_await Call(channel, kListOpenCalls, request, timeout);
+  std::vector<uint64_t> open_ids;
+  if (response.ok()) {
+    std::string_view trailer = response->trailer.view();
+    while (const auto id = ConsumeStruct<uint64_t>(trailer)) open_ids.push_back(*id);
+  } else if (response.status().code() == StatusCode::kInvalidArgument) {
+    co_await Sleep(runtime_.clock, kQueuedCallTimeout);  // An earlier release lacks the method.
+  } else if (response.status().code() != StatusCode::kPermissionDenied) {
+    co_return response.status();
+  }
+  for (auto call = calls_.lower_bound(min_id); call != calls_.end() && call->first < end_id;
+       ++call) {
+    if (!call->second->UsesChannel(*channel) || std::ranges::binary_search(open_ids, call->first)) {
+      continue;
+    }
+    CLEAT_COVER("call_found_lost");
+    call->second->Finish(Status(StatusCode::kUnavailable, "the request or its response was lost"));
+  }
+  co_return response.status();
 }
 
 void Rpc::SetDisconnectHandler(Callback<void(Channel&)> handler) {
@@ -103,6 +176,7 @@ void Rpc::HandleDisconnect(Channel& channel, const Status& reason) {
   for (const auto& [id, call] : calls_) {
     if (call->UsesChannel(channel)) call->Finish(failure);
   }
+  channel.GetOpenCalls().clear();
   if (disconnect_handler_) disconnect_handler_(channel);
 }
 

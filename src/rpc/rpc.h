@@ -15,25 +15,34 @@
 
 namespace cleat {
 
-// The return path of one request. A request that is never answered times out at its caller.
+// The return path of one request. The call is open until it is answered, or until its last
+// Responder is destroyed.
 class Responder {
  public:
   Responder() = default;
   Responder(std::shared_ptr<Channel> channel, const Envelope& request);
+  Responder(const Responder& other);
+  Responder(Responder&&) = default;
+  Responder& operator=(Responder other) noexcept;
+  ~Responder();
 
   const std::shared_ptr<Channel>& GetChannel() const { return channel_; }
   const PeerIdentity& GetPeer() const { return channel_->GetPeer(); }
   // See Channel::AllowsRelay.
   bool AllowsRelay() const { return allows_relay_; }
+  // Whether the caller is known to ignore the answer.
+  bool IsAbandoned() const { return !channel_->GetOpenCalls().contains(envelope_.call_id); }
 
   template <typename Body>
   void SendResponse(Packet<Body> packet) const {
-    channel_->Send(EncodeMessage(envelope_, std::move(packet)));
+    SendMessage(EncodeMessage(envelope_, std::move(packet)));
   }
   // Sends an error, or success with an Empty body.
   void SendStatus(const Status& status) const;
 
  private:
+  void SendMessage(Message message) const;
+
   std::shared_ptr<Channel> channel_;
   Envelope envelope_;
   bool allows_relay_ = false;
@@ -73,6 +82,11 @@ class Rpc final : public MessageReceiver {
     if (!response) co_return MakeMalformedError(method.id);
     co_return *std::move(response);
   }
+
+  // Asks the server for the open calls of `channel`, and fails each other earlier call with
+  // kUnavailable. The question follows their requests, and the answer follows their responses, so
+  // one of the two was lost. The Task must not outlive this object.
+  Task<Status> FailLostCalls(std::shared_ptr<Channel> channel, Duration timeout);
 
   // `handler` has the signature void(const std::shared_ptr<Channel>&, Packet<Body>).
   template <typename Body, typename Handler>

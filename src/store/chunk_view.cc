@@ -126,6 +126,7 @@ Task<Result<VerifiedBytes>> ChunkView::ReadImageBytes(ByteRange range) const {
   DiskScheduler::Permit permit;
   if (needs_permit) permit = co_await scheduler.Acquire(flow_, blocks.length);
   Task<Result<VerifiedBytes>> task = image_.Read(blocks);
+  if (flow_.work_class == WorkClass::kBacklog) task = scheduler.TrackRead(std::move(task));
   if (needs_permit) task = scheduler.Track(std::move(permit), std::move(task));
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await task);
   read.bytes = read.bytes.Slice(range.offset - blocks.offset, range.length);
@@ -137,7 +138,10 @@ Task<Result<VerifiedBytes>> ChunkView::ReadExtent(const Extent& extent) const {
   const ByteRange range = extent.range;
   if (extent.IsDiscard()) co_return VerifiedBytes{AllocateZeros(range.length)};
   const ByteRange payload_range{range.offset - extent.record->header.range.offset, range.length};
-  Result<Buffer> payload = co_await extent.record->ReadPayload(log_, payload_range);
+  Task<Result<Buffer>> task = extent.record->ReadPayload(log_, payload_range);
+  if (flow_.work_class == WorkClass::kBacklog)
+    task = image_.GetScheduler().TrackRead(std::move(task));
+  Result<Buffer> payload = co_await task;
   if (payload.status().code() == StatusCode::kCorruptData) {
     co_return VerifiedBytes{AllocateZeros(range.length), {range}};
   }

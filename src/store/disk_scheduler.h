@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
+#include <list>
 #include <memory>
 #include <optional>
 
@@ -34,10 +37,28 @@ class DiskScheduler {
   Task<T> Track(Permit permit, Task<T> operation) {
     if (operation.IsDone()) co_return operation.TakeResult();
     T result = co_await operation;
+    completion_time_ = runtime_.clock.Now();
     // A deeper queue costs commits latency, and raises the rate of a disk that is saturated.
     window_.RecordCompletion(permit.get_deleter().operation, runtime_.clock.Now(),
                              queue_.AreCheckpointsPaced() ? 0ms : kUnpacedDiskQueueDelay);
     co_return result;
+  }
+
+  // Counts `read`, which has just started, in GetStall.
+  template <typename T>
+  Task<T> TrackRead(Task<T> read) {
+    if (read.IsDone()) co_return read.TakeResult();
+    const auto entry = read_start_times_.insert(read_start_times_.end(), runtime_.clock.Now());
+    const absl::Cleanup erase_entry = [this, entry] { read_start_times_.erase(entry); };
+    T result = co_await read;
+    completion_time_ = runtime_.clock.Now();
+    co_return result;
+  }
+  // The time since an operation completed, or the age of the oldest such read if that is more.
+  Duration GetStall() const {
+    const Instant read_time =
+        read_start_times_.empty() ? Instant::max() : read_start_times_.front();
+    return runtime_.clock.Now() - std::min(completion_time_, read_time);
   }
 
   // Call around each foreground log write. Its flush would have to cover whatever starts meanwhile,
@@ -58,6 +79,8 @@ class DiskScheduler {
   Runtime& runtime_;
   DiskQueue<Promise<Permit>> queue_;
   DiskWindow window_;
+  std::list<Instant> read_start_times_;
+  Instant completion_time_ = runtime_.clock.Now();
   size_t foreground_write_count_ = 0;
   Instant gap_deadline_;  // Valid while `foreground_write_count_` is not zero.
   Timer gap_timer_;

@@ -384,6 +384,7 @@ StoreStats LocalStore::GetStats() const {
           .log_write_latency = write_latency,
           .backlog_write_latency = write_latency + log_.GetBacklogTurnDelay(),
           .log_queue_delay = log_.GetQueueDelay(),
+          .background_stall = disk_scheduler_.GetStall(),
           .log_bytes_written = log_.GetWrittenBytes(),
           .image_bytes_written = images_.written_bytes,
           .cached_table_bytes = images_.pages.GetEntryCount() * kBlockBytes,

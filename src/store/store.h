@@ -29,7 +29,8 @@ struct StoreStats {
   Duration log_write_latency{};
   // That latency, plus the wait of a batch of backlog records for its turn on the disk.
   Duration backlog_write_latency{};
-  Duration log_queue_delay{};  // Estimated wait of a new append, before its write begins.
+  Duration log_queue_delay{};   // Estimated wait of a new append, before its write begins.
+  Duration background_stall{};  // See DiskScheduler::GetStall.
   uint64_t log_bytes_written = 0;
   uint64_t image_bytes_written = 0;
   uint64_t cached_table_bytes = 0;

@@ -15,19 +15,22 @@ CHUNKSERVERS = {"chunkserver"}
 # Who may send each method ID. A method that is served and is not listed here fails the test.
 METHODS = {
     "shard": {
+        19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([1, 2, 3, 8, 9], WRITERS),  # Write, discard, fence, use the reserve.
         **dict.fromkeys([4, 6, 7], READERS),  # Read, charge, find a leading run.
         5: ADMINISTRATORS,  # Verify.
-        **dict.fromkeys([*range(20, 27), *range(30, 37)], CHUNKSERVERS),  # Replication.
+        **dict.fromkeys([*range(20, 27), *range(30, 38)], CHUNKSERVERS),  # Replication.
         **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49], CHUNKSERVERS),  # Relayed requests.
     },
     "control_thread": {
+        19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([52, 53, 55], {"controller"}),  # Heartbeat request, positions, logs.
         103: {"controller"},  # Revocation list.
         54: CHUNKSERVERS,  # Lease support.
         120: ADMINISTRATORS,  # Node load.
     },
     "controller": {
+        19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([50, 51, 56, 57], CHUNKSERVERS),  # Register, heartbeat, floors, exit.
         **dict.fromkeys([70, 71, 75, 84], READERS),  # Open, routes, use, volume info.
         **dict.fromkeys([80, 81, 82, 83, 85, 86], ADMINISTRATORS),  # Other volume commands.

@@ -15,7 +15,8 @@ from testbed.cluster import get_group_id, start_cluster
 from testbed.loads import ModelLoad, Probe, create_serving_chunks
 from testbed.nbd_client import (
     connect_nbd, export_volume, make_buffer, start_nbd_server, wait_for_command)
-from testbed.network import Network, limit_client_bandwidth, match_ports, set_ethernet_mtu
+from testbed.network import (
+    Network, become_client, limit_client_bandwidth, match_ports, set_ethernet_mtu)
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import start_thread
 from testbed.timing import measure_call
@@ -46,6 +47,35 @@ def test_large_request_never_completes_on_slow_link(variant):
         f" {sent_bytes // MIB} MiB of traffic"
     )
     check_outcome(result == "ok" and duration_s < 15, summary)
+
+
+@pytest.mark.parametrize("variant", ["between-servers", "both-directions", "relay"])
+def test_large_requests_advance_on_slow_paths(variant):
+    """K86: requests of 32 MiB cross links of 80 Mbit/s between the chunkservers, as a read beside
+    a write, or through a relay. Control: 10 Gbit/s."""
+    cluster = start_cluster("--log-size", "256MiB")
+    network = Network(cluster)
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    become_client("reader")
+    volume, data = Volume(is_writer=variant != "relay", timeout_s=40), os.urandom(32 * MIB)
+    first_epoch, statuses = cluster.get_epoch(), []
+    slow_names = ["reader"] if variant == "both-directions" else cluster.list_names("chunkserver")
+    network.limit_bandwidth(10_000 if IS_CONTROL else 80, slow_names)
+    if variant == "relay":
+        network.cut_links("reader", [cluster.get_primary()])
+    threads = []
+    if variant != "between-servers":
+        threads.append(start_thread(lambda: statuses.append(volume.read_range(0, len(data))[0])))
+    if variant != "relay":
+        threads.append(start_thread(lambda: statuses.append(volume.write_range(GIB, data))))
+    for thread in threads:
+        thread.join()
+    failover_count = cluster.get_epoch() - first_epoch
+    check_outcome(
+        statuses == ["ok"] * len(threads) and failover_count == 0,
+        f"expected success and no failover; got {statuses} and {failover_count} new epochs",
+    )
 
 
 def test_large_read_on_slow_disks_never_completes():

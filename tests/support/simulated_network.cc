@@ -17,6 +17,7 @@ struct SimulatedNetwork::Socket : std::enable_shared_from_this<Socket> {
   bool open = true;
   Duration last_arrival_time{};  // Covers what this end sent in order.
   uint64_t in_flight_bytes = 0;
+  uint64_t received_bytes = 0;  // Of whole messages.
 };
 
 class SimulatedNetwork::SimulatedChannel final
@@ -44,6 +45,10 @@ class SimulatedNetwork::SimulatedChannel final
     if (!IsConnected()) return 0;
     const uint64_t bytes = socket->in_flight_bytes;
     return bytes - std::min(bytes, network.options_.socket_buffer_bytes);
+  }
+  TransferCounters SampleTransfer() override {
+    if (!IsConnected()) return {};
+    return {socket->received_bytes, socket->peer->received_bytes, socket->in_flight_bytes};
   }
   const PeerIdentity& GetPeer() const override { return peer; }
   void Disconnect() override {
@@ -273,6 +278,7 @@ void SimulatedNetwork::Arrive(Transmission transmission) {
 void SimulatedNetwork::Deliver(Transmission transmission) {
   transmission.from->in_flight_bytes -= transmission.GetSize();
   if (!transmission.to->open) return;
+  transmission.to->received_bytes += transmission.GetSize();
   if (transmission.is_close) {
     ResetSocket(transmission.to);
     return;

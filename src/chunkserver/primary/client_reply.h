@@ -26,6 +26,7 @@ class ClientReply {
 
   const Channel& GetChannel() const { return *responder_.GetChannel(); }
 
+  bool IsAbandoned() const { return responder_.IsAbandoned(); }
   // Whether it is a read or a write, and so part of the load.
   bool IsDataRequest() const { return latency_ != nullptr; }
   Instant GetReceiveTime() const { return received_at_; }

@@ -107,6 +107,15 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
       !KnowsLimits(limits) &&
       (now - append_time_ >= kIdlePeriod || sent_rejoin_boot_count_ != status_.boot_count);
   const bool is_silent = progress_.GetSilence(now) >= kMaxProbeInterval;
+  // A probe waits behind the records and blocks that the follower's shard is fetching.
+  LaneMonitor& repair_lane = lanes_->GetMonitor(Lane::kRepair);
+  if (progress_.GetSilence(now) >= kLateReplyTime) repair_lane.SampleQueue(now);
+  if (std::exchange(repair_step_count_, repair_lane.GetQueueStepCount()) !=
+          repair_lane.GetQueueStepCount() &&
+      progress_.GetSilence(now) > 0ns && IsResponsive(now)) {
+    progress_.RecordAnswer();
+    progress_.ExpectAnswer(now);
+  }
   const bool is_due = !IsConfirmed() || status_.contiguous_seq < expected_seq_ || has_new_limits ||
                       status_.is_low_on_space != 0 || !IsInSync() || is_silent;
   if (!is_due || now < next_probe_time_) return false;

@@ -43,6 +43,11 @@ class FollowerLink {
   bool IsPartial() const { return floorless_seq_ < status_.contiguous_seq; }
   // Whether `lane` has a long queue.
   bool IsCongested(Lane lane, Instant now);
+  // See LaneMonitor::GetQueueStepCount.
+  uint64_t CountQueueSteps() const {
+    return lanes_->GetMonitor(Lane::kBulk).GetQueueStepCount() +
+           lanes_->GetMonitor(Lane::kRepair).GetQueueStepCount();
+  }
   // As of the latest status.
   Duration GetDiskLatency() const { return disk_latency_; }
   // It needs the records after this seq.
@@ -84,6 +89,7 @@ class FollowerLink {
   StatusMessage status_;
   Duration disk_latency_{};
   FollowerProgress progress_;
+  uint64_t repair_step_count_ = 0;  // At the last Poll.
   Seq needed_seq_;
   Seq floorless_seq_ = 0;
   int copy_round_count_ = 0;

@@ -31,17 +31,21 @@ bool ReadService::DetectStall(Instant now) {
   if (now < next_read_period_time_) return false;
   next_read_period_time_ = now + kReadStallPeriod;
   read_period_ ^= 1;
-  return read_counts_[read_period_] > 0;
+  if (read_counts_[read_period_].foreground > 0) return true;
+  // Any other read may be large, or wait in the disk's queue.
+  return read_counts_[read_period_].total > 0 &&
+         context_.store.GetStats().background_stall >= kReadStallPeriod;
 }
 
 bool ReadService::IsBusy() const {
-  return confirmer_.HasPending() || !failure_.ok() || read_counts_[0] + read_counts_[1] > 0;
+  return confirmer_.HasPending() || !failure_.ok() ||
+         read_counts_[0].total + read_counts_[1].total > 0;
 }
 
 ByteBudget::Reservation ReadService::ReserveMemory(uint64_t payload_bytes, ClientReply& reply) {
   auto reservation = context_.reads.TryReserve(std::min(payload_bytes, kMaxSmallPayloadBytes));
   if (!reservation) {
-    reply.SendStatus(Status(StatusCode::kUnavailable, "too many reads are in progress"));
+    reply.SendStatus(Status(StatusCode::kOverloaded, "too many reads are in progress"));
   }
   return reservation;
 }
@@ -54,9 +58,10 @@ Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
   if (range.length > kMaxSmallPayloadBytes) {
     permit = co_await context_.bulk_read_bytes.Acquire(range.length);
   }
+  if (reply.IsAbandoned()) co_return reply.SendStatus(Status(StatusCode::kCancelled));
   // A client with this much unread gets no more data until it has read some.
   if (reply.GetChannel().GetQueuedBytes() > kMaxRequestBytes) {
-    reply.SendStatus(Status(StatusCode::kUnavailable, "earlier responses are still unread"));
+    reply.SendStatus(Status(StatusCode::kOverloaded, "earlier responses are still unread"));
     co_return;
   }
   const Instant start_time = context_.Now();
@@ -95,10 +100,13 @@ Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work
   // Each repair covers the first damaged step, so a large range may need several.
   for (uint64_t attempts_left = kMaxFailedAttempts + range.length / kRepairStepBytes;;
        --attempts_left) {
-    uint32_t& read_count = read_counts_[read_period_];
-    ++read_count;
+    ReadCounts& counts = read_counts_[read_period_];
+    const uint32_t foreground_count = work_class == WorkClass::kForeground ? 1 : 0;
+    ++counts.total;
+    counts.foreground += foreground_count;
     Result<Buffer> data = co_await replica_.GetStored().Read(range, work_class);
-    --read_count;
+    --counts.total;
+    counts.foreground -= foreground_count;
     if (data.ok()) co_return data;
     Status status = data.status();
     if (status.code() == StatusCode::kCorruptData && !replica_.GetState().is_damaged &&

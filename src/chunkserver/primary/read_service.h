@@ -29,11 +29,16 @@ class ReadService {
   ReadConfirmer& GetConfirmer() { return confirmer_; }
   // The error of a local read that another replica may be able to serve.
   const Status& GetFailure() const { return failure_; }
-  // Call periodically. Returns whether a disk read has outlasted a whole kReadStallPeriod.
+  // Call periodically. Returns whether a disk read has made no progress for a kReadStallPeriod.
   bool DetectStall(Instant now);
   bool IsBusy() const;
 
  private:
+  struct ReadCounts {
+    uint32_t total = 0;
+    uint32_t foreground = 0;
+  };
+
   // Answers `reply` and returns null if the shard has no memory for the read.
   ByteBudget::Reservation ReserveMemory(uint64_t payload_bytes, ClientReply& reply);
   Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
@@ -48,7 +53,7 @@ class ReadService {
   ReadConfirmer confirmer_;
   Status failure_;
   // Disk reads in progress, by the parity of the period in which they began.
-  std::array<uint32_t, 2> read_counts_{};
+  std::array<ReadCounts, 2> read_counts_{};
   size_t read_period_ = 0;
   Instant next_read_period_time_ = Instant::min();
   TaskGroup tasks_;

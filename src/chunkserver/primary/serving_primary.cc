@@ -118,6 +118,7 @@ PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
   uint64_t backup_progress = 0;
   for (const ReplicaGroup::Link& voter : group_.GetVoters()) {
     backup_progress += voter->GetStatus().sync_step_count + voter->GetStatus().contiguous_seq;
+    if (HasUncommitted()) backup_progress += voter->CountQueueSteps();
   }
   const bool awaits_checkpoint = refused_record_ && !context_.CheckLogHeadroom().ok();
   return {

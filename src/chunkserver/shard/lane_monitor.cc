@@ -10,8 +10,20 @@ namespace cleat {
 void LaneMonitor::RequestBarrier(Instant now) {
   if (now < next_send_time_) return;
   next_send_time_ = now + std::clamp(GetDelay(now) / 2, kMinBarrierInterval, kMaxProbeInterval);
+  if (GetDelay(now) > kCongestedLaneDelay) SampleQueue(now);
   unanswered_send_times_.push_back(now);
   barriers_.Add(ExchangeBarrier(now));
+}
+
+void LaneMonitor::SampleQueue(Instant now) {
+  if (now < next_sample_time_) return;
+  next_sample_time_ = now + kPromptReplyTime;
+  const TransferCounters sample = channel_->SampleTransfer();
+  acknowledged_bytes_ =
+      std::min(acknowledged_bytes_, sample.acknowledged_bytes);  // A reconnection.
+  if (!sample.HasSentSince(acknowledged_bytes_)) return;
+  acknowledged_bytes_ = sample.acknowledged_bytes;
+  ++queue_step_count_;
 }
 
 Duration LaneMonitor::GetDelay(Instant now) const {
@@ -23,8 +35,13 @@ Duration LaneMonitor::GetRoundTrip(Instant now) const {
 }
 
 Task<> LaneMonitor::ExchangeBarrier(Instant send_time) {
+  auto call = rpc_.Call(channel_, kBarrier, {}, kNoTimeout);
+  for (uint64_t step_count = queue_step_count_;
+       !co_await WaitWithTimeout(clock_, call, kQueuedCallTimeout);) {
+    if (std::exchange(step_count, queue_step_count_) == queue_step_count_) break;
+  }
   // After a failure the earlier messages count as lost too.
-  const bool is_answered = (co_await rpc_.Call(channel_, kBarrier, {}, kQueuedCallTimeout)).ok();
+  const bool is_answered = call.IsDone() && call.TakeResult().ok();
   if (is_answered) round_trip_ = clock_.Now() - send_time;
   drained_time_ = std::max(drained_time_, send_time);
   while (!unanswered_send_times_.empty() && unanswered_send_times_.front() <= send_time) {

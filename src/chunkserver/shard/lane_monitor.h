@@ -26,6 +26,10 @@ class LaneMonitor {
   Duration GetDelay(Instant now) const;
   // That of the last barrier if that is recent, or zero.
   Duration GetRoundTrip(Instant now) const;
+  // Call while an answer is overdue. RequestBarrier does so for barriers.
+  void SampleQueue(Instant now);
+  // Rises with each sample that finds a queue which has advanced.
+  uint64_t GetQueueStepCount() const { return queue_step_count_; }
 
  private:
   Task<> ExchangeBarrier(Instant send_time);
@@ -37,10 +41,13 @@ class LaneMonitor {
   Instant next_send_time_ = Instant::min();
   Instant drained_time_ = Instant::min();
   Duration round_trip_{};
+  uint64_t acknowledged_bytes_ = 0;  // At the last step.
+  uint64_t queue_step_count_ = 0;
+  Instant next_sample_time_ = Instant::min();
   TaskGroup barriers_;
 };
 
-// The lanes to one peer shard, with a monitor for each lane that carries appends.
+// The lanes to one peer shard, with a monitor for each.
 class MonitoredLanes {
  public:
   static constexpr std::array kAppendLanes = {Lane::kForeground, Lane::kBacklog, Lane::kBulk};
@@ -49,14 +56,15 @@ class MonitoredLanes {
       : lanes_(runtime.network, endpoint, WorkClass::kReplication),
         monitors_{LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kForeground)),
                   LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kBacklog)),
-                  LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kBulk))} {}
+                  LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kBulk)),
+                  LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kRepair))} {}
 
   const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_.GetChannel(lane); }
   LaneMonitor& GetMonitor(Lane lane) { return monitors_.at(static_cast<size_t>(lane)); }
 
  private:
   Lanes lanes_;
-  std::array<LaneMonitor, kAppendLanes.size()> monitors_;
+  std::array<LaneMonitor, kAppendLanes.size() + 1> monitors_;
 };
 
 // Shares one MonitoredLanes object for each endpoint among its users. The last user closes it.

@@ -12,6 +12,7 @@ Status RequestRelay::TranslateError(const Status& status) {
     case StatusCode::kOutOfRange:
     case StatusCode::kTooLarge:
     case StatusCode::kCorruptData:
+    case StatusCode::kOverloaded:
       return status;
     default:
       // A primary of an earlier release answers kInvalidArgument to the relayed methods.
@@ -19,11 +20,16 @@ Status RequestRelay::TranslateError(const Status& status) {
   }
 }
 
-std::shared_ptr<Channel> RequestRelay::GetChannel(const Endpoint& primary, Lane lane) {
+std::shared_ptr<CallMonitor> RequestRelay::GetMonitor(const Endpoint& primary, Lane lane,
+                                                      bool is_read) {
   CLEAT_COVER("request_relayed");
   idle_timer_.Start(kRelayDuration, [this] { lanes_.clear(); });
-  return lanes_.try_emplace(primary, context_.runtime.network, primary, WorkClass::kBacklog)
-      .first->second.GetChannel(lane);
+  std::shared_ptr<RequestLanes>& lanes = lanes_[primary];
+  if (!lanes) {
+    lanes = std::make_shared<RequestLanes>(context_.runtime, context_.rpc, primary,
+                                           /*allows_relay=*/false);
+  }
+  return {lanes, &lanes->GetMonitor(lane, is_read)};
 }
 
 }  // namespace cleat

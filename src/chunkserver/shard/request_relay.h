@@ -4,6 +4,8 @@
 
 #include "base/tuning.h"
 #include "chunkserver/shard/shard_context.h"
+#include "rpc/client_messages.h"
+#include "rpc/request_lanes.h"
 
 namespace cleat {
 
@@ -31,15 +33,30 @@ class RequestRelay {
       return;
     }
     const bool is_foreground = responder.GetChannel()->GetWorkClass() == WorkClass::kForeground;
-    auto call = context_.rpc.Call(GetChannel(primary, SelectLane(payload_bytes, is_foreground)),
-                                  GetRelayedMethod(method), std::move(request), kRelayDuration);
-    tasks_.Add(ForwardResponse(std::move(call), std::move(responder), std::move(reservation)));
+    uint64_t read_bytes = 0;
+    if constexpr (std::is_same_v<Response, ReadResponse>) read_bytes = request.body.range.length;
+    const Lane lane = SelectLane(payload_bytes + read_bytes, is_foreground);
+    std::shared_ptr<CallMonitor> monitor = GetMonitor(primary, lane, /*is_read=*/read_bytes > 0);
+    auto call = context_.rpc.Call(monitor->GetChannel(), GetRelayedMethod(method),
+                                  std::move(request), kNoTimeout);
+    tasks_.Add(ForwardResponse(std::move(call), std::move(monitor), std::move(responder),
+                               std::move(reservation)));
   }
 
  private:
+  // The client takes an open call for progress, so one that makes none fails.
   template <typename Response>
-  static Task<> ForwardResponse(Task<Result<Packet<Response>>> call, Responder responder,
-                                ByteBudget::Reservation reservation) {
+  Task<> ForwardResponse(Task<Result<Packet<Response>>> call, std::shared_ptr<CallMonitor> monitor,
+                         Responder responder, ByteBudget::Reservation reservation) {
+    const Instant start_time = context_.Now();
+    while (!co_await WaitWithTimeout(context_.runtime.clock, call, kCallProbeInterval)) {
+      const Instant now = context_.Now();
+      monitor->Poll(now);
+      if (responder.IsAbandoned() ||
+          now - std::max(start_time, monitor->GetProgressTime()) >= kUnusableServerTimeout) {
+        co_return responder.SendStatus(TranslateError(Status(StatusCode::kTimeout)));
+      }
+    }
     Result<Packet<Response>> response = co_await call;
     reservation.reset();
     if (response.ok()) {
@@ -51,11 +68,11 @@ class RequestRelay {
 
   // An error of the path between the two servers must not be final for the client.
   static Status TranslateError(const Status& status);
-  std::shared_ptr<Channel> GetChannel(const Endpoint& primary, Lane lane);
+  std::shared_ptr<CallMonitor> GetMonitor(const Endpoint& primary, Lane lane, bool is_read);
 
   ShardContext& context_;
   ByteBudget pending_requests_{kMaxQueueBytes};
-  std::map<Endpoint, Lanes> lanes_;
+  std::map<Endpoint, std::shared_ptr<RequestLanes>> lanes_;
   Timer idle_timer_;  // Closes `lanes_`.
   TaskGroup tasks_;
 };

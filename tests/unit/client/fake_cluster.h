@@ -41,6 +41,10 @@ class FakeClusterTest : public testing::Test {
   Task<Status> Write(ByteRange range, Duration timeout = kNoTimeout);
   // Answers the latest copy of a request.
   void Answer(RequestId request_id, const Status& status = {});
+  // The servers forget the copies that they hold, which the client then repeats.
+  void LoseWrites() {
+    for (ReceivedWrite& write : writes) write.responder = {};
+  }
   const ReceivedWrite& GetLatestCopy(RequestId request_id) const;
   // Returns the IDs of the copies that arrived since the previous call.
   std::vector<RequestId> TakeReceivedIds();

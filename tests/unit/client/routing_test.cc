@@ -128,15 +128,7 @@ TEST_F(RoutingTest, BacksOffInLongOutage) {
   TakeReceivedIds();
   simulation.RunFor(20s);
   EXPECT_THAT(route_requests.size(), testing::AllOf(testing::Ge(30), testing::Le(41)));
-  EXPECT_THAT(TakeReceivedIds().size(), testing::AllOf(testing::Ge(4), testing::Le(5)));
-}
-
-TEST_F(RoutingTest, AcceptsAnswerToEarlierCopy) {
-  Task<Status> write = Write({0, 10});
-  simulation.RunFor(2s);
-  ASSERT_EQ(writes.size(), 3);
-  writes[0].responder.SendStatus({});
-  EXPECT_LT(MeasureUntilSuccess(std::move(write)), 1ms);
+  EXPECT_THAT(TakeReceivedIds(), testing::IsEmpty());
 }
 
 TEST_F(RoutingTest, IdleVolumeSchedulesOnlyTheRevocationPoll) {

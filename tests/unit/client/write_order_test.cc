@@ -68,6 +68,8 @@ TEST_F(WriteOrderTest, HoldsWritesBeyondRequestSpan) {
 TEST_F(WriteOrderTest, TimedOutWriteIsRetriedAndKeepsItsPosition) {
   EXPECT_EQ(WaitForCode(Write({0, 10}, 50ms)), StatusCode::kTimeout);
   std::ignore = Write({5, 10});
+  DeliverMessages();
+  LoseWrites();
   simulation.RunFor(600ms);
   EXPECT_THAT(TakeReceivedIds(), ElementsAre(1, 2, 1, 2));
   EXPECT_THAT(GetLatestCopy(2).depends_on, ElementsAre(1));
@@ -120,7 +122,11 @@ class FullDiskTest : public WriteOrderTest {
  protected:
   FullDiskTest() {
     on_write = [this](const ReceivedWrite& write) {
-      if (!write.depends_on.empty()) return;  // It would wait at the primary.
+      // It would wait at the primary, and expire.
+      if (!write.depends_on.empty()) {
+        writes.back().responder = {};
+        return;
+      }
       const bool fits = !is_full || write.payload.empty();
       write.responder.SendStatus(fits ? Status() : Status(StatusCode::kNoSpace));
     };
@@ -208,6 +214,7 @@ TEST_F(WriteOrderTest, WriteThatTimesOutAtTheLimitIsNeverSent) {
   Task<Status> dropped = Write({kMiB, 1}, 10ms);
   Task<Status> queued = Write({kMiB, 1});
   EXPECT_EQ(WaitForCode(std::move(dropped)), StatusCode::kUnavailable);
+  LoseWrites();
   on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
   EXPECT_EQ(WaitForCode(std::move(queued)), StatusCode::kOk);
   EXPECT_THAT(TakeReceivedIds(), testing::Not(testing::Contains(dropped_id)));
@@ -221,6 +228,7 @@ TEST_F(WriteOrderTest, RetryThatTimesOutLeavesAQueuedWriteQueued) {
   const RequestId queued_id = volume->GetNextRequestId();
   Task<Status> queued = Write({kMiB, 1});
   EXPECT_EQ(WaitForCode(volume->Retry(queued_id, 10ms)), StatusCode::kTimeout);
+  LoseWrites();
   on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
   EXPECT_EQ(WaitForCode(std::move(queued)), StatusCode::kOk);
 }

@@ -157,7 +157,7 @@ TEST_F(SequencerTest, WriterEpochFromAnEarlierPrimaryHasAnUnknownOwner) {
 TEST_F(SequencerTest, WaitingRequestsAreBoundedAndExpire) {
   admission = Status(StatusCode::kUnavailable);
   for (RequestId id = 1; id <= 5; ++id) SubmitWrite(id, {id, 1});
-  EXPECT_THAT(results[5], ElementsAre(StatusCode::kUnavailable));
+  EXPECT_THAT(results[5], ElementsAre(StatusCode::kOverloaded));
   sequencer.ExpireWaiting();
   EXPECT_THAT(results[1], IsEmpty());
   sequencer.ExpireWaiting();

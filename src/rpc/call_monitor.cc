@@ -1,0 +1,31 @@
+#include "rpc/call_monitor.h"
+
+#include <algorithm>
+
+#include "base/tuning.h"
+
+namespace cleat {
+
+void CallMonitor::Poll(Instant now) {
+  if (now < next_poll_time_) return;
+  const TransferCounters sample = channel_->SampleTransfer();
+  if (now > next_poll_time_ + kUnusableServerTimeout ||
+      sample.received_bytes < transfer_.received_bytes ||
+      sample.acknowledged_bytes < transfer_.acknowledged_bytes) {
+    transfer_ = sample;  // The previous sample is old, or that of an earlier connection.
+  } else if (sample.received_bytes >= transfer_.received_bytes + kMinCallProgressBytes ||
+             sample.HasSentSince(transfer_.acknowledged_bytes)) {
+    transfer_ = sample;
+    progress_time_ = now;
+  }
+  next_poll_time_ = now + kCallProbeInterval;
+  probes_.Add(SendProbe(now));
+}
+
+Task<> CallMonitor::SendProbe(Instant send_time) {
+  if (!(co_await rpc_.FailLostCalls(channel_, kCallProbeTimeout)).ok()) co_return;
+  confirmed_probe_time_ = std::max(confirmed_probe_time_, send_time);
+  progress_time_ = clock_.Now();
+}
+
+}  // namespace cleat

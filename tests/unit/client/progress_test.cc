@@ -1,0 +1,75 @@
+#include <gmock/gmock.h>
+
+#include "unit/client/fake_cluster.h"
+
+namespace cleat {
+namespace {
+
+class ProgressTest : public FakeClusterTest {
+ protected:
+  void SetUp() override { OpenVolume(); }
+
+  bool IsPrimaryReported() const {
+    return std::ranges::any_of(route_requests, [](const proto::GetRoutesRequest& request) {
+      return !request.unanswered_chunks().empty();
+    });
+  }
+};
+
+TEST_F(ProgressTest, HeldWriteIsSentOnceAndReportedLate) {
+  Task<Status> write = Write({0, 10});
+  simulation.RunFor(kHeldWriteTimeout);
+  EXPECT_FALSE(IsPrimaryReported());
+  simulation.RunFor(1s);
+  EXPECT_TRUE(IsPrimaryReported());
+  ASSERT_EQ(writes.size(), 1);
+  Answer(1);
+  EXPECT_TRUE(write.TakeResult().ok());
+}
+
+TEST_F(ProgressTest, WriteThatIsAlwaysLostIsRepeatedAndReported) {
+  on_write = [this](const ReceivedWrite&) { LoseWrites(); };
+  const Task<Status> write = Write({0, 10});
+  simulation.RunFor(kUnusableServerTimeout + 200ms);
+  EXPECT_GE(writes.size(), 4);
+  EXPECT_TRUE(IsPrimaryReported());
+}
+
+TEST_F(ProgressTest, OnlyRefusalsWithoutOverloadAreReported) {
+  StatusCode code = StatusCode::kOverloaded;
+  on_write = [&](const ReceivedWrite& write) { write.responder.SendStatus(Status(code)); };
+  const Task<Status> write = Write({0, 10});
+  simulation.RunFor(20s);
+  EXPECT_FALSE(IsPrimaryReported());
+  code = StatusCode::kUnavailable;
+  simulation.RunFor(kUnusableServerTimeout + 500ms);
+  EXPECT_TRUE(IsPrimaryReported());
+}
+
+TEST_F(ProgressTest, WritesOnASlowLinkAreSentOnce) {
+  simulation.GetNetwork().GetOptions().transfer_time_per_kib = 10ms;
+  on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
+  for (uint64_t index = 0; index < 3; ++index) std::ignore = Write({index * kMiB, 128 * kKiB});
+  EXPECT_TRUE(simulation.RunUntilDone(Write({kChunkBytes, 128 * kKiB})).ok());
+  EXPECT_GT(simulation.GetTime(), 2 * kUnusableServerTimeout);
+  simulation.RunFor(10s);
+  EXPECT_EQ(writes.size(), 4);
+  EXPECT_FALSE(IsPrimaryReported());
+}
+
+TEST_F(ProgressTest, ServerLearnsThatAReadHasTimedOut) {
+  std::vector<Responder> responders;
+  on_read = [&](const ReadRequest&, const Responder& responder) {
+    responders.push_back(responder);
+  };
+  const Task<Result<Buffer>> abandoned = volume->Read({0, 10}, 100ms);
+  const Task<Result<Buffer>> awaited = volume->Read({0, 10});
+  simulation.RunFor(20s);
+  ASSERT_EQ(responders.size(), 2);
+  EXPECT_TRUE(responders[0].IsAbandoned());
+  EXPECT_FALSE(responders[1].IsAbandoned());
+  EXPECT_FALSE(IsPrimaryReported());
+}
+
+}  // namespace
+}  // namespace cleat
