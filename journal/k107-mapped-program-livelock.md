@@ -7,6 +7,9 @@
 **Cause.** A lease renewal that takes over 165 ms leaves less than `kMinLeaseForPages`, so `PageWatchdog` drops each page after 2 ms. An instruction
 that needs two pages never has both.
 
-**State.** Open, and no fix was tried.
+**Fix.** While renewals are that slow, the mount keeps copies of up to 64 MiB of the pages that it has loaded. A thread that has waited for a renewal may
+load them again for 2 ms without another. Longer-lived pages would have been simpler, but would be stale for longer after a fence.
 
-**Test.** `test_mapped_program_livelocks_under_volume_limit`, an expected failure.
+**Cost.** A page can outlast such a renewal by 4 ms instead of 2. The program ends, but runs for only about 2 ms after each renewal.
+
+**Test.** `test_mapped_program_livelocks_under_volume_limit`.

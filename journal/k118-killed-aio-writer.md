@@ -7,9 +7,8 @@
 **Cause.** The signal ends the pinning of the buffer, and the kernel sends the pinned part. It cannot withdraw a background
 request.
 
-**Fix.** A writer's mount turns `FUSE_ASYNC_DIO` off, so the kernel withdraws the request. In principle the mount could still read
-it in the instant between its queueing and its withdrawal, as for `pwrite`. No test has shown that, and the request does not say
-that it is a part.
+**Fix.** A writer's mount turns `FUSE_ASYNC_DIO` off, so the kernel withdraws the request. The mount could still read
+it between its queueing and its withdrawal, which [K160](k160-killed-pwrite.md) showed and fixed.
 
 **Cost.** Linux AIO on the writer completes within `io_submit`, so one thread has one read in flight. The rate was not measured.
 

@@ -9,8 +9,19 @@ frozen or killed.
 
 **Fix.** The watchdog drops all pages whenever 64 MiB have been loaded.
 
-**Open.** With both processes stopped, [nothing makes the kernel ask](filesystem-lease.md). Only refusing every mapping would
-close that, which ends SQLite's WAL mode and running programs.
+**Open.** With both processes stopped, [nothing makes the kernel ask](filesystem-lease.md): a load from a mapped page does not enter the kernel at all.
+So either no page is mapped, or something outlives both processes.
+
+| Attempt | Result |
+| --- | --- |
+| Refusing every read for the page cache, as a reader does | SQLite in WAL mode died with `SIGBUS` |
+| A notification that the kernel sends itself: an io_uring write linked to a timeout, in a test program | It never ran after `SIGSTOP` or `SIGKILL`, with or without `SQPOLL` |
+
+A third process would be frozen or killed with the same control group. An independent test (model-run) found that `umount -f` also leaves the pages
+on Linux 7.3, where no notification has an effect after the abort.
+
+Raising the sizes whenever the lease lapses, against the false end of file, has the [faults measured for K14](k14-reader-end-of-file.md), and
+would move appends too.
 
 **Cost.** A mapping whose working set exceeds 64 MiB reads its pages again.
 

@@ -1,12 +1,26 @@
-# K15: a long `writev` tears a page, and directory locks are local (open)
+# K15: a long `writev` tore a page, and directory locks are local (partly fixed)
 
 **Found by** the project's manual.
 
-**Cause.** A FUSE request holds 256 memory pages, and each buffer takes at least one, so the kernel splits the call. FUSE has no lock
-operation for directories.
+**Symptom.** 966 of 2,000 reads saw a torn page beside a `pwritev` of 512 buffers. Two mounts held one exclusive lock on a directory.
 
-**Why it is open.** A request does not give its call's length or number of buffers, so the first part looks like a complete short write.
-Holding it back would delay every such write, and its reply must precede the second part. A larger request needs the sysctl
-`fs.fuse.max_pages_limit` and a newer libfuse. The mount never hears of a lock on a directory. None of these was built.
+**Cause.** A FUSE request holds 256 memory pages, and each buffer takes at least one, so `fuse_direct_io` splits the call. The first part looks like
+a complete short write, and with `O_DSYNC` must be durable before the second is sent. So the protocol alone allows no fix.
 
-**Test.** `test_vectored_write_tears_page` is expected to fail.
+**Fix.** For a request that could start a page, the mount reads `/proc/TID/syscall`. If that is a `writev` of exactly one page at this offset, it
+reads the page with `process_vm_readv` and writes it whole. The later parts then change nothing, so no state spans requests.
+
+| Rejected | Why |
+| --- | --- |
+| Refusing the call | A logger whose lines happen to fill a page would get an error |
+| Holding the first part back | If the rest never comes, a killed caller needs it dropped, and one with a bad buffer needs it stored |
+| Counting the request's pages through `splice` | The kernel copies user pages into full pipe buffers |
+| `fs.fuse.max_pages_limit` | A setting of the whole machine, which Linux 6.1 and 6.12 lack |
+
+**Open.** The mount cannot see the buffers of AIO, io_uring or `splice`, the offset of an append, or a caller that it may not trace. And
+`fuse_dir_operations` has neither `flock` nor `lock`, so the kernel grants a directory's lock without a request. Refusing it would mean refusing `opendir`.
+
+**Cost.** One read of `/proc` for each aligned write of under 16 KiB, and a wait until its caller sleeps.
+
+**Tests.** `test_vectored_write_tears_page` and `test_vectored_write_changes_only_its_range`. `test_directory_lock_is_local`, which was the second
+half of the former, is expected to fail.

@@ -9,10 +9,17 @@ failed that page's read. Three waits each had the whole timeout.
 
 **Fix.** The watchdog drops overwritten pages, and replies when it has. The waits share one deadline.
 
-**Open.** Whichever process waits for a page holds `/dev/fuse` open, so killing both can still need `umount -f`. `FUSE_INTERRUPT`
-is still ignored.
+The watchdog drops only the ranges that were loaded, so a new fault on a paused mount blocks none of its threads, where it blocked 42.
 
-**Cost.** A write to a file with cached pages waits for the watchdog.
+A waiting call now ends if its caller is killed. `FUSE_INTERRUPT` does not say whether a signal is fatal, and comes only for the first, while
+PostgreSQL takes `EINTR` from `fsync` for a failure. So after one, the mount looks for `SIGKILL` in `/proc` every 100 ms. A change that has been applied
+is reported as a success, which nobody sees, so that the kernel's size stays right.
 
-**Tests.** `test_killed_mount_never_exits` and `test_mount_exceeds_termination_timeout`. `test_killed_watchdog_hangs_mount` is
-expected to fail.
+**Open.** The watchdog still waits for a locked page of an `-shm` file, whose pages the mount does not all know, and for one that was evicted and is
+loaded again. In Linux 6.1 and 6.12 that wait cannot be killed and holds `/dev/fuse` open, so killing both processes can still need `umount -f`. On the
+7.3 kernel of the last tests, the wait was killable, and the hang did not show even without the fix.
+
+**Cost.** A write to a file with cached pages waits for the watchdog. Each waiting request has a timer.
+
+**Tests.** `test_killed_mount_never_exits`, `test_mount_exceeds_termination_timeout`, `test_only_a_fatal_signal_ends_a_waiting_call` and
+`test_killed_watchdog_hangs_mount`, whose `db-shm` variant may fail.

@@ -1,5 +1,6 @@
 # Programs that the tests start.
-set(programs exit_with_open_volume fork_beside_connect fork_beside_many_connects kill_during_write
+set(programs kill_during_page_fault
+             exit_with_open_volume fork_beside_connect fork_beside_many_connects kill_during_write
              poll_file_size read_after_append read_after_truncation submit_pages_under_memory_limit
              submit_under_memory_limit)
 foreach(program ${programs})

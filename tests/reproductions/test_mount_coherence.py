@@ -265,28 +265,34 @@ def try_lock(path):
 
 
 def test_vectored_write_tears_page():
-    """K15: pwritev writes one page from 512 buffers while a reader reads it. Two mounts also lock
-    one directory. Control: 128 buffers, and a file."""
+    """K15: pwritev writes one page from 512 buffers while a reader reads it. Control: 128
+    buffers."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    write_and_sync(writer_path / "page", b"x" * 16384)
+    writer = start_python(VECTORED_WRITE_SOURCE, writer_path / "page", 128 if IS_CONTROL else 512)
+    writer.stdout.readline()
+    reader = os.open(reader_path / "page", os.O_RDONLY)
+    torn_count = sum(len(set(os.pread(reader, 16384, 0))) > 1 for _ in range(2000))
+    assert writer.poll() is None, "pwritev failed"
+    check_outcome(torn_count == 0, f"expected 0 torn pages in 2000 reads, got {torn_count}")
+
+
+def test_directory_lock_is_local():
+    """K15: two mounts lock one directory. Control: a file."""
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
     reader_path, _ = start_mount(cluster, "reader", "--read-only")
     (writer_path / "directory").mkdir()
-    write_and_sync(writer_path / "page", b"x" * 16384)
-    start_python(
-        VECTORED_WRITE_SOURCE, writer_path / "page", 128 if IS_CONTROL else 512
-    ).stdout.readline()
-    reader = os.open(reader_path / "page", os.O_RDONLY)
-    torn_count = sum(len(set(os.pread(reader, 16384, 0))) > 1 for _ in range(2000))
+    write_and_sync(writer_path / "file", b"x")
     holder_count = sum(
-        try_lock(path / ("page" if IS_CONTROL else "directory"))
+        try_lock(path / ("file" if IS_CONTROL else "directory"))
         for path in (writer_path, reader_path)
     )
-    summary = (
-        "expected 0 torn pages in 2000 reads and 1 holder of an exclusive lock, got"
-        f" {torn_count} and {holder_count}"
-    )
-    check_outcome(torn_count == 0 and holder_count == 1, summary)
+    check_outcome(holder_count == 1, f"expected 1 holder of an exclusive lock, got {holder_count}")
 
 
 TRUNCATION_SOURCE = """

@@ -193,6 +193,37 @@ def test_killed_writer_tears_page():
     check_outcome(torn_count == 0, summary)
 
 
+LOCK_SOURCE = """
+import fcntl, sys
+with open(sys.argv[1], "w") as file:
+    while True:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+"""
+
+
+def test_killed_pwrite_tears_page():
+    """K160: a process is killed during a pwrite of one page, whose buffer needs a major page fault,
+    while lock requests keep the mount busy. Control: it reads the buffer first."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    cluster.config.write_text(cluster.config.read_text().replace("polling = false\n", ""))
+    path, _ = start_mount(cluster, "data")
+    program = get_program("kill_during_page_fault")
+    for index in range(2):
+        start_python(LOCK_SOURCE, path / f"lock-{index}")
+    processes = [
+        subprocess.Popen(
+            [program, path / f"table-{index}", "20", str(int(IS_CONTROL)), "/var/tmp"],
+            stdout=subprocess.PIPE,
+        )
+        for index in range(3)
+    ]
+    counts = [process.communicate()[0].split() for process in processes]
+    torn_count, kill_count = (sum(int(row[index]) for row in counts) for index in range(2))
+    summary = f"expected no torn page, got {torn_count} in {kill_count} kills"
+    check_outcome(torn_count == 0, summary)
+
+
 OVERSIZED_WRITE_SOURCE = """
 import os, sys
 os.setgid(65534); os.setuid(65534)

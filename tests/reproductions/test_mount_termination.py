@@ -74,19 +74,25 @@ print(mapping[0])
 """
 
 
-def test_killed_watchdog_hangs_mount():
-    """K33: a page fault waits for a paused mount, and the watchdog and the mount are killed.
-    Control: only the mount."""
+@pytest.mark.parametrize("file_name", ["table", "db-shm"])
+def test_killed_watchdog_hangs_mount(file_name):
+    """K33: a page fault waits for a paused mount, and the watchdog and the mount are killed. The
+    hang needs a kernel whose notifications cannot be killed. Control: only the mount is killed."""
     cluster = start_cluster()
     create_file_system(cluster)
     path, mount = start_mount(cluster, "data")
-    write_and_sync(path / "table", os.urandom(4 * MIB))
-    client = start_python(PAGE_FAULT_SOURCE, path / "table")
+    write_and_sync(path / file_name, os.urandom(MIB), 3 * MIB)
+    client = start_python(PAGE_FAULT_SOURCE, path / file_name)
     client.stdout.readline()
     watchdog_pid = get_watchdog_pid(mount)
     pause_processes([mount.pid])
     print(file=client.stdin)
     time.sleep(1)
+    if file_name == "table" and not IS_CONTROL:
+        check_outcome(
+            poll_until(lambda: "D" not in get_thread_states(watchdog_pid), 15),
+            "expected no thread of the watchdog to wait for a page that was never loaded",
+        )
     if not IS_CONTROL:
         os.kill(watchdog_pid, signal.SIGKILL)
         time.sleep(0.2)

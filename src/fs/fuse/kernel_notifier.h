@@ -36,10 +36,10 @@ class KernelNotifier {
   // Waits for the notification in progress, which may need replies. Later ones fail with EIO.
   Task<> StopNotifications();
   bool IsStopped() const { return is_stopped_; }
-
- private:
+  // For a call that may wait for a page.
   Task<Errno> RunInThread(Callback<> notify);
 
+ private:
   fuse_session* const session_;
   Executor& executor_;
   const WatchdogProcess* watchdog_;  // Null once it has ended.

@@ -64,7 +64,7 @@ void ConfigureConnection(fuse_conn_info* connection, bool is_writer) {
   // A thread then locks pages only for the one fill that it waits for, which PageInvalidator knows.
   connection->want &= ~static_cast<unsigned>(FUSE_CAP_ASYNC_READ);
   // A caller that is killed while the kernel pins its buffer leaves a request for a part of its
-  // write. The kernel withdraws that request only if it is synchronous.
+  // write. CompletePage can inspect the caller only if that request is synchronous.
   if (is_writer) connection->want &= ~static_cast<unsigned>(FUSE_CAP_ASYNC_DIO);
   connection->max_background = kMaxBackgroundRequests;
 }

@@ -9,7 +9,8 @@ constexpr Duration kLeaseCheckInterval = 10ms;
 
 }  // namespace
 
-void PageInvalidator::RecordOpen(InodeNumber number) {
+void PageInvalidator::RecordOpen(InodeNumber number, bool is_cached) {
+  open_inodes_[number].is_cached |= is_cached;
   if (open_inodes_[number].handle_count++ == 0) watchdog_->Send({kOpen, number});
   if (!lease_keeper_.IsRunning()) lease_keeper_ = KeepLease();
 }
@@ -27,20 +28,37 @@ Errno PageInvalidator::RecordPages(InodeNumber number, ByteRange range) {
   if (inode == open_inodes_.end() || range.end() == 0) return 0;
   inode->second.has_pages = true;
   lease_.RenewIfDue();
-  return watchdog_->Send({kPages, number, range, lease_.GetExpiryTime()}) ? 0 : EIO;
+  const auto kind = inode->second.is_cached ? kPagesToEnd : kPages;
+  return watchdog_->Send({kind, number, range, lease_.GetExpiryTime()}) ? 0 : EIO;
 }
 
 // The pages are locked until the reply, so the watchdog cannot drop them too early.
-Task<ReadResult> PageInvalidator::TrackFill(InodeNumber number, ByteRange range,
-                                            Task<ReadResult> read) {
+Task<ReadResult> PageInvalidator::ReadPages(InodeNumber number, ByteRange range, pid_t thread_id) {
   // An overwrite during the read must drop its pages.
   if (const auto inode = open_inodes_.find(number); inode != open_inodes_.end()) {
     inode->second.has_pages = true;
   }
   lease_.RenewIfDue();
-  ReadResult result = co_await read;
+  if (const Errno error = co_await file_system_.Refresh()) co_return {error};
+  const Inode* inode = file_system_.GetMetadata().FindInode(number);
+  if (inode == nullptr) co_return {ESTALE};
+  const Attributes attributes = inode->attributes;
+  std::erase_if(refill_deadlines_,
+                [this](const auto& entry) { return entry.second <= clock_.Now(); });
+  if (refill_deadlines_.contains(thread_id)) {
+    if (const std::optional<Buffer> data = refill_cache_.FindPages(number, attributes, range)) {
+      co_return {RecordPages(number, range), *data};
+    }
+  }
+  ReadResult result = co_await file_system_.Read(number, range);
   if (result.error == 0) result.error = co_await lease_.Confirm();
   if (result.error == 0) result.error = RecordPages(number, range);
+  if (lease_.GetRemainingTime() > 2 * kMinLeaseForPages) {
+    refill_cache_.RemoveAllPages();
+  } else if (result.error == 0) {
+    refill_cache_.AddPages(number, attributes, range, result.data);
+    refill_deadlines_[thread_id] = clock_.Now() + kMinPageLifetime;
+  }
   co_return result;
 }
 

@@ -4,6 +4,7 @@
 
 #include "fs/cache_lease.h"
 #include "fs/fuse/kernel_notifier.h"
+#include "fs/fuse/refill_cache.h"
 #include "fs/fuse/watchdog_process.h"
 
 namespace cleat::cleatfs {
@@ -22,13 +23,14 @@ class PageInvalidator {
         file_system_(file_system),
         lease_(lease) {}
 
-  void RecordOpen(InodeNumber number);
+  // If `is_cached`, a write creates pages before the mount learns of it.
+  void RecordOpen(InodeNumber number, bool is_cached);
   void RecordRelease(InodeNumber number);
-  // The open inode may have pages below the end of `range` from now on, of which those in `range`
-  // are new. Fails if the watchdog has ended.
+  // The open inode may have new pages in `range` from now on, and a cached one also before it.
+  // Fails if the watchdog has ended.
   Errno RecordPages(InodeNumber number, ByteRange range);
-  // Returns the result of `read`, which is for the pages of `range` of an open inode.
-  Task<ReadResult> TrackFill(InodeNumber number, ByteRange range, Task<ReadResult> read);
+  // Reads `range` of an open inode for the page cache.
+  Task<ReadResult> ReadPages(InodeNumber number, ByteRange range, pid_t thread_id);
   Task<Errno> DropOverwrittenPages(InodeNumber number, ByteRange range);
   // For when the watchdog has ended.
   Task<> DropAllPages();
@@ -37,6 +39,7 @@ class PageInvalidator {
   struct OpenInode {
     size_t handle_count = 0;
     bool has_pages = false;
+    bool is_cached = false;
   };
 
   Task<> KeepLease();
@@ -47,6 +50,10 @@ class PageInvalidator {
   FileSystem& file_system_;
   CacheLease& lease_;
   std::map<InodeNumber, OpenInode> open_inodes_;
+  // While renewals are too slow for pages to last, a thread that has waited for one may briefly
+  // load its earlier pages without another. Otherwise it would never have two at once.
+  RefillCache refill_cache_;
+  std::map<pid_t, Instant> refill_deadlines_;  // By thread ID.
   Task<> lease_keeper_;
 };
 

@@ -19,12 +19,8 @@
 namespace cleat::cleatfs {
 namespace {
 
-// Pages are dropped when less of the lease remains.
-constexpr Duration kMinLeaseForPages = 60ms;
 // Pages are also dropped once this many have been loaded, so that a drop takes less than that.
 constexpr uint64_t kMaxLoadedBytes = 64 * kMiB;
-// A read that took longer than the lease has this long to use its pages.
-constexpr Duration kMinPageLifetime = 2ms;
 // A notification that runs for this long is probably waiting for a locked page.
 constexpr Duration kBlockedNotificationTime = 1ms;
 // A negative offset.
@@ -32,6 +28,8 @@ constexpr ByteRange kOnlyAttributes = {UINT64_MAX, 0};
 // Lets the calls that have already checked an inode's attributes read its size.
 constexpr Duration kSizeRaiseDelay = 50ms;
 constexpr uint64_t kPartCount = 16;
+// Each range takes a thread. Beyond this many, a new one is merged with its inode's last.
+constexpr size_t kMaxRangeCount = 32;
 // The kernel reads a request only into a buffer that holds the largest write, and its headers.
 constexpr size_t kMaxRequestPageCount = 257;
 
@@ -77,12 +75,14 @@ class PageWatchdog {
         break;
       case kRelease:
         open_inodes_.erase(message.inode);
-        end_offsets_.erase(message.inode);
+        page_ranges_.erase(message.inode);
         break;
       case kPages:
+      case kPagesToEnd:
         if (loaded_bytes_ >= kMaxLoadedBytes) DropAllPages();
         loaded_bytes_ += message.range.length;
-        end_offsets_[message.inode] = std::max(end_offsets_[message.inode], message.range.end());
+        AddPageRange(message.inode,
+                     message.kind == kPages ? message.range : ByteRange{0, message.range.end()});
         [[fallthrough]];
       case kLease:
         ScheduleDrop(message.lease_expiry_time);
@@ -94,6 +94,21 @@ class PageWatchdog {
         RevokeOpenFiles();
         break;
     }
+  }
+
+  // A notification cannot be killed while it waits for a locked page, and keeps the connection
+  // open. So it should cover no page whose read a paused mount has yet to receive.
+  void AddPageRange(InodeNumber inode, ByteRange range) {
+    std::vector<ByteRange>& ranges = page_ranges_[inode];
+    auto other = std::ranges::find_if(ranges, [range](ByteRange candidate) {
+      return candidate.offset <= range.end() && range.offset <= candidate.end();
+    });
+    if (other == ranges.end()) {
+      if (ranges.empty() || range_count_++ < kMaxRangeCount) return ranges.push_back(range);
+      --other;
+    }
+    *other = ByteRange::FromBounds(std::min(other->offset, range.offset),
+                                   std::max(other->end(), range.end()));
   }
 
   void ScheduleDrop(Instant lease_expiry_time) {
@@ -127,8 +142,11 @@ class PageWatchdog {
 
   void DropAllPages() {
     loaded_bytes_ = 0;
-    for (const auto& [inode, end_offset] : std::exchange(end_offsets_, {})) {
-      drops_.Add(DropPages(inode, {0, AlignUp(end_offset, page_bytes_)}));
+    range_count_ = 0;
+    for (const auto& [inode, ranges] : std::exchange(page_ranges_, {})) {
+      for (const ByteRange& range : ranges) {
+        drops_.Add(DropPages(inode, {range.offset, AlignUp(range.length, page_bytes_)}));
+      }
     }
   }
 
@@ -189,8 +207,9 @@ class PageWatchdog {
   IoThread& thread_;
   Clock& clock_ = thread_.GetRuntime().clock;
   const uint64_t page_bytes_ = getpagesize();
-  std::map<InodeNumber, uint64_t> end_offsets_;  // Of the inodes that may have pages.
-  uint64_t loaded_bytes_ = 0;                    // Since the last drop of all pages.
+  std::map<InodeNumber, std::vector<ByteRange>> page_ranges_;  // Those that may have pages.
+  size_t range_count_ = 0;
+  uint64_t loaded_bytes_ = 0;  // Since the last drop of all pages.
   std::set<InodeNumber> open_inodes_;
   Timer lease_timer_{clock_};
   size_t notification_count_ = 0;

@@ -50,6 +50,7 @@ RequestHandler::RequestHandler(fuse_session* session, IoThread& thread,
                                Writer* writer, const WatchdogProcess* watchdog)
     : session_(session),
       executor_(thread.GetRuntime().executor),
+      clock_(thread.GetRuntime().clock),
       file_system_(file_system),
       writer_(writer),
       notifier_(session, thread.GetRuntime().executor, watchdog),
@@ -107,15 +108,15 @@ void RequestHandler::RevokeIfLate(InodeNumber number, Duration timeout) {
   fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);  // Only the attributes.
 }
 
-Task<Errno> RequestHandler::Refresh() {
+Task<Errno> RequestHandler::Refresh(fuse_req_t request) {
   if (writer_ != nullptr) {
-    if (const Errno error = co_await lease_.Confirm()) co_return error;
+    if (const Errno error = co_await CancelIfKilled(request, lease_.Confirm())) co_return error;
   }
-  co_return co_await file_system_.Refresh();
+  co_return co_await CancelIfKilled(request, file_system_.Refresh());
 }
 
-Task<Errno> RequestHandler::RefreshInode(InodeNumber number) {
-  if (const Errno error = co_await Refresh()) co_return error;
+Task<Errno> RequestHandler::RefreshInode(fuse_req_t request, InodeNumber number) {
+  if (const Errno error = co_await Refresh(request)) co_return error;
   const Inode* inode = GetMetadata().FindInode(number);
   if (inode == nullptr) co_return ESTALE;
   // The kernel resolves ".." by itself, after it has asked for the directory's attributes.
@@ -123,10 +124,13 @@ Task<Errno> RequestHandler::RefreshInode(InodeNumber number) {
   co_return known != known_directories_.end() && known->second.parent != inode->parent ? ESTALE : 0;
 }
 
-Task<Errno> RequestHandler::FinishChange(InodeNumber number, Task<Errno> change) {
+Task<Errno> RequestHandler::FinishChange(fuse_req_t request, InodeNumber number,
+                                         Task<Errno> change) {
   const Errno error = co_await change;
   if (error != 0 || write_mode_ == WriteMode::kBehind) co_return error;
-  co_return co_await writer_->Sync(number);
+  const Task<Errno> sync = writer_->Sync(number);
+  if (!co_await WaitUnlessKilled(request, sync)) co_return 0;
+  co_return co_await sync;
 }
 
 InodeNumber RequestHandler::FindEntry(fuse_req_t request, const EntryName& entry) const {
@@ -166,7 +170,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
 
 Task<Errno> RequestHandler::LookUp(fuse_req_t request, EntryName entry) {
   if (entry.name.size() > kMaxNameBytes && FindEntry(request, entry) == 0) co_return ENAMETOOLONG;
-  if (const Errno error = co_await Refresh()) co_return error;
+  if (const Errno error = co_await Refresh(request)) co_return error;
   // The caller may hold a lock of the directory that a reload needs, so this must not wait for one.
   // The kernel asks for the attributes again before it uses them.
   co_await size_notifier_.WaitForEmptyReads(FindEntry(request, entry));
@@ -184,22 +188,26 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
 }
 
 Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number) {
-  if (const Errno error = co_await RefreshInode(number)) co_return error;
+  if (const Errno error = co_await RefreshInode(request, number)) co_return error;
   if (const Errno error =
           co_await size_notifier_.PrepareAttributeReply(number, GetThreadId(request))) {
     co_return error;
   }
-  if (GetMetadata().FindInode(number) == nullptr) co_return ESTALE;
+  co_return ReplyWithAttributes(request, number);
+}
+
+Errno RequestHandler::ReplyWithAttributes(fuse_req_t request, InodeNumber number) {
+  if (GetMetadata().FindInode(number) == nullptr) return ESTALE;
   const struct stat attributes = MakeStat(GetMetadata(), number);
   size_notifier_.RecordAttributeReply(number, attributes);
   const Duration timeout = GetCacheTimeout();
   fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(timeout));
   RevokeIfLate(number, timeout);
-  co_return kReplied;
+  return kReplied;
 }
 
 Task<Errno> RequestHandler::ReadLink(fuse_req_t request, InodeNumber number) {
-  if (const Errno error = co_await RefreshInode(number)) co_return error;
+  if (const Errno error = co_await RefreshInode(request, number)) co_return error;
   fuse_reply_readlink(request, GetMetadata().FindInode(number)->symlink_target.c_str());
   co_return kReplied;
 }
@@ -215,7 +223,7 @@ Task<Errno> RequestHandler::ReadDirectory(fuse_req_t request, InodeNumber number
                                           size_t first_index, size_t max_bytes) {
   const bool needs_listing = first_index == 0 || !listings_.contains(handle);
   if (needs_listing || writer_ != nullptr) {
-    if (const Errno error = co_await RefreshInode(number)) co_return error;
+    if (const Errno error = co_await RefreshInode(request, number)) co_return error;
   }
   if (needs_listing) {
     const Inode& directory = *GetMetadata().FindInode(number);
@@ -247,7 +255,7 @@ Task<Errno> RequestHandler::ReleaseDirectory(fuse_req_t /*request*/, FileHandle 
 }
 
 Task<Errno> RequestHandler::GetUsage(fuse_req_t request) {
-  if (const Errno error = co_await Refresh()) co_return error;
+  if (const Errno error = co_await Refresh(request)) co_return error;
   const Usage usage = co_await file_system_.GetUsage();
   const struct statvfs reply = {.f_bsize = kBlockBytes,
                                 .f_frsize = kBlockBytes,
@@ -265,38 +273,39 @@ Task<Errno> RequestHandler::Create(fuse_req_t request, EntryName entry, uint32_t
                                    std::string target, std::optional<fuse_file_info> file) {
   const fuse_ctx& caller = *fuse_req_ctx(request);
   const NewInode inode{mode, caller.uid, caller.gid, std::move(target)};
-  if (const Errno error = co_await FinishChange(entry.directory, writer_->Create(entry, inode))) {
+  if (const Errno error =
+          co_await FinishChange(request, entry.directory, writer_->Create(entry, inode))) {
     co_return error;
   }
   co_return ReplyWithEntry(request, entry, file);
 }
 
 Task<Errno> RequestHandler::Link(fuse_req_t request, EntryName entry, InodeNumber number) {
-  if (const Errno error = co_await FinishChange(number, writer_->Link(entry, number))) {
+  if (const Errno error = co_await FinishChange(request, number, writer_->Link(entry, number))) {
     co_return error;
   }
   co_return ReplyWithEntry(request, entry);
 }
 
-Task<Errno> RequestHandler::Remove(fuse_req_t /*request*/, const EntryName& entry,
-                                   bool is_directory) {
-  return FinishChange(entry.directory, writer_->Remove(entry, is_directory));
+Task<Errno> RequestHandler::Remove(fuse_req_t request, const EntryName& entry, bool is_directory) {
+  return FinishChange(request, entry.directory, writer_->Remove(entry, is_directory));
 }
 
-Task<Errno> RequestHandler::Rename(fuse_req_t /*request*/, const EntryName& source,
+Task<Errno> RequestHandler::Rename(fuse_req_t request, const EntryName& source,
                                    const EntryName& target, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE) return MakeCompletedTask(EINVAL);
-  return FinishChange(source.directory,
+  return FinishChange(request, source.directory,
                       writer_->Rename(source, target, /*may_replace=*/flags == 0));
 }
 
 Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber number,
                                              AttributeChanges changes) {
-  if (const Errno error =
-          co_await FinishChange(number, writer_->ChangeAttributes(number, changes))) {
+  if (const Errno error = co_await FinishChange(
+          request, number, CancelIfKilled(request, writer_->ChangeAttributes(number, changes)))) {
     co_return error;
   }
-  co_return co_await GetAttributes(request, number);
+  if (const Errno error = co_await Refresh(request); error != 0 && error != EINTR) co_return error;
+  co_return ReplyWithAttributes(request, number);
 }
 
 }  // namespace cleat::cleatfs

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "fs/fuse/calling_thread.h"
 #include "fs/fuse/page_invalidator.h"
 #include "fs/fuse/size_notifier.h"
 #include "fs/lock_table.h"
@@ -60,6 +61,8 @@ class RequestHandler {
   static constexpr Errno kReplyWithSuccess = 0;
   // The handler has sent the reply. Any other result is sent as the reply.
   static constexpr Errno kReplied = -1;
+  // The kernel reports only the first signal of a request.
+  static constexpr Duration kKillCheckInterval = 100ms;
 
   struct ListedEntry {
     std::string name;
@@ -122,7 +125,10 @@ class RequestHandler {
   void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
   bool IsSizeCheckedByKernel(int open_flags) const;
   void ReleaseHandle(InodeNumber number, FileHandle handle);
-  Task<Errno> StoreWrite(InodeNumber number, uint64_t offset, Buffer data);
+  // The kernel sends only a part of a page if the caller is killed meanwhile, or has many buffers.
+  // Fails in the first case, and replaces `data` with the whole page in the second.
+  Task<Errno> CompletePage(fuse_req_t request, uint64_t offset, Buffer& data);
+  Task<Errno> StoreWrite(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
   // Locks (request_handler_locks.cc).
@@ -132,18 +138,38 @@ class RequestHandler {
   // Each close(2) sends this, which releases the process's fcntl(2) locks.
   Task<Errno> Flush(fuse_req_t request, InodeNumber number, FileHandle handle, uint64_t lock_owner);
 
+  // Waits for `task`. Returns false instead if the caller has been killed, which the kernel does
+  // not release without a reply. Other signals end no wait, as on a local file system.
+  template <typename T>
+  Task<bool> WaitUnlessKilled(fuse_req_t request, const Task<T>& task) {
+    while (!co_await WaitWithTimeout(clock_, task, kKillCheckInterval)) {
+      if (fuse_req_interrupted(request) != 0 && IsThreadKilled(GetThreadId(request)))
+        co_return false;
+    }
+    co_return true;
+  }
+  // Returns the result of `task`, or cancels it and returns EINTR.
+  template <typename T>
+  Task<T> CancelIfKilled(fuse_req_t request, Task<T> task) {
+    if (task.IsDone()) co_return task.TakeResult();
+    if (co_await WaitUnlessKilled(request, task)) co_return task.TakeResult();
+    co_return T{EINTR};
+  }
+
   // Must precede every answer from the metadata in memory.
-  Task<Errno> Refresh();
+  Task<Errno> Refresh(fuse_req_t request);
   // As Refresh, and fails with ESTALE if the inode has been deleted, or is a directory that has
   // moved since its last lookup.
-  Task<Errno> RefreshInode(InodeNumber number);
+  Task<Errno> RefreshInode(fuse_req_t request, InodeNumber number);
   // Returns the result of `change`. Except with WriteMode::kBehind, first syncs the inode that it
-  // changed.
-  Task<Errno> FinishChange(InodeNumber number, Task<Errno> change);
+  // changed. A killed caller sees no result, so its change then succeeds, and the kernel applies
+  // it.
+  Task<Errno> FinishChange(fuse_req_t request, InodeNumber number, Task<Errno> change);
   // Returns 0 if there is no such entry or directory.
   InodeNumber FindEntry(fuse_req_t request, const EntryName& entry) const;
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
+  Errno ReplyWithAttributes(fuse_req_t request, InodeNumber number);
   // How long the kernel may keep a name or attributes that are sent now.
   Duration GetCacheTimeout() const;
   // Call after a reply with `timeout`, which the kernel counts from its arrival. If the reply was
@@ -153,6 +179,7 @@ class RequestHandler {
 
   fuse_session* const session_;
   Executor& executor_;
+  Clock& clock_;
   FileSystem& file_system_;
   Writer* const writer_;
   WriteMode write_mode_ = WriteMode::kThrough;

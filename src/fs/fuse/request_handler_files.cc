@@ -10,6 +10,9 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
+// A caller is about to wait, but the mount may have preempted it.
+constexpr Duration kMinCallerPollInterval = 10us;
+constexpr Duration kMaxCallerPollInterval = 1ms;
 
 }  // namespace
 
@@ -23,7 +26,7 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   if (writer_ == nullptr) {
     size_notifier_.RecordOpen(number);
   } else {
-    page_invalidator_.RecordOpen(number);
+    page_invalidator_.RecordOpen(number, file.keep_cache);
     if (!file.keep_cache) return;
     page_invalidator_.RecordPages(number,
                                   {GetMetadata().FindInode(number)->attributes.size_bytes, 0});
@@ -45,7 +48,7 @@ bool RequestHandler::IsSizeCheckedByKernel(int open_flags) const {
 }
 
 Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
-  if (const Errno error = co_await RefreshInode(number)) co_return error;
+  if (const Errno error = co_await RefreshInode(request, number)) co_return error;
   PrepareOpenFile(number, file);
   // The replies of this call may have been discarded, and a splice may follow.
   std::ignore = co_await size_notifier_.RaiseSize(number);
@@ -65,9 +68,9 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
   const bool is_fill = file.lock_owner == 0;
   // A reader does not learn of overwrites, and the kernel splices cached pages without a request.
   if (is_fill && writer_ == nullptr) co_return EINVAL;
-  Task<ReadResult> read = file_system_.Read(number, range);
-  if (is_fill) read = page_invalidator_.TrackFill(number, range, std::move(read));
-  ReadResult result = co_await read;
+  Task<ReadResult> read = is_fill ? page_invalidator_.ReadPages(number, range, GetThreadId(request))
+                                  : file_system_.Read(number, range);
+  ReadResult result = co_await CancelIfKilled(request, std::move(read));
   while (result.error == 0 && result.data.empty() && IsSizeCheckedByKernel(open_flags_[file.fh]) &&
          !size_notifier_.AdmitEmptyRead(number, range.offset, GetThreadId(request))) {
     if (co_await size_notifier_.ReloadIfStale(number) != 0) break;
@@ -82,7 +85,7 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
 Task<Errno> RequestHandler::Poll(fuse_req_t request, InodeNumber number, FileHandle handle) {
   if (writer_ != nullptr) co_return ENOSYS;  // The kernel stops asking.
   if (!IsSizeCheckedByKernel(open_flags_[handle])) {
-    if (const Errno error = co_await Refresh()) co_return error;
+    if (const Errno error = co_await Refresh(request)) co_return error;
     if (const Errno error = co_await size_notifier_.RaiseSize(number)) co_return error;
   }
   fuse_reply_poll(request, POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
@@ -91,7 +94,7 @@ Task<Errno> RequestHandler::Poll(fuse_req_t request, InodeNumber number, FileHan
 
 Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_t offset,
                                  int whence) {
-  if (const Errno error = co_await RefreshInode(number)) co_return error;
+  if (const Errno error = co_await RefreshInode(request, number)) co_return error;
   const Inode& inode = *GetMetadata().FindInode(number);
   const uint64_t size_bytes = inode.attributes.size_bytes;
   if (offset >= size_bytes) co_return ENXIO;
@@ -103,10 +106,11 @@ Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_
   co_return kReplied;
 }
 
-Task<Errno> RequestHandler::Sync(fuse_req_t /*request*/, InodeNumber number, bool includes_times) {
+Task<Errno> RequestHandler::Sync(fuse_req_t request, InodeNumber number, bool includes_times) {
   if (writer_ == nullptr) return MakeCompletedTask(kReplyWithSuccess);
   synced_inode_ = number;
-  return includes_times ? writer_->SyncWithTimes(number) : writer_->Sync(number);
+  return CancelIfKilled(request,
+                        includes_times ? writer_->SyncWithTimes(number) : writer_->Sync(number));
 }
 
 // Without the page cache, the kernel leaves this to the server.
@@ -122,24 +126,49 @@ Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
 
 // The kernel forgets the changes of a mapped page whose write-back has failed, or of which a
 // write(2) has. So every write within a cached file is a write-back. One can follow the last close.
-Task<Errno> RequestHandler::StoreWrite(InodeNumber number, uint64_t offset, Buffer data) {
+Task<Errno> RequestHandler::StoreWrite(fuse_req_t request, InodeNumber number, uint64_t offset,
+                                       Buffer data) {
   const Inode* inode = GetMetadata().FindInode(number);
   if (cached_inodes_.contains(number) && inode != nullptr &&
       offset < inode->attributes.size_bytes) {
-    return FinishChange(number, writer_->WriteBack(number, offset, std::move(data)));
+    return FinishChange(request, number, writer_->WriteBack(number, offset, std::move(data)));
   }
-  Task<Errno> write = writer_->Write(number, offset, std::move(data));
+  Task<Errno> write = CancelIfKilled(request, writer_->Write(number, offset, std::move(data)));
   if (write_mode_ == WriteMode::kBehindUntilClose) return write;
-  return FinishChange(number, std::move(write));
+  return FinishChange(request, number, std::move(write));
+}
+
+Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data) {
+  const pid_t thread_id = GetThreadId(request);
+  std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  for (Duration interval = kMinCallerPollInterval; !call; call = ReadSystemCall(thread_id)) {
+    co_await Sleep(clock_, interval);
+    interval = std::min(2 * interval, kMaxCallerPollInterval);
+  }
+  if (call->IsWriteOfLength(data.size())) co_return 0;
+  if (IsThreadKilled(thread_id)) co_return EINTR;
+  if (!call->HasManyBuffers()) co_return 0;
+  const auto page = std::make_shared<std::string>(data.view());
+  Callback<> read_page = [thread_id, offset, page, call = *call] {
+    *page = ReadVectoredPage(thread_id, call, offset, *page);
+  };
+  if (const Errno error = co_await notifier_.RunInThread(std::move(read_page))) co_return error;
+  if (!page->empty()) data = Buffer::CopyFrom(*page);
+  co_return 0;
 }
 
 Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
                                   Buffer data, int open_flags) {
+  const size_t request_bytes = data.size();
+  if (!cached_inodes_.contains(number) && MayBePagePrefix({offset, request_bytes})) {
+    if (const Errno error = co_await CompletePage(request, offset, data)) co_return error;
+  }
   const size_t data_bytes = data.size();
   if (fuse_req_ctx(request)->uid != 0) {
     if (const Errno error = co_await ClearSetIdBits(number)) co_return error;
   }
-  if (const Errno error = co_await StoreWrite(number, offset, std::move(data))) co_return error;
+  if (const Errno error = co_await StoreWrite(request, number, offset, std::move(data)))
+    co_return error;
   if (cached_inodes_.contains(number)) {
     if (const Errno error = page_invalidator_.RecordPages(number, {offset, data_bytes}))
       co_return error;
@@ -150,7 +179,8 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
   // Without the page cache, the kernel sends no fsync for O_DSYNC. O_SYNC includes that bit.
   if (open_flags & O_DSYNC) {
     const bool includes_times = (open_flags & O_SYNC) == O_SYNC;
-    if (const Errno error = co_await Sync(request, number, includes_times)) co_return error;
+    const Errno error = co_await Sync(request, number, includes_times);
+    if (error != 0 && error != EINTR) co_return error;  // As in FinishChange.
   } else if (number == synced_inode_) {
     // Probably a commit. The reply wakes the caller, which would delay the send by about 20 us. The
     // loop sends between these two. Other writes gain more from the early reply.
@@ -158,7 +188,7 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
     co_await executor_.Yield();
     co_await executor_.Yield();
   }
-  fuse_reply_write(request, data_bytes);
+  fuse_reply_write(request, request_bytes);
   co_return kReplied;
 }
 
@@ -172,14 +202,17 @@ Task<Errno> RequestHandler::CopyRange(fuse_req_t request, InodeNumber source, By
   co_return co_await Write(request, target, target_offset, result.data, open_flags_[target_handle]);
 }
 
-Task<Errno> RequestHandler::Allocate(fuse_req_t /*request*/, InodeNumber number, int mode,
+Task<Errno> RequestHandler::Allocate(fuse_req_t request, InodeNumber number, int mode,
                                      ByteRange range) {
   switch (mode) {
     case 0:
     case FALLOC_FL_KEEP_SIZE:
-      return FinishChange(number, writer_->Allocate(number, range, /*keep_size=*/mode != 0));
+      return FinishChange(
+          request, number,
+          CancelIfKilled(request, writer_->Allocate(number, range, /*keep_size=*/mode != 0)));
     case FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE:
-      return FinishChange(number, writer_->PunchHole(number, range));
+      return FinishChange(request, number,
+                          CancelIfKilled(request, writer_->PunchHole(number, range)));
     default:
       return MakeCompletedTask(EOPNOTSUPP);
   }

@@ -9,7 +9,7 @@ namespace cleat::cleatfs {
 
 Task<Errno> RequestHandler::TestLock(fuse_req_t request, FileLock lock) {
   if (writer_ == nullptr) co_return ENOLCK;
-  if (const Errno error = co_await Refresh()) co_return error;
+  if (const Errno error = co_await Refresh(request)) co_return error;
   struct flock reply = {.l_type = F_UNLCK};
   if (const std::optional<FileLock> held = locks_.FindConflict(lock)) {
     const bool is_unbounded = held->range.end() == kWholeFileLockRange.end();
@@ -25,7 +25,7 @@ Task<Errno> RequestHandler::TestLock(fuse_req_t request, FileLock lock) {
 Task<Errno> RequestHandler::SetLock(fuse_req_t request, FileLock lock, bool may_wait) {
   if (lock.mode != LockMode::kUnlocked) {
     if (writer_ == nullptr) co_return ENOLCK;
-    if (const Errno error = co_await Refresh()) co_return error;
+    if (const Errno error = co_await Refresh(request)) co_return error;
   }
   if (!locks_.FindConflict(lock)) {
     locks_.SetLock(lock);

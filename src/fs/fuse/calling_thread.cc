@@ -1,0 +1,130 @@
+#include "fs/fuse/calling_thread.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <bit>
+#include <csignal>
+#include <filesystem>
+#include <vector>
+
+#include "base/units.h"
+#include "io/unique_fd.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+constexpr uint64_t kMaxAtomicPageBytes = 16 * kKiB;
+// A request holds 256 parts of memory pages, and a short buffer takes one or two.
+constexpr uint64_t kMaxBuffersPerRequest = 128 - kMaxAtomicPageBytes / (4 * kKiB) / 2;
+
+bool IsProcOfOwnNamespace() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+}
+
+// Returns an empty string after an error. One read suffices, which matters on the path of a commit.
+std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
+  static const bool kHasThreadFiles = IsProcOfOwnNamespace();
+  if (!kHasThreadFiles) return {};
+  const UniqueFd file(
+      open(fmt::format("/proc/{}/{}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 1 * kKiB> text{};
+  const ssize_t length = file ? read(file.get(), text.data(), text.size()) : 0;
+  return {text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
+}
+
+// Returns nothing for an append, whose offset only the kernel knows.
+std::optional<uint64_t> FindCallOffset(pid_t thread_id, const SystemCall& call) {
+  constexpr std::string_view kPositionLabel = "pos:";
+  constexpr std::string_view kFlagsLabel = "\nflags:";
+  const std::string text =
+      ReadThreadFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0])));
+  const size_t flags_index = text.find(kFlagsLabel);
+  if (!text.starts_with(kPositionLabel) || flags_index == std::string::npos) return std::nullopt;
+  const uint64_t flags = std::strtoull(&text[flags_index + kFlagsLabel.size()], nullptr, 8);
+  if ((flags & O_APPEND) != 0 ||
+      (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0)) {
+    return std::nullopt;
+  }
+  if (call.number != SYS_writev && call.arguments[3] != UINT64_MAX) return call.arguments[3];
+  // The kernel advances the position only at the end of the call.
+  return std::strtoull(&text[kPositionLabel.size()], nullptr, 10);
+}
+
+bool ReadThreadMemory(pid_t thread_id, const std::vector<iovec>& sources, iovec target) {
+  return process_vm_readv(thread_id, &target, 1, sources.data(), sources.size(), 0) ==
+         static_cast<ssize_t>(target.iov_len);
+}
+
+}  // namespace
+
+bool SystemCall::IsWriteOfLength(uint64_t length) const {
+  return (number == SYS_write || number == SYS_pwrite64) && arguments[2] == length;
+}
+
+bool SystemCall::HasManyBuffers() const {
+  return (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) &&
+         arguments[2] > kMaxBuffersPerRequest && arguments[2] <= UIO_MAXIOV;
+}
+
+// Any signal that ends a process without a core dump makes SIGKILL pending for each thread.
+bool IsThreadKilled(pid_t thread_id) {
+  constexpr int kCommandField = 2;
+  constexpr int kPendingSignalsField = 31;
+  const std::string text = ReadThreadFile(thread_id, fmt::format("task/{}/stat", thread_id));
+  size_t index = text.rfind(')');
+  for (int field = kCommandField; field < kPendingSignalsField && index != std::string::npos;
+       ++field) {
+    index = text.find(' ', index + 1);
+  }
+  return index != std::string::npos &&
+         (std::strtoull(&text[index], nullptr, 10) & (1U << (SIGKILL - 1))) != 0;
+}
+
+std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
+  const std::string text = ReadThreadFile(thread_id, "syscall");
+  if (text.starts_with("running")) return std::nullopt;
+  SystemCall call;
+  if (text.empty()) return call;
+  char* next = nullptr;
+  call.number = std::strtoll(text.c_str(), &next, 10);
+  for (uint64_t& argument : call.arguments) argument = std::strtoull(next, &next, 16);
+  return call;
+}
+
+bool MayBePagePrefix(ByteRange range) {
+  return !range.empty() && range.length < kMaxAtomicPageBytes &&
+         range.offset % std::bit_ceil(range.length + 1) == 0;
+}
+
+std::string ReadVectoredPage(pid_t thread_id, const SystemCall& call, uint64_t offset,
+                             std::string_view prefix) {
+  if (FindCallOffset(thread_id, call) != offset) return {};
+  std::vector<iovec> buffers(call.arguments[2]);
+  const size_t vector_bytes = buffers.size() * sizeof(iovec);
+  if (!ReadThreadMemory(thread_id, {{std::bit_cast<void*>(call.arguments[1]), vector_bytes}},
+                        {buffers.data(), vector_bytes})) {
+    return {};
+  }
+  uint64_t page_bytes = 0;
+  for (const iovec& buffer : buffers)
+    page_bytes += std::min(buffer.iov_len, kMaxAtomicPageBytes + 1);
+  if (page_bytes <= prefix.size() || page_bytes > kMaxAtomicPageBytes ||
+      !std::has_single_bit(page_bytes) || offset % page_bytes != 0) {
+    return {};
+  }
+  // The kernel ends the call at that limit.
+  if (rlimit limit{}; prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
+                      limit.rlim_cur < offset + page_bytes) {
+    return {};
+  }
+  std::string page(page_bytes, '\0');
+  if (!ReadThreadMemory(thread_id, buffers, {page.data(), page.size()})) return {};
+  return page.starts_with(prefix) ? page : "";
+}
+
+}  // namespace cleat::cleatfs

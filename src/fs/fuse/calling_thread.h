@@ -1,0 +1,39 @@
+#pragma once
+
+// What a FUSE request does not say of the thread that waits for it, from proc(5). A thread ID is
+// zero if the caller is outside the mount's PID namespace, and nothing is then known.
+
+#include <sys/types.h>
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/byte_range.h"
+
+namespace cleat::cleatfs {
+
+struct SystemCall {
+  int64_t number = -1;  // Negative if unknown, as without ptrace access to the thread.
+  std::array<uint64_t, 6> arguments = {};
+
+  // Whether this is write(2) or pwrite(2) of `length` bytes.
+  bool IsWriteOfLength(uint64_t length) const;
+  // Whether this is a writev(2) whose buffers may not fit in one request, however short they are.
+  bool HasManyBuffers() const;
+};
+
+// Whether the thread will end without returning from its system call.
+bool IsThreadKilled(pid_t thread_id);
+// Returns nothing if the thread has not started to wait yet.
+std::optional<SystemCall> ReadSystemCall(pid_t thread_id);
+
+// Whether a write request may be the first part of a page that must be written atomically.
+bool MayBePagePrefix(ByteRange range);
+// If `call` writes exactly one such page, which starts with `prefix` at `offset`, returns the page
+// from the thread's memory. Otherwise returns an empty string. Requires call.HasManyBuffers(), and
+// blocks during page faults.
+std::string ReadVectoredPage(pid_t thread_id, const SystemCall& call, uint64_t offset,
+                             std::string_view prefix);
+
+}  // namespace cleat::cleatfs

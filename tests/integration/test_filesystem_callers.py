@@ -1,0 +1,82 @@
+"""Calls whose answer depends on what the mount finds out about the calling thread."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.command import COMMAND_TIMEOUT_S, pause_processes
+from harness.files import open_descriptor, write_durably
+from harness.mount import CAN_MOUNT, Mount, mount_volume
+
+pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse")
+
+PAGE_BYTES = 16384
+CALLER_SCRIPT = """
+import ctypes, os, signal, sys
+signal.signal(signal.SIGUSR1, lambda *_: None)
+libc, page, path = ctypes.CDLL(None), ctypes.create_string_buffer(b"x" * 8191), sys.argv[1]
+descriptor = os.open(path, int(sys.argv[2]))
+print(flush=True)
+input()
+while eval(sys.argv[3]) >= 0:  # Python would repeat a call after EINTR.
+    pass
+"""
+
+
+@pytest.mark.sanitizers
+def test_vectored_write_changes_only_its_range(writer: Mount) -> None:
+    """The buffers are equal, so each part of a call looks like its first."""
+    with open_descriptor(writer.path / "file") as descriptor:
+        for offset in (0, PAGE_BYTES // 2, PAGE_BYTES):
+            for buffer_count in (300, 512, 1024):
+                for call_offset, flags in ((offset, 0), (-1, 0), (PAGE_BYTES, os.RWF_APPEND)):
+                    os.ftruncate(descriptor, 0)
+                    os.ftruncate(descriptor, os.lseek(descriptor, offset, os.SEEK_SET))
+                    buffers = [os.urandom(32)] * buffer_count
+                    assert os.pwritev(descriptor, buffers, call_offset, flags) == 32 * buffer_count
+                    assert (writer.path / "file").read_bytes() == bytes(offset) + b"".join(buffers)
+
+
+@pytest.mark.sanitizers
+def test_only_a_fatal_signal_ends_a_waiting_call(cluster: Cluster) -> None:
+    cluster.run("mkfs", cluster.create_volume("data"))
+    pids = [node.pid for node in cluster.list_nodes("chunkserver")]
+    read, write = "libc.pread(descriptor, page, 8192, 0)", "libc.pwrite(descriptor, page, 8192, 0)"
+    with mount_volume(cluster.config, "data") as writer, \
+            mount_volume(cluster.config, "data", "--read-only") as reader:
+        calls = [(reader, os.O_RDONLY, read), (writer, os.O_RDONLY, read),
+                 (reader, os.O_RDONLY, "os.stat(path).st_size"),
+                 (writer, os.O_RDONLY, "os.stat(path).st_size"),
+                 (writer, os.O_WRONLY, write), (writer, os.O_WRONLY | os.O_DSYNC, write),
+                 (writer, os.O_WRONLY, f"min({write}, libc.fsync(descriptor))"),
+                 (writer, os.O_WRONLY, "libc.ftruncate(descriptor, 0)")]
+        callers = []
+        try:
+            for index, (mount, flags, call) in enumerate(calls):
+                write_durably(writer.path / str(index), bytes(PAGE_BYTES))
+                caller = subprocess.Popen(
+                    [sys.executable, "-c", CALLER_SCRIPT, mount.path / str(index), str(flags),
+                     call], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+                callers.append(caller)
+                assert caller.stdout is not None and caller.stdout.readline()
+            pause_processes(*pids)
+            for caller in callers:
+                assert caller.stdin is not None and caller.stdin.write(b"\n")
+                for signal_number in (signal.SIGUSR1, signal.SIGKILL):
+                    with pytest.raises(subprocess.TimeoutExpired):
+                        caller.wait(0.25)
+                    caller.send_signal(signal_number)
+                caller.communicate(timeout=COMMAND_TIMEOUT_S)
+                assert caller.returncode == -signal.SIGKILL
+        finally:
+            for caller in callers:
+                caller.kill()
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        for index in range(len(calls)):
+            write_durably(writer.path / str(index), b"n" * PAGE_BYTES)
+            assert (reader.path / str(index)).read_bytes() == b"n" * PAGE_BYTES
