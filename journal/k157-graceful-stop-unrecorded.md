@@ -15,3 +15,6 @@ identity after it. The leader's record of final positions is gone. `282ee11` did
 
 **Tests.** `RecentRollbackTest.CopyAfterGracefulStopWithoutControllerVotesAtOnce`, `CopyWithLogFromBeforeGracefulStopDoesNotVote` and
 `test_graceful_stop_distrusts_moved_directory`.
+
+That record also lost a write, in an independent test of upgrades (model-run): a leader of `282ee11` kept the field through a registration, so a later crash
+counted as a graceful stop. The test's script passes without the record.
