@@ -6,8 +6,10 @@
 
 **Cause.** `cleat_connect` asked OpenSSL not to clean up at exit, which only the first initialization in a process can do. The cleanup then ran beside a handshake.
 
-**Fix.** The library makes that call when it is loaded. That is too late only if a program has used OpenSSL before it calls `dlopen`. OpenSSL cannot unregister its handler, so the manual tells such a program to disconnect first.
+**Fix.** The library makes that call when it is loaded. That is too late only if a program has used OpenSSL before it calls `dlopen`. OpenSSL cannot unregister its handler, so the manual at first told such a program to disconnect.
+But that is any Python program that imports `ssl`, and 29 of 60 exits crashed. `OPENSSL_atexit` now stops the handshake thread just before the cleanup.
+Established connections need no OpenSSL state, and keep working.
 
 **Cost.** OpenSSL is initialized before `main`, so a program can no longer replace its allocator with `CRYPTO_set_mem_functions`.
 
-**Test.** `test_exit_crashes_application_that_uses_openssl` fails without the fix.
+**Test.** `test_exit_crashes_application_that_uses_openssl` and `test_exit_crashes_application_that_loads_library_late` fail without the fix.

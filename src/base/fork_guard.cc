@@ -17,16 +17,18 @@ constexpr Duration kForkPollInterval = 100us;
 // Not a pthread lock, which the child could not unlock: its thread has a new ID.
 constinit std::atomic<int> guard_count = 0;  // Or kForking.
 constinit std::atomic<int> pending_fork_count = 0;
+constinit std::atomic<bool> is_blocked_until_exit = false;
 
 void PrepareFork() {
   ++pending_fork_count;
-  for (int count = 0; !guard_count.compare_exchange_strong(count, kForking); count = 0) {
+  for (int count = 0;
+       !is_blocked_until_exit && !guard_count.compare_exchange_strong(count, kForking); count = 0) {
     std::this_thread::sleep_for(kForkPollInterval);
   }
 }
 
 void FinishForkInParent() {
-  guard_count = 0;
+  if (!is_blocked_until_exit) guard_count = 0;
   --pending_fork_count;
 }
 
@@ -52,6 +54,13 @@ ForkGuard::ForkGuard() {
 }
 
 ForkGuard::~ForkGuard() { --guard_count; }
+
+void ForkGuard::BlockUntilExit() {
+  PrepareFork();
+  is_blocked_until_exit = true;
+}
+
+bool ForkGuard::IsBlockedUntilExit() { return is_blocked_until_exit; }
 
 void ForkGuard::WaitForPendingFork() {
   while (pending_fork_count > 0) std::this_thread::sleep_for(kForkPollInterval);

@@ -13,6 +13,10 @@ class ForkGuard {
 
   // Call before work that takes many guards, and while holding none, so that fork does not starve.
   static void WaitForPendingFork();
+  // For the exit of a process that destroys such a library. Waits for every guard, and makes later
+  // ones wait for good.
+  static void BlockUntilExit();
+  static bool IsBlockedUntilExit();
 };
 
 }  // namespace cleat

@@ -280,3 +280,39 @@ def test_small_writes_abort_under_memory_limit(variant):
         f"{next((result.stderr[-150:] for result in results if result.returncode), '')}"
     )
     check_outcome(not any(result.returncode for result in results), summary)
+
+
+LATE_LOAD_SOURCE = """
+import ctypes, os, ssl, sys, time
+ssl.create_default_context()
+library = ctypes.CDLL(sys.argv[1])
+client, volume, queue = (ctypes.c_void_p() for _ in range(3))
+assert library.cleat_connect(None, ctypes.byref(client)) == 0
+timeout_us = ctypes.c_int64(20_000_000)
+assert library.cleat_open(client, b"db", 0, timeout_us, ctypes.byref(volume)) == 0
+assert library.cleat_create_queue(64, ctypes.byref(queue)) == 0
+library.malloc.restype = ctypes.c_void_p
+size = ctypes.c_size_t(1 << 20)
+for index in range(8):
+    offset, buffer = ctypes.c_uint64(index % 4 * 10 << 30), ctypes.c_void_p(library.malloc(size))
+    assert library.cleat_submit_read(volume, queue, offset, buffer, size, None) == 0
+time.sleep(os.getpid() % 3000 / 1e6)
+library.exit(0)
+"""
+
+
+def test_exit_crashes_application_that_loads_library_late():
+    """K110: an application initializes OpenSSL, loads libcleat with dlopen, and exits with reads in
+    progress. Control: the library is preloaded."""
+    cluster = start_cluster()
+    cluster.create_volume(size="40GiB")
+    cluster.wait_until_healthy()
+    path = BUILD_DIRECTORY / "lib/libcleat.so"
+    launcher = ["env", f"LD_PRELOAD={path}"] if IS_CONTROL else []
+    counts = collections.Counter(
+        run_program(*launcher, sys.executable, "-c", LATE_LOAD_SOURCE, path, check=False).returncode
+        for _ in range(60)
+    )
+    assert 1 not in counts, "the application has raised an exception"
+    summary = f"expected exit status 0 from every run, got these counts by status: {dict(counts)}"
+    check_outcome(set(counts) == {0}, summary)

@@ -174,9 +174,11 @@ def test_late_replica_deleted_after_forced_recovery():
     check_outcome(copy_count == 3, outcome)
 
 
-def test_restore_serves_history_before_forced_recovery():
+@pytest.mark.parametrize("variant", ["witness", "no-witness"])
+def test_restore_serves_history_before_forced_recovery(variant):
     """K8: after the backup, a forced recovery replaces two members. The survivor is rolled back,
-    and only the three old members run for the restore. Control: the new ones run too."""
+    and only the three old members run for the restore. In the second variant, the controllers
+    restart too. Control: the new members run too."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
@@ -194,6 +196,9 @@ def test_restore_serves_history_before_forced_recovery():
     cluster.kill_nodes([survivor, *new_names])
     roll_back_disk(cluster, survivor, copy_path)
     replace_etcd(cluster)
+    if variant == "no-witness":
+        cluster.kill_nodes(cluster.list_names("controller"))
+        cluster.try_start_nodes(cluster.list_names("controller"))
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])
     status, data = Volume(timeout_s=40).read_range(0, PAGE_SIZE)

@@ -74,14 +74,25 @@ Duration ToDuration(int64_t timeout_us) {
 }
 
 // The library may be using OpenSSL when the application exits. Only the first initialization in a
-// process takes this option, so it precedes `main`.
+// process takes this option, so it precedes `main`. After `dlopen` it may be too late, and
+// handshakes then stop just before the cleanup.
 [[gnu::constructor]] void DisableOpenSslCleanup() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  OPENSSL_atexit(ForkGuard::BlockUntilExit);
+}
+
+// The last handle of a client would wait for its handshake thread.
+template <typename Handle>
+void DeleteHandle(Handle* handle) {
+  if (!ForkGuard::IsBlockedUntilExit()) delete handle;
 }
 
 Status Connect(const char* config_path, cleat_client** client) {
   CLEAT_RETURN_IF_ERROR(CheckNotNull(client, "client"));
   *client = nullptr;
+  if (ForkGuard::IsBlockedUntilExit()) {
+    return {StatusCode::kUnavailable, "the process has shut OpenSSL down"};
+  }
   ForkGuard::WaitForPendingFork();
   const ForkGuard fork_guard;
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config,
@@ -193,14 +204,14 @@ cleat_status cleat_connect(const char* config_path, cleat_client** client) {
   return ReportStatus(CatchAllocationFailure([&] { return Connect(config_path, client); }));
 }
 
-void cleat_disconnect(cleat_client* client) { delete client; }
+void cleat_disconnect(cleat_client* client) { DeleteHandle(client); }
 
 cleat_status cleat_open(cleat_client* client, const char* name, cleat_open_mode mode,
                         int64_t timeout_us, cleat_volume** volume) {
   return ReportStatus(Open(client, name, mode, ToDuration(timeout_us), volume));
 }
 
-void cleat_close(cleat_volume* volume) { delete volume; }
+void cleat_close(cleat_volume* volume) { DeleteHandle(volume); }
 
 void cleat_set_timeout(cleat_volume* volume, int64_t timeout_us) {
   if (volume != nullptr) volume->shared.SetTimeout(ToDuration(timeout_us));
