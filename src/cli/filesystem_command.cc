@@ -132,7 +132,8 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
     return std::move(running);
   });
   thread.RunAndWait([&] { volume.reset(); });
-  return status.WithContext("volume " + options.volume_name);
+  return (status.ok() ? session->CheckNotAborted() : status)
+      .WithContext("volume " + options.volume_name);
 }
 
 void DefineFileSystemCommands(Command cleat) {

@@ -14,7 +14,7 @@ from typing import Iterator
 import pytest
 
 from harness.cluster import Cluster
-from harness.command import COMMAND_TIMEOUT_S, get_error, pause_processes, wait_until
+from harness.command import COMMAND_TIMEOUT_S, get_error, pause_processes, run_program, wait_until
 from harness.files import open_descriptor, write_durably
 from harness.mount import CAN_MOUNT, Mount, mount_volume
 from harness.page_transfers import PAGE_BYTES, read_through_pipe, send_page
@@ -28,6 +28,14 @@ MAPPER_SCRIPT = """
 import mmap, sys
 with open(sys.argv[1], "rb") as file:
     mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+for line in sys.stdin:
+    print(chr(mapping[int(line)]), flush=True)
+"""
+# As MAPPER_SCRIPT, after it has changed the start of a shared mapping.
+CHANGER_SCRIPT = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+mapping[:3] = b"new"
 for line in sys.stdin:
     print(chr(mapping[int(line)]), flush=True)
 """
@@ -176,6 +184,26 @@ def test_mount_stops_without_its_watchdog(writer: Mount) -> None:
         assert "watchdog process has ended" in writer.log.read_text()
         mapper.start_read(FILE_BYTES // 2)
         mapper.assert_read_gets_sigbus()
+
+
+@pytest.mark.sanitizers
+def test_termination_writes_changed_pages(shared_cluster: Cluster, volume: str,
+                                          writer: Mount) -> None:
+    write_durably(writer.path / "file-shm", b"o" * FILE_BYTES)
+    with start_reader(CHANGER_SCRIPT, writer.path / "file-shm"):
+        assert writer.terminate() == 0
+    with mount_volume(shared_cluster.config, volume) as mount:
+        assert (mount.path / "file-shm").read_bytes()[:3] == b"new"
+
+
+def test_forced_unmount_of_busy_mount_is_a_failure(writer: Mount) -> None:
+    if os.geteuid() != 0:
+        pytest.skip("umount -f needs root")
+    write_durably(writer.path / "file", b"o" * FILE_BYTES)
+    with start_reader(MAPPER_SCRIPT, writer.path / "file"):
+        assert "busy" in run_program("umount", "-f", writer.path, check=False).stderr
+        assert writer.process.wait(COMMAND_TIMEOUT_S) == 1
+    assert "aborted while in use" in writer.log.read_text()
 
 
 def test_watchdog_command_needs_a_mount() -> None:

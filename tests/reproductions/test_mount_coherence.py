@@ -163,6 +163,26 @@ def test_frozen_mount_serves_stale_pages():
     check_outcome(all("old" not in values.values() for values in results.values()), summary)
 
 
+def test_forced_unmount_serves_stale_pages():
+    """K13: `umount -f` aborts a mount with a mapped page, which a new writer overwrites. Control:
+    the mount is killed."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "old")
+    write_and_sync(path / "table", b"old".ljust(4096))
+    client = start_python(CACHED_READ_SOURCE, path / "table", "mmap")
+    print(file=client.stdin)
+    assert client.stdout.readline() == "old\n"
+    if IS_CONTROL:
+        mount.kill()
+    else:
+        run_program("umount", "-f", path, check=False)
+    mount.wait(40)
+    write_and_sync(start_mount(cluster, "new")[0] / "table", b"new")
+    result = read_through_client(client)
+    check_outcome(result != "old", f"expected new bytes or a failure, got {result}")
+
+
 LARGE_CACHE_SOURCE = """
 import os, sys, time
 descriptor = os.open(sys.argv[1], os.O_RDONLY)
@@ -324,6 +344,18 @@ def test_direct_read_fails_beside_truncation():
             errors.append(errno.errorcode[error.errno])
     summary = f"expected no error in 2000 preads, got {len(errors)} {sorted(set(errors))}"
     check_outcome(not errors, summary)
+
+
+def test_reader_fails_after_clearing_direct_flag():
+    """K178: fcntl clears O_DIRECT of a reader's descriptor. Control: it keeps the flag."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    write_and_sync(start_mount(cluster, "writer")[0] / "table", b"x" * 8192)
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    reader = os.open(reader_path / "table", os.O_RDONLY | os.O_DIRECT)
+    fcntl.fcntl(reader, fcntl.F_SETFL, os.O_DIRECT if IS_CONTROL else 0)
+    result = get_result(lambda: len(os.pread(reader, 4096, 0)))
+    check_outcome(result == 4096, f"expected a read of 4096 bytes, got {result}")
 
 
 RENAME_SOURCE = """

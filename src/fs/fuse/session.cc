@@ -109,6 +109,19 @@ Result<std::unique_ptr<FuseSession>> FuseSession::Mount(MountOptions options) {
   return session;
 }
 
+// A successor may already have the directory and the device number, but it would answer.
+Status FuseSession::CheckNotAborted() const {
+  if (options_.read_only || !is_unmounted_ || GetDeviceNumber(options_.directory) != device_number_)
+    return {};
+  if (struct statfs usage = {};
+      statfs(options_.directory.c_str(), &usage) == 0 || errno != ENOTCONN)
+    return {};
+  return {StatusCode::kIoError,
+          "the mount on {} was aborted while in use, as by `umount -f`; end the processes that map "
+          "its files, whose pages are neither written nor dropped",
+          options_.directory.string()};
+}
+
 Status FuseSession::MountOnPlaceholderDevice() {
   CLEAT_ASSIGN_OR_RETURN(const PlaceholderDevice device,
                          CreatePlaceholderDevice("cleat-" + options_.source_name));
@@ -169,10 +182,16 @@ Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_sys
   Task<> receiver = ReceiveRequests(thread, stop);
   Task<> startup = ChooseWriteMode(thread, std::move(report_ready));
   const Task<> supervisor = SuperviseWatchdog(thread, stop);
-  const Status status = co_await stop.GetTask();
+  Status status = co_await stop.GetTask();
   startup = {};
   Clock& clock = thread.GetRuntime().clock;
   unmount_deadline_ = clock.Now() + kUnmountTimeout;
+  // Makes the kernel write the changed pages of mappings.
+  const Task<> write_back = handler.DropAllPages();
+  if (!co_await WaitWithTimeout(clock, write_back, GetRemainingUnmountTime(clock)) && status.ok()) {
+    status = Status(StatusCode::kTimeout, "mapped pages were not written after {}",
+                    FormatDuration(kUnmountTimeout));
+  }
   const Task<> notifications = handler.StopNotifications();
   co_await WaitWithTimeout(clock, notifications, GetRemainingUnmountTime(clock));
   receiver = {};

@@ -40,6 +40,9 @@ class FuseSession {
   // unmounted, and then syncs. Call once, and do not cancel it.
   Task<Status> ServeVolume(IoThread& thread, Volume& volume, Callback<> report_ready,
                            Promise<Status> stop);
+  // Call after ServeVolume, outside the event loop. Fails if a writer's connection has ended
+  // without an unmount.
+  Status CheckNotAborted() const;
 
  private:
   Status MountOnPlaceholderDevice();
