@@ -60,12 +60,14 @@ class LocalReplica final : public StoredReplica,
   Task<> WaitForDamageChange() override { return damage_changed_.Wait(); }
   Task<Status> Append(Record record) override;
   Task<Status> StageOutsideLog(std::vector<Record> records) override;
+  Task<Status> ReplaceDamagedRecord(Record record) override;
   Task<Status> Seal(Epoch epoch) override;
   Task<Status> Start(Epoch epoch, LogRuns runs, Seq last_seq) override;
   Task<Status> RaiseFloor(Floor floor) override;
   RecordPresence FindRecord(Epoch epoch, Seq seq) const override;
   std::optional<RecordHeader> FindHeader(Epoch epoch, Seq seq) const override;
   LogRuns ListRecords() const override;
+  LogRuns ListDamagedRecords() const override;
   uint64_t GetBytesPastPrefix() const override { return records_.GetBytesPastPrefix(); }
   Task<Result<Record>> ReadRecord(Epoch epoch, Seq seq) override;
   RequestTable BuildRequestTable() const override;
@@ -139,6 +141,7 @@ class LocalReplica final : public StoredReplica,
   void ReplaceDamage(std::span<const ByteRange> examined, std::span<const ByteRange> damaged);
   void AddDamage(std::span<const ByteRange> damaged);
   Task<Status> SaveDamage();
+  Task<Status> LogReplacement(Record record);
   // Gives a damaged run its data if the image or the log has the contents that the source expects.
   // Fails if they have data that the source cannot show to be outdated.
   Task<Status> RestoreDamagedRuns(std::vector<ImportedRun>& runs);

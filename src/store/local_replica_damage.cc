@@ -108,6 +108,42 @@ Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& 
   co_return failure.ok() || scan_errors_.AddError(context_.images.clock.Now()) ? Status() : failure;
 }
 
+LogRuns LocalReplica::ListDamagedRecords() const {
+  LogRuns runs;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    const RecordHeader& header = record->header;
+    if (record->is_durable && record->IsDamaged())
+      AppendRun(runs, {header.seq, header.seq, header.epoch});
+  });
+  return runs;
+}
+
+Task<Status> LocalReplica::ReplaceDamagedRecord(Record record) {
+  return Detach(LogReplacement(std::move(record)));
+}
+
+// Recovery may find both entries, and prefers the intact one.
+Task<Status> LocalReplica::LogReplacement(Record record) {
+  CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
+  const RecordHeader& header = record.header;
+  const std::shared_ptr<LoggedRecord> logged = records_.FindLive(header.epoch, header.seq);
+  if (!logged || !logged->IsDamaged() || logged->header != header || record.is_payload_lost) {
+    co_return Status(StatusCode::kConflict, "record {} replaces no damaged one", header.seq);
+  }
+  auto entry = std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{GetImageId(), header}),
+                                          std::move(record.payload), std::move(record.block_crcs));
+  const Promise<Status> appended;
+  context_.log.AppendRecord(
+      {.entry = entry, .is_requested = false, .on_completion = [appended](const Status& status) {
+         appended.Set(status);
+       }});
+  CLEAT_CO_RETURN_IF_ERROR(co_await appended.GetTask());
+  CLEAT_COVER("store_replaced_damaged_record");
+  if (records_.GetLive(header.seq) == logged) std::swap(logged->entry, entry);
+  context_.log.Release(*entry);
+  co_return Status();
+}
+
 void LocalReplica::Retire(const Status& cause) {
   CLEAT_COVER("store_retired_damaged_replica");
   spdlog::error("the replica of chunk {} is unusable, and is kept until it is replaced: {}",

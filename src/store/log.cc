@@ -202,11 +202,10 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_
   uint64_t data_bytes = sizeof(header) + header.directory_bytes;
   std::vector<Buffer> parts;
   parts.reserve(items.size() + 1);
-  char* directory = parts.emplace_back(Buffer::Allocate(data_bytes)).data();
+  char* directory = parts.emplace_back(Buffer::Allocate(data_bytes)).data() + sizeof(header);
   const auto add_to_directory = [&](std::string_view bytes) {
     directory += bytes.copy(directory, bytes.size());
   };
-  add_to_directory(ViewBytes(header));
   for (BatchItem& item : items) {
     const LogEntry& entry = *item.entry;
     add_to_directory(ViewBytes(EntryHeader{static_cast<uint32_t>(entry.descriptor_.size()),
@@ -216,6 +215,8 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_
     data_bytes += item.payload.size();
     parts.push_back(std::move(item.payload));
   }
+  header.directory_crc = ComputeCrc32c(parts.front().view().substr(sizeof(header)));
+  std::ranges::copy(ViewBytes(header), parts.front().data());
 
   Batch& batch = batches_.emplace_back(Batch{.position = head_position_});
   unfinished_batches_.push_back(&batch);

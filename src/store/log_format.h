@@ -90,7 +90,9 @@ inline constexpr uint64_t kLogBlockDataBytes = kBlockBytes - kLogBlockDataOffset
 // descriptor for each entry (the directory), and then the entries' payloads.
 struct BatchHeader {
   uint64_t durable_position = 0;  // Every batch below was durable when this one was submitted.
-  uint64_t directory_bytes = 0;
+  uint32_t directory_bytes = 0;
+  // Shows that the directory is intact in a block whose payload is not. Zero before version 4.
+  uint32_t directory_crc = 0;
 };
 
 struct EntryHeader {

@@ -174,7 +174,8 @@ class LogMerger {
       directory += entry.descriptor;
     }
     for (const Task<Result<Buffer>>& read : reads) co_await read.WaitUntilDone();
-    const BatchHeader header{superblock_.durable_position, directory.size()};
+    const BatchHeader header{superblock_.durable_position, static_cast<uint32_t>(directory.size()),
+                             ComputeCrc32c(directory)};
     std::vector<Buffer> parts = {Buffer::CopyFrom(ViewBytes(header)), Buffer::CopyFrom(directory)};
     for (Task<Result<Buffer>>& read : reads) {
       CLEAT_CO_ASSIGN_OR_RETURN(parts.emplace_back(), read.TakeResult());

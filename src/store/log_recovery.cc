@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "store/concurrency.h"
@@ -17,12 +18,13 @@ namespace {
 
 constexpr size_t kRecoveryDepth = kRecoveryWindowBytes / kSequentialIoBytes;
 
-// A batch whose first block is intact.
+// A batch whose first block has a plausible header.
 struct ScannedBatch {
   LogBlockHeader first_block;
   uint64_t block_data_bytes = 0;
   uint64_t directory_bytes = 0;
-  std::string directory;           // Shorter than `directory_bytes` if one of its blocks is bad.
+  uint32_t directory_crc = 0;
+  std::string directory;           // Shorter than `directory_bytes` if one of its blocks is absent.
   uint32_t next_block_index = 0;   // After the last intact block.
   std::vector<ByteRange> missing;  // Ranges of the batch's data before `next_block_index`.
 
@@ -52,11 +54,16 @@ class LogScanner {
     sector_crcs_.GetCrcs(position) = ComputeSectorCrcs(block);
     const LogBlockHeader header = ParseLogBlockHeader(block);
     const bool is_unused = header.position < position || header.generation == 0;
+    const bool is_dropped =
+        position >= superblock_.generation_position && header.generation < superblock_.generation;
     if (is_unused || !HasValidLogChecksum(block)) {
       if (position >= durable_position_ && IsDamaged(position, block)) {
         CLEAT_COVER("store_found_damaged_tail");
         spdlog::warn("the log block at position {} is damaged", position);
         AddUnreadableBlock(position);
+      }
+      if (!is_unused && !is_dropped && header.position == position) {
+        AddToBatch(header, block, /*is_intact=*/false);
       }
       return {};
     }
@@ -64,21 +71,12 @@ class LogScanner {
       return {StatusCode::kCorruptData, "the block at position {} is newer than the superblock",
               position};
     }
-    if (position >= superblock_.generation_position && header.generation < superblock_.generation) {
+    if (is_dropped) {
       CLEAT_COVER("store_ignored_block_of_earlier_generation");
       return {};
     }
     intact_end_position_ = position + kBlockBytes;
-    std::string_view data = block.substr(superblock_.GetBlockDataOffset(position));
-    if (header.index_in_batch == 0 && header.batch_block_count > 0) {
-      const uint64_t block_data_bytes = data.size();
-      const BatchHeader batch = *ConsumeStruct<BatchHeader>(data);
-      durable_position_ = std::max(durable_position_, batch.durable_position);
-      batches_.push_back({.first_block = header,
-                          .block_data_bytes = block_data_bytes,
-                          .directory_bytes = batch.directory_bytes});
-    }
-    if (ContinuesLastBatch(header)) ExtendLastBatch(header.index_in_batch, data);
+    AddToBatch(header, block, /*is_intact=*/true);
     return {};
   }
 
@@ -128,16 +126,29 @@ class LogScanner {
            header.position == first.position + header.index_in_batch * kBlockBytes;
   }
 
-  void ExtendLastBatch(uint32_t block_index, std::string_view data) {
+  // Of a block that is not intact, only the directory is used, which has a checksum of its own.
+  void AddToBatch(const LogBlockHeader& header, std::string_view block, bool is_intact) {
+    std::string_view data = block.substr(superblock_.GetBlockDataOffset(header.position));
+    const uint32_t block_index = header.index_in_batch;
+    if (block_index == 0 && header.batch_block_count > 0 &&
+        (is_intact || batches_.empty() || header.position >= batches_.back().GetEndPosition())) {
+      const uint64_t block_data_bytes = data.size();
+      const BatchHeader batch = *ConsumeStruct<BatchHeader>(data);
+      if (is_intact) durable_position_ = std::max(durable_position_, batch.durable_position);
+      batches_.push_back({.first_block = header,
+                          .block_data_bytes = block_data_bytes,
+                          .directory_bytes = batch.directory_bytes,
+                          .directory_crc = batch.directory_crc});
+    }
+    if (!ContinuesLastBatch(header)) return;
     ScannedBatch& batch = batches_.back();
+    batch.directory += data.substr(0, batch.directory_bytes - batch.directory.size());
+    if (!is_intact) return;
     if (block_index > batch.next_block_index) {
       batch.missing.push_back(ByteRange::FromBounds(batch.next_block_index * batch.block_data_bytes,
                                                     block_index * batch.block_data_bytes));
     }
     batch.next_block_index = block_index + 1;
-    if (batch.missing.empty()) {
-      batch.directory += data.substr(0, batch.directory_bytes - batch.directory.size());
-    }
   }
 
   Superblock superblock_;
@@ -196,6 +207,13 @@ std::optional<RecoveredBatch> ParseDirectory(const ScannedBatch& scanned) {
   if (scanned.directory.size() != scanned.directory_bytes) return std::nullopt;
   RecoveredBatch batch{scanned.first_block.position, scanned.GetEndPosition()};
   uint64_t payload_offset = sizeof(BatchHeader) + scanned.directory_bytes;
+  if (!scanned.IsIntact({0, payload_offset})) {
+    // Zeros would pass for an empty directory.
+    if (scanned.directory_crc == 0 || scanned.directory_crc != ComputeCrc32c(scanned.directory)) {
+      return std::nullopt;
+    }
+    CLEAT_COVER("store_recovered_directory_of_damaged_block");
+  }
   for (std::string_view directory = scanned.directory; !directory.empty();) {
     const auto header = ConsumeStruct<EntryHeader>(directory);
     if (!header || header->descriptor_bytes > directory.size()) return std::nullopt;

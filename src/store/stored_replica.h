@@ -106,6 +106,9 @@ class StoredReplica {
   // until that Start, whatever their epoch. No payload is lost. Fails with kNoSpace if the disk is
   // full.
   virtual Task<Status> StageOutsideLog(std::vector<Record> records) = 0;
+  // Logs `record` in place of the live record that has its header and has lost its payload. Fails
+  // with kConflict if there is none. Waits for log space as Append does.
+  virtual Task<Status> ReplaceDamagedRecord(Record record) = 0;
   // Raises `sealed_epoch`. Completes when it and every earlier Append and Start are durable.
   virtual Task<Status> Seal(Epoch epoch) = 0;
   // Atomically sets `started_epoch` and makes `runs` the log through `last_seq`, voiding every
@@ -124,6 +127,8 @@ class StoredReplica {
   virtual std::optional<RecordHeader> FindHeader(Epoch epoch, Seq seq) const = 0;
   // The live, durable records.
   virtual LogRuns ListRecords() const = 0;
+  // Those of them whose payload is known to be lost.
+  virtual LogRuns ListDamagedRecords() const = 0;
   // Payload bytes of live records above `contiguous_seq`, pending ones included.
   virtual uint64_t GetBytesPastPrefix() const = 0;
   // Returns a live record, durable or pending. Fails with kNotFound or kCorruptData.

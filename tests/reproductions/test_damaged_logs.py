@@ -167,6 +167,29 @@ def test_damaged_log_record_deletes_intact_image():
     check_outcome(lost_count <= 2, summary)
 
 
+@pytest.mark.parametrize("variant", ["512", "10000"])
+def test_damaged_neighboring_records(variant):
+    """K172: as K43, with writes of `variant` bytes. The damage is in a block of the log that has a
+    directory, or in two records that share a block of the chunk. Control: writes of 16 KiB."""
+    length = 16 * KIB if IS_CONTROL else int(variant)
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, records = Volume(is_writer=True), [os.urandom(length) for _ in range(100)]
+    cluster.stop_node(CHUNKSERVERS[2])
+    for index, record in enumerate(records):
+        volume.write_checked(index * length, record)
+    time.sleep(1)
+    for name, record in zip(CHUNKSERVERS, records[50:52]):
+        cluster.kill_node(name)
+        flip_bit(get_log_path(cluster, name), record[length // 2:][:16])
+    for name in CHUNKSERVERS:
+        cluster.try_start_node(name)
+    status, data = Volume(timeout_s=30).read_range(0, len(records) * length)
+    check_outcome(data == b"".join(records), f"expected all 100 writes; got '{status[:80]}'")
+    cluster.wait_until_healthy()
+
+
 @pytest.mark.parametrize("variant", ["3", "2"])
 def test_chunk_created_before_late_mount(variant):
     """K1: a volume is created and written while `variant` nodes run on the empty mount points of

@@ -61,6 +61,22 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
   co_return Status();
 }
 
+Task<> LogSync::RepairRecords() {
+  if (!replica_.HasDamagedImage()) co_return;
+  const Store& store = replica_.GetContext().store;
+  for (const LogRun& run : replica_.GetStored().ListDamagedRecords()) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      auto records = co_await FetchRecords(session_, LogRuns(1, {seq, seq, run.epoch}));
+      const StatusCode code = records.status().code();
+      if (code == StatusCode::kNotFound || code == StatusCode::kCorruptData) continue;
+      if (!records.ok() || !store.HasReserveFor(records->front().payload.size())) co_return;
+      const Status status =
+          co_await replica_.GetStored().ReplaceDamagedRecord(std::move(records->front()));
+      if (status.ok()) session_.RecordStep();
+    }
+  }
+}
+
 Task<Status> LogSync::FetchNext(Seq first_seq, Seq last_seq) {
   // Everything above the start of the epoch has the epoch's identity.
   const LogRuns absent =

@@ -33,6 +33,9 @@ class LogSync {
 
   // Makes `log` durable and starts its epoch.
   Task<Status> StartEpoch(MergedLog log, StartOptions options);
+  // Fetches the records whose local payload is lost, as far as a source has them and the log has
+  // room. A checkpoint would turn them into damaged blocks, which cover their neighbors' bytes too.
+  Task<> RepairRecords();
   // For a partial replica that has started: copies blocks in the background, beside the owner's
   // task, until the floor is cleared (P3).
   void CompleteImage();

@@ -273,6 +273,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   }
   sync.SetSources(sources);
   sync.SetUrgent(true);
+  co_await sync.RepairRecords();
   while (true) {
     const Status status = co_await sync.StartEpoch(log, {});
     if (status.ok()) {

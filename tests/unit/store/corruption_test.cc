@@ -613,5 +613,21 @@ TEST_F(MemoryCorruptionTest, UnalignedPayloadDamagedInMemoryIsNeitherReadNorMerg
   EXPECT_EQ(Read(damaged_byte), kCorrupt);
 }
 
+TEST_F(CorruptionTest, PayloadDamageBesideDirectoryCostsOneRecordUntilItIsReplaced) {
+  const Record record = MakeWrite(1, 0, "small marker");
+  EXPECT_OK(Await(replica_->Append(record)));
+  RunUntilIdle();
+  GetDrive().CorruptByte(log_name_, FindInLog("marker"));
+  ASSERT_NO_FATAL_FAILURE(Restart());
+  EXPECT_EQ(replica_->ListDamagedRecords(), (LogRuns{{1, 1, 1}}));
+  EXPECT_EQ(Read(record.header.range), kCorrupt);
+  EXPECT_EQ(Await(replica_->ReplaceDamagedRecord(MakeWrite(1, 0, "other marker"))).code(),
+            StatusCode::kConflict);
+  EXPECT_OK(Await(replica_->ReplaceDamagedRecord(record)));
+  EXPECT_EQ(Read(record.header.range), "small marker");
+  Restart();
+  EXPECT_EQ(Read(record.header.range), "small marker");
+}
+
 }  // namespace
 }  // namespace cleat
