@@ -45,6 +45,7 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
               "image format version {} is not supported; this program reads version {}",
               sector.version, kStoreFormatVersion};
     }
+    if (is_own) update_count_ = std::max(update_count_.value_or(0), sector.update_count);
     const auto lead = static_cast<PageGeneration>(sector.generation - generation);
     const bool is_intact =
         is_own && lead <= kMaxGenerationLead && sector.sector_index == sector_index;
@@ -65,13 +66,14 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
 }
 
 void TablePage::Encode(uint64_t image_id, uint64_t page_index, PageGeneration generation,
-                       char* output) const {
+                       uint64_t update_count, char* output) const {
   uint64_t sector_index = page_index * kSectorsPerTablePage;
   for (Sector sector : sectors_) {
     sector.version = kStoreFormatVersion;
     sector.image_id = GetImageFileId(image_id);
     sector.sector_index = sector_index++;
     sector.generation = generation;
+    sector.update_count = update_count;
     sector.crc = ComputeSectorCrc(sector);
     output = std::ranges::copy(ViewBytes(sector), output).out;
   }

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "base/buffer.h"
@@ -39,6 +40,11 @@ inline constexpr uint64_t kImageFileBytes =
 using PageGeneration = uint8_t;
 // Each interrupted update may leave a page one more generation ahead of the snapshot, up to this.
 inline constexpr PageGeneration kMaxGenerationLead = 3;
+// Every so many updates of an image rewrite its ImageSummary::witness_page_index.
+inline constexpr uint64_t kWitnessInterval = 32;
+// In an image that is not this far behind, no generation has wrapped. The witness may miss a write.
+inline constexpr uint64_t kMaxWitnessLag = 2 * kWitnessInterval;
+static_assert((kMaxWitnessLag + 2) * kMaxGenerationLead < 256);
 
 // A hash that is no CRC. All blocks that end with their own CRC32C have the same CRC32C.
 uint64_t HashBlock(std::string_view block, uint64_t offset);
@@ -67,7 +73,7 @@ class TablePage {
   void MarkAllDamaged();
   // Writes kBlockBytes to `output`.
   void Encode(uint64_t image_id, uint64_t page_index, PageGeneration generation,
-              char* output) const;
+              uint64_t update_count, char* output) const;
 
   BlockState GetState(uint64_t offset) const { return GetSector(offset).states[GetIndex(offset)]; }
   BlockChecksum GetChecksum(uint64_t offset) const;
@@ -87,6 +93,8 @@ class TablePage {
   uint64_t CountAllocatedBlocks() const;
   // By how much the latest sector was ahead of the generation that Decode was given.
   PageGeneration GetGenerationLead() const { return generation_lead_; }
+  // The highest of the sectors that passed their checksums in Decode, whatever their generations.
+  std::optional<uint64_t> GetUpdateCount() const { return update_count_; }
   bool HadDamagedSector() const { return had_damaged_sector_; }
 
  private:
@@ -98,7 +106,8 @@ class TablePage {
     uint64_t generation = 0;
     uint64_t hashed_blocks = 0;  // A bit for each block: BlockChecksum::has_hash.
     uint64_t lost_entries = 0;   // A bit for each block: see HasLostEntry.
-    std::array<uint64_t, 2> reserved{};
+    uint64_t update_count = 0;   // That of the image, including the update that wrote the sector.
+    uint64_t reserved = 0;
     std::array<BlockState, kBlocksPerTableSector> states{};
     std::array<Seq, kBlocksPerTableSector / kBlocksPerSeq> seqs{};
     std::array<uint32_t, kBlocksPerTableSector> crcs{};
@@ -115,6 +124,7 @@ class TablePage {
   std::array<Sector, kSectorsPerTablePage> sectors_{};
   bool had_damaged_sector_ = false;
   PageGeneration generation_lead_ = 0;
+  std::optional<uint64_t> update_count_;
 };
 
 }  // namespace cleat

@@ -102,16 +102,22 @@ Task<Status> Image::CheckFile() {
 }
 
 Task<Status> Image::CheckVersion() {
-  uint64_t page_index = 0;
+  uint64_t page_index = summary_.witness_page_index;
   while (HasContents() && page_index < kTablePageCount && !IsMapped(page_index)) ++page_index;
   if (!IsMapped(page_index)) co_return Status();
   const auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
   if (!file.ok()) co_return Status();
   const Result<Buffer> bytes = co_await (*file)->Read({page_index * kBlockBytes, kBlockBytes});
   if (!bytes.ok()) co_return Status();
-  co_return TablePage()
-      .Decode(bytes->view(), id_, page_index, summary_.GetGeneration(page_index))
-      .WithContext(file_name_);
+  TablePage page;
+  CLEAT_CO_RETURN_IF_ERROR(
+      page.Decode(bytes->view(), id_, page_index, summary_.GetGeneration(page_index))
+          .WithContext(file_name_));
+  const uint64_t update_count = page.GetUpdateCount().value_or(summary_.update_count);
+  if (update_count + kMaxWitnessLag > summary_.update_count) co_return Status();
+  CLEAT_COVER("store_found_rolled_back_image");
+  co_return Status(StatusCode::kCorruptData, "{} was rolled back from update {} to update {}",
+                   file_name_, summary_.update_count, update_count);
 }
 
 Task<Status> Image::RemoveFile() {

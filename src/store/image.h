@@ -40,6 +40,10 @@ struct ImageSummary {
   std::vector<uint64_t> mapped_pages;
   // By page index. A table sector of an earlier generation has missed a write.
   std::vector<PageGeneration> page_generations;
+  // Generations wrap, so they cannot show that the whole file is an old copy. One mapped page does
+  // that: it holds a recent `update_count`. Both are zero before the first update.
+  uint64_t update_count = 0;
+  uint64_t witness_page_index = 0;
 };
 
 struct VerifiedBytes {
@@ -120,7 +124,8 @@ class Image {
   // Fails if the file is needed, and is truncated or persistently cannot be opened or created. The
   // Task may be dropped.
   Task<Status> CheckFile();
-  // Fails with kUnsupportedVersion if the first table page has another version. Caches nothing.
+  // Reads one table page, and caches nothing. Fails with kUnsupportedVersion if it has another
+  // version, and with kCorruptData if it shows that the file was rolled back.
   Task<Status> CheckVersion();
 
   // No read or update is in progress.

@@ -301,6 +301,7 @@ Task<Status> ImageUpdate::WritePages(uint64_t first_index, const Pages& pages) {
   for (size_t index = 0; index < pages.size(); ++index) {
     const uint64_t page_index = first_index + index;
     pages[index]->table.Encode(image_.id_, page_index, pages[index]->next_generation,
+                               image_.summary_.update_count + 1,
                                bytes.data() + index * kBlockBytes);
   }
   return WriteFile(first_index * kBlockBytes, std::move(bytes));
@@ -320,6 +321,9 @@ Task<Status> ImageUpdate::WriteTable() {
 
 Task<Status> ImageUpdate::Commit() {
   if (changed_pages_.empty() && !needs_recount_) co_return co_await FreeOldSlots();
+  if ((image_.summary_.update_count + 1) % kWitnessInterval == 0) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(image_.summary_.witness_page_index));
+  }
   if (needs_data_before_table_) CLEAT_CO_RETURN_IF_ERROR(co_await Sync());
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteTable());
   CLEAT_CO_RETURN_IF_ERROR(co_await Sync());
@@ -335,6 +339,9 @@ Task<Status> ImageUpdate::Commit() {
 }
 
 void ImageUpdate::InstallPages() {
+  if (!changed_pages_.empty() && image_.summary_.update_count++ == 0) {
+    image_.summary_.witness_page_index = changed_pages_.begin()->first;
+  }
   std::vector<uint64_t>& words = image_.summary_.mapped_pages;
   for (auto& [index, page] : std::exchange(changed_pages_, {})) {
     image_.summary_.SetGeneration(index, page->next_generation++);

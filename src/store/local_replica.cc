@@ -69,6 +69,13 @@ void LocalReplica::FinishRecovery(bool has_image_file) {
   RefreshState();
 }
 
+Task<Status> LocalReplica::CheckImageVersion() {
+  const Status status = co_await image_.CheckVersion();
+  if (status.code() != StatusCode::kCorruptData) co_return status;
+  Retire(status);
+  co_return Status();
+}
+
 Task<> LocalReplica::CheckImageFile() {
   if (state_.is_damaged) co_return;
   const Status status = co_await image_.CheckFile();

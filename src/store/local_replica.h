@@ -44,7 +44,8 @@ class LocalReplica final : public StoredReplica,
   void RecoverRecord(LoggedRecord record);
   // Call after the last RecoverRecord. Retires the replica if a needed record or file is missing.
   void FinishRecovery(bool has_image_file);
-  Task<Status> CheckImageVersion() { return image_.CheckVersion(); }
+  // Fails with kUnsupportedVersion. Retires the replica if its image was rolled back.
+  Task<Status> CheckImageVersion();
   // Whether its creation is durable.
   bool IsCreated() const { return is_created_; }
   const std::string& GetFileName() const { return image_.GetFileName(); }

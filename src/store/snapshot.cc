@@ -17,7 +17,8 @@ enum class DescriptorType : uint32_t {
 constexpr uint32_t kIsUpdatingImage = 1;
 constexpr uint32_t kHasStableEpoch = 2;
 constexpr uint32_t kHasFloorFields = 4;   // Only in a log whose superblock has `allows_floors`.
-constexpr uint32_t kHasDamageFields = 8;  // From log version 4 on.
+constexpr uint32_t kHasDamageFields = 8;  // This and the next, from log version 4 on.
+constexpr uint32_t kHasImageFields = 16;
 
 struct FloorFields {
   Floor floor;
@@ -25,7 +26,8 @@ struct FloorFields {
 };
 
 // Followed by the stable epoch and the FloorFields if their flags are set, the runs, the
-// mapped-page bitmap, the damage fields if their flag is set, and the two request tables.
+// mapped-page bitmap or else the image fields, the damage fields if their flag is set, and the two
+// request tables.
 struct SnapshotHeader {
   uint64_t image_id = 0;
   ChunkId chunk;
@@ -75,6 +77,37 @@ std::optional<Descriptor> DecodeRecord(std::string_view bytes) {
   const bool is_valid = header.range.FitsWithin(kChunkBytes) && IsValidSeq(header.seq) &&
                         has_range != header.range.empty();
   return is_valid ? record : std::nullopt;
+}
+
+// The update count, the witness page, and the bitmap without its zero words. Before each eight
+// words, a byte tells which of them are present.
+void AppendImageFields(const ImageSummary& image, std::string& bytes) {
+  bytes += ViewBytes(image.update_count);
+  bytes += ViewBytes(static_cast<uint16_t>(image.witness_page_index));
+  size_t mask_offset = 0;
+  for (size_t index = 0; index < image.mapped_pages.size(); ++index) {
+    if (index % 8 == 0) mask_offset = (bytes += '\0').size() - 1;
+    if (image.mapped_pages[index] == 0) continue;
+    bytes[mask_offset] = static_cast<char>(bytes[mask_offset] | 1 << index % 8);
+    bytes += ViewBytes(image.mapped_pages[index]);
+  }
+}
+
+bool ConsumeImageFields(std::string_view& bytes, size_t word_count, ImageSummary& image) {
+  const auto update_count = ConsumeStruct<uint64_t>(bytes);
+  const auto witness_page_index = ConsumeStruct<uint16_t>(bytes);
+  if (!update_count || !witness_page_index) return false;
+  image.update_count = *update_count;
+  image.witness_page_index = *witness_page_index;
+  std::optional<uint8_t> mask;
+  for (size_t index = 0; index < word_count; ++index) {
+    if (index % 8 == 0) mask = ConsumeStruct<uint8_t>(bytes);
+    if (!mask) return false;
+    const auto word = (*mask >> index % 8 & 1) != 0 ? ConsumeStruct<uint64_t>(bytes) : 0;
+    if (!word) return false;
+    image.mapped_pages.push_back(*word);
+  }
+  return image.witness_page_index < kTablePageCount;
 }
 
 // The generation of each mapped page, the number of damaged ranges, and those ranges.
@@ -131,7 +164,9 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
     snapshot.overflow_seq = fields->overflow_seq;
   }
   if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
-      !ConsumeArray(bytes, header->bitmap_word_count, snapshot.image.mapped_pages) ||
+      !((header->flags & kHasImageFields) != 0
+            ? ConsumeImageFields(bytes, header->bitmap_word_count, snapshot.image)
+            : ConsumeArray(bytes, header->bitmap_word_count, snapshot.image.mapped_pages)) ||
       ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, snapshot)) ||
       header->request_table_bytes > bytes.size()) {
     return std::nullopt;
@@ -192,6 +227,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   const bool has_floor_fields = snapshot.floor.seq != 0 || snapshot.overflow_seq != 0;
   const bool has_damage_fields =
       !snapshot.image.page_generations.empty() || !snapshot.damage.IsEmpty();
+  const bool has_image_fields = !snapshot.image.mapped_pages.empty();
   const SnapshotHeader header{
       .image_id = snapshot.image_id,
       .chunk = snapshot.chunk,
@@ -207,7 +243,8 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
       .copy_offset = snapshot.copy_offset,
       .flags = kHasStableEpoch | (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
                (has_floor_fields ? kHasFloorFields : 0) |
-               (has_damage_fields ? kHasDamageFields : 0),
+               (has_damage_fields ? kHasDamageFields : 0) |
+               (has_image_fields ? kHasImageFields : 0),
       .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};
@@ -215,7 +252,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   bytes += ViewBytes(snapshot.stable_epoch);
   if (has_floor_fields) bytes += ViewBytes(FloorFields{snapshot.floor, snapshot.overflow_seq});
   bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
-  bytes += ViewArrayBytes<uint64_t>(snapshot.image.mapped_pages);
+  if (has_image_fields) AppendImageFields(snapshot.image, bytes);
   if (has_damage_fields) AppendDamageFields(snapshot, bytes);
   bytes += table;
   if (snapshot.copy_target) bytes += snapshot.copy_target->request_table.Encode();

@@ -629,5 +629,24 @@ TEST_F(CorruptionTest, PayloadDamageBesideDirectoryCostsOneRecordUntilItIsReplac
   EXPECT_EQ(Read(record.header.range), "small marker");
 }
 
+TEST_F(CorruptionTest, NoEarlierCopyOfImageServesItsData) {
+  Write(0, "first");
+  std::vector<FileContents> copies;
+  for (int version = 0; version < 300; ++version) {
+    Write(kGiB, MakeBytes(version, kBlockBytes));
+    RunCheckpoint();
+    copies.push_back(*GetDrive().FindFile(store_.GetImageFileName()));
+  }
+  for (size_t index = 0; index < copies.size(); ++index) {
+    store_.Crash(/*loses_power=*/true);
+    auto files = GetDrive().TakeSnapshot();
+    files[store_.GetImageFileName()] = copies[index];
+    GetDrive().RestoreSnapshot(files);
+    Restart();
+    const bool is_served = !replica_->GetState().is_damaged && Read({kGiB, 1}) != kCorrupt;
+    EXPECT_EQ(is_served, index + 1 == copies.size()) << index;
+  }
+}
+
 }  // namespace
 }  // namespace cleat
