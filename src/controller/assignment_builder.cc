@@ -1,6 +1,7 @@
 #include "controller/assignment_builder.h"
 
 #include "controller/chunk_rules.h"
+#include "controller/placement.h"
 #include "controller/restored_replicas.h"
 #include "rpc/volume_limits.h"
 
@@ -84,12 +85,16 @@ void AddChanges(ClusterState& state, const NodeState& node, uint64_t applied_ver
   }
 }
 
-// Only if the volume was deleted, or three other replicas are in sync and have its history.
+// Only if the volume was deleted, or three other replicas are in sync and have its history. Two
+// are enough if the node lacks space: nothing else frees the replica, which may prevent the third.
 bool IsReplicaObsolete(ClusterState& state, const NodeState& node, ChunkId id) {
   const ChunkState* chunk = state.FindChunk(id);
   if (chunk == nullptr) return state.IsVolumeDeleted(id.volume);
-  return !chunk->has_pending_write && !chunk->IsAssignedTo(node) &&
-         ComputeHealth(*chunk) == ChunkHealth::kHealthy && !RetainsReplica(state, node, *chunk);
+  const bool is_replaced = LacksSpaceForChunk(node, *chunk)
+                               ? HasCurrentQuorum(*chunk)
+                               : ComputeHealth(*chunk) == ChunkHealth::kHealthy;
+  return !chunk->has_pending_write && !chunk->IsAssignedTo(node) && is_replaced &&
+         !RetainsReplica(state, node, *chunk);
 }
 
 }  // namespace

@@ -239,17 +239,29 @@ std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t i
   return std::nullopt;
 }
 
+// A move must not replace one of the only two members that have the latest writes. But a member
+// that lags for lack of space would block the repair of the third for good, and so its own move.
+bool AreOtherMembersReady(const ChunkState& chunk, uint8_t replaced_index) {
+  const bool adds_current_copy = !IsReplicaInSync(chunk, replaced_index);
+  return CountMembers([&](uint8_t index) {
+           return index != replaced_index && (IsReplicaInSync(chunk, index) ||
+                                              (adds_current_copy && IsReplicaOnline(chunk, index) &&
+                                               chunk.nodes[index]->IsFull()));
+         }) == kQuorumSize;
+}
+
+bool HasCurrentQuorum(const ChunkState& chunk) {
+  return ComputeHealth(chunk) <= ChunkHealth::kDegraded &&
+         CountMembers([&](uint8_t index) { return IsReplicaInSync(chunk, index); }) >= kQuorumSize;
+}
+
 std::optional<RepairNeed> FindRepairNeed(const ChunkState& chunk, uint8_t first_index) {
   std::optional<RepairNeed> need;
   for (uint8_t index = first_index; index < kReplicaCount; ++index) {
     const std::optional<RepairUrgency> urgency = GetRepairUrgency(chunk, index);
-    if (urgency && (!need || *urgency < need->urgency)) need = {index, *urgency};
-  }
-  // Without this, a move could replace one of the only two members that have the latest writes.
-  if (need && CountMembers([&](uint8_t index) {
-                return index != need->index && IsReplicaInSync(chunk, index);
-              }) < kQuorumSize) {
-    return std::nullopt;
+    if (urgency && (!need || *urgency < need->urgency) && AreOtherMembersReady(chunk, index)) {
+      need = {index, *urgency};
+    }
   }
   return need;
 }

@@ -60,6 +60,10 @@ std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t i
 bool MayMemberReturn(const ChunkState& chunk, uint8_t index);
 // Whether such a member may hold the only good copy of a block, and so must not be replaced (V3).
 bool MustKeepMember(const ChunkState& chunk, uint8_t index);
+// Whether the other members allow a learner to replace this one.
+bool AreOtherMembersReady(const ChunkState& chunk, uint8_t replaced_index);
+// Whether two members are in sync, and no block is known to lack a good copy.
+bool HasCurrentQuorum(const ChunkState& chunk);
 // Returns the member that most urgently needs to be replaced.
 // Members before `first_index` are skipped.
 std::optional<RepairNeed> FindRepairNeed(const ChunkState& chunk, uint8_t first_index = 0);

@@ -25,6 +25,7 @@ struct ChunkPlan {
   NodeState* copy_source = nullptr;
   NodeState* copy_target = nullptr;
   int64_t copy_cost = 0;
+  int64_t copy_bytes = 0;
 };
 
 // See LagMonitor.

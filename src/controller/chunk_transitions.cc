@@ -30,6 +30,11 @@ void SupersedeSurveyedReplicas(const ClusterState& state, const ChunkState& chun
   }
 }
 
+bool IsLostOnCurrentDisk(const ChunkState& chunk, uint8_t index) {
+  return chunk.record.replicas[index].disk == chunk.nodes[index]->GetDisk() &&
+         !IsReplicaIntact(chunk, index);
+}
+
 void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const NodeState& node) {
   ++record.epoch;
   record.primary_index = index;
@@ -142,15 +147,18 @@ void AddLearner(LeaderContext& context, ChunkState& chunk, uint8_t replaced_inde
   ChunkRecord record = chunk.record;
   // A replica that its disk has lost stays lost, and that disk can then take the learner. One on a
   // former disk remains a member until the promotion, and counts again if that disk returns.
-  ReplicaRecord& replaced = record.replicas[replaced_index];
-  if (replaced.disk == chunk.nodes[replaced_index]->GetDisk() &&
-      !IsReplicaIntact(chunk, replaced_index)) {
-    replaced.disk = {};
-  }
+  if (IsLostOnCurrentDisk(chunk, replaced_index)) record.replicas[replaced_index].disk = {};
   record.replicas[kLearnerIndex] = MakeReplica(context, target);
   record.learner_phase = LearnerPhase::kCopying;
   record.replaced_index = replaced_index;
   record.is_balancing = is_balancing ? 1 : 0;
+  context.writer.WriteChunk(chunk, record);
+}
+
+void UnassignLostReplica(LeaderContext& context, ChunkState& chunk, uint8_t index) {
+  if (!IsLostOnCurrentDisk(chunk, index)) return;
+  ChunkRecord record = chunk.record;
+  record.replicas[index].disk = {};
   context.writer.WriteChunk(chunk, record);
 }
 

@@ -27,6 +27,8 @@ void RequestHandover(LeaderContext& context, ChunkState& chunk, uint8_t successo
 
 void AddLearner(LeaderContext& context, ChunkState& chunk, uint8_t replaced_index,
                 const NodeState& target, bool is_balancing);
+// Does nothing unless the member's node has reported its replica as lost.
+void UnassignLostReplica(LeaderContext& context, ChunkState& chunk, uint8_t index);
 void CancelLearner(LeaderContext& context, ChunkState& chunk);
 // Requests the handover whose next epoch changes the membership. Returns false if the members that
 // stay include no possible primary.

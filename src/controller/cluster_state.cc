@@ -39,6 +39,7 @@ void AccountRoles(const ChunkPlan& plan, int64_t sign) {
   if (plan.copy_target != nullptr) {
     plan.copy_target->usage.incoming_copy_count += sign;
     plan.copy_target->usage.incoming_copy_cost += sign * plan.copy_cost;
+    plan.copy_target->usage.incoming_copy_bytes += sign * plan.copy_bytes;
   }
 }
 
@@ -297,6 +298,7 @@ void ClusterState::UpdatePlan(ChunkState& chunk, const ChunkRecord& record) {
     plan.copy_source = find_node(record.primary_index);
     plan.copy_target = find_node(kLearnerIndex);
     plan.copy_cost = GetCopyCost(chunk);
+    plan.copy_bytes = static_cast<int64_t>(chunk.allocated_bytes);
   }
   SetPlan(chunk, plan);
 }
@@ -324,6 +326,7 @@ void ClusterState::UpdateCopyCost(ChunkState& chunk) {
   if (chunk.plan.copy_target != nullptr) {
     ChunkPlan plan = chunk.plan;
     plan.copy_cost = GetCopyCost(chunk);
+    plan.copy_bytes = static_cast<int64_t>(chunk.allocated_bytes);
     SetPlan(chunk, plan);
   }
 }

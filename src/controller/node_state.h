@@ -64,6 +64,7 @@ struct PlannedUsage {
   int64_t allocated_bytes = 0;
   int64_t incoming_copy_count = 0;
   int64_t incoming_copy_cost = 0;
+  int64_t incoming_copy_bytes = 0;  // Including those that have arrived.
   int64_t outgoing_copy_cost = 0;
   // The number of chunks shared with each pair of other nodes, lower ID first.
   absl::btree_map<std::pair<NodeId, NodeId>, const int64_t*> copysets;

@@ -23,6 +23,13 @@ constexpr size_t kPlacementCopysetLimit = 12;
 // Repair may exceed that, so that each copyset of a lost node gets a target of its own.
 constexpr size_t kRepairCopysetLimit = 20;
 
+// The margin is for writes that the primary has not checkpointed or reported yet.
+uint64_t GetRequiredBytes(const NodeState& node, const ChunkState& chunk) {
+  const uint64_t low_space_bytes = node.session.stats.low_space_bytes();
+  return low_space_bytes + chunk.allocated_bytes +
+         std::min(chunk.allocated_bytes, low_space_bytes / 2);
+}
+
 bool AcceptsChunk(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
   return AcceptsReplicas(node) && CanPlaceReplica(state, node, chunk);
 }
@@ -128,10 +135,25 @@ double GetFillRatio(const NodeState& node, int64_t extra_weight) {
          static_cast<double>(std::max<uint64_t>(node.session.stats.total_bytes(), 1));
 }
 
+int64_t GetMaxReplicaCount(const NodeState& node) {
+  const uint64_t count = node.session.stats.max_replica_count();
+  return static_cast<int64_t>(count == 0 ? kMaxReplicasPerNode
+                                         : std::min(count, kMaxReplicasPerNode));
+}
+
+bool HasSpaceForCopy(const NodeState& node, const ChunkState& chunk) {
+  return node.session.stats.available_bytes() >=
+         GetRequiredBytes(node, chunk) + node.usage.incoming_copy_bytes;
+}
+
+bool LacksSpaceForChunk(const NodeState& node, const ChunkState& chunk) {
+  return node.session.stats.available_bytes() < GetRequiredBytes(node, chunk);
+}
+
 bool AcceptsReplicas(const NodeState& node) {
   return node.HasRunningShards() && node.IsActive() && !node.IsFull() && !node.is_being_replaced &&
          !node.session.stats.is_stopping() && !node.session.stats.was_removed() &&
-         node.usage.replica_count < static_cast<int64_t>(kMaxReplicasPerNode);
+         node.usage.replica_count < GetMaxReplicaCount(node);
 }
 
 size_t CountAcceptingRacks(const ClusterState& state) {
@@ -195,16 +217,15 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
         // The primary's withdrawal proves nothing: a new disk has no peers, and so sends no pings.
         return node.rack_index != first.rack_index && node.rack_index != second.rack_index &&
                !(is_intact && &node == &replaced) && !node.HasWithdrawnFrom(*chunk.GetPrimary()) &&
-               CanReplaceMember(chunk, replaced_index, node);
+               CanReplaceMember(chunk, replaced_index, node) && HasSpaceForCopy(node, chunk);
       },
       [&](const NodeState& node) {
         const bool exceeds_copyset_limit =
             std::max(copyset_count, node.usage.copysets.size()) >= kRepairCopysetLimit &&
             std::ranges::find(third_nodes, node.id) == third_nodes.end();
-        const bool lacks_space = node.session.stats.available_bytes() < chunk.allocated_bytes;
         // A rolled-back disk still has most of the blocks, so its own node is preferred.
-        return std::tuple(lacks_space, node.is_slow, node.unreachable_learner_count,
-                          exceeds_copyset_limit, is_busy(node), &node != &replaced,
+        return std::tuple(node.is_slow, node.unreachable_learner_count, exceeds_copyset_limit,
+                          is_busy(node), &node != &replaced,
                           GetFillRatio(node, GetReplicaWeight(chunk)));
       });
   return {target, target != nullptr && is_busy(*target)};

@@ -15,7 +15,12 @@ using Copyset = std::array<NodeState*, kReplicaCount>;
 int64_t GetReplicaWeight(const ChunkState& chunk);
 // The weight of the node's replicas, plus `extra_weight`, as a fraction of its disk.
 double GetFillRatio(const NodeState& node, int64_t extra_weight = 0);
+int64_t GetMaxReplicaCount(const NodeState& node);
 bool AcceptsReplicas(const NodeState& node);
+// Whether a copy of `chunk`, and those in progress, would leave the node with enough free space.
+bool HasSpaceForCopy(const NodeState& node, const ChunkState& chunk);
+// Whether it would not even have that without the other copies.
+bool LacksSpaceForChunk(const NodeState& node, const ChunkState& chunk);
 size_t CountAcceptingRacks(const ClusterState& state);
 
 // Returns three nodes on three racks for `chunk`, or nothing if fewer racks accept it.

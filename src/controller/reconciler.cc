@@ -57,18 +57,16 @@ bool IsLearnerObsolete(const ChunkState& chunk, Instant now) {
   return !chunk.record.is_balancing && !urgency && IsReplicaInSync(chunk, replaced_index);
 }
 
-// A promotion must leave three members that have every write. Each must also have saved the record
+// The learner must have every write. Each member that stays must have saved the record
 // that names the learner, so that verification after a restore knows to ask the learner.
 bool CanPromoteLearner(const ChunkState& chunk) {
   const uint64_t added_version = chunk.record.replicas[kLearnerIndex].added_version;
   for (uint8_t index = 0; index < kReplicaSlotCount; ++index) {
     if (index == chunk.record.replaced_index) continue;
-    if (!IsReplicaInSync(chunk, index) ||
-        chunk.nodes[index]->session.stats.saved_records_version() < added_version) {
-      return false;
-    }
+    if (chunk.nodes[index]->session.stats.saved_records_version() < added_version) return false;
   }
-  return true;
+  return IsReplicaInSync(chunk, kLearnerIndex) &&
+         AreOtherMembersReady(chunk, chunk.record.replaced_index);
 }
 
 // A member that no node can replace gives way to another whose repair is as urgent.
@@ -287,6 +285,10 @@ void Reconciler::ScheduleRepairsFrom(NodeState& source, RepairUrgency urgency) {
         continue;
       }
       if (target.node == nullptr) {
+        // The files of a damaged replica may be what leaves no space for its rebuild.
+        if (LacksSpaceForChunk(*chunk->nodes[index], *chunk) && HasCurrentQuorum(*chunk)) {
+          UnassignLostReplica(context_, *chunk, index);
+        }
         Defer(*chunk);
       } else {
         AddLearner(context_, *chunk, index, *target.node, false);

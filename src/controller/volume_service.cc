@@ -57,10 +57,21 @@ Status ValidateSize(uint64_t size_bytes) {
 Status CheckCapacity(const ClusterState& state, uint64_t chunk_count) {
   absl::btree_map<uint32_t, uint64_t> free_slots_by_rack;
   bool has_full_node = false;
+  int64_t max_count = 0;
+  // Those of earlier requests that have no nodes yet.
+  int64_t unplaced_count = 0;
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (volume->stored_chunk_count == volume->chunks.size()) continue;
+    unplaced_count += std::ranges::count_if(volume->chunks, [](const ChunkState& chunk) {
+      return chunk.plan.members[0] == nullptr && !chunk.record.is_unverified;
+    });
+  }
   for (const NodeState* node : state.GetNodes()) {
-    has_full_node |= node->is_up && (node->IsFull() || node->chunks.size() >= kMaxReplicasPerNode);
+    const int64_t free_count = GetMaxReplicaCount(*node) - node->usage.replica_count;
+    has_full_node |= node->is_up && (node->IsFull() || free_count <= 0);
     if (!AcceptsReplicas(*node)) continue;
-    free_slots_by_rack[node->rack_index] += kMaxReplicasPerNode - node->usage.replica_count;
+    free_slots_by_rack[node->rack_index] += free_count;
+    max_count = std::max(max_count, GetMaxReplicaCount(*node));
   }
   if (free_slots_by_rack.size() < kReplicaCount) {
     return {has_full_node ? StatusCode::kNoSpace : StatusCode::kConflict,
@@ -69,11 +80,13 @@ Status CheckCapacity(const ClusterState& state, uint64_t chunk_count) {
             kReplicaCount, free_slots_by_rack.size()};
   }
   CLEAT_RETURN_IF_ERROR(CheckProvisionalDisks(state, nullptr));
+  const uint64_t total_count = chunk_count + unplaced_count;
   uint64_t usable_slots = 0;
-  for (const auto& [rack, slots] : free_slots_by_rack) usable_slots += std::min(slots, chunk_count);
-  if (usable_slots >= kReplicaCount * chunk_count) return {};
-  return {StatusCode::kNoSpace, "{} more chunks would exceed the limit of {} replicas per node",
-          chunk_count, kMaxReplicasPerNode};
+  for (const auto& [rack, slots] : free_slots_by_rack) usable_slots += std::min(slots, total_count);
+  if (usable_slots >= kReplicaCount * total_count) return {};
+  return {StatusCode::kNoSpace, "{} more chunks would exceed the limit of {} replicas per node{}",
+          chunk_count, max_count,
+          std::cmp_less(max_count, kMaxReplicasPerNode) ? ", which follows from log_size" : ""};
 }
 
 // Otherwise the first nodes to reach a new leader would get every chunk.

@@ -15,8 +15,8 @@
 namespace cleat {
 namespace {
 
-// An empty replica takes 150 bytes, and a full one 6 KiB, of which a disk holds far fewer.
-constexpr uint64_t kTypicalSnapshotBytes = 512;
+// A low disk must still take the 32 MiB of writes that a mount has accepted, however small its log.
+constexpr uint64_t kMinLowSpaceBytes = 48 * kMiB;
 // Keeps the generations of new table pages apart between processes, with room for aborted updates.
 constexpr uint64_t kFirstGenerationStride = 13 * (uint64_t{kMaxGenerationLead} + 1);
 constexpr std::string_view kImageSuffix = ".image";
@@ -114,6 +114,8 @@ class LocalStore final : public Store {
   std::vector<uint64_t> shard_versions_;        // See AssignmentDescriptor.
   std::vector<uint64_t> position_offsets_;
   mutable std::optional<Instant> space_sample_time_;
+  mutable uint64_t space_sample_written_bytes_ = 0;
+  mutable uint64_t low_space_bytes_ = log_.GetLimits().capacity_bytes;
   mutable bool is_low_on_space_ = false;
   Callback<void(const Status&)> failure_handler_;
   Timer failure_timer_;
@@ -259,10 +261,10 @@ Task<Status> LocalStore::CreateReplica(ChunkId chunk, ReplicaId replica_id, Epoc
     if (is_other_replica || state.is_damaged) std::ignore = DeleteReplica(chunk);
   }
   if (!replicas_.contains(chunk)) {
-    // Snapshots live in the log, and must leave room for records.
+    // Snapshots live in the log, and must leave room for records. The slack is for replicas that
+    // are unassigned and not deleted yet.
     const LogLimits& limits = log_.GetLimits();
-    const uint64_t max_replica_count =
-        limits.capacity_bytes / 4 / limits.GetCharge(kTypicalSnapshotBytes);
+    const uint64_t max_replica_count = 2 * limits.GetMaxReplicaCount();
     if (replicas_.size() >= max_replica_count) {
       return MakeCompletedTask(Status(StatusCode::kNoSpace,
                                       "a log of {} bytes holds at most {} replicas",
@@ -368,9 +370,16 @@ bool LocalStore::HasReserveFor(uint64_t payload_bytes) const {
 
 bool LocalStore::IsLowOnSpace() const {
   const Instant now = runtime_.clock.Now();
-  if (!space_sample_time_ || now - *space_sample_time_ >= kSpaceSampleLifetime) {
+  const uint64_t capacity_bytes = log_.GetLimits().capacity_bytes;
+  if (!space_sample_time_ || now - *space_sample_time_ >= kSpaceSampleLifetime ||
+      images_.written_bytes - space_sample_written_bytes_ >= capacity_bytes / 16) {
     const Result<DiskSpace> space = images_.disk.GetSpace();
-    is_low_on_space_ = !space.ok() || space->available_bytes < log_.GetLimits().capacity_bytes;
+    if (space.ok()) {
+      low_space_bytes_ =
+          std::max(capacity_bytes, std::min(kMinLowSpaceBytes, space->total_bytes / 6));
+    }
+    is_low_on_space_ = !space.ok() || space->available_bytes < low_space_bytes_;
+    space_sample_written_bytes_ = images_.written_bytes;
     space_sample_time_ = now;
   }
   return is_low_on_space_;
@@ -388,7 +397,9 @@ StoreStats LocalStore::GetStats() const {
           .log_bytes_written = log_.GetWrittenBytes(),
           .image_bytes_written = images_.written_bytes,
           .cached_table_bytes = images_.pages.GetEntryCount() * kBlockBytes,
-          .max_payload_bytes = log_.GetLimits().max_payload_bytes};
+          .max_payload_bytes = log_.GetLimits().max_payload_bytes,
+          .max_replica_count = log_.GetLimits().GetMaxReplicaCount(),
+          .low_space_bytes = low_space_bytes_};
 }
 
 Task<Status> LocalStore::CheckFiles() {

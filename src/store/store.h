@@ -35,6 +35,8 @@ struct StoreStats {
   uint64_t image_bytes_written = 0;
   uint64_t cached_table_bytes = 0;
   uint64_t max_payload_bytes = 0;  // The constant limit for one record.
+  uint64_t max_replica_count = 0;  // Constant. The controller must assign no more.
+  uint64_t low_space_bytes = 0;    // The threshold of Store::IsLowOnSpace.
 };
 
 // The replicas of one shard, and the log that they share. Not thread-safe. Destroying it is

@@ -12,7 +12,7 @@ import nbd
 from harness.command import run_program
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import list_free_mib, restart_on_disk
-from testbed.mounts import start_mount
+from testbed.mounts import create_file_system, start_mount
 from testbed.nbd_client import (
     connect_nbd, export_volume, retry_write, start_nbd_server, write_until_full)
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -248,3 +248,25 @@ def test_rolled_back_full_disk_is_never_rebuilt():
         f" {shutil.disk_usage(data_directory).free // MIB} of 250 MiB free"
     )
     check_outcome(is_healthy, summary)
+
+
+def test_small_log_hangs_full_mount():
+    """K175: with logs of 8 MiB, `dd` fills the cluster, and another file is then deleted. Control:
+    logs of 128 MiB."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "128MiB" if IS_CONTROL else "8MiB")
+    disks = [restart_on_disk(cluster, name, 400) for name in CHUNKSERVERS]
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "data")
+    assert write_file(path / "old", os.urandom(100 * MIB))
+    script = cluster.spawn_process(
+        "sh", "-c",
+        'cd "$0" && ! dd if=/dev/urandom of=new bs=1M count=600 && rm old && sync -f . &&'
+        " until dd if=/dev/urandom of=probe bs=4k count=1 conv=fsync; do sleep 1; done",
+        path,
+    )
+    poll_until(lambda: script.poll() is not None, 120)
+    check_outcome(
+        script.poll() == 0,
+        "expected ENOSPC, a deletion and then a write within 120 s; got the exit code"
+        f" {script.poll()}, with {list_free_mib(disks)} MiB free",
+    )

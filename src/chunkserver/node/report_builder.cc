@@ -57,9 +57,11 @@ auto TieState(const PrimaryReport& report) {
 Task<> ReportBuilder::Collect(bool is_periodic) {
   ShardHost& shard = context_.shard;
   if (is_periodic || shard.HasReportChanged()) Update(co_await shard.BuildReport());
-  if (!is_periodic) co_return;
-  MeasureLoad();
-  resources_.StartProbe();
+  if (is_periodic) {
+    MeasureLoad();
+    resources_.StartProbe();
+  }
+  // In every report, because the controller stops counting a copy's bytes at its end.
   if (const Result<DiskSpace> space = context_.disk.GetSpace(); space.ok()) {
     periodic_stats_.set_total_bytes(space->total_bytes);
     periodic_stats_.set_available_bytes(space->available_bytes);
@@ -69,6 +71,8 @@ Task<> ReportBuilder::Collect(bool is_periodic) {
 void ReportBuilder::Update(ShardReport report) {
   const Instant now = context_.Now();
   max_write_bytes_ = report.store.max_payload_bytes;
+  periodic_stats_.set_max_replica_count(report.store.max_replica_count);
+  periodic_stats_.set_low_space_bytes(report.store.low_space_bytes);
   copies_ = std::move(report.copies);
   damaged_chunks_ = std::move(report.damaged_chunks);
   damaged_chunks_.resize(std::min(damaged_chunks_.size(), kMaxReportedDamagedChunks));
@@ -211,6 +215,7 @@ void ReportBuilder::AddOtherDisks(proto::NodeStats& stats) const {
   const uint64_t share_count = others.same_file_system_count + 1;
   stats.set_total_bytes(stats.total_bytes() / share_count);
   stats.set_available_bytes(stats.available_bytes() / share_count);
+  stats.set_low_space_bytes(stats.low_space_bytes() / share_count);
   for (const auto& [node_name, cause] : others.faults) {
     proto::DiskFault& fault = *stats.add_other_disk_faults();
     fault.set_node_name(node_name);

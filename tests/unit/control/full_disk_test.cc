@@ -72,5 +72,61 @@ TEST_F(FullDiskTest, LaggingReplicaCommitsDiscardWithoutThirdMember) {
   EXPECT_EQ(WriteToEachChunk("new").message(), "ok");
 }
 
+TEST_F(FullDiskTest, RebuildTakesOnlyTheSpaceThatIsFree) {
+  options_.rebuild_delay = options_.rack_rebuild_delay = 2s;
+  StartWithVolume(4, 4, 8);
+  for (uint64_t index = 0; index < 8; ++index) {
+    ASSERT_EQ(WriteRange({index * kChunkBytes + kMiB, 8 * kMiB}).message(), "ok");
+  }
+  simulation_.RunFor(10s);
+  for (TestNode& node : nodes_) SetFreeBytes(node, 32 * kMiB);
+  nodes_[3].machine->LosePower();
+  simulation_.RunFor(20s);
+  for (const std::string name : {"node0", "node1", "node2"}) {
+    EXPECT_EQ(DescribeNode(name).disk_state(), "ok");
+    EXPECT_EQ(DescribeNode(name).replica_count(), 7);
+  }
+  EXPECT_EQ(WriteToEachChunk("new").message(), "ok");
+}
+
+TEST_F(FullDiskTest, NewNodesReplaceLaggingMemberAndDeadOne) {
+  options_.rebuild_delay = options_.rack_rebuild_delay = 2s;
+  StartWithVolume(3, 3);
+  TestNode& full = GetBackup(0);
+  TestNode& dead = GetBackup(1);
+  SetFreeBytes(full, 16 * kMiB);
+  ASSERT_EQ(WriteRange({8 * kMiB, 40 * kMiB}).message(), "ok");
+  dead.machine->LosePower();
+  ASSERT_EQ(DiscardRange({kGiB, kMiB}).message(), "ok");
+  StartNode(AddNode("node3", full.rack));
+  StartNode(AddNode("node4", dead.rack));
+  const std::set<std::string> expected = {GetPrimary().name, "node3", "node4"};
+  ASSERT_TRUE(WaitUntil([&] { return ListReplicaNodes() == expected; }));
+  EXPECT_TRUE(EachChunkContains("old"));
+  EXPECT_EQ(WriteToEachChunk("new").message(), "ok");
+}
+
+TEST_F(FullDiskTest, DamagedReplicaMakesRoomForItsRebuild) {
+  StartWithVolume(3, 3);
+  ASSERT_EQ(WriteRange({kMiB, 16 * kMiB}).message(), "ok");
+  simulation_.RunFor(10s);
+  TestNode& backup = GetBackup();
+  SetFreeBytes(backup, 14 * kMiB);
+  SimulatedDrive& drive = backup.machine->GetDrive();
+  const std::vector<std::string> names = drive.ListFileNames();
+  const std::string image =
+      *std::ranges::find_if(names, [](const auto& name) { return name.ends_with(".image"); });
+  drive.FindFile(image)->Truncate(kGiB);
+  EXPECT_TRUE(WaitUntil([&] { return drive.FindFile(image) == nullptr; }));
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(FullDiskTest, VolumeBeyondWhatTheLogsHoldIsRefused) {
+  StartWithVolume(3, 3);
+  ASSERT_EQ(CreateVolume("first", 3000).status().message(), "ok");
+  EXPECT_EQ(CreateVolume("second", 3000).status().code(), StatusCode::kNoSpace);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 }  // namespace
 }  // namespace cleat

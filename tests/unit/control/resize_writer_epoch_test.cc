@@ -1,5 +1,6 @@
 // Which writers the chunks of a resize accept.
 
+#include "rpc/client_messages.h"
 #include "rpc/routing_methods.h"
 #include "unit/control/restore_fixture.h"
 

@@ -92,7 +92,7 @@ TEST_P(DiskTest, ShortWriteReportsTheErrorOfItsRemainder) {
   ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &reduced), 0);
   const Status status = Write(0, {MakeRandomBuffer(3 * kBlockBytes, 1)});
   ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original), 0);
-  EXPECT_THAT(status, HasError(StatusCode::kIoError, "write 8192 bytes at offset 4096"));
+  EXPECT_THAT(status, HasError(StatusCode::kNoSpace, "write 8192 bytes at offset 4096"));
 }
 
 TEST_P(DiskTest, MoreOperationsThanRingEntriesCompleteAfterTheirTasksAreDropped) {

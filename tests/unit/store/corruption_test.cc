@@ -434,7 +434,7 @@ TEST_F(CorruptionTest, DamagedRecordStaysDamagedWhenCopiedForward) {
 TEST_F(CorruptionTest, DamagedDirectoryBelowLaterBatchFailsRecovery) {
   EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, "first record"))));
   EXPECT_OK(Await(replica_->Append(MakeWrite(2, 0, "second record"))));
-  GetDrive().CorruptByte(log_name_, FindInLog("first record"));
+  GetDrive().CorruptByte(log_name_, FindInLog("first record") - 1);
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
 }
