@@ -15,7 +15,7 @@ space. A restored volume that any summary shows as deleted is not verified, and 
 
 **Two breaks of the first fix**, both found by an independent test of the metadata (model-run). It marked only the volumes that the metadata had, so
 the restore of an older backup erased the deletion from every summary. The leader now keeps the deleted IDs as ranges. And a disk from a rehearsal of the restore in
-a separate cluster, which has the same cluster ID, marked a live volume as deleted. Deletions and sizes are now not taken from a disk that was first used after
+a separate cluster, which has the same cluster ID, marked a live volume as deleted. Deletions are now not taken from a disk that was first used after
 another restore which the backup does not know. The cost is that such disks are no witnesses after a real second restore either.
 
 **Tests.** `SummaryRestoreTest.DeletedVolumeIsNotServedFromTheReplicasOfStoppedNodes`, `DeletionOutlastsTheRestoreOfABackupThatLacksTheVolume`,

@@ -17,9 +17,10 @@ records the last boot that its disk knew of. If a summary has a later one, verif
 The first design made the node exit and register again, which leaves it down wherever nothing restarts it. The fix costs 30 bytes of summary for each node,
 and a new summary at each restart.
 
-**What remains, and why.** B may be rolled back in place without passing a restart that a surviving node has seen. The write has then lost both its copies, and the
+**What remains, and why.** B may be rolled back in place without passing a restart that a surviving node has seen, and the
+controller may have lost [the positions in its memory](k179-restore-rollback-late-mount.md). The write has then lost both its copies, and the
 positions that would show it were lost with etcd. When C was down from before the write, nothing that survives differs from a run in which the write never happened,
 and in that run the removal must let B and C serve.
 
-**Tests.** `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`. Its variant `same-boot` shows what remains, and is expected to fail.
+**Tests.** `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`. Its variant `no-witness` shows what remains, and is expected to fail.
 The simulator still keeps a removal and a rollback on one machine around a restore.

@@ -105,7 +105,9 @@ uint8_t GetRequiredMemberMask(const ChunkState& chunk) {
   }
   if (record.required_member_mask == mask) return mask;  // No restore requires further members.
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
-    if (!IsMemberLost(chunk, index)) mask |= 1U << index;
+    const bool is_unmounted = chunk.nodes[index]->record.disk_state() == proto::DISK_LACKS_MOUNT &&
+                              MayMemberReturn(chunk, index);
+    if (!IsMemberLost(chunk, index) || is_unmounted) mask |= 1U << index;
   }
   return mask;
 }

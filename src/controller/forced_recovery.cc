@@ -15,7 +15,7 @@ namespace {
 // A stopped node may be about to start on the disk that has the replica.
 bool IsMemberLostForGood(const ChunkState& chunk, uint8_t index) {
   const NodeState& node = *chunk.nodes[index];
-  return IsDeclaredLost(node) ||
+  return IsDeclaredLost(node) || node.has_damaged_store ||
          (node.is_up && !node.is_being_replaced && !IsReplicaIntact(chunk, index));
 }
 
@@ -75,7 +75,8 @@ Result<Copyset> CheckRecovery(LeaderContext& context, const ChunkState& chunk,
     return *copyset;
   }
   return Status(StatusCode::kConflict,
-                "chunk {} needs two nodes on racks other than {}; add them first",
+                "chunk {} needs two nodes on racks other than {}; add them first. A node with a "
+                "damaged store counts once its data directory is saved and emptied",
                 chunk.record.chunk.index, node.record.rack());
 }
 

@@ -130,6 +130,7 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
     boot.set_disk_id(identity.disk_id());
     boot.set_boot_count(identity.registered_boot_count());
     boot.set_boot_token(identity.boot_token());
+    *boot.mutable_positions() = request.positions();
   }
   if (record.disk_id() != identity.disk_id()) record.clear_reconciled_floor();
   record.set_disk_id(identity.disk_id());

@@ -46,14 +46,6 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
       state.unlisted_node_names.insert(name);
     }
   }
-  // A disk that was first used after another restore of this backup may be from a rehearsal in a
-  // separate cluster. It can make chunks wait, but has no say in sizes and deletions.
-  const auto is_rehearsal = [&](uint64_t other_floor) {
-    return state.cluster.record.backup_version() < other_floor && other_floor < floor &&
-           other_floor <= disk_version;
-  };
-  if (std::ranges::any_of(summary.restore_floors(), is_rehearsal)) return Tick();
-  summary_digests_.insert(ComputeSummaryDigest(bytes));
   const bool is_from_before_restore = std::ranges::count(summary.restore_floors(), floor) == 0;
   for (const proto::VolumeSize& volume : summary.volumes()) {
     // A later size is in the metadata, or is that of a resize which did not take effect.
@@ -66,10 +58,22 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
         std::max(stored_bytes,
                  volume.has_stored_size_bytes() ? volume.stored_size_bytes() : volume.size_bytes());
   }
+  // A disk that was first used after another restore of this backup may be from a rehearsal in a
+  // separate cluster. It can make chunks wait and volumes grow, but takes nothing away.
+  const auto is_rehearsal = [&](uint64_t other_floor) {
+    return state.cluster.record.backup_version() < other_floor && other_floor < floor &&
+           other_floor <= disk_version;
+  };
+  if (std::ranges::any_of(summary.restore_floors(), is_rehearsal)) return Tick();
+  summary_digests_.insert(ComputeSummaryDigest(bytes));
   const auto add_boots = [&](const auto& boots) {
     for (const proto::NodeBoot& boot : boots) {
       proto::NodeBoot& latest = state.reported_boots[{boot.node_id()}];
-      if (boot.boot_count() > latest.boot_count()) latest = boot;
+      if (boot.boot_count() > latest.boot_count() ||
+          (boot.boot_count() == latest.boot_count() &&
+           std::ranges::lexicographical_compare(latest.positions(), boot.positions()))) {
+        latest = boot;
+      }
     }
   };
   add_boots(summary.boots_before_restore());

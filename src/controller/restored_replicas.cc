@@ -64,11 +64,14 @@ bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node) {
 bool IsRolledBackAcrossRestore(const ClusterState& state, const NodeState& node) {
   const auto reported = state.reported_boots.find(node.id);
   const proto::DiskRecord& own = node.record.boot_before_restore();
-  return reported != state.reported_boots.end() &&
-         node.record.registered_floor() == state.cluster.record.restore_floor() &&
-         own.disk_id() == reported->second.disk_id() &&
-         own.boot_count() < reported->second.boot_count() &&
-         own.boot_token() != reported->second.boot_token();
+  if (reported == state.reported_boots.end() || own.disk_id() != reported->second.disk_id() ||
+      node.record.registered_floor() != state.cluster.record.restore_floor()) {
+    return false;
+  }
+  const proto::NodeBoot& boot = reported->second;
+  return (own.boot_count() < boot.boot_count() && own.boot_token() != boot.boot_token()) ||
+         (own.boot_count() == boot.boot_count() && !boot.positions().empty() &&
+          !std::ranges::equal(own.positions(), boot.positions(), std::greater_equal()));
 }
 
 bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,

@@ -28,7 +28,7 @@ std::vector<ChunkId> ListRetainedReplicas(ClusterState& state, const NodeState& 
 // Whether a new replica of `chunk` on the node is known to overwrite no retained one.
 bool CanPlaceReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk);
 
-// Returns whether a summary has a later boot of the node's disk than the disk itself knew of.
+// Returns whether a summary has a later state of the node's disk than the disk itself knew of.
 bool IsRolledBackAcrossRestore(const ClusterState& state, const NodeState& node);
 
 }  // namespace cleat

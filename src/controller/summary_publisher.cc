@@ -19,7 +19,7 @@ uint64_t GetStoredSize(ClusterState& state, VolumeId id) {
                                         : std::max(own_bytes, state.reported_stored_sizes[id]);
 }
 
-void AddBoots(const ClusterState& state, proto::ClusterSummary& summary) {
+void AddBoots(const ClusterState& state, bool has_positions, proto::ClusterSummary& summary) {
   std::vector<NodeState*> nodes = state.GetNodes();
   std::ranges::sort(nodes, {}, &NodeState::id);
   for (const NodeState* node : nodes) {
@@ -29,6 +29,8 @@ void AddBoots(const ClusterState& state, proto::ClusterSummary& summary) {
     boot.set_disk_id(node->record.disk_id());
     boot.set_boot_count(node->record.boot_count());
     boot.set_boot_token(node->record.boot_token());
+    if (has_positions)
+      boot.mutable_positions()->Assign(node->positions.begin(), node->positions.end());
   }
   for (const auto& [id, boot] : state.reported_boots) {
     const NodeState* node = state.FindNode(id);
@@ -38,7 +40,7 @@ void AddBoots(const ClusterState& state, proto::ClusterSummary& summary) {
 
 }  // namespace
 
-std::string EncodeSummary(ClusterState& state) {
+std::string EncodeSummary(ClusterState& state, bool has_positions) {
   proto::ClusterSummary summary;
   summary.set_cluster_id(state.cluster.record.cluster_id());
   summary.set_next_volume_id(state.cluster.record.next_volume_id());
@@ -55,7 +57,7 @@ std::string EncodeSummary(ClusterState& state) {
     if (!node->IsRemoved() && ComputeNodeId(name) == node->id) names.insert(name);
   }
   for (const std::string& name : names) summary.add_node_names(name);
-  AddBoots(state, summary);
+  AddBoots(state, has_positions, summary);
 
   absl::btree_map<VolumeId, uint64_t> sizes;
   for (const auto& [id, size_bytes] : state.reported_sizes) {
@@ -93,7 +95,7 @@ uint64_t SummaryPublisher::Publish(Instant now) {
   if (std::exchange(state_.summary_change, SummaryChange::kNone) == SummaryChange::kNone) {
     return sequence_;
   }
-  summary_ = EncodeSummary(state_);
+  summary_ = EncodeSummary(state_, /*has_positions=*/false);
   published_at_ = now;
   digests_.push_front(ComputeSummaryDigest(summary_));
   if (digests_.size() > kMaxRecentDigests) digests_.pop_back();

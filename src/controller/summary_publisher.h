@@ -9,7 +9,7 @@ namespace cleat {
 
 // Returns the proto::ClusterSummary of `state`. It includes what nodes have reported and the
 // metadata does not reflect yet, so it can replace their summaries.
-std::string EncodeSummary(ClusterState& state);
+std::string EncodeSummary(ClusterState& state, bool has_positions = true);
 
 // Sends the summary to every node whenever it changes. Not thread-safe.
 class SummaryPublisher {

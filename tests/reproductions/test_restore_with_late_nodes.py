@@ -174,6 +174,12 @@ def test_late_replica_deleted_after_forced_recovery():
     check_outcome(copy_count == 3, outcome)
 
 
+def restart_controllers(cluster):
+    """They forget the metadata that etcd has lost."""
+    cluster.kill_nodes(cluster.list_names("controller"))
+    cluster.try_start_nodes(cluster.list_names("controller"))
+
+
 @pytest.mark.parametrize("variant", ["witness", "no-witness"])
 def test_restore_serves_history_before_forced_recovery(variant):
     """K8: after the backup, a forced recovery replaces two members. The survivor is rolled back,
@@ -197,8 +203,7 @@ def test_restore_serves_history_before_forced_recovery(variant):
     roll_back_disk(cluster, survivor, copy_path)
     replace_etcd(cluster)
     if variant == "no-witness":
-        cluster.kill_nodes(cluster.list_names("controller"))
-        cluster.try_start_nodes(cluster.list_names("controller"))
+        restart_controllers(cluster)
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])
     status, data = Volume(timeout_s=40).read_range(0, PAGE_SIZE)
@@ -212,16 +217,17 @@ def test_restore_serves_history_before_forced_recovery(variant):
     )
 
 
-@pytest.mark.parametrize("variant", ["copy", "in-place", "same-boot"])
+@pytest.mark.parametrize("variant", ["copy", "in-place", "same-boot", "no-witness"])
 def test_restore_with_rollback_and_removal_loses_write(variant):
     """K9: of the two members that have a write, one is rolled back, and one is removed after the
-    restore. The last variant rolls back in place, to no earlier boot. Control: no rollback."""
+    restore. The last two variants roll back in place, to no earlier boot; in the last, no
+    heartbeat follows the write. Control: no rollback."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
     backup_path = back_up_metadata(cluster)
     rolled_back, removed, lagging = cluster.list_chunks()[0]["replicas"]
-    if variant == "same-boot":
+    if variant in ("same-boot", "no-witness"):
         copy_path = cluster.root / "snapshot"
         run_program("cp", "-a", cluster.get_data_directory(rolled_back), copy_path)
     else:
@@ -229,6 +235,8 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     cluster.wait_until_healthy()
     cluster.kill_node(lagging)
     write_and_close({0: "new"})
+    if variant == "same-boot":
+        time.sleep(5)  # The standbys learn of a position through etcd.
     cluster.kill_nodes([rolled_back, removed])
     if not IS_CONTROL:
         roll_back_disk(cluster, rolled_back, copy_path, variant != "copy")

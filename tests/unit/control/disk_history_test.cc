@@ -219,6 +219,16 @@ TEST_F(DiskHistoryTest, WriteOnTwoReturningDisksNeedsNoForcedRecovery) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
+TEST_F(DiskHistoryTest, DamagedStoreBesideWipedMemberNeedsAForcedRecovery) {
+  StartWithVolume(3, 3);
+  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+  nodes_[1].machine->GetDrive().CorruptByte("identity", 20);
+  MountDisk(nodes_[0], {});
+  StartNode(nodes_[1]);
+  simulation_.RunFor(10s);
+  EXPECT_EQ(CountRecoverableChunks(), 1);
+}
+
 TEST_F(DiskHistoryTest, RolledBackFormerDiskDoesNotVoteAndTheWholeOneDoes) {
   StartWithVolume(3, 3);
   const DriveSnapshot rolled_back = WriteWithoutNode2();

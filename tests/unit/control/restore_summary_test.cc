@@ -233,6 +233,30 @@ TEST_F(SummaryRestoreTest, DiskOfARehearsedRestoreMarksNoVolumeAsDeleted) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+TEST_F(SummaryRestoreTest, SizeOnDisksFromAfterTheFirstRestoreOutlastsASecond) {
+  StartWithVolume(3, 3);
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(12 * kGiB);
+  ASSERT_TRUE(Call(kResizeVolume, resize).ok());
+  const proto::RestoreRequest backup = BackUp();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  for (TestNode& node : nodes_) {
+    ASSERT_TRUE(WaitUntilHealthy());
+    node.machine->LosePower();
+    node.machine->GetDrive().Wipe();
+    StartNode(node);
+    simulation_.RunFor(5s);
+  }
+  resize.set_size_bytes(15 * kGiB);
+  ASSERT_TRUE(Call(kResizeVolume, resize).ok());
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_EQ(DescribeVolume().volume().size_bytes(), 15 * kGiB);
+}
+
 TEST_F(SummaryRestoreTest, ChunkThatAForcedRecoveryCreatedEmptyOutlastsASecondRestore) {
   StartWithVolume(7, 3);
   const proto::RestoreRequest backup = BackUp();

@@ -46,5 +46,30 @@ TEST_F(RestoredBootCountTest, RolledBackDiskIsRebuiltFromTheOtherMembers) {
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
+using RestoredPositionTest = RestoreTest;
+
+TEST_F(RestoredPositionTest, ControllerRevealsRollbackWithinABoot) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  const DriveSnapshot snapshot = nodes_[0].machine->GetDrive().TakeSnapshot();
+  nodes_[2].machine->LosePower();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(3s);
+  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+  proto::RestoreRequest request = backup;
+  request.set_overwrite(true);
+  ASSERT_TRUE(Restore(request).ok());
+  nodes_[0].machine->GetDrive().RestoreSnapshot(snapshot);
+  const DriveSnapshot unmounted = nodes_[1].machine->GetDrive().TakeSnapshot();
+  nodes_[1].machine->GetDrive().Wipe();
+  for (TestNode& node : nodes_) StartNode(node);
+  simulation_.RunFor(30s);
+  nodes_[1].machine->LosePower();
+  nodes_[1].machine->GetDrive().RestoreSnapshot(unmounted);
+  StartNode(nodes_[1]);
+  EXPECT_TRUE(EachChunkContains("new"));
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 }  // namespace
 }  // namespace cleat
