@@ -39,6 +39,7 @@ class ClusterState {
   absl::btree_map<VolumeId, uint64_t> reported_sizes;
   absl::btree_map<VolumeId, uint64_t> reported_stored_sizes;  // Without sizes only announced.
   IdSet reported_deletions;
+  bool has_refused_foreign_node = false;
   absl::btree_map<NodeId, proto::NodeBoot> reported_boots;  // The latest from before the restore.
   SummaryChange summary_change = SummaryChange::kUrgent;    // Since it was last published.
 

@@ -249,6 +249,7 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
   if (HasReplacedCluster(cluster, cluster_id)) return context.CheckCanChangeMetadata();
   if (const uint64_t own_id = cluster.cluster_id(); cluster_id != 0 && cluster_id != own_id) {
     context.foreign_node_refused_at = context.Now();
+    context.state.has_refused_foreign_node = true;
     context.foreign_cluster_ids[cluster_id] = context.Now();
     // Metadata without any node is that of an empty etcd, so the node waits for the restore.
     return {context.state.GetNodes().empty() ? StatusCode::kUnavailable : StatusCode::kConflict,

@@ -87,6 +87,7 @@ void RestoreVerifier::Tick() {
   for (const std::string& name : context_.state.unlisted_node_names)
     AddPlaceholderNode(ComputeNodeId(name));
   volumes_.AdoptReportedSizes();
+  if (!context_.state.HasUnverifiedChunks() && !volumes_.IsBusy()) latest_records_.clear();
 }
 
 void RestoreVerifier::AddUnassignedReplica(NodeState& node,
@@ -144,7 +145,7 @@ void RestoreVerifier::AddEvidence(ChunkId id, const ChunkRecord& record) {
   ClusterState& state = context_.state;
   if (state.IsVolumeDeleted(id.volume) || id.index >= kMaxVolumeBytes / kChunkBytes) return;
   ChunkState* chunk = state.FindChunk(id);
-  // Even without a record: a node saves that of a new chunk only after a delay.
+  // Even without a record: a node may create a replica before it has saved one.
   if (chunk == nullptr) volumes_.RequireChunk(id);
   if (record.version == 0 || record.is_unverified) return;
   if (chunk != nullptr && (!chunk->record.is_unverified || chunk->has_pending_write)) return;
@@ -182,7 +183,6 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     CLEAT_COVER("verification_found_rollback");
     member.disk = {context_.GenerateId()};
   }
-  latest_records_.erase(record.chunk);
   record.RemoveLearner();
   record.is_unverified = 0;
   record.required_member_mask &= ChunkRecord::kForcedRecoveryBit;
@@ -196,6 +196,13 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
       context_.state.FindVolume(record.chunk.volume)->record, record.chunk.index);
   if (!chunk.IsStored() && writer_epoch > context_.state.cluster.record.restore_floor()) {
     record.initial_writer_epoch = std::max(record.initial_writer_epoch, writer_epoch);
+  }
+  // F4. A forced recovery fences every chunk, but only its own nodes are sure to have saved that.
+  if (context_.state.forced_recovery_version > context_.state.cluster.record.backup_version()) {
+    for (const ChunkState& other : context_.state.FindVolume(record.chunk.volume)->chunks) {
+      record.initial_writer_epoch =
+          std::max(record.initial_writer_epoch, GetLatestRecord(other).initial_writer_epoch);
+    }
   }
   context_.writer.WriteChunk(chunk, record);
   return true;
@@ -231,7 +238,7 @@ Status RestoreVerifier::CheckSizeIsKnown(const VolumeState& volume) {
     for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
       if (!member.node) continue;
       const NodeState* node = state.FindNode(member.node);
-      if (node != nullptr && HasReportedReplicas(state, *node)) {
+      if (node != nullptr && HasReportedReplicas(state, *node) && member.disk == node->GetDisk()) {
         ++report_count;
       } else if (node == nullptr || !(IsDeclaredLost(*node) || node->has_damaged_store)) {
         is_known = false;
@@ -244,9 +251,10 @@ Status RestoreVerifier::CheckSizeIsKnown(const VolumeState& volume) {
   return {StatusCode::kUnavailable,
           "volume {} was restored from a backup, and may be larger than {}{}", volume.record.name(),
           FormatSize(volume.record.size_bytes()),
-          awaited_node == nullptr ? ""
-                                  : fmt::format("; start node {}, or remove it if it is lost",
-                                                awaited_node->record.name())};
+          awaited_node == nullptr
+              ? ""
+              : fmt::format("; start node {} on its disk, or remove it if it is lost",
+                            awaited_node->record.name())};
 }
 
 bool RestoreVerifier::LacksReplicas(const ChunkState& chunk) {
@@ -326,8 +334,14 @@ RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record)
 // Two disks have saved each membership that has served. Removing a node excuses it, but a removed
 // member or learner may have been one of the two.
 bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
-  const uint64_t known_version =
-      std::max(record.version, context_.state.cluster.record.backup_version());
+  uint64_t known_version = std::max(record.version, context_.state.cluster.record.backup_version());
+  // Only a forced recovery has then changed the members, and it chose no disk that was gone.
+  const auto is_held = [&](const ReplicaRecord& replica) {
+    return !replica.node || CheckReport(record.chunk, replica) == ReplicaReport::kHeld;
+  };
+  if (std::ranges::all_of(record.replicas, is_held) && record.version != 0) {
+    known_version = std::max(known_version, context_.state.forced_recovery_version);
+  }
   std::vector<const NodeState*> nodes;
   size_t excused_count = 0;
   for (const NodeState* node : context_.state.GetNodes()) {

@@ -36,6 +36,10 @@ Result<VolumeState*> FindVolume(ClusterState& state, std::string_view name) {
   if (state.GetNodes().empty() && HasNeverHadVolumes(state.cluster.record)) {
     return Status(StatusCode::kUnavailable, "its metadata is empty: no chunkserver has joined it");
   }
+  if (state.has_refused_foreign_node && HasNeverHadVolumes(state.cluster.record)) {
+    return Status(StatusCode::kUnavailable,
+                  "its metadata has no volumes, and chunkservers belong to another cluster");
+  }
   VolumeState* volume = state.FindVolumeByName(name);
   if (volume == nullptr) return Status(StatusCode::kNotFound, "volume {} does not exist", name);
   return volume;

@@ -36,6 +36,7 @@ Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& 
     Unassign(GetChunkId(name));
     update.unassigned.push_back(GetChunkId(name));
   }
+  archive_.Update(response.assignment_version(), assigned);
   absl::btree_set<ChunkId> changed_chunks;
   for (const ChunkRecord& record : assigned) {
     Assign(record);
@@ -43,7 +44,6 @@ Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& 
     changed_chunks.insert(record.chunk);
     if (!CanVote(record)) nonvoting_chunks_.insert(record.chunk);
   }
-  archive_.Update(response.assignment_version(), assigned);
   absl::erase_if(nonvoting_chunks_, [&](ChunkId chunk) {
     const bool can_vote = CanVote(records_.at(chunk));
     if (can_vote) changed_chunks.insert(chunk);
@@ -138,6 +138,10 @@ bool AssignmentTable::HoldsGrant(const ChunkRecord& record) const {
 bool AssignmentTable::CanVote(const ChunkRecord& record) const {
   if (record.IsForcedRecovery()) return archive_.GetSavedVersion() >= record.GetForcedVersion();
   const uint8_t index = *FindOwnIndex(record);
+  // A restore finds the members of a new chunk only in these records.
+  if (record.version == record.replicas[index].added_version && archive_.IsUnsaved(record.chunk)) {
+    return false;
+  }
   return index != kLearnerIndex && !archive_.IsSavedAsLearner(record.replicas[index].id);
 }
 

@@ -16,6 +16,7 @@ std::string GetFileName(size_t index) {
 
 bool HasSameReplicas(const ChunkRecord& first, const ChunkRecord& second) {
   return first.HasSameMembers(second) && first.IsForcedRecovery() == second.IsForcedRecovery() &&
+         first.initial_writer_epoch == second.initial_writer_epoch &&
          first.replicas[kLearnerIndex].id == second.replicas[kLearnerIndex].id;
 }
 
@@ -45,10 +46,9 @@ void RecordArchive::Update(uint64_t version, const std::vector<ChunkRecord>& rec
   bool is_urgent = urgent_version_ == 0 && !records.empty();
   for (const ChunkRecord& record : records) {
     const auto [entry, is_new] = records_.try_emplace(record.chunk, record);
-    is_urgent |= is_new ? record.HasLearner() || record.IsForcedRecovery()
-                        : !HasSameReplicas(entry->second, record);
+    is_urgent |= is_new || !HasSameReplicas(entry->second, record);
     entry->second = record;
-    if (is_new) ScheduleSave();
+    if (is_new) unsaved_chunks_[record.chunk] = version;
   }
   if (!is_urgent) return;
   urgent_version_ = version;
@@ -103,6 +103,7 @@ Task<Status> RecordArchive::Save() {
     next_file_index_ = (next_file_index_ + 1) % kFileCount;
   }
   saved_learners_ = std::move(learners);
+  absl::erase_if(unsaved_chunks_, [&](const auto& entry) { return entry.second <= version; });
   if (std::exchange(saved_version_, version) != version) on_saved_();
   co_return Status();
 }

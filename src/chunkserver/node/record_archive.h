@@ -21,8 +21,9 @@ class RecordArchive {
       : context_(context), on_saved_(std::move(on_saved)) {}
 
   Task<> Load();
-  // `records` are the changes in assignment `version`. A change of a chunk's members or learner,
-  // and the end of a forced recovery, are saved at once. A failed save is repeated.
+  // `records` are the changes in assignment `version`. A new chunk, a change of its members,
+  // learner or initial writer epoch, and the end of a forced recovery, are saved at once. A failed
+  // save is repeated.
   void Update(uint64_t version, const std::vector<ChunkRecord>& records);
   // Returns the concatenation of all records.
   std::string Encode() const;
@@ -38,6 +39,8 @@ class RecordArchive {
 
   // The files have every change of members or learners through this assignment version.
   uint64_t GetSavedVersion() const { return saved_version_; }
+  // Whether the files have no record of an assigned chunk yet.
+  bool IsUnsaved(ChunkId chunk) const { return unsaved_chunks_.contains(chunk); }
   // Whether the files name `replica` as a learner.
   bool IsSavedAsLearner(ReplicaId replica) const { return saved_learners_.contains(replica); }
 
@@ -50,6 +53,7 @@ class RecordArchive {
   Callback<> on_saved_;
   absl::btree_map<ChunkId, ChunkRecord> records_;
   absl::btree_set<ReplicaId> saved_learners_;
+  absl::btree_map<ChunkId, uint64_t> unsaved_chunks_;  // With the version that assigned each.
   uint64_t urgent_version_ = 0;  // The last assignment version that must be saved at once.
   uint64_t saved_version_ = 0;
   bool has_unsaved_changes_ = false;
