@@ -30,17 +30,20 @@ std::optional<ConnectionOrder::ForeignWrite> ConnectionOrder::Connection::FindCo
   return latest == foreign_writes.rend() ? std::nullopt : std::optional(*latest);
 }
 
-void ConnectionOrder::Connection::AddForeignWrite(ByteRange range, Instant now) {
+void ConnectionOrder::Connection::AddForeignWrite(ByteRange range, Instant now,
+                                                  std::weak_ptr<void> token) {
   if ((foreign_writes.size() + 1) % kForeignWritesPerRemoval == 0) RemoveOutlivedWrites(*this);
   if (foreign_writes.size() == kMaxForeignWriteCount) {
     foreign_writes = {foreign_writes.back()};
     foreign_writes.back().range = {0, INT64_MAX};
     foreign_writes.back().issue_time = Instant::min();  // No write is known to wait for a probe.
+    foreign_writes.back().token = {};
   }
-  foreign_writes.push_back({range, stream.GetSentBytes(), now});
+  foreign_writes.push_back({range, stream.GetSentBytes(), now, std::move(token)});
 }
 
-Task<> ConnectionOrder::WaitForPredecessors(Connection& writer, ByteRange range) {
+Task<std::shared_ptr<void>> ConnectionOrder::WaitForPredecessors(Connection& writer,
+                                                                 ByteRange range) {
   const Instant arrival_time = clock_.Now();
   while (Connection* predecessor = FindPredecessor(writer, arrival_time)) {
     if (clock_.Now() - arrival_time < kPredecessorTimeout) {
@@ -51,11 +54,14 @@ Task<> ConnectionOrder::WaitForPredecessors(Connection& writer, ByteRange range)
     if (predecessor->sender.IsRunning()) predecessor->stream.Disconnect();
   }
   writer.has_written = true;
+  std::shared_ptr<void> token;
   for (Connection* other : connections_) {
     if (other != &writer && (other->stream.IsTcp() || other->is_superseded)) {
-      other->AddForeignWrite(range, clock_.Now());
+      if (!token) token = std::make_shared<char>();
+      other->AddForeignWrite(range, clock_.Now(), token);
     }
   }
+  co_return token;
 }
 
 void ConnectionOrder::PollHangups() {

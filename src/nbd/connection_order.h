@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <list>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -30,12 +31,13 @@ class ConnectionOrder {
     ByteRange range;
     int64_t sent_bytes = 0;  // On this connection, when that write was issued.
     Instant issue_time;
+    std::weak_ptr<void> token;  // Expires when that write has a result.
   };
 
   struct Connection {
     // Returns the latest write that overlaps `range`, and that the peer is not known to outlive.
     std::optional<ForeignWrite> FindConflict(ByteRange range);
-    void AddForeignWrite(ByteRange range, Instant now);
+    void AddForeignWrite(ByteRange range, Instant now, std::weak_ptr<void> token);
 
     SocketStream& stream;
     const Task<>& sender;  // Runs while replies are being sent.
@@ -54,7 +56,8 @@ class ConnectionOrder {
     return absl::Cleanup([this, entry] { connections_.erase(entry); });
   }
   // Await this right before a write of `writer` to `range` takes its position in the WriteOrder.
-  Task<> WaitForPredecessors(Connection& writer, ByteRange range);
+  // Keep the token until the write has a result.
+  Task<std::shared_ptr<void>> WaitForPredecessors(Connection& writer, ByteRange range);
   // Ranks the hangups that have occurred. Call it before the server itself shuts sockets down.
   void PollHangups();
 

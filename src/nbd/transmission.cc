@@ -73,10 +73,12 @@ Task<Status> Transmission::ReceiveRequests() {
     Buffer payload = Buffer::Allocate(payload_bytes);
     uint32_t crc = 0;
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive({payload.data(), payload.size()}, &crc));
+    std::shared_ptr<void> write_token;
     if (ModifiesVolume(request)) {
-      co_await connection_order_.WaitForPredecessors(connection_, request.range);
+      write_token = co_await connection_order_.WaitForPredecessors(connection_, request.range);
     }
-    requests_.Add(Execute(request, std::move(payload), crc, std::move(permit)));
+    requests_.Add(
+        Execute(request, std::move(payload), crc, std::move(permit), std::move(write_token)));
   }
 }
 
@@ -86,7 +88,7 @@ Task<Status> Transmission::ProbeClient(ByteRange range, ConnectionOrder::Foreign
   const std::string prefix = GetReplyPrefix(export_);
   const Instant start_time = runtime_.clock.Now();
   Instant deadline = Instant::max();
-  for (int poll_count = 0; !connection_.is_superseded; ++poll_count) {
+  for (int poll_count = 0; !connection_.is_superseded;) {
     if (stream_.GetAcknowledgedBytes() > conflict.sent_bytes) co_return Status();
     const Instant now = runtime_.clock.Now();
     if (stream_.IsClosed() || now >= deadline) break;
@@ -94,7 +96,9 @@ Task<Status> Transmission::ProbeClient(ByteRange range, ConnectionOrder::Foreign
         latest && latest->issue_time > start_time && stream_.GetSentBytes() > conflict.sent_bytes) {
       deadline = std::min(deadline, now + ConnectionOrder::kPredecessorTimeout);  // That one waits.
     }
-    if (poll_count < kProbeSegmentCount && replies_.empty() &&
+    // The bytes last until the next reply, so none is spent behind a write that may be stalled.
+    if (conflict.token.expired() && poll_count++ < kProbeSegmentCount &&
+        stream_.GetSentBytes() < conflict.sent_bytes + kProbeSegmentCount && replies_.empty() &&
         queued_prefix_bytes_ < prefix.size()) {
       SendReply({prefix.substr(queued_prefix_bytes_++, 1), {}, {}});
     }
@@ -120,7 +124,7 @@ Task<Status> Transmission::SkipPayload(uint64_t length) {
 
 // Every reply to a write means durable, so a flush and the FUA flag need no work.
 Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_crc,
-                             Semaphore::Permit permit) {
+                             Semaphore::Permit permit, std::shared_ptr<void> /*write_token*/) {
   Status status;
   Buffer reply_data;
   if (request.type == CommandType::kRead) {

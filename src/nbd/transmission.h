@@ -43,7 +43,8 @@ class Transmission {
   // Completes once the client is known to have outlived `conflict`, which overlaps `range`.
   Task<Status> ProbeClient(ByteRange range, ConnectionOrder::ForeignWrite conflict);
   Task<Status> SkipPayload(uint64_t length);
-  Task<> Execute(Request request, Buffer payload, uint32_t payload_crc, Semaphore::Permit permit);
+  Task<> Execute(Request request, Buffer payload, uint32_t payload_crc, Semaphore::Permit permit,
+                 std::shared_ptr<void> write_token);
   Task<Status> IssueModification(const Request& request, Buffer payload, uint32_t payload_crc);
   Task<Status> WritePayload(const Request& request, Buffer payload, uint32_t payload_crc);
   Task<Status> WriteZeros(ByteRange range);

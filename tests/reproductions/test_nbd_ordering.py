@@ -323,3 +323,26 @@ def test_nbd_probe_still_waits_for_unrelated_write():
     resume_processes(pids)
     summary = f"expected a write to the healthy chunk 0 to take under 3 s, got {elapsed_s:.2f} s"
     check_outcome(elapsed_s < 3, summary)
+
+
+def test_nbd_overwrite_waits_for_unrelated_chunk():
+    """K176: two TCP connections write the same 4 blocks of an unavailable chunk, and then the same
+    block of a healthy one. Control: a Unix socket."""
+    cluster = start_cluster("--chunkservers", "6")
+    cluster.create_volume(size="60GiB")
+    cluster.wait_until_healthy()
+    chunks = cluster.list_chunks()
+    differences = [sorted(set(chunk["replicas"]) - set(chunks[0]["replicas"])) for chunk in chunks]
+    stalled_index = next(index for index, names in enumerate(differences) if len(names) >= 2)
+    uri = export_volume(cluster) if IS_CONTROL else export_over_tcp(cluster)
+    first, second = connect_nbd(uri), connect_nbd(uri)
+    first.pwrite(b"a", MIB)
+    second.pwrite(b"b", 2 * MIB)
+    pause_processes([cluster.get_pid(name) for name in differences[stalled_index][:2]])
+    for index in range(4):
+        for handle in (second, first):
+            handle.aio_pwrite(b"x", stalled_index * CHUNK_SIZE + index)
+            poll_handle(handle, 0.1)
+    second.pwrite(b"b", 0)
+    result = wait_for_command(first, first.aio_pwrite(b"a", 0), 10)
+    check_outcome(result == "ok", f"expected a write to the healthy chunk 0; got {result}")
