@@ -7,6 +7,10 @@
 **Cause.** Writes beyond the priority budget need a permit of the `DiskScheduler`. The slow record is two operations, which take all of
 `kMinDiskQueueDepth`.
 
-**State.** Open, and no fix was tried.
+**Fix.** Once the window has admitted nothing for 50 ms, small reads and log writes of clients bypass it, two at a time.
 
-**Test.** `test_slow_writes_block_small_writes_on_disk`, an expected failure.
+**Rejected.** A permanent minimum for small operations would take half of a saturated disk from the checkpoints.
+
+**Cost.** A stalled disk gets two more operations.
+
+**Test.** `test_slow_writes_block_small_writes_on_disk` fails without the fix.

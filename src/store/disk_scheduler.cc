@@ -1,15 +1,30 @@
 #include "store/disk_scheduler.h"
 
 namespace cleat {
+namespace {
+
+// A batch of small records, with its headers.
+constexpr uint64_t kMaxSmallOperationBytes = kMaxGroupCommitBytes * 5 / 4;
+
+}  // namespace
 
 void DiskScheduler::Releaser::operator()(DiskScheduler* scheduler) const {
-  scheduler->window_.RemoveOperation(operation);
+  if (operation) {
+    scheduler->window_.RemoveOperation(*operation);
+  } else {
+    --scheduler->bypass_count_;
+  }
   scheduler->ScheduleDispatch();
 }
 
 Task<DiskScheduler::Permit> DiskScheduler::Acquire(DiskFlow flow, uint64_t io_bytes) {
   const Promise<Permit> promise;
-  queue_.Push(flow, {GetCost(io_bytes), promise});
+  const auto waiter = std::make_shared<std::optional<Promise<Permit>>>(promise);
+  queue_.Push(flow, {GetCost(io_bytes), waiter});
+  if (io_bytes <= kMaxSmallOperationBytes &&
+      (flow.work_class == WorkClass::kReplication || flow.work_class == WorkClass::kBacklog)) {
+    small_operations_.push_back(waiter);
+  }
   ScheduleDispatch();
   return promise.GetTask();
 }
@@ -35,6 +50,10 @@ bool DiskScheduler::CanStartOperation() const {
 
 // A dispatcher that has started fills the window, however short the gap was.
 void DiskScheduler::ScheduleDispatch() {
+  if (!small_operations_.empty() && !bypass_timer_.IsPending()) {
+    bypass_timer_.Start(std::max(dispatch_time_ + kTargetQueueDelay - runtime_.clock.Now(), 0ns),
+                        [this] { BypassStalledWindow(); });
+  }
   if (dispatcher_.IsRunning() || !CanStartOperation()) return;
   const Duration delay = gap_deadline_ - runtime_.clock.Now();
   if (foreground_write_count_ == 0 || delay <= 0ns) {
@@ -49,8 +68,25 @@ void DiskScheduler::ScheduleDispatch() {
 Task<> DiskScheduler::DispatchOperations() {
   while (CanStartOperation()) {
     co_await WaitForSlice(WorkClass::kReplication);
-    const auto [cost, promise] = queue_.Pop();
-    promise.Set(Permit(this, Releaser(window_.AddOperation(cost, runtime_.clock.Now()))));
+    const auto [cost, waiter] = queue_.Pop();
+    const auto promise = std::exchange(*waiter, std::nullopt);
+    if (!promise) continue;
+    dispatch_time_ = runtime_.clock.Now();
+    promise->Set(Permit(this, Releaser(window_.AddOperation(cost, dispatch_time_))));
+    while (!small_operations_.empty() && !*small_operations_.front()) small_operations_.pop_front();
+  }
+}
+
+void DiskScheduler::BypassStalledWindow() {
+  const Duration delay = dispatch_time_ + kTargetQueueDelay - runtime_.clock.Now();
+  if (delay > 0ns && !small_operations_.empty()) return ScheduleDispatch();
+  while (!small_operations_.empty() && bypass_count_ < kMinDiskQueueDepth) {
+    const Waiter waiter = small_operations_.front();
+    small_operations_.pop_front();
+    const auto promise = std::exchange(*waiter, std::nullopt);
+    if (!promise) continue;
+    ++bypass_count_;
+    promise->Set(Permit(this, Releaser()));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <deque>
 #include <list>
 #include <memory>
 #include <optional>
@@ -16,9 +17,9 @@ namespace cleat {
 // Foreground I/O does not wait for it. Not thread-safe.
 class DiskScheduler {
   struct Releaser {
-    Releaser() : operation() {}
+    Releaser() = default;
     explicit Releaser(DiskWindow::Operation added) : operation(added) {}
-    DiskWindow::Operation operation;
+    std::optional<DiskWindow::Operation> operation;  // Absent if it has bypassed the window.
     void operator()(DiskScheduler* scheduler) const;
   };
 
@@ -39,8 +40,10 @@ class DiskScheduler {
     T result = co_await operation;
     completion_time_ = runtime_.clock.Now();
     // A deeper queue costs commits latency, and raises the rate of a disk that is saturated.
-    window_.RecordCompletion(permit.get_deleter().operation, runtime_.clock.Now(),
-                             queue_.AreCheckpointsPaced() ? 0ms : kUnpacedDiskQueueDelay);
+    if (const auto& counted = permit.get_deleter().operation) {
+      window_.RecordCompletion(*counted, runtime_.clock.Now(),
+                               queue_.AreCheckpointsPaced() ? 0ms : kUnpacedDiskQueueDelay);
+    }
     co_return result;
   }
 
@@ -72,18 +75,27 @@ class DiskScheduler {
   Task<> WaitForSlice(WorkClass work_class) { return runtime_.executor.WaitForSlice(work_class); }
 
  private:
+  // Emptied by the first of its two queues that reaches it.
+  using Waiter = std::shared_ptr<std::optional<Promise<Permit>>>;
+
   bool CanStartOperation() const;
   void ScheduleDispatch();
   Task<> DispatchOperations();
+  // Starts small operations of clients while slow ones occupy the window.
+  void BypassStalledWindow();
 
   Runtime& runtime_;
-  DiskQueue<Promise<Permit>> queue_;
+  DiskQueue<Waiter> queue_;
   DiskWindow window_;
   std::list<Instant> read_start_times_;
   Instant completion_time_ = runtime_.clock.Now();
   size_t foreground_write_count_ = 0;
   Instant gap_deadline_;  // Valid while `foreground_write_count_` is not zero.
   Timer gap_timer_;
+  std::deque<Waiter> small_operations_;  // They are in `queue_` too.
+  size_t bypass_count_ = 0;
+  Instant dispatch_time_ = runtime_.clock.Now();
+  Timer bypass_timer_{runtime_.clock};
   Task<> dispatcher_;
 };
 
