@@ -12,6 +12,8 @@ namespace {
 
 // A checkpoint or a discard often frees space within this time, so kNoSpace is reported after it.
 constexpr Duration kNoSpaceTimeout = 5s;
+// Commits may pass a burst that exceeds the span. A primary accepts twice the span.
+constexpr size_t kMaxWritesBeyondSpan = kMaxRequestSpan / 2;
 
 }  // namespace
 
@@ -58,14 +60,18 @@ ChunkWriter::Entry* ChunkWriter::FindEntry(WriteIndex index) const {
 bool ChunkWriter::IsSendable(WriteIndex index) const {
   const Entry* entry = FindEntry(index);
   if (entry == nullptr || entry->state != State::kHeld) return false;
-  if (index - first_index_ >= kMaxRequestSpan ||
+  const bool may_exceed_span =
+      entry->write.is_serial && sent_beyond_span_.size() < kMaxWritesBeyondSpan;
+  if ((index - first_index_ >= kMaxRequestSpan && !may_exceed_span) ||
       entry->incomplete_dependency_count > kMaxDependencies) {
     CLEAT_COVER("client_held_write_over_limit");
     return false;
   }
-  return std::ranges::all_of(entry->dependencies, [this](WriteIndex dependency_index) {
+  return std::ranges::all_of(entry->dependencies, [&](WriteIndex dependency_index) {
     const Entry* dependency = FindEntry(dependency_index);
-    return dependency == nullptr || dependency->state == State::kSent;
+    return dependency == nullptr || (dependency->state == State::kSent &&
+                                     router_.GetThrottle().KeepsOrder(dependency->write.GetShape(),
+                                                                      entry->write.GetShape()));
   });
 }
 
@@ -76,6 +82,7 @@ void ChunkWriter::SendCandidates() {
     if (!IsSendable(index)) continue;
     Entry& entry = *FindEntry(index);
     entry.state = State::kSent;
+    if (index - first_index_ >= kMaxRequestSpan) sent_beyond_span_.insert(index);
     entry.task = SendUntilAnswered(index, entry);
     candidates_.insert(entry.dependents.begin(), entry.dependents.end());
   }
@@ -86,14 +93,19 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
     router_.AddQueueTime(router_.GetClock().Now() - *time);
   }
   Status status;
-  for (Duration no_space_duration{};;) {
-    status = co_await CallPrimary(entry, /*may_use_reserve=*/false);
+  for (std::optional<Instant> no_space_time;;) {
+    if (!no_space_time || entry.write.payload.empty() || !co_await IsStillFull()) {
+      status = co_await CallPrimary(entry, /*may_use_reserve=*/false);
+    }
     if (!status.ok() && !router_.GetFailure().ok()) co_return;  // The owner fails every write.
     if (status.ok() && !entry.write.payload.empty()) volume_needs_reserve_ = needs_reserve_ = false;
     if (status.code() != StatusCode::kNoSpace) break;
 
     CLEAT_COVER("client_write_found_no_space");
     if (std::exchange(entry.state, State::kNoSpace) == State::kSent) HoldDependents(entry);
+    const Instant now = router_.GetClock().Now();
+    if (!no_space_time) no_space_time = now;
+    const Duration no_space_duration = now - *no_space_time;
     if (no_space_duration >= kNoSpaceTimeout || needs_reserve_ || volume_needs_reserve_) {
       const std::optional<WriteIndex> discard_index = FindLastHeldDiscardAfter(index);
       ReportNoSpace(entry, status, /*includes_discards=*/!discard_index);
@@ -113,20 +125,27 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
     if (no_space_duration < kNoSpaceTimeout) {
       delay = std::min(delay, kNoSpaceTimeout - no_space_duration);
     }
-    no_space_duration += delay;
     co_await Sleep(router_.GetClock(), delay);
   }
   finished_task_ = std::move(entry.task);
   Finish(index, std::move(status));
 }
 
+Task<bool> ChunkWriter::IsStillFull() {
+  const Instant min_check_time = router_.GetClock().Now() - kMinNoSpaceRetryDelay;
+  const Semaphore::Permit lock = co_await space_check_lock_.Acquire();
+  if (space_check_time_ <= min_check_time) {
+    is_full_ = co_await router_.IsChunkFull(chunk_.index);
+    space_check_time_ = router_.GetClock().Now();
+  }
+  co_return is_full_;
+}
+
 Task<Status> ChunkWriter::CallPrimary(const Entry& entry, bool may_use_reserve) {
-  return router_.CallPrimary(
-      chunk_.index,
-      {.payload_bytes = entry.write.payload.size(), .is_serial = entry.write.is_serial},
-      [this, &entry, may_use_reserve](const auto& channel) {
-        return SendOnce(entry, may_use_reserve, channel);
-      });
+  return router_.CallPrimary(chunk_.index, entry.write.GetShape(),
+                             [this, &entry, may_use_reserve](const auto& channel) {
+                               return SendOnce(entry, may_use_reserve, channel);
+                             });
 }
 
 Task<Result<Buffer>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,
@@ -181,12 +200,20 @@ void ChunkWriter::HoldDependents(const Entry& entry) {
 
 void ChunkWriter::ReportNoSpace(const Entry& entry, const Status& status, bool includes_discards) {
   listener_.HandleNoSpace(entry.write.request_id, status);
-  for (const WriteIndex index : CollectDependents(entry)) {
+  absl::btree_set<WriteIndex> held_writes = CollectDependents(entry);
+  if (&entry == entries_.front().get()) {
+    for (size_t offset = kMaxRequestSpan; offset < entries_.size(); ++offset) {
+      if (entries_[offset] && entries_[offset]->state == State::kHeld)
+        held_writes.insert(first_index_ + offset);
+    }
+  }
+  for (const WriteIndex index : held_writes) {
     const ChunkWrite& dependent = FindEntry(index)->write;
     if (includes_discards || !dependent.payload.empty()) {
       listener_.HandleNoSpace(dependent.request_id, status);
     }
   }
+  listener_.HandleFullChunk(chunk_.index, status);
 }
 
 std::optional<ChunkWriter::WriteIndex> ChunkWriter::FindLastHeldDiscardAfter(
@@ -233,7 +260,7 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
   }
   SendCandidates();
   for (const auto& [request_id, result] : results)
-    listener_.HandleWriteFinished(request_id, result);
+    listener_.HandleWriteFinished(chunk_.index, request_id, result);
 }
 
 void ChunkWriter::Remove(WriteIndex index) {
@@ -248,6 +275,7 @@ void ChunkWriter::Remove(WriteIndex index) {
   }
   while (!entries_.empty() && entries_.front() == nullptr) {
     if (entries_.size() > kMaxRequestSpan) candidates_.insert(first_index_ + kMaxRequestSpan);
+    sent_beyond_span_.erase(first_index_ + kMaxRequestSpan);
     entries_.pop_front();
     ++first_index_;
   }

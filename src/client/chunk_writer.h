@@ -19,6 +19,10 @@ struct ChunkWrite {
   uint32_t payload_crc = 0;
   std::optional<Instant> issue_time;  // Reset once it has been sent.
   bool is_serial = false;
+
+  RequestShape GetShape() const {
+    return {.payload_bytes = payload.size(), .is_serial = is_serial};
+  }
 };
 
 // The incomplete writes of one chunk, in issue order (W1, W5, W6). It decides when each may be
@@ -32,10 +36,13 @@ class ChunkWriter {
    public:
     virtual ~Listener() = default;
     // The write committed, or was refused and can no longer pass a later one. May call Add.
-    virtual void HandleWriteFinished(RequestId request_id, const Status& status) = 0;
+    virtual void HandleWriteFinished(uint64_t chunk_index, RequestId request_id,
+                                     const Status& status) = 0;
     // The write, or one that it depends on, has lacked space for a while. It is still retried,
     // unless a later discard cannot be sent: then it finishes with kCancelled.
     virtual void HandleNoSpace(RequestId request_id, const Status& status) = 0;
+    // Follows the calls of HandleNoSpace for one write and those that it holds. May call Add.
+    virtual void HandleFullChunk(uint64_t chunk_index, const Status& status) = 0;
     virtual bool MayCancelWrites() const = 0;
   };
 
@@ -45,6 +52,7 @@ class ChunkWriter {
               bool& volume_needs_reserve);
   ChunkWriter(const ChunkWriter&) = delete;
 
+  bool IsIdle() const { return entries_.empty(); }
   // Fixes the write's position in the order. It is sent only after Release.
   WriteIndex Add(ChunkWrite write);
   // Never calls the listener inline.
@@ -80,6 +88,8 @@ class ChunkWriter {
   bool IsSendable(WriteIndex index) const;
   void SendCandidates();
   Task<> SendUntilAnswered(WriteIndex index, Entry& entry);
+  // The writes that lack space share one request, which has no payload and no cost under a limit.
+  Task<bool> IsStillFull();
   Task<Status> CallPrimary(const Entry& entry, bool may_use_reserve);
   Task<Result<Buffer>> SendOnce(const Entry& entry, bool may_use_reserve,
                                 const std::shared_ptr<Channel>& channel);
@@ -103,6 +113,10 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> candidates_;  // Writes that may have become sendable.
   absl::btree_set<WriteIndex> discards_;    // The incomplete ones.
   WriteIndex first_index_ = 0;
+  absl::btree_set<WriteIndex> sent_beyond_span_;  // Serial writes, complete or not.
+  Semaphore space_check_lock_{1};
+  Instant space_check_time_ = Instant::min();
+  bool is_full_ = false;        // At that time.
   bool needs_reserve_ = false;  // From a report of kNoSpace until a write succeeds without it.
   bool& volume_needs_reserve_;  // The same, for writes to any chunk.
   // From the oldest incomplete write on. Complete writes are null.

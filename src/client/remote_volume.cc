@@ -36,18 +36,16 @@ Task<Result<Buffer>> RemoteVolume::SendFence(uint64_t chunk_index, uint64_t open
   co_return Buffer();
 }
 
-Task<bool> RemoteVolume::IsChunkFull(uint64_t chunk_index) {
-  const Status status = co_await router_.CallPrimaryUnthrottled(
-      chunk_index, {}, [&](const auto& channel) { return SendSpaceCheck(chunk_index, channel); });
-  co_return status.code() == StatusCode::kNoSpace;
-}
-
-Task<Result<Buffer>> RemoteVolume::SendSpaceCheck(uint64_t chunk_index,
-                                                  const std::shared_ptr<Channel>& channel) {
-  const ChunkId chunk{GetId(), chunk_index};
-  CLEAT_CO_RETURN_IF_ERROR(
-      co_await router_.GetRpc().Call(channel, kCheckSpace, {chunk}, kNoTimeout));
-  co_return Buffer();
+// An open that has returned has fenced every chunk, so one suffices.
+Task<Status> RemoteVolume::CheckNotFenced(Duration timeout) {
+  if (writer_epoch_ == 0) co_return Status();
+  const ChunkPart part{.range = {0, 1}};
+  Packet<LeadingRunResponse> response;
+  const Task<Status> call = router_.CallPrimaryUnthrottled(
+      part.chunk_index, {0, /*is_read=*/true},
+      [&](const auto& channel) { return SendRead(kFindLeadingRun, part, channel, response); });
+  co_await WaitWithTimeout(router_.GetClock(), call, timeout);
+  co_return router_.GetFailure();
 }
 
 Task<Result<Buffer>> RemoteVolume::Read(ByteRange range, Duration timeout) {

@@ -42,7 +42,8 @@ class RemoteVolume final : public Volume {
     return writer_.Retry(request_id, timeout);
   }
   void DisableWriteCancellation() override { writer_.DisableWriteCancellation(); }
-  Task<bool> IsChunkFull(uint64_t chunk_index) override;
+  Task<bool> IsChunkFull(uint64_t chunk_index) override { return router_.IsChunkFull(chunk_index); }
+  Task<Status> CheckNotFenced(Duration timeout) override;
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override;
 
@@ -50,8 +51,6 @@ class RemoteVolume final : public Volume {
   Task<Status> FenceChunks(uint64_t open_token);
   Task<Result<Buffer>> SendFence(uint64_t chunk_index, uint64_t open_token,
                                  const std::shared_ptr<Channel>& channel);
-  Task<Result<Buffer>> SendSpaceCheck(uint64_t chunk_index,
-                                      const std::shared_ptr<Channel>& channel);
   Task<Result<Buffer>> ReadParts(ByteRange range);
   Task<Result<Buffer>> ReadPart(ChunkPart part);
   template <typename Response>

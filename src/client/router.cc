@@ -23,11 +23,10 @@ Task<Status> Router::CallPrimary(uint64_t chunk_index, RequestShape shape, Reque
     return CallPrimaryUnthrottled(chunk_index, shape, std::move(send), &waits_);
   }
   const Instant start_time = GetClock().Now();
-  return throttle_.RunWhenAdmitted(
-      shape.payload_bytes, [=, this, send = std::move(send)]() mutable {
-        waits_.Add(ClientWait::kVolumeLimit, GetClock().Now() - start_time);
-        return CallPrimaryUnthrottled(chunk_index, shape, std::move(send), &waits_);
-      });
+  return throttle_.RunWhenAdmitted(shape, [=, this, send = std::move(send)]() mutable {
+    waits_.Add(ClientWait::kVolumeLimit, GetClock().Now() - start_time);
+    return CallPrimaryUnthrottled(chunk_index, shape, std::move(send), &waits_);
+  });
 }
 
 Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape,
@@ -37,6 +36,19 @@ Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape s
   active_chunks_.insert(chunk_index);
   if (!tick_timer_.IsPending()) ScheduleTick();
   return chunks_[chunk_index].Call(shape, std::move(send), waits);
+}
+
+Task<bool> Router::IsChunkFull(uint64_t chunk_index) {
+  const Status status = co_await CallPrimaryUnthrottled(
+      chunk_index, {}, [&](const auto& channel) { return SendSpaceCheck(chunk_index, channel); });
+  co_return status.code() == StatusCode::kNoSpace;
+}
+
+Task<Result<Buffer>> Router::SendSpaceCheck(uint64_t chunk_index,
+                                            const std::shared_ptr<Channel>& channel) {
+  const ChunkId chunk{volume_id_, chunk_index};
+  CLEAT_CO_RETURN_IF_ERROR(co_await GetRpc().Call(channel, kCheckSpace, {chunk}, kNoTimeout));
+  co_return Buffer();
 }
 
 Task<Status> Router::RefreshSize(Duration timeout, uint64_t required_size_bytes) {

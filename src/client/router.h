@@ -21,6 +21,7 @@ class Router final : private PrimaryCaller::Listener {
 
   Clock& GetClock() { return cluster_.GetClock(); }
   Rpc& GetRpc() { return cluster_.GetRpc(); }
+  const VolumeThrottle& GetThrottle() const { return throttle_; }
   VolumeId GetVolumeId() const { return volume_id_; }
   uint64_t GetSizeBytes() const { return size_bytes_; }
   uint64_t GetMaxWriteBytes() const { return max_write_bytes_; }
@@ -34,6 +35,8 @@ class Router final : private PrimaryCaller::Listener {
   // Counts the time for which a request was queued before CallPrimary.
   void AddQueueTime(Duration time) { waits_.Add(ClientWait::kQueue, time); }
 
+  // See Volume::IsChunkFull.
+  Task<bool> IsChunkFull(uint64_t chunk_index);
   Task<Status> RefreshSize(Duration timeout, uint64_t required_size_bytes = 0);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
   Task<Status> RefreshSizeAndCheck(ByteRange range, Duration timeout);
@@ -53,6 +56,8 @@ class Router final : private PrimaryCaller::Listener {
   Task<Result<Buffer>> SendCharge(Packet<ChargeRequest> request,
                                   const std::shared_ptr<Channel>& channel,
                                   ChargeResponse& response);
+  Task<Result<Buffer>> SendSpaceCheck(uint64_t chunk_index,
+                                      const std::shared_ptr<Channel>& channel);
   void Fail(const Status& status);
   void ScheduleTick();
   // Keeps a pause of this thread from counting against the servers.

@@ -23,7 +23,8 @@ inline constexpr Duration kSizeRefreshTimeout = 8s;
 // error of clock rates. Each later writer's open waits as long after it has fenced every chunk.
 inline constexpr Duration kCacheLeaseDuration = 250ms;
 
-// Limits on the incomplete writes of one volume. Further writes wait, in order.
+// Limits on the incomplete writes of one volume. See RequestBudget. Further writes wait, in
+// order for each chunk.
 inline constexpr uint64_t kMaxOutstandingBytes = 256 * kMiB;
 inline constexpr size_t kMaxOutstandingRequests = 16384;
 
@@ -74,6 +75,10 @@ class Volume {
   virtual void DisableWriteCancellation() {}
   // Whether the disks of the chunk have only their reserve left. Has no timeout.
   virtual Task<bool> IsChunkFull(uint64_t chunk_index) = 0;
+
+  // Asks a chunk, and returns the permanent error of a writer if it has one. Succeeds if that chunk
+  // does not answer within `timeout`.
+  virtual Task<Status> CheckNotFenced(Duration /*timeout*/) { co_return Status(); }
 
   // Is not ordered with incomplete writes. Destroying the Task cancels the read. A writer gets
   // kFenced, never a later writer's data.

@@ -1,11 +1,21 @@
 #include "client/volume_throttle.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <cmath>
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 
 namespace cleat {
+namespace {
+
+constexpr Duration kQuantum = kLimitCredit / 2;
+
+LimitCost ScaleCost(const LimitCost& cost, double factor) {
+  return {std::chrono::round<Duration>(cost.iops_time * factor),
+          std::chrono::round<Duration>(cost.bandwidth_time * factor)};
+}
+
+}  // namespace
 
 void VolumeThrottle::SetLimits(const VolumeLimits& limits) {
   if (std::exchange(limits_, limits) == limits) return;
@@ -17,32 +27,53 @@ void VolumeThrottle::SetLimits(const VolumeLimits& limits) {
 }
 
 bool VolumeThrottle::TryAdmit(uint64_t payload_bytes) {
-  if (waiter_count_ > 0 || !HasCredit()) return false;
-  UseCredit(payload_bytes);
+  const LimitCost cost = limits_.ComputeCost(payload_bytes);
+  if (!queue_.IsEmpty() || !HasCredit() || cost.GetMax() > GetSliceCost()) {
+    return false;
+  }
+  UseCredit(cost);
   return true;
 }
 
-Task<Status> VolumeThrottle::RunWhenAdmitted(uint64_t payload_bytes,
-                                             Callback<Task<Status>()> start) {
+Task<Status> VolumeThrottle::RunWhenAdmitted(RequestShape shape, Callback<Task<Status>()> start) {
   CLEAT_COVER("client_request_throttled");
-  Task<Status> request;
-  {
-    ++waiter_count_;
-    const absl::Cleanup stop_waiting = [this] { --waiter_count_; };
-    const Semaphore::Permit lock = co_await admission_lock_.Acquire();
-    while (!HasCredit()) co_await credit_returned_.Wait();
-    UseCredit(payload_bytes);
-    request = start();
-  }
+  const auto admission = std::make_shared<Admission>(std::move(start));
+  queue_.PushBack(GetQueueIndex(shape), kQuantum.count(), {admission, shape});
+  if (!dispatcher_.IsRunning()) dispatcher_ = AdmitWaiting();
+  const Task<Status> request = co_await admission->request.GetTask();
   co_return co_await request;
+}
+
+// Each slice takes a round trip, which must not lower the rate.
+Duration VolumeThrottle::GetSliceCost() const { return std::max(kQuantum, 2 * charge_latency_); }
+
+Task<> VolumeThrottle::AdmitWaiting() {
+  while (!queue_.IsEmpty()) {
+    while (!HasCredit()) co_await credit_returned_.Wait();
+    Entry entry = queue_.Pop();
+    const std::shared_ptr<Admission> admission = std::exchange(entry.admission, {}).lock();
+    if (admission) {
+      entry.debt = limits_.ComputeCost(entry.shape.payload_bytes);
+      entry.limits = limits_;
+    } else if (entry.limits != limits_) {
+      continue;
+    }
+    const LimitCost slice{std::min(entry.debt.iops_time, GetSliceCost()),
+                          std::min(entry.debt.bandwidth_time, GetSliceCost())};
+    entry.debt -= slice;
+    if (entry.debt.GetMax() > 0ns)
+      queue_.PushFront(GetQueueIndex(entry.shape), kQuantum.count(), entry);
+    queue_.Charge(slice.GetMax().count());
+    UseCredit(slice);
+    if (admission) admission->request.Set(admission->start());
+  }
 }
 
 bool VolumeThrottle::HasCredit() const {
   return unsettled_cost_.GetMax() < kLimitCredit || limits_ == VolumeLimits();
 }
 
-void VolumeThrottle::UseCredit(uint64_t payload_bytes) {
-  const LimitCost cost = limits_.ComputeCost(payload_bytes);
+void VolumeThrottle::UseCredit(const LimitCost& cost) {
   unsettled_cost_ += cost;
   uncharged_cost_ += cost;
   // A handle that is in use or in debt charges periodically, to learn of new limits.
@@ -66,6 +97,7 @@ Task<> VolumeThrottle::WaitForTokens(LimitCost cost) {
   local_buckets_.Charge(cost, clock_.Now());
   if (shared_charge_.IsRunning()) {
     CLEAT_COVER("client_throttled_without_shared_buckets");
+    local_buckets_.Charge(ScaleCost(cost, competing_handle_count_ - 1), clock_.Now());
   } else {
     shared_charge_ = ChargeSharedBuckets(cost);
     co_await WaitWithTimeout(clock_, shared_charge_, kLateReplyTime);
@@ -84,10 +116,20 @@ Task<> VolumeThrottle::WaitForTokens(LimitCost cost) {
 }
 
 Task<> VolumeThrottle::ChargeSharedBuckets(LimitCost cost) {
+  const Instant start_time = clock_.Now();
   const Result<ChargeResponse> response = co_await send_charge_(cost);
   if (!response.ok()) co_return;
   SetLimits(response->limits);
-  shared_admission_time_ = clock_.Now() + response->delay;
+  charge_latency_ = std::min(clock_.Now() - start_time, kLateReplyTime);
+  const Instant previous_time =
+      std::exchange(shared_admission_time_, clock_.Now() + response->delay);
+  double handle_count = 1;
+  if (response->delay > 0ns && previous_time > start_time - kQuantum) {
+    if (cost.GetMax() < kQuantum) co_return;
+    handle_count =
+        std::chrono::duration<double>(shared_admission_time_ - previous_time) / cost.GetMax();
+  }
+  competing_handle_count_ = std::max(1.0, std::lerp(competing_handle_count_, handle_count, 0.125));
 }
 
 }  // namespace cleat

@@ -3,6 +3,8 @@
 #include "base/synchronization.h"
 #include "io/clock.h"
 #include "rpc/client_messages.h"
+#include "scheduling/cost_model.h"
+#include "scheduling/fair_queue.h"
 
 namespace cleat {
 
@@ -11,7 +13,10 @@ namespace cleat {
 // The handle sends requests on a small credit, and charges them afterwards to the token buckets at
 // the primary of chunk 0. The response holds the current limits, and how long to wait before that
 // credit is used again. A volume below its limits so waits for nothing. While that primary does not
-// answer, the handle applies the whole limits by itself. Not thread-safe.
+// answer, the handle keeps its last share of the limits.
+//
+// Serial writes and the flows of RequestShape take turns by cost. The cost of a large request is
+// charged in slices, for which only its own flow waits. Not thread-safe.
 class VolumeThrottle {
  public:
   using ChargeSender = Callback<Task<Result<ChargeResponse>>(LimitCost)>;
@@ -22,14 +27,35 @@ class VolumeThrottle {
   const VolumeLimits& GetLimits() const { return limits_; }
   // A change cancels the debt of earlier requests.
   void SetLimits(const VolumeLimits& limits);
+  // Whether two requests are admitted in the order of their calls.
+  bool KeepsOrder(RequestShape first, RequestShape second) const {
+    return limits_ == VolumeLimits() || GetQueueIndex(first) == GetQueueIndex(second);
+  }
   // Accounts for a request and returns true, if it may be sent now.
   bool TryAdmit(uint64_t payload_bytes);
-  // Calls `start` once the request may be sent, in the order of the calls, and returns its result.
-  Task<Status> RunWhenAdmitted(uint64_t payload_bytes, Callback<Task<Status>()> start);
+  // Calls `start` once the request may be sent, in order within its flow, and returns its result.
+  Task<Status> RunWhenAdmitted(RequestShape shape, Callback<Task<Status>()> start);
 
  private:
+  struct Admission {
+    Callback<Task<Status>()> start;
+    Promise<Task<Status>> request;
+  };
+
+  struct Entry {
+    std::weak_ptr<Admission> admission;  // Expires if the request is cancelled.
+    RequestShape shape;
+    LimitCost debt;       // Set once the request has been admitted.
+    VolumeLimits limits;  // Under which `debt` was computed.
+  };
+
+  static size_t GetQueueIndex(RequestShape shape) {
+    return shape.is_serial && !shape.IsBulk() ? RequestShape::kFlowCount : shape.GetFlowIndex();
+  }
+  Duration GetSliceCost() const;
+  Task<> AdmitWaiting();
   bool HasCredit() const;
-  void UseCredit(uint64_t payload_bytes);
+  void UseCredit(const LimitCost& cost);
   bool IsChargeDue() const;
   Task<> SettleCharges();
   // Completes when the buckets have tokens for `cost`, or the limits have changed.
@@ -44,12 +70,14 @@ class VolumeThrottle {
   Instant charge_time_ = clock_.Now();
   LimitBuckets local_buckets_{kLimitBurstDuration};
   Instant shared_admission_time_ = Instant::min();
-  size_t waiter_count_ = 0;
-  Semaphore admission_lock_{1};
+  FairQueue<size_t, Entry> queue_;
+  Duration charge_latency_{};
+  double competing_handle_count_ = 1;  // An estimate, from the times of consecutive admissions.
   Condition credit_returned_;
   Promise<> limits_changed_;  // Since the current wait began.
   Task<> shared_charge_;
   Task<> settlement_;
+  Task<> dispatcher_;
 };
 
 }  // namespace cleat

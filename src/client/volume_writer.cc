@@ -22,8 +22,12 @@ Task<Status> VolumeWriter::Issue(ByteRange range, Buffer data, WriteOptions opti
                         Request{range, std::move(data), options, router_.GetClock().Now()})
           ->second;
   Task<Status> result = AddWaiter(request_id, request, timeout);
-  queued_.insert(request_id);
-  AdmitQueued();
+  if (IsAdmissible(request_id, request)) {
+    Admit(request_id, request);
+  } else {
+    for (const ChunkPart& part : SplitIntoParts(range))
+      queues_[part.chunk_index].insert(request_id);
+  }
   return result;
 }
 
@@ -46,28 +50,38 @@ Task<Status> VolumeWriter::Retry(RequestId request_id, Duration timeout) {
   return MakeCompletedTask(std::move(status));
 }
 
-void VolumeWriter::HandleWriteFinished(RequestId request_id, const Status& status) {
+void VolumeWriter::HandleWriteFinished(uint64_t chunk_index, RequestId request_id,
+                                       const Status& status) {
   Request& request = requests_.at(request_id);
   if (request.status.ok()) request.status = status;
-  --admitted_part_count_;
+  budget_.RemoveUsage(chunk_index, {.request_count = 1});
   if (--request.incomplete_part_count == 0) {
-    admitted_bytes_ -= request.data.size();
+    budget_.RemoveUsage(request.range.offset / kChunkBytes, {.byte_count = request.data.size()});
     Finish(request_id, request.status);
   }
   AdmitQueued();
 }
 
-// The queue is emptied too, so that a discard, which frees space, does not wait in it forever.
 void VolumeWriter::HandleNoSpace(RequestId request_id, const Status& status) {
   NotifyWaiters(requests_.at(request_id), status);
-  if (!MayCancelWrites())
-    return;  // The caller cannot lose a write, and the reserve drains the queue.
-  for (const RequestId queued_id : std::exchange(queued_, {})) {
-    if (requests_.at(queued_id).data.empty()) {
-      queued_.insert(queued_id);
-    } else {
-      Finish(queued_id, status.WithContext("the request was not sent"));
+}
+
+// Empties the chunk's queue, so that its writes get an answer, and a discard does not wait in it
+// forever. So it does for a chunk that has no admitted write, which could report for itself.
+void VolumeWriter::HandleFullChunk(uint64_t chunk_index, const Status& status) {
+  // The caller cannot lose a write, and the reserve drains the queue.
+  if (!MayCancelWrites()) return;
+  absl::btree_set<RequestId> blocked_ids;
+  for (const auto& [index, queue] : queues_) {
+    const auto writer = chunk_writers_.find(index);
+    if (index == chunk_index || writer == chunk_writers_.end() || writer->second.IsIdle()) {
+      blocked_ids.insert(queue.begin(), queue.end());
     }
+  }
+  for (const RequestId request_id : blocked_ids) {
+    if (requests_.at(request_id).data.empty()) continue;
+    Dequeue(request_id);
+    Finish(request_id, status.WithContext("the request was not sent"));
   }
   AdmitQueued();
 }
@@ -94,10 +108,11 @@ Task<Status> VolumeWriter::AddWaiter(RequestId request_id, Request& request, Dur
 
 void VolumeWriter::HandleTimeout(RequestId request_id, std::list<Waiter>::iterator waiter,
                                  Duration timeout) {
-  if (!waiter->is_retry && queued_.erase(request_id) != 0) {
+  if (!waiter->is_retry && requests_.at(request_id).parts.empty()) {
+    Dequeue(request_id);
     Finish(request_id, Status(StatusCode::kUnavailable,
                               "the request was not sent: {} writes with {} bytes are incomplete",
-                              admitted_part_count_, admitted_bytes_));
+                              budget_.GetTotal().request_count, budget_.GetTotal().byte_count));
     AdmitQueued();
     return;
   }
@@ -115,18 +130,42 @@ void VolumeWriter::NotifyWaiters(Request& request, const Status& status) {
   request.waiters.clear();
 }
 
-void VolumeWriter::AdmitQueued() {
-  while (!queued_.empty()) {
-    const RequestId request_id = *queued_.begin();
-    Request& request = requests_.at(request_id);
+bool VolumeWriter::IsAdmissible(RequestId request_id, const Request& request) const {
+  return std::ranges::all_of(SplitIntoParts(request.range), [&](const ChunkPart& part) {
+    const auto queue = queues_.find(part.chunk_index);
+    if (queue != queues_.end() && *queue->second.begin() < request_id) return false;
     // Writes that lack space must not exclude the discards that free it.
-    const size_t max_part_count = kMaxOutstandingRequests * (request.data.empty() ? 2 : 1);
-    if (admitted_part_count_ >= max_part_count ||
-        admitted_bytes_ + request.data.size() > kMaxOutstandingBytes) {
-      return;
+    if (request.data.empty()) {
+      return budget_.HasRoomForRequest(part.chunk_index, 2 * kMaxOutstandingRequests);
     }
-    queued_.erase(queued_.begin());
-    Admit(request_id, request);
+    return budget_.HasRoomForRequest(part.chunk_index) &&
+           budget_.HasRoomForBytes(part.chunk_index, request.data.size());
+  });
+}
+
+void VolumeWriter::Dequeue(RequestId request_id) {
+  for (const ChunkPart& part : SplitIntoParts(requests_.at(request_id).range)) {
+    const auto queue = queues_.find(part.chunk_index);
+    queue->second.erase(request_id);
+    if (queue->second.empty()) queues_.erase(queue);
+  }
+}
+
+void VolumeWriter::AdmitQueued() {
+  while (true) {
+    std::optional<RequestId> oldest_id;
+    for (const auto& [chunk_index, queue] : queues_) {
+      const RequestId request_id = *queue.begin();
+      if (oldest_id && *oldest_id <= request_id) continue;
+      // A request with several parts is examined once.
+      const Request& request = requests_.at(request_id);
+      if (request.range.offset / kChunkBytes == chunk_index && IsAdmissible(request_id, request)) {
+        oldest_id = request_id;
+      }
+    }
+    if (!oldest_id) return;
+    Dequeue(*oldest_id);
+    Admit(*oldest_id, requests_.at(*oldest_id));
   }
 }
 
@@ -147,11 +186,11 @@ void VolumeWriter::Admit(RequestId request_id, Request& request) {
                               .try_emplace(part.chunk_index, router_, listener, part.chunk_index,
                                            writer_epoch_, needs_reserve_)
                               .first->second;
+    budget_.AddUsage(part.chunk_index, {.request_count = 1});
     request.parts.push_back({&writer, writer.Add(std::move(write))});
   }
   request.incomplete_part_count = request.parts.size();
-  admitted_part_count_ += request.parts.size();
-  admitted_bytes_ += request.data.size();
+  budget_.AddUsage(request.range.offset / kChunkBytes, {.byte_count = request.data.size()});
   if (request.range.FitsWithin(router_.GetSizeBytes())) {
     for (const Part& part : request.parts) part.writer->Release(part.index);
   } else {
@@ -192,7 +231,7 @@ Task<> VolumeWriter::FailRequestsWithVolume() {
   co_await router_.WaitForFailure();
   size_checks_.CancelAll();
   chunk_writers_.clear();
-  queued_.clear();
+  queues_.clear();
   while (!requests_.empty()) Finish(requests_.begin()->first, router_.GetFailure());
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/task_group.h"
 #include "client/chunk_writer.h"
+#include "client/request_budget.h"
 #include "client/volume.h"
 
 namespace cleat {
@@ -55,8 +56,10 @@ class VolumeWriter final : private ChunkWriter::Listener {
     std::list<Waiter> waiters;
   };
 
-  void HandleWriteFinished(RequestId request_id, const Status& status) override;
+  void HandleWriteFinished(uint64_t chunk_index, RequestId request_id,
+                           const Status& status) override;
   void HandleNoSpace(RequestId request_id, const Status& status) override;
+  void HandleFullChunk(uint64_t chunk_index, const Status& status) override;
   bool MayCancelWrites() const override { return may_cancel_writes_; }
 
   Status CheckWritable() const;
@@ -64,6 +67,9 @@ class VolumeWriter final : private ChunkWriter::Listener {
   Task<Status> AddWaiter(RequestId request_id, Request& request, Duration timeout);
   void HandleTimeout(RequestId request_id, std::list<Waiter>::iterator waiter, Duration timeout);
   static void NotifyWaiters(Request& request, const Status& status);
+  // Whether each of its chunks has room, and no earlier queued request.
+  bool IsAdmissible(RequestId request_id, const Request& request) const;
+  void Dequeue(RequestId request_id);
   void AdmitQueued();
   void Admit(RequestId request_id, Request& request);
   Task<> ReleaseIfVolumeGrew(ByteRange range, PartList parts);
@@ -76,9 +82,9 @@ class VolumeWriter final : private ChunkWriter::Listener {
   bool may_cancel_writes_ = true;
   RequestId next_request_id_ = 1;
   std::map<RequestId, Request> requests_;  // The incomplete ones.
-  absl::btree_set<RequestId> queued_;      // Not yet admitted, because of the limits.
-  uint64_t admitted_bytes_ = 0;
-  size_t admitted_part_count_ = 0;
+  // By chunk, those that are not yet admitted because of `budget_`. No set is empty.
+  absl::btree_map<uint64_t, absl::btree_set<RequestId>> queues_;
+  RequestBudget budget_;  // Counts the parts of admitted requests.
   // A complete request succeeded, unless it is listed here or is below `forgotten_below_`.
   absl::btree_map<RequestId, Status> failures_;
   RequestId forgotten_below_ = 1;

@@ -27,11 +27,14 @@ class VolumeLimiter {
   // happens only if a client does not know them yet or ignores them.
   Status AdmitRequest(uint64_t payload_bytes, Instant now) {
     if (limits_ == VolumeLimits()) return {};
-    if (shard_buckets_.GetDelay(now) > 0ns) {
+    const LimitCost cost = limits_.ComputeCost(payload_bytes);
+    const Duration delay = shard_buckets_.GetDelay(now);
+    if (delay == 0ns) max_debt_ = cost.GetMax();
+    if (delay > 0ns && delay + cost.GetMax() > max_debt_) {
       CLEAT_COVER("request_over_volume_limit");
-      return {StatusCode::kUnavailable, "the volume exceeds its IOPS or bandwidth limit"};
+      return {StatusCode::kOverloaded, "the volume exceeds its IOPS or bandwidth limit"};
     }
-    shard_buckets_.Charge(limits_.ComputeCost(payload_bytes), now);
+    shard_buckets_.Charge(cost, now);
     return {};
   }
 
@@ -39,6 +42,8 @@ class VolumeLimiter {
   VolumeLimits limits_;
   LimitBuckets shared_buckets_{kLimitBurstDuration};
   LimitBuckets shard_buckets_{kShardBurstDuration};
+  // The cost of the request that began the current debt. Smaller ones continue while it is paid.
+  Duration max_debt_{};
 };
 
 }  // namespace cleat

@@ -38,10 +38,20 @@ SharedVolume::~SharedVolume() {
 
 Result<uint64_t> SharedVolume::FetchSizeBytes() {
   IoThread& thread = thread_->GetIoThread();
-  CLEAT_RETURN_IF_ERROR(RunTaskAndWait(thread, [this] { return volume_->RefreshSize(timeout_); }));
+  CLEAT_RETURN_IF_ERROR(RunTaskAndWait(thread, [this] { return RefreshSize(); }));
   uint64_t size_bytes = 0;
   thread.RunAndWait([&] { size_bytes = volume_->GetSizeBytes(); });
   return size_bytes;
+}
+
+Task<Status> SharedVolume::RefreshSize() {
+  const Task<Status> fence_check = CheckNotFenced(timeout_);
+  CLEAT_CO_RETURN_IF_ERROR(co_await volume_->RefreshSize(timeout_));
+  co_return co_await fence_check;
+}
+
+Task<Status> SharedVolume::CheckNotFenced(Duration timeout) {
+  return volume_->CheckNotFenced(std::clamp(timeout, 0ns, kUnusableServerTimeout));
 }
 
 Result<RequestId> SharedVolume::Submit(const Operation& operation,
@@ -51,7 +61,7 @@ Result<RequestId> SharedVolume::Submit(const Operation& operation,
   CLEAT_RETURN_IF_ERROR(queue->Reserve());
   absl::Cleanup cancel_reservation = [queue] { queue->CancelReservation(); };
   CLEAT_ASSIGN_OR_RETURN(const Duration timeout, AcquireCapacity(operation, timeout_));
-  absl::Cleanup release_capacity = [&] { ReleaseCapacity(payload_bytes); };
+  absl::Cleanup release_capacity = [&] { ReleaseCapacity(operation); };
   Submission submission{operation, timeout, std::move(queue), operation.retried_id};
   if (operation.type == Operation::Type::kWrite) {
     submission.data = Buffer::Allocate(payload_bytes);
@@ -66,9 +76,8 @@ Result<RequestId> SharedVolume::Submit(const Operation& operation,
 
 Result<Duration> SharedVolume::AcquireCapacity(const Operation& operation, Duration timeout) {
   // Independent of the payload's size, or small requests could starve a large one.
-  const auto has_capacity = [this] {
-    return outstanding_count_ < kMaxOutstandingRequests &&
-           outstanding_bytes_ < kMaxOutstandingBytes;
+  const auto has_capacity = [this, chunk_index = operation.GetChunkIndex()] {
+    return budget_.HasRoomForRequest(chunk_index) && budget_.HasRoomForBytes(chunk_index, 1);
   };
   std::unique_lock lock = LockWithSpinning(capacity_mutex_);
   // A refused retry would report "not applied" for a write that continues.
@@ -77,20 +86,18 @@ Result<Duration> SharedVolume::AcquireCapacity(const Operation& operation, Durat
     if (!capacity_released_.wait_until(lock, deadline, has_capacity)) {
       return Status(StatusCode::kUnavailable,
                     "the request was not issued: {} requests with {} bytes are outstanding",
-                    outstanding_count_, outstanding_bytes_);
+                    budget_.GetTotal().request_count, budget_.GetTotal().byte_count);
     }
     if (timeout < kNoTimeout) timeout = std::max(deadline - std::chrono::steady_clock::now(), 0ns);
   }
-  ++outstanding_count_;
-  outstanding_bytes_ += operation.GetPayloadBytes();
+  budget_.AddUsage(operation.GetChunkIndex(), {1, operation.GetPayloadBytes()});
   return timeout;
 }
 
-void SharedVolume::ReleaseCapacity(uint64_t payload_bytes) {
+void SharedVolume::ReleaseCapacity(const Operation& operation) {
   {
     const auto lock = LockWithSpinning(capacity_mutex_);
-    --outstanding_count_;
-    outstanding_bytes_ -= payload_bytes;
+    budget_.RemoveUsage(operation.GetChunkIndex(), {1, operation.GetPayloadBytes()});
   }
   capacity_released_.notify_all();
 }
@@ -126,16 +133,27 @@ Task<> SharedVolume::Execute(Submission submission) {
                         .read_destination = operation.read_destination};
   // Also runs if the task is cancelled.
   const absl::Cleanup deliver = [&] {
-    ReleaseCapacity(operation.GetPayloadBytes());
+    ReleaseCapacity(operation);
     std::exchange(submission.queue, nullptr)->Push(std::move(completion));
   };
+  const Clock& clock = thread_->GetIoThread().GetRuntime().clock;
+  const Instant start_time = clock.Now();
+  bool needs_fence_check = operation.range.empty();
   if (operation.type == Operation::Type::kRead) {
     Result<Buffer> data = co_await volume_->Read(operation.range, submission.timeout);
     completion.status = data.status();
     if (data.ok()) completion.data = *std::move(data);
   } else {
     if (submission.data.size() <= kMaxSmallPayloadBytes) completion.data = submission.data;
-    completion.status = co_await StartWrite(submission);
+    const Task<Status> write = StartWrite(submission);
+    needs_fence_check = write.IsDone();
+    completion.status = co_await write;
+  }
+  // These results do not come from a chunk's check of the writer epoch.
+  const StatusCode code = completion.status.code();
+  if (needs_fence_check || code == StatusCode::kOutOfRange || code == StatusCode::kNoSpace) {
+    const Status status = co_await CheckNotFenced(submission.timeout - (clock.Now() - start_time));
+    if (!status.ok()) completion.status = status;
   }
 }
 

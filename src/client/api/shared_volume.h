@@ -9,6 +9,7 @@
 #include "base/task_group.h"
 #include "client/api/completion_queue.h"
 #include "client/client_thread.h"
+#include "client/request_budget.h"
 
 namespace cleat {
 
@@ -23,6 +24,7 @@ struct Operation {
   RequestId retried_id = 0;
   void* user_data = nullptr;
 
+  uint64_t GetChunkIndex() const { return std::min(range.offset, kMaxVolumeBytes) / kChunkBytes; }
   uint64_t GetPayloadBytes() const {
     return type == Type::kRead || type == Type::kWrite ? range.length : 0;
   }
@@ -54,9 +56,12 @@ class SharedVolume {
     WriteOptions write_options;
   };
 
+  Task<Status> RefreshSize();
+  // For a call that reaches no chunk. An unavailable chunk delays it only briefly.
+  Task<Status> CheckNotFenced(Duration timeout);
   // Returns what remains of `timeout`.
   Result<Duration> AcquireCapacity(const Operation& operation, Duration timeout);
-  void ReleaseCapacity(uint64_t payload_bytes);
+  void ReleaseCapacity(const Operation& operation);
   // An exception could leave the request issued, and report it as failed.
   RequestId Enqueue(Submission submission) noexcept;
   void StartSubmissions();
@@ -68,8 +73,7 @@ class SharedVolume {
 
   std::mutex capacity_mutex_;
   std::condition_variable capacity_released_;
-  uint64_t outstanding_bytes_ = 0;
-  size_t outstanding_count_ = 0;
+  RequestBudget budget_;
 
   std::mutex inbox_mutex_;
   RequestId next_request_id_ = 1;  // Follows the volume's, because the inbox keeps the order.

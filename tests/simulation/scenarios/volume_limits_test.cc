@@ -1,4 +1,5 @@
 #include "rpc/client_messages.h"
+#include "rpc/routing_methods.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
 
@@ -83,7 +84,7 @@ TEST_F(VolumeLimitsTest, RaisingOrRemovingALimitEndsAWaitInProgress) {
     ASSERT_TRUE(IsOk(cluster->RunTask(reader.Read({0, 1}, kNoTimeout)).status()));
     simulation.RunFor(10ms);  // The handle learns of the limit.
     ASSERT_TRUE(IsOk(cluster->RunTask(reader.Read({0, 8 * kMiB}, kNoTimeout)).status()));
-    const Task<Result<Buffer>> read = reader.Read({0, 1}, kNoTimeout);
+    const Task<Result<Buffer>> read = reader.Read({0, kMiB}, kNoTimeout);
     simulation.RunFor(1500ms);
     EXPECT_FALSE(read.IsDone());
     SetLimits(limits);
@@ -119,16 +120,33 @@ TEST_F(VolumeLimitsTest, NodesThatMissedAChangeLearnItFromTheNextLeader) {
   EXPECT_NEAR(MeasureRequestsPerSecond(), 300, 15);
 }
 
-TEST_F(VolumeLimitsTest, EachHandleKeepsTheLimitWhileChargesAreLost) {
+TEST_F(VolumeLimitsTest, EachHandleKeepsItsShareWhileChargesAreLost) {
+  simulation.RunFor(2s);
   cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
     return MatchMessage(message, kCharge) ? FilterAction::kDrop : FilterAction::kDeliver;
   });
-  const double rate = MeasureRequestsPerSecond();
-  EXPECT_GT(rate, 1000);
-  EXPECT_LT(rate, 3 * 1030);
+  EXPECT_NEAR(MeasureRequestsPerSecond(), 1000, 50);
   cluster->SetMessageFilter(nullptr);
   simulation.RunFor(4s);
   EXPECT_NEAR(MeasureRequestsPerSecond(), 1000, 30);
+}
+
+TEST_F(VolumeLimitsTest, SerialWritePassesABurstUnlessItOverlaps) {
+  loops.clear();
+  size_t report_count = 0;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& message) {
+    if (const auto request = MatchMessage(message, kGetRoutes)) {
+      report_count += request->body.unanswered_chunks_size();
+    }
+    return FilterAction::kDeliver;
+  });
+  Volume& writer = *handles.front();
+  const Buffer data = Buffer::CopyFrom("x");
+  for (uint64_t offset = 0; offset <= 9000; ++offset) std::ignore = writer.Write(offset, data);
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Write(kMiB, data, 200ms, {.is_serial = true}))));
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Write(9000, data, 15s, {.is_serial = true}))));
+  cluster->SetMessageFilter(nullptr);
+  EXPECT_EQ(report_count, 0);
 }
 
 TEST_F(VolumeLimitsTest, PrimaryRefusesAClientThatIgnoresTheLimit) {
@@ -141,7 +159,7 @@ TEST_F(VolumeLimitsTest, PrimaryRefusesAClientThatIgnoresTheLimit) {
     const Status status =
         cluster->RunTask(GetAdministrator().CallPrimary(chunk, kRead, {{chunk, {0, 1}}})).status();
     accepted_count += status.ok() ? 1 : 0;
-    EXPECT_TRUE(status.ok() || status.code() == StatusCode::kUnavailable);
+    EXPECT_TRUE(status.ok() || status.code() == StatusCode::kOverloaded);
   }
   EXPECT_NEAR(static_cast<double>(accepted_count), 12, 2);
 }

@@ -233,6 +233,18 @@ TEST_F(WriteOrderTest, RetryThatTimesOutLeavesAQueuedWriteQueued) {
   EXPECT_EQ(WaitForCode(std::move(queued)), StatusCode::kOk);
 }
 
+TEST_F(WriteOrderTest, OnlyOtherChunksPassAChunkAtTheLimit) {
+  for (uint64_t index = 0; index <= kMaxOutstandingRequests; ++index)
+    std::ignore = Write({index, 1});
+  simulation.RunFor(90ms);
+  TakeReceivedIds();
+  const RequestId passing_id = volume->GetNextRequestId();
+  std::ignore = Write({kChunkBytes, 1});
+  std::ignore = Write({kChunkBytes - 1, 2});
+  std::ignore = Write({kChunkBytes, 1});
+  EXPECT_THAT(TakeReceivedIds(), ElementsAre(passing_id));
+}
+
 TEST_F(WriteOrderTest, PicksUpGrowthInIssueOrder) {
   const ByteRange crossing_end{size_bytes - 5, 10};
   EXPECT_EQ(WaitForCode(Write(crossing_end)), StatusCode::kOutOfRange);
