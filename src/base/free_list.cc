@@ -1,11 +1,9 @@
 #include "base/free_list.h"
 
 #include <array>
-#include <cstdlib>
 #include <new>
 #include <utility>
 
-#include "base/check.h"
 #include "base/units.h"
 
 namespace cleat {
@@ -36,7 +34,7 @@ struct FreeListOwner {
   ~FreeListOwner() {
     for (auto& [head, available_bytes] : free_lists) {
       available_bytes = 0;
-      while (head != nullptr) std::free(std::exchange(head, head->next));
+      while (head != nullptr) ::operator delete(std::exchange(head, head->next));
     }
   }
 };
@@ -48,10 +46,7 @@ size_t GetClassBytes(size_t index) { return (index + 1) * kGranuleBytes; }
 [[gnu::noinline]] void* AllocateNewBlock(size_t size) {
   if (!std::exchange(is_initialized, true)) thread_local const FreeListOwner owner;
   const size_t index = GetClassIndex(size);
-  void* block =
-      std::malloc(index < kClassCount && kMaxBytesPerClass > 0 ? GetClassBytes(index) : size);
-  CLEAT_CHECK(block != nullptr);
-  return block;
+  return ::operator new(index < kClassCount && kMaxBytesPerClass > 0 ? GetClassBytes(index) : size);
 }
 
 }  // namespace
@@ -69,7 +64,7 @@ void* AllocateFromFreeList(size_t size) {
 void ReturnToFreeList(void* block, size_t size) {
   const size_t index = GetClassIndex(size);
   if (index >= kClassCount || free_lists[index].available_bytes < GetClassBytes(index)) {
-    return std::free(block);
+    return ::operator delete(block);
   }
   FreeList& list = free_lists[index];
   list.available_bytes -= GetClassBytes(index);

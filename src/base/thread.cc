@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include "base/memory_reserve.h"
+
 namespace cleat {
 
 Result<std::thread> StartThread(Callback<> body) {
@@ -15,7 +17,10 @@ Result<std::thread> StartThread(Callback<> body) {
   pthread_sigmask(SIG_SETMASK, &blocked, &previous);
   const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous, nullptr); };
   try {
-    return std::thread(std::move(body));
+    return std::thread([body = std::move(body)]() mutable {
+      const MemoryReserve::Scope reserve;
+      body();
+    });
   } catch (const std::system_error& error) {
     return Status(
         StatusCode::kIoError,

@@ -1,6 +1,7 @@
 #include "io/connector.h"
 
 #include "base/fork_guard.h"
+#include "base/memory_reserve.h"
 #include "base/tuning.h"
 
 namespace cleat {
@@ -44,6 +45,7 @@ Task<> Connector::RunAttempt(Endpoint endpoint, Role expected_role, Duration con
 
 Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, Role expected_role,
                                                      Duration connect_timeout) {
+  MemoryReserve::EnsureHeadroom();
   uint16_t version = kTransportVersion;
   Result<EstablishedSocket> socket =
       co_await EstablishWithVersion(endpoint, expected_role, connect_timeout, version);

@@ -262,17 +262,20 @@ def test_fork_starves_beside_connecting_threads():
     check_outcome(result.returncode == 0, summary)
 
 
-@pytest.mark.parametrize("variant", ["data", "address-space"])
+@pytest.mark.parametrize("variant", ["data", "address-space", "tiny-writes", "full-heap"])
 def test_small_writes_abort_under_memory_limit(variant):
     """K76: a program submits pages with 8 to 40 MiB left under its limit on data or on address
-    space. Control: 4 GiB."""
+    space. They may be writes of 64 bytes, or it then allocates all that is left. Control: 4 GiB."""
     cluster = start_cluster()
     cluster.create_volume()
     cluster.wait_until_healthy()
     program = get_program("submit_pages_under_memory_limit")
     margins_mib = [4096] if IS_CONTROL else range(8, 41, 4)
     results = [
-        run_program("timeout", 40, program, margin, int(variant == "address-space"), check=False)
+        run_program(
+            "timeout", 40, program, margin, int(variant == "address-space"),
+            64 if variant == "tiny-writes" else 16384, int(variant == "full-heap"), check=False,
+        )
         for margin in margins_mib
     ]
     summary = (

@@ -9,6 +9,7 @@
 #include "base/allocation_failure.h"
 #include "base/check.h"
 #include "base/fork_guard.h"
+#include "base/memory_reserve.h"
 #include "base/product_limits.h"
 #include "client/api/shared_volume.h"
 #include "client/api/status_codes.h"
@@ -95,6 +96,8 @@ Status Connect(const char* config_path, cleat_client** client) {
   }
   ForkGuard::WaitForPendingFork();
   const ForkGuard fork_guard;
+  MemoryReserve::Enable();
+  CLEAT_RETURN_IF_ERROR(MemoryReserve::Refill());
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config,
                          LoadClientConfig(config_path == nullptr ? "" : config_path));
   CLEAT_ASSIGN_OR_RETURN(auto thread, ClientThread::Start(config));
@@ -194,7 +197,10 @@ Operation MakeRetry(RequestId request_id, void* user_data = nullptr) {
 
 using namespace cleat;
 
-const char* cleat_get_error_message() { return GetThreadState().error_message.c_str(); }
+const char* cleat_get_error_message() {
+  const MemoryReserve::Scope reserve;
+  return GetThreadState().error_message.c_str();
+}
 
 void cleat_set_spin_limit(uint32_t limit_us) {
   CompletionQueue::SetSpinLimit(std::chrono::microseconds(limit_us));
@@ -204,46 +210,62 @@ cleat_status cleat_connect(const char* config_path, cleat_client** client) {
   return ReportStatus(CatchAllocationFailure([&] { return Connect(config_path, client); }));
 }
 
-void cleat_disconnect(cleat_client* client) { DeleteHandle(client); }
+void cleat_disconnect(cleat_client* client) {
+  const MemoryReserve::Scope reserve;
+  DeleteHandle(client);
+}
 
 cleat_status cleat_open(cleat_client* client, const char* name, cleat_open_mode mode,
                         int64_t timeout_us, cleat_volume** volume) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(Open(client, name, mode, ToDuration(timeout_us), volume));
 }
 
-void cleat_close(cleat_volume* volume) { DeleteHandle(volume); }
+void cleat_close(cleat_volume* volume) {
+  const MemoryReserve::Scope reserve;
+  DeleteHandle(volume);
+}
 
 void cleat_set_timeout(cleat_volume* volume, int64_t timeout_us) {
   if (volume != nullptr) volume->shared.SetTimeout(ToDuration(timeout_us));
 }
 
 cleat_status cleat_get_size(cleat_volume* volume, uint64_t* size_bytes) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(GetSize(volume, size_bytes));
 }
 
 cleat_status cleat_read(cleat_volume* volume, uint64_t offset, void* data, size_t length) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(ExecuteAndWait(volume, MakeRead(offset, data, length), nullptr));
 }
 
 cleat_status cleat_write(cleat_volume* volume, uint64_t offset, const void* data, size_t length,
                          uint64_t* request_id) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(ExecuteAndWait(volume, MakeWrite(offset, data, length), request_id));
 }
 
 cleat_status cleat_discard(cleat_volume* volume, uint64_t offset, uint64_t length,
                            uint64_t* request_id) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(ExecuteAndWait(volume, MakeDiscard(offset, length), request_id));
 }
 
 cleat_status cleat_retry(cleat_volume* volume, uint64_t request_id) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(ExecuteAndWait(volume, MakeRetry(request_id), nullptr));
 }
 
 cleat_status cleat_create_queue(size_t depth, cleat_queue** queue) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(CreateQueue(depth, queue));
 }
 
-void cleat_destroy_queue(cleat_queue* queue) { delete queue; }
+void cleat_destroy_queue(cleat_queue* queue) {
+  const MemoryReserve::Scope reserve;
+  delete queue;
+}
 
 int cleat_get_queue_fd(cleat_queue* queue) {
   return queue == nullptr ? -1 : queue->shared->GetDescriptor();
@@ -251,28 +273,33 @@ int cleat_get_queue_fd(cleat_queue* queue) {
 
 size_t cleat_poll(cleat_queue* queue, cleat_completion* completions, size_t capacity,
                   int64_t timeout_us) {
+  const MemoryReserve::Scope reserve;
   if (queue == nullptr || completions == nullptr || capacity == 0) return 0;
   return Poll(*queue, {completions, capacity}, ToDuration(timeout_us));
 }
 
 cleat_status cleat_submit_read(cleat_volume* volume, cleat_queue* queue, uint64_t offset,
                                void* data, size_t length, void* user_data) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(Submit(volume, queue, MakeRead(offset, data, length, user_data), nullptr));
 }
 
 cleat_status cleat_submit_write(cleat_volume* volume, cleat_queue* queue, uint64_t offset,
                                 const void* data, size_t length, void* user_data,
                                 uint64_t* request_id) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(
       Submit(volume, queue, MakeWrite(offset, data, length, user_data), request_id));
 }
 
 cleat_status cleat_submit_discard(cleat_volume* volume, cleat_queue* queue, uint64_t offset,
                                   uint64_t length, void* user_data, uint64_t* request_id) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(Submit(volume, queue, MakeDiscard(offset, length, user_data), request_id));
 }
 
 cleat_status cleat_submit_retry(cleat_volume* volume, cleat_queue* queue, uint64_t request_id,
                                 void* user_data) {
+  const MemoryReserve::Scope reserve;
   return ReportStatus(Submit(volume, queue, MakeRetry(request_id, user_data), nullptr));
 }

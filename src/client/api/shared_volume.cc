@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/crc32c.h"
+#include "base/memory_reserve.h"
 #include "base/spin_lock.h"
 #include "base/tuning.h"
 #include "client/chunk_parts.h"
@@ -10,6 +11,8 @@
 
 namespace cleat {
 namespace {
+
+constexpr uint64_t kMaxRequestsWithoutReserve = 64;
 
 // The checksum is of the copy, so it holds even if the application modifies `source`. Each slice
 // is still in the cache when it is read.
@@ -90,6 +93,11 @@ Result<Duration> SharedVolume::AcquireCapacity(const Operation& operation, Durat
     }
     if (timeout < kNoTimeout) timeout = std::max(deadline - std::chrono::steady_clock::now(), 0ns);
   }
+  // The allocator may keep what it got from the reserve, so a few requests are always accepted.
+  if (const Status status = MemoryReserve::Refill();
+      !status.ok() && budget_.GetTotal().request_count >= kMaxRequestsWithoutReserve) {
+    return status;
+  }
   budget_.AddUsage(operation.GetChunkIndex(), {1, operation.GetPayloadBytes()});
   return timeout;
 }
@@ -103,6 +111,7 @@ void SharedVolume::ReleaseCapacity(const Operation& operation) {
 }
 
 RequestId SharedVolume::Enqueue(Submission submission) noexcept {
+  const MemoryReserve::Scope reserve;
   const Operation::Type type = submission.operation.type;
   std::unique_lock lock = LockWithSpinning(inbox_mutex_);
   if (type == Operation::Type::kWrite || type == Operation::Type::kDiscard) {

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/status.h"
+
+namespace cleat {
+
+// Untouched mappings, which are released when `operator new` fails within a Scope. A failed
+// allocation cannot be unwound in most steps of a request, so requests in progress finish on the
+// reserve, and new ones are refused. Thread-safe, and lock-free for the sake of `fork`.
+class MemoryReserve {
+ public:
+  // Decides whether the calling thread may use the reserve.
+  class Scope {
+   public:
+    explicit Scope(bool may_use_reserve = true);
+    Scope(const Scope&) = delete;
+    ~Scope();
+
+   private:
+    void* outer_scope_;
+  };
+
+  // Installs a new-handler, which otherwise acts as the previous one.
+  static void Enable();
+  // Fails if a released part cannot be mapped again.
+  static Status Refill();
+  // Releases a part if memory is exhausted. Call before code that uses `malloc`, such as OpenSSL.
+  static void EnsureHeadroom();
+};
+
+}  // namespace cleat
