@@ -99,6 +99,7 @@ Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index) {
     } else if (!ControllerClient::IsRetryable(response.status())) {
       call.Finish(response.status());
     } else {
+      relay_selector_.HandleCallStatus(response.status());
       call.failures[controller_index] =
           ControllerClient::AddAddress(addresses_[controller_index], response.status());
       // The configuration of an open volume has worked, so a refresh waits for a renewal.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/relay_selector.h"
 #include "rpc/revocation_exchange.h"
 #include "rpc/routing.pb.h"
 #include "rpc/rpc.h"
@@ -27,6 +28,7 @@ class RouteSource {
   // The controller that last answered as the leader.
   size_t GetLeaderIndex() const { return leader_index_; }
   const std::shared_ptr<Channel>& GetChannel(size_t index) const { return channels_[index]; }
+  RelaySelector& GetRelaySelector() { return relay_selector_; }
 
  private:
   struct LeaderCall;
@@ -47,6 +49,7 @@ class RouteSource {
   std::vector<std::shared_ptr<Channel>> channels_;
   size_t leader_index_ = 0;
   std::optional<RevocationPoller> revocations_;
+  RelaySelector relay_selector_{clock_, rpc_, channels_};
 };
 
 }  // namespace cleat

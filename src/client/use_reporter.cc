@@ -39,9 +39,10 @@ Task<> UseReporter::WaitForCloseReports() {
 }
 
 Task<Status> UseReporter::SendReport(size_t controller_index, proto::ReportUseRequest request) {
-  co_return (co_await rpc_.Call(route_source_.GetChannel(controller_index), kReportUse,
-                                {std::move(request)}, kUnusableServerTimeout))
-      .status();
+  const auto response = co_await rpc_.Call(route_source_.GetChannel(controller_index), kReportUse,
+                                           {std::move(request)}, kUnusableServerTimeout);
+  route_source_.GetRelaySelector().HandleCallStatus(response.status());
+  co_return response.status();
 }
 
 // The leader may have changed since the last report. A writer's close also waits out an election.

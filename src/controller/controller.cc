@@ -4,6 +4,8 @@
 
 #include "base/test_hooks.h"
 #include "controller/cluster_history.h"
+#include "controller/leader_monitor.h"
+#include "controller/leader_relay.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
 #include "controller/node_service.h"
@@ -47,7 +49,9 @@ class ElectedController final : public Controller {
       : runtime_(runtime), store_(store), options_(std::move(options)), rpc_(runtime) {
     own_record_.set_name(options_.name);
     own_record_.set_process_token(runtime.random());
-    ServeControllerMethods(runtime.clock, rpc_, leader_);
+    ServeControllerMethods(runtime.clock, rpc_, leader_, [this](const auto& heartbeat) {
+      if (monitor_) monitor_->RecordRefusedHeartbeat({heartbeat.node_id()}, heartbeat.cluster_id());
+    });
     ServeRevocations(rpc_, kGetRevocations, [this] { return DescribeServedCluster(); });
     rpc_.Serve(kGetControllerState, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendResponse(Packet<proto::ControllerState>{DescribeState()});
@@ -68,6 +72,7 @@ class ElectedController final : public Controller {
   }
 
   Task<> Resign() override {
+    EndStandby();
     runner_ = {};
     leader_.reset();
     co_await EndSession();
@@ -126,7 +131,24 @@ class ElectedController final : public Controller {
                                       cached_key->value == leader_key.value;
     if (is_current && cluster != nullptr && standby_cluster_.ParseFromString(cluster->value)) {
       standby_cluster_seen_at_ = runtime_.clock.Now();
+      relay_.SetLeader(standby_cluster_.leader_address(), standby_cluster_.cluster_id());
     }
+  }
+
+  void EndStandby() {
+    monitor_.reset();
+    relay_.SetLeader({}, 0);
+  }
+
+  // As safe as an expired session: see Leadership.
+  bool ShouldPreempt(const proto::LeaderRecord& holder) const {
+    // A standby whose copy is behind would take long to lead.
+    if (runtime_.clock.Now() >= standby_cluster_seen_at_ + kMetadataContactLifetime) return false;
+    const Status status = monitor_->CheckHolder(standby_cluster_);
+    if (status.ok()) return false;
+    CLEAT_COVER("leader_preempted");
+    spdlog::warn("taking the leadership from controller {}: {}", holder.name(), status);
+    return true;
   }
 
   // A leader that no peer accepts would keep the other controllers from leading.
@@ -190,7 +212,9 @@ class ElectedController final : public Controller {
       MetadataCache cache(runtime_, store_, [this](MetadataSnapshot snapshot) {
         summary_loads_.Add(KeepSummaryOfSnapshot(std::move(snapshot)));
       });
+      monitor_.emplace(runtime_.clock, cache);
       co_await Campaign(cache);
+      EndStandby();
       const Task<> term = RunTerm(cache);
       const Task<> credential_checks = EndLeadershipIfCredentialIsInvalid();
       co_await leadership_->WaitUntilEnded();
@@ -237,7 +261,10 @@ class ElectedController final : public Controller {
     const bool is_own = holder.ParseFromString(key.value) && holder.name() == options_.name &&
                         (holder.process_token() == own_record_.process_token() ||
                          key.mod_revision == *first_seen_revision_);
-    if (key.mod_revision != 0 && !is_own) co_return false;
+    monitor_->RecordHolder(holder, standby_cluster_.restore_floor());
+    const bool is_held = key.mod_revision != 0 && !is_own;
+    if (is_held && !ShouldPreempt(holder)) co_return false;
+    own_record_.set_preemption_count(is_held ? monitor_->GetNextPreemptionCount() : 0);
     auto leadership = co_await Leadership::Acquire(
         runtime_, store_, own_record_.SerializeAsString(), key.mod_revision);
     if (leadership.status().code() == StatusCode::kConflict) co_return false;
@@ -278,6 +305,9 @@ class ElectedController final : public Controller {
   Instant standby_cluster_seen_at_ = Instant::min();
   Status metadata_error_;  // Why the last term could not load the metadata.
   Rpc rpc_;
+  LeaderRelay relay_{runtime_, rpc_,
+                     [this] { return IsLeader() ? DescribeServedCluster().cluster_id() : 0; }};
+  std::optional<LeaderMonitor> monitor_;  // While this is a standby.
   std::unique_ptr<Leadership> leadership_;
   std::unique_ptr<Leader> leader_;
   std::deque<std::string> earlier_summaries_;  // Of metadata that this process has discarded.

@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "controller/cluster_history.h"
 #include "controller/heartbeat_service.h"
+#include "controller/leader_advertisement.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
 #include "controller/status_report.h"
@@ -53,6 +54,8 @@ Task<> Leader::BeginTerm() {
     cluster.set_next_volume_id(1);
     cluster.set_allows_floors(context_.options.supports_floors);
   }
+  cluster.clear_leader_address();
+  cluster.clear_minority_node_count();
   RandomizeVolumeIds(cluster, context_.runtime.random);
   transactions_.SkipToVersion(
       SkipVersions(cluster, transactions_.GetVersion(), context_.runtime.random));
@@ -77,6 +80,7 @@ Task<> Leader::BeginTerm() {
   background_tasks_.Add(RunTicks());
   background_tasks_.Add(UpdateClusterRecord());
   background_tasks_.Add(CompactHistory());
+  background_tasks_.Add(AdvertiseLeader(context_));
   spdlog::info("leading cluster {:016x} with {} nodes and {} volumes",
                state_->cluster.record.cluster_id(), state_->GetNodes().size(),
                state_->GetVolumesByName().size());

@@ -63,6 +63,12 @@ const StoredValue* MetadataCache::FindValue(std::string_view key) const {
   return entry == entries_.end() ? nullptr : &entry->second;
 }
 
+std::ranges::subrange<MetadataSnapshot::const_iterator> MetadataCache::ListValues(
+    std::string_view prefix) const {
+  const std::string begin(prefix);
+  return {entries_.lower_bound(begin), entries_.lower_bound(begin + '\xff')};
+}
+
 void MetadataCache::Reload() {
   follower_ = {};
   revision_ = 0;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <ranges>
 #include <string>
 
 #include "base/callback.h"
@@ -29,6 +30,7 @@ class MetadataCache {
   Revision GetRevision() const { return revision_; }
   // Returns null if the copy lacks `key`.
   const StoredValue* FindValue(std::string_view key) const;
+  std::ranges::subrange<MetadataSnapshot::const_iterator> ListValues(std::string_view prefix) const;
   // Discards the copy. A watch on a store that went back in time reports nothing.
   void Reload();
   // Completes when the leader key next changes.

@@ -7,6 +7,7 @@
 #include "controller/volume_service.h"
 #include "rpc/admin_methods.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/node_name.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
@@ -141,6 +142,17 @@ class Router {
     });
   }
 
+  void ServeHeartbeats(const HeartbeatObserver& on_heartbeat) {
+    rpc_.Serve(kHeartbeat,
+               [&leader = leader_, on_heartbeat](Packet<proto::HeartbeatRequest>&& request,
+                                                 const Responder& responder) {
+                 if (CanActAsNode(responder.GetPeer(), {request.body.node_id()}))
+                   on_heartbeat(request.body);
+                 if (CheckLeadership(leader.get(), request.body, responder))
+                   leader->ServeHeartbeat(std::move(request.body), responder);
+               });
+  }
+
   // A leader that cannot reach etcd still records a report: its term may continue afterwards.
   void ServeUseReports() {
     rpc_.Serve(
@@ -175,10 +187,6 @@ void ServeNodeMethods(Router& router) {
   router.ServeTask(kRegister, [](Leader& leader, proto::RegisterRequest request, const auto& peer) {
     return RegisterNode(leader.GetContext(), leader.GetRestoreVerifier(), std::move(request), peer);
   });
-  router.ServeOnLeader(
-      kHeartbeat, [](Leader& leader, proto::HeartbeatRequest request, const Responder& responder) {
-        leader.ServeHeartbeat(std::move(request), responder);
-      });
   router.ServeOnLeader(
       kReportExit, [](Leader& leader, const auto& report, const Responder& responder) {
         responder.SendStatus(HandleExitReport(leader.GetContext(), report, responder.GetPeer()));
@@ -240,8 +248,10 @@ void ServeClusterMethods(Router& router) {
 
 }  // namespace
 
-void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader) {
+void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader,
+                            const HeartbeatObserver& on_heartbeat) {
   Router router(clock, rpc, leader);
+  router.ServeHeartbeats(on_heartbeat);
   ServeNodeMethods(router);
   ServeVolumeMethods(router);
   ServeClusterMethods(router);

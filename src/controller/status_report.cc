@@ -7,6 +7,7 @@
 #include "controller/cluster_history.h"
 #include "controller/disk_history.h"
 #include "controller/heartbeat_service.h"
+#include "controller/leader_relay.h"
 #include "controller/placement.h"
 #include "controller/restored_replicas.h"
 #include "controller/unusable_primaries.h"
@@ -224,6 +225,8 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
                          peer.record.name());
     }
   }
+  if (LeaderRelay::IsRelayed(*node.session.channel))
+    return "reaches the leading controller only through a standby; check the network";
   return {};
 }
 

@@ -83,7 +83,7 @@ class Channel {
   void SetWorkClass(WorkClass work_class) { work_class_ = work_class; }
   // Whether the peer may forward this side's requests to another server.
   bool AllowsRelay() const { return allows_relay_; }
-  void AllowRelay() { allows_relay_ = true; }
+  void AllowRelay(bool is_allowed = true) { allows_relay_ = is_allowed; }
   // The IDs of the peer's calls that await an answer, each with the number of its Responders.
   absl::btree_map<uint64_t, uint32_t>& GetOpenCalls() { return open_calls_; }
 

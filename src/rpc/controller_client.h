@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/tuning.h"
+#include "rpc/relay_selector.h"
 #include "rpc/rpc.h"
 
 namespace cleat {
@@ -59,6 +60,8 @@ class ControllerClient {
   // A controller is passed over while `check` returns a retryable error for its index.
   void SetControllerCheck(ControllerCheck check) { check_ = std::move(check); }
 
+  // The address that the next call goes to.
+  const std::string& GetLeaderAddress() const { return addresses_[leader_index_]; }
   size_t GetControllerCount() const { return channels_.size(); }
   const std::vector<std::shared_ptr<Channel>>& GetChannels() const { return channels_; }
 
@@ -79,6 +82,7 @@ class ControllerClient {
   std::vector<std::shared_ptr<Channel>> channels_;
   size_t leader_index_ = 0;
   ControllerCheck check_;
+  RelaySelector relay_selector_{runtime_.clock, rpc_, channels_};
 };
 
 }  // namespace cleat

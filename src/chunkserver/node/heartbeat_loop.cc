@@ -101,6 +101,7 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.set_report_kind(next_report_kind_);
   *request.mutable_stats() = conditions_;
   request.mutable_stats()->set_exit_token(context_.options.exit_token);
+  request.mutable_stats()->set_controller_address(context_.controllers.GetLeaderAddress());
   reports_.AddStats(*request.mutable_stats());
   if (const std::optional<OwnCredential> own = context_.runtime.network.PollOwnCredential()) {
     proto::NodeStats& stats = *request.mutable_stats();

@@ -9,23 +9,7 @@ namespace {
 
 using testing::HasSubstr;
 
-class LeaseTest : public ClusterTest {
- protected:
-  Duration MeasureWrite() {
-    const Duration start = simulation_.GetTime();
-    EXPECT_TRUE(WriteToEachChunk("new").ok());
-    return simulation_.GetTime() - start;
-  }
-
-  Duration MeasureLongestWrite(Duration duration) {
-    Duration longest{};
-    for (const Duration end = simulation_.GetTime() + duration; simulation_.GetTime() < end;) {
-      longest = std::max(longest, MeasureWrite());
-      simulation_.RunFor(100ms);
-    }
-    return longest;
-  }
-};
+using LeaseTest = ClusterTest;
 
 TEST_F(LeaseTest, RenewalWritesNothingAndSendsOneHeartbeatPerNodeAndSecond) {
   StartWithVolume(6, 3, 48);

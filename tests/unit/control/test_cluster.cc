@@ -96,11 +96,14 @@ TestController& ClusterTest::GetLeader() {
   return controllers_.at(GetClusterStatus().controller_leader().back() - '0');
 }
 
+void ClusterTest::CutLink(const std::string& first_machine, const std::string& second_machine) {
+  simulation_.GetNetwork().Partition(first_machine, second_machine);
+  simulation_.GetNetwork().Partition(second_machine, first_machine);
+}
+
 void ClusterTest::Isolate(const std::string& machine, bool from_controllers, bool from_nodes) {
   const auto cut = [&](const SimulatedMachine& other) {
-    if (other.GetName() == machine) return;
-    simulation_.GetNetwork().Partition(machine, other.GetName());
-    simulation_.GetNetwork().Partition(other.GetName(), machine);
+    if (other.GetName() != machine) CutLink(machine, other.GetName());
   };
   for (const TestController& controller : controllers_) {
     if (from_controllers) cut(*controller.machine);
@@ -210,6 +213,21 @@ Status ClusterTest::WriteToEachChunk(std::string_view text, Duration timeout) {
   }
   for (Task<Status>& write : writes) CLEAT_RETURN_IF_ERROR(simulation_.RunUntilDone(write));
   return {};
+}
+
+Duration ClusterTest::MeasureWrite() {
+  const Duration start = simulation_.GetTime();
+  EXPECT_TRUE(WriteToEachChunk("new").ok());
+  return simulation_.GetTime() - start;
+}
+
+Duration ClusterTest::MeasureLongestWrite(Duration duration) {
+  Duration longest{};
+  for (const Duration end = simulation_.GetTime() + duration; simulation_.GetTime() < end;) {
+    longest = std::max(longest, MeasureWrite());
+    simulation_.RunFor(100ms);
+  }
+  return longest;
 }
 
 testing::AssertionResult ClusterTest::EachChunkContains(std::string_view text) {

@@ -55,6 +55,7 @@ class ClusterTest : public testing::Test {
   void StartNode(TestNode& node);
   TestNode& GetNode(const std::string& name);
   TestController& GetLeader();
+  void CutLink(const std::string& first_machine, const std::string& second_machine);
   void Isolate(const std::string& machine, bool from_controllers, bool from_nodes);
 
   TestCaller& ConnectAs(const PeerIdentity& identity);
@@ -86,6 +87,9 @@ class ClusterTest : public testing::Test {
   void StartWithVolume(size_t node_count, size_t rack_count, uint64_t chunk_count = 1);
   void OpenWriter(const std::string& name = "v");
   Status WriteToEachChunk(std::string_view text, Duration timeout = 30s);
+  // These two write "new" to each chunk: once, and every 100 ms for `duration`.
+  Duration MeasureWrite();
+  Duration MeasureLongestWrite(Duration duration);
   [[nodiscard]] testing::AssertionResult EachChunkContains(std::string_view text);
 
   Simulation simulation_;
