@@ -135,7 +135,9 @@ Task<> MetadataCache::FollowChanges() {
     const Status status = co_await (IsLoaded() ? ApplyChanges() : Load());
     if (status.ok()) continue;
     spdlog::debug("following the metadata: {}", status);
-    if (status.code() == StatusCode::kOutOfRange) revision_ = 0;
+    // After any other error, such as a response that is too large, the same watch would fail again.
+    if (status.code() != StatusCode::kUnavailable && status.code() != StatusCode::kTimeout)
+      revision_ = 0;
     co_await Sleep(runtime_.clock, kWatchRetryDelay);
   }
 }

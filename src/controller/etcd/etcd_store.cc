@@ -13,6 +13,8 @@ using Route = MemberRouter::Route;
 constexpr Duration kOperationTimeout = 5s;
 // How long a request that cannot be repeated still waits for its member after the route changed.
 constexpr Duration kRouteChangeGracePeriod = 250ms;
+// A page that another member than the best one has not begun to answer by then is read elsewhere.
+constexpr Duration kFollowerReadTimeout = 1s;
 constexpr Duration kRetryDelay = 50ms;
 
 enum class Repetition : uint8_t { kAllowed, kForbidden };
@@ -169,6 +171,7 @@ class EtcdStore final : public MetadataStore {
     const bool is_page = path.starts_with(kGrpcPathPrefix);
     const Route route = is_page ? router_.SelectReadRoute() : *router_.GetRoute();
     const auto exchange = router_.Post(route, path, request);
+    const Instant sent_at = clock_.Now();
     std::string body;
     for (;;) {
       co_await router_.WaitForEvent();
@@ -185,7 +188,10 @@ class EtcdStore final : public MetadataStore {
           (is_page ? !router_.IsUsable(route) : router_.GetRoute() != route)) {
         deadline = std::min(deadline, clock_.Now() + grace_period);
       }
-      if (clock_.Now() >= deadline) {
+      const bool is_stalled = is_page && body.empty() && router_.GetRoute() != route &&
+                              clock_.Now() >= sent_at + kFollowerReadTimeout;
+      if (is_stalled) router_.ReportStalledRead(route);
+      if (is_stalled || clock_.Now() >= deadline) {
         // The HTTP thread may send the request until it has seen the cancellation.
         co_return HttpProgress{.result = Status(StatusCode::kTimeout, "no response"),
                                .was_sent = true};

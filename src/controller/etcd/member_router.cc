@@ -14,6 +14,7 @@ constexpr Duration kOutageProbeInterval = 50ms;
 // A member whose probe has been outstanding this long gets no new requests.
 constexpr Duration kUnresponsiveDelay = 500ms;
 constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kStalledMemberExclusion = 1min;
 constexpr Duration kCertificateProbeInterval = 5s;
 constexpr std::string_view kStatusPath = "/v3/maintenance/status";
 // After the leader fails, its followers forward requests to it, which loses them, until they elect
@@ -40,9 +41,17 @@ Status MemberRouter::Start(Executor& executor, const std::vector<std::string>& a
 MemberRouter::Route MemberRouter::SelectReadRoute() {
   for (size_t count = 0; count < members_.size(); ++count) {
     read_member_index_ = (read_member_index_ + 1) % members_.size();
+    if (clock_.Now() < members_[read_member_index_].read_stalled_at + kStalledMemberExclusion)
+      continue;
     if (const Route route{read_member_index_, route_->raft_term}; IsUsable(route)) return route;
   }
   return *route_;
+}
+
+void MemberRouter::ReportStalledRead(const Route& route) {
+  Member& member = members_[route.member_index];
+  spdlog::warn("etcd member {} is slow to answer a read; check its disk", member.address);
+  member.read_stalled_at = clock_.Now();
 }
 
 bool MemberRouter::IsUsable(const Route& route) const {

@@ -36,6 +36,8 @@ class MemberRouter {
   const std::optional<Route>& GetRoute() const { return route_; }
   // Returns each usable member in turn, for reads that any member can serve. Requires a route.
   Route SelectReadRoute();
+  // SelectReadRoute avoids the route's member for a while. One whose disk hangs answers its probes.
+  void ReportStalledRead(const Route& route);
   bool IsUsable(const Route& route) const;
   // Fails if a response's `cluster_id` is of another etcd cluster: its member may have been
   // replaced since its last probe.
@@ -61,6 +63,7 @@ class MemberRouter {
     std::optional<HttpCertificates> certificates;
     uint64_t cluster_id = 0;  // In its latest response, however old. Zero before the first.
     bool is_probed = false;
+    Instant read_stalled_at = Instant::min();
   };
 
   Task<> ProbeMember(size_t index);
