@@ -114,6 +114,10 @@ proto::NodeProgress GetProgress(ClusterState& state, const NodeState& node, bool
   return progress;
 }
 
+Status MakeCancelledError(const NodeState& node) {
+  return {StatusCode::kCancelled, "node {} has returned to service", node.record.name()};
+}
+
 Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRecord::State state,
                          const NameList& group_names, uint64_t removal_token = 0) {
   // One at a time, so that concurrent drains cannot each count on the other's rack.
@@ -150,7 +154,9 @@ proto::NodeList ListNodes(ClusterState& state) {
 Task<Result<proto::NodeProgress>> DrainNode(LeaderContext& context,
                                             proto::DrainNodeRequest request) {
   CLEAT_CO_ASSIGN_OR_RETURN(NodeState* const node, FindNodeByName(context.state, request.name()));
-  if (request.cancel() || !node->IsBeingRemoved()) {
+  if (request.is_poll() && !node->IsRemoved()) {
+    if (node->IsActive()) co_return MakeCancelledError(*node);
+  } else if (request.cancel() || !node->IsBeingRemoved()) {
     CLEAT_CO_RETURN_IF_ERROR(co_await ChangeState(
         context, *node, request.cancel() ? proto::NodeRecord::ACTIVE : proto::NodeRecord::DRAINING,
         request.group_names()));
@@ -169,7 +175,7 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
     CLEAT_CO_RETURN_IF_ERROR(co_await ChangeState(context, *node, proto::NodeRecord::REMOVING,
                                                   request.group_names(), request.request_token()));
   } else if (!node->IsBeingRemoved() && !node->IsRemoved()) {
-    co_return Status(StatusCode::kCancelled, "node {} has returned to service", request.name());
+    co_return MakeCancelledError(*node);
   }
   co_return GetProgress(context.state, *node, node->IsRemoved());
 }
