@@ -18,6 +18,8 @@ namespace {
 
 // If the leader's clock is the wrong one, the other nodes have reported that by then.
 constexpr Duration kClockBlameDelay = 3500ms;
+// A node that has missed every response for this long is not served by this leader.
+constexpr Duration kLostResponseTimeout = 2s;
 // More than the floor of any restore, and little enough that no version overflows.
 constexpr uint64_t kMaxVersionLead = uint64_t{1} << 53;
 
@@ -67,7 +69,20 @@ auto GetConditions(const proto::NodeStats& stats) {
                     stats.saved_records_version());
 }
 
-void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats) {
+// Records the response to `request`. Returns false if the earlier ones were lost or late.
+bool TrackResponses(NodeSession& session, const proto::HeartbeatRequest& request, Instant now) {
+  if (!request.has_timely_sequence() ||
+      request.timely_sequence() >= session.first_unconfirmed_sequence) {
+    session.first_unconfirmed_sequence = request.sequence();
+    session.first_unconfirmed_at = now;
+  }
+  if (now < session.first_unconfirmed_at + kLostResponseTimeout) return true;
+  CLEAT_COVER("renewal_withheld_after_lost_responses");
+  return false;
+}
+
+void MarkUp(LeaderContext& context, NodeState& node) {
+  node.last_heartbeat_at = context.Now();
   if (!node.is_up) {
     spdlog::info("node {} is up", node.record.name());
     node.is_up = true;
@@ -75,8 +90,10 @@ void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats)
     node.liveness_changed_at = context.Now();
     context.state.QueueForReview(node);
   }
+}
+
+void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats) {
   if (GetConditions(stats) != GetConditions(node.session.stats)) context.state.QueueForReview(node);
-  node.last_heartbeat_at = context.Now();
   if (!stats.is_clock_rate_wrong()) node.clock_agreed_at = context.Now();
   const bool has_wrong_clock = context.Now() - node.clock_agreed_at > kClockBlameDelay;
   if (std::exchange(node.has_wrong_clock, has_wrong_clock) != has_wrong_clock) {
@@ -311,6 +328,9 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   proto::HeartbeatResponse response;
   proto::NodeStats stats = request.stats();
   if (request.term() != context.term) stats.clear_is_clock_rate_wrong();
+  // A node that gets no response can use neither a lease nor an assignment, and so counts as down.
+  const bool is_served = TrackResponses(node.session, request, context.Now());
+  if (is_served) MarkUp(context, node);
   ApplyStats(context, node, std::move(stats));
   // Until the node has seen this term, an earlier leader could still release its withdrawals.
   if (request.term() == context.term) ApplyWithdrawals(context, node, request, response);
@@ -324,7 +344,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_extra_copy_rate_percent(context.extra_copy_rate_percent);
   response.set_restore_floor(context.state.cluster.record.restore_floor());
   response.set_allows_floors(context.state.cluster.record.allows_floors());
-  response.set_is_lease_renewed(RenewLease(context, node));
+  response.set_is_lease_renewed(is_served && RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
   response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));
   response.set_is_removed(node.IsRemoved());

@@ -128,6 +128,7 @@ Task<> Leader::RunTicks() {
   for (;;) {
     co_await Sleep(context_.runtime.clock, NodeMonitor::kTickInterval);
     monitor_->Tick();
+    prober_.StartProbes();
     verifier_.Tick();
     reconciler_->ResumeDeferredChunks();
     revocations_.StoreCollectedIds();

@@ -5,6 +5,7 @@
 #include "controller/backup_service.h"
 #include "controller/balancer.h"
 #include "controller/node_monitor.h"
+#include "controller/peer_prober.h"
 #include "controller/reconciler.h"
 #include "controller/revocation_service.h"
 #include "controller/sliced_queue.h"
@@ -55,6 +56,7 @@ class Leader {
   RestoreVerifier verifier_;
   BackupService backups_;
   RevocationService revocations_{context_};
+  PeerProber prober_{context_};
   bool has_wrong_clock_ = false;
   // These start with the term.
   std::optional<NodeMonitor> monitor_;

@@ -28,9 +28,14 @@ enum class ReportTurn : uint8_t { kNone, kWaiting, kAdmitted };
 struct NodeSession {
   std::shared_ptr<Channel> channel;
   uint64_t sequence = 0;
+  // The first response since the last one that is known to have arrived in time.
+  uint64_t first_unconfirmed_sequence = 0;
+  Instant first_unconfirmed_at;
   uint64_t reported_version = 0;  // The assignment version that its last report reflects.
   bool has_complete_report = false;
-  bool is_notified = false;  // It was asked for a heartbeat that has not arrived yet.
+  bool is_notified = false;          // It was asked for a heartbeat that has not arrived yet.
+  std::optional<bool> is_reachable;  // By other nodes. See PeerProber.
+  Instant next_probe_at = Instant::min();
   proto::NodeStats stats;
   absl::btree_set<NodeId> withdrawn_from;  // Peers whose support from this node has expired (L4).
   Instant withdrawals_changed_at;
@@ -127,6 +132,7 @@ struct NodeState {
   bool SharesRackWith(const NodeState& other) const {
     return rack_index == other.rack_index && !record.rack().empty();
   }
+  bool IsUnreachable() const { return !session.is_reachable.value_or(true); }
   bool HasFailedDisk() const { return !session.stats.disk_failure().empty(); }
   bool IsFull() const { return session.stats.is_low_on_space(); }
   bool IsActive() const { return record.state() == proto::NodeRecord::ACTIVE; }

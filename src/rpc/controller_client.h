@@ -60,7 +60,8 @@ class ControllerClient {
   // A controller is passed over while `check` returns a retryable error for its index.
   void SetControllerCheck(ControllerCheck check) { check_ = std::move(check); }
 
-  // The address that the next call goes to.
+  // These two describe the controller that the next call goes to.
+  const std::shared_ptr<Channel>& GetLeaderChannel() const { return channels_[leader_index_]; }
   const std::string& GetLeaderAddress() const { return addresses_[leader_index_]; }
   size_t GetControllerCount() const { return channels_.size(); }
   const std::vector<std::shared_ptr<Channel>>& GetChannels() const { return channels_; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rpc/heartbeat.pb.h"
+#include "rpc/peer_probe.pb.h"
 #include "rpc/wire.h"
 
 namespace cleat {
@@ -21,14 +22,19 @@ inline constexpr Method<proto::RegisterRequest, Empty> kCheckNodeIsNotRunning{10
 // Succeeds without an effect if the process is not the node's registered one.
 inline constexpr Method<proto::ExitReport, Empty> kReportExit{57, kChunkservers};
 
-// The controller sends these three on the channel of the node's last heartbeat.
+// The controller sends these on the channel of the node's last heartbeat.
 inline constexpr Notification<Empty> kRequestHeartbeat{52, kControllers};
 inline constexpr Method<proto::PeerPositionsRequest, proto::PeerPositions> kGetPeerPositions{
     53, kControllers};
 inline constexpr Method<proto::ReplicaLogsRequest, proto::ReplicaLogs> kGetReplicaLogs{
     55, kControllers};
+inline constexpr Method<proto::PeerProbeRequest, proto::PeerProbeResponse> kProbePeer{58,
+                                                                                      kControllers};
+inline constexpr Duration kPeerProbeTimeout = 700ms;
 
 // Between the control threads of two chunkservers.
+inline constexpr Method<proto::PeerProbeRequest, proto::PeerProbeResponse> kGetRemainingLease{
+    59, kChunkservers};
 inline constexpr uint8_t kPingMethodId = 54;
 
 }  // namespace cleat

@@ -8,6 +8,14 @@
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
+namespace {
+
+constexpr Duration kMaxHeartbeatTimeout = 2 * kHeartbeatTimeout;
+// A deposed leader answers for at most 2 s. The fence ends, so that a wrong term does no lasting
+// harm.
+constexpr Duration kLeaseFenceDuration = 3s;
+
+}  // namespace
 
 HeartbeatLoop::HeartbeatLoop(NodeContext& context, RevocationArchive& revocations)
     : context_(context),
@@ -40,9 +48,14 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
         needs_whole_assignment_ || next_report_kind_ == proto::HeartbeatRequest::COMPLETE;
     proto::HeartbeatRequest request = BuildRequest();
     const Instant sent_at = context_.Now();
+    if (sent_at >= fence_expiry_) min_renewal_term_ = 0;
+    const std::shared_ptr<Channel> controller = context_.controllers.GetLeaderChannel();
     auto response = co_await context_.controllers.CallOnce(
         kHeartbeat, std::move(request),
-        is_large && failure_count_ == 0 ? kLargeHeartbeatTimeout : kHeartbeatTimeout);
+        is_large && failure_count_ == 0 ? kLargeHeartbeatTimeout : timeout_);
+    if (response.status().code() == StatusCode::kTimeout && !round_trip_probe_.IsRunning()) {
+      round_trip_probe_ = MeasureRoundTrip(controller);
+    }
     if (response.ok() && response->term() < context_.term) {
       CLEAT_COVER("deposed_leader_ignored");
       response = Status(StatusCode::kNotLeader, "a later leader has been elected");
@@ -94,6 +107,7 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.set_node_id(context_.id.value);
   request.set_boot_count(context_.identity.boot_count());
   request.set_sequence(++sequence_);
+  request.set_timely_sequence(timely_sequence_);
   request.set_term(context_.term);
   request.set_known_version(context_.known_version);
   request.set_assignment_version(needs_whole_assignment_ ? 0 : context_.applied_version);
@@ -136,7 +150,9 @@ Task<Status> HeartbeatLoop::HandleFailure(Status status) {
 }
 
 Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, Instant sent_at) {
-  failure_count_ = 0;
+  // The leader renews no lease until it learns that its responses arrive again.
+  if (std::exchange(failure_count_, 0) > 0 && !response.is_lease_renewed()) RequestHeartbeat();
+  UpdateTimeout(context_.Now() - sent_at);
   answered_sequence_ = sequence_;
   context_.known_version = std::max(context_.known_version, response.metadata_version());
   versions_.SaveIfChanged();
@@ -167,6 +183,7 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
     RequestHeartbeat();
   }
   const Duration lease_duration(response.lease_duration_ns());
+  if (context_.Now() < ComputeHolderExpiry(sent_at, lease_duration)) timely_sequence_ = sequence_;
   interval_ = GetHeartbeatInterval(lease_duration);
   next_periodic_at_ = std::min(next_periodic_at_, sent_at + interval_);
 
@@ -177,7 +194,8 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
     if (!response.is_complete()) RequestHeartbeat();
     co_return response.is_complete() ? update.status() : Status();
   }
-  if (response.is_lease_renewed() && !clock_rate_.IsRateWrong()) {
+  if (response.is_lease_renewed() && !clock_rate_.IsRateWrong() &&
+      response.term() >= min_renewal_term_) {
     if (lease_expiry_ != Instant::min() && context_.Now() > lease_expiry_) {
       spdlog::warn("the lease had expired for {} ms", (context_.Now() - lease_expiry_) / 1ms);
     }
@@ -186,6 +204,26 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   CLEAT_CO_RETURN_IF_ERROR(co_await UpdateShard(*std::move(update)));
   is_handover_finished_ = response.is_handover_finished();
   co_return Status();
+}
+
+// The timeout grows only for a path that is slow, so a dead leader is given up as soon as ever.
+Task<> HeartbeatLoop::MeasureRoundTrip(std::shared_ptr<Channel> controller) {
+  const Instant sent_at = context_.Now();
+  const auto response =
+      co_await context_.rpc.Call(std::move(controller), kGetLeaderAccess, {}, kMaxHeartbeatTimeout);
+  if (response.ok()) UpdateTimeout(context_.Now() - sent_at);
+}
+
+void HeartbeatLoop::UpdateTimeout(Duration round_trip) {
+  timeout_ = std::clamp(2 * round_trip, kHeartbeatTimeout, kMaxHeartbeatTimeout);
+}
+
+Instant HeartbeatLoop::FenceLease(uint64_t term) {
+  if (term > context_.term) {
+    min_renewal_term_ = std::max(min_renewal_term_, term);
+    fence_expiry_ = context_.Now() + kLeaseFenceDuration;
+  }
+  return lease_expiry_;
 }
 
 // A standby of 0.1.0 leaves no trace in etcd, so only the nodes know which controllers exist.

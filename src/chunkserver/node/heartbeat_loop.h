@@ -2,6 +2,7 @@
 
 #include "base/tuning.h"
 #include "chunkserver/node/assignment_table.h"
+#include "chunkserver/node/peer_probe_service.h"
 #include "chunkserver/node/report_builder.h"
 #include "chunkserver/node/revocation_archive.h"
 #include "chunkserver/node/summary_archive.h"
@@ -34,6 +35,10 @@ class HeartbeatLoop {
   proto::HeartbeatRequest BuildRequest();
   Task<Status> HandleFailure(Status status);
   Task<Status> HandleResponse(proto::HeartbeatResponse response, Instant sent_at);
+  Task<> MeasureRoundTrip(std::shared_ptr<Channel> controller);
+  void UpdateTimeout(Duration round_trip);
+  // See PeerProbeService.
+  Instant FenceLease(uint64_t term);
   Task<> CheckControllerReleases();
   Task<Status> UpdateShard(AssignmentUpdate update);
   Task<> WaitForNextHeartbeat(Instant sent_at);
@@ -48,20 +53,26 @@ class HeartbeatLoop {
   AssignmentTable assignment_;
   ReportBuilder reports_;
   ClockRateMonitor clock_rate_;
+  PeerProbeService probes_{context_, [this](uint64_t term) { return FenceLease(term); }};
 
   proto::NodeStats conditions_;  // Only the flags that this class sets.
   uint64_t sequence_ = 0;
   uint64_t answered_sequence_ = 0;
+  uint64_t timely_sequence_ = 0;  // See HeartbeatRequest.
   proto::HeartbeatRequest::ReportKind next_report_kind_ = proto::HeartbeatRequest::NONE;
   bool needs_whole_assignment_ = true;
   bool is_handover_finished_ = false;
   size_t failure_count_ = 0;  // Consecutive.
   Instant lease_expiry_ = Instant::min();
+  uint64_t min_renewal_term_ = 0;  // For the heartbeats that are sent before `fence_expiry_`.
+  Instant fence_expiry_ = Instant::min();
+  Duration timeout_ = kHeartbeatTimeout;
   Duration interval_ = kMaxHeartbeatInterval;
   Instant next_periodic_at_;
   Promise<> heartbeat_requested_;
   Condition heartbeat_finished_;
   Task<> release_check_;
+  Task<> round_trip_probe_;
 };
 
 }  // namespace cleat
