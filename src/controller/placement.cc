@@ -34,6 +34,12 @@ bool AcceptsChunk(const ClusterState& state, const NodeState& node, const ChunkS
   return AcceptsReplicas(node) && CanPlaceReplica(state, node, chunk);
 }
 
+// A node gets a replica only if none with a lower value can take it.
+int GetFaultRank(const NodeState& node) {
+  if (node.IsUnreachable()) return 2;
+  return node.is_slow ? 1 : 0;
+}
+
 // Returns the node with the lowest rank among those that accept `chunk` and are eligible.
 template <typename Predicate, typename Ranker>
 NodeState* SelectNode(const ClusterState& state, const ChunkState& chunk, Predicate is_eligible,
@@ -66,7 +72,7 @@ std::optional<Copyset> SelectExistingCopyset(const ClusterState& state, const Ch
     NodeState& second = *state.FindNode(pair.first);
     NodeState& third = *state.FindNode(pair.second);
     if (!AcceptsChunk(state, second, chunk) || !AcceptsChunk(state, third, chunk) ||
-        second.is_slow || third.is_slow) {
+        GetFaultRank(second) > 0 || GetFaultRank(third) > 0) {
       continue;
     }
     if (anchor.SharesRackWith(second) || anchor.SharesRackWith(third) ||
@@ -115,7 +121,7 @@ std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkSt
           int64_t shared_count = 0;
           for (const NodeState* member : members) shared_count += CountSharedChunks(*member, node);
           return std::tuple(
-              node.is_slow, node.usage.copysets.size() >= kPlacementCopysetLimit,
+              GetFaultRank(node), node.usage.copysets.size() >= kPlacementCopysetLimit,
               GetFillRatio(node, kEmptyReplicaWeight + shared_count * kSharedChunkWeight),
               tie_breaker);
         });
@@ -168,7 +174,7 @@ std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState
   NodeState* anchor = SelectNode(
       state, chunk, [](const NodeState&) { return true; },
       [](const NodeState& node) {
-        return std::pair(node.is_slow, GetFillRatio(node, kEmptyReplicaWeight));
+        return std::pair(GetFaultRank(node), GetFillRatio(node, kEmptyReplicaWeight));
       });
   if (anchor == nullptr) return std::nullopt;
   if (anchor->usage.copysets.size() >= kPlacementCopysetLimit) {
@@ -224,7 +230,7 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
             std::max(copyset_count, node.usage.copysets.size()) >= kRepairCopysetLimit &&
             std::ranges::find(third_nodes, node.id) == third_nodes.end();
         // A rolled-back disk still has most of the blocks, so its own node is preferred.
-        return std::tuple(node.is_slow, node.unreachable_learner_count, exceeds_copyset_limit,
+        return std::tuple(GetFaultRank(node), node.unreachable_learner_count, exceeds_copyset_limit,
                           is_busy(node), &node != &replaced,
                           GetFillRatio(node, GetReplicaWeight(chunk)));
       });

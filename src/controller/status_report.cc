@@ -225,6 +225,11 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
                          peer.record.name());
     }
   }
+  if (node.IsUnreachable()) {
+    return fmt::format(
+        "at {} and the other nodes cannot reach each other; check its address and the network",
+        node.record.address());
+  }
   if (LeaderRelay::IsRelayed(*node.session.channel))
     return "reaches the leading controller only through a standby; check the network";
   return {};

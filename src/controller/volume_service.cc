@@ -23,6 +23,7 @@ constexpr int kMaxDeletionTokens = 256;
 constexpr size_t kMaxListedUsers = 8;
 // A new leader has heard from every running node by then.
 constexpr Duration kNodeDiscoveryDelay = 2500ms;
+constexpr Duration kFirstProbeTimeout = 3s;  // See PeerProber.
 constexpr Duration kChunkCreationTimeout = 30s;
 constexpr Duration kSizeSaveTimeout = 5s;
 constexpr Duration kPollInterval = 20ms;
@@ -100,6 +101,26 @@ Task<> WaitForNodes(LeaderContext& context) {
          std::ranges::any_of(context.state.GetNodes(), is_awaited)) {
     co_await Sleep(context.runtime.clock, kPollInterval);
   }
+  const auto is_unprobed = [](const NodeState* node) {
+    return AcceptsReplicas(*node) && !node->session.is_reachable.has_value();
+  };
+  const Instant deadline = context.Now() + kFirstProbeTimeout;
+  while (context.Now() < deadline && std::ranges::any_of(context.state.GetNodes(), is_unprobed)) {
+    co_await Sleep(context.runtime.clock, kPollInterval);
+  }
+}
+
+// No writer can open a volume while one of its chunks lacks a quorum.
+Status CheckReachableRacks(const ClusterState& state) {
+  absl::btree_set<uint32_t> racks;
+  for (const NodeState* node : state.GetNodes()) {
+    if (AcceptsReplicas(*node) && !node->IsUnreachable()) racks.insert(node->rack_index);
+  }
+  if (racks.size() >= kQuorumSize) return {};
+  return {StatusCode::kConflict,
+          "a new chunk needs reachable nodes with free space on {} racks, and there are {}; see "
+          "`cleat status`",
+          kQuorumSize, racks.size()};
 }
 
 // Waits until the volume's record may be written, or the volume is gone.
@@ -145,6 +166,7 @@ Status CheckCanResize(LeaderContext& context, RestoreVerifier& verifier, const V
   if (const uint64_t count = GetChunkCount(size_bytes) - volume.chunks.size()) {
     CLEAT_RETURN_IF_ERROR(verifier.CheckCanAddChunks(volume));
     CLEAT_RETURN_IF_ERROR(CheckCapacity(context.state, count));
+    CLEAT_RETURN_IF_ERROR(CheckReachableRacks(context.state));
   }
   return {};
 }
