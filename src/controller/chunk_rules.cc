@@ -184,6 +184,15 @@ std::optional<uint8_t> SelectPrimary(const ChunkState& chunk, Instant now, uint8
       });
 }
 
+bool IsPrimaryIsolated(const ChunkState& chunk) {
+  const NodeState& primary = *chunk.GetPrimary();
+  const auto is_cut_off = [&](uint8_t index) {
+    return primary.HasWithdrawnFrom(*chunk.nodes[index]);
+  };
+  return primary.is_up && CountMembers(is_cut_off) == kReplicaCount - 1 &&
+         CountMembers([&](uint8_t index) { return !chunk.nodes[index]->is_up; }) == 1;
+}
+
 bool CanSucceedPrimary(const ChunkState& chunk, uint8_t index) {
   return index != chunk.record.primary_index && IsReplicaInSync(chunk, index) &&
          CanHoldGrant(*chunk.nodes[index]);

@@ -45,6 +45,8 @@ ChunkHealth ComputeHealth(const ChunkState& chunk);
 // Returns the member that should get the next epoch, or nothing if no quorum could serve it.
 std::optional<uint8_t> SelectPrimary(const ChunkState& chunk, Instant now,
                                      uint8_t excluded_index = kNoIndex);
+// Whether the primary reports that it reaches neither backup, and one of them cannot confirm that.
+bool IsPrimaryIsolated(const ChunkState& chunk);
 // Whether a planned handover to this member would be immediate.
 bool CanSucceedPrimary(const ChunkState& chunk, uint8_t index);
 // Returns the best member for which CanSucceedPrimary holds.

@@ -196,6 +196,11 @@ void Reconciler::PlaceChunk(ChunkState& chunk) {
 
 void Reconciler::AdvanceGrant(ChunkState& chunk) {
   const ChunkRecord& record = chunk.record;
+  if (record.successor_index == kNoIndex && IsPrimaryIsolated(chunk)) {
+    const auto successor = SelectPrimary(chunk, context_.Now(), record.primary_index);
+    if (successor) return RequestHandover(context_, chunk, *successor);
+    Defer(chunk);
+  }
   if (record.learner_phase == LearnerPhase::kPromoting) {
     if (chunk.phase == proto::PrimaryReport::AWAITING_MEMBERS ||
         CLEAT_MUTATION("store_members_before_start")) {
