@@ -5,9 +5,13 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "chunkserver/catch_up/record_fetcher.h"
 
 namespace cleat {
 namespace {
+
+// A primary that has fetched records for this long gives way to a member that has them.
+constexpr Duration kMaxPrimaryFetchTime = 2s;
 
 struct SealReply {
   std::shared_ptr<MonitoredLanes> lanes;  // Null for the local replica.
@@ -226,6 +230,30 @@ bool ShouldDeclineGrant(const Replica& replica, const Grant& grant, const Merged
           PlanStart(log, replica.SummarizeLog(), state.image_valid_at).needs_copy);
 }
 
+uint64_t CountMissingRecords(const MergedLog& log, const LogSummary& summary) {
+  const StartPlan plan = PlanStart(log, summary, /*image_valid_at=*/0);
+  if (plan.needs_copy) return kMaxSeq;
+  uint64_t record_count = 0;
+  for (const LogRun& run : plan.missing) {
+    if (run.epoch != log.epoch) record_count += run.last_seq - run.first_seq + 1;
+  }
+  return record_count;
+}
+
+// P5. Whether another member of the merge lacks less than half of the records that this one does.
+bool HasBetterCandidate(const Replica& replica, const std::vector<SealReply>& replies,
+                        const MergedLog& log) {
+  const uint64_t missing_count = CountMissingRecords(log, replica.SummarizeLog());
+  return std::ranges::any_of(replies, [&](const SealReply& reply) {
+    return reply.lanes && 2 * CountMissingRecords(log, reply.log) < missing_count;
+  });
+}
+
+bool HasAbsentRecords(Replica& replica, const MergedLog& log) {
+  const StartPlan plan = PlanStart(log, replica.SummarizeLog(), replica.GetState().image_valid_at);
+  return !ListAbsentRecords(replica.GetStored(), plan.missing).empty();
+}
+
 }  // namespace
 
 Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync) {
@@ -274,8 +302,22 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   sync.SetSources(sources);
   sync.SetUrgent(true);
   co_await sync.RepairRecords();
+  // The merge does not show the sizes of the records, so only the attempt shows what they cost.
+  const bool may_decline = !replica.HasDeclinedGrant() && grant.required_seals.empty() &&
+                           HasBetterCandidate(replica, replies, log);
+  Clock& clock = replica.GetContext().runtime.clock;
+  const Instant decline_time = clock.Now() + kMaxPrimaryFetchTime;
   while (true) {
-    const Status status = co_await sync.StartEpoch(log, {});
+    const Task<Status> start = sync.StartEpoch(log, {});
+    if (may_decline &&
+        !co_await WaitWithTimeout(clock, start,
+                                  std::max<Duration>(decline_time - clock.Now(), 0s)) &&
+        HasAbsentRecords(replica, log)) {
+      CLEAT_COVER("fetching_replica_declined_grant");
+      replica.SetDeclinedGrant(true);
+      co_return Status(StatusCode::kUnavailable, "another member lacks fewer records");
+    }
+    const Status status = co_await start;
     if (status.ok()) {
       // Followers have no other source, and the local checkpoint may be below the merged one.
       log.records = UniteRuns(log.records,
