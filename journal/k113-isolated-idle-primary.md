@@ -7,6 +7,8 @@
 **Cause.** `GetGrantStatus` needs both backups' withdrawals or an expired lease. Only one withdrawal arrives, and `RenewLease` continues. The primary
 releases its epoch only on a request, and none reaches it.
 
-**State.** Open, and no fix was tried.
+**Fix.** The primary itself reports that it hears neither backup. The controller then asks it for a planned handover, so no rule for takeovers changes.
 
-**Test.** `test_isolated_idle_primary_is_never_replaced`, an expected failure.
+**Cost.** None. The handover waits until the cut-off backup counts as down, for up to 3 s.
+
+**Tests.** `PartialPartitionTest.IdlePrimaryThatReachesOnlyTheControllersIsReplaced`, `test_isolated_idle_primary_is_never_replaced`.

@@ -6,6 +6,9 @@
 
 **Cause.** Only the leader's memory holds `in_sync_boot_counts`, and `ShouldDeclineGrant` declines only if blocks must be copied.
 
-**State.** Open, and no fix was tried.
+**Fix.** A grant holder that is still fetching after 2 s declines, once, if another member of the merge lacks less than half as many records.
+A limit on the count would not do: the 230 MiB were only 230 records. Storing the members in sync would cost an etcd write for each chunk of a restarted node.
 
-**Test.** `test_new_leader_grants_lagging_replica`, an expected failure.
+**Cost.** Such a failover takes 2 s and one epoch more than with an informed leader.
+
+**Test.** `test_new_leader_grants_lagging_replica`.

@@ -112,8 +112,10 @@ std::vector<const NodeState*> PeerProber::SelectWitnesses(const NodeState& node)
   for (const NodeState* other : context_.state.GetNodes()) {
     if (other->is_up && other->rack_index != node.rack_index) witnesses.push_back(other);
   }
-  const auto is_empty = [](const NodeState* witness) { return witness->chunks.empty(); };
-  if (!std::ranges::all_of(witnesses, is_empty)) std::erase_if(witnesses, is_empty);
+  const auto is_unproven = [](const NodeState* witness) {
+    return witness->chunks.empty() || witness->IsUnreachable();
+  };
+  if (!std::ranges::all_of(witnesses, is_unproven)) std::erase_if(witnesses, is_unproven);
   const uint64_t salt = context_.GenerateId();
   const size_t count = std::min(witnesses.size(), kMaxWitnessCount);
   std::ranges::partial_sort(witnesses, witnesses.begin() + static_cast<ptrdiff_t>(count), {},

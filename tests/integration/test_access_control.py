@@ -27,6 +27,8 @@ METHODS = {
         **dict.fromkeys([52, 53, 55], {"controller"}),  # Heartbeat request, positions, logs.
         103: {"controller"},  # Revocation list.
         54: CHUNKSERVERS,  # Lease support.
+        58: {"controller"},  # Probe a peer.
+        59: CHUNKSERVERS,  # Remaining lease.
         120: ADMINISTRATORS,  # Node load.
     },
     "controller": {
@@ -35,6 +37,8 @@ METHODS = {
         **dict.fromkeys([70, 71, 75, 84], READERS),  # Open, routes, use, volume info.
         **dict.fromkeys([80, 81, 82, 83, 85, 86], ADMINISTRATORS),  # Other volume commands.
         **dict.fromkeys([90, 91, 92, 93, 100, 101, 110, 111, 121], ADMINISTRATORS),
+        76: READERS | CHUNKSERVERS | {"controller"},  # Access to the leader.
+        **dict.fromkeys([77, 78], {"controller"}),  # Relayed messages.
         102: READERS | CHUNKSERVERS,  # Revocation list.
     },
 }
