@@ -10,6 +10,7 @@
 #include "controller/cluster_history.h"
 #include "controller/disk_history.h"
 #include "controller/peer_positions.h"
+#include "controller/startup_relay_service.h"
 #include "replication/lease.h"
 #include "rpc/node_name.h"
 
@@ -329,7 +330,9 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   proto::NodeStats stats = request.stats();
   if (request.term() != context.term) stats.clear_is_clock_rate_wrong();
   // A node that gets no response can use neither a lease nor an assignment, and so counts as down.
-  const bool is_served = TrackResponses(node.session, request, context.Now());
+  // So does one that starts through a peer, which relays only its first assignment.
+  const bool is_served =
+      TrackResponses(node.session, request, context.Now()) && !IsSealedChannel(*channel);
   if (is_served) MarkUp(context, node);
   ApplyStats(context, node, std::move(stats));
   // Until the node has seen this term, an earlier leader could still release its withdrawals.

@@ -13,6 +13,7 @@
 #include "controller/provisional_disks.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/node_name.h"
+#include "rpc/startup_relay.h"
 
 namespace cleat {
 namespace {
@@ -136,6 +137,7 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   record.set_disk_id(identity.disk_id());
   record.set_boot_count(identity.boot_count());
   record.set_boot_token(identity.boot_token());
+  record.set_relay_key(identity.relay_key().substr(0, kRelayKeyBytes));
   record.set_process_token(request.process_token());
   *record.mutable_positions() = request.positions();
   record.set_exit_token(request.exit_token());

@@ -4,6 +4,7 @@
 #include "controller/heartbeat_service.h"
 #include "controller/node_service.h"
 #include "controller/registration_service.h"
+#include "controller/startup_relay_service.h"
 #include "controller/volume_service.h"
 #include "rpc/admin_methods.h"
 #include "rpc/heartbeat_methods.h"
@@ -191,6 +192,10 @@ void ServeNodeMethods(Router& router) {
       kReportExit, [](Leader& leader, const auto& report, const Responder& responder) {
         responder.SendStatus(HandleExitReport(leader.GetContext(), report, responder.GetPeer()));
       });
+  router.ServeOnLeader(kRelaySealedMessage,
+                       [](Leader& leader, const auto& message, const Responder& responder) {
+                         ServeSealedMessage(leader.GetContext(), message, responder);
+                       });
   router.ServeQuery(kListNodes, [](LeaderContext& context, Empty, const auto&) {
     return ListNodes(context.state);
   });

@@ -49,7 +49,10 @@ Status ControllerClient::HandleFailure(size_t index, const Status& status) {
   relay_selector_.HandleCallStatus(status);
   // A node gets kConflict from a controller that leads another cluster.
   const bool should_switch = IsRetryable(status) || status.code() == StatusCode::kConflict;
-  if (should_switch && leader_index_ == index) leader_index_ = (index + 1) % channels_.size();
+  if (should_switch && leader_index_ == index) {
+    leader_index_ = (index + 1) % channels_.size();
+    uses_fallback_ = fallback_ && leader_index_ == 0;
+  }
   return IsRetryable(status) ? AddAddress(addresses_[index], status) : status;
 }
 

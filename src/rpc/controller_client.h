@@ -22,6 +22,12 @@ class ControllerClient {
   template <typename Request, typename Response>
   Task<Result<Response>> CallOnce(Method<Request, Response> method,
                                   std::type_identity_t<Request> request, Duration timeout) {
+    if (uses_fallback_) {
+      auto response = co_await rpc_.Call(fallback_, method, {request}, timeout);
+      if (response.ok()) co_return std::move(response->body);
+      if (!IsRetryable(response.status())) co_return response.status();
+      uses_fallback_ = false;
+    }
     const size_t index = leader_index_;
     if (check_) {
       const Status status = co_await check_(index, timeout);
@@ -60,6 +66,12 @@ class ControllerClient {
   // A controller is passed over while `check` returns a retryable error for its index.
   void SetControllerCheck(ControllerCheck check) { check_ = std::move(check); }
 
+  // `channel` also leads to the leader, and is tried after each round of failures. Null removes it.
+  void SetFallback(std::shared_ptr<Channel> channel) {
+    fallback_ = std::move(channel);
+    uses_fallback_ = false;
+  }
+
   // These two describe the controller that the next call goes to.
   const std::shared_ptr<Channel>& GetLeaderChannel() const { return channels_[leader_index_]; }
   const std::string& GetLeaderAddress() const { return addresses_[leader_index_]; }
@@ -82,6 +94,8 @@ class ControllerClient {
   std::vector<std::string> addresses_;
   std::vector<std::shared_ptr<Channel>> channels_;
   size_t leader_index_ = 0;
+  std::shared_ptr<Channel> fallback_;
+  bool uses_fallback_ = false;
   ControllerCheck check_;
   RelaySelector relay_selector_{runtime_.clock, rpc_, channels_};
 };

@@ -28,6 +28,7 @@ METHODS = {
         103: {"controller"},  # Revocation list.
         54: CHUNKSERVERS,  # Lease support.
         58: {"controller"},  # Probe a peer.
+        60: CHUNKSERVERS,  # A starting peer's message.
         59: CHUNKSERVERS,  # Remaining lease.
         120: ADMINISTRATORS,  # Node load.
     },
@@ -37,6 +38,8 @@ METHODS = {
         **dict.fromkeys([70, 71, 75, 84], READERS),  # Open, routes, use, volume info.
         **dict.fromkeys([80, 81, 82, 83, 85, 86], ADMINISTRATORS),  # Other volume commands.
         **dict.fromkeys([90, 91, 92, 93, 100, 101, 110, 111, 121], ADMINISTRATORS),
+        60: CHUNKSERVERS,  # A starting peer's message.
+        104: CHUNKSERVERS,  # Check that the node is not running.
         76: READERS | CHUNKSERVERS | {"controller"},  # Access to the leader.
         **dict.fromkeys([77, 78], {"controller"}),  # Relayed messages.
         102: READERS | CHUNKSERVERS,  # Revocation list.

@@ -28,6 +28,7 @@ struct ChunkserverOptions {
   std::vector<std::string> controller_addresses;
   // Identifies the OS process in ReportExit, across restarts of its nodes. Zero without a watcher.
   uint64_t exit_token = 0;
+  std::string new_relay_key;  // For a directory that has no DiskIdentity::relay_key. May be empty.
   proto::DirectoryLocation location;
   StoreOptions store;                                // `shard_index` is ignored.
   ShardOptions shard;                                // `boot_count` is ignored.

@@ -20,12 +20,19 @@ constexpr Duration kLeaseFenceDuration = 3s;
 HeartbeatLoop::HeartbeatLoop(NodeContext& context, RevocationArchive& revocations)
     : context_(context),
       revocations_(revocations),
-      peers_(context, [this] { RequestHeartbeat(); }),
+      peers_(
+          context, [this] { RequestHeartbeat(); },
+          [this](const auto& peer) { AddStartupRelay(peer); }),
       archive_(context, [this] { RequestHeartbeat(); }),
       summary_(context, [this] { RequestHeartbeat(); }),
       assignment_(context, peers_, archive_),
       reports_(context, archive_) {
   context.rpc.Listen(kRequestHeartbeat, [this](const auto&, const auto&) { RequestHeartbeat(); });
+  context.rpc.Serve(kRelaySealedMessage, [this](auto request, const Responder& responder) {
+    if (failure_count_ > 0)
+      return responder.SendStatus({StatusCode::kUnavailable, "heartbeats are failing"});
+    relayed_calls_.Add(RelayToLeader(context_, std::move(request.body), responder));
+  });
 }
 
 Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
@@ -62,6 +69,9 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
     }
     CLEAT_CO_RETURN_IF_ERROR(co_await (response.ok() ? HandleResponse(*std::move(response), sent_at)
                                                      : HandleFailure(response.status())));
+    if (context_.applied_version != 0 && std::exchange(startup_relay_, nullptr)) {
+      context_.controllers.SetFallback(nullptr);
+    }
     if (context_.applied_version != 0 && on_ready) std::exchange(on_ready, nullptr)();
     revocations_.SaveIfChanged();
     heartbeat_finished_.NotifyAll();
@@ -99,6 +109,15 @@ void HeartbeatLoop::ReportDiskHang(const Status& hang) {
     conditions_.set_disk_failure(std::string(hang.message()));
   }
   RequestHeartbeat();
+}
+
+void HeartbeatLoop::AddStartupRelay(const std::shared_ptr<Channel>& peer) {
+  if (context_.applied_version != 0) return;
+  if (!startup_relay_) {
+    startup_relay_ = std::make_shared<StartupRelayChannel>(context_);
+    context_.controllers.SetFallback(startup_relay_);
+  }
+  startup_relay_->AddPeer(peer);
 }
 
 proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {

@@ -5,6 +5,7 @@
 #include "chunkserver/node/peer_probe_service.h"
 #include "chunkserver/node/report_builder.h"
 #include "chunkserver/node/revocation_archive.h"
+#include "chunkserver/node/startup_relay_channel.h"
 #include "chunkserver/node/summary_archive.h"
 #include "chunkserver/node/version_archive.h"
 #include "replication/lease.h"
@@ -32,6 +33,7 @@ class HeartbeatLoop {
   void ReportDiskHang(const Status& hang);
 
  private:
+  void AddStartupRelay(const std::shared_ptr<Channel>& peer);
   proto::HeartbeatRequest BuildRequest();
   Task<Status> HandleFailure(Status status);
   Task<Status> HandleResponse(proto::HeartbeatResponse response, Instant sent_at);
@@ -73,6 +75,8 @@ class HeartbeatLoop {
   Condition heartbeat_finished_;
   Task<> release_check_;
   Task<> round_trip_probe_;
+  std::shared_ptr<StartupRelayChannel> startup_relay_;  // Until the first assignment.
+  TaskGroup relayed_calls_;
 };
 
 }  // namespace cleat

@@ -13,7 +13,9 @@ namespace cleat {
 class PeerTable {
  public:
   // `request_heartbeat` runs when there is a withdrawal that the controller should hear of.
-  PeerTable(NodeContext& context, Callback<> request_heartbeat);
+  // `on_ping` gets the channel of each ping, also from a node that is not known yet.
+  PeerTable(NodeContext& context, Callback<> request_heartbeat,
+            const std::function<void(const std::shared_ptr<Channel>&)>& on_ping);
 
   // Adds or updates a peer. Returns whether a known peer has changed.
   bool Update(const proto::PeerInfo& info);

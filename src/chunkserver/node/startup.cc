@@ -46,6 +46,7 @@ class Startup {
 
   Task<Status> Run() {
     CLEAT_CO_RETURN_IF_ERROR(co_await LoadIdentity());
+    if (identity_.relay_key().empty()) identity_.set_relay_key(context_.options.new_relay_key);
     const Task<> version_load = LoadKnownVersion(context_);
     if (identity_.cluster_id() != 0) {
       CLEAT_CO_RETURN_IF_ERROR(co_await CheckCluster(version_load));

@@ -8,6 +8,7 @@
 #include "base/parse.h"
 #include "cli/log_sink.h"
 #include "io/run_task.h"
+#include "rpc/startup_relay.h"
 
 namespace cleat {
 namespace {
@@ -130,6 +131,9 @@ Status DiskSupervisor::RunNode(DiskState& disk) {
   ChunkserverOptions options = config_.options;
   options.name = disk.config.node_name;
   options.advertised_address = disk.config.advertised_address;
+  std::random_device device;
+  std::generate_n(std::back_inserter(options.new_relay_key), kRelayKeyBytes,
+                  [&device] { return static_cast<char>(device()); });
   options.describe_other_disks = [this, &disk, device_id = threads->GetDeviceId()] {
     return DescribeOtherDisks(disk, device_id);
   };

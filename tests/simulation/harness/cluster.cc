@@ -196,6 +196,7 @@ void Cluster::StartChunkserver(Node& node) {
                                           .advertised_address = MakeAddress(node),
                                           .controller_addresses = controller_addresses_,
                                           .exit_token = node.exit_token,
+                                          .new_relay_key = fmt::format("{:032}", node.exit_token),
                                           .location = node.location,
                                           .store = options_.store,
                                           .shard = shard_options},

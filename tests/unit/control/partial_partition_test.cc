@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/heartbeat_methods.h"
+#include "rpc/startup_relay.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {
@@ -44,6 +46,49 @@ TEST_F(PartialPartitionTest, IdlePrimaryThatReachesOnlyTheControllersIsReplaced)
   Isolate(primary, /*from_controllers=*/false, /*from_nodes=*/true);
   CutLink(primary, "client");
   EXPECT_LT(MeasureWrite(), 6s);
+}
+
+TEST_F(PartialPartitionTest, BackupStartsThroughAPeerAndGetsNoGrant) {
+  StartWithVolume(3, 3, 6);
+  nodes_[0].machine->LosePower();
+  nodes_[1].machine->LosePower();
+  simulation_.RunFor(20s);
+  Isolate("node1", /*from_controllers=*/true, /*from_nodes=*/false);
+  StartNode(nodes_[1]);
+  EXPECT_LT(MeasureWrite(), 12s);
+  EXPECT_EQ(DescribeNode("node2").primary_count(), 6);
+  simulation_.GetNetwork().HealAllPartitions();
+  StartNode(nodes_[0]);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(PartialPartitionTest, PeerCannotSendAHeartbeatForANode) {
+  StartCluster(3, 3);
+  TestCaller& peer = ConnectAs({.role = Role::kChunkserver, .name = "node0", .credential_id = 9});
+  proto::SealedMessage message;
+  message.set_node_id(ComputeNodeId("node1").value);
+  const Buffer header = EncodeHeader({.method_id = kHeartbeat.id, .kind = MessageKind::kRequest},
+                                     proto::HeartbeatRequest());
+  message.set_sealed_header(SealHeader(std::string(kRelayKeyBytes, 'k'), header.view(),
+                                       nodes_[0].process->GetRuntime().random));
+  EXPECT_THAT(Call(kRelaySealedMessage, message, &peer).status().message(), HasSubstr("relay key"));
+}
+
+TEST_F(PartialPartitionTest, SealedHeaderCannotBeChangedOrReflected) {
+  StartCluster(1, 1);
+  const std::string key(kRelayKeyBytes, 'k');
+  const Buffer header = EncodeHeader({.kind = MessageKind::kRequest}, "secret", "");
+  const std::string sealed = SealHeader(key, header.view(), nodes_[0].process->GetRuntime().random);
+  EXPECT_THAT(sealed, testing::Not(HasSubstr("secret")));
+  EXPECT_EQ(UnsealHeader(key, sealed, MessageKind::kRequest).value_or(Buffer()).view(),
+            header.view());
+  EXPECT_FALSE(UnsealHeader(key, sealed, MessageKind::kResponse));
+  for (size_t index = 0; index < sealed.size(); ++index) {
+    std::string changed = sealed;
+    changed[index] ^= 1;
+    EXPECT_FALSE(UnsealHeader(key, changed, MessageKind::kRequest)) << index;
+    EXPECT_FALSE(UnsealHeader(key, sealed.substr(0, index), MessageKind::kRequest)) << index;
+  }
 }
 
 TEST_F(PartialPartitionTest, NewChunksAvoidNodesThatHaveJustJoinedAndAreUnreachable) {

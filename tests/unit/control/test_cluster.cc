@@ -80,6 +80,8 @@ void ClusterTest::StartNode(TestNode& node) {
                .rack = node.rack,
                .advertised_address = address,
                .controller_addresses = controller_addresses_,
+               .new_relay_key = fmt::format(
+                   "{:032}", simulation_.GetEventCount() + ComputeNodeId(node.name).value),
                .location = node.location,
                .store = {.log_bytes = 8 * kMiB}},
               {.on_fatal_error = [&node](const Status& status) { node.fatal_error = status; }}))

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+
+#include "chunkserver/node/node_context.h"
+#include "rpc/startup_relay.h"
+
+namespace cleat {
+
+// A starting node's path to the controller leader through the peers that ping it. Not thread-safe.
+class StartupRelayChannel final : public Channel,
+                                  public std::enable_shared_from_this<StartupRelayChannel> {
+ public:
+  explicit StartupRelayChannel(NodeContext& context) : context_(context) {}
+
+  void AddPeer(const std::shared_ptr<Channel>& peer);
+
+  // Cancels the previous request.
+  bool Send(Message message) override;
+  uint64_t GetQueuedBytes() const override { return 0; }
+  TransferCounters SampleTransfer() override { return {}; }
+  const PeerIdentity& GetPeer() const override { return leader_; }
+  void Disconnect() override { call_ = {}; }
+
+ private:
+  Task<> CallThroughPeers(Buffer header);
+
+  NodeContext& context_;
+  const PeerIdentity leader_{.role = Role::kController};
+  std::deque<std::shared_ptr<Channel>> peers_;  // The first is tried next.
+  Task<> call_;
+};
+
+// Answers kRelaySealedMessage for a starting peer.
+Task<> RelayToLeader(NodeContext& context, proto::SealedMessage request, Responder responder);
+
+}  // namespace cleat
