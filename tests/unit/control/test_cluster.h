@@ -9,6 +9,7 @@
 #include "client/client.h"
 #include "controller/controller.h"
 #include "rpc/admin_methods.h"
+#include "rpc/chunk_record.h"
 #include "rpc/controller_client.h"
 #include "support/simulated_etcd.h"
 
