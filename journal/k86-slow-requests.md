@@ -15,6 +15,7 @@ and a client's pause deposed primaries. Writes to an unavailable chunk blocked h
 | A server was unusable after 2 s without an answer | After 2 s without progress: TCP's byte counters, or a confirmation that the server holds the call |
 | A full queue, and the client's own pause, counted against the primary | The status `kOverloaded`, and a late tick, are discounted |
 | A primary gave up its epoch after a read of over 2 s, or while records or probes waited on a busy link | It measures single disk reads, and counts a lane's advancing queue as progress |
+| A follower repeated a fetch whose response was queued, and a chunk gave up while other chunks' records held the log | A fetch waits while its connection's queue advances. A busy lane counts as progress for all chunks |
 | Reads that had timed out stayed in the primary's queue | The client's question names its oldest call, and the server drops older ones |
 | A request held the connection's window from its issue to its result, and the wait for the window restarted the timeout | It holds the window only in transit. Reads have their own. A waiting chunk shares the progress of the connection |
 
@@ -25,7 +26,7 @@ probes waited behind fetched records on the repair lane, and the primary conclud
 of a hung server takes them too.
 
 **Cost.** A server keeps a table entry for each open call. Bulk reads use one more connection. A lost message is repeated a round trip later.
-A write that a responsive primary never commits is reported after 8 s instead of 2 s. After a long partition, a connection attempt can take 0.5 s longer.
+A write that a responsive primary never commits is reported after 8 s (24 s for 32 MiB) instead of 2 s. After a long partition, a connection attempt can take 0.5 s longer.
 
 **Tests.** `test_slow_requests.py`, `test_unavailable_chunk_blocks_healthy_chunk`, `test_read_waits_for_incomplete_writes`,
 `test_checkpoint_burst_delays_handover`, `test_lossy_primary_is_kept` and `ProgressTest`.

@@ -12,6 +12,9 @@
 namespace cleat {
 namespace {
 
+// A held write may wait for the transfer of this many others of its size.
+constexpr int kMaxQueuedWriteCount = 32;
+
 bool IsDefinitive(StatusCode code) {
   switch (code) {
     case StatusCode::kOk:
@@ -305,7 +308,9 @@ void PrimaryCaller::RecordProgress(const PendingCall& oldest, Instant now) {
   progress_time_ = std::max(progress_time_, GetMonitor(oldest).GetProgressTime());
   // A primary detects a stalled read, but not one stalled record among others that commit.
   if (!oldest.shape.is_read && oldest.held_time &&
-      now - std::max(*oldest.held_time, oldest_call_since_) >= held_write_timeout_) {
+      now - std::max(*oldest.held_time, oldest_call_since_) >=
+          held_write_timeout_ +
+              kMaxQueuedWriteCount * GetTransferAllowance(oldest.shape.payload_bytes)) {
     held_write_timeout_ *= 2;
     RecordFailure(Status(StatusCode::kTimeout));
   }

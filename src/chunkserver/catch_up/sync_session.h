@@ -49,16 +49,31 @@ class SyncSession {
   Task<Result<Packet<Body>>> CallSource(const SyncSource& source, Method<Request, Body> method,
                                         std::type_identity_t<Packet<Request>> request) {
     ShardContext& context = replica_.GetContext();
-    Task<Result<Packet<Body>>> call = context.rpc.Call(source.channel, method, std::move(request),
-                                                       replica_.ScaleSyncTimeout(kTransferTimeout));
+    const auto call = context.rpc.Call(source.channel, method, std::move(request), kNoTimeout);
+    const Duration timeout = replica_.ScaleSyncTimeout(kTransferTimeout);
+    const Instant start_time = context.Now();
+    Instant deadline = start_time + timeout;
+    uint64_t received_bytes = 0;
+    Task<Result<Packet<Empty>>> barrier;
     std::optional<Task<Result<Packet<Empty>>>> disk_check;
-    while (source.support_expiry && !call.IsDone()) {
-      co_await WaitWithTimeout(context.runtime.clock, call, kUnusableServerTimeout / 4);
-      if (!call.IsDone()) CLEAT_CO_RETURN_IF_ERROR(CheckSource(source, disk_check));
+    while (!co_await WaitWithTimeout(context.runtime.clock, call, kUnusableServerTimeout / 4)) {
+      // The response may be in the queue that delays the barrier's.
+      const uint64_t previous_bytes =
+          std::exchange(received_bytes, source.channel->SampleTransfer().received_bytes);
+      if (barrier.IsRunning() && received_bytes >= previous_bytes + kMinCallProgressBytes &&
+          context.Now() - start_time < kCallProbeTimeout) {
+        deadline = context.Now() + timeout;
+        RecordStep();
+      }
+      if (context.Now() >= deadline) {
+        replica_.DoubleSyncTimeouts();
+        co_return Status(StatusCode::kTimeout, "no progress within {} ms", timeout / 1ms);
+      }
+      if (!barrier.IsRunning())
+        barrier = context.rpc.Call(source.channel, kBarrier, {}, kNoTimeout);
+      if (source.support_expiry) CLEAT_CO_RETURN_IF_ERROR(CheckSource(source, disk_check));
     }
-    Result<Packet<Body>> response = co_await call;
-    if (response.status().code() == StatusCode::kTimeout) replica_.DoubleSyncTimeouts();
-    co_return response;
+    co_return co_await call;
   }
 
  private:

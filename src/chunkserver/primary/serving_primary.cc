@@ -116,9 +116,11 @@ Status ServingPrimary::Poll(Instant now) {
 
 PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
   uint64_t backup_progress = 0;
+  // The records of other chunks may fill the lanes, and hold the log's space until they commit.
+  uint64_t queue_step_count = 0;
   for (const ReplicaGroup::Link& voter : group_.GetVoters()) {
     backup_progress += voter->GetStatus().sync_step_count + voter->GetStatus().contiguous_seq;
-    if (HasUncommitted()) backup_progress += voter->CountQueueSteps();
+    queue_step_count += voter->CountQueueSteps();
   }
   const bool awaits_checkpoint = refused_record_ && !context_.CheckLogHeadroom().ok();
   return {
@@ -126,11 +128,12 @@ PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
       .lacks_log_space = refused_record_.has_value(),
       .commit_count = commit_count_,
       .has_responsive_backup = group_.HasResponsiveVoter(now),
-      .backup_progress = backup_progress,
+      .backup_progress = backup_progress + queue_step_count,
       .local_contiguous_seq = replica_.GetState().contiguous_seq,
       .stable_seq = sequencer_.GetStableSeq(),
       .awaits_checkpoint = awaits_checkpoint,
-      .checkpoint_progress = awaits_checkpoint ? context_.store.GetStats().image_bytes_written : 0,
+      .checkpoint_progress =
+          awaits_checkpoint ? context_.store.GetStats().image_bytes_written + queue_step_count : 0,
       .read_failure = reads_.GetFailure(),
       .has_stalled_read = reads_.DetectStall(now),
       .has_unconfirmed_read = reads_.GetConfirmer().HasPending(),
