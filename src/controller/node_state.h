@@ -35,7 +35,8 @@ struct NodeSession {
   bool has_complete_report = false;
   bool is_notified = false;          // It was asked for a heartbeat that has not arrived yet.
   std::optional<bool> is_reachable;  // By other nodes. See PeerProber.
-  Instant next_probe_at = Instant::min();
+  bool needs_probe = false;          // A client has had no answer from it.
+  Instant probed_at = Instant::min();
   proto::NodeStats stats;
   absl::btree_set<NodeId> withdrawn_from;  // Peers whose support from this node has expired (L4).
   Instant withdrawals_changed_at;

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxWitnessCount = 3;
 constexpr Duration kReachableProbeInterval = 5s;
+constexpr Duration kNextWitnessDelay = 200ms;
 constexpr Duration kProbeRetryDelay = 500ms;
 // A node that reaches the new leader has done so by then, and resumes its lease in the same epochs.
 constexpr Duration kLeaseProbeDelay = kHeartbeatTimeout + 3 * kSharedRetryDelay;
@@ -23,6 +24,11 @@ bool ExchangesPings(const ClusterState& state, const NodeState& node) {
     const NodeState& peer = *state.FindNode(entry.first);
     return &peer != &node && peer.is_up && CanCommunicate(node, peer);
   });
+}
+
+Instant GetNextProbeTime(const NodeState& node) {
+  const bool is_suspected = node.IsUnreachable() || node.session.needs_probe;
+  return node.session.probed_at + (is_suspected ? kProbeRetryDelay : kReachableProbeInterval);
 }
 
 // Only earlier leaders can have renewed its lease.
@@ -37,14 +43,14 @@ void PeerProber::StartProbes() {
   if (!context_.CanChangeMetadata()) return;
   const Instant now = context_.Now();
   for (NodeState* node : context_.state.GetNodes()) {
-    if (node->IsRemoved() || now < node->session.next_probe_at || probes_.contains(node->id))
-      continue;
+    if (node->IsRemoved() || now < GetNextProbeTime(*node) || probes_.contains(node->id)) continue;
     if (!node->is_up) {
       if (IsUnheard(*node) && !node->is_lease_expired && node->usage.primary_count > 0 &&
           now >= context_.elected_at + kLeaseProbeDelay) {
         probes_.emplace(node->id, ShortenInheritedLease(*node));
       }
-    } else if (!node->IsUnreachable() && ExchangesPings(context_.state, *node)) {
+    } else if (!node->IsUnreachable() && !node->session.needs_probe &&
+               ExchangesPings(context_.state, *node)) {
       node->session.is_reachable = true;
     } else {
       probes_.emplace(node->id, ProbeReachability(*node));
@@ -54,14 +60,17 @@ void PeerProber::StartProbes() {
 
 Task<> PeerProber::ProbeReachability(NodeState& node) {
   const uint64_t boot_count = node.record.boot_count();
-  bool is_reachable = true;
+  std::vector<Task<bool>> pairs;
   for (const NodeState* witness : SelectWitnesses(node)) {
-    const auto inbound_call = CallNode(*witness, node, 0);
-    const auto outbound = co_await CallNode(node, *witness, 0);
-    const auto inbound = co_await inbound_call;
-    is_reachable = (!inbound || inbound->is_reachable()) && (!outbound || outbound->is_reachable());
-    if (is_reachable) break;
+    pairs.push_back(ProbePair(node, *witness));
+    if (!co_await WaitWithTimeout(context_.runtime.clock, pairs.back(), kNextWitnessDelay))
+      continue;
+    const bool has_succeeded = pairs.back().TakeResult();
+    pairs.back() = MakeCompletedTask(has_succeeded);
+    if (has_succeeded) break;
   }
+  bool is_reachable = pairs.empty();
+  for (; !is_reachable && !pairs.empty(); pairs.pop_back()) is_reachable = co_await pairs.back();
   if (node.record.boot_count() != boot_count) co_return;
   if (!is_reachable && !node.IsUnreachable()) {
     CLEAT_COVER("node_found_unreachable");
@@ -69,8 +78,16 @@ Task<> PeerProber::ProbeReachability(NodeState& node) {
                  node.record.address());
   }
   node.session.is_reachable = is_reachable;
-  node.session.next_probe_at =
-      context_.Now() + (is_reachable ? kReachableProbeInterval : kProbeRetryDelay);
+  node.session.needs_probe = false;
+  node.session.probed_at = context_.Now();
+}
+
+Task<bool> PeerProber::ProbePair(const NodeState& node, const NodeState& witness) {
+  const auto inbound_call = CallNode(witness, node, 0);
+  const auto outbound = co_await CallNode(node, witness, 0);
+  const auto inbound = co_await inbound_call;
+  const auto has_failed = [](const auto& answer) { return answer && !answer->is_reachable(); };
+  co_return !has_failed(inbound) && !has_failed(outbound);
 }
 
 // Otherwise each change of leader would add a whole lease duration to one that has long expired.
@@ -99,8 +116,9 @@ Task<std::optional<proto::PeerProbeResponse>> PeerProber::CallNode(const NodeSta
   request.set_node_id(target.id.value);
   request.set_address(target.record.address());
   request.set_term(term);
-  auto response = co_await context_.rpc.Call(caller.session.channel, kProbePeer,
-                                             {std::move(request)}, 2 * kPeerProbeTimeout);
+  auto response =
+      co_await context_.rpc.Call(caller.session.channel, kProbePeer, {std::move(request)},
+                                 kPeerProbeTimeout + kProbeRetryDelay);
   if (!response.ok()) co_return std::nullopt;
   co_return std::move(response->body);
 }

@@ -19,6 +19,8 @@ class PeerProber {
 
  private:
   Task<> ProbeReachability(NodeState& node);
+  // Returns false if either node reports that it cannot call the other.
+  Task<bool> ProbePair(const NodeState& node, const NodeState& witness);
   Task<> ShortenInheritedLease(NodeState& node);
   // Returns nothing if `caller` does not answer.
   Task<std::optional<proto::PeerProbeResponse>> CallNode(const NodeState& caller,

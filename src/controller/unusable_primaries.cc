@@ -21,6 +21,27 @@ void MarkPrimaryUnusable(LeaderContext& context, ChunkState& chunk) {
   context.state.QueueForReview(chunk);
 }
 
+bool ConfirmPrimaryFault(const ChunkState& chunk) {
+  NodeState& primary = *chunk.GetPrimary();
+  primary.session.needs_probe = true;
+  const std::optional<uint8_t> successor_index = SelectSuccessor(chunk);
+  if (!successor_index) return false;
+  const NodeState& successor = *chunk.nodes[*successor_index];
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    const NodeState& member = *chunk.nodes[index];
+    if (primary.HasWithdrawnFrom(member) && CanCommunicate(successor, member)) return true;
+  }
+  return primary.IsUnreachable();
+}
+
+bool CanRelayRequests(const ChunkState& chunk, uint8_t index) {
+  const NodeState& node = *chunk.nodes[index];
+  const NodeState& primary = *chunk.GetPrimary();
+  if (&node == &primary) return false;
+  if (node.is_up) return IsReplicaOnline(chunk, index) && CanCommunicate(primary, node);
+  return IsReplicaIntact(chunk, index) && !primary.HasWithdrawnFrom(node);
+}
+
 bool IsPrimaryStaying(const ChunkState& chunk) {
   return IsServing(chunk) && !chunk.has_pending_write && chunk.record.successor_index == kNoIndex &&
          !SelectEvacuationTarget(chunk);
@@ -48,7 +69,7 @@ std::string DescribeUnusableMembers(const LeaderContext& context) {
   }
   const ChunkId id = chunk->record.chunk;
   return fmt::format(
-      "writers got no answer from the primaries of {} chunks in the last {}s, most recently for "
+      "clients got no answer from the primaries of {} chunks in the last {}s, most recently for "
       "chunk {} of {} from node {}; check the network between them",
       expiries.size(), kUnusableMemberDuration / 1s, id.index,
       context.state.FindVolume(id.volume)->record.name(), fmt::join(node_names, " and node "));

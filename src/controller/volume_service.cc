@@ -333,10 +333,7 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
     route.set_server_index(add_server(*primary));
     if (!relayed_indexes.contains(route.index())) return;
     for (uint8_t index = 0; index < kReplicaCount; ++index) {
-      const NodeState& node = *chunk.nodes[index];
-      if (&node != primary && IsReplicaOnline(chunk, index) && CanCommunicate(*primary, node)) {
-        route.add_relay_indexes(add_server(node));
-      }
+      if (CanRelayRequests(chunk, index)) route.add_relay_indexes(add_server(*chunk.nodes[index]));
     }
   };
   if (indexes.empty()) std::ranges::for_each(volume.chunks, add_route);
@@ -355,7 +352,9 @@ absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeS
     if (report.index() >= volume.chunks.size()) continue;
     ChunkState& chunk = volume.chunks[report.index()];
     if (!chunk.IsStored() || chunk.record.epoch != report.epoch() || !IsServing(chunk)) continue;
-    if (request.is_writer() && kWriters.Contains(peer.role)) MarkPrimaryUnusable(context, chunk);
+    if ((request.is_writer() && kWriters.Contains(peer.role)) || ConfirmPrimaryFault(chunk)) {
+      MarkPrimaryUnusable(context, chunk);
+    }
     if (IsPrimaryStaying(chunk)) relayed_indexes.insert(report.index());
   }
   return relayed_indexes;

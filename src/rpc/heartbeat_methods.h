@@ -30,7 +30,7 @@ inline constexpr Method<proto::ReplicaLogsRequest, proto::ReplicaLogs> kGetRepli
     55, kControllers};
 inline constexpr Method<proto::PeerProbeRequest, proto::PeerProbeResponse> kProbePeer{58,
                                                                                       kControllers};
-inline constexpr Duration kPeerProbeTimeout = 700ms;
+inline constexpr Duration kPeerProbeTimeout = 2s;
 
 // Between the control threads of two chunkservers.
 inline constexpr Method<proto::PeerProbeRequest, proto::PeerProbeResponse> kGetRemainingLease{

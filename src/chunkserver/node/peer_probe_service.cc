@@ -1,6 +1,11 @@
 #include "chunkserver/node/peer_probe_service.h"
 
 namespace cleat {
+namespace {
+
+constexpr size_t kPaddingBytes = 10 * kKiB;  // More than a jumbo frame.
+
+}  // namespace
 
 PeerProbeService::PeerProbeService(NodeContext& context, Callback<Instant(uint64_t)> fence_lease)
     : context_(context), fence_lease_(std::move(fence_lease)) {
@@ -16,9 +21,13 @@ Task<Result<Packet<proto::PeerProbeResponse>>> PeerProbeService::ProbePeer(
     proto::PeerProbeRequest request) {
   const std::shared_ptr<Channel> channel = context_.runtime.network.Connect(
       {request.address(), 0, context_.identity.cluster_id()}, Role::kChunkserver);
+  request.mutable_padding()->resize(kPaddingBytes);
   auto response = co_await context_.rpc.Call(channel, kGetRemainingLease, {std::move(request)},
                                              kPeerProbeTimeout);
-  if (response.ok()) co_return response;
+  if (response.ok()) {
+    response->body.clear_padding();
+    co_return response;
+  }
   Packet<proto::PeerProbeResponse> failure;
   // A node of an earlier release does not know the method.
   failure.body.set_is_reachable(response.status().code() == StatusCode::kInvalidArgument);
@@ -35,6 +44,7 @@ void PeerProbeService::AnswerProbe(const proto::PeerProbeRequest& request,
   response.body.set_is_reachable(true);
   response.body.set_boot_count(context_.identity.boot_count());
   response.body.set_remaining_lease_ns((std::max(fence_lease_(request.term()), now) - now).count());
+  response.body.mutable_padding()->resize(kPaddingBytes);
   responder.SendResponse(std::move(response));
 }
 

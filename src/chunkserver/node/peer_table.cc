@@ -26,7 +26,7 @@ PeerTable::PeerTable(NodeContext& context, Callback<> request_heartbeat,
       timer_(context.runtime.clock) {
   context.rpc.Listen(
       Notification<Ping>{kPingMethodId, kChunkservers},
-      [this, on_ping](const std::shared_ptr<Channel>& channel, const Packet<Ping>& ping) {
+      [this, on_ping = on_ping](const std::shared_ptr<Channel>& channel, const Packet<Ping>& ping) {
         on_ping(channel);
         HandlePing(channel->GetPeer(), ping);
       });

@@ -88,6 +88,38 @@ TEST_F(UnusablePrimaryTest, ReaderUsesARelayAndMovesNothing) {
   EXPECT_EQ(CountNewEpochs(), 0);
 }
 
+TEST_F(UnusablePrimaryTest, ReaderThatReachesNoMemberMovesNothing) {
+  cluster->Isolate(*reader_node, FindMembers());
+  EXPECT_FALSE(ReadWithin(30s));
+  EXPECT_EQ(CountNewEpochs(), 0);
+}
+
+TEST_F(UnusablePrimaryTest, ReaderMovesAPrimaryThatSendsNoLargeMessage) {
+  ASSERT_TRUE(WriteWithin(100ms));
+  cluster->SetMessageFilter([&](const NetworkPort& from, const NetworkPort&,
+                                const Message& message) {
+    const bool is_lost =
+        from.machine == primary->GetName() && message.header.size() + message.payload.size() > 1500;
+    return is_lost ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  EXPECT_TRUE(ReadWithin(3 * kStallPerServer));
+  cluster->SetMessageFilter(nullptr);
+}
+
+TEST_F(UnusablePrimaryTest, ReaderUsesARelayThatIsCutOffFromTheControllers) {
+  cluster->Isolate(*backups[0], cluster->ListNodes(NodeKind::kController));
+  simulation.RunFor(5s);
+  cluster->Isolate(*reader_node, {primary, backups[1]});
+  EXPECT_TRUE(ReadWithin(2 * kStallPerServer));
+}
+
+TEST_F(UnusablePrimaryTest, PrimaryMovesToTheMemberThatTheReadersOnlyRelayReaches) {
+  cluster->Isolate(*backups[0], {primary});
+  cluster->Isolate(*reader_node, {primary, backups[1]});
+  EXPECT_TRUE(ReadWithin(3 * kStallPerServer));
+  EXPECT_EQ(CountNewEpochs(), 1);
+}
+
 TEST_F(UnusablePrimaryTest, ReaderWithShortTimeoutsUsesARelay) {
   cluster->Isolate(*primary, {reader_node});
   const Duration deadline = simulation.GetTime() + kStallPerServer;
