@@ -199,9 +199,40 @@ std::optional<Copyset> SelectInitialCopyset(const ClusterState& state, const Chu
   return std::nullopt;
 }
 
+std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const ChunkState& chunk) {
+  const auto get_rank = [](const NodeState& node) {
+    return std::tuple(!node.HasRunningShards(), GetFaultRank(node), !AcceptsReplicas(node),
+                      GetFillRatio(node, kEmptyReplicaWeight));
+  };
+  Copyset copyset{};
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    for (NodeState* node : state.GetNodes()) {
+      const auto shares_rack = [node](const NodeState* member) {
+        return member->rack_index == node->rack_index;
+      };
+      if (node->IsBeingRemoved() || node->IsRemoved() || node->session.stats.was_removed() ||
+          node->record.boot_count() == 0 || node->IsFull() || node->HasFailedDisk() ||
+          node->has_damaged_store || HasProvisionalDisk(*node) ||
+          node->usage.replica_count >= GetMaxReplicaCount(*node) ||
+          !CanPlaceReplica(state, *node, chunk) || (!node->is_up && !state.IsReconciled(*node)) ||
+          std::ranges::any_of(std::span(copyset).first(index), shares_rack)) {
+        continue;
+      }
+      if (copyset[index] == nullptr || get_rank(*node) < get_rank(*copyset[index]))
+        copyset[index] = node;
+    }
+    if (copyset[index] == nullptr || (index < kQuorumSize && !copyset[index]->HasRunningShards())) {
+      return std::nullopt;
+    }
+  }
+  CLEAT_COVER("chunk_created_degraded");
+  return copyset;
+}
+
 uint8_t SelectFirstPrimary(const Copyset& copyset) {
   const auto* primary = std::ranges::min_element(copyset, {}, [](const NodeState* node) {
-    return std::pair(GetImpairment(*node), node->usage.primary_count);
+    return std::tuple(!node->HasRunningShards(), node->IsUnreachable(), GetImpairment(*node),
+                      node->usage.primary_count);
   });
   return static_cast<uint8_t>(primary - copyset.begin());
 }

@@ -30,6 +30,8 @@ std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkSt
                                         NodeState& anchor, bool allows_provisional_disks = true);
 // As SelectCopyset, with at most one provisional disk: its loss is that of a single copy.
 std::optional<Copyset> SelectInitialCopyset(const ClusterState& state, const ChunkState& chunk);
+// For a chunk that three racks cannot accept: nodes may be draining, and one may be down.
+std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const ChunkState& chunk);
 // Returns the index in `copyset` of the primary of a new chunk.
 uint8_t SelectFirstPrimary(const Copyset& copyset);
 

@@ -20,6 +20,8 @@ constexpr size_t kMaxWaitingCreations = 1024;
 // the other requests.
 constexpr size_t kMaxEvacuationsPerCommit = 32;
 constexpr Duration kDeferralDelay = 500ms;
+// Every running node has reached a new leader by then.
+constexpr Duration kDegradedPlacementDelay = 5s;
 constexpr Duration kRepairSchedulingDelay = 2ms;
 constexpr Duration kLearnerTimeout = 30s;
 constexpr int kMaxBusyTargetsPerSource = 4;
@@ -187,7 +189,12 @@ void Reconciler::Review(ChunkState& chunk) {
 void Reconciler::PlaceChunk(ChunkState& chunk) {
   if (!verifier_.PrepareNewChunks(*state_.FindVolume(chunk.record.chunk.volume)))
     return Defer(chunk);
-  if (const std::optional<Copyset> copyset = SelectInitialCopyset(state_, chunk)) {
+  std::optional<Copyset> copyset = SelectInitialCopyset(state_, chunk);
+  // The volume's size is stored, so no writer can open it until this chunk exists.
+  if (!copyset && context_.Now() >= context_.elected_at + kDegradedPlacementDelay) {
+    copyset = SelectDegradedCopyset(state_, chunk);
+  }
+  if (copyset) {
     CreateChunk(context_, chunk, *copyset);
   } else {
     Defer(chunk);

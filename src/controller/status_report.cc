@@ -139,6 +139,14 @@ void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
   unavailable_count += report(ChunkHealth::kUnavailable,
                               "have no serving primary; each needs two of its nodes to be up, so "
                               "start them with their disks and do not wipe or remove them");
+  const bool is_verifying = state.HasUnverifiedChunks();
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (volume->stored_chunk_count == volume->chunks.size() || is_verifying) continue;
+    AddMessage(*status.mutable_reasons(),
+               fmt::format("{} chunks of {} are not placed yet; each needs nodes with free space "
+                           "on three racks, and two of them up",
+                           volume->chunks.size() - volume->stored_chunk_count, name));
+  }
   for (const NodeState* node : state.GetNodes()) {
     // A replica that restored metadata does not explain keeps the flag set.
     if (!node->session.stats.is_unconfirmed_copy() ||

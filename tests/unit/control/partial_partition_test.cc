@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/metadata_keys.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/metadata.pb.h"
 #include "rpc/startup_relay.h"
 #include "unit/control/test_cluster.h"
 
@@ -105,6 +107,35 @@ TEST_F(PartialPartitionTest, NewChunksAvoidNodesThatHaveJustJoinedAndAreUnreacha
   simulation_.RunFor(3s);
   ASSERT_TRUE(CreateVolume("after", 12).ok());
   EXPECT_THAT(ListReplicaNodes("after"), testing::IsSupersetOf({"new0", "new1"}));
+}
+
+TEST_F(PartialPartitionTest, InterruptedResizeIsFinishedWithARackDown) {
+  StartWithVolume(3, 3);
+  TestController& leader = GetLeader();
+  bool is_size_stored = false;
+  etcds_.back().SetCommitObserver([&](const Transaction& transaction) {
+    for (const Put& put : transaction.puts) {
+      proto::VolumeRecord volume;
+      is_size_stored |= put.key.starts_with(kVolumeKeyPrefix) &&
+                        volume.ParseFromString(put.value) && volume.size_bytes() > kChunkBytes;
+    }
+  });
+  proto::ResizeVolumeRequest request;
+  request.set_name("v");
+  request.set_size_bytes(3 * kChunkBytes);
+  const auto resize = administrator_->controllers.Call(kResizeVolume, request, 1s);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return is_size_stored; }, 10s));
+  leader.machine->LosePower();
+  nodes_[0].machine->LosePower();
+  etcds_.back().SetCommitObserver([](const Transaction&) {});
+  simulation_.RunFor(10s);
+  ASSERT_EQ(GetClusterStatus().unavailable_chunk_count(), 0);
+  OpenWriter();
+  MeasureWrite();
+  StartNode(nodes_[0]);
+  EXPECT_TRUE(WaitUntilHealthy());
+  nodes_[1].machine->LosePower();
+  EXPECT_TRUE(EachChunkContains("new"));
 }
 
 TEST_F(PartialPartitionTest, ResizeIsRefusedIfItsChunksWouldHaveNoQuorum) {
