@@ -12,6 +12,9 @@ near 2^64 made the restore's floor overflow.
 versions too. If they are not, a lease's duration after the election, it freezes the metadata: it may be the only witness. A version more
 than 2^53 ahead is invalid.
 
+One heartbeat with a real node's ID still froze it. Such a heartbeat now needs the cluster ID, and is refused while that node and most others are up. A real witness
+keeps being refused, counts as down after 3 s, and is then believed (`ClusterIdentityTest.OneMalformedHeartbeatFreezesNothing`).
+
 **Left.** A clone of a real disk that has run in the copy has the real disk's ID, and still freezes the cluster.
 
 **Cost.** A rollback that only new nodes can show is detected about 12 s later.

@@ -28,8 +28,9 @@ constexpr uint64_t kMaxVersionLead = uint64_t{1} << 53;
 // instead come from a copy of this cluster, such as one on which a restore was rehearsed.
 Status CheckIsRollbackWitness(const LeaderContext& context, NodeId id, DiskId disk) {
   const NodeState* node = context.state.FindNode(id);
+  // A heartbeat names no disk. If its node is up, the heartbeats before it had no lost version.
   if (node != nullptr &&
-      (!disk || disk == node->GetDisk() || FindFormerDisk(*node, disk) != nullptr)) {
+      (disk ? disk == node->GetDisk() || FindFormerDisk(*node, disk) != nullptr : !node->is_up)) {
     return {};
   }
   const auto& nodes = context.state.GetNodes();
@@ -311,6 +312,10 @@ const NodeState* FindOutdatedNode(const ClusterState& state) {
 Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, RestoreVerifier& verifier,
                                                  const proto::HeartbeatRequest& request,
                                                  const std::shared_ptr<Channel>& channel) {
+  if (request.cluster_id() == 0 && request.known_version() != 0) {
+    return Status(StatusCode::kInvalidArgument,
+                  "a heartbeat with a known_version needs a cluster_id");
+  }
   CLEAT_RETURN_IF_ERROR(CheckNodeRequest(context, channel->GetPeer(), {request.node_id()},
                                          request.cluster_id(), request.known_version(),
                                          {request.disk_id()}));

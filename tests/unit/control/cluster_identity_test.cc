@@ -184,6 +184,18 @@ TEST_F(ClusterIdentityTest, DiskFromACopyOfTheClusterIsRefusedAndFreezesNothing)
   EXPECT_TRUE(CreateVolume("other", 1).ok());
 }
 
+TEST_F(ClusterIdentityTest, OneMalformedHeartbeatFreezesNothing) {
+  StartWithVolume(3, 3);
+  TestCaller& caller = ConnectAs({.role = Role::kChunkserver, .name = "node0"});
+  proto::HeartbeatRequest request;
+  request.set_node_id(ComputeNodeId("node0").value);
+  request.set_known_version(uint64_t{1} << 50);
+  EXPECT_EQ(Call(kHeartbeat, request, &caller).status().code(), StatusCode::kInvalidArgument);
+  request.set_cluster_id(OpenReaderRoutes().cluster_id());
+  EXPECT_EQ(Call(kHeartbeat, request, &caller).status().code(), StatusCode::kConflict);
+  EXPECT_TRUE(CreateVolume("other", 1).ok());
+}
+
 TEST_F(ClusterIdentityTest, RollbackToBeforeTheNodesJoinedIsDetected) {
   StartControllers();
   simulation_.RunFor(5s);
