@@ -18,18 +18,17 @@ constexpr Duration kMinPauseDuration = kPingInterval + kMaxTickLateness;
 
 }  // namespace
 
-PeerTable::PeerTable(NodeContext& context, Callback<> request_heartbeat,
-                     const std::function<void(const std::shared_ptr<Channel>&)>& on_ping)
+PeerTable::PeerTable(NodeContext& context, Callback<> request_heartbeat, PingObserver on_ping)
     : context_(context),
       request_heartbeat_(std::move(request_heartbeat)),
+      on_ping_(std::move(on_ping)),
       no_support_(std::make_shared<SupportExpiry>(Instant::min())),
       timer_(context.runtime.clock) {
-  context.rpc.Listen(
-      Notification<Ping>{kPingMethodId, kChunkservers},
-      [this, on_ping = on_ping](const std::shared_ptr<Channel>& channel, const Packet<Ping>& ping) {
-        on_ping(channel);
-        HandlePing(channel->GetPeer(), ping);
-      });
+  context.rpc.Listen(Notification<Ping>{kPingMethodId, kChunkservers},
+                     [this](const std::shared_ptr<Channel>& channel, const Packet<Ping>& ping) {
+                       on_ping_(channel);
+                       HandlePing(channel->GetPeer(), ping);
+                     });
   context.rpc.Serve(kGetPeerPositions, [this](const Packet<proto::PeerPositionsRequest>& request,
                                               const Responder& responder) {
     responder.SendResponse(Packet<proto::PeerPositions>{GetPositions(request.body)});

@@ -12,10 +12,11 @@ namespace cleat {
 // support for leases (L4) and to witness their log positions (M3). Not thread-safe.
 class PeerTable {
  public:
+  using PingObserver = Callback<void(const std::shared_ptr<Channel>&)>;
+
   // `request_heartbeat` runs when there is a withdrawal that the controller should hear of.
   // `on_ping` gets the channel of each ping, also from a node that is not known yet.
-  PeerTable(NodeContext& context, Callback<> request_heartbeat,
-            const std::function<void(const std::shared_ptr<Channel>&)>& on_ping);
+  PeerTable(NodeContext& context, Callback<> request_heartbeat, PingObserver on_ping);
 
   // Adds or updates a peer. Returns whether a known peer has changed.
   bool Update(const proto::PeerInfo& info);
@@ -62,6 +63,7 @@ class PeerTable {
 
   NodeContext& context_;
   Callback<> request_heartbeat_;
+  PingObserver on_ping_;
   std::map<NodeId, Peer> peers_;
   const std::shared_ptr<const SupportExpiry> no_support_;
   Duration controller_clock_offset_{};
