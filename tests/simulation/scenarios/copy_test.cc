@@ -97,6 +97,11 @@ TEST_F(ConvergenceTest, RebuildEndsWhenEveryRoundOutlastsTheLogOfALaterEpoch) {
   ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
   Node& learner = cluster->AddChunkserver(/*rack_index=*/3);
   learner.machine.GetDrive().GetOptions().latency.usual = {50ms, 50ms};
+  const auto is_member = [&](const proto::ClusterStatus&) {
+    return std::ranges::count(FindMembers(), &learner) > 0;
+  };
+  ASSERT_TRUE(WriteUntil(is_member, 800us, 15s));
+  // It may fall behind again while it starts the epoch of its promotion.
   EXPECT_TRUE(WriteUntil(&proto::ClusterStatus::healthy, 800us, 15s));
   CheckContents();
 }
