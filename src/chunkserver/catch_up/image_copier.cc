@@ -17,6 +17,7 @@ Task<Status> ImageCopier::CopyImage() {
   is_copying_ = true;
   const absl::Cleanup finish = [this] { is_copying_ = false; };
   Status status(StatusCode::kUnavailable, "no replica can be the source of a copy");
+  Status damage;
   for (const SyncSource& source : session_.ListSources()) {
     status = replica_.GetState().copy ? Status() : co_await BeginCopy(source);
     if (status.ok()) status = co_await CopyBlocks(source);
@@ -24,12 +25,14 @@ Task<Status> ImageCopier::CopyImage() {
       CLEAT_COVER("copy_finished");
       co_return status;
     }
+    if (status.code() == StatusCode::kCorruptData) damage = status;
   }
   // No source has reached the target of the interrupted copy.
   if (status.code() == StatusCode::kConflict && replica_.GetState().copy) {
     CLEAT_CO_RETURN_IF_ERROR(co_await AbortCopy());
   }
-  co_return status;
+  // A source that is merely behind must not hide why the other one failed.
+  co_return status.code() == StatusCode::kConflict && !damage.ok() ? damage : status;
 }
 
 Task<Status> ImageCopier::BeginCopy(SyncSource source) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <limits>
+
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
@@ -101,10 +103,32 @@ std::optional<ReplicaId> SelectDamagedReplica(Runtime& runtime, const SealRound&
   return index < ids.size() ? std::optional(ids[index]) : std::nullopt;
 }
 
+// After a restore, the third log is the evidence against a rollback of another member. It is given
+// up like that of a damaged store, but only once its damage has stopped a recovery.
+bool MayExcludeRequiredReplica(const Replica& replica, const Grant& grant) {
+  return !grant.is_forced_recovery && replica.GetDamagedRecoveryCount() >= kMaxFailedAttempts;
+}
+
+// Two members have held what `id` has checkpointed, so the others lack it only after a rollback.
+bool DoOthersHoldCheckpoint(const SealRound& round, ReplicaId id) {
+  std::vector<LogSummary> others;
+  for (const SealReply& reply : round.replies) {
+    if (reply.replica_id != id) others.push_back(reply.log);
+  }
+  constexpr Epoch kGapEpoch = std::numeric_limits<Epoch>::max();
+  const MergedLog log = MergeLogs(others, kGapEpoch);
+  const Seq seq = std::ranges::find(round.replies, id, &SealReply::replica_id)->log.checkpoint_seq;
+  return log.last_seq >= seq &&
+         std::ranges::count(ClipRuns(log.records, 1, seq), kGapEpoch, &LogRun::epoch) == 0;
+}
+
 // Any two replies are a quorum, if they include the required ones. A merge that includes a replica
 // with damage can make a lagging replica copy that block or record, which may never succeed.
-Task<> ExcludeDamagedReplica(Clock& clock, const Grant& grant, SealRound& round, ReplicaId id) {
-  if (std::ranges::count(grant.required_seals, id) > 0) co_return;
+Task<> ExcludeDamagedReplica(const Replica& replica, const Grant& grant, SealRound& round,
+                             ReplicaId id) {
+  const bool is_required = std::ranges::count(grant.required_seals, id) > 0;
+  if (is_required && !MayExcludeRequiredReplica(replica, grant)) co_return;
+  Clock& clock = replica.GetContext().runtime.clock;
   if (round.replies.size() < kReplicaCount) {
     const Task<> change = round.changed.Wait();
     co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
@@ -116,6 +140,7 @@ Task<> ExcludeDamagedReplica(Clock& clock, const Grant& grant, SealRound& round,
       !(grant.is_forced_recovery || std::ranges::all_of(round.replies, allows_exclusion))) {
     co_return;
   }
+  if (is_required && !DoOthersHoldCheckpoint(round, id)) co_return;
   CLEAT_COVER("merge_excluded_damaged_replica");
   round.replies.erase(std::ranges::find(round.replies, id, &SealReply::replica_id));
 }
@@ -141,7 +166,7 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   if (round.failure.ok()) co_await WaitForThirdReply(clock, round, sync);
   const auto damaged_id = SelectDamagedReplica(replica.GetContext().runtime, round, epoch);
   if (round.failure.ok() && damaged_id) {
-    co_await ExcludeDamagedReplica(clock, grant, round, *damaged_id);
+    co_await ExcludeDamagedReplica(replica, grant, round, *damaged_id);
   }
   CLEAT_CO_RETURN_IF_ERROR(round.failure);
   co_return std::move(round.replies);
@@ -323,6 +348,12 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
       log.records = UniteRuns(log.records,
                               ClipRuns(replica.GetStored().ListRecords(), 1, log.checkpoint_seq));
       co_return log;
+    }
+    if (status.code() == StatusCode::kCorruptData) {
+      // The next epoch may fail in the same way, and each costs a transaction.
+      const Duration delay = kRecoveryRetryDelay * replica.GetDamagedRecoveryCount();
+      replica.CountDamagedRecovery();
+      co_await Sleep(replica.GetContext().runtime.clock, std::min(delay, kStallTimeout / 2));
     }
     if (status.code() == StatusCode::kStaleEpoch || status.code() == StatusCode::kIoError ||
         status.code() == StatusCode::kCorruptData) {

@@ -74,7 +74,12 @@ class Replica {
   void ResetSyncTimeouts() {
     sync_timeout_factor_ = 1;
     seal_timeout_ = kStallTimeout;
+    damaged_recovery_count_ = 0;
   }
+
+  // The recoveries that have failed at a source's damage since ResetSyncTimeouts.
+  uint64_t GetDamagedRecoveryCount() const { return damaged_recovery_count_; }
+  void CountDamagedRecovery() { ++damaged_recovery_count_; }
 
   CopyRounds& GetCopyRounds() { return copy_rounds_; }
 
@@ -98,6 +103,7 @@ class Replica {
   bool can_vote_ = false;
   int sync_timeout_factor_ = 1;
   Duration seal_timeout_ = kStallTimeout;
+  uint64_t damaged_recovery_count_ = 0;
   CopyRounds copy_rounds_;
   Semaphore image_lock_{1};
   Task<> image_change_;
