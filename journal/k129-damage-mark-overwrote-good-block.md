@@ -17,7 +17,7 @@ generation: they may be rolled back with it. Trusting a checksum without the has
 
 **Cost.** Two more reads of each block of a damaged sector, only in such a copy.
 
-**What remains.** For those two cases and for zeros, see [K138](k138-damage-without-checksum.md). A slot stays unpunched if a crash
+**What remains.** A checksum from the slot alone [proved too little](k169-guessed-checksums.md). For the two rejected cases, see [K138](k138-damage-without-checksum.md). A slot stays unpunched if a crash
 follows a copied discard at once. If that block's sector is then garbled, and the only other member left has the discarded contents, it keeps them.
 
 **Tests.** `DamageTest.LaggingMemberKeeps*`.

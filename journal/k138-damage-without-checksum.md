@@ -8,8 +8,12 @@
 
 **Fix.** A receiver takes such a mark only over a hole or over damage. Otherwise it refuses the copy, and keeps its data.
 
-**Still open.** Nothing is lost any more, but the chunk is unavailable until the lost disk returns or an operator forces a recovery, as
-before K47's fix. Serving the receiver's block would be a guess: it may as well be outdated. So the reproduction, which expects the
-block to be readable, still fails.
+Blocks of zeros, and blocks from before the upgrade beside a garbled sector, are [compared since](k169-guessed-checksums.md).
+
+**Still open.** Nothing is lost, but in the other cases the chunk is unavailable until the lost disk returns or an operator forces a recovery. No safe rule can serve the block.
+Take a sector that has missed a write. In one history that write changed only a neighbor. In another it changed this block too, and the disk dropped the block's write with the sector's.
+Both leave the same bytes on both surviving disks, and in the second the receiver's block is outdated.
+
+**Rejected.** Taking the mark, which makes the rest of the chunk available. The lost member may be only unmounted. When it returns it would copy the mark too, whereas now it and the lagging member restore everything.
 
 **Tests.** `DamageTest.LaggingMemberRefusesDamageThatItCannotCompareWithItsOwnBlocks`.

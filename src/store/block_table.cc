@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
@@ -27,6 +28,16 @@ bool BlockChecksum::Matches(std::string_view block, uint64_t offset) const {
 
 uint32_t TablePage::ComputeSectorCrc(const Sector& sector) {
   return ComputeCrc32c(ViewBytes(sector).substr(sizeof(sector.crc)));
+}
+
+void TablePage::SalvageEntries(const Sector& damaged, Sector& sector) {
+  for (size_t index = 0; index < kBlocksPerTableSector; ++index) {
+    const uint64_t bit = uint64_t{1} << index;
+    const int hole_field_count = (damaged.states[index] == BlockState::kHole) +
+                                 (damaged.crcs[index] == 0) + ((damaged.hashed_blocks & bit) == 0);
+    sector.crcs[index] = hole_field_count >= 2 ? 0 : damaged.crcs[index];
+  }
+  sector.hashed_blocks = UINT64_MAX;
 }
 
 void TablePage::MarkAllDamaged() {
@@ -56,7 +67,12 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
     }
     CLEAT_COVER("store_found_damaged_table_sector");
     had_damaged_sector_ = true;
-    sector = {};
+    const Sector damaged = std::exchange(sector, {});
+    if (damaged.crc != ComputeSectorCrc(damaged) &&
+        (damaged.image_id == GetImageFileId(image_id) ||
+         (damaged.version == kStoreFormatVersion && damaged.sector_index == sector_index - 1))) {
+      SalvageEntries(damaged, sector);
+    }
     sector.states.fill(BlockState::kDamaged);
     sector.seqs.fill(std::numeric_limits<Seq>::max());
     // Beside a sector that has missed a write, the slots may have missed it too.

@@ -59,6 +59,19 @@ struct BlockChecksum {
   bool has_hash = false;  // Logs before version 4 had images with the CRC32C alone.
 };
 
+// What a damaged block's entry and its slot say about the value of its BlockChecksum, with the
+// hash. A copy that matches either is good. One that does not is outdated only if they agree.
+struct ChecksumCandidates {
+  bool IsVerified() const { return entry_value == slot_value; }
+  bool Matches(std::string_view block, uint64_t offset) const {
+    return BlockChecksum{entry_value, true}.Matches(block, offset) ||
+           BlockChecksum{slot_value, true}.Matches(block, offset);
+  }
+
+  uint32_t entry_value = 0;
+  uint32_t slot_value = 0;
+};
+
 // One page of the table. Each sector has its own checksum, so a torn write leaves every block's
 // entry wholly old or wholly new. Methods take offsets in the chunk, within the page's span.
 class TablePage {
@@ -78,7 +91,8 @@ class TablePage {
   BlockState GetState(uint64_t offset) const { return GetSector(offset).states[GetIndex(offset)]; }
   BlockChecksum GetChecksum(uint64_t offset) const;
   // Whether the block is kDamaged only because its sector failed its checksum, and has not been
-  // written since. Its slots then hold its contents.
+  // written since. Its slots then hold its contents. If the sector was still recognizable, the
+  // block's checksum has `has_hash`, and the unverified value of its entry, or zero for a hole.
   bool HasLostEntry(uint64_t offset) const {
     return (GetSector(offset).lost_entries >> GetIndex(offset) & 1) != 0;
   }
@@ -115,6 +129,8 @@ class TablePage {
   static_assert(sizeof(Sector) == kSectorBytes);
 
   static uint32_t ComputeSectorCrc(const Sector& sector);
+  // See HasLostEntry.
+  static void SalvageEntries(const Sector& damaged, Sector& sector);
   static size_t GetIndex(uint64_t offset) { return offset / kBlockBytes % kBlocksPerTableSector; }
   static size_t GetSectorIndex(uint64_t offset) {
     return offset % kTablePageSpanBytes / (kBlocksPerTableSector * kBlockBytes);

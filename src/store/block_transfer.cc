@@ -21,7 +21,7 @@ enum class RunType : uint32_t {
   kHole = 0,
   kData = 1,
   kDamaged = 2,
-  kDamagedWithChecksum = 3,  // One block. `data_crc` is its Image::FindExpectedChecksum.
+  kDamagedWithChecksum = 3,  // One block. Its data is a ChecksumCandidates.
 };
 
 // ImageBlocks::encoded is this, a TransferRun for each run, and then the runs' data.
@@ -32,7 +32,10 @@ struct TransferHeader {
 };
 
 struct TransferRun {
-  uint64_t GetDataBytes() const { return type == RunType::kData ? range.length : 0; }
+  uint64_t GetDataBytes() const {
+    if (type == RunType::kDamagedWithChecksum) return sizeof(ChecksumCandidates);
+    return type == RunType::kData ? range.length : 0;
+  }
 
   ByteRange range;
   Seq seq = 0;
@@ -121,7 +124,7 @@ void EncodeRuns(ImageBlocks& blocks, const std::vector<TransferRun>& runs, uint3
 // own.
 Task<> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
                         const std::vector<TransferRun>& runs, std::string_view data) {
-  std::map<uint64_t, Task<std::optional<uint32_t>>> checksums;  // By offset.
+  std::map<uint64_t, Task<std::optional<ChecksumCandidates>>> checksums;  // By offset.
   for (const ByteRange range : exported.damage.GetRanges()) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
       checksums.emplace(offset, view.FindExpectedChecksum(offset));
@@ -138,7 +141,9 @@ Task<> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
       const RunType type = damaged == checksums.end() ? RunType::kData : RunType::kDamaged;
       if (const auto checksum =
               type == RunType::kDamaged ? damaged->second.TakeResult() : std::nullopt) {
-        parts.push_back({block, run.seq, RunType::kDamagedWithChecksum, *checksum});
+        parts.push_back(
+            {block, run.seq, RunType::kDamagedWithChecksum, ComputeCrc32c(ViewBytes(*checksum))});
+        intact_data += ViewBytes(*checksum);
         continue;
       }
       if (offset == 0 || parts.back().type != type)
@@ -285,10 +290,10 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
     runs.push_back({{run->range, run->seq, run->type != RunType::kHole},
                     blocks.encoded.Slice(data.offset, data.length),
                     run->type >= RunType::kDamaged});
+    std::string_view run_data = runs.back().data.view();
+    if (ComputeCrc32c(run_data) != run->data_crc) co_return malformed;
     if (run->type == RunType::kDamagedWithChecksum) {
-      runs.back().expected_checksum = {run->data_crc, /*has_hash=*/true};
-    } else if (ComputeCrc32c(runs.back().data.view()) != run->data_crc) {
-      co_return malformed;
+      runs.back().expected_checksum = ConsumeStruct<ChecksumCandidates>(run_data);
     }
     data_offset = data.end();
     if (data_offset < slice_end) continue;
@@ -318,8 +323,11 @@ Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& upd
     co_await update.Schedule(writes, run.data.size(), [&] {
       if (!run.has_data) return update.DiscardBlocks(run.range, run.seq);
       if (run.is_damaged) {
-        return update.MarkDamaged(run.range, run.expected_checksum.value_or(BlockChecksum()),
-                                  run.seq);
+        BlockChecksum checksum;
+        if (run.expected_checksum && run.expected_checksum->IsVerified()) {
+          checksum = {run.expected_checksum->entry_value, /*has_hash=*/true};
+        }
+        return update.MarkDamaged(run.range, checksum, run.seq);
       }
       return update.WriteBlocks(run.range.offset, {run.data}, run.seq, UpdateMode::kAtomic);
     });

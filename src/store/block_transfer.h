@@ -34,9 +34,9 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
 
 struct ImportedRun : BlockRun {
   Buffer data;
-  bool is_damaged = false;  // If so, `has_data` is set and `data` is empty.
+  bool is_damaged = false;  // If so, `has_data` is set and `data` has no blocks.
   // Set only for a single damaged block. A local copy that matches it is good.
-  std::optional<BlockChecksum> expected_checksum;
+  std::optional<ChecksumCandidates> expected_checksum;
 };
 
 // Validates what ExportBlocks returned on another machine.

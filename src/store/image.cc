@@ -1,6 +1,7 @@
 #include "store/image.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <limits>
 
@@ -288,23 +289,36 @@ Task<Result<VerifiedBytes>> Image::ReadAndVerify(ByteRange range, BlockState slo
   co_return result;
 }
 
-Task<std::optional<uint32_t>> Image::FindExpectedChecksum(uint64_t offset) {
+Task<std::optional<ChecksumCandidates>> Image::FindExpectedChecksum(uint64_t offset) {
   if (!IsMapped(offset / kTablePageSpanBytes)) co_return std::nullopt;
   const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
   if (page.ok() && !(*page)->table.HasLostEntry(offset)) {
     const BlockChecksum checksum = (*page)->table.GetChecksum(offset);
-    co_return checksum.has_hash ? std::optional(checksum.value) : std::nullopt;
+    if (!checksum.has_hash) co_return std::nullopt;
+    co_return ChecksumCandidates{checksum.value, checksum.value};
   }
-  // A slot that a block has left is punched out. Zeros prove nothing, since data may be lost too.
-  std::optional<uint32_t> value;
+  const BlockChecksum entry = page.ok() ? (*page)->table.GetChecksum(offset) : BlockChecksum();
+  // A slot that a block has left is punched out.
+  Buffer block = AllocateZeros(kBlockBytes);
+  size_t used_slot_count = 0;
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
-    const Result<Buffer> block = co_await ReadFile({GetFileOffset(offset, slot), kBlockBytes});
-    if (!block.ok()) co_return std::nullopt;
-    if (block->view().find_first_not_of('\0') == std::string_view::npos) continue;
-    if (value) co_return std::nullopt;
-    value = BlockChecksum::Compute(block->view(), ComputeCrc32c(block->view()), offset).value;
+    const Result<Buffer> bytes = co_await ReadFile({GetFileOffset(offset, slot), kBlockBytes});
+    if (!bytes.ok()) co_return ChecksumCandidates{entry.value, ~entry.value};
+    if (bytes->view().find_first_not_of('\0') == std::string_view::npos) continue;
+    block = *bytes;
+    ++used_slot_count;
   }
-  co_return value;
+  const uint32_t crc = ComputeCrc32c(block.view());
+  const uint32_t value = BlockChecksum::Compute(block.view(), crc, offset).value;
+  // The entry may have a flipped bit, or be that of a hole or of an earlier release.
+  if (entry.has_hash &&
+      (std::popcount(entry.value ^ value) <= 1 || (entry.value == 0 && used_slot_count == 0) ||
+       (entry.value == crc && used_slot_count <= 1))) {
+    co_return ChecksumCandidates{value, value};
+  }
+  // Zeros alone prove nothing, since the data may be lost too.
+  const uint32_t slot_value = used_slot_count == 1 ? value : ~entry.value;
+  co_return ChecksumCandidates{entry.has_hash ? entry.value : ~slot_value, slot_value};
 }
 
 Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {

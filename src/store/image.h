@@ -115,9 +115,8 @@ class Image {
   // Returns a run from the start of `range`. Its blocks either all changed after `changed_after`,
   // or none did. Reads at most one table page. An unreadable one counts as changed data.
   Task<Result<BlockRun>> FindRun(ByteRange range, Seq changed_after);
-  // For a block that Read reports as corrupt: returns the value of the BlockChecksum, with the
-  // hash, that a good copy has, if that is known.
-  Task<std::optional<uint32_t>> FindExpectedChecksum(uint64_t offset);
+  // For a block that Read reports as corrupt: returns what is known about a good copy.
+  Task<std::optional<ChecksumCandidates>> FindExpectedChecksum(uint64_t offset);
   // Reads from disk the table pages of the span `range`, except those that are pinned. All reads
   // are concurrent. The pages that could be read stay cached while the result exists.
   Task<TablePages> ReloadTablePages(ByteRange range);

@@ -89,6 +89,13 @@ Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap
 
 // The checksum alone decides, so a record may be used even if a later epoch has voided it.
 Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& records) {
+  if (Buffer zeros = AllocateZeros(kBlockBytes);
+      run.expected_checksum->IsVerified() &&
+      run.expected_checksum->Matches(zeros.view(), run.range.offset)) {
+    run.data = std::move(zeros);
+    run.is_damaged = false;
+    co_return Status();
+  }
   const ExtentMap no_records;
   Status failure;
   for (const ExtentMap* overlay : {&no_records, &records}) {
@@ -105,6 +112,8 @@ Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& 
       co_return Status();
     }
   }
+  if (!run.expected_checksum->IsVerified())
+    co_return co_await CheckHasNoIntactData(run.range, records);
   co_return failure.ok() || scan_errors_.AddError(context_.images.clock.Now()) ? Status() : failure;
 }
 

@@ -13,10 +13,11 @@ from harness.command import run_program
 from testbed.client import Volume, make_page, write_and_close, write_in_parallel, write_pages
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import FaultyDisk
+from testbed.metadata import back_up_metadata
 from testbed.outcome import IS_CONTROL, START_TIME, check_outcome, log_step
 from testbed.store_files import (
-    TABLE_SIZE, compute_crc32c, corrupt_block, find_image, flip_bit, read_file_range,
-    wait_for_checkpoint, write_file_range)
+    TABLE_SIZE, compute_crc32c, corrupt_block, find_image, find_pattern, flip_bit, get_log_path,
+    read_file_range, wait_for_checkpoint, write_file_range)
 from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB
 
@@ -519,4 +520,75 @@ def test_damage_without_checksum_overwrites_good_block(variant):
     poll_until(cluster.is_healthy, 12)
     status, data = volume.read_range(damaged_offset, BLOCK_SIZE)
     summary = f"expected the block that {lagging} held intact; got '{status[:90]}'"
+    check_outcome(status == "ok" and data == expected, summary)
+
+
+@pytest.mark.parametrize("variant", ["damaged-block", "discarded-range"])
+def test_garbled_table_sector_destroys_good_copies(variant):
+    """K169, K170: one member lags, one starts on an empty directory, and a bit of a table sector
+    flips on the third. One of its blocks is damaged too, or was discarded. Control: neither."""
+    cluster = start_cluster("--controllers", "1")
+    damaged, unmounted, lagging = CHUNKSERVERS
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True, timeout_s=60), os.urandom(256 * KIB)
+    volume.write_checked(0, expected)
+    if variant == "discarded-range" and not IS_CONTROL:
+        assert volume.discard_range(0, 64 * KIB) == "ok"
+        expected = bytes(64 * KIB) + expected[64 * KIB:]
+    marker = os.urandom(BLOCK_SIZE)
+    volume.write_checked(4 * MIB, marker)
+    wait_for_checkpoint(cluster, 4 * MIB, marker)
+
+    def fill_logs():
+        for index in range(100):
+            volume.write_checked(GIB + index % 8 * MIB, os.urandom(MIB))
+
+    cluster.stop_node(lagging)
+    fill_logs()
+    cluster.stop_node(unmounted)
+    image = find_image(cluster, damaged)
+    for offset in [300, TABLE_SIZE] if variant == "damaged-block" and not IS_CONTROL else [300]:
+        write_file_range(image, offset, bytes([read_file_range(image, offset, 1)[0] ^ 1]))
+    directory = cluster.get_data_directory(unmounted)
+    saved_directory = directory.rename(directory.with_name("saved"))
+    cluster.try_start_nodes([unmounted, lagging])
+    fill_logs()
+    assert poll_until(lambda: lagging in cluster.list_chunks()[0]["in_sync"], 60)
+    cluster.stop_node(unmounted)
+    shutil.rmtree(directory)
+    saved_directory.rename(directory)
+    cluster.try_start_node(unmounted)
+    poll_until(cluster.is_healthy, 15)
+    status, data = volume.read_range(0, len(expected))
+    summary = f"expected the acknowledged contents; got '{status[:90]}'"
+    check_outcome(status == "ok" and data == expected, summary)
+
+
+def test_restore_hangs_on_damaged_unacknowledged_record():
+    """K171: all chunkservers crash while only the primary has logged a write. A bit of its payload
+    flips, and the metadata is restored. Control: no restore."""
+    cluster = start_cluster("--controllers", "1", "--lease-duration", "2s")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    expected, unacknowledged = os.urandom(16 * KIB), os.urandom(16 * KIB)
+    volume = Volume(is_writer=True, timeout_s=5)
+    volume.write_checked(0, expected)
+    backup_path = back_up_metadata(cluster)
+    primary = cluster.get_primary()
+    for pid in [cluster.get_pid(name) for name in cluster.get_backups()]:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.02)
+    assert volume.write_range(GIB, unacknowledged) != "ok"
+    cluster.kill_nodes(CHUNKSERVERS)
+    log_path, pattern = get_log_path(cluster, primary), unacknowledged[10000:10016]
+    if find_pattern(log_path, pattern) is None:
+        pytest.skip("the primary lost the support of its backups before the write arrived")
+    flip_bit(log_path, pattern)
+    for name in CHUNKSERVERS:
+        if name == CHUNKSERVERS[1] and not IS_CONTROL:
+            cluster.run("metadata", "restore", backup_path, "--overwrite")
+        cluster.start_child_node(name)
+    status, data = Volume(timeout_s=60).read_range(0, len(expected))
+    summary = f"expected the write that is intact on all three disks; got '{status[:110]}'"
     check_outcome(status == "ok" and data == expected, summary)

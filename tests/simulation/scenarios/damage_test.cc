@@ -396,6 +396,60 @@ TEST_F(DamageTest, LaggingMemberKeepsBlocksWhoseTableSectorIsDamagedAtTheSource)
   EXPECT_EQ(ReadCell(1).code(), StatusCode::kCorruptData);
 }
 
+class GarbledSectorTest : public DamageTest {
+ protected:
+  // The second backup lags, the first loses its disk, and the primary's table sector is garbled.
+  void PrepareMembers() {
+    second_backup_->machine.LosePower();
+    FillLogs();
+    primary_->machine.LosePower();
+    WipeNode(*first_backup_);
+    primary_->machine.GetDrive().CorruptByte(FindImageName(*primary_), 300);
+  }
+};
+
+TEST_F(GarbledSectorTest, LaggingMemberKeepsBlockThatIsDamagedWithItsSector) {
+  StartWithWriter(MakeSmallLogOptions());
+  WriteCells();
+  PrepareMembers();
+  CorruptBlock(*primary_);
+  StartNodes({primary_, first_backup_, second_backup_});
+  EXPECT_TRUE(IsOk(ReadCell(kDamagedCell)));
+}
+
+TEST_F(GarbledSectorTest, LaggingMemberKeepsHoles) {
+  StartWithWriter(MakeSmallLogOptions());
+  ASSERT_TRUE(IsOk(WriteCell(1)));
+  PrepareMembers();
+  StartNodes({primary_, first_backup_, second_backup_});
+  for (size_t cell = 2; cell < kCellCount; ++cell) ASSERT_TRUE(IsOk(ReadCell(cell)));
+}
+
+TEST_F(GarbledSectorTest, LaggingMemberRefusesDamageWhoseEntryAndSlotAreBothWrong) {
+  constexpr size_t kBlockIndex = kDamagedCell * kCellBytes / kBlockBytes;
+  StartWithWriter(MakeSmallLogOptions());
+  WriteCells();
+  PrepareMembers();
+  CorruptBlock(*primary_);
+  primary_->machine.GetDrive().CorruptByte(FindImageName(*primary_), 256 + 4 * kBlockIndex);
+  StartNodes({primary_, first_backup_, second_backup_});
+  simulation.RunFor(30s);
+  EXPECT_NE(ReadTablePage(*second_backup_)[kStatesOffset + kBlockIndex],
+            static_cast<char>(BlockState::kDamaged));
+}
+
+TEST_F(DamageTest, UnacknowledgedDamagedRecordDoesNotStopRestoredChunk) {
+  StartWithWriter();
+  WriteCells();
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  ASSERT_TRUE(IsOk(backup.status()));
+  const Task<Status> write = StartWriteAndDamageItsOnlyRecord();
+  StartNodes({primary_});
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  StartNodes({first_backup_, second_backup_});
+  EXPECT_TRUE(IsOk(cluster->RunTask(OpenClient(AccessMode::kReader).Read({0, kCellCount}, 30s))));
+}
+
 TEST_F(DamageTest, LaggingMemberRefusesDamageThatItCannotCompareWithItsOwnBlocks) {
   StartWithWriter(MakeSmallLogOptions());
   WriteCells();
