@@ -18,12 +18,14 @@ constexpr size_t kMaxWritesBeyondSpan = kMaxRequestSpan / 2;
 }  // namespace
 
 ChunkWriter::ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index,
-                         WriterEpoch writer_epoch, bool& volume_needs_reserve)
+                         WriterEpoch writer_epoch, bool& volume_needs_reserve,
+                         ByteBudget& dependent_budget)
     : router_(router),
       listener_(listener),
       chunk_{router.GetVolumeId(), chunk_index},
       writer_epoch_(writer_epoch),
-      volume_needs_reserve_(volume_needs_reserve) {}
+      volume_needs_reserve_(volume_needs_reserve),
+      dependent_budget_(dependent_budget) {}
 
 ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   const WriteIndex index = first_index_ + entries_.size();
@@ -81,6 +83,16 @@ void ChunkWriter::SendCandidates() {
     candidates_.erase(candidates_.begin());
     if (!IsSendable(index)) continue;
     Entry& entry = *FindEntry(index);
+    // While it waits at the primary, it holds the windows that independent writes need.
+    if (entry.incomplete_dependency_count > 0 && !entry.write.payload.empty()) {
+      entry.dependent_reservation =
+          dependent_budget_.TryReserve(GetCost(entry.write.payload.size()));
+      if (!entry.dependent_reservation) {
+        over_budget_.insert(index);
+        continue;
+      }
+    }
+    over_budget_.erase(index);
     entry.state = State::kSent;
     if (index - first_index_ >= kMaxRequestSpan) sent_beyond_span_.insert(index);
     entry.task = SendUntilAnswered(index, entry);
@@ -195,6 +207,7 @@ void ChunkWriter::HoldDependents(const Entry& entry) {
     if (dependent.state != State::kSent) continue;
     dependent.state = State::kHeld;
     dependent.task = {};
+    dependent.dependent_reservation.reset();
   }
 }
 
@@ -265,11 +278,15 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
 
 void ChunkWriter::Remove(WriteIndex index) {
   const std::unique_ptr<Entry> entry = std::move(entries_[index - first_index_]);
+  over_budget_.erase(index);
   last_writers_.Erase(entry->write.range, index);
   if (entry->write.payload.empty()) discards_.erase(index);
   for (const WriteIndex dependent_index : entry->dependents) {
     if (Entry* dependent = FindEntry(dependent_index)) {
-      --dependent->incomplete_dependency_count;
+      if (--dependent->incomplete_dependency_count == 0 && dependent->dependent_reservation) {
+        dependent->dependent_reservation.reset();
+        if (!over_budget_.empty()) candidates_.insert(over_budget_.extract(over_budget_.begin()));
+      }
       candidates_.insert(dependent_index);
     }
   }

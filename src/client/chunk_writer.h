@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/byte_budget.h"
 #include "client/last_writer_map.h"
 #include "client/router.h"
 
@@ -47,9 +48,10 @@ class ChunkWriter {
   };
 
   // The volume's chunks share `volume_needs_reserve`, so that writes to several chunks in turn wait
-  // for space only once.
+  // for space only once. They also share `dependent_budget`, for the writes that have been sent
+  // before their dependencies are complete.
   ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index, WriterEpoch writer_epoch,
-              bool& volume_needs_reserve);
+              bool& volume_needs_reserve, ByteBudget& dependent_budget);
   ChunkWriter(const ChunkWriter&) = delete;
 
   bool IsIdle() const { return entries_.empty(); }
@@ -80,6 +82,7 @@ class ChunkWriter {
     LastWriterMap::WriteList dependencies;  // Includes those that have completed since.
     LastWriterMap::WriteList dependents;
     size_t incomplete_dependency_count = 0;
+    ByteBudget::Reservation dependent_reservation;
     Task<> task;
   };
 
@@ -119,6 +122,8 @@ class ChunkWriter {
   bool is_full_ = false;        // At that time.
   bool needs_reserve_ = false;  // From a report of kNoSpace until a write succeeds without it.
   bool& volume_needs_reserve_;  // The same, for writes to any chunk.
+  ByteBudget& dependent_budget_;
+  absl::btree_set<WriteIndex> over_budget_;  // Held only for lack of `dependent_budget_`.
   // From the oldest incomplete write on. Complete writes are null.
   std::deque<std::unique_ptr<Entry>> entries_;
   Task<> finished_task_;  // A task cannot destroy itself.

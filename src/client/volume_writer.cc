@@ -184,7 +184,7 @@ void VolumeWriter::Admit(RequestId request_id, Request& request) {
     }
     ChunkWriter& writer = chunk_writers_
                               .try_emplace(part.chunk_index, router_, listener, part.chunk_index,
-                                           writer_epoch_, needs_reserve_)
+                                           writer_epoch_, needs_reserve_, dependent_budget_)
                               .first->second;
     budget_.AddUsage(part.chunk_index, {.request_count = 1});
     request.parts.push_back({&writer, writer.Add(std::move(write))});

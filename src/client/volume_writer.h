@@ -89,6 +89,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   absl::btree_map<RequestId, Status> failures_;
   RequestId forgotten_below_ = 1;
   bool needs_reserve_ = false;  // See ChunkWriter.
+  ByteBudget dependent_budget_{kPriorityBudgetCost / 3};
   std::map<uint64_t, ChunkWriter> chunk_writers_;
   TaskGroup size_checks_;
   Task<> failure_watcher_;
