@@ -13,6 +13,10 @@ namespace {
 // Rewriting this many unchanged table pages costs the disk less than one more operation does.
 constexpr uint64_t kMaxBridgedPages = kRequestOverheadCost / kBlockBytes;
 
+// A punch locks the file against reads for a time in proportion to its extents, and each block may
+// be one.
+constexpr uint64_t kMaxBlocksPerPunch = 8192;
+
 void AddBlock(std::vector<ByteRange>& ranges, uint64_t offset) {
   if (!ranges.empty() && ranges.back().end() == offset) {
     ranges.back().length += kBlockBytes;
@@ -251,6 +255,7 @@ Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blo
 
 Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, TaskWindow* punches) {
   const bool frees_now = punches != nullptr;
+  uint64_t punched_end = range.offset;
   uint64_t page_count = 0;
   for (uint64_t index = range.offset / kTablePageSpanBytes;
        index * kTablePageSpanBytes < range.end(); ++index) {
@@ -258,16 +263,28 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, TaskWindow* pu
     CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table, co_await GetTable(index));
     const ByteRange part = range.Intersect({index * kTablePageSpanBytes, kTablePageSpanBytes});
     for (uint64_t offset = part.offset; offset < part.end(); offset += kBlockBytes) {
+      if (table->GetState(offset) != BlockState::kHole) ++unpunched_block_count_;
       SetBlock(*table, offset, BlockState::kHole, {}, seq, frees_now);
+    }
+    if (frees_now && unpunched_block_count_ >= kMaxBlocksPerPunch) {
+      unpunched_block_count_ = 0;
+      co_await PunchSlots(ByteRange::FromBounds(std::exchange(punched_end, part.end()), part.end()),
+                          *punches);
+      co_await punches->WaitUntilBelow(1);
     }
     if (++page_count % kItemsPerSlice == 0) co_await WaitForSlice();
   }
-  if (!frees_now || page_count == 0) co_return Status();
-  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
-    const ByteRange file_range{GetFileOffset(range.offset, slot), range.length};
-    co_await Schedule(*punches, 0, [&] { return file_->PunchHole(file_range); });
+  if (frees_now && page_count > 0 && punched_end < range.end()) {
+    co_await PunchSlots(ByteRange::FromBounds(punched_end, range.end()), *punches);
   }
   co_return Status();
+}
+
+Task<> ImageUpdate::PunchSlots(ByteRange range, TaskWindow& punches) {
+  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
+    const ByteRange file_range{GetFileOffset(range.offset, slot), range.length};
+    co_await Schedule(punches, 0, [&] { return file_->PunchHole(file_range); });
+  }
 }
 
 Task<Status> ImageUpdate::WriteFile(uint64_t file_offset, Buffer bytes) {

@@ -91,6 +91,7 @@ class ImageUpdate {
   // Returns consecutive pages from a changed one, and pins those among them that are unchanged.
   Pages SelectPagesForWrite(uint64_t first_index);
   Task<Status> WritePages(uint64_t first_index, const Pages& pages);
+  Task<> PunchSlots(ByteRange range, TaskWindow& punches);
   Task<Status> WriteTable();
   Task<Status> WriteFile(uint64_t file_offset, Buffer bytes);
   void InstallPages();
@@ -112,6 +113,7 @@ class ImageUpdate {
   std::vector<ByteRange> old_alternate_slots_;
   RangeSet damage_;
   int64_t added_block_count_ = 0;
+  uint64_t unpunched_block_count_ = 0;  // Discarded since the last wait for the punches.
   bool has_read_error_ = false;
   bool needs_data_before_table_ = false;
   bool needs_recount_ = false;

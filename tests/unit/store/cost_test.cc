@@ -106,5 +106,23 @@ TEST_F(CostTest, CheckpointsOfManyChunksKeepUpOnSlowDisk) {
   EXPECT_LT(sync_count, kWriteCount / 13);
 }
 
+TEST_F(CostTest, LargeDiscardIsPunchedInParts) {
+  constexpr uint64_t kDataBytes = 80 * kMiB;
+  const std::string bytes(kMiB, '\0');
+  for (uint64_t offset = 0; offset < kDataBytes; offset += kMiB) Write(offset, bytes);
+  RunCheckpoint();
+  const uint64_t used_bytes = store_.GetDrive().GetUsedBytes();
+  store_.GetDrive().SetFilter([](const DiskOperation& operation) {
+    const ByteRange data{GetFileOffset(0, BlockState::kPrimarySlot), kDataBytes};
+    if (operation.type == DiskOperationType::kPunchHole) {
+      EXPECT_LE(operation.range.Intersect(data).length, 32 * kMiB);
+    }
+    return false;
+  });
+  Discard(kWholeChunk);
+  RunCheckpoint();
+  EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes - kDataBytes);
+}
+
 }  // namespace
 }  // namespace cleat
