@@ -157,6 +157,8 @@ struct ShardOptions {
   // Each chunk is scrubbed about this often, at no more than this rate for each shard.
   Duration scrub_interval = 24h * 7;
   uint64_t scrub_bytes_per_second = 32 * kMiB;
+  // The wall clock, which schedules the scrubs. The simulator has none.
+  std::chrono::system_clock::time_point (*get_wall_time)() = nullptr;
   // Only for the simulator, which offers floors sooner, and runs members that are not upgraded yet.
   Duration floor_delay = kFloorDelay;
   int max_rounds_without_floor = kMaxRoundsWithoutFloor;

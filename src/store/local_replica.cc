@@ -111,6 +111,7 @@ void LocalReplica::RefreshState() {
 Task<Status> LocalReplica::SaveSnapshot(bool is_requested) {
   if (Status status = CheckUsable(); !status.ok()) return MakeCompletedTask(std::move(status));
   auto entry = std::make_shared<LogEntry>(EncodeDescriptor(next_), Buffer());
+  bytes_since_snapshot_ = 0;
   const Promise<Status> promise;
   context_.log.AppendMetadata(
       {.entry = entry,
@@ -138,6 +139,16 @@ void LocalReplica::InstallSnapshot(ReplicaSnapshot snapshot) {
   records_.AdvancePrefix();
   RefreshState();
   changed_.NotifyAll();
+}
+
+void LocalReplica::SetHints(const ReplicaHints& hints) {
+  // After a restart, a lagging member fetches the records above the stored `complete_prefix`.
+  constexpr uint64_t kSaveIntervalBytes = 8 * kMiB;
+  const int64_t scrub_time = std::exchange(next_.hints, hints).scrub_time;
+  if ((scrub_time != 0 && scrub_time != hints.scrub_time) ||
+      bytes_since_snapshot_ >= kSaveIntervalBytes) {
+    std::ignore = SaveSnapshot(/*is_requested=*/false);
+  }
 }
 
 Task<Status> LocalReplica::SetIdentity(ReplicaId replica_id, Epoch sealed_epoch) {
@@ -188,6 +199,7 @@ Task<Status> LocalReplica::Append(Record record) {
   }
   logged = std::make_shared<LoggedRecord>(LoggedRecord{header, entry});
   records_.Add(logged);
+  bytes_since_snapshot_ += header.GetPayloadBytes();
   context_.log.AppendRecord(
       {.entry = std::move(entry),
        .flow = {record.work_class, durable_.chunk.volume},

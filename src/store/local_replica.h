@@ -72,6 +72,8 @@ class LocalReplica final : public StoredReplica,
   uint64_t GetBytesPastPrefix() const override { return records_.GetBytesPastPrefix(); }
   Task<Result<Record>> ReadRecord(Epoch epoch, Seq seq) override;
   RequestTable BuildRequestTable() const override;
+  const ReplicaHints& GetHints() const override { return next_.hints; }
+  void SetHints(const ReplicaHints& hints) override;
   void SetStableSeq(Seq seq) override;
   Seq GetStableSeq() const override { return records_.GetStableSeq(); }
   void SetRetainedSeq(Seq seq) override;
@@ -199,6 +201,7 @@ class LocalReplica final : public StoredReplica,
   Seq retained_seq_ = UINT64_MAX;
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
   Seq spilled_seq_ = 0;   // No record above the floor and through this seq takes log space.
+  uint64_t bytes_since_snapshot_ = 0;  // Of appended payloads.
   uint64_t failed_checkpoint_count_ = 0;
   ReadErrorStreak update_errors_;
   ReadErrorStreak scan_errors_;  // Of digests and exports.

@@ -17,8 +17,9 @@ enum class DescriptorType : uint32_t {
 constexpr uint32_t kIsUpdatingImage = 1;
 constexpr uint32_t kHasStableEpoch = 2;
 constexpr uint32_t kHasFloorFields = 4;   // Only in a log whose superblock has `allows_floors`.
-constexpr uint32_t kHasDamageFields = 8;  // This and the next, from log version 4 on.
+constexpr uint32_t kHasDamageFields = 8;  // This and the rest, from log version 4 on.
 constexpr uint32_t kHasImageFields = 16;
+constexpr uint32_t kHasHints = 64;  // They precede the runs.
 
 struct FloorFields {
   Floor floor;
@@ -163,6 +164,11 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
     snapshot.floor = fields->floor;
     snapshot.overflow_seq = fields->overflow_seq;
   }
+  if ((header->flags & kHasHints) != 0) {
+    const auto hints = ConsumeStruct<ReplicaHints>(bytes);
+    if (!hints || hints->scrub_offset >= kChunkBytes) return std::nullopt;
+    snapshot.hints = *hints;
+  }
   if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
       !((header->flags & kHasImageFields) != 0
             ? ConsumeImageFields(bytes, header->bitmap_word_count, snapshot.image)
@@ -228,6 +234,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   const bool has_damage_fields =
       !snapshot.image.page_generations.empty() || !snapshot.damage.IsEmpty();
   const bool has_image_fields = !snapshot.image.mapped_pages.empty();
+  const bool has_hints = ViewBytes(snapshot.hints) != ViewBytes(ReplicaHints());
   const SnapshotHeader header{
       .image_id = snapshot.image_id,
       .chunk = snapshot.chunk,
@@ -241,7 +248,8 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
       .allocated_bytes = snapshot.image.allocated_bytes,
       .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
       .copy_offset = snapshot.copy_offset,
-      .flags = kHasStableEpoch | (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
+      .flags = kHasStableEpoch | (has_hints ? kHasHints : 0) |
+               (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
                (has_floor_fields ? kHasFloorFields : 0) |
                (has_damage_fields ? kHasDamageFields : 0) |
                (has_image_fields ? kHasImageFields : 0),
@@ -251,6 +259,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   std::string bytes = EncodeStruct(DescriptorType::kSnapshot, header);
   bytes += ViewBytes(snapshot.stable_epoch);
   if (has_floor_fields) bytes += ViewBytes(FloorFields{snapshot.floor, snapshot.overflow_seq});
+  if (has_hints) bytes += ViewBytes(snapshot.hints);
   bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
   if (has_image_fields) AppendImageFields(snapshot.image, bytes);
   if (has_damage_fields) AppendDamageFields(snapshot, bytes);

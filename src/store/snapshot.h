@@ -37,6 +37,7 @@ struct ReplicaSnapshot {
   // Zero, or above the checkpoint. Records through this seq may exist only in overflow files.
   Seq overflow_seq = 0;
   RangeSet damage;  // See ReplicaState.
+  ReplicaHints hints;
 
   // The gap-free log begins after this seq.
   Seq GetBaseSeq() const { return std::max(checkpoint.seq, floor.seq); }

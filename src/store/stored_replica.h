@@ -74,6 +74,14 @@ enum class DamagePolicy : uint8_t {
   kOmitData,  // It reads no block, damaged or not. The result is only for WriteHoles.
 };
 
+// What the store keeps for a replica's roles. A restart may return an earlier value.
+struct ReplicaHints {
+  Floor complete_prefix;  // P1
+  // When the last scrub ended, or else when the replica was first used, in Unix nanoseconds.
+  int64_t scrub_time = 0;
+  uint64_t scrub_offset = 0;  // Everything below it has been digested since then.
+};
+
 // The durable state of one replica: an image at a checkpoint, and a log above it that may have
 // gaps.
 //
@@ -135,6 +143,11 @@ class StoredReplica {
   virtual Task<Result<Record>> ReadRecord(Epoch epoch, Seq seq) = 0;
   // The checkpoint's request table with every live, durable record applied.
   virtual RequestTable BuildRequestTable() const = 0;
+
+  virtual const ReplicaHints& GetHints() const = 0;
+  // They are durable once a later Start is, and otherwise in the background: after a change of
+  // `scrub_time`, or after some megabytes of records.
+  virtual void SetHints(const ReplicaHints& hints) = 0;
 
   // ---- Checkpoints. They run in the background, and cover at most min(stable, contiguous) seq.
 

@@ -178,6 +178,7 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
       const RangeDigest digest,
       co_await replica.GetStored().ComputeDigest(
           request.range, request.seq, std::min(request.max_read_bytes, kMaxDigestStepBytes)));
+  replica.RecordDigest(digest.range);
   co_return Packet<DigestResponse>{
       .body = {digest.range, digest.crc_digest},
       .payload = Buffer::CopyFrom(ViewBytes(

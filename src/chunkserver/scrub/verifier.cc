@@ -78,30 +78,31 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
 Task<> Verifier::RunScrubs() {
   ShardContext& context = replica_.GetContext();
   const Duration interval = context.options.scrub_interval;
-  // A random phase spreads the work, and keeps the mean rate when primaries move or restart.
-  Duration delay(context.runtime.random() % std::max<int64_t>(interval.count(), 1));
+  const Duration retry_delay =
+      std::clamp<Duration>(interval / 32, kSharedRetryDelay, 10 * kScrubRetryDelay);
+  // The followers need a moment to be in sync.
+  Duration min_delay = std::min(retry_delay, kStallTimeout);
   while (true) {
-    co_await Sleep(context.runtime.clock, delay);
-    const Status status = co_await ScrubOnce();
-    delay = status.ok() ? interval : std::min(interval, 10 * kScrubRetryDelay);
+    co_await Sleep(context.runtime.clock, std::max(replica_.GetScrubDelay(), min_delay));
+    min_delay = retry_delay;
+    if (replica_.GetScrubDelay() > 0s || !IsAvailable(1) || !IsAvailable(2)) continue;
+    for (uint64_t offset = replica_.GetScrubOffset(); !(co_await ScrubOnce(offset)).ok();) {
+      do {
+        co_await Sleep(context.runtime.clock, retry_delay);
+      } while (!IsAvailable(1) || !IsAvailable(2));
+    }
   }
 }
 
-Task<Status> Verifier::ScrubOnce() {
+Task<Status> Verifier::ScrubOnce(uint64_t& offset) {
   ShardContext& context = replica_.GetContext();
   const Semaphore::Permit permit = co_await context.scrubs.Acquire();
-  bool has_failed = false;
-  for (uint64_t offset = 0; offset < kChunkBytes;) {
+  while (offset < kChunkBytes) {
     const Result<Step> step = co_await VerifyStep(offset, kScrubStepBytes);
-    if (step.ok()) {
-      offset = step->next_offset;
-      if (offset < kChunkBytes) co_await context.scrub_rate.Consume(kScrubStepBytes);
-    } else if (has_failed || offset == 0) {
-      co_return step.status();
-    } else {
-      co_await Sleep(context.runtime.clock, kScrubRetryDelay);
-    }
-    has_failed = !step.ok();
+    // The next attempt resumes here. Meanwhile other chunks get the permit.
+    CLEAT_CO_RETURN_IF_ERROR(step);
+    offset = step->next_offset;
+    if (offset < kChunkBytes) co_await context.scrub_rate.Consume(kScrubStepBytes);
   }
   CLEAT_COVER("scrub_finished");
   ++context.metrics.scrub_count;

@@ -55,7 +55,8 @@ class Verifier {
   Task<Semaphore::Permit> HoldCheckpoints();
   Task<Result<Digest>> ComputeDigest(size_t index, ByteRange range, uint64_t max_read_bytes);
   Task<Result<Digests>> ComputeDigests(ByteRange range, uint64_t max_read_bytes);
-  Task<Status> ScrubOnce();
+  // Advances `offset` to the end of the chunk, or to the step that fails.
+  Task<Status> ScrubOnce(uint64_t& offset);
   void RecordDifference(ByteRange range, bool is_unrepaired);
   bool IsAvailable(size_t index) const;
 

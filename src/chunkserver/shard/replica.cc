@@ -1,6 +1,7 @@
 #include "chunkserver/shard/replica.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 
@@ -12,7 +13,41 @@ Replica::Replica(ShardContext& context, ChunkId chunk, std::shared_ptr<StoredRep
       chunk_(chunk),
       stored_(std::move(stored)),
       on_sealed_(std::move(on_sealed)),
-      sealed_epoch_(GetState().sealed_epoch) {}
+      sealed_epoch_(GetState().sealed_epoch) {
+  if (ReplicaHints hints = stored_->GetHints(); hints.scrub_time == 0) {
+    hints.scrub_time = context_.GetWallTime().count();
+    stored_->SetHints(hints);
+  }
+}
+
+void Replica::SetCompletePrefix(Floor prefix) {
+  ReplicaHints hints = stored_->GetHints();
+  hints.complete_prefix = prefix;
+  stored_->SetHints(hints);
+}
+
+Duration Replica::GetScrubDelay() const {
+  const Duration interval = std::max<Duration>(context_.options.scrub_interval, 1ms);
+  const Duration now = context_.GetWallTime();
+  const Duration last_time(stored_->GetHints().scrub_time);
+  if (last_time > now) return {};  // The clock has been set back.
+  // Fibonacci hashing spreads the chunks over the interval.
+  const uint64_t hash = (chunk_.volume.value * 4099 + chunk_.index) * 0x9e3779b97f4a7c15;
+  const auto phase = std::chrono::duration_cast<Duration>(interval * std::ldexp(hash, -64));
+  const Duration since_phase = ((last_time - phase) % interval + interval) % interval;
+  return std::max(interval - since_phase - (now - last_time), Duration());
+}
+
+void Replica::RecordDigest(ByteRange range) {
+  ReplicaHints hints = stored_->GetHints();
+  if (range.offset > hints.scrub_offset) return;
+  hints.scrub_offset = std::max(hints.scrub_offset, range.end());
+  if (range.end() == kChunkBytes) {
+    hints.scrub_offset = 0;
+    hints.scrub_time = context_.GetWallTime().count();
+  }
+  stored_->SetHints(hints);
+}
 
 Status Replica::CheckEpoch(Epoch epoch) const {
   if (epoch == sealed_epoch_) return {};

@@ -43,12 +43,20 @@ class Replica {
   void RaiseStableSeq(Seq seq);
   Seq GetStableSeq() const { return stored_->GetStableSeq(); }
 
-  // The longest prefix that two members are known to hold without a floor (P1). Not durable.
-  Floor GetCompletePrefix() const { return complete_prefix_; }
+  // The longest prefix that two members are known to hold without a floor (P1).
+  Floor GetCompletePrefix() const { return stored_->GetHints().complete_prefix; }
   void RaiseCompletePrefix(Floor prefix) {
-    if (prefix.seq >= complete_prefix_.seq) complete_prefix_ = prefix;
+    if (prefix.seq >= GetCompletePrefix().seq) SetCompletePrefix(prefix);
   }
-  void ForgetCompletePrefix() { complete_prefix_ = {}; }
+  // It is durable with the next start of an epoch.
+  void ForgetCompletePrefix() { SetCompletePrefix({}); }
+
+  // Each chunk is due at a fixed phase of the wall clock, whichever replica is its primary. The
+  // result is zero if no scrub has ended since that phase last passed.
+  Duration GetScrubDelay() const;
+  uint64_t GetScrubOffset() const { return stored_->GetHints().scrub_offset; }
+  // Every replica sees the digests of a scrub, so a later primary can continue it.
+  void RecordDigest(ByteRange range);
 
   // Whether it has released a grant because it needed a copy, and has started no epoch since (P5).
   bool HasDeclinedGrant() const { return has_declined_grant_; }
@@ -88,6 +96,7 @@ class Replica {
   Task<Status> ChangeImage(Callback<Task<Status>(StoredReplica&)> operation);
 
  private:
+  void SetCompletePrefix(Floor prefix);
   static Task<> FinishImageChange(Semaphore::Permit permit, Task<Status> operation,
                                   Promise<Status> result);
 
@@ -97,7 +106,6 @@ class Replica {
   std::shared_ptr<StoredReplica> stored_;
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
-  Floor complete_prefix_;
   LogTrust log_trust_ = LogTrust::kConfirmed;
   bool has_declined_grant_ = false;
   bool can_vote_ = false;

@@ -33,6 +33,10 @@ struct ShardContext {
         scrub_rate(runtime.clock, options.scrub_bytes_per_second) {}
 
   Instant Now() const { return runtime.clock.Now(); }
+  Duration GetWallTime() const {
+    return options.get_wall_time != nullptr ? options.get_wall_time().time_since_epoch()
+                                            : Now().time_since_epoch();
+  }
 
   // See Store::RequestCapacity. A record that is not foreground work leaves room for those that
   // are.

@@ -309,5 +309,27 @@ TEST_P(FloorUpgradeTest, FloorWaitsForTheLastServer) {
   RepairAndCheck();
 }
 
+TEST_F(PartialReplicaTest, RestartedPrimaryOffersAFloor) {
+  StartMembers();
+  MissWrites();
+  primary->machine.LosePower();
+  cluster->StartNode(*primary);
+  ExpectBoundedStall(*current);
+  RepairAndCheck();
+}
+
+TEST_F(PartialReplicaTest, RestartedPrimaryOffersAFloorAboveItsRetainedRecords) {
+  StartMembers({.store = {.log_bytes = 128 * kMiB}});
+  lagging->machine.LosePower();
+  WriteAllCells();
+  is_dropped_too = [this](const NetworkPort&, const Message& sent) {
+    return !has_seen_floor && MatchMessage(sent, kFetch);
+  };
+  primary->machine.LosePower();
+  for (Node* node : {primary, lagging}) cluster->StartNode(*node);
+  ExpectBoundedStall(*current);
+  RepairAndCheck();
+}
+
 }  // namespace
 }  // namespace cleat

@@ -1,0 +1,36 @@
+// The schedule of scrubs.
+
+#include "simulation/scenarios/scenario_test.h"
+
+namespace cleat {
+namespace {
+
+using ScrubTest = ScenarioTest;
+
+// A scrub takes 4 s, and no process lives for that long.
+TEST_F(ScrubTest, ScrubContinuesAcrossPrimaryChanges) {
+  constexpr size_t kCellCount = 16;
+  constexpr uint64_t kCellBytes = 256 * kKiB;
+  StartCluster({.shard = {.scrub_interval = 20s, .scrub_bytes_per_second = kMiB}}, kCellCount,
+               kCellBytes);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  for (size_t cell = 0; cell < kCellCount; ++cell) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 1}))));
+  }
+  const std::string contents = cluster->RunTask(writer.ReadAll())->back();
+  const std::string last_block = contents.substr(contents.size() - kBlockBytes);
+  simulation.RunFor(1s);
+  SimulatedDrive& drive = FindBackups()[0]->machine.GetDrive();
+  ASSERT_EQ(CorruptImageBlocks(drive, last_block), 1);
+  for (int restart_count = 0; restart_count < 12; ++restart_count) {
+    Node& primary = FindPrimary();
+    primary.machine.CrashProcesses();
+    cluster->StartNode(primary);
+    simulation.RunFor(3s);
+  }
+  // It finds the block only if that has been repaired.
+  EXPECT_EQ(CorruptImageBlocks(drive, last_block), 1);
+}
+
+}  // namespace
+}  // namespace cleat
