@@ -293,7 +293,7 @@ class SeedRun {
         CLEAT_COVER("operator_excused_replaced_disk");
         faults_->has_removed_node = true;
         CLEAT_RETURN_IF_ERROR(cluster_.RunTask(administrator_.RemoveNode(match[1])).status());
-      } else if (lacks_replicas && forced_recoveries_.IsRunning()) {
+      } else if (forced_recoveries_.IsRunning()) {
         // The removals above may have left fewer than the three racks that a recovery needs.
         CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
       } else if (lacks_replicas) {
