@@ -8,7 +8,8 @@
 
 **Fix.** A receiver takes such a mark only over a hole or over damage. Otherwise it refuses the copy, and keeps its data.
 
-Blocks of zeros, and blocks from before the upgrade beside a garbled sector, are [compared since](k169-guessed-checksums.md).
+Blocks of zeros are [compared since](k169-guessed-checksums.md). So are blocks from before the upgrade, by their CRC32C, unless that is the one of
+[self-checking pages](k46-self-checking-pages.md) or occurs twice in its table page. A refused copy was repeated without a delay, and now waits for 500 ms.
 
 **Still open.** Nothing is lost, but in the other cases the chunk is unavailable until the lost disk returns or an operator forces a recovery. No safe rule can serve the block.
 Take a sector that has missed a write. In one history that write changed only a neighbor. In another it changed this block too, and the disk dropped the block's write with the sector's.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 #include <utility>
 
 #include "base/crc32c.h"
@@ -35,9 +36,23 @@ void TablePage::SalvageEntries(const Sector& damaged, Sector& sector) {
     const uint64_t bit = uint64_t{1} << index;
     const int hole_field_count = (damaged.states[index] == BlockState::kHole) +
                                  (damaged.crcs[index] == 0) + ((damaged.hashed_blocks & bit) == 0);
+    if (damaged.states[index] == BlockState::kDamaged && hole_field_count > 0) continue;
     sector.crcs[index] = hole_field_count >= 2 ? 0 : damaged.crcs[index];
+    sector.hashed_blocks |= bit;
   }
-  sector.hashed_blocks = UINT64_MAX;
+  sector.lost_entries = UINT64_MAX;
+}
+
+// At this length, CRC32C tells one flipped bit from up to four others.
+bool TablePage::CorrectFlippedBit(Sector& sector) {
+  for (std::byte& byte : std::as_writable_bytes(std::span(&sector, 1))) {
+    for (int bit = 0; bit < 8; ++bit) {
+      byte ^= std::byte{1} << bit;
+      if (sector.crc == ComputeSectorCrc(sector)) return true;
+      byte ^= std::byte{1} << bit;
+    }
+  }
+  return false;
 }
 
 void TablePage::MarkAllDamaged() {
@@ -67,16 +82,21 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
     }
     CLEAT_COVER("store_found_damaged_table_sector");
     had_damaged_sector_ = true;
-    const Sector damaged = std::exchange(sector, {});
-    if (damaged.crc != ComputeSectorCrc(damaged) &&
-        (damaged.image_id == GetImageFileId(image_id) ||
-         (damaged.version == kStoreFormatVersion && damaged.sector_index == sector_index - 1))) {
-      SalvageEntries(damaged, sector);
-    }
+    Sector damaged = std::exchange(sector, {});
     sector.states.fill(BlockState::kDamaged);
     sector.seqs.fill(std::numeric_limits<Seq>::max());
     // Beside a sector that has missed a write, the slots may have missed it too.
-    if (!is_own) sector.lost_entries = UINT64_MAX;
+    const bool is_garbled =
+        damaged.crc != ComputeSectorCrc(damaged) &&
+        (damaged.image_id == GetImageFileId(image_id) ||
+         (damaged.version == kStoreFormatVersion && damaged.sector_index == sector_index - 1));
+    if (!is_garbled) continue;
+    if (!CorrectFlippedBit(damaged)) {
+      SalvageEntries(damaged, sector);
+    } else if (static_cast<PageGeneration>(damaged.generation - generation) <= kMaxGenerationLead) {
+      SalvageEntries(damaged, sector);
+      sector.lost_entries = damaged.lost_entries | ~damaged.hashed_blocks;
+    }
   }
   return {};
 }

@@ -59,17 +59,14 @@ struct BlockChecksum {
   bool has_hash = false;  // Logs before version 4 had images with the CRC32C alone.
 };
 
-// What a damaged block's entry and its slot say about the value of its BlockChecksum, with the
-// hash. A copy that matches either is good. One that does not is outdated only if they agree.
-struct ChecksumCandidates {
-  bool IsVerified() const { return entry_value == slot_value; }
-  bool Matches(std::string_view block, uint64_t offset) const {
-    return BlockChecksum{entry_value, true}.Matches(block, offset) ||
-           BlockChecksum{slot_value, true}.Matches(block, offset);
-  }
+// The checksum in a damaged block's entry. A copy that matches it is good.
+struct ExpectedChecksum {
+  BlockChecksum GetChecksum() const { return {value, has_hash != 0}; }
 
-  uint32_t entry_value = 0;
-  uint32_t slot_value = 0;
+  uint32_t value = 0;
+  uint16_t has_hash = 1;
+  // The entry is intact, so a copy that does not match is outdated.
+  uint16_t is_verified = 1;
 };
 
 // One page of the table. Each sector has its own checksum, so a torn write leaves every block's
@@ -129,6 +126,8 @@ class TablePage {
   static_assert(sizeof(Sector) == kSectorBytes);
 
   static uint32_t ComputeSectorCrc(const Sector& sector);
+  // Returns whether one flipped bit explains the wrong checksum. Otherwise it changes nothing.
+  static bool CorrectFlippedBit(Sector& sector);
   // See HasLostEntry.
   static void SalvageEntries(const Sector& damaged, Sector& sector);
   static size_t GetIndex(uint64_t offset) { return offset / kBlockBytes % kBlocksPerTableSector; }

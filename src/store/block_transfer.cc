@@ -21,7 +21,7 @@ enum class RunType : uint32_t {
   kHole = 0,
   kData = 1,
   kDamaged = 2,
-  kDamagedWithChecksum = 3,  // One block. Its data is a ChecksumCandidates.
+  kDamagedWithChecksum = 3,  // One block. Its data is an ExpectedChecksum.
 };
 
 // ImageBlocks::encoded is this, a TransferRun for each run, and then the runs' data.
@@ -33,7 +33,7 @@ struct TransferHeader {
 
 struct TransferRun {
   uint64_t GetDataBytes() const {
-    if (type == RunType::kDamagedWithChecksum) return sizeof(ChecksumCandidates);
+    if (type == RunType::kDamagedWithChecksum) return sizeof(ExpectedChecksum);
     return type == RunType::kData ? range.length : 0;
   }
 
@@ -124,7 +124,7 @@ void EncodeRuns(ImageBlocks& blocks, const std::vector<TransferRun>& runs, uint3
 // own.
 Task<> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
                         const std::vector<TransferRun>& runs, std::string_view data) {
-  std::map<uint64_t, Task<std::optional<ChecksumCandidates>>> checksums;  // By offset.
+  std::map<uint64_t, Task<std::optional<ExpectedChecksum>>> checksums;  // By offset.
   for (const ByteRange range : exported.damage.GetRanges()) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
       checksums.emplace(offset, view.FindExpectedChecksum(offset));
@@ -293,7 +293,7 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
     std::string_view run_data = runs.back().data.view();
     if (ComputeCrc32c(run_data) != run->data_crc) co_return malformed;
     if (run->type == RunType::kDamagedWithChecksum) {
-      runs.back().expected_checksum = ConsumeStruct<ChecksumCandidates>(run_data);
+      runs.back().expected_checksum = ConsumeStruct<ExpectedChecksum>(run_data);
     }
     data_offset = data.end();
     if (data_offset < slice_end) continue;
@@ -324,8 +324,8 @@ Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& upd
       if (!run.has_data) return update.DiscardBlocks(run.range, run.seq);
       if (run.is_damaged) {
         BlockChecksum checksum;
-        if (run.expected_checksum && run.expected_checksum->IsVerified()) {
-          checksum = {run.expected_checksum->entry_value, /*has_hash=*/true};
+        if (run.expected_checksum && run.expected_checksum->is_verified != 0) {
+          checksum = run.expected_checksum->GetChecksum();
         }
         return update.MarkDamaged(run.range, checksum, run.seq);
       }

@@ -36,7 +36,7 @@ struct ImportedRun : BlockRun {
   Buffer data;
   bool is_damaged = false;  // If so, `has_data` is set and `data` has no blocks.
   // Set only for a single damaged block. A local copy that matches it is good.
-  std::optional<ChecksumCandidates> expected_checksum;
+  std::optional<ExpectedChecksum> expected_checksum;
 };
 
 // Validates what ExportBlocks returned on another machine.

@@ -217,7 +217,7 @@ std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange rang
   return blocks;
 }
 
-Task<std::optional<ChecksumCandidates>> ChunkView::FindExpectedChecksum(uint64_t offset) const {
+Task<std::optional<ExpectedChecksum>> ChunkView::FindExpectedChecksum(uint64_t offset) const {
   if (!overlay_.FindAll({offset, kBlockBytes}).empty()) co_return std::nullopt;
   co_return co_await image_.FindExpectedChecksum(offset);
 }

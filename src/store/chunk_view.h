@@ -54,7 +54,7 @@ class ChunkView {
   std::optional<ChecksummedBlocks> FindChecksummedBlocks(ByteRange range) const;
 
   // As Image::FindExpectedChecksum. Returns nothing for a block that the overlay changes.
-  Task<std::optional<ChecksumCandidates>> FindExpectedChecksum(uint64_t offset) const;
+  Task<std::optional<ExpectedChecksum>> FindExpectedChecksum(uint64_t offset) const;
 
   struct Scan {
     ByteRange range;  // What was examined.

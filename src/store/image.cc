@@ -1,7 +1,6 @@
 #include "store/image.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <limits>
 
@@ -30,6 +29,17 @@ Task<Result<VerifiedBytes>> Concatenate(ReadTasks reads, uint64_t total_bytes) {
     whole.has_read_error |= part.has_read_error;
   }
   co_return whole;
+}
+
+// Whether `crc` tells the versions of a block apart. Blocks that contain their own CRC32C can share
+// one, whatever else they hold.
+bool IsDistinctiveCrc(const TablePage& table, uint32_t crc) {
+  constexpr uint32_t kCrc32cResidue = 0x48674bc7;
+  size_t block_count = 0;
+  for (uint64_t offset = 0; offset < kTablePageSpanBytes; offset += kBlockBytes) {
+    if (table.GetChecksum(offset).value == crc) ++block_count;
+  }
+  return block_count == 1 && crc != 0 && crc != UINT32_MAX && crc != kCrc32cResidue;
 }
 
 VerifiedBytes MakeUnreadableBytes(ByteRange range) {
@@ -289,36 +299,35 @@ Task<Result<VerifiedBytes>> Image::ReadAndVerify(ByteRange range, BlockState slo
   co_return result;
 }
 
-Task<std::optional<ChecksumCandidates>> Image::FindExpectedChecksum(uint64_t offset) {
+Task<std::optional<ExpectedChecksum>> Image::FindExpectedChecksum(uint64_t offset) {
   if (!IsMapped(offset / kTablePageSpanBytes)) co_return std::nullopt;
   const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
   if (page.ok() && !(*page)->table.HasLostEntry(offset)) {
     const BlockChecksum checksum = (*page)->table.GetChecksum(offset);
-    if (!checksum.has_hash) co_return std::nullopt;
-    co_return ChecksumCandidates{checksum.value, checksum.value};
+    if (!checksum.has_hash && !IsDistinctiveCrc((*page)->table, checksum.value))
+      co_return std::nullopt;
+    co_return ExpectedChecksum{checksum.value, checksum.has_hash};
   }
   const BlockChecksum entry = page.ok() ? (*page)->table.GetChecksum(offset) : BlockChecksum();
+  // The slot alone proves nothing, since it may have missed a write.
+  if (!entry.has_hash) co_return std::nullopt;
+  const ExpectedChecksum unverified{.value = entry.value, .is_verified = 0};
   // A slot that a block has left is punched out.
   Buffer block = AllocateZeros(kBlockBytes);
   size_t used_slot_count = 0;
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
     const Result<Buffer> bytes = co_await ReadFile({GetFileOffset(offset, slot), kBlockBytes});
-    if (!bytes.ok()) co_return ChecksumCandidates{entry.value, ~entry.value};
+    if (!bytes.ok()) co_return unverified;
     if (bytes->view().find_first_not_of('\0') == std::string_view::npos) continue;
     block = *bytes;
     ++used_slot_count;
   }
   const uint32_t crc = ComputeCrc32c(block.view());
   const uint32_t value = BlockChecksum::Compute(block.view(), crc, offset).value;
-  // The entry may have a flipped bit, or be that of a hole or of an earlier release.
-  if (entry.has_hash &&
-      (std::popcount(entry.value ^ value) <= 1 || (entry.value == 0 && used_slot_count == 0) ||
-       (entry.value == crc && used_slot_count <= 1))) {
-    co_return ChecksumCandidates{value, value};
-  }
-  // Zeros alone prove nothing, since the data may be lost too.
-  const uint32_t slot_value = used_slot_count == 1 ? value : ~entry.value;
-  co_return ChecksumCandidates{entry.has_hash ? entry.value : ~slot_value, slot_value};
+  // The entry may be that of a hole or of an earlier release.
+  const bool is_verified = entry.value == value || (entry.value == 0 && used_slot_count == 0) ||
+                           (entry.value == crc && IsDistinctiveCrc((*page)->table, crc));
+  co_return is_verified ? ExpectedChecksum{value} : unverified;
 }
 
 Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {

@@ -116,7 +116,7 @@ class Image {
   // or none did. Reads at most one table page. An unreadable one counts as changed data.
   Task<Result<BlockRun>> FindRun(ByteRange range, Seq changed_after);
   // For a block that Read reports as corrupt: returns what is known about a good copy.
-  Task<std::optional<ChecksumCandidates>> FindExpectedChecksum(uint64_t offset);
+  Task<std::optional<ExpectedChecksum>> FindExpectedChecksum(uint64_t offset);
   // Reads from disk the table pages of the span `range`, except those that are pinned. All reads
   // are concurrent. The pages that could be read stay cached while the result exists.
   Task<TablePages> ReloadTablePages(ByteRange range);

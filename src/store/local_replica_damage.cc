@@ -89,9 +89,10 @@ Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap
 
 // The checksum alone decides, so a record may be used even if a later epoch has voided it.
 Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& records) {
+  const BlockChecksum checksum = run.expected_checksum->GetChecksum();
+  const bool is_verified = run.expected_checksum->is_verified != 0;
   if (Buffer zeros = AllocateZeros(kBlockBytes);
-      run.expected_checksum->IsVerified() &&
-      run.expected_checksum->Matches(zeros.view(), run.range.offset)) {
+      is_verified && checksum.Matches(zeros.view(), run.range.offset)) {
     run.data = std::move(zeros);
     run.is_damaged = false;
     co_return Status();
@@ -105,15 +106,14 @@ Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& 
       failure = {StatusCode::kUnavailable, "the block at offset {} is unreadable",
                  run.range.offset};
     } else if (block->corrupt_ranges.empty() &&
-               run.expected_checksum->Matches(block->bytes.view(), run.range.offset)) {
+               checksum.Matches(block->bytes.view(), run.range.offset)) {
       CLEAT_COVER("store_kept_good_copy_of_damaged_block");
       run.data = block->bytes;
       run.is_damaged = false;
       co_return Status();
     }
   }
-  if (!run.expected_checksum->IsVerified())
-    co_return co_await CheckHasNoIntactData(run.range, records);
+  if (!is_verified) co_return co_await CheckHasNoIntactData(run.range, records);
   co_return failure.ok() || scan_errors_.AddError(context_.images.clock.Now()) ? Status() : failure;
 }
 

@@ -16,6 +16,9 @@ constexpr int kHoleSearchPauseFactor = 8;
 Task<Status> ImageCopier::CopyImage() {
   is_copying_ = true;
   const absl::Cleanup finish = [this] { is_copying_ = false; };
+  if (std::exchange(was_write_refused_, false)) {
+    co_await Sleep(replica_.GetContext().runtime.clock, kDiskRetryDelay);
+  }
   Status status(StatusCode::kUnavailable, "no replica can be the source of a copy");
   Status damage;
   for (const SyncSource& source : session_.ListSources()) {
@@ -118,8 +121,10 @@ Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps) {
       permits.push_back(std::move(steps.front().permit));
     }
     if (batch.size() > 1) CLEAT_COVER("copy_steps_batched");
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
-        [&](StoredReplica& stored) { return stored.WriteImageBatch(std::move(batch)); }));
+    const Status status = co_await replica_.ChangeImage(
+        [&](StoredReplica& stored) { return stored.WriteImageBatch(std::move(batch)); });
+    was_write_refused_ = status.code() == StatusCode::kUnavailable;
+    CLEAT_CO_RETURN_IF_ERROR(status);
     session_.RecordStep();
   }
   co_return Status();

@@ -33,7 +33,8 @@ class ImageCopier {
   SyncSession& session_;
   Replica& replica_;
   bool is_copying_ = false;
-  Seq copied_holes_seq_ = 0;  // CopyHoles has covered the discards through this seq.
+  bool was_write_refused_ = false;  // The same blocks would probably be refused again.
+  Seq copied_holes_seq_ = 0;        // CopyHoles has covered the discards through this seq.
   Instant next_hole_copy_time_ = Instant::min();
 };
 

@@ -417,6 +417,25 @@ TEST_F(GarbledSectorTest, LaggingMemberKeepsBlockThatIsDamagedWithItsSector) {
   EXPECT_TRUE(IsOk(ReadCell(kDamagedCell)));
 }
 
+TEST_F(DamageTest, SlotThatMissedAWriteDoesNotConfirmAnOutdatedCopy) {
+  const uint64_t index =
+      GetFileOffset(kDamagedCell * kCellBytes, BlockState::kPrimarySlot) / kBlockBytes;
+  StartWithWriter(MakeSmallLogOptions());
+  WriteCells();
+  second_backup_->machine.LosePower();
+  SimulatedDrive& drive = primary_->machine.GetDrive();
+  const FileBlock old_block = drive.FindFile(FindImageName(*primary_))->GetBlock(index);
+  ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+  FillLogs();
+  primary_->machine.LosePower();
+  WipeNode(*first_backup_);
+  drive.FindFile(FindImageName(*primary_))->SetBlock(index, old_block, /*durable=*/true);
+  drive.CorruptByte(FindImageName(*primary_), 300);
+  StartNodes({primary_, first_backup_, second_backup_});
+  volume->may_have_bit_rot = true;
+  EXPECT_EQ(ReadCell(kDamagedCell).code(), StatusCode::kCorruptData);
+}
+
 TEST_F(GarbledSectorTest, LaggingMemberKeepsHoles) {
   StartWithWriter(MakeSmallLogOptions());
   ASSERT_TRUE(IsOk(WriteCell(1)));
