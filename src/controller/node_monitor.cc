@@ -58,6 +58,7 @@ void NodeMonitor::Tick() {
     RepeatLostRemoval(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
     if (IsDiskReplacementComplete(*node)) EstablishDisk(*node);
+    if (node->record.location().path().empty()) StoreLocation(*node);
   }
   UpdateAbsence(now);
   UpdateSlowness(now);
@@ -195,6 +196,18 @@ void NodeMonitor::RepeatLostRemoval(NodeState& node) {
   spdlog::info("node {} was removed after the backup: removing it again", node.record.name());
   proto::NodeRecord record = node.record;
   record.set_state(proto::NodeRecord::REMOVING);
+  std::ignore = context_.writer.WriteNode(std::move(record));
+}
+
+// For a node that has registered with a leader of an earlier release.
+void NodeMonitor::StoreLocation(NodeState& node) {
+  const proto::DirectoryLocation& location = node.session.location;
+  if (location.path().empty() || location.ByteSizeLong() > kMaxLocationBytes ||
+      context_.writer.HasPendingWrite(node.id)) {
+    return;
+  }
+  proto::NodeRecord record = node.record;
+  *record.mutable_location() = location;
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 

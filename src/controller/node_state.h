@@ -32,6 +32,7 @@ struct NodeSession {
   uint64_t first_unconfirmed_sequence = 0;
   Instant first_unconfirmed_at;
   uint64_t reported_version = 0;  // The assignment version that its last report reflects.
+  proto::DirectoryLocation location;
   bool has_complete_report = false;
   bool is_notified = false;          // It was asked for a heartbeat that has not arrived yet.
   std::optional<bool> is_reachable;  // By other nodes. See PeerProber.

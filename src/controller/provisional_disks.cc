@@ -59,6 +59,7 @@ proto::DiskState ClassifyDisk(const ClusterState& state, const NodeState& node,
   const DiskId id{request.identity().disk_id()};
   const proto::DiskState current_state = node.record.disk_state();
   if (id == node.GetDisk() && current_state != proto::DISK_LACKS_MOUNT) return current_state;
+  if (LacksMount(node.record.location(), request.location())) return proto::DISK_LACKS_MOUNT;
   const proto::DiskRecord* former_disk = FindFormerDisk(node, id);
   // A directory that has registered before is the node's own, even if a restored record lacks it.
   if (id != node.GetDisk() && former_disk == nullptr &&
@@ -66,7 +67,6 @@ proto::DiskState ClassifyDisk(const ClusterState& state, const NodeState& node,
        (request.erased_disk_id() != 0 && current_state == proto::DISK_ESTABLISHED))) {
     return proto::DISK_ESTABLISHED;
   }
-  if (LacksMount(node.record.location(), request.location())) return proto::DISK_LACKS_MOUNT;
   if (former_disk != nullptr && former_disk->state() != proto::DISK_LACKS_MOUNT) {
     return former_disk->state();
   }

@@ -7,6 +7,8 @@
 
 namespace cleat {
 
+inline constexpr size_t kMaxLocationBytes = 16 * kKiB;  // Of an encoded DirectoryLocation.
+
 // Returns NodeRecord::disk_state as it is once `request` is stored.
 proto::DiskState ClassifyDisk(const ClusterState& state, const NodeState& node,
                               const proto::RegisterRequest& request);

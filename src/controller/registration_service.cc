@@ -19,7 +19,6 @@ namespace cleat {
 namespace {
 
 constexpr size_t kMaxAddressBytes = 300;
-constexpr size_t kMaxLocationBytes = 16 * kKiB;
 // A new leader has heard from every running node, and so from the witnesses, by then.
 constexpr Duration kWitnessDelay = 1200ms;
 

@@ -19,15 +19,16 @@ bool AreAllReplicasReported(const LeaderContext& context) {
          std::ranges::none_of(state.GetNodes(), has_truncated_list);
 }
 
-// Whether a disk that was in use after the backup has not reported, so that a chunk without any
-// replica may have been lost.
-bool IsAnyDiskMissing(const ClusterState& state) {
+// Whether two disks that were in use after the backup have not reported, so that a chunk without
+// any replica may have had writes.
+bool IsQuorumMissing(const ClusterState& state) {
   const uint64_t backup_version = state.cluster.record.backup_version();
-  return std::ranges::any_of(state.GetNodes(), [&](const NodeState* node) {
+  const size_t missing_count = std::ranges::count_if(state.GetNodes(), [&](const NodeState* node) {
     if (node->IsRemoved() && node->record.version() <= backup_version) return false;
     return !HasReportedReplicas(state, *node) ||
            node->session.stats.disk_replacement_version() >= backup_version;
   });
+  return missing_count >= kQuorumSize;
 }
 
 }  // namespace
@@ -93,7 +94,7 @@ proto::VolumeRecord RestoredVolumes::CorrectSize(proto::VolumeRecord record,
   record.set_size_bytes(is_adopted ? reported_bytes : chunk_count * kChunkBytes);
   // Otherwise the chunks that no node has reported were never created, and are created now.
   // So are those of a size that was only announced.
-  if (is_adopted && IsAnyDiskMissing(state)) {
+  if (is_adopted && IsQuorumMissing(state)) {
     const uint64_t stored_bytes = state.reported_stored_sizes[{record.volume_id()}];
     chunk_count = std::clamp(GetChunkCount(stored_bytes), chunk_count, reported_chunk_count);
   }
