@@ -592,3 +592,43 @@ def test_restore_hangs_on_damaged_unacknowledged_record():
     status, data = Volume(timeout_s=60).read_range(0, len(expected))
     summary = f"expected the write that is intact on all three disks; got '{status[:110]}'"
     check_outcome(status == "ok" and data == expected, summary)
+
+
+def test_small_write_strands_last_good_copy():
+    """K183: one member has missed a block, one has it damaged, and the third runs on an empty
+    directory while 512 bytes are written into that block. Control: into the next block."""
+    cluster = start_cluster("--controllers", "1")
+    damaged, unmounted, lagging = CHUNKSERVERS
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, expected = Volume(is_writer=True, timeout_s=60), bytearray(os.urandom(16 * KIB))
+
+    def fill_logs():
+        for index in range(100):
+            volume.write_checked(GIB + index % 8 * MIB, os.urandom(MIB))
+
+    cluster.stop_node(lagging)
+    volume.write_checked(0, bytes(expected))
+    fill_logs()
+    cluster.stop_node(unmounted)
+    corrupt_block(cluster, damaged, 0)
+    directory = cluster.get_data_directory(unmounted)
+    saved_directory = directory.rename(directory.with_name("saved"))
+    cluster.try_start_nodes([unmounted, lagging])
+    fill_logs()
+    assert poll_until(lambda: lagging in cluster.list_chunks()[0]["in_sync"], 60)
+    offset, sector = BLOCK_SIZE if IS_CONTROL else 0, os.urandom(512)
+    write_status = volume.write_range(offset, sector)
+    if write_status == "ok":
+        expected[offset:offset + len(sector)] = sector
+    else:
+        assert not IS_CONTROL and "must cover that whole block" in write_status, write_status
+    fill_logs()
+    cluster.stop_node(unmounted)
+    shutil.rmtree(directory)
+    saved_directory.rename(directory)
+    cluster.try_start_node(unmounted)
+    poll_until(cluster.is_healthy, 60)
+    status, data = volume.read_range(0, len(expected))
+    summary = f"expected each acknowledged write; got '{status[:90]}' after '{write_status[:40]}'"
+    check_outcome(status == "ok" and data == expected, summary)

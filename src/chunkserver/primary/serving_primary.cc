@@ -176,6 +176,7 @@ Status ServingPrimary::CheckAdmission(Record& record) {
   if (header.type == RecordType::kWrite && !record.may_use_reserve) {
     CLEAT_RETURN_IF_ERROR(CheckSpace(header.chunk));
   }
+  CLEAT_RETURN_IF_ERROR(verifier_.CheckPartialBlocks(header.range));
   if (CLEAT_MUTATION("schedule_waits_for_slowest") && group_.GetRetainedSeq() + 64 < GetLastSeq()) {
     return Status(StatusCode::kUnavailable);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "base/tuning.h"
@@ -37,6 +38,9 @@ class Verifier {
   // Repairs the first damaged blocks of the local replica in `range`. Fails with kCorruptData if no
   // replica has a good copy, and with kNotFound if only one that is not in sync may have.
   Task<Status> RepairLocal(ByteRange range);
+  // A checkpoint cannot apply a change to part of a damaged block (V3). While a missing member may
+  // have the rest, such a change fails with kUnavailable, or with kCorruptData if that one is lost.
+  Status CheckPartialBlocks(ByteRange range);
   // Repairs the damage that the replicas know of, in the background, until none is left (V2).
   void ScheduleRepairs();
   // `voter_index` is into ReplicaGroup::GetVoters.
@@ -63,6 +67,7 @@ class Verifier {
   // In verifier_repairs.cc.
   bool HasKnownDamage(size_t index) const;
   Task<> RunRepairs();
+  Task<Status> RepairBlockForWrite(uint64_t offset);
   Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
   Task<Status> RepairKnownDamage(size_t index);
   // Examines the beginning of `range` and removes it from `range`, and repairs its damaged blocks.
@@ -98,6 +103,11 @@ class Verifier {
   std::array<bool, kReplicaCount> has_failed_repair_{};
   std::optional<uint64_t> exhausted_discovery_count_;
   Task<> repairs_;
+  struct BlockRepair {
+    Task<Status> task;
+    Instant request_time;  // When a write last needed it.
+  };
+  std::map<uint64_t, BlockRepair> block_repairs_;  // Of CheckPartialBlocks, by offset.
 };
 
 template <typename Request, typename Body>
