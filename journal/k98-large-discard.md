@@ -6,7 +6,9 @@
 
 **Cause.** The checkpoint punched the range with one `fallocate`, which holds the inode's lock, on all three replicas at once.
 
-**Fix.** A punch covers about 8,192 allocated blocks at most, and the next one starts after it has ended. On XFS the longest stall was then 0.34 s, on a busy machine.
+**Fix.** A punch covers about 8,192 allocated blocks at most, and the next one starts after it has ended. On XFS reads then waited for at most 0.34 s, and no epoch ended.
+
+**Still open.** In three of four runs on an overloaded machine, writes to that chunk waited for 1.1 to 2.0 s. The checkpoint frees no log space until its last punch has ended.
 
 **Cost.** The discard of a full chunk takes 320 round trips to the disk in its checkpoint, instead of one.
 
