@@ -131,6 +131,16 @@ Task<bool> WriteQueue::IsFull(ByteRange range) {
   co_return false;
 }
 
+Task<> WriteQueue::FindFullChunks() {
+  std::vector<Task<>> checks(AlignUp(volume_.GetSizeBytes(), kChunkBytes) / kChunkBytes);
+  for (size_t index = 0; index < checks.size(); ++index) checks[index] = RecordChunkIfFull(index);
+  for (const Task<>& check : checks) co_await check;
+}
+
+Task<> WriteQueue::RecordChunkIfFull(uint64_t chunk_index) {
+  if (co_await volume_.IsChunkFull(chunk_index)) full_chunk_indexes_.insert(chunk_index);
+}
+
 template <typename Predicate>
 Task<Status> WriteQueue::WaitForMatching(Predicate matches) {
   std::vector<Task<>> completions;

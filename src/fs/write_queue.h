@@ -55,6 +55,8 @@ class WriteQueue {
 
   // Whether a write to a chunk that overlaps `range` has lacked space, and the chunk is still full.
   Task<bool> IsFull(ByteRange range);
+  // Treats each chunk that is full now as one that has lacked space.
+  Task<> FindFullChunks();
   bool HasLackedSpace() const { return !full_chunk_indexes_.empty(); }
 
   const Status& GetFailure() const { return failure_; }
@@ -72,6 +74,7 @@ class WriteQueue {
   using RequestList = std::list<Request>;
 
   Task<> RunDeferredDiscard(RequestList::iterator discard);
+  Task<> RecordChunkIfFull(uint64_t chunk_index);
   Task<> RunUnusedRangeDiscard(ByteRange range);
   // These discard the range if `data` is empty.
   Task<> RunRequest(RequestList::iterator request, Buffer data, WriteOptions options);

@@ -80,6 +80,8 @@ class Writer final : public FileSystem {
   Task<Errno> SyncWithTimes(InodeNumber number);
   // Waits for every earlier change.
   Task<Status> SyncAll();
+  // Call before the first write, or each new writer would use more of a full cluster's reserve.
+  Task<> FindFullChunks() { return queue_.FindFullChunks(); }
   // Returns to the cluster whatever it stores in free space, as after a crash between a truncation
   // and its discards. Runs beside other operations, one request at a time and with pauses. It may
   // be cancelled.

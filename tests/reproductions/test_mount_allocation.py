@@ -185,6 +185,28 @@ def test_deep_aio_queue_hangs_full_mount(variant):
     check_outcome(has_fio_ended and has_recovered, summary)
 
 
+def test_remounts_exhaust_reserve():
+    """K191: on a full cluster, a job repeatedly mounts, copies until ENOSPC and unmounts. Control:
+    it keeps one mount."""
+    cluster = start_cluster("--log-size", "128MiB")
+    for name in CHUNKSERVERS:
+        restart_on_disk(cluster, name, 400)
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "data")
+    copied_sizes = []
+    for index in range(3):
+        result = run_program("dd", "if=/dev/urandom", f"of={path}/{index}", "bs=1M", check=False)
+        assert "No space left" in result.stderr, result.stderr
+        copied_sizes.append((path / str(index)).stat().st_size)
+        run_program("sync", "-f", path)
+        if not IS_CONTROL:
+            run_program("umount", path)
+            assert mount.wait(40) == 0
+            path, mount = start_mount(cluster, "data")
+    summary = f"expected no copy after the first to use the reserve, got {copied_sizes} bytes"
+    check_outcome(not any(copied_sizes[1:]), summary)
+
+
 def get_stored_mib(cluster):
     return int(
         run_program(

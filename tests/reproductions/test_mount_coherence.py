@@ -268,6 +268,76 @@ def test_reader_resolves_old_parent():
     check_outcome(result != "old", summary)
 
 
+STAT_SOURCE = """
+import os, sys
+while True:
+    for path in sys.argv[1:]:
+        os.path.exists(path)
+"""
+
+
+PERMISSION_SOURCE = """
+import os, sys
+os.chdir(sys.argv[2])
+descriptor, wrong_count = os.open(sys.argv[1], os.O_RDONLY), 0
+os.fchown(descriptor, 65534, 65534)
+os.setgid(65534); os.setuid(65534)
+for is_allowed in [True, False] * 300:
+    os.fchmod(descriptor, 0o700 if is_allowed else 0)
+    os.fsync(descriptor)
+    wrong_count += os.access(sys.argv[3], os.R_OK) != is_allowed
+print(wrong_count)
+"""
+
+
+@pytest.mark.parametrize("variant", ["root", "directory", "file"])
+def test_reader_checks_stale_permissions(variant):
+    """K190: the writer changes and syncs a mode, and a reader tests its access while others
+    call stat. Control: no other processes."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    (writer_path / "directory").mkdir()
+    write_and_sync(writer_path / "file", b"row")
+    name = "." if variant == "root" else variant
+    for _ in range(0 if IS_CONTROL else 3):
+        start_python(STAT_SOURCE, reader_path / name)
+    arguments = (reader_path, name) if variant == "file" else (reader_path / name, ".")
+    wrong_count = int(start_python(PERMISSION_SOURCE, writer_path / name, *arguments).stdout.read())
+    check_outcome(wrong_count == 0, f"expected no wrong result in 600 changes, got {wrong_count}")
+
+
+def test_reader_resolves_old_parent_beside_lookup():
+    """K190: the writer moves a directory, and a reader opens `../label` from it while other
+    processes look up its paths. Control: they look up the parents."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    parents, results = ["first", "second"], []
+    for parent in parents:
+        (writer_path / parent).mkdir()
+        (writer_path / parent / "label").write_text(parent)
+    (writer_path / "first/batch").mkdir()
+    writer_directory = os.open(writer_path / "first/batch", os.O_RDONLY)
+    os.fsync(writer_directory)
+    directory = os.open(reader_path / "first/batch", os.O_RDONLY)
+    for _ in range(3):
+        start_python(
+            STAT_SOURCE, *(reader_path / name / ("" if IS_CONTROL else "batch") for name in parents)
+        )
+    for _ in range(1000):
+        parents.reverse()
+        os.rename(writer_path / parents[1] / "batch", writer_path / parents[0] / "batch")
+        os.fsync(writer_directory)
+        with contextlib.suppress(OSError):
+            with open(os.open("../label", os.O_RDONLY, dir_fd=directory)) as file:
+                results.append(file.read() == parents[0])
+    summary = f"expected no old parent in {len(results)} opens, got {results.count(False)}"
+    check_outcome(all(results), summary)
+
+
 VECTORED_WRITE_SOURCE = """
 import os, sys
 descriptor, buffer_count = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC), int(sys.argv[2])

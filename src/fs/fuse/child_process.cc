@@ -10,24 +10,14 @@
 namespace cleat::cleatfs {
 namespace {
 
-Task<> WaitUntilReadable(IoThread& thread, int descriptor) {
-  co_await thread.WaitForDescriptor(descriptor, POLLIN);
-}
-
-Task<bool> WaitForSuccess(IoThread& thread, pid_t process_id, UniqueFd process, Duration timeout) {
-  const Task<> exit = WaitUntilReadable(thread, process.get());
-  if (!co_await WaitWithTimeout(thread.GetRuntime().clock, exit, timeout))
-    kill(process_id, SIGKILL);
-  co_await exit;
-  int wait_status = -1;
-  waitpid(process_id, &wait_status, 0);
-  co_return wait_status == 0;
+Task<> WaitForExit(IoThread& thread, pid_t process_id, UniqueFd process) {
+  co_await thread.WaitForDescriptor(process.get(), POLLIN);
+  waitpid(process_id, nullptr, 0);
 }
 
 }  // namespace
 
-Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string> words,
-                                       Duration timeout) {
+Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string> words) {
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   pid_t child = 0;
@@ -37,7 +27,7 @@ Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string
   }
   UniqueFd process(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
   if (!process) return Status::FromErrno(errno, "pidfd_open");
-  return ChildProcess{child, WaitForSuccess(thread, child, std::move(process), timeout)};
+  return ChildProcess{child, WaitForExit(thread, child, std::move(process))};
 }
 
 }  // namespace cleat::cleatfs

@@ -11,11 +11,10 @@ namespace cleat::cleatfs {
 // the reply.
 struct ChildProcess {
   pid_t process_id = 0;
-  Task<bool> has_succeeded;  // Completes at the exit.
+  Task<> exit;
 };
 
-// Loop thread only. `words` starts with the program's path. Kills the process after `timeout`.
-Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string> words,
-                                       Duration timeout);
+// Loop thread only. `words` starts with the program's path.
+Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string> words);
 
 }  // namespace cleat::cleatfs

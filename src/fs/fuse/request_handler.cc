@@ -152,6 +152,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   if (writer_ != nullptr && entry.name.ends_with(kSharedMemorySuffix)) {
     cached_inodes_.insert(number);
   }
+  const pid_t thread_id = GetThreadId(request);
   if (file) PrepareOpenFile(number, *file);
   const int result =
       file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
@@ -159,7 +160,8 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   RevokeIfLate(number, timeout);
   if (result != 0 && file) ReleaseHandle(number, file->fh);
   if (result == 0 && writer_ != nullptr) writer_->AddReference(number);
-  if (result == 0 && writer_ == nullptr) size_notifier_.RecordLookup(number, reply.attr);
+  if (result == 0 && writer_ == nullptr)
+    size_notifier_.RecordLookup(entry.directory, entry.name, number, thread_id);
   if (result == 0 && writer_ == nullptr && S_ISDIR(reply.attr.st_mode)) {
     KnownDirectory& known = known_directories_[number];
     known.parent = entry.directory;
@@ -199,7 +201,7 @@ Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number
 Errno RequestHandler::ReplyWithAttributes(fuse_req_t request, InodeNumber number) {
   if (GetMetadata().FindInode(number) == nullptr) return ESTALE;
   const struct stat attributes = MakeStat(GetMetadata(), number);
-  size_notifier_.RecordAttributeReply(number, attributes);
+  if (writer_ == nullptr) size_notifier_.RecordAttributeReply(number, GetThreadId(request));
   const Duration timeout = GetCacheTimeout();
   fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(timeout));
   RevokeIfLate(number, timeout);

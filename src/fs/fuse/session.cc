@@ -148,6 +148,8 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
   }
   Clock& clock = thread.GetRuntime().clock;
   CLEAT_CO_ASSIGN_OR_RETURN(const auto writer, co_await Writer::Open(volume, clock));
+  const Task<> space_check = writer->FindFullChunks();
+  co_await WaitWithTimeout(clock, space_check, kOptionalWorkTimeout);
   Task<> trim = writer->TrimFreeSpace();
   const Status status =
       co_await ServeFileSystem(thread, *writer, writer.get(), std::move(report_ready), stop);

@@ -13,16 +13,20 @@ constexpr Duration kEmptyReadTimeout = 1s;
 constexpr Duration kEmptyReadPollInterval = 1ms;
 // The mount receives no request while too many are active, which may all wait for the reload.
 constexpr Duration kReloadTimeout = 30s;
+constexpr const char* kReloadProgram = "/usr/bin/test";
 // No file has such a name.
 constexpr size_t kReloadNameBytes = kMaxNameBytes + 1;
 
 }  // namespace
 
-void SizeNotifier::RecordLookup(InodeNumber number, const struct stat& attributes) {
-  const Permissions permissions = {attributes.st_mode, attributes.st_uid, attributes.st_gid};
-  ++known_inodes_.try_emplace(number, KnownInode{.permissions = permissions})
+void SizeNotifier::RecordLookup(InodeNumber directory, const std::string& name, InodeNumber number,
+                                pid_t thread_id) {
+  ++known_inodes_.try_emplace(number, KnownInode{.access_state = GetAccessState(number)})
         .first->second.lookup_count;
-  RecordAttributeReply(number, attributes);
+  RecordAttributeReply(number, thread_id);
+  if (!file_system_.GetMetadata().FindInode(number)->IsDirectory()) return;
+  known_inodes_[number].names[directory] = name;
+  if (reload_.number == number) reload_.result.names[directory] = name;
 }
 
 void SizeNotifier::RecordForget(InodeNumber number, uint64_t count) {
@@ -42,19 +46,22 @@ void SizeNotifier::RecordRelease(InodeNumber number) {
   if (count != handle_counts_.end() && --count->second == 0) handle_counts_.erase(count);
 }
 
-void SizeNotifier::RecordAttributeReply(InodeNumber number, const struct stat& attributes) {
-  const auto add_reply = [&attributes](KnownInode& known) {
-    known.min_size_bytes = std::min<uint64_t>(known.min_size_bytes, attributes.st_size);
-    known.max_size_bytes = std::max<uint64_t>(known.max_size_bytes, attributes.st_size);
-    if (known.permissions !=
-        Permissions{attributes.st_mode, attributes.st_uid, attributes.st_gid}) {
-      known.permissions.reset();
-    }
+void SizeNotifier::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
+  const uint64_t size_bytes = file_system_.GetMetadata().FindInode(number)->attributes.size_bytes;
+  const AccessState access_state = GetAccessState(number);
+  if (number == kRootInode)
+    known_inodes_.try_emplace(number, KnownInode{.lookup_count = 1, .access_state = access_state});
+  const auto add_reply = [&](KnownInode& known) {
+    known.min_size_bytes = std::min(known.min_size_bytes, size_bytes);
+    known.max_size_bytes = std::max(known.max_size_bytes, size_bytes);
+    if (known.access_state != access_state) known.access_state.reset();
   };
   if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
     add_reply(known->second);
   }
-  if (reload_.number == number) add_reply(reload_.result);
+  if (reload_.number != number) return;
+  add_reply(reload_.result);
+  if (thread_id == reload_.process_id) ++reload_.reply_count;
 }
 
 InodeNumber SizeNotifier::FindReloadedInode(pid_t thread_id, std::string_view name) const {
@@ -82,7 +89,7 @@ Task<Errno> SizeNotifier::RaiseSize(InodeNumber number) {
 }
 
 Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread_id) {
-  if (!handle_counts_.contains(number)) co_return 0;
+  if (!known_inodes_.contains(number)) co_return 0;
   if (reload_.number == 0 || thread_id != reload_.process_id) {
     // If the reload fails, as after a lazy unmount, no notification may discard the reply.
     if (co_await ReloadIfStale(number) == 0) {
@@ -105,36 +112,71 @@ bool SizeNotifier::AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thr
   return true;
 }
 
-// The child's stat(2) is two requests. If an earlier reply displaces the first's, that also
-// displaces all other earlier ones, so the second's or a later one takes effect.
 Task<Errno> SizeNotifier::ReloadIfStale(InodeNumber number) {
   if (!NeedsReload(number)) co_return 0;
   const Semaphore::Permit permit = co_await update_limit_.Acquire();
-  if (!NeedsReload(number)) co_return 0;
-  if (notifier_.IsStopped()) co_return EIO;
-  const Attributes& attributes = file_system_.GetMetadata().FindInode(number)->attributes;
-  const Result<ChildProcess> child = StartChildProcess(
-      thread_, {"/usr/bin/test", "-e", directory_ / std::string(kReloadNameBytes, '_')},
-      kReloadTimeout);
-  reload_ = {
-      .number = number,
-      .process_id = child.ok() ? child->process_id : 0,
-      .result = {.max_size_bytes = attributes.size_bytes,
-                 .permissions = Permissions{attributes.mode, attributes.uid, attributes.gid}}};
-  bool has_succeeded = false;
-  if (child.ok()) has_succeeded = co_await child->has_succeeded;
-  const KnownInode result = std::exchange(reload_, {}).result;
-  if (!std::exchange(has_reload_failed_, !has_succeeded) && !has_succeeded) {
-    spdlog::warn("cannot reload the attributes of inode {} through {}: {}", number,
-                 directory_.string(), child.ok() ? "the lookup failed" : child.status().message());
-  }
-  if (!has_succeeded) co_return EIO;
-  if (KnownInode* known = FindOpenInode(number)) {
-    known->max_size_bytes = result.max_size_bytes;
-    known->permissions = result.permissions;
-    known->was_reloaded = true;
+  // A directory may be renamed meanwhile.
+  for (std::filesystem::path failed_path; NeedsReload(number);) {
+    const std::filesystem::path path = BuildReloadPath(number);
+    if (notifier_.IsStopped()) co_return EIO;
+    if (co_await RunReload(number, path)) break;
+    if (std::exchange(failed_path, path) != path) continue;
+    if (!std::exchange(has_reload_failed_, true)) {
+      spdlog::warn("cannot reload the attributes of inode {} with {} through {}", number,
+                   kReloadProgram, directory_.string());
+    }
+    co_return EIO;
   }
   co_return 0;
+}
+
+// The child's stat(2) is two requests. If an earlier reply displaces the first's, that also
+// displaces all other earlier ones, so the second's or a later one takes effect.
+Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::path& path) {
+  // A lookup of an earlier name that is still in progress would move the directory back. The
+  // child's own waits for it, and test(1) evaluates every operand.
+  std::vector<std::string> words = {kReloadProgram};
+  const Metadata& metadata = file_system_.GetMetadata();
+  for (const auto& [parent, name] : known_inodes_[number].names) {
+    if (metadata.FindInode(parent) == nullptr || parent == metadata.FindInode(number)->parent)
+      continue;
+    words.insert(words.end(), {"-h", BuildReloadPath(parent) / name, "-o"});
+  }
+  words.insert(words.end(), {"-e", path});
+  const Result<ChildProcess> child = StartChildProcess(thread_, std::move(words));
+  if (!child.ok()) co_return false;
+  reload_ = {.number = number,
+             .process_id = child->process_id,
+             .result = {.access_state = GetAccessState(number)}};
+  const bool has_exited = co_await WaitWithTimeout(clock_, child->exit, kReloadTimeout);
+  const Reload reload = std::exchange(reload_, {});
+  if (!has_exited || reload.reply_count < 2) co_return false;
+  if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
+    known->second.max_size_bytes = reload.result.max_size_bytes;
+    known->second.access_state = reload.result.access_state;
+    known->second.was_reloaded = true;
+  }
+  co_return true;
+}
+
+SizeNotifier::AccessState SizeNotifier::GetAccessState(InodeNumber number) const {
+  const Inode& inode = *file_system_.GetMetadata().FindInode(number);
+  if (S_ISLNK(inode.attributes.mode)) return {};  // The child would follow it.
+  return {inode.attributes.mode, inode.attributes.uid, inode.attributes.gid, inode.parent};
+}
+
+// The kernel would move a directory to any other name by which it is looked up.
+std::filesystem::path SizeNotifier::BuildReloadPath(InodeNumber number) const {
+  const Metadata& metadata = file_system_.GetMetadata();
+  if (!metadata.FindInode(number)->IsDirectory())
+    return directory_ / std::string(kReloadNameBytes, '_');
+  std::filesystem::path path = ".";
+  while (number != kRootInode && !metadata.IsOrphan(number)) {
+    const InodeNumber child = std::exchange(number, metadata.FindInode(number)->parent);
+    const auto is_child = [child](const auto& entry) { return entry.second == child; };
+    path = std::ranges::find_if(metadata.FindInode(number)->entries, is_child)->first / path;
+  }
+  return directory_ / path;
 }
 
 std::optional<SizeNotifier::SizeVersion> SizeNotifier::FindSize(InodeNumber number) const {
@@ -157,12 +199,11 @@ bool SizeNotifier::NeedsRaise(InodeNumber number) {
 }
 
 bool SizeNotifier::NeedsReload(InodeNumber number) {
-  const KnownInode* known = FindOpenInode(number);
-  const Inode* inode = file_system_.GetMetadata().FindInode(number);
-  if (known == nullptr || inode == nullptr) return false;
-  const Attributes& attributes = inode->attributes;
-  return attributes.size_bytes < known->max_size_bytes ||
-         known->permissions != Permissions{attributes.mode, attributes.uid, attributes.gid};
+  const auto known = known_inodes_.find(number);
+  const std::optional<SizeVersion> size = FindSize(number);
+  if (known == known_inodes_.end() || !size) return false;
+  return known->second.access_state != GetAccessState(number) ||
+         (handle_counts_.contains(number) && size->size_bytes < known->second.max_size_bytes);
 }
 
 Task<> SizeNotifier::WaitForEmptyReads(InodeNumber number) {

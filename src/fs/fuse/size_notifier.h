@@ -11,8 +11,9 @@
 namespace cleat::cleatfs {
 
 // Maintains the kernel's sizes of a reader's open files, which SEEK_END returns and at which some
-// reads end. A reply does not suffice, because the kernel discards one that another update
-// overlaps. Loop thread only. See journal/filesystem-kernel-cache.md.
+// reads end, and its copies of what a path walk uses. A reply does not suffice, because the kernel
+// discards one that another update overlaps. Loop thread only. See
+// journal/filesystem-kernel-cache.md.
 class SizeNotifier {
  public:
   // `directory` is the mount point.
@@ -23,35 +24,38 @@ class SizeNotifier {
         file_system_(file_system),
         directory_(std::move(directory)) {}
 
-  void RecordLookup(InodeNumber number, const struct stat& attributes);
+  void RecordLookup(InodeNumber directory, const std::string& name, InodeNumber number,
+                    pid_t thread_id);
   void RecordForget(InodeNumber number, uint64_t count);
   void RecordOpen(InodeNumber number);
   void RecordRelease(InodeNumber number);
-  // Call with each other reply that has attributes.
-  void RecordAttributeReply(InodeNumber number, const struct stat& attributes);
+  // Call with each other reply that has the current attributes.
+  void RecordAttributeReply(InodeNumber number, pid_t thread_id);
   // The thread has finished its earlier reads.
   void RecordRequest(pid_t thread_id) { empty_reads_.erase(thread_id); }
   // Returns 0 unless this is the lookup of a reload, whose reply must name the returned inode.
   InodeNumber FindReloadedInode(pid_t thread_id, std::string_view name) const;
 
-  // These follow a FileSystem::Refresh, and ignore an inode that is not open.
+  // These follow a FileSystem::Refresh, and ignore the size of an inode that is not open.
   // Makes the kernel's size at least the current one.
   Task<Errno> RaiseSize(InodeNumber number);
-  // Makes the kernel's size and permissions current. Call before each reply to FUSE_GETATTR.
+  // Makes the kernel's size, permissions and parent current. Call before each reply to
+  // FUSE_GETATTR.
   Task<Errno> PrepareAttributeReply(InodeNumber number, pid_t thread_id);
   // The kernel repeats an empty direct read through its page cache if its size exceeds `offset`.
   // Returns whether it does not, and then keeps the size until the thread has compared it.
   bool AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thread_id);
   // Waits while the current size would turn an empty read into one through the page cache.
   Task<> WaitForEmptyReads(InodeNumber number);
-  // Only a reply can lower the size or change the permissions. If the kernel may need that, has a
-  // child process look the inode up while no notification is sent.
+  // Only a reply can lower the size, change the permissions or move a directory. If the kernel may
+  // need that, has a child process look the inode up while no notification is sent.
   Task<Errno> ReloadIfStale(InodeNumber number);
   // Waits for the reloads in progress, which need replies.
   Task<> WaitForUpdates();
 
  private:
-  using Permissions = std::array<uint32_t, 3>;  // Mode, user ID and group ID.
+  // Mode, user ID, group ID, and a directory's parent.
+  using AccessState = std::array<uint64_t, 4>;
 
   struct SizeVersion {
     uint64_t size_bytes = 0;
@@ -63,14 +67,16 @@ class SizeNotifier {
     uint64_t lookup_count = 0;
     uint64_t min_size_bytes = 0;
     uint64_t max_size_bytes = 0;
-    std::optional<Permissions> permissions;  // Empty if replies have differed.
+    std::optional<AccessState> access_state;   // Empty if replies have differed.
+    std::map<InodeNumber, std::string> names;  // Of a directory, by parent.
     bool was_reloaded = false;
   };
 
   struct Reload {
     InodeNumber number = 0;
     pid_t process_id = 0;
-    KnownInode result;  // Covers only the replies since its start.
+    size_t reply_count = 0;  // To that process, for this inode.
+    KnownInode result;       // Covers only the replies since its start.
   };
 
   struct EmptyRead {
@@ -83,6 +89,10 @@ class SizeNotifier {
   std::optional<SizeVersion> FindSize(InodeNumber number) const;
   // Returns null unless the inode is open.
   KnownInode* FindOpenInode(InodeNumber number);
+  // These require that the inode exists.
+  AccessState GetAccessState(InodeNumber number) const;
+  std::filesystem::path BuildReloadPath(InodeNumber number) const;
+  Task<bool> RunReload(InodeNumber number, const std::filesystem::path& path);
   bool NeedsRaise(InodeNumber number);
   bool NeedsReload(InodeNumber number);
   Task<> FollowSizes();

@@ -43,8 +43,8 @@ Result<PlaceholderDevice> CreatePlaceholderDevice(const std::string& label) {
 
 Task<Status> RunSyncfs(IoThread& thread, std::filesystem::path directory) {
   const Result<ChildProcess> child =
-      StartChildProcess(thread, {"/bin/sync", "--file-system", directory}, kNoTimeout);
-  if (child.ok()) co_await child->has_succeeded;
+      StartChildProcess(thread, {"/bin/sync", "--file-system", directory});
+  if (child.ok()) co_await child->exit;
   co_return child.status();
 }
 
