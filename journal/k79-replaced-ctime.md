@@ -11,8 +11,7 @@ replaced inode.
 **Fix.** The unit follows the mapped bytes just before the write. It is at least 2^-19 of the volume, or a large file that is filled in random order
 would exhaust the metadata. A punch unmaps the file's tail and maps the later extents again, in one transaction. The rename touches the inode.
 
-A record for a range would be smaller, but mounts of earlier releases could not read it. So a punch that would journal more bytes than it frees
-still only discards.
+A record for a range would be smaller, but mounts of earlier releases could not read it. So [a series of holes](k193-series-of-holes.md) is unmapped together.
 
 **Cost.** 40 bytes of journal for each extent after a hole. A read that overlaps a punch of its file in time is repeated.
 

@@ -186,6 +186,7 @@ Task<Status> Writer::SyncAll() {
 }
 
 Task<Status> Writer::Close() {
+  UnmapAllHoles();
   ReleaseReplacedInodes();
   CLEAT_CO_RETURN_IF_ERROR(co_await SyncAll());
   while (reclamation_count_ > 0) co_await reclaimed_.Wait();

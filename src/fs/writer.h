@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <initializer_list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <unordered_map>
@@ -68,7 +69,7 @@ class Writer final : public FileSystem {
   // reserve of a full cluster. If the volume lacks space, every later operation fails.
   Task<Errno> WriteBack(InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size);
-  // Zeroes the range and returns its space to the cluster, and usually to the file system.
+  // Zeroes the range and returns its space to the cluster, and soon to the file system.
   Task<Errno> PunchHole(InodeNumber number, ByteRange range);
   Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes);
   // Journals the modification time that overwrites have changed in memory only.
@@ -99,6 +100,12 @@ class Writer final : public FileSystem {
     ChangeNumber last_partial_truncation = 0;  // The last that left truncated bytes mapped.
     bool has_unsaved_times = false;
     bool is_zeroing = false;  // A DataChange is suspended.
+  };
+
+  struct PunchedFile {
+    // Aligned, disjoint ranges that have been neither unmapped nor written since their punch.
+    std::map<uint64_t, uint64_t> begin_by_end;
+    bool has_new_hole = false;
   };
 
   // Suspends only in ZeroExtents, before it has any effect.
@@ -142,11 +149,7 @@ class Writer final : public FileSystem {
   Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
   Task<Errno> StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
   Task<Errno> StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
-  Task<Errno> StartPunchHole(InodeNumber number, ByteRange range);
   Task<Errno> StartAttributeChange(InodeNumber number, const AttributeChanges& changes);
-  // Frees the extents of the aligned `range`, unless that takes more bytes of journal than it
-  // frees.
-  void TryUnmapRange(InodeNumber number, ByteRange range);
   // Takes free space for the holes of `range`. Returns nothing if there is too little.
   std::optional<ExtentMap> ReserveExtents(InodeNumber number, ByteRange range);
   uint64_t ChoosePreferredOffset(InodeNumber number, uint64_t file_offset) const;
@@ -158,11 +161,20 @@ class Writer final : public FileSystem {
                           const ExtentMap& reserved);
   void MarkModified(InodeNumber number);
 
+  // Holes (writer_holes.cc).
+  Task<Errno> StartPunchHole(InodeNumber number, ByteRange range);
+  // Removes the aligned `range` from the file's punched ranges. Must precede a write to it.
+  void KeepRangeMapped(InodeNumber number, ByteRange range);
+  Task<> UnmapSeriesOfHoles(InodeNumber number);
+  void UnmapHoles(InodeNumber number);
+  void UnmapAllHoles();
+
   Clock& clock_;
   WriteQueue queue_;
   JournalWriter journal_;
   FreeSpace free_space_;
   std::unordered_map<InodeNumber, InodeState> inode_states_;
+  std::map<InodeNumber, PunchedFile> punched_files_;
   uint64_t reclamation_count_ = 0;
   Condition reclaimed_;
   Condition zeroing_finished_;

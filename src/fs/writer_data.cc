@@ -122,6 +122,7 @@ Task<Errno> Writer::RunAllocatingChange(InodeNumber number, DataChange change,
   if (error != ENOSPC || !has_run) co_return error;
   co_await RefreshVolumeSize(kNoTimeout);  // ENOSPC stops a database, and waiting does not.
   ReleaseReplacedInodes();
+  UnmapAllHoles();
   while (true) {
     const bool is_last_attempt = reclamation_count_ == 0;
     const Task<> reclaimed = is_last_attempt ? Task<>() : reclaimed_.Wait();
@@ -163,6 +164,7 @@ Task<Errno> Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer
   if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) {
     co_return error;
   }
+  KeepRangeMapped(number, AlignOutward(range, kExtentAlignmentBytes));
   const Inode& inode = GetInode(number);
   std::vector<Extent> parts = inode.extents.FindExtents(range);
   const bool has_holes = !inode.extents.FindHoles(range).empty();
@@ -210,6 +212,7 @@ Task<Errno> Writer::StartAllocate(InodeNumber number, ByteRange range, bool keep
   if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) {
     co_return error;
   }
+  KeepRangeMapped(number, AlignOutward(range, kExtentAlignmentBytes));
   const auto extents = ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
   if (!extents) co_return ENOSPC;
   const uint64_t size_bytes =
@@ -295,46 +298,6 @@ void Writer::SaveTimes(InodeNumber number) {
   Transaction transaction;
   transaction.PutInode(number, GetInode(number).attributes);
   state->second.last_time_change = journal_.Commit(transaction);
-}
-
-Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {
-  return RunDataChange(number, [=, this] { return StartPunchHole(number, range); });
-}
-
-Task<Errno> Writer::StartPunchHole(InodeNumber number, ByteRange range) {
-  if (const Errno error = CheckFileRange(number, range)) co_return error;
-  const uint64_t size_bytes = GetInode(number).attributes.size_bytes;
-  // The bytes past the end of the file are arbitrary.
-  const uint64_t end = range.end() < size_bytes
-                           ? range.end()
-                           : std::max(range.end(), AlignUp(size_bytes, kExtentAlignmentBytes));
-  TryUnmapRange(number, ByteRange::FromBounds(AlignUp(range.offset, kExtentAlignmentBytes),
-                                              AlignDown(end, kExtentAlignmentBytes)));
-  for (const Extent& extent : GetInode(number).extents.FindExtents(range)) {
-    queue_.StartDiscard(extent.volume_range, {.inode = number});
-  }
-  MarkModified(number);
-  co_return 0;
-}
-
-// The format can unmap only a tail, so the extents after `range` are mapped again.
-void Writer::TryUnmapRange(InodeNumber number, ByteRange range) {
-  const Inode& inode = GetInode(number);
-  std::vector<Extent> freed = inode.extents.FindExtents(range);
-  if (freed.empty() || !journal_.HasMetadataSpace(kExtentRecordBytes)) return;
-  uint64_t freed_bytes = 0;
-  for (const Extent& extent : freed) freed_bytes += extent.volume_range.length;
-  const std::vector<Extent> tail =
-      inode.extents.FindExtents(ByteRange::FromBounds(range.end(), kMaxFileBytes));
-  if (tail.size() * kExtentRecordBytes > freed_bytes) return;
-  Transaction transaction;
-  transaction.UnmapTail(number, range.offset);
-  for (const Extent& extent : tail) transaction.MapExtent(number, extent);
-  Attributes attributes = MakeModifiedAttributes(inode, 0);
-  ++attributes.truncation_count;
-  transaction.PutInode(number, attributes);
-  Commit(transaction, {number});
-  reclamations_.Add(ReclaimExtents(std::move(freed)));
 }
 
 Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges changes) {

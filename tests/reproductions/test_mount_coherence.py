@@ -530,3 +530,37 @@ def test_fenced_mount_reports_end_of_file(variant):
     results = {name: get_result(call) for name, call in calls.items()}
     summary = f"expected EIO from each read of the fenced mount, got {results}"
     check_outcome(set(results.values()) == {"EIO"}, summary)
+
+
+FOLLOW_SIZE_SOURCE = """
+import contextlib, os, sys
+while True:
+    with contextlib.suppress(OSError), open(sys.argv[1], "rb", buffering=0) as file:
+        while True:
+            os.fstat(file.fileno())
+"""
+
+
+def test_truncate_and_unlink_crashes_reader():
+    """K192: the writer truncates and deletes a file, while a reader calls fstat on its descriptor.
+    Control: it deletes the file without a truncation."""
+    max_deletion_count = 500
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, reader_mount = start_mount(cluster, "reader", "--read-only")
+    start_python(FOLLOW_SIZE_SOURCE, reader_path / "table")
+    deletion_count = 0
+    while deletion_count < max_deletion_count and reader_mount.poll() is None:
+        write_and_sync(writer_path / "table", b"x" * 8192)
+        time.sleep(0.02)
+        if not IS_CONTROL:
+            os.truncate(writer_path / "table", 0)
+        time.sleep(0.0003 * (deletion_count % 10))
+        os.unlink(writer_path / "table")
+        deletion_count += 1
+    check_outcome(
+        reader_mount.poll() is None,
+        f"expected the read-only mount to keep running; its exit status is {reader_mount.poll()}"
+        f" after {deletion_count} deletions",
+    )

@@ -143,7 +143,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                                      std::optional<fuse_file_info> file) {
   if (GetMetadata().FindInode(entry.directory) == nullptr) return ESTALE;
   const InodeNumber number = FindEntry(request, entry);
-  if (number == 0) return ENOENT;
+  if (GetMetadata().FindInode(number) == nullptr) return ENOENT;
   const Duration timeout = GetCacheTimeout();
   const fuse_entry_param reply{.ino = number,
                                .attr = MakeStat(GetMetadata(), number),

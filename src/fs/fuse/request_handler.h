@@ -165,7 +165,7 @@ class RequestHandler {
   // changed. A killed caller sees no result, so its change then succeeds, and the kernel applies
   // it.
   Task<Errno> FinishChange(fuse_req_t request, InodeNumber number, Task<Errno> change);
-  // Returns 0 if there is no such entry or directory.
+  // Returns 0 if there is no such entry or directory. The inode of a reload may have been deleted.
   InodeNumber FindEntry(fuse_req_t request, const EntryName& entry) const;
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);

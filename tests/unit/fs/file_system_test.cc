@@ -281,6 +281,24 @@ TEST(FileSystemTest, PunchFreesWholeUnitsAndKeepsOtherBytes) {
             3 * kMiB + kExtentAlignmentBytes);
 }
 
+TEST(FileSystemTest, SeriesOfHolesIsFreedTogetherExceptWhereWritten) {
+  constexpr uint64_t kUnitBytes = kExtentAlignmentBytes;
+  TestFileSystem system;
+  std::string contents(40 * kUnitBytes, 'a');
+  const InodeNumber file = system.CreateFile("file", contents);
+  for (uint64_t offset = 0; offset < contents.size(); offset += 4 * kUnitBytes) {
+    ASSERT_EQ(system.Run(system.writer->PunchHole(file, {offset, 3 * kUnitBytes})), 0);
+    contents.replace(offset, 3 * kUnitBytes, 3 * kUnitBytes, '\0');
+  }
+  ASSERT_EQ(system.Run(system.writer->Write(file, 5 * kUnitBytes + 1, Buffer::CopyFrom("b"))), 0);
+  contents[5 * kUnitBytes + 1] = 'b';
+  ASSERT_EQ(system.Run(system.writer->Allocate(file, {8 * kUnitBytes, 1}, /*keep_size=*/true)), 0);
+  system.scheduler.RunFor(5s);
+  EXPECT_TRUE(system.ReadFile(*system.reader, file) == contents);
+  EXPECT_EQ(system.reader->GetMetadata().GetAllocatedBytes(), 12 * kUnitBytes);
+  EXPECT_EQ(system.reader->GetMetadata().FindInode(file)->attributes.truncation_count, 2);
+}
+
 TEST(FileSystemTest, OnlyDenseFileAllocatesAhead) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", std::string(kMiB, 'a'));
