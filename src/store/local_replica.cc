@@ -249,6 +249,7 @@ Task<Status> LocalReplica::Start(Epoch epoch, LogRuns runs, Seq last_seq) {
     next_.started_runs = UniteRuns(ClipRuns(ListRecords(), 1, kept_seq), next_.started_runs);
   }
   next_.started_last_seq = last_seq;
+  next_.overflow_seq = last_seq > next_.checkpoint.seq ? std::min(next_.overflow_seq, last_seq) : 0;
   return SaveSnapshot(/*is_requested=*/true);
 }
 

@@ -61,6 +61,9 @@ class LocalReplica final : public StoredReplica,
   Task<> WaitForDamageChange() override { return damage_changed_.Wait(); }
   Task<Status> Append(Record record) override;
   Task<Status> StageOutsideLog(std::vector<Record> records) override;
+  bool CanAppendOutsideLog(const Record& record) const override;
+  bool ShouldBypassLog(uint64_t payload_bytes) const override;
+  Task<Status> AppendOutsideLog(std::vector<Record> records) override;
   Task<Status> ReplaceDamagedRecord(Record record) override;
   Task<Status> Seal(Epoch epoch) override;
   Task<Status> Start(Epoch epoch, LogRuns runs, Seq last_seq) override;
@@ -157,6 +160,9 @@ class LocalReplica final : public StoredReplica,
   // In local_replica_overflow.cc.
   Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(std::vector<Record> records);
   Task<Status> StageInOverflowFile(std::vector<Record> records);
+  bool CanExtendLog() const;
+  Task<Status> AppendToOverflowFile(std::vector<Record> records);
+  void AddOverflowRecords(const std::shared_ptr<OverflowFile>& file);
   bool ShouldSpill() const;
   void ScheduleSpill();
   Task<Status> RunSpills();
@@ -206,6 +212,7 @@ class LocalReplica final : public StoredReplica,
   ReadErrorStreak update_errors_;
   ReadErrorStreak scan_errors_;  // Of digests and exports.
   bool is_spilling_ = false;
+  bool has_extended_log_ = false;  // `overflow_seq` stems from AppendOutsideLog without a floor.
   bool is_saving_damage_ = false;
   bool is_retired_ = false;
   bool has_refused_damage_ = false;

@@ -1,4 +1,5 @@
-// Records outside the log: those that wait for a start (R3), and those of a partial replica (P6).
+// Records outside the log: those that wait for a start (R3), those of a partial replica (P6), and
+// those that a small log has no room for (C7).
 
 #include <algorithm>
 #include <utility>
@@ -8,6 +9,12 @@
 #include "store/local_replica.h"
 
 namespace cleat {
+namespace {
+
+// Bounds the overflow files that extend a log which is too small for the largest request.
+constexpr uint64_t kMaxExtensionCharge = 8 * kMaxRequestBytes;
+
+}  // namespace
 
 Task<Result<std::shared_ptr<OverflowFile>>> LocalReplica::CreateOverflowFile(
     std::vector<Record> records) {
@@ -29,6 +36,11 @@ Task<Status> LocalReplica::StageOutsideLog(std::vector<Record> records) {
 Task<Status> LocalReplica::StageInOverflowFile(std::vector<Record> records) {
   const OperationBarrier::Token token = log_writes_.BeginOperation();
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await CreateOverflowFile(std::move(records)));
+  AddOverflowRecords(file);
+  co_return CheckUsable();
+}
+
+void LocalReplica::AddOverflowRecords(const std::shared_ptr<OverflowFile>& file) {
   for (LoggedRecord& record : ListOverflowRecords(file)) {
     const RecordHeader& header = record.header;
     if (is_deleted_ || header.seq <= durable_.GetBaseSeq() ||
@@ -38,12 +50,72 @@ Task<Status> LocalReplica::StageInOverflowFile(std::vector<Record> records) {
       records_.Add(std::make_shared<LoggedRecord>(std::move(record)));
     }
   }
+}
+
+bool LocalReplica::CanAppendOutsideLog(const Record& record) const {
+  return record.header.seq == records_.GetContiguousSeq() + 1 && !record.is_payload_lost &&
+         CanExtendLog();
+}
+
+bool LocalReplica::ShouldBypassLog(uint64_t payload_bytes) const {
+  const Log& log = context_.log;
+  return (payload_bytes > log.GetLimits().max_payload_bytes / 2 ||
+          log.NeedsReclaimFor(payload_bytes)) &&
+         log.GetWriteLatency() >= kPromptReplyTime && CanExtendLog();
+}
+
+bool LocalReplica::CanExtendLog() const {
+  if (context_.log.GetLimits().max_payload_bytes == kMaxRequestBytes ||
+      context_.totals.overflow_charge >= kMaxExtensionCharge || context_.scheduler.IsStalled()) {
+    return false;
+  }
+  const Result<DiskSpace> space = context_.images.disk.GetSpace();
+  return space.ok() && space->available_bytes >= 2 * kMaxExtensionCharge;
+}
+
+Task<Status> LocalReplica::AppendOutsideLog(std::vector<Record> records) {
+  return Detach(AppendToOverflowFile(std::move(records)));
+}
+
+Task<Status> LocalReplica::AppendToOverflowFile(std::vector<Record> records) {
+  // A seal, and so any start, waits for it.
+  const OperationBarrier::Token token = log_writes_.BeginOperation();
+  const Epoch epoch = durable_.started_epoch;
+  Seq last_seq = records_.GetContiguousSeq();
+  uint64_t file_bytes = 0;
+  std::vector<Record> selected;
+  for (Record& record : records) {
+    CLEAT_CHECK(record.header.epoch == epoch && epoch == next_.sealed_epoch);
+    while (FindRecord(epoch, last_seq + 1) == RecordPresence::kDurable) ++last_seq;
+    if (record.header.seq != last_seq + 1 || record.is_payload_lost) continue;
+    ++last_seq;
+    file_bytes += sizeof(RecordHeader) + record.payload.size();
+    selected.push_back(std::move(record));
+    if (file_bytes >= kMaxRequestBytes / 2) break;
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await CreateOverflowFile(std::move(selected)));
+  // Recovery takes the records for live, and notices their loss, only once a snapshot covers them.
+  if (last_seq > next_.checkpoint.seq) next_.overflow_seq = std::max(next_.overflow_seq, last_seq);
+  has_extended_log_ = next_.floor.seq == 0;
+  std::ignore = co_await SaveSnapshot(/*is_requested=*/true);
+  // A record that has reached the log meanwhile needs its copy in the file until it is durable.
+  const auto is_pending = [&](const OverflowFile::Entry& entry) {
+    return FindRecord(epoch, entry.header.seq) == RecordPresence::kPending;
+  };
+  while (CheckUsable().ok() && std::ranges::any_of(file->GetEntries(), is_pending)) {
+    co_await Sleep(context_.images.clock, kRequestTickInterval);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(context_.log.GetFailure());
+  CLEAT_COVER("store_appended_outside_log");
+  AddOverflowRecords(file);
+  records_.AdvancePrefix();
+  RefreshState();
   co_return CheckUsable();
 }
 
 bool LocalReplica::ShouldSpill() const {
   // After the copy, the records in files are checkpointed first, and the log would fill meanwhile.
-  if (next_.floor.seq == 0 && next_.overflow_seq == 0) return false;
+  if (next_.floor.seq == 0 && (next_.overflow_seq == 0 || has_extended_log_)) return false;
   return CheckUsable().ok() && !is_retired_ &&
          context_.log.GetLiveBytes() > context_.log.GetLimits().gap_admission_limit_bytes / 2 &&
          context_.totals.overflow_charge < kMaxOverflowCharge &&

@@ -136,6 +136,8 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, Seq min_seq,
                                               CheckpointOverlay& overlay, ImageUpdate& update) {
   Checkpoint checkpoint = next_.checkpoint;
   const Seq limit_seq = GetCheckpointLimit();
+  // Records in files arrive faster than a small log could pass them on.
+  if (next_.overflow_seq != 0) max_charge = std::max(max_charge, kMaxRequestBytes);
   for (uint64_t charge = 0; checkpoint.seq < std::min(limit_seq, records_.GetFinalSeq()) &&
                             (charge < max_charge || checkpoint.seq < min_seq);) {
     if (checkpoint.seq % kPrefetchedRecordCount == 0) records_.PrefetchAfter(checkpoint.seq);

@@ -117,6 +117,11 @@ class Log {
   uint64_t GetRequestedPosition() const { return requested_position_; }
   // Total charge of the entries that are not released.
   uint64_t GetLiveBytes() const { return live_bytes_; }
+  // Whether a record of `payload_bytes` would wait for the tail to advance.
+  bool NeedsReclaimFor(uint64_t payload_bytes) const {
+    return GetUsedBytes() + GetBatchBytes(queued_bytes_ - writing_bytes_ + payload_bytes) >
+           limits_.record_limit_bytes;
+  }
   uint64_t GetQueuedBytes() const { return queued_bytes_; }
   // Rises by about the size of each record. Measures the age of records.
   uint64_t GetAppendedBytes() const { return appended_bytes_; }

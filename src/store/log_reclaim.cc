@@ -71,8 +71,17 @@ void Log::StartIdleTimer() {
 
 Task<> Log::Reclaim() {
   co_await runtime_.executor.Yield();
-  while (failure_.ok()) {
+  for (bool has_copied = false; failure_.ok();) {
     if (NeedsSuperblock()) {
+      // The two take turns: on a slow disk, an idle marker is due after every superblock.
+      if (!has_copied && NeedsCopyForward() &&
+          FindOldestPosition() - file_.GetSuperblock().tail_position <
+              limits_.capacity_bytes / 16) {
+        has_copied = true;
+        std::ignore = co_await CopyForward();
+        continue;
+      }
+      has_copied = false;
       needs_idle_marker_ = false;
       Superblock superblock = file_.GetSuperblock();
       superblock.tail_position = FindOldestPosition();
@@ -86,8 +95,11 @@ Task<> Log::Reclaim() {
       for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_})
         lane->is_waiting_for_space = false;
       ScheduleSubmission();
+      co_await runtime_.executor.Yield();
     } else if (!NeedsCopyForward() || !co_await CopyForward()) {
       break;
+    } else {
+      has_copied = true;
     }
   }
   is_reclaiming_ = false;

@@ -54,7 +54,7 @@ void RecordIndex::ForEachLive(absl::FunctionRef<void(const RecordPointer&)> visi
 }
 
 void RecordIndex::Add(RecordPointer record) {
-  charge_ += record->GetCharge(log_);
+  AddCharge(static_cast<int64_t>(record->GetCharge(log_)));
   totals_.overflow_charge += record->GetOverflowCharge();
   Insert(std::move(record));
 }
@@ -69,6 +69,13 @@ void RecordIndex::Insert(RecordPointer record) {
     published_.Erase(*record);
     staged_.emplace(std::pair(header.epoch, header.seq), std::move(record));
   }
+}
+
+void RecordIndex::AddCharge(int64_t charge) {
+  charge_ += charge;
+  const auto total = totals_.volume_charges.try_emplace(snapshot_.chunk.volume).first;
+  total->second += charge;
+  if (total->second == 0) totals_.volume_charges.erase(total);
 }
 
 void RecordIndex::SetUnstable(LoggedRecord& record, bool is_unstable) {
@@ -126,7 +133,7 @@ bool RecordIndex::MoveToOverflowFile(const LoggedRecord& copy) {
   if (!record) return false;
   CLEAT_CHECK(record->entry != nullptr && record->is_durable);
   SetUnstable(*record, false);
-  charge_ -= record->GetCharge(log_);
+  AddCharge(-static_cast<int64_t>(record->GetCharge(log_)));
   log_.Release(*std::exchange(record->entry, nullptr));
   record->overflow_file = copy.overflow_file;
   record->overflow_offset = copy.overflow_offset;
@@ -137,7 +144,7 @@ bool RecordIndex::MoveToOverflowFile(const LoggedRecord& copy) {
 void RecordIndex::Release(LoggedRecord& record) {
   published_.Erase(record);
   SetUnstable(record, false);
-  charge_ -= record.GetCharge(log_);
+  AddCharge(-static_cast<int64_t>(record.GetCharge(log_)));
   totals_.overflow_charge -= record.GetOverflowCharge();
   record.Release(log_);
 }

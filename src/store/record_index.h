@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
@@ -16,6 +17,7 @@ namespace cleat {
 struct RecordTotals {
   uint64_t unstable_bytes = 0;   // The charge of the records that may not be checkpointed yet.
   uint64_t overflow_charge = 0;  // See LoggedRecord::GetOverflowCharge.
+  absl::flat_hash_map<VolumeId, uint64_t> volume_charges;  // In the log. None is zero.
 };
 
 // One replica's logged records, live and staged (see StoredReplica). Releases the log entry of each
@@ -74,6 +76,7 @@ class RecordIndex {
   // As upper_bound. Most lookups are near the end, where the nodes are still in the cache.
   LiveRecords::const_iterator FindLiveAfter(Seq seq) const;
   void Insert(RecordPointer record);
+  void AddCharge(int64_t charge);
   void SetUnstable(LoggedRecord& record, bool is_unstable);
   void Release(LoggedRecord& record);
 

@@ -8,7 +8,7 @@
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
-#include "store/capacity_claim.h"
+#include "store/capacity_claims.h"
 #include "store/image_id.h"
 #include "store/local_replica.h"
 
@@ -17,6 +17,8 @@ namespace {
 
 // A low disk must still take the 32 MiB of writes that a mount has accepted, however small its log.
 constexpr uint64_t kMinLowSpaceBytes = 48 * kMiB;
+// After a volume below its share of the log has lacked space, the others keep to theirs this long.
+constexpr Duration kSharingDuration = 10s;
 // Keeps the generations of new table pages apart between processes, with room for aborted updates.
 constexpr uint64_t kFirstGenerationStride = 13 * (uint64_t{kMaxGenerationLead} + 1);
 constexpr std::string_view kImageSuffix = ".image";
@@ -67,7 +69,8 @@ class LocalStore final : public Store {
   uint64_t GetAssignmentVersion() const override { return assignment_version_; }
   uint64_t GetCreationVersion(ChunkId chunk) const override;
   Status CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const override;
-  Status RequestCapacity(uint64_t payload_bytes, bool extends_prefix) override;
+  Status RequestCapacity(ChunkId chunk, uint64_t payload_bytes, bool extends_prefix,
+                         LogPriority priority) override;
   bool HasReserveFor(uint64_t payload_bytes) const override;
   bool IsLowOnSpace() const override;
   bool IsOutOfSpace() const override { return scheduler_.LacksSpace() && IsLowOnSpace(); }
@@ -94,6 +97,8 @@ class LocalStore final : public Store {
   // As CheckCapacity, with `claimed_bytes` left free.
   Status CheckCapacityBeside(uint64_t claimed_bytes, uint64_t payload_bytes,
                              bool extends_prefix) const;
+  // See LogPriority.
+  Status RequestHeadroom(VolumeId volume, LogPriority priority, Instant now);
   void HandleFailure();
 
   Runtime runtime_;
@@ -103,7 +108,8 @@ class LocalStore final : public Store {
   ImageContext images_;
   CheckpointScheduler scheduler_;
   ReplicaContext context_;
-  CapacityClaim claim_;
+  CapacityClaims claims_;
+  Instant sharing_end_time_ = Instant::min();
   absl::btree_map<ChunkId, std::shared_ptr<LocalReplica>> replicas_;
   std::vector<std::string> unusable_files_;  // Overflow files that recovery found no entries in.
   uint64_t last_image_id_;
@@ -311,17 +317,42 @@ Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) co
   return CheckCapacityBeside(0, payload_bytes, extends_prefix);
 }
 
-Status LocalStore::RequestCapacity(uint64_t payload_bytes, bool extends_prefix) {
+Status LocalStore::RequestCapacity(ChunkId chunk, uint64_t payload_bytes, bool extends_prefix,
+                                   LogPriority priority) {
   const Instant now = runtime_.clock.Now();
   const uint64_t charge = GetRecordCharge(payload_bytes);
-  const uint64_t claimed_bytes = payload_bytes == 0 ? 0 : claim_.GetClaimedBytes(charge, now);
+  const uint64_t claimed_bytes =
+      payload_bytes == 0 ? 0 : claims_.GetClaimedBytes(chunk, charge, now);
   Status status = CheckCapacityBeside(claimed_bytes, payload_bytes, extends_prefix);
-  if (status.ok()) claim_.RecordAdmission(charge, now);
-  if (status.code() != StatusCode::kUnavailable) return status;
-  claim_.RecordRefusal(charge, now);
-  if (log_.GetLiveBytes() + charge > log_.GetLimits().admission_limit_bytes) {
-    scheduler_.FreeLogSpace();
+  if (status.ok()) claims_.RecordAdmission(chunk, charge);
+  if (status.code() == StatusCode::kUnavailable) {
+    claims_.RecordRefusal(chunk, charge, now);
+    if (log_.GetLiveBytes() + charge > log_.GetLimits().admission_limit_bytes)
+      scheduler_.FreeLogSpace();
   }
+  Status headroom = RequestHeadroom(chunk.volume, priority, now);
+  return status.ok() && headroom.code() == StatusCode::kUnavailable ? headroom : status;
+}
+
+Status LocalStore::RequestHeadroom(VolumeId volume, LogPriority priority, Instant now) {
+  const LogLimits& limits = log_.GetLimits();
+  const uint64_t headroom_bytes = limits.max_payload_bytes / 2;
+  if (priority == LogPriority::kRequired ||
+      (priority == LogPriority::kForeground && now >= sharing_end_time_)) {
+    return {};
+  }
+  Status status = CheckCapacity(headroom_bytes, /*extends_prefix=*/true);
+  if (status.ok()) return status;
+  const auto& charges = context_.totals.volume_charges;
+  const auto own = charges.find(volume);
+  const uint64_t shared_bytes = limits.admission_limit_bytes - GetRecordCharge(headroom_bytes);
+  if (own != charges.end() &&
+      (charges.size() == 1 || own->second >= shared_bytes / charges.size())) {
+    return charges.size() == 1 && priority == LogPriority::kForeground ? Status() : status;
+  }
+  if (priority == LogPriority::kForeground) return {};
+  status = CheckCapacity(headroom_bytes / 4, /*extends_prefix=*/true);
+  if (!status.ok()) sharing_end_time_ = now + kSharingDuration;
   return status;
 }
 
@@ -339,8 +370,10 @@ Status LocalStore::CheckCapacityBeside(uint64_t claimed_bytes, uint64_t payload_
     if (scheduler_.LacksSpace()) return {StatusCode::kNoSpace, "the disk is full"};
     return {StatusCode::kUnavailable, "the log is full"};
   }
-  // With no checkpoint to wait for, this record may be what lets others be checkpointed.
-  if (claimed_bytes != 0 && scheduler_.HasWork() &&
+  // With no checkpoint to wait for, a small record may be what lets others be checkpointed.
+  const bool may_wait = scheduler_.HasWork() || (payload_bytes > kMaxSmallPayloadBytes &&
+                                                 context_.totals.unstable_bytes != 0);
+  if (claimed_bytes != 0 && may_wait &&
       log_.GetLiveBytes() + charge + claimed_bytes > limits.admission_limit_bytes) {
     CLEAT_COVER("store_kept_space_for_larger_record");
     return {StatusCode::kUnavailable, "a larger record is waiting for log space"};

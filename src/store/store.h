@@ -39,6 +39,13 @@ struct StoreStats {
   uint64_t low_space_bytes = 0;    // The threshold of Store::IsLowOnSpace.
 };
 
+// Who may use the last part of the log's space for records, which is half of the largest one.
+enum class LogPriority : uint8_t {
+  kBacklog,     // Only while its volume has less than an equal share of the log.
+  kForeground,  // Always, unless its volume has more, and the former kind has just lacked space.
+  kRequired,    // Always.
+};
+
 // The replicas of one shard, and the log that they share. Not thread-safe. Destroying it is
 // equivalent to a process crash.
 class Store {
@@ -79,8 +86,9 @@ class Store {
   // does, so that records which cannot be checkpointed never fill the log.
   virtual Status CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const = 0;
   // As CheckCapacity, for a caller that has such a record and repeats the call until it succeeds.
-  // A refusal starts checkpoints, and soon keeps smaller records from taking the space.
-  virtual Status RequestCapacity(uint64_t payload_bytes, bool extends_prefix) = 0;
+  // A refusal starts checkpoints, and soon keeps later records from taking the space.
+  virtual Status RequestCapacity(ChunkId chunk, uint64_t payload_bytes, bool extends_prefix,
+                                 LogPriority priority) = 0;
   // Whether that reserve can take a record even if no checkpoint ever frees space. Otherwise its
   // append may wait for good, and every later Seal with it.
   virtual bool HasReserveFor(uint64_t payload_bytes) const = 0;

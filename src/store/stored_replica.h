@@ -114,6 +114,13 @@ class StoredReplica {
   // until that Start, whatever their epoch. No payload is lost. Fails with kNoSpace if the disk is
   // full.
   virtual Task<Status> StageOutsideLog(std::vector<Record> records) = 0;
+  // Whether overflow files may extend the log, which is small, by the record after the prefix.
+  virtual bool CanAppendOutsideLog(const Record& record) const = 0;
+  // Whether that is faster for a payload than the log, which a slow disk must reclaim first.
+  virtual bool ShouldBypassLog(uint64_t payload_bytes) const = 0;
+  // As Append, for those of `records` that extend the gap-free prefix, and without using log space.
+  // They ascend, and belong to the started epoch. The first satisfies CanAppendOutsideLog.
+  virtual Task<Status> AppendOutsideLog(std::vector<Record> records) = 0;
   // Logs `record` in place of the live record that has its header and has lost its payload. Fails
   // with kConflict if there is none. Waits for log space as Append does.
   virtual Task<Status> ReplaceDamagedRecord(Record record) = 0;

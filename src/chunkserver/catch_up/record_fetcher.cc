@@ -31,10 +31,12 @@ Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool u
   co_return Status();
 }
 
-Task<Status> WaitForLogSpace(ShardContext& context, uint64_t payload_bytes) {
+Task<Status> WaitForLogSpace(const Replica& replica, uint64_t payload_bytes) {
+  const ShardContext& context = replica.GetContext();
   const Instant deadline = context.Now() + kTransferTimeout;
   while (true) {
-    const Status capacity = context.store.RequestCapacity(payload_bytes, /*extends_prefix=*/true);
+    const Status capacity = context.store.RequestCapacity(
+        replica.GetChunk(), payload_bytes, /*extends_prefix=*/true, LogPriority::kRequired);
     if (capacity.code() != StatusCode::kUnavailable || context.Now() >= deadline) {
       co_return capacity;
     }
@@ -94,8 +96,14 @@ Task<Status> StageRecords(Replica& replica, std::vector<Record> records) {
 }
 
 Task<Status> LogFetchedRecords(Replica& replica, std::vector<Record> records) {
-  CLEAT_CO_RETURN_IF_ERROR(
-      co_await WaitForLogSpace(replica.GetContext(), records.front().payload.size()));
+  if (!replica.GetContext()
+           .store.CheckCapacity(records.front().payload.size(), /*extends_prefix=*/true)
+           .ok() &&
+      replica.GetStored().CanAppendOutsideLog(records.front()) &&
+      (co_await replica.GetStored().AppendOutsideLog(records)).ok()) {
+    co_return Status();
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await WaitForLogSpace(replica, records.front().payload.size()));
   co_return co_await AppendRecords(replica, std::move(records), /*uses_reserve=*/true);
 }
 

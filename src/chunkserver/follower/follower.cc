@@ -153,11 +153,14 @@ Status Follower::CheckCapacity(const Record& record) {
   // Checkpoints are suspended during a copy, but a partial replica frees log space without them.
   const bool extends_prefix =
       record.header.seq <= AdvanceReceivedSeq() + 1 && (!state.copy || state.IsPartial());
+  if (replica_.GetStored().ShouldBypassLog(record.payload.size())) {
+    return Status(StatusCode::kUnavailable);
+  }
   // Later records can be neither checkpointed nor, beyond W3's distance, logged without this one.
   const bool blocks_later_records = extends_prefix && replica_.GetStored().GetBytesPastPrefix() > 0;
-  return replica_.GetContext().CheckLogCapacity(
-      record.payload.size(), blocks_later_records ? WorkClass::kForeground : record.work_class,
-      extends_prefix);
+  return replica_.GetContext().store.RequestCapacity(
+      replica_.GetChunk(), record.payload.size(), extends_prefix,
+      blocks_later_records ? LogPriority::kRequired : GetLogPriority(record.work_class));
 }
 
 Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
@@ -189,8 +192,14 @@ bool Follower::MayUseReserve(const BacklogEntry& entry) const {
 }
 
 Task<> Follower::DrainBacklog() {
-  while (!backlog_.empty()) {
-    co_await Sleep(replica_.GetContext().runtime.clock, kConditionPollInterval);
+  const ShardContext& context = replica_.GetContext();
+  for (uint64_t progress = context.GetStoreProgress(); !backlog_.empty();) {
+    co_await Sleep(context.runtime.clock, kConditionPollInterval);
+    const uint64_t previous_progress = std::exchange(progress, context.GetStoreProgress());
+    if (progress != previous_progress &&
+        context.Now() - backlog_.front().arrival_time < kMaxLogSpaceWait) {
+      sync_.RecordStep();
+    }
     while (!backlog_.empty()) {
       BacklogEntry& entry = backlog_.front();
       Status capacity = CheckCapacity(entry.record);
@@ -200,13 +209,39 @@ Task<> Follower::DrainBacklog() {
       }
       // A record behind a gap is dropped rather than waited for: it can be fetched later.
       if (capacity.code() == StatusCode::kUnavailable &&
-          entry.record.header.seq == received_seq_ + 1) {
+          entry.record.header.seq == AdvanceReceivedSeq() + 1) {
+        break;
+      }
+      // Unless a floor may close the gap: the primary may keep its records for a shorter time.
+      const bool is_recent = context.Now() - entry.arrival_time < kPromptReplyTime;
+      if (capacity.code() == StatusCode::kUnavailable &&
+          (floor_task_.IsRunning() ||
+           (is_recent && sync_.IsCopying() && !replica_.GetState().IsPartial()))) {
         break;
       }
       if (capacity.ok()) appends_.Add(AppendRecord(entry.channel, std::move(entry.record)));
       backlog_.pop_front();
     }
+    if (!backlog_.empty() && context.Now() - backlog_.front().arrival_time >= kLateReplyTime &&
+        replica_.GetStored().CanAppendOutsideLog(backlog_.front().record)) {
+      co_await AppendBacklogOutsideLog();
+    }
   }
+}
+
+// C7. The entries stay meanwhile, so that a probe sees no gap.
+Task<> Follower::AppendBacklogOutsideLog() {
+  std::vector<Record> records;
+  records.reserve(backlog_.size());
+  for (const BacklogEntry& entry : backlog_) records.push_back(entry.record);
+  std::ranges::sort(records, {}, [](const Record& record) { return record.header.seq; });
+  if (!(co_await replica_.GetStored().AppendOutsideLog(std::move(records))).ok()) {
+    co_return co_await Sleep(replica_.GetContext().runtime.clock, kTransientRetryDelay);
+  }
+  SendStatus(*backlog_.front().channel, 0);
+  std::erase_if(backlog_, [this](const BacklogEntry& entry) {
+    return entry.record.header.seq <= replica_.GetState().contiguous_seq;
+  });
 }
 
 bool Follower::ConsiderFloor(Floor offer) {

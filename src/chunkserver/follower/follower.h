@@ -38,6 +38,7 @@ class Follower {
   Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record);
   bool MayUseReserve(const BacklogEntry& entry) const;
   Task<> DrainBacklog();
+  Task<> AppendBacklogOutsideLog();
   // Returns whether a floor is being raised, which excludes `sync_task_`.
   bool ConsiderFloor(Floor offer);
   Task<> RaiseFloor(Floor floor);

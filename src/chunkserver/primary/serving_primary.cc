@@ -122,13 +122,16 @@ PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
     backup_progress += voter->GetStatus().sync_step_count + voter->GetStatus().contiguous_seq;
     queue_step_count += voter->CountQueueSteps();
   }
+  if (refused_record_ && !HasUncommitted() && now - refusal_time_ < kMaxLogSpaceWait) {
+    store_progress_ = context_.GetStoreProgress();
+  }
   const bool awaits_checkpoint = refused_record_ && !context_.CheckLogHeadroom().ok();
   return {
       .has_uncommitted = HasUncommitted(),
       .lacks_log_space = refused_record_.has_value(),
       .commit_count = commit_count_,
       .has_responsive_backup = group_.HasResponsiveVoter(now),
-      .backup_progress = backup_progress + queue_step_count,
+      .backup_progress = backup_progress + queue_step_count + store_progress_,
       .local_contiguous_seq = replica_.GetState().contiguous_seq,
       .stable_seq = sequencer_.GetStableSeq(),
       .awaits_checkpoint = awaits_checkpoint,
@@ -183,6 +186,7 @@ Status ServingPrimary::CheckAdmission(Record& record) {
   Status capacity = CheckCapacity(record.payload.size(), record.work_class);
   if (capacity.ok()) capacity = group_.CheckPayloadBytes(header.GetPayloadBytes());
   if (capacity.code() == StatusCode::kUnavailable) {
+    if (!refused_record_) refusal_time_ = now;
     refused_record_ = {record.payload.size(), record.work_class};
     record.wait_cause = PrimaryWait::kLogSpace;
   }
@@ -190,8 +194,9 @@ Status ServingPrimary::CheckAdmission(Record& record) {
 }
 
 Status ServingPrimary::CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const {
-  return context_.CheckLogCapacity(payload_bytes, work_class,
-                                   sequencer_.GetStableSeq() == GetLastSeq());
+  return context_.store.RequestCapacity(replica_.GetChunk(), payload_bytes,
+                                        sequencer_.GetStableSeq() == GetLastSeq(),
+                                        GetLogPriority(work_class));
 }
 
 void ServingPrimary::Replicate(const Record& record) {
@@ -218,6 +223,7 @@ void ServingPrimary::Replicate(const Record& record) {
 void ServingPrimary::Publish(Seq seq) {
   ++commit_count_;
   const Instant now = context_.Now();
+  refusal_time_ = now;
   commit_timer_.RecordCommit(seq, group_.GetQuorumDiskLatency(now), now);
   replica_.GetStored().Publish(seq);
 }

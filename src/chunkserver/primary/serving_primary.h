@@ -76,6 +76,8 @@ class ServingPrimary final : private Sequencer::Host {
   bool lacked_support_ = false;  // A request has been delayed for lack of it.
   // The payload size and the class of the last record that the log had no room for.
   std::optional<std::pair<uint64_t, WorkClass>> refused_record_;
+  Instant refusal_time_;         // Since when there has been such a record, and no commit.
+  uint64_t store_progress_ = 0;  // As of the last time that it counted for that record.
   uint64_t commit_count_ = 0;
   Instant next_expiry_time_;
   Task<> scrubs_;

@@ -19,6 +19,13 @@ struct TransferBudget {
   Semaphore copy_steps{2 * kMaxCopyBatchSteps};  // A copy reads one batch while it writes one.
 };
 
+// A record that waits for its turn at a log which serves others has not stalled for this long.
+inline constexpr Duration kMaxLogSpaceWait = 10s;
+
+constexpr LogPriority GetLogPriority(WorkClass work_class) {
+  return work_class == WorkClass::kForeground ? LogPriority::kForeground : LogPriority::kBacklog;
+}
+
 // What the chunks of one shard share. The budgets bound the shard's memory under overload.
 struct ShardContext {
   ShardContext(Runtime& shard_runtime, Store& shard_store, ShardOptions shard_options,
@@ -38,11 +45,10 @@ struct ShardContext {
                                             : Now().time_since_epoch();
   }
 
-  // See Store::RequestCapacity. A record that is not foreground work leaves room for those that
-  // are.
-  Status CheckLogCapacity(uint64_t payload_bytes, WorkClass work_class, bool extends_prefix) const {
-    CLEAT_RETURN_IF_ERROR(store.RequestCapacity(payload_bytes, extends_prefix));
-    return work_class == WorkClass::kForeground ? Status() : CheckLogHeadroom();
+  // Rises with each write to the log or to an image.
+  uint64_t GetStoreProgress() const {
+    const StoreStats stats = store.GetStats();
+    return stats.log_bytes_written + stats.image_bytes_written;
   }
   // Fails with kUnavailable if the log has room for foreground records only.
   Status CheckLogHeadroom() const {

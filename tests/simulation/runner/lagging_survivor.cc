@@ -35,18 +35,18 @@ class SilenceTimer {
 
 }  // namespace
 
-Status CheckStallBesideLaggingNode(FaultContext& context, bool has_slow_drive) {
+Status CheckStallBesideLaggingNode(FaultContext& context, Duration disk_latency) {
+  const bool has_slow_drive = disk_latency > 0ms;
   Random& random = context.random;
   Node& lagging = context.DrawChunkserver();
   context.StartFault(context.ApplyMessageRule({kReadImage.id, &lagging}, 1h));
   if (has_slow_drive) {
     CLEAT_COVER("stall_checked_beside_slow_drive");
     LatencyModel& latency = lagging.machine.GetDrive().GetOptions().latency;
-    const Duration delay = random.DrawChoice<Duration>({20ms, 50ms, 200ms});
     spdlog::info("fault: each operation on the drive of {} takes {} ms", lagging.GetName(),
-                 delay / 1ms);
+                 disk_latency / 1ms);
     latency.outlier_probability = 1;
-    latency.outlier = {delay, delay};
+    latency.outlier = {disk_latency, disk_latency};
     RunBursts(context, random.DrawDuration({2s, 8s}));
   } else {
     CLEAT_COVER("stall_checked_after_absence");

@@ -114,9 +114,10 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
       // The bound excludes an upgrade or a membership change that is in progress.
       plan.cluster.first_boot_supports_floors = true;
       plan.cluster.controller.rebuild_delay = plan.cluster.controller.rack_rebuild_delay = 10min;
-      plan.has_slow_survivor = random.DrawBool();
-      // Once its log is full, a slow drive stalls writes for a checkpoint even without a failure.
-      if (plan.has_slow_survivor) plan.cluster.store.log_bytes = 32 * kMiB;
+      if (random.DrawBool())
+        plan.survivor_disk_latency = random.DrawChoice<Duration>({20ms, 50ms, 200ms});
+      // The bound is only 15 of its round trips, too few to reclaim a full log as well.
+      if (plan.survivor_disk_latency == 200ms) plan.cluster.store.log_bytes = 32 * kMiB;
     }
     return plan;
   }

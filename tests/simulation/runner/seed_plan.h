@@ -31,7 +31,7 @@ struct SeedPlan {
   // Without `faults`: one chunkserver at a time is disabled, and the failover bound is checked.
   bool checks_failover_bound = false;
   bool has_lagging_survivor = false;  // In that one failover.
-  bool has_slow_survivor = false;     // It lags because of its drive, not of an absence.
+  Duration survivor_disk_latency{};   // Zero if it lags because of an absence.
   // Two nodes are lost before `faults` begin, none of which then loses data.
   bool forces_recovery = false;
   // Any number of drives lose data. Answers must be right, but chunks may stay unavailable.

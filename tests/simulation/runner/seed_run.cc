@@ -207,7 +207,7 @@ class SeedRun {
   Status RunSingleFaults() {
     if (plan_.has_lagging_survivor) {
       CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
-      return CheckStallBesideLaggingNode(*faults_, plan_.has_slow_survivor);
+      return CheckStallBesideLaggingNode(*faults_, plan_.survivor_disk_latency);
     }
     const Duration bound = plan_.cluster.controller.lease_duration + kFailoverAllowance;
     const auto get_stall = [&] {

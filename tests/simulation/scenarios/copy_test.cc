@@ -125,7 +125,7 @@ TEST_F(ConvergenceTest, CopyRateLimitsTheBacklogButNotLaterWrites) {
 }
 
 TEST_F(ConvergenceTest, StatusShowsACopyThatIsDiverging) {
-  PrepareStaleBackup({});
+  PrepareStaleBackup({.shard = {.max_rounds_without_floor = 1000}});  // A floor would end the copy.
   RestartBackup(100ms);
   const auto has_warning = [](const proto::ClusterStatus& status) {
     if (!testing::Value(status.warnings(), Contains(HasSubstr("losing ground")))) return false;

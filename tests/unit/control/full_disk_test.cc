@@ -72,6 +72,21 @@ TEST_F(FullDiskTest, LaggingReplicaCommitsDiscardWithoutThirdMember) {
   EXPECT_EQ(WriteToEachChunk("new").message(), "ok");
 }
 
+TEST_F(FullDiskTest, LaggingReplicaStartsEpochOfRestartedMember) {
+  StartWithVolume(3, 3);
+  TestNode& full = GetBackup(0);
+  TestNode& restarted = GetBackup(1);
+  SetFreeBytes(full, 16 * kMiB);
+  ASSERT_EQ(WriteRange({8 * kMiB, 40 * kMiB}).message(), "ok");
+  simulation_.RunFor(2s);
+  GetPrimary().machine->LosePower();
+  restarted.machine->LosePower();
+  StartNode(restarted);
+  EXPECT_TRUE(EachChunkContains("old"));
+  ASSERT_EQ(DiscardRange({8 * kMiB, 40 * kMiB}).message(), "ok");
+  EXPECT_TRUE(WaitUntilFreed(full));
+}
+
 TEST_F(FullDiskTest, RebuildTakesOnlyTheSpaceThatIsFree) {
   options_.rebuild_delay = options_.rack_rebuild_delay = 2s;
   StartWithVolume(4, 4, 8);

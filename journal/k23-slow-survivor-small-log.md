@@ -1,0 +1,20 @@
+# K23: a write starved beside a slow survivor with a small log
+
+**Found by** the project's simulator. Its seeds with a slow survivor had been given a 32 MiB log. Those with disks of 20 and 50 ms have their 1 or 2 MiB again.
+Those with 200 ms keep 32 MiB: with the small logs, 2 of 800 seeds with single faults still exceeded the simulator's bound of 3 s.
+
+**How it showed.** With 4 MiB logs, eight busy volumes and a 200 ms disk in the only quorum, a write of 1 MiB waited for 35 to 52 s. It now waited for 4.4 s in one run.
+
+| Cause | Fix |
+| --- | --- |
+| On a slow disk an idle marker was due after every superblock, so copy-forward never ran. A full ring of dead entries waited for a checkpoint | Superblocks and copy-forward take turns |
+| Small records took all the space that was freed | Chunks get it in the order of their first refusal |
+| A primary released its epoch after 3 s, although the log served other chunks. Each new epoch added work | For 10 s, that counts as progress |
+| Emptying the log for each large record took about 5 s | A slow follower writes it, and any record that finds the ring full, to an overflow file, as in [K25](k25-catch-up-small-log.md) |
+
+**Failed attempts.** A claim for the largest record alone left 43 s. With the second and third fixes, the scenario still exceeded 15 s. Letting log writes skip
+the disk's queue after 250 ms changed nothing, because they never waited there.
+
+**Cost.** A primary that another member could replace with less delay may keep its epoch for up to 13 s instead of 3.
+
+**Tests.** `SmallLogTest.LargestWritesCompleteBesideSlowSurvivor` and `test_slow_survivor_starves_write`.
