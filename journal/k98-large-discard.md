@@ -8,7 +8,8 @@
 
 **Fix.** A punch covers about 8,192 allocated blocks at most, and the next one starts after it has ended. On XFS reads then waited for at most 0.34 s, and no epoch ended.
 
-**Still open.** In three of four runs on an overloaded machine, writes to that chunk waited for 1.1 to 2.0 s. The checkpoint frees no log space until its last punch has ended.
+**Still open.** In three of four runs on an overloaded machine, writes to that chunk waited for 1.1 to 2.0 s. The checkpoint frees no log space until its last punch has ended: with
+writes of 4 KiB instead of 64 KiB, which do not fill the 64 MiB log, the wait was 0.14 s. Punching after the checkpoint would need the pending ranges in the snapshot, or a crash would leak their space.
 
 **Cost.** The discard of a full chunk takes 320 round trips to the disk in its checkpoint, instead of one.
 
