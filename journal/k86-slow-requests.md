@@ -16,6 +16,7 @@ and a client's pause deposed primaries. Writes to an unavailable chunk blocked h
 | A full queue, and the client's own pause, counted against the primary | The status `kOverloaded`, and a late tick, are discounted |
 | A primary gave up its epoch after a read of over 2 s, or while records or probes waited on a busy link | It measures single disk reads, and counts a lane's advancing queue as progress |
 | A follower repeated a fetch whose response was queued, and a chunk gave up while other chunks' records held the log | A fetch waits while its connection's queue advances. A busy lane counts as progress for all chunks |
+| A frame that waited for a server's receive memory seemed stalled, and on a shared slow link every holder of that memory was evicted | The server notifies the waiting senders. The oldest holders need only advance |
 | Reads that had timed out stayed in the primary's queue | The client's question names its oldest call, and the server drops older ones |
 | A request held the connection's window from its issue to its result, and the wait for the window restarted the timeout | It holds the window only in transit. Reads have their own. A waiting chunk shares the progress of the connection |
 
@@ -24,6 +25,9 @@ probes waited behind fetched records on the repair lane, and the primary conclud
 
 **Rejected.** Longer timeouts only move the limit, and delay a real failover. Bytes that the kernel has taken are no proof of progress: the host
 of a hung server takes them too.
+
+**Still open (K29).** Ten writers of 32 MiB on one link of 50 Mbit/s complete, but cause 3 to 13 handovers. The link's queue drops packets, and TCP ended 27
+connections in one run. The likely cause is that a connection which is starved for 2 s looks like a partition.
 
 **Cost.** A server keeps a table entry for each open call. Bulk reads use one more connection. A lost message is repeated a round trip later.
 A write that a responsive primary never commits is reported after 8 s (24 s for 32 MiB) instead of 2 s. After a long partition, a connection attempt can take 0.5 s longer.

@@ -84,6 +84,9 @@ class Channel {
   // Whether the peer may forward this side's requests to another server.
   bool AllowsRelay() const { return allows_relay_; }
   void AllowRelay(bool is_allowed = true) { allows_relay_ = is_allowed; }
+  // When the peer last reported that it lacks the memory to receive.
+  Instant GetPeerDelayTime() const { return peer_delay_time_; }
+  void SetPeerDelayTime(Instant time) { peer_delay_time_ = time; }
   // The IDs of the peer's calls that await an answer, each with the number of its Responders.
   absl::btree_map<uint64_t, uint32_t>& GetOpenCalls() { return open_calls_; }
 
@@ -91,6 +94,7 @@ class Channel {
   absl::btree_map<uint64_t, uint32_t> open_calls_;
   WorkClass work_class_ = WorkClass::kForeground;
   bool allows_relay_ = false;
+  Instant peer_delay_time_ = Instant::min();
 };
 
 class MessageReceiver {
@@ -101,6 +105,8 @@ class MessageReceiver {
   // A hint that messages of `channel` may have been lost. Loss can also occur without it.
   // `reason` is kPermissionDenied or kUnsupportedVersion if either side rejected the handshake.
   virtual void HandleDisconnect(Channel& channel, const Status& reason) = 0;
+  // Repeated while a large message of `channel` competes for memory. Must not close the channel.
+  virtual void HandleReceiveDelay(Channel& /*channel*/) {}
   // An error closes a new outbound connection to `server` before any message is sent on it.
   virtual Status CheckServer(const PeerIdentity& /*server*/) const { return {}; }
 };

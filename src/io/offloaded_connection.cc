@@ -235,6 +235,12 @@ bool OffloadedConnection::PollReceiveWindow(WorkClass work_class) {
   return false;
 }
 
+void OffloadedConnection::HandleReceiveDelay() {
+  thread_.incoming_.Post([this] {
+    if (owner_ != nullptr) owner_->HandleReceiveDelay();
+  });
+}
+
 void OffloadedConnection::HandleSendProgress() {
   sent_bytes_.store(pushed_bytes_ - queue_.GetQueuedBytes() - connection_->GetUnsentBytes(),
                     std::memory_order_relaxed);

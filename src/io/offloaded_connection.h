@@ -143,6 +143,7 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   bool PollReceiveWindow(WorkClass work_class) override;
   void HandleBulkTransfer() override { has_bulk_frames_.store(true, std::memory_order_relaxed); }
   void HandleSendProgress() override;
+  void HandleReceiveDelay() override;
 
   NetworkThread& thread_;
   std::atomic<WorkClass> work_class_ = WorkClass::kForeground;

@@ -41,15 +41,32 @@ void ReceiveBudget::EvictSlowHolders() {
   const Instant cutoff = clock_.Now() - progress_interval_;
   while (!waiters_.empty()) {
     // An eviction can change both lists, so each search starts again.
-    const auto holder = std::ranges::find_if(
-        holders_, [&](const Request& request) { return request.sample_time <= cutoff; });
-    if (holder == holders_.end()) return ScheduleProgressCheck();
+    const auto holder = std::ranges::find_if(holders_, [&](const Request& request) {
+      return request.is_notified && request.sample_time <= cutoff;
+    });
+    if (holder == holders_.end()) {
+      NotifyClients();
+      return ScheduleProgressCheck();
+    }
     Client& client = *holder->client;
-    if (client.GetReceivedBytes() - holder->sample_bytes >= kMinProgressBytes) {
+    uint64_t older_bytes = holder->byte_count;
+    for (auto older = holders_.begin(); older != holder; ++older) older_bytes += older->byte_count;
+    const uint64_t min_bytes =
+        older_bytes <= capacity_bytes_ / 2 ? kMinCallProgressBytes : kMinProgressBytes;
+    if (client.GetReceivedBytes() - holder->sample_bytes >= min_bytes) {
       RestartSample(*holder);
     } else {
       Release(client);
       client.HandleEviction();
+    }
+  }
+}
+
+void ReceiveBudget::NotifyClients() {
+  for (std::list<Request>* requests : {&holders_, &waiters_}) {
+    for (Request& request : *requests) {
+      request.is_notified = true;
+      request.client->HandleContention();
     }
   }
 }

@@ -10,7 +10,8 @@ namespace cleat {
 
 // Bounds the memory of the bulk frames that one loop is receiving. Requests are granted in FIFO
 // order. While any waits, a holder that receives less than kMinProgressBytes in `progress_interval`
-// is evicted. Not thread-safe.
+// is evicted. Those in the older half of the capacity need only advance, so that some complete even
+// if all share a slow link. Not thread-safe.
 class ReceiveBudget {
  public:
   class Client {
@@ -18,6 +19,8 @@ class ReceiveBudget {
     virtual ~Client() = default;
     // Must not call the budget inline.
     virtual void HandleGrant() = 0;
+    // Repeated while any request waits, and precedes an eviction. Must not call the budget inline.
+    virtual void HandleContention() {}
     // The grant is already released.
     virtual void HandleEviction() = 0;
     // The number of bytes received so far, which never decreases.
@@ -43,11 +46,13 @@ class ReceiveBudget {
     // The holder's progress is measured from this time and this value of GetReceivedBytes.
     Instant sample_time;
     uint64_t sample_bytes = 0;
+    bool is_notified = false;
   };
 
   bool GrantNextWaiter();
   void RestartSample(Request& request);
   void EvictSlowHolders();
+  void NotifyClients();
   void ScheduleProgressCheck();
 
   Clock& clock_;

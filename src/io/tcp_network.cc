@@ -97,6 +97,10 @@ class TcpNetwork::TcpChannel : public Channel,
     network_.receiver_->HandleMessage(shared_from_this(), std::move(message));
   }
 
+  void HandleReceiveDelay() final {
+    if (network_.receiver_ != nullptr) network_.receiver_->HandleReceiveDelay(*this);
+  }
+
   void HandleBulkTransfer() final { ScheduleOffload(); }
 
   void HandleReturn(ConnectionState state, FrameQueue& queue) final {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/task_group.h"
@@ -21,8 +22,8 @@ class CallMonitor {
   void Poll(Instant now);
   // Whether the server has confirmed that it holds an unanswered call that began at `send_time`.
   bool IsHeld(Instant send_time) const { return send_time < confirmed_probe_time_; }
-  // The last time at which a transfer advanced, or the server listed its open calls.
-  Instant GetProgressTime() const { return progress_time_; }
+  // The last time at which a transfer advanced, or the server reported that it is busy.
+  Instant GetProgressTime() const { return std::max(progress_time_, channel_->GetPeerDelayTime()); }
 
  private:
   Task<> SendProbe(Instant send_time);

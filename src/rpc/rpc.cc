@@ -20,6 +20,9 @@ struct ListOpenCallsRequest {
 constexpr Method<ListOpenCallsRequest, Empty> kListOpenCalls{
     19, {Role::kAdministrator, Role::kWriter, Role::kReader, Role::kChunkserver}};
 
+// The sender works, but does not read the connection. Earlier releases ignore it.
+constexpr Notification<Empty> kReceiveDelayed{18, kChunkservers};
+
 void ListOpenCalls(const Packet<ListOpenCallsRequest>& request, const Responder& responder) {
   auto& calls = responder.GetChannel()->GetOpenCalls();
   calls.erase(calls.begin(), calls.lower_bound(request.body.min_call_id));
@@ -119,6 +122,9 @@ Rpc::Rpc(Runtime& runtime)
       disconnect_timer_(runtime.clock) {
   runtime_.network.SetReceiver(this);
   Serve(kListOpenCalls, &ListOpenCalls);
+  Listen(kReceiveDelayed, [this](const std::shared_ptr<Channel>& channel, const Packet<Empty>&) {
+    channel->SetPeerDelayTime(runtime_.clock.Now());
+  });
 }
 
 Rpc::~Rpc() {
@@ -169,10 +175,16 @@ void Rpc::HandleMessage(const std::shared_ptr<Channel>& channel, Message message
   }
 }
 
+void Rpc::HandleReceiveDelay(Channel& channel) { SendNotification(channel, kReceiveDelayed, {}); }
+
 void Rpc::HandleDisconnect(Channel& channel, const Status& reason) {
-  const Status failure = reason.code() == StatusCode::kPermissionDenied
-                             ? Status(StatusCode::kPeerRejected, "{}", reason)
-                             : reason;
+  Status failure = reason.code() == StatusCode::kPermissionDenied
+                       ? Status(StatusCode::kPeerRejected, "{}", reason)
+                       : reason;
+  // TCP ends a connection whose window stays closed.
+  if (channel.GetPeerDelayTime() > runtime_.clock.Now() - 3 * kReceiveProgressInterval) {
+    failure = {StatusCode::kOverloaded, "the server's receive memory is full"};
+  }
   for (const auto& [id, call] : calls_) {
     if (call->UsesChannel(channel)) call->Finish(failure);
   }

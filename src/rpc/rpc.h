@@ -127,6 +127,7 @@ class Rpc final : public MessageReceiver {
 
   void HandleMessage(const std::shared_ptr<Channel>& channel, Message message) override;
   void HandleDisconnect(Channel& channel, const Status& reason) override;
+  void HandleReceiveDelay(Channel& channel) override;
   Status CheckServer(const PeerIdentity& server) const override { return CheckNotRevoked(server); }
 
  private:

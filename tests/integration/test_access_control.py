@@ -15,6 +15,7 @@ CHUNKSERVERS = {"chunkserver"}
 # Who may send each method ID. A method that is served and is not listed here fails the test.
 METHODS = {
     "shard": {
+        18: CHUNKSERVERS,  # Receive delay.
         19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([1, 2, 3, 8, 9], WRITERS),  # Write, discard, fence, use the reserve.
         **dict.fromkeys([4, 6, 7], READERS),  # Read, charge, find a leading run.
@@ -23,6 +24,7 @@ METHODS = {
         **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49], CHUNKSERVERS),  # Relayed requests.
     },
     "control_thread": {
+        18: CHUNKSERVERS,  # Receive delay.
         19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([52, 53, 55], {"controller"}),  # Heartbeat request, positions, logs.
         103: {"controller"},  # Revocation list.
@@ -33,6 +35,7 @@ METHODS = {
         120: ADMINISTRATORS,  # Node load.
     },
     "controller": {
+        18: CHUNKSERVERS,  # Receive delay.
         19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([50, 51, 56, 57], CHUNKSERVERS),  # Register, heartbeat, floors, exit.
         **dict.fromkeys([70, 71, 75, 84], READERS),  # Open, routes, use, volume info.

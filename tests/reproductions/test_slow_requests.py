@@ -10,7 +10,7 @@ import time
 import pytest
 
 from harness.command import run_program
-from testbed.client import Volume, fill_range, write_in_parallel
+from testbed.client import Queue, Volume, fill_range, write_in_parallel
 from testbed.cluster import get_group_id, start_cluster
 from testbed.loads import ModelLoad, Probe, create_serving_chunks
 from testbed.nbd_client import (
@@ -214,6 +214,31 @@ def test_overload_causes_failovers():
         f"expected no new epoch; got {grant_count}, with"
         f" {sum(probe.success_count for probe in probes) * len(data) // MIB} MiB acknowledged"
         f" and a wait of {max(probe.get_longest_wait_s() for probe in probes):.1f} s",
+    )
+
+
+@pytest.mark.parametrize("variant", ["fast", "slow"])
+def test_writers_exceed_receive_memory(variant):
+    """K29: ten writers share a link of 400 or 50 Mbit/s, and each sends 32 MiB to a primary that
+    receives eight at once. Control: 10 Gbit/s."""
+    cluster = start_cluster(
+        "--log-size", "512MiB", "--balance-interval", "1h", "--network-threads", "0"
+    )
+    network = Network(cluster)
+    names = [cluster.create_volume(f"db-{index}", "60GiB") for index in range(10)]
+    cluster.wait_until_healthy()
+    become_client("writer")
+    volumes, data = [Volume(name, is_writer=True, timeout_s=-1) for name in names], bytes(32 * MIB)
+    first_count, queue = cluster.get_status_field("grant_count"), Queue()
+    network.limit_bandwidth(10_000 if IS_CONTROL else 50 if variant == "slow" else 400, ["writer"])
+    for name, volume in zip(names, volumes):
+        primaries = [chunk["primary"] for chunk in cluster.list_chunks(name)]
+        volume.submit_write(queue, primaries.index("chunkserver-1") * CHUNK_SIZE, data)
+    statuses = queue.collect_completions(len(names), 150)
+    grant_count = cluster.get_status_field("grant_count") - first_count
+    check_outcome(
+        statuses == ["ok"] * len(names) and grant_count == 0,
+        f"expected 10 writes and no new epoch; got {statuses} and {grant_count}",
     )
 
 

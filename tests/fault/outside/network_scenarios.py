@@ -118,7 +118,7 @@ def isolate_control_node_and_kill_primary(nemesis: Nemesis) -> None:
 def lose_packets(nemesis: Nemesis) -> None:
     replicas = nemesis.pick_chunk().replicas
     links = list_links_between(replicas, [*replicas, *SITES])
-    with nemesis.excuse_stalls("packet_loss"), nemesis.cut_links(links, loss_percent=10):
+    with nemesis.cut_links(links, loss_percent=10):
         nemesis.sleep_between(1, 4)
 
 
