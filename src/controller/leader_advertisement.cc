@@ -4,6 +4,7 @@
 
 #include "base/tuning.h"
 #include "controller/leader_relay.h"
+#include "rpc/heartbeat_methods.h"
 
 namespace cleat {
 namespace {
@@ -20,7 +21,9 @@ std::string SelectLeaderAddress(const ClusterState& state) {
       ++counts[node->session.stats.controller_address()];
     }
   }
-  counts.erase("");
+  absl::erase_if(counts, [](const auto& entry) {
+    return entry.first.empty() || entry.first.size() > kMaxAddressBytes;
+  });
   std::string_view selected = state.cluster.record.leader_address();
   counts.try_emplace(selected);
   for (const auto& [address, count] : counts) {

@@ -18,7 +18,6 @@
 namespace cleat {
 namespace {
 
-constexpr size_t kMaxAddressBytes = 300;
 // A new leader has heard from every running node, and so from the witnesses, by then.
 constexpr Duration kWitnessDelay = 1200ms;
 

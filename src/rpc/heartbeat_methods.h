@@ -8,6 +8,7 @@ namespace cleat {
 
 // Bounds an assignment, so that it fits in one message.
 inline constexpr size_t kMaxReplicasPerNode = 84'000;
+inline constexpr size_t kMaxAddressBytes = 300;
 inline constexpr uint32_t kMaxShardCount = 256;
 
 // kConflict: the directory belongs to another cluster. kAlreadyExists: the node is running.
@@ -31,6 +32,7 @@ inline constexpr Method<proto::ReplicaLogsRequest, proto::ReplicaLogs> kGetRepli
 inline constexpr Method<proto::PeerProbeRequest, proto::PeerProbeResponse> kProbePeer{58,
                                                                                       kControllers};
 inline constexpr Duration kPeerProbeTimeout = 2s;
+inline constexpr size_t kProbePaddingBytes = 10 * kKiB;  // More than a jumbo frame.
 
 // Between the control threads of two chunkservers.
 inline constexpr Method<proto::PeerProbeRequest, proto::PeerProbeResponse> kGetRemainingLease{

@@ -2,6 +2,7 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -36,6 +37,37 @@ def test_primary_passes_only_small_packets():
         "expected a read within 15 s; got "
         f"{status[:7]!r} after {stall_s:.1f} s; status reports healthy = {cluster.is_healthy()}",
     )
+
+
+@pytest.mark.parametrize("variant", ["reader", "writer"])
+def test_small_packets_block_handover_requests(variant):
+    """K26: the link of a node with 20 primaries drops every packet over 1,400 bytes, which includes
+    the heartbeat response that asks for their handovers. Control: it drops all."""
+    cluster = start_cluster()
+    network = Network(cluster)
+    cluster.create_volume(size="600GiB")
+    cluster.wait_until_healthy()
+    become_client(variant)
+    reader, writer = Volume(timeout_s=45), Volume(is_writer=True, timeout_s=45)
+    offsets, page = range(0, 600 * GIB, 10 * GIB), os.urandom(16 * KIB)
+    for offset in offsets:
+        writer.write_checked(offset, page)
+
+    def send_request(offset):
+        if variant == "writer":
+            return writer.write_range(offset, page)
+        return reader.read_range(offset, len(page))[0]
+
+    network.cut_links(
+        cluster.get_primary(), network.names, condition="" if IS_CONTROL else "meta length > 1400"
+    )
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(len(offsets)) as pool:
+        statuses = set(pool.map(send_request, offsets))
+    stall_s = time.monotonic() - start_time
+    outcome = f"expected each request within 15 s; got {statuses} after {stall_s:.1f} s"
+    log_step(outcome)
+    check_outcome(statuses == {"ok"} and stall_s <= 15, outcome)
 
 
 @pytest.mark.parametrize("variant", ["from-controllers", "from-primary"])

@@ -62,6 +62,7 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
         is_large && failure_count_ == 0 ? kLargeHeartbeatTimeout : timeout_);
     if (response.status().code() == StatusCode::kTimeout && !round_trip_probe_.IsRunning()) {
       round_trip_probe_ = MeasureRoundTrip(controller);
+      peers_.SendPaddedPings();
     }
     if (response.ok() && response->term() < context_.term) {
       CLEAT_COVER("deposed_leader_ignored");

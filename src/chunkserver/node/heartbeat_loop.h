@@ -55,7 +55,7 @@ class HeartbeatLoop {
   AssignmentTable assignment_;
   ReportBuilder reports_;
   ClockRateMonitor clock_rate_;
-  PeerProbeService probes_{context_, [this](uint64_t term) { return FenceLease(term); }};
+  PeerProbeService probes_{context_, peers_, [this](uint64_t term) { return FenceLease(term); }};
 
   proto::NodeStats conditions_;  // Only the flags that this class sets.
   uint64_t sequence_ = 0;

@@ -1,14 +1,10 @@
 #include "chunkserver/node/peer_probe_service.h"
 
 namespace cleat {
-namespace {
 
-constexpr size_t kPaddingBytes = 10 * kKiB;  // More than a jumbo frame.
-
-}  // namespace
-
-PeerProbeService::PeerProbeService(NodeContext& context, Callback<Instant(uint64_t)> fence_lease)
-    : context_(context), fence_lease_(std::move(fence_lease)) {
+PeerProbeService::PeerProbeService(NodeContext& context, PeerTable& peers,
+                                   Callback<Instant(uint64_t)> fence_lease)
+    : context_(context), peers_(peers), fence_lease_(std::move(fence_lease)) {
   context.rpc.Serve(kProbePeer, [this](auto request, const Responder& responder) {
     probes_.Add(RespondWhenDone(responder, ProbePeer(std::move(request.body))));
   });
@@ -21,13 +17,14 @@ Task<Result<Packet<proto::PeerProbeResponse>>> PeerProbeService::ProbePeer(
     proto::PeerProbeRequest request) {
   const std::shared_ptr<Channel> channel = context_.runtime.network.Connect(
       {request.address(), 0, context_.identity.cluster_id()}, Role::kChunkserver);
-  request.mutable_padding()->resize(kPaddingBytes);
+  request.mutable_padding()->resize(kProbePaddingBytes);
   auto response = co_await context_.rpc.Call(channel, kGetRemainingLease, {std::move(request)},
                                              kPeerProbeTimeout);
   if (response.ok()) {
     response->body.clear_padding();
     co_return response;
   }
+  if (response.status().code() == StatusCode::kTimeout) peers_.SendPaddedPings();
   Packet<proto::PeerProbeResponse> failure;
   // A node of an earlier release does not know the method.
   failure.body.set_is_reachable(response.status().code() == StatusCode::kInvalidArgument);
@@ -44,7 +41,7 @@ void PeerProbeService::AnswerProbe(const proto::PeerProbeRequest& request,
   response.body.set_is_reachable(true);
   response.body.set_boot_count(context_.identity.boot_count());
   response.body.set_remaining_lease_ns((std::max(fence_lease_(request.term()), now) - now).count());
-  response.body.mutable_padding()->resize(kPaddingBytes);
+  response.body.mutable_padding()->resize(kProbePaddingBytes);
   responder.SendResponse(std::move(response));
 }
 

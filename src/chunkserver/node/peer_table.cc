@@ -151,6 +151,12 @@ void PeerTable::PingUnsupportivePeers() {
   }
 }
 
+void PeerTable::SendPaddedPings() {
+  for (auto& [id, peer] : peers_) {
+    if (peer.support.IsReachable()) SendPing(peer, kProbePaddingBytes);
+  }
+}
+
 void PeerTable::Tick() {
   const Instant now = context_.Now();
   const Duration lateness = now - tick_due_at_;
@@ -185,12 +191,13 @@ void PeerTable::ScheduleTick() {
                [this] { Tick(); });
 }
 
-void PeerTable::SendPing(Peer& peer) {
+void PeerTable::SendPing(Peer& peer, size_t padding_bytes) {
   const std::vector<uint64_t> positions = context_.GetPositions();
   SendNotification(*peer.channel, Notification<Ping>{kPingMethodId, kChunkservers},
                    {.body = {context_.id,
                              {context_.identity.disk_id()},
                              peer.support.MakePing(context_.Now(), context_.applied_version)},
+                    .payload = Buffer::CopyFrom(std::string(padding_bytes, '\0')),
                     .trailer = Buffer::CopyFrom(ViewArrayBytes<uint64_t>(positions))});
 }
 
@@ -212,6 +219,8 @@ void PeerTable::HandlePing(const PeerIdentity& sender, const Packet<Ping>& ping)
   const bool needs_ping = peer.support.HandlePing(ping.body.support, context_.Now());
   *peer.support_expiry = peer.support.GetSupportExpiry();
   if (needs_ping) SendPing(peer);
+  // The echo is shorter, so that it is not echoed.
+  if (ping.payload.size() == kProbePaddingBytes) SendPing(peer, kProbePaddingBytes - 1);
   if (!was_reachable && peer.support.IsReachable()) request_heartbeat_();
 }
 

@@ -35,6 +35,9 @@ class PeerTable {
   bool IsAwaitingRelease() const;
   // For peers that wait for this node to apply an assignment version.
   void PingUnsupportivePeers();
+  // Call after a timeout. On a path that drops large packets, in either direction, the padding then
+  // blocks the later pings, and so ends the support.
+  void SendPaddedPings();
 
  private:
   // The trailer is the sender's log positions.
@@ -57,7 +60,7 @@ class PeerTable {
   void Tick();
   void ScheduleTick();
   Instant ComputeNextPingTime() const;
-  void SendPing(Peer& peer);
+  void SendPing(Peer& peer, size_t padding_bytes = 0);
   void HandlePing(const PeerIdentity& sender, const Packet<Ping>& ping);
   proto::PeerPositions GetPositions(const proto::PeerPositionsRequest& request) const;
 
