@@ -348,11 +348,39 @@ Task<> RestoreCopiedDirectory(FaultContext& context) {
   if (rolls_back) co_await ReleaseDamagedNode(context, node, damage_count + 1);
 }
 
+namespace {
+
+// No boot count or position reveals the rollback, so only the merge of all three logs is safe.
+Task<> RollBackUnseenAcrossRestore(FaultContext& context, Node& node, proto::BackupPage backup) {
+  const uint64_t damage_count = context.damage_count;
+  Node& witness = *co_await StopThirdNode(context, node);
+  const DriveSnapshot snapshot = node.machine.GetDrive().TakeDurableSnapshot();
+  const uint64_t exit_token = node.is_ready ? node.exit_token : 0;
+  co_await KillUnderLoad(context, node, witness);
+  const bool is_first_restore = !context.restore.IsRunning() && !context.restore.IsDone();
+  StartRestore(context, backup);
+  const Duration deadline = context.simulation.GetTime() + 500ms;  // No chunk is verified by then.
+  while (context.restore.IsRunning()) co_await context.simulation.Sleep(1ms);
+  if (is_first_restore && context.restore.IsDone() && context.simulation.GetTime() < deadline &&
+      node.exit_token == exit_token && context.damage_count == damage_count &&
+      context.ClaimRemovalOrRollback(node) && ClaimDamage(context, node)) {
+    spdlog::info("fault: rolling back the last writes of {}", node.GetName());
+    context.cluster.GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
+    node.machine.GetDrive().RestoreSnapshot(snapshot);
+  }
+  co_await RestartWitnessLast(context, witness);
+}
+
+}  // namespace
+
 Task<> RollBackBeforeRestore(FaultContext& context) {
   const auto backup = co_await context.cluster.GetAdministrator().Call(kBackUpMetadata, {});
   Node& node = DrawDamageTarget(context);
   Node& lagging_node = context.DrawChunkserver();
   if (!backup.ok() || &node == &lagging_node) co_return;
+  if (context.random.DrawBool()) {
+    co_return co_await RollBackUnseenAcrossRestore(context, node, *backup);
+  }
   co_await Reboot(context, node);
   KillNode(context, lagging_node);
   if (const auto snapshot = co_await PrepareRollback(context, node)) {

@@ -89,7 +89,7 @@ Task<> ReplaceImageWithCopy(FaultContext& context);
 // Truncates one file, under a running process or while the node is down.
 Task<> TruncateFile(FaultContext& context);
 Task<> RollBackDrive(FaultContext& context);
-// While another node lags, rolls a drive back to a boot after a backup, and restores that backup.
+// While another node lags, rolls a drive back to a time after a backup, and restores that backup.
 Task<> RollBackBeforeRestore(FaultContext& context);
 Task<> CorruptDrive(FaultContext& context);
 Task<> CorruptLastBatch(FaultContext& context);
