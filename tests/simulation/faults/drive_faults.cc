@@ -369,6 +369,7 @@ Task<> RollBackUnseenAcrossRestore(FaultContext& context, Node& node, proto::Bac
     node.machine.GetDrive().RestoreSnapshot(snapshot);
   }
   co_await RestartWitnessLast(context, witness);
+  co_await context.ApplyMessageRule({kSeal.id, &witness}, context.random.DrawDuration({1s, 10s}));
 }
 
 }  // namespace
