@@ -254,6 +254,14 @@ void NodeMonitor::StoreAdvancedPositions(Instant now) {
     NodeState& node = *nodes[next_positions_index_++ % nodes.size()];
     if (now < node.positions_stored_at + kPositionStoreInterval) continue;
     if (StorePositions(node)) ++write_count;
+    // A node that is cut off from the controllers still acknowledges writes.
+    const auto hears_node = [&](const auto& entry) {
+      const NodeState& peer = *context_.state.FindNode(entry.first);
+      return peer.is_up && !peer.HasWithdrawnFrom(node);
+    };
+    if (node.is_up || std::ranges::none_of(node.peers, hears_node)) continue;
+    node.positions_stored_at = now;
+    tasks_.Add(StoreWitnessedPositions(node));
   }
 }
 

@@ -341,6 +341,27 @@ TEST_F(DiskHistoryTest, RollbackIsDetectedAfterAllProcessesHaveStoppedTogether) 
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
+TEST_F(DiskHistoryTest, RollbackOfANodeWithoutHeartbeatsIsDetected) {
+  StartWithVolume(3, 3);
+  TestNode& primary = GetPrimary();
+  TestNode& isolated = GetBackup();
+  TestNode& lagging = *std::ranges::find_if(
+      nodes_, [&](const TestNode& node) { return &node != &primary && &node != &isolated; });
+  Isolate(isolated.name, /*from_controllers=*/true, /*from_nodes=*/false);
+  lagging.machine->LosePower();
+  simulation_.RunFor(10s);
+  const DriveSnapshot snapshot = isolated.machine->GetDrive().TakeSnapshot();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(2s);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  simulation_.GetNetwork().HealAllPartitions();
+  MountDisk(isolated, snapshot);
+  StartNode(lagging);
+  EXPECT_FALSE(IsReadable());
+  StartNode(primary);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
 // Rollbacks of the last moment, which no log position reveals (M5).
 class RecentRollbackTest : public DiskHistoryTest {
  protected:
