@@ -32,5 +32,16 @@ function(cleat_add_test name)
   cleat_group_sources(${name})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  add_test(NAME ${name} COMMAND ${name} --gtest_brief=1)
+  if(NOT test_shard_count)
+    add_test(NAME ${name} COMMAND ${name} --gtest_brief=1)
+    return()
+  endif()
+  # A directory sets that variable if its tests take minutes under a sanitizer.
+  math(EXPR last_index "${test_shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_${index} COMMAND ${name} --gtest_brief=1)
+    set_tests_properties(
+      ${name}_${index}
+      PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
