@@ -12,8 +12,8 @@ failed that page's read. Three waits each had the whole timeout.
 The watchdog drops only the ranges that were loaded, so a new fault on a paused mount blocks none of its threads, where it blocked 42.
 
 A waiting call now ends if its caller is killed. `FUSE_INTERRUPT` does not say whether a signal is fatal, and comes only for the first, while
-PostgreSQL takes `EINTR` from `fsync` for a failure. So after one, the mount looks for `SIGKILL` in `/proc` every 100 ms. A change that has been applied
-is reported as a success, which nobody sees, so that the kernel's size stays right.
+PostgreSQL takes `EINTR` from `fsync` for a failure. So after one, the mount looks for `SIGKILL` in `/proc` every 100 ms. A call that has changed a size or
+a name [still waits](k197-killed-submitter.md) for its sync.
 
 **Open.** The watchdog still waits for a locked page of an `-shm` file, whose pages the mount does not all know, and for one that was evicted and is
 loaded again. In Linux 6.1 and 6.12 that wait cannot be killed and holds `/dev/fuse` open, so killing both processes can still need `umount -f`. On the

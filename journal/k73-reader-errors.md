@@ -1,4 +1,4 @@
-# K73: `EINVAL` and `ESTALE` on a reader
+# K73: `EINVAL` and `ESTALE` on a reader (partly fixed)
 
 **Found by** an independent test of the mount (model-run).
 
@@ -22,6 +22,8 @@ delays in a row still fail.
 | A reload before the reply to a lookup, as first built | That caller can hold the directory's lock, which the child needs |
 
 **Cost.** A process start for each truncation of an open file that a reader sees. A `stat` can wait for 1 s after another thread's read met a truncation.
-The reload needs the mount point, so a lazily unmounted reader behaves as before.
+
+**Open.** The reload needs the path of the mount point and search permission, and `EINVAL` remains without them. A descriptor of the root would keep the mount busy.
+`test_reader_cannot_reload_attributes` shows two such cases, which an independent test (model-run) found.
 
 **Tests.** `test_direct_read_fails_beside_truncation`, `test_replaced_name_gives_estale` and `test_truncation_is_seen_beside_other_attribute_requests`.

@@ -48,11 +48,14 @@ def test_only_a_fatal_signal_ends_a_waiting_call(cluster: Cluster) -> None:
     read, write = "libc.pread(descriptor, page, 8192, 0)", "libc.pwrite(descriptor, page, 8192, 0)"
     with mount_volume(cluster.config, "data") as writer, \
             mount_volume(cluster.config, "data", "--read-only") as reader:
+        if "every change waits" in writer.log.read_text():
+            pytest.skip("needs write-behind")
         calls = [(reader, os.O_RDONLY, read), (writer, os.O_RDONLY, read),
                  (reader, os.O_RDONLY, "os.stat(path).st_size"),
                  (writer, os.O_RDONLY, "os.stat(path).st_size"),
                  (writer, os.O_WRONLY, write), (writer, os.O_WRONLY | os.O_DSYNC, write),
                  (writer, os.O_WRONLY, f"min({write}, libc.fsync(descriptor))"),
+                 (writer, os.O_RDWR, "os.copy_file_range(descriptor, descriptor, 1, 0, 1)"),
                  (writer, os.O_WRONLY, "libc.ftruncate(descriptor, 0)")]
         callers = []
         try:

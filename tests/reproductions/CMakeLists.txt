@@ -1,5 +1,5 @@
 # Programs that the tests start.
-set(programs kill_during_page_fault
+set(programs kill_during_page_fault kill_ring_submitter
              exit_with_open_volume fork_beside_connect fork_beside_many_connects kill_during_write
              poll_file_size read_after_append read_after_truncation submit_pages_under_memory_limit
              submit_under_memory_limit)
@@ -11,6 +11,7 @@ endforeach()
 target_link_libraries(exit_with_open_volume PRIVATE cleat_shared OpenSSL::SSL)
 target_link_libraries(fork_beside_connect PRIVATE cleat_shared)
 target_link_libraries(fork_beside_many_connects PRIVATE cleat_shared)
+target_link_libraries(kill_ring_submitter PRIVATE PkgConfig::uring)
 target_link_libraries(read_after_append PRIVATE PkgConfig::uring)
 target_link_libraries(submit_pages_under_memory_limit PRIVATE cleat_shared)
 target_link_libraries(submit_under_memory_limit PRIVATE cleat_shared)

@@ -13,7 +13,7 @@ import time
 
 import pytest
 
-from harness.command import run_program
+from harness.command import CLEAT, run_program
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import create_file_system, get_watchdog_pid, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -564,3 +564,36 @@ def test_truncate_and_unlink_crashes_reader():
         f"expected the read-only mount to keep running; its exit status is {reader_mount.poll()}"
         f" after {deletion_count} deletions",
     )
+
+
+LAUNCHERS = {"private-root": ["setpriv", "--bounding-set=-all,+sys_admin"],
+             "ignored-sigchld": ["env", "--ignore-signal=CHLD"]}
+
+
+@pytest.mark.parametrize("variant", ["private-root", "ignored-sigchld", "renamed-parent"])
+def test_reader_cannot_reload_attributes(variant):
+    """K73: O_DIRECT reads beside truncations, if the mount may not search the root of mode
+    0700, has inherited an ignored SIGCHLD, or its mount point has moved. Control: none of these."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    os.chown(writer_path, 1234, 1234)
+    writer_path.chmod(0o700)
+    reader_path = cluster.root / "parent" / "reader"
+    reader_path.mkdir(parents=True)
+    launcher = [] if IS_CONTROL else LAUNCHERS.get(variant, [])
+    mount = cluster.spawn_process(*launcher, CLEAT, "mount", "db", reader_path, "--read-only")
+    mount.wait_until_ready(lambda: " ready\n" in mount.read_log())
+    if variant == "renamed-parent" and not IS_CONTROL:
+        reader_path = reader_path.parent.rename(cluster.root / "renamed") / "reader"
+    write_and_sync(writer_path / "table", b"x" * 8192)
+    start_python(TRUNCATION_SOURCE, writer_path / "table").stdout.readline()
+    descriptor = os.open(reader_path / "table", os.O_RDONLY | os.O_DIRECT)
+    page, errors = mmap.mmap(-1, 4096), []
+    for _ in range(1000):
+        try:
+            os.preadv(descriptor, [page], 4096)
+        except OSError as error:
+            errors.append(errno.errorcode[error.errno])
+    check_outcome(
+        not errors, f"expected no error in 1000 preads, got {len(errors)} {sorted(set(errors))}")

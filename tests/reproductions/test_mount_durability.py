@@ -256,3 +256,30 @@ def test_refused_write_fails_whole_mount():
             f"expected another user's commit to succeed after `{result}`, got {error}; log:"
             f" {mount.get_last_log_line()}"
         )
+
+
+def test_killed_submitter_confirms_lost_write():
+    """K197: during an outage, a process submits an O_DSYNC write to an io_uring that it shares with
+    its parent, and is killed. The mount is then killed. Control: only the mount is."""
+    page_bytes = 16384
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "old")
+    write_and_sync(path / "log", b"o" * page_bytes)
+    program = get_program("kill_ring_submitter")
+    start_path = cluster.root / "start"
+    application = cluster.spawn_process(program, path / "log", start_path, int(not IS_CONTROL))
+    application.wait_until_ready(lambda: "started" in application.read_log())
+    cluster.kill_nodes(CHUNKSERVERS)
+    start_path.touch()
+    poll_until(lambda: application.poll() is not None, 5)
+    is_confirmed = f"result {page_bytes}" in application.read_log()
+    mount.kill()
+    mount.wait(20)
+    cluster.try_start_nodes(CHUNKSERVERS)
+    is_stored = (start_mount(cluster, "new")[0] / "log").read_bytes() == b"n" * page_bytes
+    check_outcome(
+        is_stored or not is_confirmed,
+        f"expected a confirmed O_DSYNC write to be stored; is_confirmed={is_confirmed},"
+        f" is_stored={is_stored}, and the application printed {application.read_log()!r}",
+    )

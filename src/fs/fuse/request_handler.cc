@@ -124,13 +124,10 @@ Task<Errno> RequestHandler::RefreshInode(fuse_req_t request, InodeNumber number)
   co_return known != known_directories_.end() && known->second.parent != inode->parent ? ESTALE : 0;
 }
 
-Task<Errno> RequestHandler::FinishChange(fuse_req_t request, InodeNumber number,
-                                         Task<Errno> change) {
+Task<Errno> RequestHandler::FinishChange(InodeNumber number, Task<Errno> change) {
   const Errno error = co_await change;
   if (error != 0 || write_mode_ == WriteMode::kBehind) co_return error;
-  const Task<Errno> sync = writer_->Sync(number);
-  if (!co_await WaitUnlessKilled(request, sync)) co_return 0;
-  co_return co_await sync;
+  co_return co_await writer_->Sync(number);
 }
 
 InodeNumber RequestHandler::FindEntry(fuse_req_t request, const EntryName& entry) const {
@@ -275,35 +272,35 @@ Task<Errno> RequestHandler::Create(fuse_req_t request, EntryName entry, uint32_t
                                    std::string target, std::optional<fuse_file_info> file) {
   const fuse_ctx& caller = *fuse_req_ctx(request);
   const NewInode inode{mode, caller.uid, caller.gid, std::move(target)};
-  if (const Errno error =
-          co_await FinishChange(request, entry.directory, writer_->Create(entry, inode))) {
+  if (const Errno error = co_await FinishChange(entry.directory, writer_->Create(entry, inode))) {
     co_return error;
   }
   co_return ReplyWithEntry(request, entry, file);
 }
 
 Task<Errno> RequestHandler::Link(fuse_req_t request, EntryName entry, InodeNumber number) {
-  if (const Errno error = co_await FinishChange(request, number, writer_->Link(entry, number))) {
+  if (const Errno error = co_await FinishChange(number, writer_->Link(entry, number))) {
     co_return error;
   }
   co_return ReplyWithEntry(request, entry);
 }
 
-Task<Errno> RequestHandler::Remove(fuse_req_t request, const EntryName& entry, bool is_directory) {
-  return FinishChange(request, entry.directory, writer_->Remove(entry, is_directory));
+Task<Errno> RequestHandler::Remove(fuse_req_t /*request*/, const EntryName& entry,
+                                   bool is_directory) {
+  return FinishChange(entry.directory, writer_->Remove(entry, is_directory));
 }
 
-Task<Errno> RequestHandler::Rename(fuse_req_t request, const EntryName& source,
+Task<Errno> RequestHandler::Rename(fuse_req_t /*request*/, const EntryName& source,
                                    const EntryName& target, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE) return MakeCompletedTask(EINVAL);
-  return FinishChange(request, source.directory,
+  return FinishChange(source.directory,
                       writer_->Rename(source, target, /*may_replace=*/flags == 0));
 }
 
 Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber number,
                                              AttributeChanges changes) {
   if (const Errno error = co_await FinishChange(
-          request, number, CancelIfKilled(request, writer_->ChangeAttributes(number, changes)))) {
+          number, CancelIfKilled(request, writer_->ChangeAttributes(number, changes)))) {
     co_return error;
   }
   if (const Errno error = co_await Refresh(request); error != 0 && error != EINTR) co_return error;

@@ -129,6 +129,7 @@ class RequestHandler {
   // Fails in the first case, and replaces `data` with the whole page in the second.
   Task<Errno> CompletePage(fuse_req_t request, uint64_t offset, Buffer& data);
   Task<Errno> StoreWrite(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data);
+  Task<Errno> SyncInode(InodeNumber number, bool includes_times);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
   // Locks (request_handler_locks.cc).
@@ -138,22 +139,17 @@ class RequestHandler {
   // Each close(2) sends this, which releases the process's fcntl(2) locks.
   Task<Errno> Flush(fuse_req_t request, InodeNumber number, FileHandle handle, uint64_t lock_owner);
 
-  // Waits for `task`. Returns false instead if the caller has been killed, which the kernel does
-  // not release without a reply. Other signals end no wait, as on a local file system.
-  template <typename T>
-  Task<bool> WaitUnlessKilled(fuse_req_t request, const Task<T>& task) {
-    while (!co_await WaitWithTimeout(clock_, task, kKillCheckInterval)) {
-      if (fuse_req_interrupted(request) != 0 && IsThreadKilled(GetThreadId(request)))
-        co_return false;
-    }
-    co_return true;
-  }
-  // Returns the result of `task`, or cancels it and returns EINTR.
+  // Returns the result of `task`, or cancels it and returns EINTR if the caller has been killed.
+  // Other signals end no wait, as on a local file system. Not for the wait after a change of a size
+  // or name, which the kernel would miss after an error.
   template <typename T>
   Task<T> CancelIfKilled(fuse_req_t request, Task<T> task) {
-    if (task.IsDone()) co_return task.TakeResult();
-    if (co_await WaitUnlessKilled(request, task)) co_return task.TakeResult();
-    co_return T{EINTR};
+    while (!co_await WaitWithTimeout(clock_, task, kKillCheckInterval)) {
+      if (fuse_req_interrupted(request) != 0 && IsThreadKilled(GetThreadId(request))) {
+        co_return T{EINTR};
+      }
+    }
+    co_return task.TakeResult();
   }
 
   // Must precede every answer from the metadata in memory.
@@ -162,9 +158,8 @@ class RequestHandler {
   // moved since its last lookup.
   Task<Errno> RefreshInode(fuse_req_t request, InodeNumber number);
   // Returns the result of `change`. Except with WriteMode::kBehind, first syncs the inode that it
-  // changed. A killed caller sees no result, so its change then succeeds, and the kernel applies
-  // it.
-  Task<Errno> FinishChange(fuse_req_t request, InodeNumber number, Task<Errno> change);
+  // changed.
+  Task<Errno> FinishChange(InodeNumber number, Task<Errno> change);
   // Returns 0 if there is no such entry or directory. The inode of a reload may have been deleted.
   InodeNumber FindEntry(fuse_req_t request, const EntryName& entry) const;
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,

@@ -74,7 +74,7 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
   while (result.error == 0 && result.data.empty() && IsSizeCheckedByKernel(open_flags_[file.fh]) &&
          !size_notifier_.AdmitEmptyRead(number, range.offset, GetThreadId(request))) {
     if (co_await size_notifier_.ReloadIfStale(number) != 0) break;
-    result = co_await file_system_.Read(number, range);
+    result = co_await CancelIfKilled(request, file_system_.Read(number, range));
   }
   if (result.error != 0) co_return result.error;
   fuse_reply_buf(request, result.data.data(), result.data.size());
@@ -108,9 +108,12 @@ Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_
 
 Task<Errno> RequestHandler::Sync(fuse_req_t request, InodeNumber number, bool includes_times) {
   if (writer_ == nullptr) return MakeCompletedTask(kReplyWithSuccess);
+  return CancelIfKilled(request, SyncInode(number, includes_times));
+}
+
+Task<Errno> RequestHandler::SyncInode(InodeNumber number, bool includes_times) {
   synced_inode_ = number;
-  return CancelIfKilled(request,
-                        includes_times ? writer_->SyncWithTimes(number) : writer_->Sync(number));
+  return includes_times ? writer_->SyncWithTimes(number) : writer_->Sync(number);
 }
 
 // Without the page cache, the kernel leaves this to the server.
@@ -131,11 +134,11 @@ Task<Errno> RequestHandler::StoreWrite(fuse_req_t request, InodeNumber number, u
   const Inode* inode = GetMetadata().FindInode(number);
   if (cached_inodes_.contains(number) && inode != nullptr &&
       offset < inode->attributes.size_bytes) {
-    return FinishChange(request, number, writer_->WriteBack(number, offset, std::move(data)));
+    return FinishChange(number, writer_->WriteBack(number, offset, std::move(data)));
   }
   Task<Errno> write = CancelIfKilled(request, writer_->Write(number, offset, std::move(data)));
   if (write_mode_ == WriteMode::kBehindUntilClose) return write;
-  return FinishChange(request, number, std::move(write));
+  return FinishChange(number, std::move(write));
 }
 
 Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data) {
@@ -167,6 +170,8 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
   if (fuse_req_ctx(request)->uid != 0) {
     if (const Errno error = co_await ClearSetIdBits(number)) co_return error;
   }
+  const Inode* inode = GetMetadata().FindInode(number);
+  const bool extends_file = inode != nullptr && offset + data_bytes > inode->attributes.size_bytes;
   if (const Errno error = co_await StoreWrite(request, number, offset, std::move(data)))
     co_return error;
   if (cached_inodes_.contains(number)) {
@@ -179,8 +184,9 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
   // Without the page cache, the kernel sends no fsync for O_DSYNC. O_SYNC includes that bit.
   if (open_flags & O_DSYNC) {
     const bool includes_times = (open_flags & O_SYNC) == O_SYNC;
-    const Errno error = co_await Sync(request, number, includes_times);
-    if (error != 0 && error != EINTR) co_return error;  // As in FinishChange.
+    const Task<Errno> sync =
+        extends_file ? SyncInode(number, includes_times) : Sync(request, number, includes_times);
+    if (const Errno error = co_await sync) co_return error;
   } else if (number == synced_inode_) {
     // Probably a commit. The reply wakes the caller, which would delay the send by about 20 us. The
     // loop sends between these two. Other writes gain more from the early reply.
@@ -196,8 +202,8 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
 Task<Errno> RequestHandler::CopyRange(fuse_req_t request, InodeNumber source, ByteRange range,
                                       InodeNumber target, uint64_t target_offset,
                                       FileHandle target_handle) {
-  const ReadResult result =
-      co_await writer_->Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)});
+  const ReadResult result = co_await CancelIfKilled(
+      request, writer_->Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)}));
   if (result.error != 0) co_return result.error;
   co_return co_await Write(request, target, target_offset, result.data, open_flags_[target_handle]);
 }
@@ -208,11 +214,10 @@ Task<Errno> RequestHandler::Allocate(fuse_req_t request, InodeNumber number, int
     case 0:
     case FALLOC_FL_KEEP_SIZE:
       return FinishChange(
-          request, number,
+          number,
           CancelIfKilled(request, writer_->Allocate(number, range, /*keep_size=*/mode != 0)));
     case FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE:
-      return FinishChange(request, number,
-                          CancelIfKilled(request, writer_->PunchHole(number, range)));
+      return FinishChange(number, CancelIfKilled(request, writer_->PunchHole(number, range)));
     default:
       return MakeCompletedTask(EOPNOTSUPP);
   }
