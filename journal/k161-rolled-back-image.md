@@ -9,8 +9,10 @@
 **Fix.** The snapshot and each written sector hold the image's update count. Every 32nd update rewrites one witness page, which a start reads anyway for
 its version. If that is 64 updates behind, the replica is lost. In a more recent copy no generation has wrapped.
 
+**Failed attempt.** The witness was the first page written after the upgrade, which a copy from before may lack. It is now one that exists already.
+
 **Rejected.** Wider generations would double or quadruple the snapshot of a full chunk. Comparing the last written page would give up a replica for one lost write.
 
 **Cost.** At most one more page for 32 checkpoints. A rollback in place under a running process, or with a damaged witness, is still judged page by page.
 
-**Test.** `CorruptionTest.NoEarlierCopyOfImageServesItsData`.
+**Tests.** `CorruptionTest.NoEarlierCopyOfImageServesItsData` and `test_image_from_before_upgrade_serves_stale_data`.

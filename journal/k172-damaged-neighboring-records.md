@@ -5,7 +5,9 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | With writes of 512 bytes, one flipped payload bit in each of two logs kept both stores from opening | A block had one checksum for its batch's directory and the payloads beside it | The directory has its own, in the unused half of its size field |
-| Two unaligned neighbors, each damaged on another replica, were lost | Both replicas checkpointed their damaged record into the block that the two share | A new primary fetches its damaged records before it starts |
+| Two unaligned neighbors, each damaged on another replica, were lost | Both replicas checkpointed their damaged record into the block that the two share | A primary fetches its damaged records, before it starts and before it checkpoints them |
+
+**Failed attempt.** Fetching only at the start still lost the block if the other holder started late, or the damage was found later.
 
 **Rejected.** CRC32C can locate one flipped bit, but would accept about 1 in 130,000 blocks with other damage as corrected.
 

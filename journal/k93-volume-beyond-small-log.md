@@ -9,6 +9,8 @@
 
 The store itself now takes twice the limit, because an assignment creates replicas before it deletes those of a deleted volume.
 
+**Failed attempt.** At first the limit also kept a node from rebuilding its own replicas (`test_replica_limit_blocks_rebuild`).
+
 **Rejected.** A limit by the largest snapshot, 6 KiB, would refuse a 40 TiB volume on a 64 MiB log. A snapshot still grows by a byte for each
 written 2 MiB, so each MiB of log suits at most about 100 GiB of written chunks.
 

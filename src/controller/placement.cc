@@ -23,15 +23,29 @@ constexpr size_t kPlacementCopysetLimit = 12;
 // Repair may exceed that, so that each copyset of a lost node gets a target of its own.
 constexpr size_t kRepairCopysetLimit = 20;
 
-// The margin is for writes that the primary has not checkpointed or reported yet.
+bool IsMember(const NodeState& node, const ChunkState& chunk) {
+  return std::ranges::count(chunk.plan.members, &node) > 0;
+}
+
+bool IsUsableTarget(const NodeState& node) {
+  return node.HasRunningShards() && node.IsActive() && !node.IsFull() && !node.is_being_replaced &&
+         !node.session.stats.is_stopping() && !node.session.stats.was_removed();
+}
+
+// The margin is for writes that the primary has not checkpointed or reported yet. A member's node
+// would have had to take those anyway.
 uint64_t GetRequiredBytes(const NodeState& node, const ChunkState& chunk) {
   const uint64_t low_space_bytes = node.session.stats.low_space_bytes();
-  return low_space_bytes + chunk.allocated_bytes +
-         std::min(chunk.allocated_bytes, low_space_bytes / 2);
+  const uint64_t margin_bytes =
+      IsMember(node, chunk) ? 0 : std::min(chunk.allocated_bytes, low_space_bytes / 4);
+  const uint64_t table_bytes = chunk.allocated_bytes / 256;
+  return low_space_bytes + chunk.allocated_bytes + table_bytes + margin_bytes;
 }
 
 bool AcceptsChunk(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
-  return AcceptsReplicas(node) && CanPlaceReplica(state, node, chunk);
+  // A node's count includes the replicas that it has lost.
+  return (AcceptsReplicas(node) || (IsMember(node, chunk) && IsUsableTarget(node))) &&
+         CanPlaceReplica(state, node, chunk);
 }
 
 // A node gets a replica only if none with a lower value can take it.
@@ -157,9 +171,7 @@ bool LacksSpaceForChunk(const NodeState& node, const ChunkState& chunk) {
 }
 
 bool AcceptsReplicas(const NodeState& node) {
-  return node.HasRunningShards() && node.IsActive() && !node.IsFull() && !node.is_being_replaced &&
-         !node.session.stats.is_stopping() && !node.session.stats.was_removed() &&
-         node.usage.replica_count < GetMaxReplicaCount(node);
+  return IsUsableTarget(node) && node.usage.replica_count < GetMaxReplicaCount(node);
 }
 
 size_t CountAcceptingRacks(const ClusterState& state) {

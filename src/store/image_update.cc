@@ -357,7 +357,11 @@ Task<Status> ImageUpdate::Commit() {
 
 void ImageUpdate::InstallPages() {
   if (!changed_pages_.empty() && image_.summary_.update_count++ == 0) {
-    image_.summary_.witness_page_index = changed_pages_.begin()->first;
+    // An image from an earlier release has pages already, which its earlier copies have too.
+    uint64_t index = 0;
+    while (index < kTablePageCount && !image_.IsMapped(index)) ++index;
+    image_.summary_.witness_page_index =
+        index < kTablePageCount ? index : changed_pages_.begin()->first;
   }
   std::vector<uint64_t>& words = image_.summary_.mapped_pages;
   for (auto& [index, page] : std::exchange(changed_pages_, {})) {

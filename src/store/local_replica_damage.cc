@@ -136,8 +136,9 @@ Task<Status> LocalReplica::LogReplacement(Record record) {
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   const RecordHeader& header = record.header;
   const std::shared_ptr<LoggedRecord> logged = records_.FindLive(header.epoch, header.seq);
-  if (!logged || !logged->IsDamaged() || logged->header != header || record.is_payload_lost) {
-    co_return Status(StatusCode::kConflict, "record {} replaces no damaged one", header.seq);
+  if (!logged || !logged->entry || !logged->is_durable || logged->header != header ||
+      record.is_payload_lost) {
+    co_return Status(StatusCode::kConflict, "record {} replaces none in the log", header.seq);
   }
   auto entry = std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{GetImageId(), header}),
                                           std::move(record.payload), std::move(record.block_crcs));

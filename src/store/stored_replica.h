@@ -121,7 +121,7 @@ class StoredReplica {
   // As Append, for those of `records` that extend the gap-free prefix, and without using log space.
   // They ascend, and belong to the started epoch. The first satisfies CanAppendOutsideLog.
   virtual Task<Status> AppendOutsideLog(std::vector<Record> records) = 0;
-  // Logs `record` in place of the live record that has its header and has lost its payload. Fails
+  // Logs `record` in place of the durable record in the log that has its header. Fails
   // with kConflict if there is none. Waits for log space as Append does.
   virtual Task<Status> ReplaceDamagedRecord(Record record) = 0;
   // Raises `sealed_epoch`. Completes when it and every earlier Append and Start are durable.

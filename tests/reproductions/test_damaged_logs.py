@@ -167,11 +167,12 @@ def test_damaged_log_record_deletes_intact_image():
     check_outcome(lost_count <= 2, summary)
 
 
-@pytest.mark.parametrize("variant", ["512", "10000"])
+@pytest.mark.parametrize("variant", ["512", "10000", "late-start", "while-running"])
 def test_damaged_neighboring_records(variant):
     """K172: as K43, with writes of `variant` bytes. The damage is in a block of the log that has a
-    directory, or in two records that share a block of the chunk. Control: writes of 16 KiB."""
-    length = 16 * KIB if IS_CONTROL else int(variant)
+    directory, or in two records that share a block of the chunk. In the other variants of the
+    latter, one node starts late, or the bits flip in a serving epoch. Control: writes of 16 KiB."""
+    length = 16 * KIB if IS_CONTROL else 512 if variant == "512" else 10000
     cluster = start_cluster("--controllers", "1")
     cluster.create_volume()
     cluster.wait_until_healthy()
@@ -180,11 +181,20 @@ def test_damaged_neighboring_records(variant):
     for index, record in enumerate(records):
         volume.write_checked(index * length, record)
     time.sleep(1)
+    cluster.kill_nodes(CHUNKSERVERS[:2])
+    if variant == "while-running":
+        cluster.try_start_nodes(CHUNKSERVERS[:2])  # The payloads are no longer cached.
+        volume.write_checked(GIB, os.urandom(BLOCK_SIZE))
     for name, record in zip(CHUNKSERVERS, records[50:52]):
-        cluster.kill_node(name)
         flip_bit(get_log_path(cluster, name), record[length // 2:][:16])
-    for name in CHUNKSERVERS:
-        cluster.try_start_node(name)
+    if variant == "late-start":
+        cluster.try_start_nodes(CHUNKSERVERS[::2])
+        time.sleep(8)
+        cluster.try_start_node(CHUNKSERVERS[1])
+    else:
+        for name in CHUNKSERVERS[2 if variant == "while-running" else 0:]:
+            cluster.try_start_node(name)
+    poll_until(cluster.is_healthy, 20)
     status, data = Volume(timeout_s=30).read_range(0, len(records) * length)
     check_outcome(data == b"".join(records), f"expected all 100 writes; got '{status[:80]}'")
     cluster.wait_until_healthy()

@@ -10,9 +10,9 @@ import time
 import pytest
 
 from harness.command import run_program
-from testbed.client import Queue, Volume
+from testbed.client import Queue, Volume, fill_range
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.disks import restart_on_disk
+from testbed.disks import list_free_mib, restart_on_disk
 from testbed.loads import finish_verified_load, start_verified_load
 from testbed.nbd_client import connect_nbd, export_volume, make_buffer, wait_for_command
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -206,3 +206,25 @@ def test_failed_writes_consume_volume_limit():
         f" {duration_s:.0f} s, and a 4 KiB read then took {read_s:.2f} s"
     )
     check_outcome(duration_s < 15, summary)
+
+
+def test_replaced_disk_of_same_size_is_never_rebuilt():
+    """K90: three disks have 85 MiB free, above the threshold of low space (64 MiB). One is
+    replaced by an empty disk of the same size. Control: 105 MiB are free."""
+    cluster = start_cluster("--controllers", "1", "--network-threads", "0", "--log-size", "64MiB")
+    disks = [restart_on_disk(cluster, name, 400) for name in CHUNKSERVERS]
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    fill_range(Volume(is_writer=True), (230 if IS_CONTROL else 250) * MIB, MIB)
+    time.sleep(3)
+    cluster.wait_until_healthy()
+    cluster.stop_node(CHUNKSERVERS[2])
+    for path in (disks[2] / "data").iterdir():
+        path.unlink()
+    cluster.start_node(CHUNKSERVERS[2])
+    is_healthy = poll_until(cluster.is_healthy, 30, 1)
+    check_outcome(
+        is_healthy,
+        f"expected a rebuild within 30 s; got {list_free_mib(disks)} MiB free and"
+        f" {cluster.get_status_text()}",
+    )

@@ -143,3 +143,21 @@ def test_replica_state_fills_small_log(variant):
         f"expected a 128 KiB write to succeed; got '{status[:70]}', with"
         f" healthy={cluster.is_healthy()}",
     )
+
+
+def test_replica_limit_blocks_rebuild():
+    """K93: each node has the 401 replicas that a log of 1 MiB allows, and one disk is replaced.
+    Control: 400 replicas."""
+    chunk_count = 400 if IS_CONTROL else 401
+    cluster = start_cluster("--controllers", "1", "--network-threads", "0", "--log-size", "1MiB")
+    cluster.create_volume(size=f"{10 * chunk_count}GiB")
+    cluster.wait_until_healthy()
+    Volume(is_writer=True).write_checked(0, os.urandom(BLOCK_SIZE))
+    cluster.stop_node(CHUNKSERVERS[2])
+    cluster.wipe_node(CHUNKSERVERS[2])
+    cluster.start_node(CHUNKSERVERS[2])
+    is_healthy = poll_until(cluster.is_healthy, 45, 1)
+    check_outcome(
+        is_healthy,
+        f"expected a rebuild of {chunk_count} chunks within 45 s; got {cluster.get_status_text()}",
+    )

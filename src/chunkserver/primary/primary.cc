@@ -147,6 +147,11 @@ void Primary::HandleDamagedImage(uint64_t offset) {
   }
 }
 
+void Primary::CheckpointDamage() {
+  if (serving_) return serving_->GetVerifier().CheckpointDamage();
+  std::ignore = replica_.GetStored().CheckpointNow();
+}
+
 void Primary::ScheduleRepairs() {
   if (serving_) serving_->GetVerifier().ScheduleRepairs();
 }

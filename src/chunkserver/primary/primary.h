@@ -34,6 +34,8 @@ class Primary {
   Seq PrepareCopy(ReplicaId follower);
   // A follower could not catch up from the local replica.
   void HandleDamagedImage(uint64_t offset);
+  // See Verifier.
+  void CheckpointDamage();
   void ScheduleRepairs();
   // Whether a follower may copy the local replica's damage as such (V3).
   bool MayPassOnDamage() const;

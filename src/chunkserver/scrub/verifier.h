@@ -43,6 +43,8 @@ class Verifier {
   Status CheckPartialBlocks(ByteRange range);
   // Repairs the damage that the replicas know of, in the background, until none is left (V2).
   void ScheduleRepairs();
+  // Checkpoints the local replica in the background, once its damaged records have been fetched.
+  void CheckpointDamage();
   // `voter_index` is into ReplicaGroup::GetVoters.
   void HandleDamagedVoter(size_t voter_index);
   // Verifies the whole chunk about once in each scrub interval. Never completes.
@@ -67,6 +69,12 @@ class Verifier {
   // In verifier_repairs.cc.
   bool HasKnownDamage(size_t index) const;
   Task<> RunRepairs();
+  // Replaces the local records in `ranges` whose payload is damaged, as far as a voter has them. A
+  // checkpoint would damage whole blocks, of which no replica may then have a good copy. Returns
+  // whether it replaced any.
+  Task<bool> RepairRecords(std::vector<ByteRange> ranges);
+  Task<Status> ReplaceRecord(RecordHeader header, ReplicaGroup::Link voter);
+  Task<> RepairRecordsAndCheckpoint();
   Task<Status> RepairBlockForWrite(uint64_t offset);
   Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
   Task<Status> RepairKnownDamage(size_t index);
@@ -103,6 +111,7 @@ class Verifier {
   std::array<bool, kReplicaCount> has_failed_repair_{};
   std::optional<uint64_t> exhausted_discovery_count_;
   Task<> repairs_;
+  Task<> damage_checkpoint_;
   struct BlockRepair {
     Task<Status> task;
     Instant request_time;  // When a write last needed it.

@@ -150,10 +150,59 @@ Task<Status> Verifier::RepairKnownDamage(size_t index) {
   co_return failure;
 }
 
+void Verifier::CheckpointDamage() {
+  if (!damage_checkpoint_.IsRunning()) damage_checkpoint_ = RepairRecordsAndCheckpoint();
+}
+
+Task<> Verifier::RepairRecordsAndCheckpoint() {
+  if (co_await RepairRecords(replica_.GetState().damage.GetRanges())) co_return;
+  std::ignore = replica_.GetStored().CheckpointNow();
+}
+
+Task<bool> Verifier::RepairRecords(std::vector<ByteRange> ranges) {
+  StoredReplica& stored = replica_.GetStored();
+  bool has_replaced = false;
+  for (const LogRun& run : stored.ListRecords()) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      const std::optional<RecordHeader> header = stored.FindHeader(run.epoch, seq);
+      const auto overlaps = [&](ByteRange range) { return range.Overlaps(header->range); };
+      if (!header || std::ranges::none_of(ranges, overlaps)) continue;
+      const Result<Record> local = co_await stored.ReadRecord(run.epoch, seq);
+      if (local.status().code() != StatusCode::kCorruptData) continue;
+      for (size_t index = 0; index < kReplicaCount - 1; ++index) {
+        if (!(co_await ReplaceRecord(*header, group_.GetVoters()[index])).ok()) continue;
+        has_replaced = true;
+        break;
+      }
+    }
+  }
+  co_return has_replaced;
+}
+
+// A record is fetched by its identity, so the voter need not be in sync.
+Task<Status> Verifier::ReplaceRecord(RecordHeader header, ReplicaGroup::Link voter) {
+  ShardContext& context = replica_.GetContext();
+  if (!voter->HasStarted() || !voter->IsResponsive(context.Now()))
+    co_return Status(StatusCode::kUnavailable);
+  const LogRun run{header.seq, header.seq, header.epoch};
+  CLEAT_CO_ASSIGN_OR_RETURN(const Packet<Empty> response,
+                            co_await context.rpc.Call(voter->GetChannel(Lane::kRepair), kFetch,
+                                                      {.body = voter->GetAddress(),
+                                                       .trailer = Buffer::CopyFrom(ViewBytes(run))},
+                                                      kStallTimeout));
+  CLEAT_CO_ASSIGN_OR_RETURN(std::vector<Record> records, DecodeRecords(response));
+  if (!context.store.HasReserveFor(header.GetPayloadBytes()))
+    co_return Status(StatusCode::kUnavailable);
+  co_return co_await replica_.GetStored().ReplaceDamagedRecord(std::move(records.front()));
+}
+
 Task<Result<bool>> Verifier::RepairStep(size_t index, ByteRange& range) {
   const Semaphore::Permit hold = co_await HoldCheckpoints();
-  CLEAT_CO_ASSIGN_OR_RETURN(const Digest digest,
-                            co_await ComputeDigest(index, range, kRepairStepBytes));
+  CLEAT_CO_ASSIGN_OR_RETURN(Digest digest, co_await ComputeDigest(index, range, kRepairStepBytes));
+  // Also for a voter's damage, because the local replica checkpoints to be its source.
+  if (!digest.corrupt_ranges.empty() && co_await RepairRecords(digest.corrupt_ranges)) {
+    CLEAT_CO_ASSIGN_OR_RETURN(digest, co_await ComputeDigest(index, range, kRepairStepBytes));
+  }
   range = ByteRange::FromBounds(digest.range.end(), range.end());
   if (digest.corrupt_ranges.empty()) co_return false;
   CLEAT_CO_RETURN_IF_ERROR(co_await RepairBlocks(index, digest));

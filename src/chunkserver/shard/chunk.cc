@@ -151,9 +151,9 @@ bool Chunk::MayPassOnDamage(Epoch epoch) const {
 void Chunk::HandleDamagedSource(uint64_t offset) {
   if (!primary_) return;
   primary_->HandleDamagedImage(offset);
-  // A repair changes only blocks. It does not replace a damaged record, and does not see a damaged
+  // A repair cannot replace a record that no voter still has, and does not see a damaged
   // block that a retained record replaces.
-  std::ignore = replica_.GetStored().CheckpointNow();
+  primary_->CheckpointDamage();
 }
 
 Task<> Chunk::ReportDamage() {

@@ -1,0 +1,58 @@
+"""Images that an earlier release wrote."""
+
+import os
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.client import Volume, describe_page, make_page, write_pages
+from testbed.cluster import CHUNKSERVERS, get_old_program, start_old_cluster
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.store_files import find_image, wait_for_checkpoint
+from testbed.units import GIB, MIB, PAGE_SIZE
+
+
+@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs CLEAT_OLD_BUILD")
+def test_image_from_before_upgrade_serves_stale_data():
+    """K161: one image is restored from before the upgrade. The first write after the upgrade
+    maps a new table page, which becomes the witness. Control: that write is an overwrite."""
+    offsets = [index * 128 * MIB for index in range(20)]
+    cluster = start_old_cluster()
+    run_program(get_old_program(), "volume", "create", "db", "--size", "10GiB")
+    cluster.wait_until_healthy()
+    writer = Volume(is_writer=True)
+    write_pages(writer, dict.fromkeys(offsets, "old"))
+    wait_for_checkpoint(cluster, offsets[-1], make_page("old"))
+    time.sleep(1)
+    writer.close_volume()
+    for name in CHUNKSERVERS:
+        run_program("cp", "--sparse=always", find_image(cluster, name), cluster.root / name)
+        cluster.set_node_option(name, "allow_volatile_storage", True)
+    for name in (*CHUNKSERVERS, "controller-1"):
+        cluster.restart_as_children([name])
+    writer = Volume(is_writer=True)
+    write_pages(writer, {PAGE_SIZE if IS_CONTROL else 5 * GIB: "first"})
+    expected = {}
+    for round_index in range(290):  # Each round is one checkpoint.
+        time.sleep(0.25)
+        labels = {offset: f"round {round_index}" for index, offset in enumerate(offsets)
+                  if round_index < 250 + 2 * index}
+        write_pages(writer, labels)
+        expected |= labels
+    time.sleep(1)
+    rolled_back = cluster.list_chunks()[0]["replicas"][0]
+    cluster.stop_node(rolled_back)
+    run_program("cp", "--sparse=always", cluster.root / rolled_back,
+                find_image(cluster, rolled_back))
+    cluster.start_child_node(rolled_back)
+    time.sleep(2)
+    cluster.wait_until_healthy()
+    if (primary := cluster.get_primary()) != rolled_back:
+        cluster.stop_node(primary)  # The first member succeeds it.
+    stale_pages = {}
+    for offset, label in expected.items():
+        status, data = writer.read_range(offset, PAGE_SIZE)
+        if status == "ok" and data != make_page(label):
+            stale_pages[label] = describe_page(data)
+    check_outcome(not stale_pages, f"expected no stale page; got these by label: {stale_pages}")
