@@ -13,6 +13,9 @@ a standby stays, and serves through the relay of K81.
 **Rejected.** A leader that resigns when it hears no node cannot tell a partition from a cluster that is down, so leaders would cycle. It also
 misses a leader that hangs before its term begins.
 
+**A mistake.** Two quick restarts of most nodes first looked like 2 s of refusals, and deposed a healthy leader, as an independent test (model-run) showed.
+A registration now ends a node's series (`test_node_restarts_depose_leader`).
+
 **Cost.** One or two more etcd writes in each term. A leader that needs over 4 s to begin can be replaced; each successor gets twice as long.
 
 **Left.** Only heartbeats count, so a new cluster without a registered node does not replace an isolated first leader.

@@ -75,7 +75,8 @@ bool Balancer::BalanceReplicas() {
     }
     if (!IsStable(*node)) continue;
     if (!node->chunks.empty()) sources.push_back(node);
-    if (AcceptsReplicas(*node)) min_fill = std::min(min_fill, GetFillRatio(*node));
+    if (AcceptsReplicas(*node) && !node->IsUnreachable())
+      min_fill = std::min(min_fill, GetFillRatio(*node));
     is_copying |= node->usage.incoming_copy_cost > 0;
   }
   std::erase_if(sources, [&](const NodeState* node) {
@@ -101,8 +102,8 @@ bool Balancer::MoveReplica(ChunkState& chunk, NodeState& source) {
   const auto index =
       static_cast<uint8_t>(std::ranges::find(chunk.nodes, &source) - chunk.nodes.begin());
   const ReplacementTarget target = SelectReplacement(context_.state, chunk, index, kCopySlotCost);
-  if (target.node == nullptr || target.is_busy || !IsStable(*target.node) ||
-      !HasRoomFor(*target.node, chunk)) {
+  if (target.node == nullptr || target.is_busy || target.node->IsUnreachable() ||
+      !IsStable(*target.node) || !HasRoomFor(*target.node, chunk)) {
     return false;
   }
   const int64_t weight = GetReplicaWeight(chunk);

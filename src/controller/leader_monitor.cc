@@ -27,10 +27,15 @@ static_assert(kTermStartTimeout * (1U << kMaxPreemptionCount) < kStableTenure);
 }  // namespace
 
 void LeaderMonitor::RecordRefusedHeartbeat(NodeId node, uint64_t cluster_id) {
-  if (!refusals_.contains(node) && cache_.FindValue(MakeNodeKey(node)) == nullptr) return;
+  const StoredValue* stored = cache_.FindValue(MakeNodeKey(node));
+  proto::NodeRecord record;
+  if (stored == nullptr || !record.ParseFromString(stored->value)) return;
   const Instant now = clock_.Now();
   Refusals& refusals = refusals_[node];
   refusals.cluster_id = cluster_id;
+  // Each start searches for the leader, and a registration shows that it was found.
+  if (std::exchange(refusals.boot_count, record.boot_count()) != record.boot_count())
+    refusals.first_at = now;
   if (now > std::exchange(refusals.last_at, now) + kMaxRefusalInterval) refusals.first_at = now;
 }
 

@@ -27,6 +27,7 @@ class LeaderMonitor {
  private:
   struct Refusals {
     uint64_t cluster_id = 0;
+    uint64_t boot_count = 0;  // In the node's record.
     Instant first_at;
     Instant last_at = Instant::min();
   };

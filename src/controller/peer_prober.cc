@@ -19,11 +19,17 @@ constexpr Duration kProbeRetryDelay = 500ms;
 // A node that reaches the new leader has done so by then, and resumes its lease in the same epochs.
 constexpr Duration kLeaseProbeDelay = kHeartbeatTimeout + 3 * kSharedRetryDelay;
 
+// A learner proves nothing: it may never have reached its primary.
+bool IsMember(const NodeState& node) {
+  return std::ranges::any_of(
+      node.chunks, [&](const auto& entry) { return entry.second->nodes[kLearnerIndex] != &node; });
+}
+
 bool ExchangesPings(const ClusterState& state, const NodeState& node) {
-  return std::ranges::any_of(node.peers, [&](const auto& entry) {
-    const NodeState& peer = *state.FindNode(entry.first);
-    return &peer != &node && peer.is_up && CanCommunicate(node, peer);
-  });
+  return IsMember(node) && std::ranges::any_of(node.peers, [&](const auto& entry) {
+           const NodeState& peer = *state.FindNode(entry.first);
+           return &peer != &node && peer.is_up && CanCommunicate(node, peer);
+         });
 }
 
 Instant GetNextProbeTime(const NodeState& node) {
@@ -131,7 +137,7 @@ std::vector<const NodeState*> PeerProber::SelectWitnesses(const NodeState& node)
     if (other->is_up && other->rack_index != node.rack_index) witnesses.push_back(other);
   }
   const auto is_unproven = [](const NodeState* witness) {
-    return witness->chunks.empty() || witness->IsUnreachable();
+    return !IsMember(*witness) || witness->IsUnreachable();
   };
   if (!std::ranges::all_of(witnesses, is_unproven)) std::erase_if(witnesses, is_unproven);
   const uint64_t salt = context_.GenerateId();

@@ -413,3 +413,20 @@ def test_blocked_stderr_stops_handshakes():
         f" {result}; healthy={cluster.is_healthy()}"
     )
     check_outcome(result == "ok", summary)
+
+
+def test_node_restarts_depose_leader():
+    """K80: two of three chunkservers restart twice, 3 s apart. Control: 8 s apart."""
+    cluster = start_cluster("--log-size", "16MiB", "--network-threads", "0")
+    cluster.create_volume()
+    # A starting node asks controller-1 first, which must be a standby.
+    cluster.stop_node("controller-1")
+    expected = cluster.get_leader()
+    cluster.try_start_node("controller-1")
+    time.sleep(7)
+    for _ in range(2):
+        cluster.stop_nodes(CHUNKSERVERS[:2])
+        cluster.try_start_nodes(CHUNKSERVERS[:2])
+        time.sleep(8 if IS_CONTROL else 3)
+    actual = cluster.get_leader()
+    check_outcome(actual == expected, f"expected {expected} to keep leading; got {actual}")

@@ -18,6 +18,7 @@ from testbed.nbd_client import connect_nbd, start_nbd_server
 from testbed.network import Network, add_packet_filter, become_client, match_ports
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output, pause_processes, signal_processes, start_thread
+from testbed.proxy import TcpProxy
 from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 
@@ -519,3 +520,47 @@ def test_resize_fails_during_upgrade():
     result = cluster.run("volume", "resize", "db", "--size", "20GiB", check=False)
     check_outcome(result.returncode == 0, f"expected the resize to succeed; got {result.stderr}")
     write_and_close({CHUNK_SIZE: "new"})
+
+
+def test_slow_links_count_as_unreachable():
+    """K85: a volume grows in a healthy cluster whose nodes have a round trip of 300 ms. Control:
+    180 ms."""
+    cluster = start_cluster("--log-size", "16MiB", "--network-threads", "0")
+    for name in CHUNKSERVERS:
+        proxy = TcpProxy(cluster.get_port(name))
+        proxy.delay_s = 0.09 if IS_CONTROL else 0.15
+        cluster.stop_node(name)
+        cluster.set_node_option(name, "advertise", proxy.address)
+        cluster.start_child_node(name)
+    time.sleep(5)
+    cluster.create_volume()
+    write_and_close({0: "data"})
+    cluster.wait_until_healthy()
+    time.sleep(5)
+    result = cluster.run("volume", "resize", "db", "--size", "20GiB", check=False)
+    check_outcome(result.returncode == 0, f"expected the resize to succeed; got {result.stderr}")
+
+
+@pytest.mark.parametrize("variant", ["leader", "nodes"])
+def test_unreachable_nodes_vouch_for_each_other(variant):
+    """K85: a firewall closes the ports of two new chunkservers to all but each other. The leader
+    or the two nodes restart, and a volume then grows. Control: no restart."""
+    cluster = start_cluster("--log-size", "16MiB", "--network-threads", "0")
+    cluster.create_volume(size="60GiB")
+    write_and_close({0: "data"})
+    names = ["chunkserver-new1", "chunkserver-new2"]
+    group_ids = ", ".join(str(get_group_id(name)) for name in names)
+    add_packet_filter("firewall", f"meta skgid != {{ {group_ids} }} tcp dport {{ 7001, 7002 }}")
+    for index, name in enumerate(names, 1):
+        cluster.configure_chunkserver(name, f"rack-{index}", f"127.0.0.1:700{index}")
+        cluster.start_child_node(name)
+    time.sleep(20)  # The balancer gives them learners.
+    restarted_names = [] if IS_CONTROL else [cluster.get_leader()] if variant == "leader" else names
+    cluster.stop_nodes(restarted_names)
+    for name in restarted_names:
+        cluster.start_child_node(name)
+    time.sleep(8)
+    log_step(cluster.get_status_text())
+    cluster.run("volume", "resize", "db", "--size", "120GiB", check=False)
+    writer, status = try_open_writer()
+    check_outcome(writer, f"expected the writer to reopen the volume, got {status}")
