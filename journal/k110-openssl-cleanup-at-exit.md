@@ -13,3 +13,5 @@ Established connections need no OpenSSL state, and keep working.
 **Cost.** OpenSSL is initialized before `main`, so a program can no longer replace its allocator with `CRYPTO_set_mem_functions`.
 
 **Test.** `test_exit_crashes_application_that_uses_openssl` and `test_exit_crashes_application_that_loads_library_late` fail without the fix.
+
+**Regression.** After OpenSSL's cleanup, `cleat_close` completed no outstanding request. It now cancels them, and only keeps the threads (`test_close_at_exit_completes_no_request`).

@@ -13,7 +13,8 @@ Many small writes still aborted the process. Coroutine frames, timers and callba
 leave a write neither sent nor failed. The library therefore keeps 64 MiB of untouched mappings, which a new-handler releases to its threads and calls, but not to payloads.
 Until they can be mapped again, a volume accepts 64 requests at a time.
 
-**Failed attempt.** The first reserve changed nothing: the free lists called `malloc`, which has no handler.
+**Failed attempt.** The first reserve changed nothing: the free lists called `malloc`, which has no handler. The first limit missed
+writes that had timed out (`test_timed_out_writes_exhaust_memory_reserve`).
 
 **Not fixed.** The process still aborts if other threads of the application take the whole reserve as it is released, or take its last memory during a TLS handshake.
 

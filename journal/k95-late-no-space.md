@@ -10,6 +10,9 @@ timeout of 5 s counted only the delays between retries, and each retry paid the 
 **Fix.** The oldest write also reports for those beyond the span. The timeout uses the clock. The writes of a chunk share one `kCheckSpace`
 request, and are resent only once that finds space.
 
+**Regression.** That request has no writer epoch, so a fenced NBD server kept answering `ENOSPC`. A full chunk is now also asked for its
+writer epoch (`test_full_chunk_hides_fence_from_nbd`).
+
 **Cost.** One more round trip when space returns.
 
 **Tests.** `test_nbd_writes_hang_on_full_cluster` and `test_failed_writes_consume_volume_limit` fail without the fix.

@@ -148,6 +148,11 @@ Task<bool> ChunkWriter::IsStillFull() {
   const Semaphore::Permit lock = co_await space_check_lock_.Acquire();
   if (space_check_time_ <= min_check_time) {
     is_full_ = co_await router_.IsChunkFull(chunk_.index);
+    // Unlike the check for space, this counts towards an IOPS limit.
+    if (is_full_ && min_check_time >= next_fence_check_time_) {
+      co_await router_.DetectFence(chunk_.index, writer_epoch_);
+      next_fence_check_time_ = min_check_time + kMaxRetryDelay / 2;
+    }
     space_check_time_ = router_.GetClock().Now();
   }
   co_return is_full_;

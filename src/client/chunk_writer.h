@@ -119,7 +119,8 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> sent_beyond_span_;  // Serial writes, complete or not.
   Semaphore space_check_lock_{1};
   Instant space_check_time_ = Instant::min();
-  bool is_full_ = false;        // At that time.
+  bool is_full_ = false;  // At that time.
+  Instant next_fence_check_time_ = Instant::min();
   bool needs_reserve_ = false;  // From a report of kNoSpace until a write succeeds without it.
   bool& volume_needs_reserve_;  // The same, for writes to any chunk.
   ByteBudget& dependent_budget_;

@@ -39,11 +39,7 @@ Task<Result<Buffer>> RemoteVolume::SendFence(uint64_t chunk_index, uint64_t open
 // An open that has returned has fenced every chunk, so one suffices.
 Task<Status> RemoteVolume::CheckNotFenced(Duration timeout) {
   if (writer_epoch_ == 0) co_return Status();
-  const ChunkPart part{.range = {0, 1}};
-  Packet<LeadingRunResponse> response;
-  const Task<Status> call = router_.CallPrimaryUnthrottled(
-      part.chunk_index, {0, /*is_read=*/true},
-      [&](const auto& channel) { return SendRead(kFindLeadingRun, part, channel, response); });
+  const Task<> call = router_.DetectFence(0, writer_epoch_);
   co_await WaitWithTimeout(router_.GetClock(), call, timeout);
   co_return router_.GetFailure();
 }
@@ -122,9 +118,8 @@ Task<Result<Buffer>> RemoteVolume::SendRead(Method<ReadRequest, Response> method
   const ReadRequest request{{GetId(), part.chunk_index}, part.range};
   CLEAT_CO_ASSIGN_OR_RETURN(response,
                             co_await router_.GetRpc().Call(channel, method, {request}, kNoTimeout));
-  if (writer_epoch_ == 0 || response.body.writer_epoch <= writer_epoch_) co_return response.trailer;
-  co_return Status(StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}",
-                   writer_epoch_, response.body.writer_epoch);
+  CLEAT_CO_RETURN_IF_ERROR(CheckWriterEpoch(writer_epoch_, response.body.writer_epoch));
+  co_return response.trailer;
 }
 
 }  // namespace cleat

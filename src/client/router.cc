@@ -38,6 +38,22 @@ Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape s
   return chunks_[chunk_index].Call(shape, std::move(send), waits);
 }
 
+Task<> Router::DetectFence(uint64_t chunk_index, WriterEpoch writer_epoch) {
+  std::ignore = co_await CallPrimaryUnthrottled(
+      chunk_index, {0, /*is_read=*/true},
+      [&](const auto& channel) { return SendFenceCheck(chunk_index, writer_epoch, channel); });
+}
+
+Task<Result<Buffer>> Router::SendFenceCheck(uint64_t chunk_index, WriterEpoch writer_epoch,
+                                            const std::shared_ptr<Channel>& channel) {
+  const ReadRequest request{{volume_id_, chunk_index}, {0, 1}};
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const Packet<LeadingRunResponse> response,
+      co_await GetRpc().Call(channel, kFindLeadingRun, {request}, kNoTimeout));
+  CLEAT_CO_RETURN_IF_ERROR(CheckWriterEpoch(writer_epoch, response.body.writer_epoch));
+  co_return Buffer();
+}
+
 Task<bool> Router::IsChunkFull(uint64_t chunk_index) {
   const Status status = co_await CallPrimaryUnthrottled(
       chunk_index, {}, [&](const auto& channel) { return SendSpaceCheck(chunk_index, channel); });

@@ -11,6 +11,13 @@
 
 namespace cleat {
 
+// `own_epoch` is zero for a reader.
+inline Status CheckWriterEpoch(WriterEpoch own_epoch, WriterEpoch chunk_epoch) {
+  if (own_epoch == 0 || chunk_epoch <= own_epoch) return {};
+  return {StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}", own_epoch,
+          chunk_epoch};
+}
+
 // Sends a volume's requests to the primaries of its chunks. It calls the controller only for
 // chunks that are stalled, in one batch. If a primary serves but does not answer this client, the
 // controller moves it or names relays. Not thread-safe. Its Tasks must not outlive it.
@@ -35,6 +42,8 @@ class Router final : private PrimaryCaller::Listener {
   // Counts the time for which a request was queued before CallPrimary.
   void AddQueueTime(Duration time) { waits_.Add(ClientWait::kQueue, time); }
 
+  // Sets GetFailure if the chunk has a later writer.
+  Task<> DetectFence(uint64_t chunk_index, WriterEpoch writer_epoch);
   // See Volume::IsChunkFull.
   Task<bool> IsChunkFull(uint64_t chunk_index);
   Task<Status> RefreshSize(Duration timeout, uint64_t required_size_bytes = 0);
@@ -57,6 +66,8 @@ class Router final : private PrimaryCaller::Listener {
                                   const std::shared_ptr<Channel>& channel,
                                   ChargeResponse& response);
   Task<Result<Buffer>> SendSpaceCheck(uint64_t chunk_index,
+                                      const std::shared_ptr<Channel>& channel);
+  Task<Result<Buffer>> SendFenceCheck(uint64_t chunk_index, WriterEpoch writer_epoch,
                                       const std::shared_ptr<Channel>& channel);
   void Fail(const Status& status);
   void ScheduleTick();

@@ -27,6 +27,8 @@ inline constexpr Duration kCacheLeaseDuration = 250ms;
 // order for each chunk.
 inline constexpr uint64_t kMaxOutstandingBytes = 256 * kMiB;
 inline constexpr size_t kMaxOutstandingRequests = 16384;
+// The limit while the MemoryReserve cannot be refilled.
+inline constexpr size_t kMaxRequestsWithoutReserve = 64;
 
 struct WriteOptions {
   std::optional<uint32_t> data_crc;  // The data's CRC32C, if the caller has already computed that.

@@ -1,6 +1,7 @@
 #include "client/volume_writer.h"
 
 #include "base/crc32c.h"
+#include "base/memory_reserve.h"
 #include "base/test_hooks.h"
 #include "client/chunk_parts.h"
 
@@ -94,6 +95,10 @@ Status VolumeWriter::CheckWritable() const {
 Status VolumeWriter::Validate(ByteRange range, const Buffer& data) const {
   CLEAT_RETURN_IF_ERROR(CheckWritable());
   CLEAT_RETURN_IF_ERROR(CheckPayloadSize(data.size()));
+  // Writes that have timed out continue, so a caller's own limit does not bound them.
+  if (requests_.size() >= kMaxRequestsWithoutReserve && !MemoryReserve::Refill().ok()) {
+    return out_of_memory_;
+  }
   if (range.FitsWithin(kMaxVolumeBytes)) return {};
   return MakeOutOfRangeError(range, router_.GetSizeBytes());
 }
@@ -131,9 +136,13 @@ void VolumeWriter::NotifyWaiters(Request& request, const Status& status) {
 }
 
 bool VolumeWriter::IsAdmissible(RequestId request_id, const Request& request) const {
-  return std::ranges::all_of(SplitIntoParts(request.range), [&](const ChunkPart& part) {
+  const auto parts = SplitIntoParts(request.range);
+  const auto has_earlier_request = [&](const ChunkPart& part) {
     const auto queue = queues_.find(part.chunk_index);
-    if (queue != queues_.end() && *queue->second.begin() < request_id) return false;
+    return queue != queues_.end() && *queue->second.begin() < request_id;
+  };
+  if (std::ranges::any_of(parts, has_earlier_request)) return false;
+  return std::ranges::any_of(parts, [&](const ChunkPart& part) {
     // Writes that lack space must not exclude the discards that free it.
     if (request.data.empty()) {
       return budget_.HasRoomForRequest(part.chunk_index, 2 * kMaxOutstandingRequests);

@@ -67,7 +67,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   Task<Status> AddWaiter(RequestId request_id, Request& request, Duration timeout);
   void HandleTimeout(RequestId request_id, std::list<Waiter>::iterator waiter, Duration timeout);
   static void NotifyWaiters(Request& request, const Status& status);
-  // Whether each of its chunks has room, and no earlier queued request.
+  // Whether none of its chunks has an earlier queued request, and one has room.
   bool IsAdmissible(RequestId request_id, const Request& request) const;
   void Dequeue(RequestId request_id);
   void AdmitQueued();
@@ -79,6 +79,8 @@ class VolumeWriter final : private ChunkWriter::Listener {
 
   Router& router_;
   WriterEpoch writer_epoch_;
+  // The remembered failures share its message.
+  const Status out_of_memory_{StatusCode::kUnavailable, "the request was not sent: out of memory"};
   bool may_cancel_writes_ = true;
   RequestId next_request_id_ = 1;
   std::map<RequestId, Request> requests_;  // The incomplete ones.

@@ -90,7 +90,7 @@ class Rpc final : public MessageReceiver {
 
   // `handler` has the signature void(const std::shared_ptr<Channel>&, Packet<Body>).
   template <typename Body, typename Handler>
-  void Listen(Notification<Body> notification, Handler handler) {
+  void Listen(Notification<Body> notification, const Handler& handler) {
     Register(notification.id, MessageKind::kNotification, notification.senders,
              [handler](const std::shared_ptr<Channel>& channel, const Envelope&, Message message) {
                auto packet = DecodeMessage<Body>(std::move(message));

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import resource
+import shutil
 import threading
 import time
 
@@ -228,3 +229,27 @@ def test_replaced_disk_of_same_size_is_never_rebuilt():
         f"expected a rebuild within 30 s; got {list_free_mib(disks)} MiB free and"
         f" {cluster.get_status_text()}",
     )
+
+
+def test_full_chunk_hides_fence_from_nbd():
+    """K95: a client repeats a write that gave ENOSPC, after another writer has opened the volume.
+    Control: it writes to another offset."""
+    cluster = start_cluster()
+    disks = [restart_on_disk(cluster, name, 330) for name in CHUNKSERVERS]
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    handle = connect_nbd(export_volume(cluster))
+
+    def write_block(offset):
+        return wait_for_command(handle, handle.aio_pwrite(make_buffer(b"x" * 4096), offset), 20)
+
+    for disk in disks:
+        run_program("fallocate", "--length", shutil.disk_usage(disk).free - 20 * MIB,
+                    disk / "filler")
+    assert poll_until(lambda: write_block(0) == "ENOSPC", 30), "the cluster did not fill"
+    Volume(is_writer=True)
+    results = []
+    for _ in range(10):
+        time.sleep(2)
+        results.append(write_block(MIB if IS_CONTROL else 0))
+    check_outcome(set(results) == {"EPERM"}, f"expected EPERM after the fence, got {results}")

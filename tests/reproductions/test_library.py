@@ -319,3 +319,39 @@ def test_exit_crashes_application_that_loads_library_late():
     assert 1 not in counts, "the application has raised an exception"
     summary = f"expected exit status 0 from every run, got these counts by status: {dict(counts)}"
     check_outcome(set(counts) == {0}, summary)
+
+
+def test_timed_out_writes_exhaust_memory_reserve():
+    """K76: with 16 MiB of memory left, writes with a timeout of 50 ms meet an outage of 20 s.
+    Control: the timeout is 60 s."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    program = get_program("time_out_under_memory_limit")
+    application = cluster.spawn_process(program, 16, 60_000_000 if IS_CONTROL else 50_000)
+    application.wait_until_ready(lambda: "started" in application.read_log())
+    pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
+    pause_processes(pids)
+    poll_until(lambda: application.poll() is not None, 20)
+    signal_processes(pids, signal.SIGCONT)
+    exit_status = application.wait(40)
+    check_outcome(
+        exit_status == 0,
+        f"expected exit status 0, got {exit_status}: {application.read_log()[-200:]}",
+    )
+
+
+def test_close_at_exit_completes_no_request():
+    """K110: an exit handler that follows OpenSSL's cleanup closes a volume, and polls for its
+    outstanding read. Control: the library is preloaded."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    program = get_program("close_at_exit")
+    path = BUILD_DIRECTORY / "lib/libcleat.so"
+    launcher = ["env", f"LD_PRELOAD={path}"] if IS_CONTROL else []
+    result = run_program(*launcher, program, path).stdout.strip()
+    check_outcome(
+        result in ("ok", "cancelled"),
+        f"expected the read's completion within 10 s of cleat_close, got {result}",
+    )

@@ -441,3 +441,33 @@ def test_slow_writes_block_small_writes_on_disk(variant):
         "expected the 40 small writes within 250 ms in the median of 5 rounds; got "
         f"{latencies_ms} ms",
     )
+
+
+@pytest.mark.parametrize("variant", ["first", "queued"])
+def test_crossing_write_blocks_healthy_chunk(variant):
+    """K96: 256 MiB of writes to an unavailable chunk have timed out, and one more crosses into a
+    healthy chunk, as the first to wait or behind another. Control: it ends at the boundary."""
+    cluster = start_cluster("--chunkservers", "6", "--log-size", "16MiB",
+                            "--balance-interval", "1h")
+    cluster.create_volume(size="100GiB")
+    cluster.wait_until_healthy()
+    members = [set(chunk["replicas"]) for chunk in cluster.list_chunks()]
+    index = next(index for index in range(9) if len(members[index] - members[index + 1]) >= 2)
+    boundary = (index + 1) * CHUNK_SIZE
+    volume, queue, page = Volume(is_writer=True, timeout_s=1), Queue(), b"x" * 16 * KIB
+    cluster.kill_nodes(members[index] - members[index + 1])
+    for offset in range(0, 256 * MIB, MIB):
+        assert volume.submit_write(queue, index * CHUNK_SIZE + offset, bytes(MIB)) == "ok"
+    assert len(queue.collect_completions(256, 20)) == 256
+    volume.set_timeout(-1)
+    if variant == "queued":
+        assert volume.submit_write(queue, index * CHUNK_SIZE, page) == "ok"
+    offset = boundary - (len(page) if IS_CONTROL else len(page) // 2)
+    assert volume.submit_write(queue, offset, page) == "ok"
+    time.sleep(0.2)
+    volume.set_timeout(20)
+    status = volume.write_range(boundary + CHUNK_SIZE // 2, page)
+    check_outcome(
+        status == "ok",
+        f"expected a write to the middle of the healthy chunk {index + 1} to succeed, got {status}",
+    )

@@ -223,6 +223,7 @@ cleat_status cleat_open(cleat_client* client, const char* name, cleat_open_mode 
 
 void cleat_close(cleat_volume* volume) {
   const MemoryReserve::Scope reserve;
+  if (volume != nullptr && ForkGuard::IsBlockedUntilExit()) volume->shared.CloseVolume();
   DeleteHandle(volume);
 }
 

@@ -12,8 +12,6 @@
 namespace cleat {
 namespace {
 
-constexpr uint64_t kMaxRequestsWithoutReserve = 64;
-
 // The checksum is of the copy, so it holds even if the application modifies `source`. Each slice
 // is still in the cache when it is read.
 uint32_t CopyWithCrc(std::string_view source, char* destination) {
@@ -32,11 +30,15 @@ SharedVolume::SharedVolume(std::shared_ptr<ClientThread> thread, std::unique_ptr
     : thread_(std::move(thread)), timeout_(timeout), volume_(std::move(volume)) {}
 
 SharedVolume::~SharedVolume() {
+  CloseVolume();
+  thread_->WaitForCloseReports();
+}
+
+void SharedVolume::CloseVolume() {
   thread_->GetIoThread().RunAndWait([this] {
     tasks_.CancelAll();
     volume_.reset();
   });
-  thread_->WaitForCloseReports();
 }
 
 Result<uint64_t> SharedVolume::FetchSizeBytes() {
@@ -158,8 +160,9 @@ Task<> SharedVolume::Execute(Submission submission) {
     needs_fence_check = write.IsDone();
     completion.status = co_await write;
   }
-  // These results do not come from a chunk's check of the writer epoch.
   const StatusCode code = completion.status.code();
+  if (code == StatusCode::kUnavailable) co_return;  // A refusal must need no more memory.
+  // These results do not come from a chunk's check of the writer epoch.
   if (needs_fence_check || code == StatusCode::kOutOfRange || code == StatusCode::kNoSpace) {
     const Status status = co_await CheckNotFenced(submission.timeout - (clock.Now() - start_time));
     if (!status.ok()) completion.status = status;

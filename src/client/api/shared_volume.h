@@ -36,9 +36,11 @@ class SharedVolume {
   SharedVolume(std::shared_ptr<ClientThread> thread, std::unique_ptr<Volume> volume,
                Duration timeout);
   SharedVolume(const SharedVolume&) = delete;
-  // Completes the outstanding operations with kCancelled.
   ~SharedVolume();
 
+  // Completes the outstanding operations with kCancelled. Only the destructor, which does so too,
+  // may follow.
+  void CloseVolume();
   void SetTimeout(Duration timeout) { timeout_ = timeout; }
   Result<uint64_t> FetchSizeBytes();
 
