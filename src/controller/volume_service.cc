@@ -261,18 +261,18 @@ Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
             absl::StrJoin(users, "; "),
             VolumeUsers::kExpiry / 1s};
   }
+  if (!volume.is_created_in_term &&
+      context.Now() < context.elected_at + VolumeUsers::kDiscoveryDelay) {
+    return {StatusCode::kUnavailable,
+            "the new leader does not yet know whether volume {} is in use", volume.record.name()};
+  }
   if (!volume.record.open_writers().empty()) {
     return {StatusCode::kConflict,
             "volume {} may be in use by {}, which has not closed it. It may be paused or cut off; "
             "if it has ended, pass --force",
             volume.record.name(), volume.record.open_writers().rbegin()->description()};
   }
-  if (volume.is_created_in_term ||
-      context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay) {
-    return {};
-  }
-  return {StatusCode::kUnavailable, "the new leader does not yet know whether volume {} is in use",
-          volume.record.name()};
+  return {};
 }
 
 // The primary that a client should try, or null.
