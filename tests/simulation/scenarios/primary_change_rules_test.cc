@@ -130,6 +130,7 @@ class MergeRulesTest : public ScriptedShardTest {
     response.body.has_damaged_image = 1;
     first_peer.seal_response = response;
     first_peer.fetch_response = MakeFetchResponse(MakeAppend(1, 1));
+    second_peer.fetch_response = Status(StatusCode::kNotFound);  // Either may be asked first.
   }
 
   void ExpectMergeThrough(Seq last_seq) {
