@@ -17,3 +17,16 @@ cleat bench a --working-set 512MiB --workload database --rate 500 --duration 5s 
 | Longest write stall after the kill, ms | 66, 63, 54 | 65, 58, 61 |
 
 The median write takes about 30 µs, or 6%, longer. The other differences are within the spread of the runs. The disk limits this peak, so it says little about the cost in CPU time on faster disks.
+
+## With the fixes for hangs
+
+The same commands were run again after the changes to timeouts, windows, checkpoints and log admission. This machine's disk was noisier.
+
+| Measure | `282ee11` | `3ac2731` |
+| --- | --- | --- |
+| Small writes in the mix: p50, µs | 651, 713, 502 | 778, 467, 598 |
+| p99, ms | 3.1, 45.4, 1.9 | 206.6, 1.7, 2.4 |
+| 16 KiB writes/s at depth 64 | 12,139, 11,662, 14,166 | 11,837, 14,135, 13,882 |
+| Longest write stall after the kill, ms | 94, 106, 57 | 119, 80, 81 |
+
+The ranges overlap, so these runs resolve no cost. Each commit had one run with a long stall, which was not traced.

@@ -12,4 +12,13 @@
 
 Seed 36316 has another violation: it reaches `disk_found_unreadable` without a cause. That can be a fault of the check.
 
-**State.** Open and not traced. It has not been shown on real processes, and has no expected failure.
+**Causes.** They became clear once a replay printed the cluster's status.
+
+| Seeds | Cause |
+|---|---|
+| 7651 | A chunk was never placed, as a rack was draining: [K189](k189-unplaced-chunk.md) |
+| 12523, 47818 | The first merge had to include a damaged record: [K171](k171-damage-stops-restored-chunk.md) |
+| 14734 | A recovery repeated a copy from a source whose checkpoint was too old |
+| 36316, 83472 | The simulator. On a clock at five times its rate, brief read errors rightly failed a disk, and nobody restarted that node |
+
+Seeds 44929 and 69252 were not traced here. Later changes give all these seeds other executions.

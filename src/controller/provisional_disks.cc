@@ -23,7 +23,11 @@ bool IsFormerDiskGone(const ClusterState& state, const NodeState& node,
   const bool is_other_disk = actual.path() != expected.path() ||
                              actual.file_system_id() != expected.file_system_id() ||
                              actual.mount_point() != expected.mount_point();
-  if (is_other_disk || actual.inode() == expected.inode() || !node.IsActive()) return true;
+  // Emptying a provisional directory says nothing about the disk that it has replaced.
+  const bool was_emptied =
+      actual.inode() == expected.inode() &&
+      (!HasProvisionalDisk(node) || node.record.disk_state() == proto::DISK_REPLACING);
+  if (is_other_disk || was_emptied || !node.IsActive()) return true;
   // The directory was deleted or moved. Several at once suggest that they will be put back.
   return actual.was_created() && std::ranges::all_of(state.GetNodes(), [&](const NodeState* other) {
            return other == &node || !other->IsActive() ||

@@ -96,6 +96,8 @@ def pytest_pyfunc_call(pyfuncitem):
         return None
     result = pyfuncitem.stash[RESULT_KEY].result()
     print(result.output)
+    if result.kind == "skipped":
+        pytest.skip(result.message)
     if result.kind == "reproduced":
         raise BugReproduced(result.message)
     if result.kind != "passed":

@@ -31,25 +31,29 @@ def restart_on_mount(cluster, name, has_sandbox):
     cluster.wait_until_healthy()
 
 
-@pytest.mark.parametrize("variant", ["plain", "sandbox", "restore", pytest.param(
+@pytest.mark.parametrize("variant", ["plain", "sandbox", "restore", "renamed", pytest.param(
     "upgrade", marks=pytest.mark.skipif(
         "CLEAT_OLD_BUILD" not in os.environ, reason="needs a build of release 0.1.0"))])
 def test_chunk_is_rebuilt_onto_missing_mounts(variant):
     """K1, K194: two nodes restart in turn without their mounts, and both disks are mounted later.
     A sandbox binds the data directory onto itself, as systemd does. The restore is between the two
-    restarts. The upgrade begins with the chunkservers. Control: the disks stay mounted."""
+    restarts. The upgrade begins with the chunkservers. A renamed directory was no mount before.
+    Control: the disks stay in place."""
     cluster = start_old_cluster() if variant == "upgrade" else start_cluster(
         "--controllers", "1", "--log-size", "16MiB", "--lease-duration", "3s")
     names = CHUNKSERVERS[:2]
     cluster.create_volume()
     for name in CHUNKSERVERS:
-        restart_on_mount(cluster, name, variant == "sandbox")
+        if variant != "renamed" or IS_CONTROL:
+            restart_on_mount(cluster, name, variant == "sandbox")
     if variant == "upgrade":
         cluster.restart_nodes(["controller-1"])
     backup_path = back_up_metadata(cluster)
     for name in names:
         cluster.stop_node(name)
-        if not IS_CONTROL:
+        if variant == "renamed" and not IS_CONTROL:
+            cluster.get_data_directory(name).rename(cluster.root / name)
+        elif not IS_CONTROL:
             run_program("umount", "--lazy", cluster.get_data_directory(name))
         assert cluster.try_start_node(name)
         poll_until(cluster.is_healthy, 60 if name == names[0] else 5)

@@ -334,6 +334,7 @@ def test_reader_resolves_old_parent_beside_lookup():
         with contextlib.suppress(OSError):
             with open(os.open("../label", os.O_RDONLY, dir_fd=directory)) as file:
                 results.append(file.read() == parents[0])
+    assert results, "every open has failed"
     summary = f"expected no old parent in {len(results)} opens, got {results.count(False)}"
     check_outcome(all(results), summary)
 

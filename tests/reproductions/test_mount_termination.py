@@ -81,7 +81,7 @@ def test_killed_watchdog_hangs_mount(file_name):
     cluster = start_cluster()
     create_file_system(cluster)
     path, mount = start_mount(cluster, "data")
-    write_and_sync(path / file_name, os.urandom(MIB), 3 * MIB)
+    write_and_sync(path / file_name, os.urandom(4 * MIB))
     client = start_python(PAGE_FAULT_SOURCE, path / file_name)
     client.stdout.readline()
     watchdog_pid = get_watchdog_pid(mount)

@@ -122,9 +122,9 @@ def test_large_nbd_write_is_torn(variant):
     assert variant == "oversized" or not is_refused
     server.kill()
     status, data = Volume(is_writer=True).read_range(0, size)
-    old_size, expected_size = data.count(b"O"), size if is_refused else 0
-    summary = f"expected {expected_size} old bytes; the read gave '{status}' and {old_size}"
-    check_outcome(status == "ok" and old_size == expected_size, summary)
+    expected_byte = b"O" if is_refused else b"\0" if variant == "zeros" else b"N"
+    summary = f"expected {size} of {expected_byte}; got '{status}' and {data.count(expected_byte)}"
+    check_outcome(status == "ok" and data == expected_byte * size, summary)
 
 
 def read_volume(uri):

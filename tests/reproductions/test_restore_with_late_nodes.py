@@ -220,8 +220,8 @@ def test_restore_serves_history_before_forced_recovery(variant):
 @pytest.mark.parametrize("variant", ["copy", "in-place", "same-boot", "no-witness"])
 def test_restore_with_rollback_and_removal_loses_write(variant):
     """K9: of the two members that have a write, one is rolled back, and one is removed after the
-    restore. The last two variants roll back in place, to no earlier boot; in the last, no
-    heartbeat follows the write. Control: no rollback."""
+    restore. The last two variants roll back in place, to no earlier boot; in the last, the
+    controllers restart too. Control: no rollback."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
@@ -241,6 +241,8 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     if not IS_CONTROL:
         roll_back_disk(cluster, rolled_back, copy_path, variant != "copy")
     replace_etcd(cluster)
+    if variant == "no-witness":
+        restart_controllers(cluster)
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([rolled_back, lagging])
     cluster.run("node", "remove", removed, "--no-wait")

@@ -236,10 +236,8 @@ def test_writers_exceed_receive_memory(variant):
         volume.submit_write(queue, primaries.index("chunkserver-1") * CHUNK_SIZE, data)
     statuses = queue.collect_completions(len(names), 150)
     grant_count = cluster.get_status_field("grant_count") - first_count
-    check_outcome(
-        statuses == ["ok"] * len(names) and grant_count == 0,
-        f"expected 10 writes and no new epoch; got {statuses} and {grant_count}",
-    )
+    assert statuses == ["ok"] * len(names), statuses
+    check_outcome(grant_count == 0, f"expected no new epoch; got {grant_count}")
 
 
 @pytest.mark.parametrize("variant", ["failovers", "shares"])

@@ -53,6 +53,7 @@ def test_image_from_before_upgrade_serves_stale_data():
     stale_pages = {}
     for offset, label in expected.items():
         status, data = writer.read_range(offset, PAGE_SIZE)
-        if status == "ok" and data != make_page(label):
+        assert status == "ok", status
+        if data != make_page(label):
             stale_pages[label] = describe_page(data)
     check_outcome(not stale_pages, f"expected no stale page; got these by label: {stale_pages}")

@@ -24,6 +24,8 @@ import traceback
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from harness.command import REPOSITORY, run_program
 from harness.files import open_descriptor
 from testbed.cluster import SCRATCH_DIRECTORY
@@ -40,7 +42,7 @@ MNT_FORCE = 1
 
 @dataclasses.dataclass(frozen=True)
 class Result:
-    kind: str  # "passed", "reproduced" or "error".
+    kind: str  # "passed", "reproduced", "skipped" or "error".
     message: str
     output: str = ""
     duration_s: float = 0
@@ -89,6 +91,8 @@ def run_test(result_path: Path, module_name: str, function_name: str, arguments:
         getattr(importlib.import_module(module_name), function_name)(**json.loads(arguments))
     except BugReproduced as error:
         kind, message = "reproduced", str(error)
+    except pytest.skip.Exception as error:
+        kind, message = "skipped", str(error)
     except Exception:
         errors.append(traceback.format_exc())
     if errors:

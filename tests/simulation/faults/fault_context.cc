@@ -104,9 +104,8 @@ void FaultContext::RepairAll() {
     const DriveOptions& options = drive.GetOptions();
     // A failed drive stays out of service until its process restarts.
     if (options.read_error_probability + options.write_error_probability +
-                options.sync_error_probability >
-            0 ||
-        unreadable_machines.contains(node->GetName())) {
+            options.sync_error_probability >
+        0) {
       node->machine.CrashProcesses();
     }
     drive.GetOptions() = {};
@@ -124,9 +123,10 @@ void FaultContext::RestartNode(Node& node) {
   const bool has_lost_file =
       code == StatusCode::kNotFound || (code == StatusCode::kCorruptData && has_truncated_file);
   const bool is_damaged = &node == damaged_node || damage_limit == DamageLimit::kAllNodes;
-  const bool is_expected = node.fatal_error.ok() || (has_lost_file && is_damaged) ||
-                           (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
-                           (code == StatusCode::kIoError && (has_failed_drive || has_failed_reads));
+  const bool is_expected =
+      node.fatal_error.ok() || (has_lost_file && is_damaged) ||
+      (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
+      (code == StatusCode::kIoError && (has_failed_drive || (has_failed_reads && !node.is_ready)));
   if (!is_expected) {
     cluster.GetVerdict().ReportViolation("{} exited: {}", node.GetName(), node.fatal_error);
   }

@@ -59,8 +59,6 @@ Task<> StartWithoutDisks(FaultContext& context) {
   const ReplicaMonitor& monitor = context.cluster.GetReplicaMonitor();
   const std::set<ChunkId> earlier_chunks = monitor.ListChunks();
   bool has_new_chunk = false;
-  context.may_lack_copy = true;
-  absl::Cleanup on_cancellation = [&] { context.may_lack_copy = has_new_chunk; };
   std::vector<Node*> nodes = context.cluster.ListNodes(NodeKind::kChunkserver);
   if (context.random.DrawBool()) std::erase(nodes, &context.DrawChunkserver());
   std::vector<DriveSnapshot> other_disks(nodes.size());
@@ -76,6 +74,7 @@ Task<> StartWithoutDisks(FaultContext& context) {
       has_new_chunk = true;
       if (chunk.volume == context.volume.id) context.degraded_chunk_indexes.insert(chunk.index);
     }
+    context.may_lack_copy = context.has_unmounted_disks || has_new_chunk;
   };
   {
     exchange_all_disks();
@@ -87,11 +86,11 @@ Task<> StartWithoutDisks(FaultContext& context) {
     context.RestartNode(*node);
     co_await context.simulation.Sleep(context.DrawDuration() / 8);
   }
+  if (!has_new_chunk) co_return;
   for (const Node* node : nodes) co_await WaitUntilReady(context, *node);
-  if (has_new_chunk && !(co_await context.cluster.GetAdministrator().WaitUntilHealthy(1h)).ok()) {
+  if (!(co_await context.cluster.GetAdministrator().WaitUntilHealthy(1h)).ok()) {
     co_return;
   }
-  std::move(on_cancellation).Cancel();
   context.may_lack_copy = false;
   context.degraded_chunk_indexes.clear();
 }

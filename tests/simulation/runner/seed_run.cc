@@ -52,6 +52,11 @@ class SeedRun {
     if (plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(BeginForcedRecovery());
     CLEAT_RETURN_IF_ERROR(plan_.checks_failover_bound ? RunSingleFaults() : RunFaults());
     faults_->RepairAll();
+    if (GetTestHooks().coverage_counts.contains("disk_found_unreadable")) {
+      for (const std::string& name : faults_->unreadable_machines) {
+        cluster_.FindNode(name)->machine.CrashProcesses();
+      }
+    }
     workload_->Stop();
     if (plan_.has_unlimited_damage) return CheckRemainingData();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
@@ -293,7 +298,8 @@ class SeedRun {
         CLEAT_COVER("operator_excused_replaced_disk");
         faults_->has_removed_node = true;
         CLEAT_RETURN_IF_ERROR(cluster_.RunTask(administrator_.RemoveNode(match[1])).status());
-      } else if (forced_recoveries_.IsRunning()) {
+      } else if (forced_recoveries_.IsRunning() &&
+                 (lacks_replicas || (status.ok() && status->live_rack_count() < kReplicaCount))) {
         // The removals above may have left fewer than the three racks that a recovery needs.
         CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
       } else if (lacks_replicas) {

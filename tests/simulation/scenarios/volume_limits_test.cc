@@ -120,6 +120,15 @@ TEST_F(VolumeLimitsTest, NodesThatMissedAChangeLearnItFromTheNextLeader) {
   EXPECT_NEAR(MeasureRequestsPerSecond(), 300, 15);
 }
 
+TEST_F(VolumeLimitsTest, HandleWithoutAShareKeepsTheLimitWhileChargesAreLost) {
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
+    return MatchMessage(message, kCharge) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  const double rate = MeasureRequestsPerSecond();
+  EXPECT_GT(rate, 950);
+  EXPECT_LT(rate, 3 * 1030);
+}
+
 TEST_F(VolumeLimitsTest, EachHandleKeepsItsShareWhileChargesAreLost) {
   simulation.RunFor(2s);
   cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {

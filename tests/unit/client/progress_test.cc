@@ -32,6 +32,7 @@ TEST_F(ProgressTest, WriteThatIsAlwaysLostIsRepeatedAndReported) {
   const Task<Status> write = Write({0, 10});
   simulation.RunFor(kUnusableServerTimeout + 200ms);
   EXPECT_GE(writes.size(), 4);
+  EXPECT_LE(writes.size(), 12);
   EXPECT_TRUE(IsPrimaryReported());
 }
 
