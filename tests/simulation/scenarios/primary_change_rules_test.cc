@@ -130,7 +130,6 @@ class MergeRulesTest : public ScriptedShardTest {
     response.body.has_damaged_image = 1;
     first_peer.seal_response = response;
     first_peer.fetch_response = MakeFetchResponse(MakeAppend(1, 1));
-    second_peer.fetch_response = Status(StatusCode::kNotFound);  // Either may be asked first.
   }
 
   void ExpectMergeThrough(Seq last_seq) {
@@ -181,6 +180,7 @@ TEST_F(MergeRulesTest, MergeExcludesDamagedReplicaThatIsACopy) {
 }
 
 TEST_F(MergeRulesTest, MergeIncludesDamagedReplicaBesideACopy) {
+  second_peer.fetch_response = Status(StatusCode::kNotFound);  // Either may be asked first.
   AnswerSealWithDamagedImage();
   second_peer.seal_response = MakeSealResponse(1);
   (*second_peer.seal_response)->payload = Buffer::CopyFrom(ViewBytes(LogTrust::kCopied));
