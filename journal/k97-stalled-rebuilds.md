@@ -19,4 +19,7 @@ A hung image write did not show in the log's latency, so the node now reports a 
 
 **Cost.** Stalled copies that resume exceed `max_copies_per_node` until they end. `copy_rate` still holds.
 
+**Still open.** An independent test of this fix (model-run) found that a target whose links pass only small packets gives up its slots, but is never replaced.
+`test_stalled_rebuild_target_is_kept` is an expected failure.
+
 **Tests.** `StalledRepairTest`, `test_unusable_node_is_never_rebuilt`, `test_hung_rebuild_target_is_never_replaced`, `test_unavailable_chunks_hold_copy_slots`.

@@ -282,3 +282,29 @@ def test_learner_never_starts_under_load():
         is_healthy,
         f"expected three replicas in sync within 70 s; got {cluster.get_status_text()[-250:]}",
     )
+
+
+def test_stalled_rebuild_target_is_kept():
+    """K97: the links between a rebuild's target and its peers pass only small packets. Another
+    spare node exists. Control: they pass no packet."""
+    cluster = start_cluster(
+        "--controllers", "1", "--network-threads", "0", "--chunkservers", "5", "--racks", "5",
+        "--rebuild-delay", "3s", "--copy-rate", "4MiB", "--balance-interval", "1h",
+        "--log-size", "16MiB",
+    )
+    network = Network(cluster)
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    write_in_parallel(Volume(is_writer=True), range(0, 32 * MIB, MIB), MIB)
+    time.sleep(1)
+    cluster.kill_node(cluster.get_backups()[0])
+    assert poll_until(lambda: cluster.list_chunks()[0]["learners"]), "no rebuild began"
+    target = cluster.list_chunks()[0]["learners"][0]
+    network.cut_links(
+        target, cluster.list_names("chunkserver"), "" if IS_CONTROL else "meta length > 1000"
+    )
+    is_rebuilt = poll_until(lambda: cluster.list_chunks()[0]["healthy"], 120, 1)
+    check_outcome(
+        is_rebuilt,
+        f"expected three replicas in sync within 120 s; got {cluster.get_status_text()[-300:]}",
+    )
