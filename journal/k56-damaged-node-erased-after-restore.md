@@ -17,3 +17,7 @@ while the erasure waited, which removed the proof that explained it. The leader 
 
 **Tests.** `LaterVolumeRestoreTest.DamagedNodeIsErasedOnlyOnceTheOtherReplicasServe`, `LateNodesRestoreTest.DamagedStoreWithARetainedReplicaIsNotErased`,
 `test_restore_erases_damaged_node_at_once`.
+
+**Still open (K140).** The long outside check (seed 817, commit 8964da4) truncated a log after earlier restores, and restarted a controller. The node was then refused for
+120 s, because it "may have writes that restored chunk ... lacks". An independent test of recorded histories (model-run) saw the same after repeated restores. The suspects are
+`IsSuccessorMember` across two restores, and the reason why that node was not yet reconciled. It was not traced.

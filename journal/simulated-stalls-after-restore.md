@@ -22,3 +22,6 @@ Seed 36316 has another violation: it reaches `disk_found_unreadable` without a c
 | 36316, 83472 | The simulator. On a clock at five times its rate, brief read errors rightly failed a disk, and nobody restarted that node |
 
 Seeds 44929 and 69252 were not traced here. Later changes give all these seeds other executions.
+
+Seeds 202124, 204931 and 206596 of commit 643442e also stall after a restore, with a damaged image or a copied directory. They were not traced.
+They pass on 3ac2731, as do 25,000 others, which does not show that their cause is gone.
