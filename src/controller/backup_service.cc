@@ -49,6 +49,12 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t floor
     record.is_unverified = 1;
     return std::string(ViewBytes(record));
   }
+  if (key.starts_with(kNodeKeyPrefix)) {
+    proto::NodeRecord node;
+    CLEAT_CHECK(node.ParseFromString(value));
+    node.clear_superseded_replica_ids();  // One that was still a member may have served since.
+    return node.SerializeAsString();
+  }
   if (!key.starts_with(kVolumeKeyPrefix)) return value;
   proto::VolumeRecord volume;
   CLEAT_CHECK(volume.ParseFromString(value));

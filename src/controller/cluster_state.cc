@@ -178,6 +178,7 @@ NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) 
   node.rack_index = rack_indexes_.try_emplace(record.rack(), rack_indexes_.size()).first->second;
   const bool has_new_disk = record.disk_id() != node.record.disk_id();
   const bool needs_review = EncodeWithoutPositions(record) != EncodeWithoutPositions(node.record);
+  for (const uint64_t id : record.superseded_replica_ids()) node.superseded_replicas.insert({id});
   node.record = std::move(record);
   node.revision = revision;
   if (has_new_disk) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
@@ -54,7 +55,7 @@ void NodeMonitor::Tick() {
   if (now - std::exchange(last_tick_at_, now) > kMaxTickGap) ExtendDeadlines(now);
   for (NodeState* node : context_.state.GetNodes()) {
     UpdateLiveness(*node, now);
-    UpdateReconciledFloor(*node);
+    StoreReconciliation(*node);
     RepeatLostRemoval(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
     if (IsDiskReplacementComplete(*node)) EstablishDisk(*node);
@@ -172,18 +173,24 @@ void NodeMonitor::UpdateCopyRate() {
   }
 }
 
-// Later leaders then know it even while the node is down, or has a damaged store.
-void NodeMonitor::UpdateReconciledFloor(NodeState& node) {
+// Later leaders then know it even while the node is down or has a damaged store, and after the
+// members that explained its replicas have been replaced.
+void NodeMonitor::StoreReconciliation(NodeState& node) {
   ClusterState& state = context_.state;
-  if (state.cluster.record.restore_floor() == 0 || !HasReportedReplicas(state, node) ||
-      context_.writer.HasPendingWrite(node.id)) {
+  if (context_.writer.HasPendingWrite(node.id)) return;
+  const bool becomes_reconciled = !state.IsReconciled(node) &&
+                                  !MayHoldUnverifiedReplicas(state, node) &&
+                                  ListRetainedReplicas(state, node).empty();
+  const size_t count = CountSupersededReplicasToStore(state, node);
+  if (!becomes_reconciled && std::cmp_equal(count, node.record.superseded_replica_ids_size())) {
     return;
   }
-  const bool is_reconciled =
-      !MayHoldUnverifiedReplicas(state, node) && ListRetainedReplicas(state, node).empty();
-  if (is_reconciled == state.IsReconciled(node)) return;
   proto::NodeRecord record = node.record;
-  record.set_reconciled_floor(is_reconciled ? state.cluster.record.restore_floor() : 0);
+  if (becomes_reconciled) record.set_reconciled_floor(state.cluster.record.restore_floor());
+  record.clear_superseded_replica_ids();
+  for (const ReplicaId id : node.superseded_replicas | std::views::take(count)) {
+    record.add_superseded_replica_ids(id.value);
+  }
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 

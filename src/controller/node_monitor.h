@@ -22,7 +22,7 @@ class NodeMonitor {
   void UpdateAbsence(Instant now);
   void UpdateSlowness(Instant now);
   void UpdateCopyRate();
-  void UpdateReconciledFloor(NodeState& node);
+  void StoreReconciliation(NodeState& node);
   void RepeatLostRemoval(NodeState& node);
   void FinishRemoval(NodeState& node);
   Task<> StoreRemoval(NodeState& node);

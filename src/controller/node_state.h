@@ -114,8 +114,8 @@ struct NodeState {
   bool has_damaged_store = false;         // Its process waits for permission to erase the store.
   Instant damaged_store_reported_at = Instant::min();
   std::string erasure_obstacle;  // Why it does not get that permission.
-  // Replicas that the forced recovery of a restored chunk has surveyed and not chosen, and those of
-  // a damaged store that were members when their chunks were verified.
+  // Replicas from before a restore that a chunk's members have explained, which later members may
+  // not, and those that a forced recovery has surveyed and not chosen.
   absl::btree_set<ReplicaId> superseded_replicas;
   // Copies to it that a partition ended, since its last successful one.
   uint32_t unreachable_learner_count = 0;

@@ -4,6 +4,7 @@
 #include "controller/chunk_rules.h"
 #include "controller/chunk_transitions.h"
 #include "controller/disk_history.h"
+#include "controller/restored_replicas.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -217,6 +218,7 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
   }
   if (record.successor_index != kNoIndex || !IsServing(chunk)) return;
   if (record.required_member_mask != 0) {
+    if (!SupersedeExplainedReplicas(state_, chunk)) return Defer(chunk);
     ClearRequiredMembers(context_, chunk);
   } else if (const std::optional<uint8_t> successor = SelectEvacuationTarget(chunk)) {
     EvacuatePrimary(chunk, *successor);

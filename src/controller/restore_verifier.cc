@@ -107,7 +107,7 @@ void RestoreVerifier::AddUnassignedReplica(NodeState& node,
   if (is_from_before_restore) node.session.records_before_restore[id] = record;
 }
 
-Status RestoreVerifier::CheckCanEraseStore(const NodeState& node, std::string_view chunk_records) {
+Status RestoreVerifier::CheckCanEraseStore(NodeState& node, std::string_view chunk_records) {
   ClusterState& state = context_.state;
   if (state.IsReconciled(node)) return {};
   CLEAT_ASSIGN_OR_RETURN(const std::vector<ChunkRecord> records, DecodeChunkRecords(chunk_records));
@@ -122,8 +122,9 @@ Status RestoreVerifier::CheckCanEraseStore(const NodeState& node, std::string_vi
     const ChunkState* chunk = state.FindChunk(record.chunk);
     if (chunk == nullptr || chunk->record.is_unverified) {
       status = {StatusCode::kUnavailable, "restored chunk {} is verified", record.chunk};
-    } else if (!node.superseded_replicas.contains(own->id) &&
-               !IsReplicaExplained(state, *chunk, own->id, record)) {
+    } else if (IsReplicaExplained(state, *chunk, own->id, record)) {
+      node.superseded_replicas.insert(own->id);
+    } else if (!node.superseded_replicas.contains(own->id)) {
       status = {StatusCode::kUnavailable,
                 "it is emptied, as it may have writes that restored chunk {} lacks", record.chunk};
     }
@@ -170,11 +171,6 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     if (CheckReport(record.chunk, member) != ReplicaReport::kNeverCreated) continue;
     CLEAT_COVER("verification_added_empty_members");
     member = {.id = {context_.GenerateId()}, .node = member.node, .disk = member.disk};
-  }
-  // The repair of such a member may leave nothing in the record that explains its replica.
-  for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
-    NodeState& node = *context_.state.FindNode(member.node);
-    if (node.has_damaged_store) node.superseded_replicas.insert(member.id);
   }
   // As if the disk had got a new ID at its registration (M3).
   for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {

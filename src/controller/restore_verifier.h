@@ -36,7 +36,7 @@ class RestoreVerifier {
   void AddUnassignedReplica(NodeState& node, const proto::IrregularReplica& replica);
   // Adds the records of a node with a damaged store to the evidence. Fails if that store may have a
   // replica that the metadata does not account for; the message completes "keeping it until".
-  Status CheckCanEraseStore(const NodeState& node, std::string_view chunk_records);
+  Status CheckCanEraseStore(NodeState& node, std::string_view chunk_records);
   bool PrepareNewChunks(const VolumeState& volume) { return volumes_.PrepareNewChunks(volume); }
   // Stores the chunk's verified record, or returns false if it must wait.
   bool VerifyChunk(ChunkState& chunk);

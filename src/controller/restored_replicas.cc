@@ -8,6 +8,9 @@
 namespace cleat {
 namespace {
 
+// Bounds a node's record. Only the present leader knows of further ones.
+constexpr size_t kMaxStoredSupersededCount = 8192;
+
 bool NamesReplica(const ChunkRecord& record, ReplicaId replica) {
   return std::ranges::count(record.replicas, replica, &ReplicaRecord::id) > 0;
 }
@@ -84,10 +87,42 @@ bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, Repl
                              });
 }
 
+size_t CountSupersededReplicasToStore(const ClusterState& state, const NodeState& node) {
+  // The disk that a provisional one has replaced may return.
+  if (state.IsReconciled(node) && node.record.disk_state() == proto::DISK_ESTABLISHED) return 0;
+  return std::min(node.superseded_replicas.size(), kMaxStoredSupersededCount);
+}
+
+bool SupersedeExplainedReplicas(const ClusterState& state, const ChunkState& chunk) {
+  const ChunkId id = chunk.record.chunk;
+  if (id.volume.value >= state.cluster.record.restore_floor()) return true;
+  bool are_stored = true;
+  const auto supersede_replica = [&](NodeState& node, ReplicaId replica) {
+    node.superseded_replicas.insert(replica);
+    are_stored &= std::cmp_greater_equal(node.record.superseded_replica_ids_size(),
+                                         CountSupersededReplicasToStore(state, node));
+  };
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    // A required member has sealed an epoch since the restore.
+    if (chunk.record.IsRequiredMember(index)) continue;
+    supersede_replica(*chunk.nodes[index], chunk.record.replicas[index].id);
+  }
+  for (NodeState* node : state.GetNodes()) {
+    const auto last_record = node->session.records_before_restore.find(id);
+    if (last_record == node->session.records_before_restore.end()) continue;
+    const ReplicaId replica = node->session.unassigned_replicas.at(id);
+    if (IsReplicaExplained(state, chunk, replica, last_record->second)) {
+      supersede_replica(*node, replica);
+    }
+  }
+  return are_stored;
+}
+
 bool RetainsReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
   const ChunkId id = chunk.record.chunk;
   const auto last_record = node.session.records_before_restore.find(id);
-  if (last_record == node.session.records_before_restore.end() || chunk.record.is_unverified) {
+  if (last_record == node.session.records_before_restore.end() || chunk.record.is_unverified ||
+      state.IsReconciled(node)) {
     return false;
   }
   const ReplicaId replica = node.session.unassigned_replicas.at(id);

@@ -1,7 +1,7 @@
 #pragma once
 
 // What the leader concludes about the replicas that nodes hold from before a restore. Restored
-// metadata that does not name a replica is no proof that it is obsolete. Pure functions.
+// metadata that does not name a replica is no proof that it is obsolete.
 
 #include "controller/cluster_state.h"
 
@@ -21,6 +21,13 @@ bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node);
 // before the restore. `last_record` last assigned that replica, and is empty if that is unknown.
 bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,
                         const ChunkRecord& last_record);
+// Adds the replicas that `chunk` explains, and that have taken no part in its first recovery, to
+// NodeState::superseded_replicas. Returns whether their nodes' records have them. Until then the
+// chunk must keep its members, since a later leader has no other proof.
+bool SupersedeExplainedReplicas(const ClusterState& state, const ChunkState& chunk);
+// Returns how many of NodeState::superseded_replicas the node's record should have.
+size_t CountSupersededReplicasToStore(const ClusterState& state, const NodeState& node);
+
 // Whether the node has an unassigned replica of the verified `chunk` that is not explained. It may
 // be the only copy of some writes, so it is neither deleted nor overwritten.
 bool RetainsReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk);

@@ -15,7 +15,8 @@ std::string GetFileName(size_t index) {
 }
 
 bool HasSameReplicas(const ChunkRecord& first, const ChunkRecord& second) {
-  return first.HasSameMembers(second) && first.IsForcedRecovery() == second.IsForcedRecovery() &&
+  return first.HasSameMembers(second) &&
+         first.required_member_mask == second.required_member_mask &&
          first.initial_writer_epoch == second.initial_writer_epoch &&
          first.replicas[kLearnerIndex].id == second.replicas[kLearnerIndex].id;
 }

@@ -22,8 +22,8 @@ class RecordArchive {
 
   Task<> Load();
   // `records` are the changes in assignment `version`. A new chunk, a change of its members,
-  // learner or initial writer epoch, and the end of a forced recovery, are saved at once. A failed
-  // save is repeated.
+  // learner or initial writer epoch, a restore and the end of a forced recovery are saved at once.
+  // A failed save is repeated.
   void Update(uint64_t version, const std::vector<ChunkRecord>& records);
   // Returns the concatenation of all records.
   std::string Encode() const;
