@@ -60,7 +60,7 @@ void TablePage::MarkAllDamaged() {
 }
 
 Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index,
-                         PageGeneration generation) {
+                         GenerationRange generations) {
   uint64_t sector_index = page_index * kSectorsPerTablePage;
   for (Sector& sector : sectors_) {
     sector = *ConsumeStruct<Sector>(bytes);
@@ -71,15 +71,11 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
               "image format version {} is not supported; this program reads version {}",
               sector.version, kStoreFormatVersion};
     }
-    if (is_own) update_count_ = std::max(update_count_.value_or(0), sector.update_count);
-    const auto lead = static_cast<PageGeneration>(sector.generation - generation);
+    if (is_own) generation_ = std::max<PageGeneration>(generation_.value_or(0), sector.generation);
     const bool is_intact =
-        is_own && lead <= kMaxGenerationLead && sector.sector_index == sector_index;
+        is_own && generations.Contains(sector.generation) && sector.sector_index == sector_index;
     ++sector_index;
-    if (is_intact) {
-      generation_lead_ = std::max(generation_lead_, lead);
-      continue;
-    }
+    if (is_intact) continue;
     CLEAT_COVER("store_found_damaged_table_sector");
     had_damaged_sector_ = true;
     Sector damaged = std::exchange(sector, {});
@@ -93,7 +89,7 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
     if (!is_garbled) continue;
     if (!CorrectFlippedBit(damaged)) {
       SalvageEntries(damaged, sector);
-    } else if (static_cast<PageGeneration>(damaged.generation - generation) <= kMaxGenerationLead) {
+    } else if (generations.Contains(damaged.generation)) {
       SalvageEntries(damaged, sector);
       sector.lost_entries = damaged.lost_entries | ~damaged.hashed_blocks;
     }
@@ -102,14 +98,13 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
 }
 
 void TablePage::Encode(uint64_t image_id, uint64_t page_index, PageGeneration generation,
-                       uint64_t update_count, char* output) const {
+                       char* output) const {
   uint64_t sector_index = page_index * kSectorsPerTablePage;
   for (Sector sector : sectors_) {
     sector.version = kStoreFormatVersion;
     sector.image_id = GetImageFileId(image_id);
     sector.sector_index = sector_index++;
     sector.generation = generation;
-    sector.update_count = update_count;
     sector.crc = ComputeSectorCrc(sector);
     output = std::ranges::copy(ViewBytes(sector), output).out;
   }

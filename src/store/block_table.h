@@ -36,15 +36,24 @@ constexpr uint64_t GetFileOffset(uint64_t offset, BlockState slot) {
 inline constexpr uint64_t kImageFileBytes =
     GetFileOffset(kChunkBytes, BlockState::kAlternateSlot) + kBlockBytes;
 
-// Rises with each write of one table page, modulo 256.
-using PageGeneration = uint8_t;
-// Each interrupted update may leave a page one more generation ahead of the snapshot, up to this.
-inline constexpr PageGeneration kMaxGenerationLead = 3;
-// Every so many updates of an image rewrite its ImageSummary::witness_page_index.
-inline constexpr uint64_t kWitnessInterval = 32;
-// In an image that is not this far behind, no generation has wrapped. The witness may miss a write.
-inline constexpr uint64_t kMaxWitnessLag = 2 * kWitnessInterval;
-static_assert((kMaxWitnessLag + 2) * kMaxGenerationLead < 256);
+// The number of the image's update that wrote a table page, modulo 2^32. It is zero in the pages of
+// logs before version 4.
+using PageGeneration = uint32_t;
+// An update rewrites ImageSummary::witness_page_index if that is this many generations old.
+inline constexpr PageGeneration kWitnessInterval = 32;
+// A witness that is less far behind has only missed one write.
+inline constexpr int32_t kMaxWitnessLag = 2 * kWitnessInterval;
+
+// The generations that the sectors of an up-to-date page may have: that of its last committed
+// update, and those of later ones, which may have been interrupted.
+struct GenerationRange {
+  bool Contains(uint64_t generation) const {
+    return static_cast<PageGeneration>(generation - first) <= last - first;
+  }
+
+  PageGeneration first = 0;
+  PageGeneration last = 0;
+};
 
 // A hash that is no CRC. All blocks that end with their own CRC32C have the same CRC32C.
 uint64_t HashBlock(std::string_view block, uint64_t offset);
@@ -75,15 +84,14 @@ class TablePage {
  public:
   // `image_id` and `page_index` are part of the checksums. The blocks of a sector that fails its
   // checksum are kDamaged, and count as modified after every seq. So are those of a sector that has
-  // missed a write: it must have `generation`, or be at most kMaxGenerationLead ahead of it. Fails
-  // with kUnsupportedVersion.
+  // missed a write, as its generation shows. Fails with kUnsupportedVersion.
   Status Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index,
-                PageGeneration generation);
+                GenerationRange generations);
   // For a new page that replaces an unreadable one: no block is a hole until SetBlock says so.
   void MarkAllDamaged();
   // Writes kBlockBytes to `output`.
   void Encode(uint64_t image_id, uint64_t page_index, PageGeneration generation,
-              uint64_t update_count, char* output) const;
+              char* output) const;
 
   BlockState GetState(uint64_t offset) const { return GetSector(offset).states[GetIndex(offset)]; }
   BlockChecksum GetChecksum(uint64_t offset) const;
@@ -102,10 +110,8 @@ class TablePage {
 
   // Blocks that are not holes.
   uint64_t CountAllocatedBlocks() const;
-  // By how much the latest sector was ahead of the generation that Decode was given.
-  PageGeneration GetGenerationLead() const { return generation_lead_; }
-  // The highest of the sectors that passed their checksums in Decode, whatever their generations.
-  std::optional<uint64_t> GetUpdateCount() const { return update_count_; }
+  // The highest of the sectors that passed their checksums in Decode.
+  std::optional<PageGeneration> GetGeneration() const { return generation_; }
   bool HadDamagedSector() const { return had_damaged_sector_; }
 
  private:
@@ -117,8 +123,7 @@ class TablePage {
     uint64_t generation = 0;
     uint64_t hashed_blocks = 0;  // A bit for each block: BlockChecksum::has_hash.
     uint64_t lost_entries = 0;   // A bit for each block: see HasLostEntry.
-    uint64_t update_count = 0;   // That of the image, including the update that wrote the sector.
-    uint64_t reserved = 0;
+    std::array<uint64_t, 2> reserved{};
     std::array<BlockState, kBlocksPerTableSector> states{};
     std::array<Seq, kBlocksPerTableSector / kBlocksPerSeq> seqs{};
     std::array<uint32_t, kBlocksPerTableSector> crcs{};
@@ -138,8 +143,7 @@ class TablePage {
 
   std::array<Sector, kSectorsPerTablePage> sectors_{};
   bool had_damaged_sector_ = false;
-  PageGeneration generation_lead_ = 0;
-  std::optional<uint64_t> update_count_;
+  std::optional<PageGeneration> generation_;
 };
 
 }  // namespace cleat

@@ -1,6 +1,7 @@
 #include "store/image.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <limits>
 
@@ -48,6 +49,26 @@ VerifiedBytes MakeUnreadableBytes(ByteRange range) {
 }
 
 }  // namespace
+
+void ImageSummary::RecordPageWrite(uint64_t page_index) {
+  auto generation =
+      std::next(page_generations.begin(), static_cast<ptrdiff_t>(CountMappedPages(page_index)));
+  if (!IsMapped(page_index)) {
+    generation = page_generations.emplace(generation);
+    mapped_pages.resize(std::max<size_t>(mapped_pages.size(), page_index / 64 + 1));
+    mapped_pages[page_index / 64] |= uint64_t{1} << page_index % 64;
+  }
+  *generation = update_count;
+}
+
+size_t ImageSummary::CountMappedPages(uint64_t end_index) const {
+  size_t page_count = 0;
+  for (size_t index = 0; index < mapped_pages.size() && index * 64 < end_index; ++index) {
+    const uint64_t bit_count = std::min<uint64_t>(64, end_index - index * 64);
+    page_count += std::popcount(mapped_pages[index] << (64 - bit_count));
+  }
+  return page_count;
+}
 
 ImageContext::ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes,
                            size_t max_file_count)
@@ -121,14 +142,14 @@ Task<Status> Image::CheckVersion() {
   const Result<Buffer> bytes = co_await (*file)->Read({page_index * kBlockBytes, kBlockBytes});
   if (!bytes.ok()) co_return Status();
   TablePage page;
+  const GenerationRange expected = summary_.GetGenerations(page_index);
   CLEAT_CO_RETURN_IF_ERROR(
-      page.Decode(bytes->view(), id_, page_index, summary_.GetGeneration(page_index))
-          .WithContext(file_name_));
-  const uint64_t update_count = page.GetUpdateCount().value_or(summary_.update_count);
-  if (update_count + kMaxWitnessLag > summary_.update_count) co_return Status();
+      page.Decode(bytes->view(), id_, page_index, expected).WithContext(file_name_));
+  const PageGeneration generation = page.GetGeneration().value_or(expected.first);
+  if (static_cast<int32_t>(expected.first - generation) < kMaxWitnessLag) co_return Status();
   CLEAT_COVER("store_found_rolled_back_image");
   co_return Status(StatusCode::kCorruptData, "{} was rolled back from update {} to update {}",
-                   file_name_, summary_.update_count, update_count);
+                   file_name_, summary_.update_count, generation);
 }
 
 Task<Status> Image::RemoveFile() {
@@ -205,13 +226,10 @@ Task<> Image::ReadPages(uint64_t first_index, TablePages pages) {
       retries.push_back(ReadPages(index, TablePages(1, page)));
       continue;
     }
-    const PageGeneration generation = summary_.GetGeneration(index);
     page->load_status =
         bytes.ok() ? page->table.Decode(bytes->view().substr(position * kBlockBytes, kBlockBytes),
-                                        id_, index, generation)
+                                        id_, index, summary_.GetGenerations(index))
                    : bytes.status();
-    page->next_generation =
-        generation + std::min<int>(page->table.GetGenerationLead() + 1, kMaxGenerationLead);
     // An update may have replaced the page meanwhile.
     if (!page->load_status->ok() && context_.pages.Find({id_, index}) == page) {
       context_.pages.Erase({id_, index});

@@ -26,23 +26,26 @@ struct ImageSummary {
     return page_index / 64 < mapped_pages.size() &&
            (mapped_pages[page_index / 64] >> page_index % 64 & 1) != 0;
   }
-  PageGeneration GetGeneration(uint64_t page_index) const {
-    return page_index < page_generations.size() ? page_generations[page_index] : 0;
+  // The page is mapped.
+  GenerationRange GetGenerations(uint64_t page_index) const {
+    return {page_generations[CountMappedPages(page_index)],
+            static_cast<PageGeneration>(update_count)};
   }
-  void SetGeneration(uint64_t page_index, PageGeneration generation) {
-    if (page_index >= page_generations.size()) page_generations.resize(page_index + 1);
-    page_generations[page_index] = generation;
-  }
+  // Maps the page, with the generation of the current update.
+  void RecordPageWrite(uint64_t page_index);
+  // Counts those below `end_index`.
+  size_t CountMappedPages(uint64_t end_index) const;
 
   uint64_t allocated_bytes = 0;
   // A bit per table page that has been written. The span of any other page is a hole, whatever the
   // file holds, so zeros in a written page are damage and never mistaken for holes.
   std::vector<uint64_t> mapped_pages;
-  // By page index. A table sector of an earlier generation has missed a write.
+  // Of each mapped page, in order. A table sector of an earlier generation has missed a write.
   std::vector<PageGeneration> page_generations;
-  // Generations wrap, so they cannot show that the whole file is an old copy. One mapped page does
-  // that: it holds a recent `update_count`. Both are zero before the first update.
+  // Of the updates that have begun. It is durable before they write, so no two share a generation.
   uint64_t update_count = 0;
+  // A page that always has a recent generation, so that one read shows whether the whole file is an
+  // old copy. It need not be mapped before the first committed update.
   uint64_t witness_page_index = 0;
 };
 
@@ -70,8 +73,7 @@ struct BlockRun {
 
 struct CachedTablePage {
   TablePage table;
-  PageGeneration next_generation = 0;  // Of its next write. No sector in the file has it yet.
-  std::optional<Status> load_status;   // Absent while it is being read.
+  std::optional<Status> load_status;  // Absent while it is being read.
   Condition loaded;
 };
 
@@ -89,8 +91,6 @@ struct ImageContext {
   LruCache<std::pair<uint64_t, uint64_t>, CachedTablePage> pages;  // By image ID and page index.
   Semaphore pinned_pages;  // Table pages that updates hold until they commit.
   uint64_t written_bytes = 0;
-  // Of new pages. It changes after an interrupted update, which may have written such a page.
-  PageGeneration first_generation = 0;
 };
 
 // Every returned Task must be awaited. Not thread-safe.
@@ -101,6 +101,8 @@ class Image {
         bool was_interrupted);
 
   const ImageSummary& GetSummary() const { return summary_; }
+  // Call before each ImageUpdate, and make the summary durable.
+  void CountUpdate() { ++summary_.update_count; }
   DiskScheduler& GetScheduler() const { return context_.scheduler; }
   Clock& GetClock() const { return context_.clock; }
   const std::string& GetFileName() const { return file_name_; }

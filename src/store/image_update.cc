@@ -140,11 +140,9 @@ Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
   if (page) co_return &page->table;
   page = std::make_shared<CachedTablePage>();
   page->load_status = Status();
-  page->next_generation = image_.context_.first_generation;
   if (image_.IsMapped(page_index)) {
     CLEAT_COVER("store_replaced_unreadable_table_page");
     page->table.MarkAllDamaged();
-    page->next_generation = image_.summary_.GetGeneration(page_index) + kMaxGenerationLead;
     needs_recount_ = true;
     image_.context_.pages.Insert({image_.id_, page_index}, page);
   }
@@ -317,8 +315,7 @@ Task<Status> ImageUpdate::WritePages(uint64_t first_index, const Pages& pages) {
   Buffer bytes = Buffer::AllocateAligned(pages.size() * kBlockBytes);
   for (size_t index = 0; index < pages.size(); ++index) {
     const uint64_t page_index = first_index + index;
-    pages[index]->table.Encode(image_.id_, page_index, pages[index]->next_generation,
-                               image_.summary_.update_count + 1,
+    pages[index]->table.Encode(image_.id_, page_index, image_.summary_.update_count,
                                bytes.data() + index * kBlockBytes);
   }
   return WriteFile(first_index * kBlockBytes, std::move(bytes));
@@ -338,8 +335,9 @@ Task<Status> ImageUpdate::WriteTable() {
 
 Task<Status> ImageUpdate::Commit() {
   if (changed_pages_.empty() && !needs_recount_) co_return co_await FreeOldSlots();
-  if ((image_.summary_.update_count + 1) % kWitnessInterval == 0) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(image_.summary_.witness_page_index));
+  if (const uint64_t witness = image_.summary_.witness_page_index; image_.IsMapped(witness)) {
+    const auto [first, last] = image_.summary_.GetGenerations(witness);
+    if (last - first >= kWitnessInterval) CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(witness));
   }
   if (needs_data_before_table_) CLEAT_CO_RETURN_IF_ERROR(co_await Sync());
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteTable());
@@ -356,21 +354,17 @@ Task<Status> ImageUpdate::Commit() {
 }
 
 void ImageUpdate::InstallPages() {
-  if (!changed_pages_.empty() && image_.summary_.update_count++ == 0) {
+  if (!changed_pages_.empty() && !image_.IsMapped(image_.summary_.witness_page_index)) {
     // An image from an earlier release has pages already, which its earlier copies have too.
     uint64_t index = 0;
     while (index < kTablePageCount && !image_.IsMapped(index)) ++index;
     image_.summary_.witness_page_index =
         index < kTablePageCount ? index : changed_pages_.begin()->first;
   }
-  std::vector<uint64_t>& words = image_.summary_.mapped_pages;
   for (auto& [index, page] : std::exchange(changed_pages_, {})) {
-    image_.summary_.SetGeneration(index, page->next_generation++);
     if (page->table.HadDamagedSector()) CollectDamage(index, page->table);
-    if (image_.IsMapped(index)) continue;
-    image_.context_.pages.Insert({image_.id_, index}, std::move(page));
-    words.resize(std::max<size_t>(words.size(), index / 64 + 1));
-    words[index / 64] |= uint64_t{1} << index % 64;
+    if (!image_.IsMapped(index)) image_.context_.pages.Insert({image_.id_, index}, std::move(page));
+    image_.summary_.RecordPageWrite(index);
   }
 }
 
@@ -417,7 +411,6 @@ void ImageUpdate::Abort() {
     image_.context_.pages.Erase({image_.id_, index});
   }
   image_.was_interrupted_ = true;
-  image_.context_.first_generation += kMaxGenerationLead + 1;
 }
 
 }  // namespace cleat

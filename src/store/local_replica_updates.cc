@@ -156,7 +156,8 @@ Task<Checkpoint> LocalReplica::CollectRecords(uint64_t max_charge, Seq min_seq,
 
 Task<Status> LocalReplica::BeginUpdate(ImageUpdate& update, bool is_requested) {
   next_.is_updating_image = true;
-  next_.image = image_.GetSummary();  // The pages that it writes count from these generations.
+  image_.CountUpdate();
+  next_.image = image_.GetSummary();
   CLEAT_CO_RETURN_IF_ERROR(co_await SaveSnapshot(is_requested));
   co_await reads_.WaitForEarlierOperations();
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 
 namespace cleat {
 namespace {
@@ -19,7 +20,8 @@ constexpr uint32_t kHasStableEpoch = 2;
 constexpr uint32_t kHasFloorFields = 4;   // Only in a log whose superblock has `allows_floors`.
 constexpr uint32_t kHasDamageFields = 8;  // This and the rest, from log version 4 on.
 constexpr uint32_t kHasImageFields = 16;
-constexpr uint32_t kHasHints = 64;  // They precede the runs.
+constexpr uint32_t kHasGenerationRuns = 32;  // Otherwise each generation has one byte.
+constexpr uint32_t kHasHints = 64;           // They precede the runs.
 
 struct FloorFields {
   Floor floor;
@@ -27,8 +29,8 @@ struct FloorFields {
 };
 
 // Followed by the stable epoch and the FloorFields if their flags are set, the runs, the
-// mapped-page bitmap or else the image fields, the damage fields if their flag is set, and the two
-// request tables.
+// mapped-page bitmap or else the image fields, the generations, the damage fields if their flag is
+// set, and the two request tables.
 struct SnapshotHeader {
   uint64_t image_id = 0;
   ChunkId chunk;
@@ -111,24 +113,64 @@ bool ConsumeImageFields(std::string_view& bytes, size_t word_count, ImageSummary
   return image.witness_page_index < kTablePageCount;
 }
 
-// The generation of each mapped page, the number of damaged ranges, and those ranges.
-void AppendDamageFields(const ReplicaSnapshot& snapshot, std::string& bytes) {
-  const ImageSummary& image = snapshot.image;
-  for (uint64_t index = 0; index < image.mapped_pages.size() * 64; ++index) {
-    if (image.IsMapped(index)) bytes += static_cast<char>(image.GetGeneration(index));
+void AppendVarint(uint64_t value, std::string& bytes) {
+  for (; value >= 0x80; value >>= 7) bytes += static_cast<char>(value | 0x80);
+  bytes += static_cast<char>(value);
+}
+
+std::optional<uint64_t> ConsumeVarint(std::string_view& bytes) {
+  uint64_t value = 0;
+  for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
+    const uint64_t byte = *ConsumeStruct<uint8_t>(bytes);
+    value |= (byte & 0x7f) << shift;
+    if (byte < 0x80) return value;
   }
+  return std::nullopt;
+}
+
+// For each run of pages of one generation: twice its age in updates, plus one if its length
+// follows.
+void AppendGenerationRuns(const ImageSummary& image, std::string& bytes) {
+  const std::vector<PageGeneration>& generations = image.page_generations;
+  for (size_t index = 0, end_index = 0; index < generations.size(); index = end_index) {
+    while (end_index < generations.size() && generations[end_index] == generations[index]) {
+      ++end_index;
+    }
+    const uint64_t age = static_cast<PageGeneration>(image.update_count - generations[index]);
+    const bool has_length = end_index - index > 1;
+    AppendVarint(2 * age + (has_length ? 1 : 0), bytes);
+    if (has_length) AppendVarint(end_index - index, bytes);
+  }
+}
+
+bool ConsumeGenerationRuns(std::string_view& bytes, ImageSummary& image) {
+  for (std::span rest = image.page_generations; !rest.empty();) {
+    const std::optional<uint64_t> code = ConsumeVarint(bytes);
+    const uint64_t length = code && *code % 2 == 0 ? 1 : ConsumeVarint(bytes).value_or(0);
+    if (!code || length == 0 || length > rest.size()) return false;
+    std::ranges::fill(rest.first(length), image.update_count - *code / 2);
+    rest = rest.subspan(length);
+  }
+  return true;
+}
+
+bool ConsumeGenerations(std::string_view& bytes, uint32_t flags, ImageSummary& image) {
+  image.page_generations.resize(image.CountMappedPages(UINT64_MAX));
+  if ((flags & kHasGenerationRuns) != 0) return ConsumeGenerationRuns(bytes, image);
+  if ((flags & kHasDamageFields) == 0) return true;
+  if (bytes.size() < image.page_generations.size()) return false;
+  std::ranges::generate(image.page_generations, [&] { return *ConsumeStruct<uint8_t>(bytes); });
+  image.update_count += UINT8_MAX;  // Those generations were unrelated to it.
+  return true;
+}
+
+// The number of damaged ranges, and those ranges.
+void AppendDamageFields(const ReplicaSnapshot& snapshot, std::string& bytes) {
   bytes += ViewBytes(static_cast<uint32_t>(snapshot.damage.GetRanges().size()));
   bytes += ViewArrayBytes<ByteRange>(snapshot.damage.GetRanges());
 }
 
 bool ConsumeDamageFields(std::string_view& bytes, ReplicaSnapshot& snapshot) {
-  ImageSummary& image = snapshot.image;
-  for (uint64_t index = 0; index < image.mapped_pages.size() * 64; ++index) {
-    if (!image.IsMapped(index)) continue;
-    const auto generation = ConsumeStruct<PageGeneration>(bytes);
-    if (!generation) return false;
-    image.SetGeneration(index, *generation);
-  }
   const auto range_count = ConsumeStruct<uint32_t>(bytes);
   std::vector<ByteRange> ranges;
   if (!range_count || !ConsumeArray(bytes, *range_count, ranges)) return false;
@@ -173,6 +215,7 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
       !((header->flags & kHasImageFields) != 0
             ? ConsumeImageFields(bytes, header->bitmap_word_count, snapshot.image)
             : ConsumeArray(bytes, header->bitmap_word_count, snapshot.image.mapped_pages)) ||
+      !ConsumeGenerations(bytes, header->flags, snapshot.image) ||
       ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, snapshot)) ||
       header->request_table_bytes > bytes.size()) {
     return std::nullopt;
@@ -231,9 +274,9 @@ std::string EncodeDescriptor(const RecordDescriptor& record) {
 std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   const std::string table = snapshot.checkpoint.request_table.Encode();
   const bool has_floor_fields = snapshot.floor.seq != 0 || snapshot.overflow_seq != 0;
-  const bool has_damage_fields =
-      !snapshot.image.page_generations.empty() || !snapshot.damage.IsEmpty();
-  const bool has_image_fields = !snapshot.image.mapped_pages.empty();
+  const bool has_damage_fields = !snapshot.damage.IsEmpty();
+  const bool has_image_fields =
+      !snapshot.image.mapped_pages.empty() || snapshot.image.update_count != 0;
   const bool has_hints = ViewBytes(snapshot.hints) != ViewBytes(ReplicaHints());
   const SnapshotHeader header{
       .image_id = snapshot.image_id,
@@ -248,7 +291,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
       .allocated_bytes = snapshot.image.allocated_bytes,
       .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
       .copy_offset = snapshot.copy_offset,
-      .flags = kHasStableEpoch | (has_hints ? kHasHints : 0) |
+      .flags = kHasStableEpoch | kHasGenerationRuns | (has_hints ? kHasHints : 0) |
                (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
                (has_floor_fields ? kHasFloorFields : 0) |
                (has_damage_fields ? kHasDamageFields : 0) |
@@ -262,6 +305,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   if (has_hints) bytes += ViewBytes(snapshot.hints);
   bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
   if (has_image_fields) AppendImageFields(snapshot.image, bytes);
+  AppendGenerationRuns(snapshot.image, bytes);
   if (has_damage_fields) AppendDamageFields(snapshot, bytes);
   bytes += table;
   if (snapshot.copy_target) bytes += snapshot.copy_target->request_table.Encode();

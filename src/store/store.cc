@@ -19,8 +19,6 @@ namespace {
 constexpr uint64_t kMinLowSpaceBytes = 48 * kMiB;
 // After a volume below its share of the log has lacked space, the others keep to theirs this long.
 constexpr Duration kSharingDuration = 10s;
-// Keeps the generations of new table pages apart between processes, with room for aborted updates.
-constexpr uint64_t kFirstGenerationStride = 13 * (uint64_t{kMaxGenerationLead} + 1);
 constexpr std::string_view kImageSuffix = ".image";
 
 std::string GetFilePrefix(uint64_t shard_index) {
@@ -53,9 +51,7 @@ class LocalStore final : public Store {
         scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes),
         context_{log_, images_, scheduler_, tasks_, GetFilePrefix(options.shard_index)},
         last_image_id_(log_.GetGeneration() << 32),
-        failure_timer_(runtime.clock) {
-    images_.first_generation = log_.GetGeneration() * kFirstGenerationStride;
-  }
+        failure_timer_(runtime.clock) {}
 
   Task<Status> Recover(std::vector<std::shared_ptr<LogEntry>> entries,
                        absl::btree_set<std::string> files);

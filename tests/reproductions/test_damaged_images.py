@@ -632,3 +632,35 @@ def test_small_write_strands_last_good_copy():
     status, data = volume.read_range(0, len(expected))
     summary = f"expected each acknowledged write; got '{status[:90]}' after '{write_status[:40]}'"
     check_outcome(status == "ok" and data == expected, summary)
+
+
+def test_image_rolled_back_while_running_serves_stale_data():
+    """K161: the primary's image returns in place to an earlier state, after its table pages have
+    been rewritten 240 to 271 times. Control: they have been rewritten 10 to 41 times."""
+    first_round_count = 10 if IS_CONTROL else 240
+    offsets = [index * 32 * MIB for index in range(32)]
+    cluster = start_cluster("--controllers", "1", "--log-size", "1MiB")
+    cluster.restart_as_children(options={"cache_size": "0"})
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, primary, expected = Volume(is_writer=True), cluster.get_primary(), {}
+
+    def write_and_checkpoint(selected_offsets):
+        data = write_in_parallel(volume, selected_offsets, BLOCK_SIZE)
+        expected.update(dict.fromkeys(selected_offsets, data))
+        for _ in range(8):  # A lap of the log.
+            volume.write_checked(2048 * MIB, data * 32)
+
+    write_and_checkpoint(offsets)
+    image = find_image(cluster, primary)
+    old_blocks = {file_offset: read_file_range(image, file_offset, BLOCK_SIZE)
+                  for offset in offsets
+                  for file_offset in (offset // (2 * MIB) * BLOCK_SIZE, TABLE_SIZE + offset)}
+    for round_index in range(first_round_count + len(offsets) - 1):
+        write_and_checkpoint(offsets[max(0, round_index + 1 - first_round_count):])
+    for file_offset, block in old_blocks.items():
+        write_file_range(image, file_offset, block)
+    results = {offset: volume.read_range(offset, BLOCK_SIZE) for offset in offsets}
+    assert {status for status, _ in results.values()} == {"ok"}
+    stale_offsets = [offset for offset, (_, data) in results.items() if data != expected[offset]]
+    check_outcome(not stale_offsets, f"expected no stale block; got them at {stale_offsets}")

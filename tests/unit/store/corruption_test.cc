@@ -648,5 +648,50 @@ TEST_F(CorruptionTest, NoEarlierCopyOfImageServesItsData) {
   }
 }
 
+TEST_F(CorruptionTest, ImageThatIsRolledBackWhileRunningServesNoEarlierData) {
+  std::vector<FileContents> copies;
+  for (int version = 0; version < 600; ++version) {
+    Write(0, MakeBytes(version, kBlockBytes));
+    RunCheckpoint();
+    copies.push_back(*GetDrive().FindFile(store_.GetImageFileName()));
+  }
+  const uint64_t data_index = GetFileOffset(0, BlockState::kPrimarySlot) / kBlockBytes;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    for (const uint64_t block_index : {uint64_t{0}, data_index}) {
+      GetDrive()
+          .FindFile(store_.GetImageFileName())
+          ->SetBlock(block_index, copies[index].GetBlock(block_index), /*durable=*/true);
+    }
+    const bool is_current = index + 1 == copies.size();
+    EXPECT_EQ(FindCorruptRanges().empty(), is_current) << index;  // Reloads the table page.
+    EXPECT_EQ(Read({0, 1}) != kCorrupt, is_current) << index;
+  }
+}
+
+TEST_F(CorruptionTest, TablePageOfEachInterruptedCheckpointInARowIsDamage) {
+  WriteImageContents();
+  const std::string name = store_.GetImageFileName();
+  std::vector<FileBlock> pages = {GetDrive().FindFile(name)->GetBlock(0)};
+  for (uint64_t index = 1; index <= 6; ++index) {
+    Write(index * contents_.size(), contents_);
+    while (GetDrive().FindFile(name)->GetBlock(0).data.view() == pages.back().data.view()) {
+      simulation_.RunFor(10us);
+    }
+    pages.push_back(GetDrive().FindFile(name)->GetBlock(0));
+    store_.Crash(/*loses_power=*/false);
+    store_.BeginOpen();
+    ASSERT_TRUE(store_.FinishOpen().ok());
+    replica_ = store_->FindReplica(kChunk);
+    ASSERT_EQ(replica_->GetState().checkpoint_seq, 1);
+  }
+  Write(kMiB, contents_);
+  RunUntilIdle();
+  for (const FileBlock& page : pages) {
+    GetDrive().FindFile(name)->SetBlock(0, page, /*durable=*/true);
+    Restart();
+    EXPECT_EQ(Read({kMiB, 1}), kCorrupt);
+  }
+}
+
 }  // namespace
 }  // namespace cleat
