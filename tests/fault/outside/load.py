@@ -134,6 +134,13 @@ class VolumeLoad:
         self.check_processes()
         return self.writer.get_progress_time_us()
 
+    def has_progressed(self, time_us: int, reader_sites: set[str]) -> bool:
+        """Return whether the writer, and the readers at `reader_sites`, have completed every
+        request that they issued before `time_us`."""
+        readers = [reader for reader in self._readers if reader.site in reader_sites]
+        return (self.get_progress_time_us() > time_us and
+                all(reader.get_progress_time_us() > time_us for reader in readers))
+
     def count_requests(self, start_us: int, end_us: int) -> int:
         """Of the writer and all readers. See Client.count_requests."""
         return sum(client.count_requests(start_us, end_us)

@@ -112,8 +112,9 @@ def recover_lagging_backup_during_flood(nemesis: Nemesis) -> None:
         nemesis.count_fault("flood", load.volume)
         nemesis.replace_writer(load, floods=True)
     with contextlib.ExitStack() as stack:
-        with nemesis.excuse_stalls("two_replicas_down"), nemesis.stop_or_pause_nodes(backup):
+        with contextlib.ExitStack() as outage, nemesis.stop_or_pause_nodes(backup):
             nemesis.sleep_between(0.1, 2)
+            outage.enter_context(nemesis.excuse_stalls("two_replicas_down"))
             stack.enter_context(nemesis.stop_nodes(chunk.primary))
         if nemesis.random.random() < 0.5:
             nemesis.sleep_between(0.3, 1.2)
@@ -126,7 +127,7 @@ def recover_lagging_backup_during_flood(nemesis: Nemesis) -> None:
 @register_scenario()
 def restart_nodes_beside_slow_backup(nemesis: Nemesis) -> None:
     """A backup misses a flood and returns on a slow disk as the primary dies, so it serves as a
-    partial replica. One of the two survivors then restarts, which may exceed the stall limit."""
+    partial replica. One of the two survivors then restarts."""
     chunk = nemesis.pick_chunk()
     load = next(load for load in nemesis.library_loads if load.volume == chunk.volume)
     deployment = nemesis.cluster.deployment
@@ -140,8 +141,10 @@ def restart_nodes_beside_slow_backup(nemesis: Nemesis) -> None:
         deployment.write_config(backup, 'injection.disk_latency = "20ms"')
     with nemesis.stop_nodes(chunk.primary):
         nemesis.hold_fault(0)
-        with nemesis.excuse_stalls("second_failure_during_catch_up"):
+        with nemesis.excuse_stalls("two_replicas_down"):
             nemesis.restart_node(nemesis.random.choice(chunk.backups))
-            nemesis.sleep_between(0.5, 2)
-            deployment.write_config(backup)
+        nemesis.sleep_between(0.5, 2)
+        deployment.write_config(backup)
+        with nemesis.excuse_stalls("two_replicas_down"):
             nemesis.restart_node(backup.name)
+        nemesis.wait_for_progress()

@@ -26,8 +26,8 @@ from outside.network import LoopbackNetwork, NamespaceNetwork, Network
 from outside.scenario import SCENARIOS
 from outside.volatile_disk import VolatileDisk
 
-for family in ("process", "network", "disk", "several_disk", "restore", "load", "power", "operator",
-               "front_end"):
+for family in ("process", "network", "random", "disk", "several_disk", "restore", "load", "power",
+               "operator", "front_end"):
     importlib.import_module(f"outside.{family}_scenarios")
 
 # A scrub or a verification repairs such replicas, after which no other check would notice.

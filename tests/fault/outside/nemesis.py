@@ -26,6 +26,7 @@ class Nemesis:
         self.library_loads = [load for load in loads if load.uses_library]
         self.random = random.Random(seed)
         self.fault_counts: Counter[str] = Counter()
+        self._sites_with_quorum = set(SITES)
         self._volume_ids = {load.volume: cluster.query("volume", "info", load.volume)["volume_id"]
                             for load in loads}
         self._history = history.open("w", buffering=1)
@@ -49,6 +50,14 @@ class Nemesis:
     def excuse_stalls(self, reason: str) -> contextlib.AbstractContextManager[None]:
         """For faults under which no progress is promised. All other checks still apply."""
         return self.record_interval("outage", reason)
+
+    @contextlib.contextmanager
+    def declare_isolation(self, site: str) -> Iterator[None]:
+        """No request from `site` may succeed."""
+        self._sites_with_quorum.remove(site)
+        with self.record_interval("isolation", site):
+            yield
+        self._sites_with_quorum.add(site)
 
     # Choosing targets
 
@@ -82,14 +91,15 @@ class Nemesis:
         time.sleep(self.random.uniform(minimum_s, maximum_s))
 
     def wait_for_progress(self) -> None:
-        """Return once writes have resumed or have exceeded the stall limit, so that ending a fault
-        never hides a stall."""
+        """Return once reads and writes have resumed or have exceeded the stall limit, so that
+        ending a fault never hides a stall."""
         start_us = get_time_us()
 
         def has_resumed() -> bool:
             self.cluster.check_processes()
             return (get_time_us() > start_us + STALL_LIMIT_US + 2_000_000 or
-                    all(load.get_progress_time_us() > start_us + 500_000 for load in self.loads))
+                    all(load.has_progressed(start_us + 500_000, self._sites_with_quorum)
+                        for load in self.loads))
 
         wait_until(has_resumed, "the stall limit")
 

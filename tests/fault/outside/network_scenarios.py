@@ -55,7 +55,7 @@ def split_primary_with_clients(nemesis: Nemesis) -> None:
         if nemesis.random.random() < 0.5:
             stack.enter_context(nemesis.falsify_clock(chunk.primary))
         stack.enter_context(nemesis.cut_links(nemesis.list_links_to_rest(chunk.primary, site)))
-        stack.enter_context(nemesis.record_interval("isolation", site))
+        stack.enter_context(nemesis.declare_isolation(site))
         for load in nemesis.loads:
             nemesis.replace_writer(load, next(other for other in SITES if other != site))
         nemesis.hold_fault()
@@ -120,24 +120,3 @@ def lose_packets(nemesis: Nemesis) -> None:
     links = list_links_between(replicas, [*replicas, *SITES])
     with nemesis.cut_links(links, loss_percent=10):
         nemesis.sleep_between(1, 4)
-
-
-@register_scenario(weight=2, needs_namespaces=True)
-def mix_random_faults(nemesis: Nemesis) -> None:
-    """Up to three faults overlap, and begin and end in the middle of each other's recoveries."""
-    names = list(nemesis.cluster.nodes)
-    likely_names = [*names, *nemesis.pick_chunk().replicas * 3]
-    faults: dict[str, contextlib.ExitStack] = {}
-    with nemesis.excuse_stalls("random_faults"):
-        for _ in range(8):
-            if len(faults) == 3 or (faults and nemesis.random.random() < 0.6):
-                faults.pop(nemesis.random.choice(sorted(faults))).close()
-            name = nemesis.random.choice([name for name in likely_names if name not in faults])
-            links = list_links_between([name], nemesis.random.sample([*names, *SITES], 6))
-            faults[name] = contextlib.ExitStack()
-            faults[name].enter_context(nemesis.random.choice([
-                nemesis.stop_nodes(name), nemesis.pause_nodes(name), isolate_node(nemesis, name),
-                nemesis.cut_links(pick_direction(nemesis, name, links))]))
-            nemesis.sleep_between(0, 1.2)
-        for fault in faults.values():
-            fault.close()

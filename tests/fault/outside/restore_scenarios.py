@@ -1,5 +1,6 @@
 """etcd loses its data, and a stale backup of the metadata is restored."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -59,8 +60,9 @@ def restore_after_promotion_and_rollback(nemesis: Nemesis) -> None:
     cluster.run_command("node", "drain", replaced, "--no-wait")
     nemesis.sleep_between(0, 4)
     others = [name for name in cluster.list_names(CHUNKSERVER) if name != lagging]
-    with nemesis.excuse_stalls("no_metadata"), nemesis.stop_nodes(lagging):
+    with contextlib.ExitStack() as outage, nemesis.stop_nodes(lagging):
         nemesis.sleep_between(0, 1.5)
+        outage.enter_context(nemesis.excuse_stalls("no_metadata"))
         with nemesis.stop_nodes(*others):
             with nemesis.stop_nodes(*cluster.list_names(ETCD), *cluster.list_names(CONTROLLER)):
                 erase_etcd(nemesis)

@@ -1,0 +1,42 @@
+"""Decides whether a set of faults leaves what docs/guarantees.md requires for progress."""
+
+import itertools
+from dataclasses import dataclass
+from typing import Iterable
+
+from outside.cluster import Chunk, Cluster
+from outside.deployment import CONTROLLER, ETCD
+from outside.load import SITES
+from outside.network import Link
+
+
+@dataclass(frozen=True)
+class Connectivity:
+    cut_links: frozenset[Link]  # Includes all links of a stopped or paused node.
+
+    def are_connected(self, first: str, second: str) -> bool:
+        return not {(first, second), (second, first)} & self.cut_links
+
+    def list_connected_pairs(self, names: Iterable[str]) -> list[tuple[str, str]]:
+        return [pair for pair in itertools.combinations(names, 2) if self.are_connected(*pair)]
+
+    def reaches_any(self, name: str, targets: Iterable[str]) -> bool:
+        return any(self.are_connected(name, target) for target in targets)
+
+
+def has_quorum(cluster: Cluster, chunks: list[Chunk], cut_links: Iterable[Link]) -> bool:
+    """Return whether every site is promised progress on every chunk. etcd has three members."""
+    connectivity = Connectivity(frozenset(cut_links))
+    etcd_members = set(itertools.chain(
+        *connectivity.list_connected_pairs(cluster.list_names(ETCD))))
+    controllers = [name for name in cluster.list_names(CONTROLLER)
+                   if connectivity.reaches_any(name, etcd_members)]
+
+    def can_serve(chunk: Chunk, site: str, controller: str) -> bool:
+        return any(
+            connectivity.reaches_any(controller, pair) and connectivity.reaches_any(site, pair)
+            for pair in connectivity.list_connected_pairs(chunk.replicas))
+
+    return (all(connectivity.reaches_any(site, controllers) for site in SITES) and
+            any(all(can_serve(chunk, site, controller) for chunk in chunks for site in SITES)
+                for controller in controllers))
