@@ -93,6 +93,22 @@ fuse_lowlevel_ops RequestHandler::MakeOperations() {
   return operations;
 }
 
+fuse_lowlevel_ops RequestHandler::MakeBackingFileOperations() {
+  fuse_lowlevel_ops operations{};
+  operations.init = [](void*, fuse_conn_info* connection) {
+    ConfigureConnection(connection, /*is_writer=*/false);
+  };
+  operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) {
+    GetHandler(request).backing_file_->ReplyToBackingOpen(request);
+  };
+  operations.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
+                       fuse_file_info* file) {
+    const InodeNumber number = GetHandler(request).backing_file_->FindInode(file->fh);
+    Dispatch<&RequestHandler::Read, Access::kRead>(request, number, MakeRange(offset, size), *file);
+  };
+  return operations;
+}
+
 void RequestHandler::AddReadOperations(fuse_lowlevel_ops& operations) {
   using enum Access;
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {

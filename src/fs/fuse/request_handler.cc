@@ -59,11 +59,11 @@ RequestHandler::RequestHandler(fuse_session* session, IoThread& thread,
       page_invalidator_(notifier_, watchdog, thread.GetRuntime().clock, file_system, lease_) {}
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
-void RequestHandler::StartRequest(const fuse_buf& request) {
+void RequestHandler::StartRequest(fuse_session* session, const fuse_buf& request) {
   const auto& header = *static_cast<const fuse_in_header*>(request.mem);
   size_notifier_.RecordRequest(static_cast<pid_t>(header.pid));
   if (writer_ == nullptr || (header.opcode != FUSE_SYNCFS && header.opcode != FUSE_DESTROY)) {
-    fuse_session_process_buf(session_, &request);
+    fuse_session_process_buf(session, &request);
     return;
   }
   if (header.opcode == FUSE_SYNCFS) SetWriteMode(WriteMode::kBehind);

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "fs/fuse/backing_file.h"
 #include "fs/fuse/calling_thread.h"
 #include "fs/fuse/page_invalidator.h"
 #include "fs/fuse/size_notifier.h"
@@ -24,14 +25,17 @@ class RequestHandler {
  public:
   // The session's user data is a RequestHandler**.
   static fuse_lowlevel_ops MakeOperations();
+  static fuse_lowlevel_ops MakeBackingFileOperations();
 
   // `writer` is `file_system`. It and `watchdog` are null for a read-only mount. Destruction
   // cancels the requests.
   RequestHandler(fuse_session* session, IoThread& thread, const std::filesystem::path& directory,
                  FileSystem& file_system, Writer* writer, const WatchdogProcess* watchdog);
 
-  // `request` is as the kernel sent it.
-  void StartRequest(const fuse_buf& request);
+  // For a reader. Call before StartRequest.
+  void SetBackingFile(BackingFile* backing_file) { backing_file_ = backing_file; }
+  // `request` is as the kernel sent it to `session`, which is the mount's or its backing file's.
+  void StartRequest(fuse_session* session, const fuse_buf& request);
   Task<> WaitForActiveCountAtMost(size_t count);
   // Must run while a writer handles requests. Returns when the watchdog has ended.
   Task<> ReceiveWatchdogReplies(IoThread& thread) {
@@ -177,6 +181,7 @@ class RequestHandler {
   Clock& clock_;
   FileSystem& file_system_;
   Writer* const writer_;
+  BackingFile* backing_file_ = nullptr;
   WriteMode write_mode_ = WriteMode::kThrough;
   InodeNumber synced_inode_ = 0;  // The last that was synced, until its next write.
   std::unordered_set<InodeNumber> cached_inodes_;   // Those opened with the kernel's page cache.

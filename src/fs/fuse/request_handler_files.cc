@@ -35,6 +35,7 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
 
 void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   open_flags_.erase(handle);
+  if (backing_file_ != nullptr) backing_file_->RecordRelease(handle);
   size_notifier_.RecordRelease(number);
   page_invalidator_.RecordRelease(number);
   locks_.ReleaseHandle(number, handle);
@@ -44,7 +45,7 @@ void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
 // O_DIRECT bypasses the page cache by itself. Without `direct_io`, the kernel then asks for the
 // size before a read. With it, an asynchronous read trusts the cached size.
 bool RequestHandler::IsSizeCheckedByKernel(int open_flags) const {
-  return writer_ == nullptr && (open_flags & O_DIRECT) != 0;
+  return writer_ == nullptr && backing_file_ == nullptr && (open_flags & O_DIRECT) != 0;
 }
 
 Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
@@ -52,7 +53,10 @@ Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_fi
   PrepareOpenFile(number, file);
   // The replies of this call may have been discarded, and a splice may follow.
   std::ignore = co_await size_notifier_.RaiseSize(number);
-  if (fuse_reply_open(request, &file) != 0) ReleaseHandle(number, file.fh);
+  const Task<int> reply = backing_file_ != nullptr
+                              ? backing_file_->ReplyToOpen(request, number, file.fh)
+                              : MakeCompletedTask(fuse_reply_open(request, &file));
+  if (co_await reply != 0) ReleaseHandle(number, file.fh);
   co_return kReplied;
 }
 
@@ -83,7 +87,7 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
 
 // io_uring polls a file before each read, and then ends the read at the cached size.
 Task<Errno> RequestHandler::Poll(fuse_req_t request, InodeNumber number, FileHandle handle) {
-  if (writer_ != nullptr) co_return ENOSYS;  // The kernel stops asking.
+  if (writer_ != nullptr || backing_file_ != nullptr) co_return ENOSYS;  // The kernel stops asking.
   if (!IsSizeCheckedByKernel(open_flags_[handle])) {
     if (const Errno error = co_await Refresh(request)) co_return error;
     if (const Errno error = co_await size_notifier_.RaiseSize(number)) co_return error;

@@ -83,10 +83,13 @@ fuse_session* CreateSession(const MountOptions& options, const std::string& devi
 
 }  // namespace
 
+FuseSession::FuseSession(MountOptions options) : options_(std::move(options)) {}
+
 FuseSession::~FuseSession() {
   if (session_ == nullptr) return;
   // The watchdog keeps the connection open, and an unmount may wait for a reply.
   if (watchdog_) watchdog_->Disconnect();
+  backing_file_.reset();
   // After a lazy unmount, the directory may hold a successor.
   if (GetDeviceNumber(options_.directory) == device_number_) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
@@ -181,7 +184,8 @@ Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_sys
                          watchdog_.get());
   handler_ = &handler;
   const absl::Cleanup detach = [this] { handler_ = nullptr; };
-  Task<> receiver = ReceiveRequests(thread, stop);
+  Task<> backing_receiver = ServeBackingFile(thread, stop);
+  Task<> receiver = ReceiveRequests(thread, session_, stop);
   Task<> startup = ChooseWriteMode(thread, std::move(report_ready));
   const Task<> supervisor = SuperviseWatchdog(thread, stop);
   Status status = co_await stop.GetTask();
@@ -197,6 +201,9 @@ Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_sys
   const Task<> notifications = handler.StopNotifications();
   co_await WaitWithTimeout(clock, notifications, GetRemainingUnmountTime(clock));
   receiver = {};
+  backing_receiver = {};
+  // `umount -f` does not abort the reads of the backing file, which the exit does.
+  if (backing_file_ && is_unmounted_) co_return status;
   const Task<> idle = handler.WaitForActiveCountAtMost(0);
   co_await WaitWithTimeout(clock, idle, GetRemainingUnmountTime(clock));
   co_return status;
@@ -206,19 +213,35 @@ Duration FuseSession::GetRemainingUnmountTime(Clock& clock) const {
   return std::max(unmount_deadline_ - clock.Now(), Duration());
 }
 
-Task<> FuseSession::ReceiveRequests(IoThread& thread, Promise<Status> stop) {
+Task<> FuseSession::ServeBackingFile(IoThread& thread, Promise<Status> stop) {
+  if (!options_.read_only) co_return;
+  Result<std::unique_ptr<BackingFile>> backing_file = BackingFile::Create(
+      session_, RequestHandler::MakeBackingFileOperations(), static_cast<void*>(&handler_));
+  if (!backing_file.ok()) {
+    spdlog::warn(
+        "FUSE passthrough is unavailable ({}), so splicing and asynchronous reads without O_DIRECT "
+        "can end at a file's earlier size; it needs root and Linux 6.12",
+        backing_file.status().message());
+    co_return;
+  }
+  backing_file_ = *std::move(backing_file);
+  handler_->SetBackingFile(backing_file_.get());
+  co_await ReceiveRequests(thread, backing_file_->GetSession(), stop);
+}
+
+Task<> FuseSession::ReceiveRequests(IoThread& thread, fuse_session* session, Promise<Status> stop) {
   ReceiveBuffer buffer;
   int result = 0;  // A request's size, 0 after an unmount, or a negated errno.
   do {
     co_await handler_->WaitForActiveCountAtMost(kMaxActiveRequests - kMaxRequestBatch);
-    co_await thread.WaitForDescriptor(fuse_session_fd(session_), POLLIN);
+    co_await thread.WaitForDescriptor(fuse_session_fd(session), POLLIN);
     for (int index = 0; index < kMaxRequestBatch; ++index) {
-      result = fuse_session_receive_buf(session_, &buffer.value);
+      result = fuse_session_receive_buf(session, &buffer.value);
       if (result <= 0) break;
-      handler_->StartRequest(buffer.value);
+      handler_->StartRequest(session, buffer.value);
     }
   } while (result > 0 || result == -EAGAIN || result == -EINTR);
-  is_unmounted_ = result == 0;
+  is_unmounted_ |= result == 0;
   if (stop.IsSet()) co_return;
   stop.Set(result == 0 ? Status() : Status::FromErrno(-result, "cannot receive a FUSE request"));
 }

@@ -12,6 +12,7 @@ struct fuse_session;
 
 namespace cleat::cleatfs {
 
+class BackingFile;
 class RequestHandler;
 
 struct MountOptions {
@@ -31,7 +32,7 @@ class FuseSession {
  public:
   static Result<std::unique_ptr<FuseSession>> Mount(MountOptions options);
   // Use Mount.
-  explicit FuseSession(MountOptions options) : options_(std::move(options)) {}
+  explicit FuseSession(MountOptions options);
   FuseSession(const FuseSession&) = delete;
   // Unmounts, if the directory still has this mount. Files that are still open fail with ENOTCONN.
   ~FuseSession();
@@ -52,7 +53,9 @@ class FuseSession {
                                Callback<> report_ready, Promise<Status> stop);
   Duration GetRemainingUnmountTime(Clock& clock) const;
   // Sets `stop` when the connection ends.
-  Task<> ReceiveRequests(IoThread& thread, Promise<Status> stop);
+  Task<> ReceiveRequests(IoThread& thread, fuse_session* session, Promise<Status> stop);
+  // For a reader. Call before the mount's first request is received.
+  Task<> ServeBackingFile(IoThread& thread, Promise<Status> stop);
   // Sets `stop` if a writer's watchdog ends.
   Task<> SuperviseWatchdog(IoThread& thread, Promise<Status> stop);
   // Finds out whether the kernel passes on syncfs(2), and then calls `report_ready`.
@@ -66,6 +69,7 @@ class FuseSession {
   Instant unmount_deadline_;                   // Of all waits after a stop.
   bool is_unmounted_ = false;                  // By another program.
   std::unique_ptr<WatchdogProcess> watchdog_;  // Null for a read-only mount.
+  std::unique_ptr<BackingFile> backing_file_;  // Null without passthrough, as for a writer.
 };
 
 }  // namespace cleat::cleatfs
