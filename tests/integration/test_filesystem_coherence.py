@@ -11,7 +11,7 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Iterator
 
 import pytest
 
@@ -19,7 +19,7 @@ from harness.cluster import Cluster
 from harness.command import (BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, pause_processes,
                              run_program, wait_until)
 from harness.files import get_errno, open_descriptor, sync_path, write_durably
-from harness.mount import CAN_MOUNT, WITHOUT_DEVICE, Mount, mount_volume
+from harness.mount import CAN_MOUNT, WITHOUT_DEVICE, WITHOUT_PASSTHROUGH, Mount, mount_volume
 from harness.nbd_server import serve_nbd
 from harness.page_transfers import PAGE_BYTES, Transfer, read_through_pipe, send_page
 
@@ -28,6 +28,13 @@ pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse
 MIB = 1 << 20
 STALENESS_TIMEOUT_S = 20  # Far above the bound, for a loaded machine.
 DURABLE_WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
+
+
+@pytest.fixture(params=[(), WITHOUT_PASSTHROUGH], ids=["default", "without_passthrough"])
+def reader(request: pytest.FixtureRequest, shared_cluster: Cluster, volume: str) -> Iterator[Mount]:
+    with mount_volume(shared_cluster.config, volume, "--read-only",
+                      launcher=request.param) as mount:
+        yield mount
 
 
 def splice_page(source: int, target: int) -> int:
@@ -306,7 +313,10 @@ def test_shared_mapping_is_refused(writer: Mount, reader: Mount) -> None:
     script = ("import mmap, os, sys; descriptor = os.open(sys.argv[1], os.O_DIRECT); "
               "print(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)[0])")
     result = run_program(sys.executable, "-c", script, reader.path / "file", check=False)
-    assert result.returncode == -signal.SIGBUS
+    if "passthrough is unavailable" in reader.log.read_text():
+        assert result.returncode == -signal.SIGBUS
+    else:
+        assert os.strerror(errno.ENODEV) in result.stderr
 
 
 def test_fsync_publishes_modification_time(writer: Mount, reader: Mount) -> None:

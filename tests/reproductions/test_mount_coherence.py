@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import json
 import mmap
 import os
 import select
@@ -14,21 +15,25 @@ import time
 import pytest
 
 from harness.command import CLEAT, run_program
+from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.mounts import create_file_system, get_watchdog_pid, start_mount, write_and_sync
+from testbed.mounts import (
+    create_file_system, get_watchdog_pid, start_mount, start_reader, write_and_sync)
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import (
     get_program, pause_processes, resume_processes, start_python, start_thread)
 from testbed.units import GIB
 
 
-def test_reader_size_lags():
-    """K14: sendfile, splice and copy_file_range read what the writer has just appended and synced,
-    also during an outage. An error is a correct answer. Control: fstat comes first."""
+@pytest.mark.parametrize("variant", ["passthrough", "no-passthrough", "copy-file-range"])
+def test_reader_size_lags(variant):
+    """K14: sendfile and splice, and copy_file_range in its variant, read what the writer has just
+    appended and synced, also during an outage. An error is a correct answer. Control: fstat comes
+    first."""
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
-    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    reader_path, _ = start_reader(cluster, variant != "no-passthrough")
     pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
     write_and_sync(writer_path / "log", b"x" * 100)
     reader, size = os.open(reader_path / "log", os.O_RDONLY), 100
@@ -37,8 +42,9 @@ def test_reader_size_lags():
     calls = {
         "sendfile": lambda offset: os.sendfile(pipe_input, reader, offset, 100),
         "splice": lambda offset: os.splice(reader, pipe_input, 100, offset),
-        "copy_file_range": lambda offset: os.copy_file_range(reader, target, 100, offset, 0),
     }
+    if variant == "copy-file-range":
+        calls["copy_file_range"] = lambda offset: os.copy_file_range(reader, target, 100, offset, 0)
 
     def append_record():
         nonlocal size
@@ -70,14 +76,15 @@ def test_reader_size_lags():
     check_outcome(not any(counts.values()) and not any(outage_results), summary)
 
 
-def test_reader_false_end_of_file():
+@pytest.mark.parametrize("variant", ["passthrough", "no-passthrough"])
+def test_reader_false_end_of_file(variant):
     """K14: io_uring with O_NONBLOCK, or AIO with O_DIRECT from fcntl, reads what the writer has
     just appended and synced. Control: plain io_uring, and O_DIRECT from open."""
     cluster = start_cluster()
     create_file_system(cluster)
     program = get_program("read_after_append")
     writer_path, _ = start_mount(cluster, "writer")
-    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    reader_path, _ = start_reader(cluster, variant != "no-passthrough")
     modes = ["uring", "aio_open_direct"] if IS_CONTROL else ["uring_nonblock", "aio_fcntl_direct"]
     counts = {
         mode: int(run_program(program, writer_path / mode, reader_path / mode, mode).stdout)
@@ -87,14 +94,15 @@ def test_reader_false_end_of_file():
     check_outcome(not any(counts.values()), summary)
 
 
-def test_direct_read_misses_synced_data():
+@pytest.mark.parametrize("variant", ["passthrough", "no-passthrough"])
+def test_direct_read_misses_synced_data(variant):
     """K14: a pread with O_DIRECT follows a truncation, a write and a sync, while other threads call
     fstat. Control: no other threads."""
     cluster = start_cluster()
     create_file_system(cluster)
     program = get_program("read_after_truncation")
     writer_path, _ = start_mount(cluster, "writer")
-    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    reader_path, _ = start_reader(cluster, variant != "no-passthrough")
     short_count, read_count = map(
         int,
         run_program(
@@ -290,6 +298,12 @@ print(wrong_count)
 """
 
 
+def start_unreachable_reader(cluster):
+    """Return the mount point of a reader that knows it only by an earlier path."""
+    path, _ = start_mount(cluster, "parent/reader", "--read-only")
+    return path.parent.rename(cluster.root / "renamed") / "reader"
+
+
 @pytest.mark.parametrize("variant", ["root", "directory", "file"])
 def test_reader_checks_stale_permissions(variant):
     """K190: the writer changes and syncs a mode, and a reader tests its access while others
@@ -397,13 +411,14 @@ for _ in range(1_000_000):
 """
 
 
-def test_direct_read_fails_beside_truncation():
+@pytest.mark.parametrize("variant", ["passthrough", "no-passthrough"])
+def test_direct_read_fails_beside_truncation(variant):
     """K73: a reader uses O_DIRECT on a page that the writer truncates and appends again. Control:
     no O_DIRECT."""
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
-    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    reader_path, _ = start_reader(cluster, variant != "no-passthrough")
     write_and_sync(writer_path / "table", b"x" * 8192)
     start_python(TRUNCATION_SOURCE, writer_path / "table").stdout.readline()
     reader = os.open(reader_path / "table", os.O_RDONLY | (0 if IS_CONTROL else os.O_DIRECT))
@@ -417,12 +432,13 @@ def test_direct_read_fails_beside_truncation():
     check_outcome(not errors, summary)
 
 
-def test_reader_fails_after_clearing_direct_flag():
+@pytest.mark.parametrize("variant", ["passthrough", "no-passthrough"])
+def test_reader_fails_after_clearing_direct_flag(variant):
     """K178: fcntl clears O_DIRECT of a reader's descriptor. Control: it keeps the flag."""
     cluster = start_cluster()
     create_file_system(cluster)
     write_and_sync(start_mount(cluster, "writer")[0] / "table", b"x" * 8192)
-    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    reader_path, _ = start_reader(cluster, variant != "no-passthrough")
     reader = os.open(reader_path / "table", os.O_RDONLY | os.O_DIRECT)
     fcntl.fcntl(reader, fcntl.F_SETFL, os.O_DIRECT if IS_CONTROL else 0)
     result = get_result(lambda: len(os.pread(reader, 4096, 0)))
@@ -568,10 +584,11 @@ def test_truncate_and_unlink_crashes_reader():
 
 
 LAUNCHERS = {"private-root": ["setpriv", "--bounding-set=-all,+sys_admin"],
-             "ignored-sigchld": ["env", "--ignore-signal=CHLD"]}
+             "ignored-sigchld": ["env", "--ignore-signal=CHLD"],
+             "renamed-parent-no-passthrough": WITHOUT_PASSTHROUGH}
 
 
-@pytest.mark.parametrize("variant", ["private-root", "ignored-sigchld", "renamed-parent"])
+@pytest.mark.parametrize("variant", [*LAUNCHERS, "renamed-parent"])
 def test_reader_cannot_reload_attributes(variant):
     """K73: O_DIRECT reads beside truncations, if the mount may not search the root of mode
     0700, has inherited an ignored SIGCHLD, or its mount point has moved. Control: none of these."""
@@ -585,7 +602,7 @@ def test_reader_cannot_reload_attributes(variant):
     launcher = [] if IS_CONTROL else LAUNCHERS.get(variant, [])
     mount = cluster.spawn_process(*launcher, CLEAT, "mount", "db", reader_path, "--read-only")
     mount.wait_until_ready(lambda: " ready\n" in mount.read_log())
-    if variant == "renamed-parent" and not IS_CONTROL:
+    if variant.startswith("renamed-parent") and not IS_CONTROL:
         reader_path = reader_path.parent.rename(cluster.root / "renamed") / "reader"
     write_and_sync(writer_path / "table", b"x" * 8192)
     start_python(TRUNCATION_SOURCE, writer_path / "table").stdout.readline()
@@ -598,3 +615,104 @@ def test_reader_cannot_reload_attributes(variant):
             errors.append(errno.errorcode[error.errno])
     check_outcome(
         not errors, f"expected no error in 1000 preads, got {len(errors)} {sorted(set(errors))}")
+
+
+ATTRIBUTE_CHANGE_SOURCE = """
+import collections, errno, json, os, sys
+writer, reader = (os.open(path, os.O_RDONLY) for path in sys.argv[1:3])
+output, source = os.open("file", os.O_WRONLY, dir_fd=writer), os.open("file", 0, dir_fd=reader)
+os.fchown(output, 65534, 65534)
+os.setgid(65534); os.setuid(65534)
+
+def read_value():
+    if sys.argv[3] == "size":
+        return os.lseek(source, 0, os.SEEK_END)
+    try:
+        os.close(os.open("file", os.O_RDONLY, dir_fd=reader))
+        return 0o400
+    except PermissionError:
+        return 0o200
+
+results = collections.Counter()
+for value in [0o400, 0o200] * 300:
+    (os.ftruncate if sys.argv[3] == "size" else os.fchmod)(output, value)
+    os.fsync(output)
+    for _ in range(10):
+        try:
+            results["correct" if read_value() == value else "wrong"] += 1
+            break
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+print(json.dumps(results))
+"""
+
+
+@pytest.mark.parametrize("attribute", ["mode", "size"])
+def test_unreachable_reader_uses_stale_attributes(attribute):
+    """K73: the writer changes and syncs an attribute, and a reader whose mount point has moved uses
+    it while others call stat. A call is repeated after ESTALE. Control: no other processes."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path = start_unreachable_reader(cluster)
+    write_and_sync(writer_path / "file", b"row")
+    for _ in range(0 if IS_CONTROL else 3):
+        start_python(STAT_SOURCE, reader_path / "file")
+    results = json.load(
+        start_python(ATTRIBUTE_CHANGE_SOURCE, writer_path, reader_path, attribute).stdout)
+    check_outcome(results == {"correct": 600}, f"expected 600 correct results, got {results}")
+
+
+@pytest.mark.no_control
+def test_unreachable_reader_follows_moved_directory():
+    """K73: a reader whose mount point has moved opens `../label` from a directory that the writer
+    moves, while other processes look up its paths."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path = start_unreachable_reader(cluster)
+    parents = ["first", "second"]
+    for parent in parents:
+        (writer_path / parent).mkdir()
+        (writer_path / parent / "label").write_text(parent)
+    (writer_path / "first/batch").mkdir()
+    run_program("sync", "-f", writer_path)
+    directory = os.open(reader_path / "first/batch", os.O_RDONLY)
+    for _ in range(3):
+        start_python(STAT_SOURCE, *(reader_path / name / "batch" for name in parents))
+    for _ in range(5):
+        parents.reverse()
+        os.rename(writer_path / parents[1] / "batch", writer_path / parents[0] / "batch")
+        run_program("sync", "-f", writer_path)
+        assert os.listdir(reader_path / parents[0] / "batch") == []
+        label = os.read(os.open("../label", os.O_RDONLY, dir_fd=directory), 16).decode()
+        check_outcome(label == parents[0], f"expected the label {parents[0]!r}, got {label!r}")
+
+
+READ_OWN_FILE_SOURCE = """
+import pathlib, sys
+path = pathlib.Path(sys.argv[1])
+print("started")
+print(sum(path.read_text() != path.name for _ in range(int(sys.argv[2]))))
+"""
+
+
+@pytest.mark.no_control
+def test_passthrough_separates_callers_without_thread_ids():
+    """K14: callers outside a reader's PID namespace open different files at once, and some are
+    killed meanwhile."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_reader(cluster, launcher=["unshare", "--pid", "--kill-child"])
+    for index in range(7):
+        write_and_sync(writer_path / str(index), b"%d" % index)
+    clients = [start_python(READ_OWN_FILE_SOURCE, reader_path / str(index), 500)
+               for index in range(6)]
+    for _ in range(30):
+        victim = start_python(READ_OWN_FILE_SOURCE, reader_path / "6", 10**9)
+        victim.stdout.readline()
+        time.sleep(0.01)
+        victim.kill()
+    wrong_counts = [int(client.stdout.read().split()[1]) for client in clients]
+    check_outcome(not any(wrong_counts), f"expected no other file's bytes, got {wrong_counts}")

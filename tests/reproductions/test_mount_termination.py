@@ -1,6 +1,7 @@
 """A mount that is killed or terminated, and its callers."""
 
 import contextlib
+import ctypes
 import os
 import signal
 import subprocess
@@ -10,13 +11,15 @@ import pytest
 
 from harness.command import CLEAT, run_program
 from testbed.client import Volume
-from testbed.cluster import start_cluster
-from testbed.mounts import create_file_system, get_watchdog_pid, start_mount, write_and_sync
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.mounts import (
+    create_file_system, get_watchdog_pid, start_mount, start_reader, write_and_sync)
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_program, get_thread_states, pause_processes, start_python
 from testbed.timing import poll_until
 from testbed.units import MIB
 
+MNT_FORCE = 1
 PAGE_READ_SOURCE = """
 import mmap, os, sys, time
 descriptor = os.open(sys.argv[1], os.O_RDONLY)
@@ -105,6 +108,27 @@ def test_killed_watchdog_hangs_mount(file_name):
     check_outcome(
         has_ended, f"expected the caller to end within 15 s of SIGKILL to the mount, got {state}"
     )
+
+
+@pytest.mark.no_control
+@pytest.mark.parametrize("variant", ["forced-unmount", "killed-mount", "killed-caller"])
+def test_passthrough_read_ends_during_outage(variant):
+    """K14: a read that waits on a reader's second FUSE connection ends as any other call does."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    write_and_sync(start_mount(cluster, "writer")[0] / "table", os.urandom(8192))
+    path, mount = start_reader(cluster)
+    client = start_python(PAGE_READ_SOURCE, path / "table", "pread")
+    client.stdout.readline()
+    pause_processes([cluster.get_pid(name) for name in CHUNKSERVERS])
+    time.sleep(0.5)
+    assert client.poll() is None
+    if variant == "forced-unmount":
+        assert ctypes.CDLL(None).umount2(bytes(path), MNT_FORCE) != 0, "the mount was not busy"
+    else:
+        (mount if variant == "killed-mount" else client).kill()
+    check_outcome(poll_until(lambda: client.poll() is not None, 15),
+                  "expected the caller to end within 15 s")
 
 
 WRITE_AND_SYNC_SOURCE = """

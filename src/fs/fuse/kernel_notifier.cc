@@ -24,9 +24,8 @@ void SendSizeNotification(int device_fd, InodeNumber number, uint64_t size_bytes
 }
 
 Task<Errno> KernelNotifier::RaiseSize(InodeNumber number, uint64_t size_bytes) {
-  // Discards the replies that callers have not yet applied, which could lower the size again. The
-  // notification does that only if it changes the size.
-  fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);
+  // They could lower the size again. The notification discards them only if it changes the size.
+  DiscardReplies(number);
   return RunInThread(
       [=, this] { SendSizeNotification(fuse_session_fd(session_), number, size_bytes); });
 }

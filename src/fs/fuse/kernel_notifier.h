@@ -28,6 +28,10 @@ class KernelNotifier {
     if (thread_.joinable()) thread_.join();
   }
 
+  // Makes the kernel discard the attribute replies that their callers have not yet applied.
+  void DiscardReplies(InodeNumber number) {
+    fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);
+  }
   // Does not lower the size.
   Task<Errno> RaiseSize(InodeNumber number, uint64_t size_bytes);
   Task<Errno> DropPages(InodeNumber number, ByteRange range);

@@ -118,8 +118,8 @@ void RequestHandler::AddReadOperations(fuse_lowlevel_ops& operations) {
     GetHandler(request).Forget(inode, count);
     fuse_reply_none(request);
   };
-  operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
-    Dispatch<&RequestHandler::GetAttributes, kRead>(request, inode);
+  operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    Dispatch<&RequestHandler::GetAttributes, kRead>(request, inode, file != nullptr);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t inode) {
     Dispatch<&RequestHandler::ReadLink, kRead>(request, inode);

@@ -172,7 +172,7 @@ Task<Errno> RequestHandler::LookUp(fuse_req_t request, EntryName entry) {
   if (const Errno error = co_await Refresh(request)) co_return error;
   // The caller may hold a lock of the directory that a reload needs, so this must not wait for one.
   // The kernel asks for the attributes again before it uses them.
-  co_await size_notifier_.WaitForEmptyReads(FindEntry(request, entry));
+  co_await size_notifier_.WaitForBarriers(FindEntry(request, entry));
   co_return ReplyWithEntry(request, entry);
 }
 
@@ -186,10 +186,11 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
   if (GetMetadata().FindInode(number) == nullptr) cached_inodes_.erase(number);
 }
 
-Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number) {
+// The request has a handle for SEEK_END and for a read, but not for fstat(2).
+Task<Errno> RequestHandler::GetAttributes(fuse_req_t request, InodeNumber number, bool has_handle) {
   if (const Errno error = co_await RefreshInode(request, number)) co_return error;
   if (const Errno error =
-          co_await size_notifier_.PrepareAttributeReply(number, GetThreadId(request))) {
+          co_await size_notifier_.PrepareAttributeReply(number, GetThreadId(request), has_handle)) {
     co_return error;
   }
   co_return ReplyWithAttributes(request, number);

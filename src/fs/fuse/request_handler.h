@@ -94,7 +94,7 @@ class RequestHandler {
 
   Task<Errno> LookUp(fuse_req_t request, EntryName entry);
   void Forget(InodeNumber number, uint64_t count);
-  Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number);
+  Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number, bool has_handle);
   Task<Errno> ReadLink(fuse_req_t request, InodeNumber number);
   Task<Errno> OpenDirectory(fuse_req_t request, fuse_file_info file);
   Task<Errno> ReadDirectory(fuse_req_t request, InodeNumber number, FileHandle handle,

@@ -52,7 +52,9 @@ Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_fi
   if (const Errno error = co_await RefreshInode(request, number)) co_return error;
   PrepareOpenFile(number, file);
   // The replies of this call may have been discarded, and a splice may follow.
-  std::ignore = co_await size_notifier_.RaiseSize(number);
+  if (co_await size_notifier_.RaiseSize(number) == 0 && writer_ == nullptr) {
+    size_notifier_.RecordAttributeReply(number, GetThreadId(request));  // Follows the notification.
+  }
   const Task<int> reply = backing_file_ != nullptr
                               ? backing_file_->ReplyToOpen(request, number, file.fh)
                               : MakeCompletedTask(fuse_reply_open(request, &file));

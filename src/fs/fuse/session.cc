@@ -59,6 +59,16 @@ dev_t GetDeviceNumber(const std::filesystem::path& directory) {
   return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
 }
 
+// Replaces the session's descriptor with one that reports POLLERR. fuse_session_unmount then
+// unmounts nothing, and only frees its copy of the path, which no other call does.
+bool CloseConnection(fuse_session* session) {
+  std::array<int, 2> pipe_fds{};
+  if (pipe2(pipe_fds.data(), O_CLOEXEC) != 0) return false;
+  const UniqueFd read_end(pipe_fds[0]);
+  const UniqueFd write_end(pipe_fds[1]);
+  return dup3(write_end.get(), fuse_session_fd(session), O_CLOEXEC) >= 0;
+}
+
 // libfuse prints the cause of a failure.
 fuse_session* CreateSession(const MountOptions& options, const std::string& device_path,
                             RequestHandler** handler) {
@@ -91,7 +101,9 @@ FuseSession::~FuseSession() {
   if (watchdog_) watchdog_->Disconnect();
   backing_file_.reset();
   // After a lazy unmount, the directory may hold a successor.
-  if (GetDeviceNumber(options_.directory) == device_number_) fuse_session_unmount(session_);
+  if (GetDeviceNumber(options_.directory) == device_number_ || CloseConnection(session_)) {
+    fuse_session_unmount(session_);
+  }
   fuse_session_destroy(session_);
 }
 

@@ -9,13 +9,17 @@ namespace {
 
 constexpr Duration kSizeRefreshInterval = 40ms;
 // For a thread to run after its reply, if it sends no further request.
-constexpr Duration kEmptyReadTimeout = 1s;
-constexpr Duration kEmptyReadPollInterval = 1ms;
+constexpr Duration kReplyUseTimeout = 1s;
+constexpr Duration kBarrierPollInterval = 1ms;
 // The mount receives no request while too many are active, which may all wait for the reload.
 constexpr Duration kReloadTimeout = 30s;
 constexpr const char* kReloadProgram = "/usr/bin/test";
 // No file has such a name.
 constexpr size_t kReloadNameBytes = kMaxNameBytes + 1;
+// Of an inode that needs a reload. Any other keeps only its last reply.
+constexpr size_t kMaxReplyCount = 64;
+// The key of an entry that represents all replies that were not kept.
+constexpr pid_t kOtherThreadsId = -1;
 
 }  // namespace
 
@@ -58,6 +62,12 @@ void SizeNotifier::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
   };
   if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
     add_reply(known->second);
+    std::map<pid_t, Reply>& replies = known->second.last_replies;
+    if (!replies.contains(thread_id) &&
+        replies.size() >= (NeedsReload(number) ? kMaxReplyCount : 1)) {
+      replies = {{kOtherThreadsId, {.send_time = clock_.Now()}}};
+    }
+    replies[thread_id] = {size_bytes, access_state, clock_.Now()};
   }
   if (reload_.number != number) return;
   add_reply(reload_.result);
@@ -71,12 +81,17 @@ InodeNumber SizeNotifier::FindReloadedInode(pid_t thread_id, std::string_view na
 Task<Errno> SizeNotifier::RaiseSize(InodeNumber number) {
   while (NeedsRaise(number)) {
     const Semaphore::Permit permit = co_await update_limit_.Acquire();
-    co_await WaitForEmptyReads(number);
+    co_await WaitForBarriers(number);
     const std::optional<SizeVersion> size = FindSize(number);
     if (!size || !NeedsRaise(number)) break;
     KnownInode* known = FindOpenInode(number);
     known->max_size_bytes = std::max(known->max_size_bytes, size->size_bytes);
     if (const Errno error = co_await notifier_.RaiseSize(number, size->size_bytes)) co_return error;
+    if (const auto notified = known_inodes_.find(number); notified != known_inodes_.end()) {
+      for (auto& [thread_id, reply] : notified->second.last_replies) {
+        reply.precedes_notification = true;
+      }
+    }
     // After a truncation, a reply may have lowered the size again.
     const std::optional<SizeVersion> current = FindSize(number);
     known = FindOpenInode(number);
@@ -88,15 +103,18 @@ Task<Errno> SizeNotifier::RaiseSize(InodeNumber number) {
   co_return FindSize(number) ? 0 : ESTALE;
 }
 
-Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread_id) {
+Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread_id, bool uses_size) {
   if (!known_inodes_.contains(number)) co_return 0;
   if (reload_.number == 0 || thread_id != reload_.process_id) {
-    // If the reload fails, as after a lazy unmount, no notification may discard the reply.
-    if (co_await ReloadIfStale(number) == 0) {
-      if (const Errno error = co_await RaiseSize(number)) co_return error;
+    if (co_await ReloadIfStale(number) != 0) {
+      const Errno error = co_await ReloadThroughCaller(number, thread_id, uses_size);
+      if (error == 0 || (uses_size ? NeedsReload(number) : HasStaleAccessState(number))) {
+        co_return error;
+      }
     }
+    if (const Errno error = co_await RaiseSize(number)) co_return error;
   }
-  co_await WaitForEmptyReads(number);
+  co_await WaitForBarriers(number);
   co_return 0;
 }
 
@@ -107,7 +125,7 @@ bool SizeNotifier::AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thr
   if (!size || std::max(size->size_bytes, known->max_size_bytes) > offset) return false;
   // Otherwise this is a later part of a large read, which the kernel does not repeat.
   if (known->was_reloaded) {
-    empty_reads_[thread_id] = {number, offset, clock_.Now() + kEmptyReadTimeout};
+    barriers_[thread_id] = {number, offset + 1, clock_.Now() + kReplyUseTimeout};
   }
   return true;
 }
@@ -159,6 +177,59 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
   co_return true;
 }
 
+// The kernel discards a reply if it has applied an update since the request began. That was after
+// the thread's previous reply, so only a later notification or another thread's reply can do so.
+Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size) {
+  if (HasPendingMove(number)) co_await Sleep(clock_, kReplyUseTimeout);
+  const Semaphore::Permit permit = co_await update_limit_.Acquire();
+  co_await WaitForBarriers(number);
+  if (thread_id == 0 || !NeedsReload(number) || HasPendingMove(number)) co_return ESTALE;
+  KnownInode& known = known_inodes_[number];
+  const Reply current = {FindSize(number)->size_bytes, GetAccessState(number), clock_.Now()};
+  const auto previous = known.last_replies.extract(thread_id);
+  const bool has_conflict = std::ranges::any_of(known.last_replies, [&](const auto& entry) {
+    const Reply& reply = entry.second;
+    return reply.access_state != current.access_state || reply.size_bytes > current.size_bytes ||
+           (uses_size && reply.size_bytes < current.size_bytes);
+  });
+  if (has_conflict) {
+    notifier_.DiscardReplies(number);
+    known.last_replies.clear();
+  }
+  const InodeNumber parent = file_system_.GetMetadata().FindInode(number)->parent;
+  const auto is_earlier_name = [parent](const auto& entry) { return entry.first != parent; };
+  // Only a lookup moves a directory, so the previous reply must then be to one.
+  const bool has_moved = std::ranges::any_of(known.names, is_earlier_name);
+  if (has_conflict || previous.empty() || previous.mapped().precedes_notification ||
+      (has_moved && previous.mapped().access_state != current.access_state)) {
+    if (!has_moved) known.last_replies[thread_id] = current;
+    co_return ESTALE;
+  }
+  std::erase_if(known.names, is_earlier_name);
+  known.max_size_bytes = current.size_bytes;
+  known.access_state = current.access_state;
+  known.was_reloaded = true;
+  barriers_[thread_id] = {.number = number, .expiry_time = clock_.Now() + kReplyUseTimeout};
+  co_return 0;
+}
+
+bool SizeNotifier::HasPendingMove(InodeNumber number) {
+  if (!HasStaleAccessState(number)) return false;
+  const KnownInode& known = known_inodes_[number];
+  const InodeNumber parent = file_system_.GetMetadata().FindInode(number)->parent;
+  return known.names.size() > known.names.count(parent) &&
+         std::ranges::any_of(known.last_replies, [&](const auto& entry) {
+           return entry.second.access_state != GetAccessState(number) &&
+                  entry.second.send_time + kReplyUseTimeout > clock_.Now();
+         });
+}
+
+bool SizeNotifier::HasStaleAccessState(InodeNumber number) const {
+  const auto known = known_inodes_.find(number);
+  return known != known_inodes_.end() && FindSize(number) &&
+         known->second.access_state != GetAccessState(number);
+}
+
 SizeNotifier::AccessState SizeNotifier::GetAccessState(InodeNumber number) const {
   const Inode& inode = *file_system_.GetMetadata().FindInode(number);
   if (S_ISLNK(inode.attributes.mode)) return {};  // The child would follow it.
@@ -202,20 +273,20 @@ bool SizeNotifier::NeedsReload(InodeNumber number) {
   const auto known = known_inodes_.find(number);
   const std::optional<SizeVersion> size = FindSize(number);
   if (known == known_inodes_.end() || !size) return false;
-  return known->second.access_state != GetAccessState(number) ||
+  return HasStaleAccessState(number) ||
          (handle_counts_.contains(number) && size->size_bytes < known->second.max_size_bytes);
 }
 
-Task<> SizeNotifier::WaitForEmptyReads(InodeNumber number) {
-  const auto is_below_size = [&](const auto& entry) {
+Task<> SizeNotifier::WaitForBarriers(InodeNumber number) {
+  const auto is_blocking = [&](const auto& entry) {
     return entry.second.number == number &&
-           entry.second.offset < FindSize(number).value_or(SizeVersion()).size_bytes;
+           entry.second.min_size_bytes <= FindSize(number).value_or(SizeVersion()).size_bytes;
   };
   while (true) {
-    std::erase_if(empty_reads_,
+    std::erase_if(barriers_,
                   [this](const auto& entry) { return entry.second.expiry_time <= clock_.Now(); });
-    if (std::ranges::none_of(empty_reads_, is_below_size)) co_return;
-    co_await Sleep(clock_, kEmptyReadPollInterval);
+    if (std::ranges::none_of(barriers_, is_blocking)) co_return;
+    co_await Sleep(clock_, kBarrierPollInterval);
   }
 }
 

@@ -32,7 +32,7 @@ class SizeNotifier {
   // Call with each other reply that has the current attributes.
   void RecordAttributeReply(InodeNumber number, pid_t thread_id);
   // The thread has finished its earlier reads.
-  void RecordRequest(pid_t thread_id) { empty_reads_.erase(thread_id); }
+  void RecordRequest(pid_t thread_id) { barriers_.erase(thread_id); }
   // Returns 0 unless this is the lookup of a reload, whose reply must name the returned inode.
   InodeNumber FindReloadedInode(pid_t thread_id, std::string_view name) const;
 
@@ -40,13 +40,14 @@ class SizeNotifier {
   // Makes the kernel's size at least the current one.
   Task<Errno> RaiseSize(InodeNumber number);
   // Makes the kernel's size, permissions and parent current. Call before each reply to
-  // FUSE_GETATTR.
-  Task<Errno> PrepareAttributeReply(InodeNumber number, pid_t thread_id);
+  // FUSE_GETATTR. If `uses_size`, the caller then reads the kernel's size, and not the reply's.
+  Task<Errno> PrepareAttributeReply(InodeNumber number, pid_t thread_id, bool uses_size);
   // The kernel repeats an empty direct read through its page cache if its size exceeds `offset`.
   // Returns whether it does not, and then keeps the size until the thread has compared it.
   bool AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thread_id);
-  // Waits while the current size would turn an empty read into one through the page cache.
-  Task<> WaitForEmptyReads(InodeNumber number);
+  // Waits while the current size would turn an empty read into one through the page cache, or
+  // while a caller has yet to apply the reply that replaces a reload.
+  Task<> WaitForBarriers(InodeNumber number);
   // Only a reply can lower the size, change the permissions or move a directory. If the kernel may
   // need that, has a child process look the inode up while no notification is sent.
   Task<Errno> ReloadIfStale(InodeNumber number);
@@ -62,6 +63,14 @@ class SizeNotifier {
     uint64_t truncation_count = 0;
   };
 
+  // A reply that its thread may not have applied yet.
+  struct Reply {
+    uint64_t size_bytes = 0;
+    std::optional<AccessState> access_state;  // Empty if unknown.
+    Instant send_time;
+    bool precedes_notification = false;
+  };
+
   // What the kernel may have of an inode, whichever replies it has discarded.
   struct KnownInode {
     uint64_t lookup_count = 0;
@@ -69,6 +78,7 @@ class SizeNotifier {
     uint64_t max_size_bytes = 0;
     std::optional<AccessState> access_state;   // Empty if replies have differed.
     std::map<InodeNumber, std::string> names;  // Of a directory, by parent.
+    std::map<pid_t, Reply> last_replies;       // By thread ID.
     bool was_reloaded = false;
   };
 
@@ -79,9 +89,10 @@ class SizeNotifier {
     KnownInode result;       // Covers only the replies since its start.
   };
 
-  struct EmptyRead {
+  // Delays the updates that could reach the kernel before a thread has used its reply.
+  struct UpdateBarrier {
     InodeNumber number = 0;
-    uint64_t offset = 0;
+    uint64_t min_size_bytes = 0;  // Of the delayed updates.
     Instant expiry_time;
   };
 
@@ -93,6 +104,12 @@ class SizeNotifier {
   AccessState GetAccessState(InodeNumber number) const;
   std::filesystem::path BuildReloadPath(InodeNumber number) const;
   Task<bool> RunReload(InodeNumber number, const std::filesystem::path& path);
+  // Succeeds if the kernel will apply the next reply to this thread, or an equal one. Otherwise
+  // fails with ESTALE, and prepares for a retry, which the kernel itself makes for a path.
+  Task<Errno> ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);
+  // Whether a lookup in an earlier parent may still move the directory back.
+  bool HasPendingMove(InodeNumber number);
+  bool HasStaleAccessState(InodeNumber number) const;
   bool NeedsRaise(InodeNumber number);
   bool NeedsReload(InodeNumber number);
   Task<> FollowSizes();
@@ -104,7 +121,7 @@ class SizeNotifier {
   const std::filesystem::path directory_;
   std::unordered_map<InodeNumber, KnownInode> known_inodes_;
   std::map<InodeNumber, size_t> handle_counts_;
-  std::map<pid_t, EmptyRead> empty_reads_;  // By thread ID.
+  std::map<pid_t, UpdateBarrier> barriers_;  // By thread ID.
   Semaphore update_limit_{1};               // Of raises and reloads.
   Reload reload_;
   bool has_reload_failed_ = false;

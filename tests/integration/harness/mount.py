@@ -14,6 +14,8 @@ from harness.command import (BUILD_DIRECTORY, CLEAT, COMMAND_TIMEOUT_S, Argument
 CAN_MOUNT = os.access("/dev/fuse", os.R_OK | os.W_OK)
 # A launcher with which the mount cannot create its block device, as without root.
 WITHOUT_DEVICE = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "memfd_create")
+# A launcher with which a read-only mount has no FUSE passthrough, as without root or Linux 6.12.
+WITHOUT_PASSTHROUGH = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "fsopen")
 
 
 @dataclasses.dataclass(frozen=True)

@@ -1,4 +1,4 @@
-// Usage: run_without_system_call io_uring_setup|memfd_create PROGRAM ARGUMENT...
+// Usage: run_without_system_call fsopen|io_uring_setup|memfd_create PROGRAM ARGUMENT...
 // Runs a program for which that system call fails, as it may under a container's seccomp profile.
 
 #include <linux/filter.h>
@@ -11,11 +11,12 @@
 #include <cerrno>
 #include <cstddef>
 #include <cstdio>
+#include <map>
 #include <string_view>
 
 int main(int /*argument_count*/, char** arguments) {
-  const uint32_t number =
-      std::string_view(arguments[1]) == "io_uring_setup" ? SYS_io_uring_setup : SYS_memfd_create;
+  const std::map<std::string_view, uint32_t> numbers = {{"fsopen", SYS_fsopen}, {"io_uring_setup", SYS_io_uring_setup}, {"memfd_create", SYS_memfd_create}};
+  const uint32_t number = numbers.at(arguments[1]);
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),

@@ -2,9 +2,13 @@
 
 import os
 from pathlib import Path
+from typing import Sequence
+
+import pytest
 
 from harness.command import CLEAT, Argument
 from harness.files import open_descriptor
+from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.cluster import Cluster
 from testbed.processes import LoggedProcess
 
@@ -15,13 +19,23 @@ def create_file_system(cluster: Cluster, size: str = "10GiB") -> None:
     cluster.run("mkfs", "db")
 
 
-def start_mount(cluster: Cluster, directory_name: str, *flags: Argument
-                ) -> tuple[Path, LoggedProcess]:
+def start_mount(cluster: Cluster, directory_name: str, *flags: Argument,
+                launcher: Sequence[Argument] = ()) -> tuple[Path, LoggedProcess]:
     """Mount the volume `db`, and return the mount point and the process."""
     path = cluster.root / directory_name
-    path.mkdir(exist_ok=True)
-    mount = cluster.spawn_process(CLEAT, "mount", "db", path, *flags)
+    path.mkdir(parents=True, exist_ok=True)
+    mount = cluster.spawn_process(*launcher, CLEAT, "mount", "db", path, *flags)
     mount.wait_until_ready(lambda: " ready\n" in mount.read_log())
+    return path, mount
+
+
+def start_reader(cluster: Cluster, has_passthrough: bool = True, launcher: Sequence[Argument] = ()
+                 ) -> tuple[Path, LoggedProcess]:
+    """Mount read-only. Skip the test if it needs FUSE passthrough, and the kernel refuses that."""
+    path, mount = start_mount(cluster, "reader", "--read-only",
+                              launcher=[*launcher, *([] if has_passthrough else WITHOUT_PASSTHROUGH)])
+    if "FUSE_DEV_IOC_BACKING_OPEN" in mount.read_log():
+        pytest.skip("needs FUSE passthrough")
     return path, mount
 
 
