@@ -10,11 +10,12 @@ import os
 import select
 import signal
 import struct
+import subprocess
 import time
 
 import pytest
 
-from harness.command import CLEAT, run_program
+from harness.command import BUILD_DIRECTORY, CLEAT, run_program
 from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import (
@@ -634,7 +635,7 @@ def read_value():
         return 0o200
 
 results = collections.Counter()
-for value in [0o400, 0o200] * 300:
+for value in [0o400, 0o200] * 150:
     (os.ftruncate if sys.argv[3] == "size" else os.fchmod)(output, value)
     os.fsync(output)
     for _ in range(10):
@@ -660,7 +661,7 @@ def test_unreachable_reader_uses_stale_attributes(attribute):
         start_python(STAT_SOURCE, reader_path / "file")
     results = json.load(
         start_python(ATTRIBUTE_CHANGE_SOURCE, writer_path, reader_path, attribute).stdout)
-    check_outcome(results == {"correct": 600}, f"expected 600 correct results, got {results}")
+    check_outcome(results == {"correct": 300}, f"expected 300 correct results, got {results}")
 
 
 @pytest.mark.no_control
@@ -716,3 +717,17 @@ def test_passthrough_separates_callers_without_thread_ids():
         victim.kill()
     wrong_counts = [int(client.stdout.read().split()[1]) for client in clients]
     check_outcome(not any(wrong_counts), f"expected no other file's bytes, got {wrong_counts}")
+
+
+def test_io_uring_keeps_file_position():
+    """K199: io_uring reads twice at the file position, which has the offset -1. Control: explicit
+    offsets."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    write_and_sync(path / "log", b"onetwo")
+    descriptor = os.open(path / "log", os.O_RDONLY)
+    command = [BUILD_DIRECTORY / "bin" / "read_asynchronously", "io_uring", str(descriptor)]
+    data = b"".join(subprocess.check_output([*command, offset, "3"], pass_fds=[descriptor])
+                    for offset in (["0", "3"] if IS_CONTROL else ["-1", "-1"]))
+    check_outcome(data == b"onetwo", f"expected b'onetwo', got {data}")

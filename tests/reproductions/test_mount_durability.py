@@ -6,6 +6,8 @@ import signal
 import subprocess
 import time
 
+import pytest
+
 from harness.command import run_program
 from harness.files import sync_path
 from testbed.cluster import CHUNKSERVERS, start_cluster
@@ -201,8 +203,9 @@ with open(sys.argv[1], "w") as file:
 """
 
 
-def test_killed_pwrite_tears_page():
-    """K160: a process is killed during a pwrite of one page, whose buffer needs a major page fault,
+@pytest.mark.parametrize("method", ["pwrite", "aio", "aio-thread", "io_uring"])
+def test_killed_pwrite_tears_page(method):
+    """K160: a process is killed during a write of one page, whose buffer needs a major page fault,
     while lock requests keep the mount busy. Control: it reads the buffer first."""
     cluster = start_cluster()
     create_file_system(cluster)
@@ -213,7 +216,7 @@ def test_killed_pwrite_tears_page():
         start_python(LOCK_SOURCE, path / f"lock-{index}")
     processes = [
         subprocess.Popen(
-            [program, path / f"table-{index}", "20", str(int(IS_CONTROL)), "/var/tmp"],
+            [program, path / f"table-{index}", "20", str(int(IS_CONTROL)), "/var/tmp", method],
             stdout=subprocess.PIPE,
         )
         for index in range(3)

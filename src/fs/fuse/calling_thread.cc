@@ -20,6 +20,11 @@ namespace {
 constexpr uint64_t kMaxAtomicPageBytes = 16 * kKiB;
 // A request holds 256 parts of memory pages, and a short buffer takes one or two.
 constexpr uint64_t kMaxBuffersPerRequest = 128 - kMaxAtomicPageBytes / (4 * kKiB) / 2;
+// A caller is about to wait, but the mount may have preempted it.
+constexpr Duration kMinCallerPollInterval = 10us;
+constexpr Duration kMaxCallerPollInterval = 1ms;
+// A thread that uses more has submitted its request asynchronously.
+constexpr Duration kMaxCpuTimeBeforeWait = 2ms;
 
 bool IsProcOfOwnNamespace() {
   std::error_code error;
@@ -60,6 +65,28 @@ bool ReadThreadMemory(pid_t thread_id, const std::vector<iovec>& sources, iovec 
          static_cast<ssize_t>(target.iov_len);
 }
 
+// `field` counts from 1, as in proc_pid_stat(5). Returns 0 if `text` lacks it.
+uint64_t ParseStatField(const std::string& text, int field) {
+  constexpr int kCommandField = 2;
+  size_t index = text.rfind(')');
+  for (; field > kCommandField && index != std::string::npos; --field) {
+    index = text.find(' ', index + 1);
+  }
+  return index == std::string::npos ? 0 : std::strtoull(&text[index], nullptr, 10);
+}
+
+// Returns nothing if the thread is runnable.
+std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
+  const std::string text = ReadThreadFile(thread_id, "syscall");
+  if (text.starts_with("running")) return std::nullopt;
+  SystemCall call;
+  if (text.empty()) return call;
+  char* next = nullptr;
+  call.number = std::strtoll(text.c_str(), &next, 10);
+  for (uint64_t& argument : call.arguments) argument = std::strtoull(next, &next, 16);
+  return call;
+}
+
 }  // namespace
 
 bool SystemCall::IsWriteOfLength(uint64_t length) const {
@@ -71,29 +98,45 @@ bool SystemCall::HasManyBuffers() const {
          arguments[2] > kMaxBuffersPerRequest && arguments[2] <= UIO_MAXIOV;
 }
 
-// Any signal that ends a process without a core dump makes SIGKILL pending for each thread.
+// Any signal that ends a process without a core dump makes SIGKILL pending for each thread, until
+// the thread starts to exit.
 bool IsThreadKilled(pid_t thread_id) {
-  constexpr int kCommandField = 2;
+  constexpr int kFlagsField = 9;
   constexpr int kPendingSignalsField = 31;
+  constexpr uint64_t kSignaledFlag = 0x400;  // PF_SIGNALED.
   const std::string text = ReadThreadFile(thread_id, fmt::format("task/{}/stat", thread_id));
-  size_t index = text.rfind(')');
-  for (int field = kCommandField; field < kPendingSignalsField && index != std::string::npos;
-       ++field) {
-    index = text.find(' ', index + 1);
-  }
-  return index != std::string::npos &&
-         (std::strtoull(&text[index], nullptr, 10) & (1U << (SIGKILL - 1))) != 0;
+  return (ParseStatField(text, kPendingSignalsField) & (1U << (SIGKILL - 1))) != 0 ||
+         (ParseStatField(text, kFlagsField) & kSignaledFlag) != 0;
 }
 
-std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
-  const std::string text = ReadThreadFile(thread_id, "syscall");
-  if (text.starts_with("running")) return std::nullopt;
-  SystemCall call;
-  if (text.empty()) return call;
-  char* next = nullptr;
-  call.number = std::strtoll(text.c_str(), &next, 10);
-  for (uint64_t& argument : call.arguments) argument = std::strtoull(next, &next, 16);
-  return call;
+bool HasThreadExited(pid_t thread_id) {
+  return thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH;
+}
+
+pid_t ReadProcessId(pid_t thread_id) {
+  constexpr std::string_view kLabel = "\nTgid:";
+  const std::string text = ReadThreadFile(thread_id, "status");
+  const size_t index = text.find(kLabel);
+  if (index == std::string::npos) return 0;
+  return static_cast<pid_t>(std::strtol(&text[index + kLabel.size()], nullptr, 10));
+}
+
+Task<SystemCall> WaitForSystemCall(Clock& clock, pid_t thread_id) {
+  // The first sample can lack the time since the last tick, which may precede the request.
+  std::optional<Duration> first_time;
+  std::optional<Duration> start_time;
+  for (Duration interval = kMinCallerPollInterval;;) {
+    if (const std::optional<SystemCall> call = ReadSystemCall(thread_id)) co_return *call;
+    const std::string text = ReadThreadFile(thread_id, "schedstat");
+    const Duration cpu_time(std::strtoll(text.c_str(), nullptr, 10));
+    if (!first_time) first_time = cpu_time;
+    if (!start_time && cpu_time != first_time) start_time = cpu_time;
+    if (text.empty() || cpu_time - start_time.value_or(cpu_time) > kMaxCpuTimeBeforeWait) {
+      co_return SystemCall();
+    }
+    co_await Sleep(clock, interval);
+    interval = std::min(2 * interval, kMaxCallerPollInterval);
+  }
 }
 
 bool MayBePagePrefix(ByteRange range) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a FUSE request does not say of the thread that waits for it, from proc(5). A thread ID is
+// What a FUSE request does not say of the thread that sent it, from proc(5). A thread ID is
 // zero if the caller is outside the mount's PID namespace, and nothing is then known.
 
 #include <sys/types.h>
@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/byte_range.h"
+#include "io/clock.h"
 
 namespace cleat::cleatfs {
 
@@ -25,8 +26,11 @@ struct SystemCall {
 
 // Whether the thread will end without returning from its system call.
 bool IsThreadKilled(pid_t thread_id);
-// Returns nothing if the thread has not started to wait yet.
-std::optional<SystemCall> ReadSystemCall(pid_t thread_id);
+bool HasThreadExited(pid_t thread_id);
+// Returns 0 if it is unknown.
+pid_t ReadProcessId(pid_t thread_id);
+// Returns the call in which the thread waits, or an unknown one if it keeps running.
+Task<SystemCall> WaitForSystemCall(Clock& clock, pid_t thread_id);
 
 // Whether a write request may be the first part of a page that must be written atomically.
 bool MayBePagePrefix(ByteRange range);

@@ -63,9 +63,7 @@ void ConfigureConnection(fuse_conn_info* connection, bool is_writer) {
   if (is_writer) connection->want &= ~static_cast<unsigned>(FUSE_CAP_AUTO_INVAL_DATA);
   // A thread then locks pages only for the one fill that it waits for, which PageInvalidator knows.
   connection->want &= ~static_cast<unsigned>(FUSE_CAP_ASYNC_READ);
-  // A caller that is killed while the kernel pins its buffer leaves a request for a part of its
-  // write. CompletePage can inspect the caller only if that request is synchronous.
-  if (is_writer) connection->want &= ~static_cast<unsigned>(FUSE_CAP_ASYNC_DIO);
+  // FUSE_CAP_ASYNC_DIO must stay on. Otherwise io_uring continues a short read at its first offset.
   connection->max_background = kMaxBackgroundRequests;
 }
 
@@ -207,8 +205,7 @@ void RequestHandler::AddDataOperations(fuse_lowlevel_ops& operations) {
   };
   operations.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
                         off_t offset, fuse_file_info* file) {
-    Dispatch<&RequestHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}),
-                                             file->flags);
+    Dispatch<&RequestHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}), *file);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
                                   fuse_file_info*, fuse_ino_t target, off_t target_offset,

@@ -80,6 +80,12 @@ class RequestHandler {
     uint64_t lookup_count = 0;
   };
 
+  // The last process that wrote through a handle. Its threads share a lock owner.
+  struct Submitter {
+    uint64_t lock_owner = 0;
+    pid_t process_id = 0;
+  };
+
   enum class Access : uint8_t { kRead, kWrite };
 
   // Runs the handler `Method`. Its parameters copy what libfuse lends only for the callback.
@@ -120,8 +126,7 @@ class RequestHandler {
   // `whence` is SEEK_DATA or SEEK_HOLE; the kernel handles the others.
   Task<Errno> Seek(fuse_req_t request, InodeNumber number, uint64_t offset, int whence);
   Task<Errno> Sync(fuse_req_t request, InodeNumber number, bool includes_times);
-  Task<Errno> Write(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
-                    int open_flags);
+  Task<Errno> Write(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data, fuse_file_info file);
   // May copy only a prefix of `range`.
   Task<Errno> CopyRange(fuse_req_t request, InodeNumber source, ByteRange range, InodeNumber target,
                         uint64_t target_offset, FileHandle target_handle);
@@ -131,7 +136,8 @@ class RequestHandler {
   void ReleaseHandle(InodeNumber number, FileHandle handle);
   // The kernel sends only a part of a page if the caller is killed meanwhile, or has many buffers.
   // Fails in the first case, and replaces `data` with the whole page in the second.
-  Task<Errno> CompletePage(fuse_req_t request, uint64_t offset, Buffer& data);
+  Task<Errno> CompletePage(fuse_req_t request, uint64_t offset, Buffer& data, fuse_file_info file);
+  bool MayHaveBeenKilled(pid_t thread_id, const fuse_file_info& file);
   Task<Errno> StoreWrite(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> SyncInode(InodeNumber number, bool includes_times);
   Task<Errno> ClearSetIdBits(InodeNumber number);
@@ -186,6 +192,7 @@ class RequestHandler {
   InodeNumber synced_inode_ = 0;  // The last that was synced, until its next write.
   std::unordered_set<InodeNumber> cached_inodes_;   // Those opened with the kernel's page cache.
   std::unordered_map<FileHandle, int> open_flags_;  // As of open(2).
+  std::unordered_map<FileHandle, Submitter> submitters_;
   std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
   std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
   FileHandle next_handle_ = 1;

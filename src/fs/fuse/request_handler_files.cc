@@ -10,9 +10,6 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
-// A caller is about to wait, but the mount may have preempted it.
-constexpr Duration kMinCallerPollInterval = 10us;
-constexpr Duration kMaxCallerPollInterval = 1ms;
 
 }  // namespace
 
@@ -35,6 +32,7 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
 
 void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   open_flags_.erase(handle);
+  submitters_.erase(handle);
   if (backing_file_ != nullptr) backing_file_->RecordRelease(handle);
   size_notifier_.RecordRelease(number);
   page_invalidator_.RecordRelease(number);
@@ -147,18 +145,30 @@ Task<Errno> RequestHandler::StoreWrite(fuse_req_t request, InodeNumber number, u
   return FinishChange(number, std::move(write));
 }
 
-Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data) {
+// The submitter of an asynchronous write may have exited. It was not killed if its process lives.
+bool RequestHandler::MayHaveBeenKilled(pid_t thread_id, const fuse_file_info& file) {
+  if (IsThreadKilled(thread_id)) return true;
+  Submitter& submitter = submitters_[file.fh];
+  const auto is_process_known = [&] {
+    return submitter.lock_owner == file.lock_owner && submitter.process_id != 0 &&
+           !HasThreadExited(submitter.process_id);
+  };
+  if (HasThreadExited(thread_id)) return IsThreadKilled(submitter.process_id) || !is_process_known();
+  if (!is_process_known()) submitter = {file.lock_owner, ReadProcessId(thread_id)};
+  return false;
+}
+
+Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data, fuse_file_info file) {
   const pid_t thread_id = GetThreadId(request);
-  std::optional<SystemCall> call = ReadSystemCall(thread_id);
-  for (Duration interval = kMinCallerPollInterval; !call; call = ReadSystemCall(thread_id)) {
-    co_await Sleep(clock_, interval);
-    interval = std::min(2 * interval, kMaxCallerPollInterval);
-  }
-  if (call->IsWriteOfLength(data.size())) co_return 0;
-  if (IsThreadKilled(thread_id)) co_return EINTR;
-  if (!call->HasManyBuffers()) co_return 0;
+  const Task<SystemCall> wait = WaitForSystemCall(clock_, thread_id);
+  // Records the process of a running thread, which may exit during the wait.
+  if (!wait.IsDone() && MayHaveBeenKilled(thread_id, file)) co_return EINTR;
+  const SystemCall call = co_await wait;
+  if (call.IsWriteOfLength(data.size())) co_return 0;
+  if (MayHaveBeenKilled(thread_id, file)) co_return EINTR;
+  if (!call.HasManyBuffers()) co_return 0;
   const auto page = std::make_shared<std::string>(data.view());
-  Callback<> read_page = [thread_id, offset, page, call = *call] {
+  Callback<> read_page = [thread_id, offset, page, call] {
     *page = ReadVectoredPage(thread_id, call, offset, *page);
   };
   if (const Errno error = co_await notifier_.RunInThread(std::move(read_page))) co_return error;
@@ -167,10 +177,10 @@ Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Bu
 }
 
 Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
-                                  Buffer data, int open_flags) {
+                                  Buffer data, fuse_file_info file) {
   const size_t request_bytes = data.size();
   if (!cached_inodes_.contains(number) && MayBePagePrefix({offset, request_bytes})) {
-    if (const Errno error = co_await CompletePage(request, offset, data)) co_return error;
+    if (const Errno error = co_await CompletePage(request, offset, data, file)) co_return error;
   }
   const size_t data_bytes = data.size();
   if (fuse_req_ctx(request)->uid != 0) {
@@ -188,8 +198,8 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
     co_return error;
   }
   // Without the page cache, the kernel sends no fsync for O_DSYNC. O_SYNC includes that bit.
-  if (open_flags & O_DSYNC) {
-    const bool includes_times = (open_flags & O_SYNC) == O_SYNC;
+  if (file.flags & O_DSYNC) {
+    const bool includes_times = (file.flags & O_SYNC) == O_SYNC;
     const Task<Errno> sync =
         extends_file ? SyncInode(number, includes_times) : Sync(request, number, includes_times);
     if (const Errno error = co_await sync) co_return error;
@@ -211,7 +221,8 @@ Task<Errno> RequestHandler::CopyRange(fuse_req_t request, InodeNumber source, By
   const ReadResult result = co_await CancelIfKilled(
       request, writer_->Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)}));
   if (result.error != 0) co_return result.error;
-  co_return co_await Write(request, target, target_offset, result.data, open_flags_[target_handle]);
+  const fuse_file_info file = {.flags = open_flags_[target_handle], .fh = target_handle};
+  co_return co_await Write(request, target, target_offset, result.data, file);
 }
 
 Task<Errno> RequestHandler::Allocate(fuse_req_t request, InodeNumber number, int mode,

@@ -1,19 +1,53 @@
-// Kills children that pwrite one page, whose buffer's second half needs a major page fault. Prints
+// Kills children that write one page, whose buffer's second half needs a major page fault. Prints
 // the numbers of torn pages and of kills.
-// Usage: kill_during_page_fault PATH DURATION_S TOUCHES_BUFFER DISK_DIRECTORY
+// Usage: kill_during_page_fault PATH DURATION_S TOUCHES_BUFFER DISK_DIRECTORY METHOD, where METHOD
+// is pwrite, aio, aio-thread or io_uring.
 #include <fcntl.h>
+#include <liburing.h>
+#include <linux/aio_abi.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
 enum { kPageBytes = 8192, kBufferCount = 512, kPoolBytes = kPageBytes * kBufferCount };
 
-static void write_pages(int descriptor, int source, volatile int* has_started, int touches_buffer) {
+static int descriptor, source, touches_buffer;
+static volatile int* has_started;
+static const char* method;
+
+static long write_page(char* buffer) {
+  if (strcmp(method, "pwrite") == 0) return pwrite(descriptor, buffer, kPageBytes, 0);
+  if (strcmp(method, "io_uring") == 0) {
+    static struct io_uring ring;
+    if (ring.ring_fd == 0 && io_uring_queue_init(1, &ring, 0) != 0) return -1;
+    io_uring_prep_write(io_uring_get_sqe(&ring), descriptor, buffer, kPageBytes, 0);
+    struct io_uring_cqe* completion;
+    if (io_uring_submit(&ring) != 1 || io_uring_wait_cqe(&ring, &completion) != 0) return -1;
+    long result = completion->res;
+    io_uring_cqe_seen(&ring, completion);
+    return result;
+  }
+  static aio_context_t context;
+  if (context == 0 && syscall(SYS_io_setup, 1, &context) != 0) return -1;
+  struct iocb request = {.aio_lio_opcode = IOCB_CMD_PWRITE,
+                         .aio_fildes = descriptor,
+                         .aio_buf = (long)buffer,
+                         .aio_nbytes = kPageBytes};
+  struct iocb* requests = &request;
+  struct io_event event;
+  if (syscall(SYS_io_submit, context, 1, &requests) != 1) return -1;
+  return syscall(SYS_io_getevents, context, 1, 1, &event, NULL) == 1 ? event.res : -1;
+}
+
+static void* write_pages(void* unused) {
+  (void)unused;
   char* pool = mmap(NULL, kPoolBytes, PROT_READ, MAP_SHARED, source, 0);
   madvise(pool, kPoolBytes, MADV_RANDOM);
   for (long count = 0;; ++count) {
@@ -23,15 +57,18 @@ static void write_pages(int descriptor, int source, volatile int* has_started, i
     (void)*(volatile char*)buffer;
     if (touches_buffer) (void)*(volatile char*)(buffer + kPageBytes - 1);
     *has_started = 1;
-    if (pwrite(descriptor, buffer, kPageBytes, 0) != kPageBytes) _exit(2);
+    if (write_page(buffer) != kPageBytes) _exit(2);
   }
 }
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 5) return 2;
-  int descriptor = open(arguments[1], O_RDWR | O_CREAT, 0644), kill_count = 0, torn_count = 0;
-  int source = open(arguments[4], O_RDWR | O_TMPFILE, 0600);
-  volatile int* has_started =
+  if (argument_count != 6) return 2;
+  int kill_count = 0, torn_count = 0;
+  touches_buffer = atoi(arguments[3]);
+  method = arguments[5];
+  descriptor = open(arguments[1], O_RDWR | O_CREAT | (strcmp(method, "pwrite") ? O_DIRECT : 0), 0644);
+  source = open(arguments[4], O_RDWR | O_TMPFILE, 0600);
+  has_started =
       mmap(NULL, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   static char page[kPageBytes];
   for (int index = 0; index < kBufferCount; ++index) {
@@ -46,7 +83,12 @@ int main(int argument_count, char** arguments) {
     *has_started = 0;
     pid_t child = fork();
     if (child < 0) return 2;
-    if (child == 0) write_pages(descriptor, source, has_started, atoi(arguments[3]));
+    if (child == 0 && strcmp(method, "aio-thread") == 0) {
+      pthread_t thread;
+      if (pthread_create(&thread, NULL, write_pages, NULL) != 0) _exit(2);
+      pthread_join(thread, NULL);
+    }
+    if (child == 0) write_pages(NULL);
     while (!*has_started) usleep(20);
     usleep(rand() % 300);
     kill(child, SIGKILL);
