@@ -7,9 +7,9 @@
 **Cause.** The signal ends the pinning of the buffer, and the kernel sends the pinned part. It cannot withdraw a background
 request.
 
-**Fix.** A writer's mount turns `FUSE_ASYNC_DIO` off, so the kernel withdraws the request. The mount could still read
+**Fix.** A writer's mount first turned `FUSE_ASYNC_DIO` off, so that the kernel withdrew the request. The mount could still read
 it between its queueing and its withdrawal, which [K160](k160-killed-pwrite.md) showed and fixed.
 
-**Cost.** Linux AIO on the writer completes within `io_submit`, so one thread has one read in flight. The rate was not measured.
+That flag caused [K198](k198-io-uring-short-read.md), so it is on again, and the check for K160 covers asynchronous writes.
 
 **Tests.** `test_killed_writer_tears_page`, which is probabilistic.

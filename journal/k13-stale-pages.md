@@ -23,6 +23,10 @@ on Linux 7.3, where no notification has an effect after the abort.
 Raising the sizes whenever the lease lapses, against the false end of file, has the [faults measured for K14](k14-reader-end-of-file.md), and
 would move appends too.
 
-**Cost.** A mapping whose working set exceeds 64 MiB reads its pages again.
+[Passthrough](k14-reader-end-of-file.md) does not help mappings, whose pages would be the backing file's. It would end the false end of file, but it also takes over the
+writes, and an append would start at the backing file's size.
+
+**Cost.** A mapping whose working set exceeds 64 MiB reads its pages again. While the mount is paused, each changed page of an `-shm` file takes a thread of the watchdog:
+4,371 to 6,173 threads for 16 MiB, which end after the pause. Only the lock that such a thread holds in `fuse_launder_folio` keeps a fault from mapping the page again, so a limit would leave pages in use.
 
 **Tests.** `test_large_cache_outlasts_lease`. `test_frozen_mount_serves_stale_pages` is expected to fail.

@@ -23,7 +23,12 @@ delays in a row still fail.
 
 **Cost.** A process start for each truncation of an open file that a reader sees. A `stat` can wait for 1 s after another thread's read met a truncation.
 
-**Open.** The reload needs the path of the mount point and search permission, and `EINVAL` remains without them. A descriptor of the root would keep the mount busy.
-`test_reader_cannot_reload_attributes` shows two such cases, which an independent test (model-run) found.
+**Without a reload.** It needs the path of the mount point and search permission, as an independent test (model-run) found. A descriptor of the root, or of its
+parent directory, would keep a mount busy. So the caller then does the reload: the mount replies only if no notification has followed that thread's previous reply, and no other thread has
+a reply with other values. Otherwise it discards those replies and gives `ESTALE`, and the repeated call meets the condition. That costs an error where the earlier value was only possible.
 
-**Tests.** `test_direct_read_fails_beside_truncation`, `test_replaced_name_gives_estale` and `test_truncation_is_seen_beside_other_attribute_requests`.
+**Open.** With [passthrough](k14-reader-end-of-file.md), no read depends on the size. With neither that nor a reload, a truncation between a direct read's two requests
+still gives `EINVAL`: no request follows whose reply could lower the size. The `renamed-parent-no-passthrough` variant of `test_reader_cannot_reload_attributes` is expected to fail.
+
+**Tests.** That test, `test_direct_read_fails_beside_truncation`, `test_replaced_name_gives_estale`, `test_truncation_is_seen_beside_other_attribute_requests` and
+`test_unreachable_reader_*`, which are probabilistic.

@@ -29,6 +29,7 @@ def test_unmount_syncs_without_a_device(shared_cluster: Cluster, volume: str) ->
         assert all((mount.path / name).read_bytes() == data for name, data in contents.items())
 
 
+@pytest.mark.sanitizers
 def test_stopped_mount_leaves_its_successor_mounted(shared_cluster: Cluster, volume: str,
                                                     writer: Mount) -> None:
     descriptor = os.open(writer.path, os.O_RDONLY)  # Keeps the old mount's process running.

@@ -205,7 +205,8 @@ void RequestHandler::AddDataOperations(fuse_lowlevel_ops& operations) {
   };
   operations.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
                         off_t offset, fuse_file_info* file) {
-    Dispatch<&RequestHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}), *file);
+    Dispatch<&RequestHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}),
+                                             *file);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
                                   fuse_file_info*, fuse_ino_t target, off_t target_offset,

@@ -126,7 +126,8 @@ class RequestHandler {
   // `whence` is SEEK_DATA or SEEK_HOLE; the kernel handles the others.
   Task<Errno> Seek(fuse_req_t request, InodeNumber number, uint64_t offset, int whence);
   Task<Errno> Sync(fuse_req_t request, InodeNumber number, bool includes_times);
-  Task<Errno> Write(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data, fuse_file_info file);
+  Task<Errno> Write(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
+                    fuse_file_info file);
   // May copy only a prefix of `range`.
   Task<Errno> CopyRange(fuse_req_t request, InodeNumber source, ByteRange range, InodeNumber target,
                         uint64_t target_offset, FileHandle target_handle);

@@ -153,12 +153,14 @@ bool RequestHandler::MayHaveBeenKilled(pid_t thread_id, const fuse_file_info& fi
     return submitter.lock_owner == file.lock_owner && submitter.process_id != 0 &&
            !HasThreadExited(submitter.process_id);
   };
-  if (HasThreadExited(thread_id)) return IsThreadKilled(submitter.process_id) || !is_process_known();
+  if (HasThreadExited(thread_id))
+    return IsThreadKilled(submitter.process_id) || !is_process_known();
   if (!is_process_known()) submitter = {file.lock_owner, ReadProcessId(thread_id)};
   return false;
 }
 
-Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data, fuse_file_info file) {
+Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data,
+                                         fuse_file_info file) {
   const pid_t thread_id = GetThreadId(request);
   const Task<SystemCall> wait = WaitForSystemCall(clock_, thread_id);
   // Records the process of a running thread, which may exit during the wait.

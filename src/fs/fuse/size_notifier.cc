@@ -103,7 +103,8 @@ Task<Errno> SizeNotifier::RaiseSize(InodeNumber number) {
   co_return FindSize(number) ? 0 : ESTALE;
 }
 
-Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread_id, bool uses_size) {
+Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread_id,
+                                                bool uses_size) {
   if (!known_inodes_.contains(number)) co_return 0;
   if (reload_.number == 0 || thread_id != reload_.process_id) {
     if (co_await ReloadIfStale(number) != 0) {

@@ -122,7 +122,7 @@ class SizeNotifier {
   std::unordered_map<InodeNumber, KnownInode> known_inodes_;
   std::map<InodeNumber, size_t> handle_counts_;
   std::map<pid_t, UpdateBarrier> barriers_;  // By thread ID.
-  Semaphore update_limit_{1};               // Of raises and reloads.
+  Semaphore update_limit_{1};                // Of raises and reloads.
   Reload reload_;
   bool has_reload_failed_ = false;
   Task<> size_follower_;

@@ -15,7 +15,9 @@
 #include <string_view>
 
 int main(int /*argument_count*/, char** arguments) {
-  const std::map<std::string_view, uint32_t> numbers = {{"fsopen", SYS_fsopen}, {"io_uring_setup", SYS_io_uring_setup}, {"memfd_create", SYS_memfd_create}};
+  const std::map<std::string_view, uint32_t> numbers = {{"fsopen", SYS_fsopen},
+                                                        {"io_uring_setup", SYS_io_uring_setup},
+                                                        {"memfd_create", SYS_memfd_create}};
   const uint32_t number = numbers.at(arguments[1]);
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),

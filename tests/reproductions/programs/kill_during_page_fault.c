@@ -66,10 +66,10 @@ int main(int argument_count, char** arguments) {
   int kill_count = 0, torn_count = 0;
   touches_buffer = atoi(arguments[3]);
   method = arguments[5];
-  descriptor = open(arguments[1], O_RDWR | O_CREAT | (strcmp(method, "pwrite") ? O_DIRECT : 0), 0644);
+  descriptor =
+      open(arguments[1], O_RDWR | O_CREAT | (strcmp(method, "pwrite") ? O_DIRECT : 0), 0644);
   source = open(arguments[4], O_RDWR | O_TMPFILE, 0600);
-  has_started =
-      mmap(NULL, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  has_started = mmap(NULL, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   static char page[kPageBytes];
   for (int index = 0; index < kBufferCount; ++index) {
     memset(page, 1 + index % 251, kPageBytes);

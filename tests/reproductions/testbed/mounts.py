@@ -32,8 +32,9 @@ def start_mount(cluster: Cluster, directory_name: str, *flags: Argument,
 def start_reader(cluster: Cluster, has_passthrough: bool = True, launcher: Sequence[Argument] = ()
                  ) -> tuple[Path, LoggedProcess]:
     """Mount read-only. Skip the test if it needs FUSE passthrough, and the kernel refuses that."""
-    path, mount = start_mount(cluster, "reader", "--read-only",
-                              launcher=[*launcher, *([] if has_passthrough else WITHOUT_PASSTHROUGH)])
+    if not has_passthrough:
+        launcher = [*launcher, *map(str, WITHOUT_PASSTHROUGH)]
+    path, mount = start_mount(cluster, "reader", "--read-only", launcher=launcher)
     if "FUSE_DEV_IOC_BACKING_OPEN" in mount.read_log():
         pytest.skip("needs FUSE passthrough")
     return path, mount

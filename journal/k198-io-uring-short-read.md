@@ -1,0 +1,21 @@
+# K198: io_uring repeated the last bytes of a file on the writer
+
+**Found by** `test_asynchronous_read_sees_appends`, on Linux 7.3.
+
+**Symptom.** A read of 60 bytes from a file of 10 returned 60.
+
+**Cause.** The fix for [K118](k118-killed-aio-writer.md) turned `FUSE_ASYNC_DIO` off. `fuse_direct_IO` then returns the length without advancing `ki_pos`, and io_uring continues a short read
+at the same offset.
+
+**Fix.** The flag is on again, so the kernel completes such a read once. A killed caller's partial write is then not withdrawn, and its thread may have exited. So a write that could start a page also
+fails if its thread is exiting on a signal, or has exited and its process is not known to be alive. The wait for a caller to sleep ends once it has used 2 ms of CPU time.
+
+| Rejected | Why |
+| --- | --- |
+| Refusing a read that looks like a continuation | A read of 4 KiB after one of 8 KiB, on a file of 4 KiB, looks the same |
+| Accepting the write of an exited thread if the file's opener is alive | A killed child with an inherited descriptor would tear a page |
+
+**Cost.** If each submitting thread exits at once, asynchronous writes of under 16 KiB can fail with `EINTR`: 285 of 300 did, each on a new descriptor, and none on a descriptor whose process was known.
+A killed process waits for its AIO, as on a local disk.
+
+**Tests.** That test, and `test_killed_pwrite_tears_page`. Without the check, each of its asynchronous variants tore 15 pages within 330 kills.
