@@ -38,12 +38,17 @@ RouteSource::RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::stri
 Task<Result<proto::VolumeRoutes>> RouteSource::OpenVolume(proto::OpenVolumeRequest request,
                                                           Duration timeout) {
   if (!revocations_) revocations_.emplace(clock_, rpc_, channels_);
-  return CallLeader(
-      CallKind::kOpen,
-      [this, request = std::move(request)](const auto& channel, Duration attempt_timeout) {
-        return rpc_.Call(channel, kOpenVolume, {request}, attempt_timeout);
-      },
-      timeout);
+  const auto send = [this, &request](const auto& channel, Duration attempt_timeout) {
+    // The controller at an address may have changed since it was last polled.
+    request.set_cluster_id(revocations_->GetPinnedClusterId());
+    return rpc_.Call(channel, kOpenVolume, {request}, attempt_timeout);
+  };
+  CLEAT_CO_ASSIGN_OR_RETURN(proto::VolumeRoutes routes,
+                            co_await CallLeader(CallKind::kOpen, send, timeout));
+  revocations_->PinCluster(routes.cluster_id());
+  CLEAT_CO_RETURN_IF_ERROR(
+      CheckSameCluster(revocations_->GetPinnedClusterId(), routes.cluster_id()));
+  co_return routes;
 }
 
 Task<Result<proto::VolumeRoutes>> RouteSource::GetRoutes(proto::GetRoutesRequest request,
@@ -78,7 +83,7 @@ Task<Result<proto::VolumeRoutes>> RouteSource::CallLeader(CallKind kind, Sender 
 Task<Result<Packet<proto::VolumeRoutes>>> RouteSource::CallController(LeaderCall& call,
                                                                       size_t controller_index,
                                                                       Duration timeout) {
-  // A refresh names its cluster, and an open cannot.
+  // A refresh names its cluster, and the first open cannot.
   if (call.kind == CallKind::kOpen) {
     CLEAT_CO_RETURN_IF_ERROR(co_await revocations_->CheckController(controller_index, timeout));
   }

@@ -20,7 +20,7 @@ class RouteSource {
   RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::string>& addresses);
 
   // Fails with kPermissionDenied if every controller's handshake is rejected. From the first call
-  // on, the revocation list is kept current.
+  // on, the revocation list is kept current. All opens that succeed are in one cluster.
   Task<Result<proto::VolumeRoutes>> OpenVolume(proto::OpenVolumeRequest request, Duration timeout);
   Task<Result<proto::VolumeRoutes>> GetRoutes(proto::GetRoutesRequest request, Duration timeout);
 

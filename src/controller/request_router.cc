@@ -35,10 +35,11 @@ Task<> RespondLater(Responder responder, Task<Result<Response>> task,
   Respond(responder, co_await task);
 }
 
-// A volume ID has a meaning only in the cluster that allocated it.
+// A volume's ID or name has a meaning only in its own cluster.
 template <typename Request>
 Status CheckRequestCluster(const LeaderContext& context, const Request& request) {
-  if constexpr (requires { request.volume_id() + request.cluster_id(); }) {
+  if constexpr (requires { request.volume_id() + request.cluster_id(); } ||
+                std::is_same_v<Request, proto::OpenVolumeRequest>) {
     return CheckSameCluster(request.cluster_id(), context.state.cluster.record.cluster_id());
   } else {
     return {};

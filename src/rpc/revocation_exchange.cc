@@ -62,15 +62,22 @@ std::pair<bool, size_t> RevocationPoller::GetClusterRank(uint64_t cluster_id) co
 Status RevocationPoller::CompareClusters(size_t index) const {
   const uint64_t own_id = controllers_[index].cluster.cluster_id();
   if (own_id == 0) return {};
+  const auto make_error = [own_id](uint64_t other_id) {
+    return Status(StatusCode::kUnavailable,
+                  "it serves cluster {:016x}, but another controller serves cluster {:016x}, or "
+                  "did earlier; check its "
+                  "address, `etcd.addresses` and `etcd.prefix`",
+                  own_id, other_id);
+  };
+  if (const uint64_t pinned_id = GetPinnedClusterId(); pinned_id != 0) {
+    return own_id == pinned_id ? Status() : make_error(pinned_id);
+  }
   for (const ControllerView& other : controllers_) {
     const uint64_t other_id = other.cluster.cluster_id();
     if (other_id == 0 || other_id == own_id) continue;
     const auto order = GetClusterRank(other_id) <=> GetClusterRank(own_id);
     if (std::is_lt(order) || (std::is_eq(order) && !other.cluster.has_had_volumes())) continue;
-    return {StatusCode::kUnavailable,
-            "it serves cluster {:016x}, but another controller serves cluster {:016x}; check its "
-            "address, `etcd.addresses` and `etcd.prefix`",
-            own_id, other_id};
+    return make_error(other_id);
   }
   return {};
 }
@@ -98,6 +105,10 @@ Task<Status> RevocationPoller::FetchUpdate(size_t index, Duration timeout) {
       co_await rpc_.Call(controller.channel, kGetRevocations, {controller.query}, timeout);
   controller.cluster = update.ok() ? update->body.cluster() : proto::ServedCluster();
   controller.is_earlier_release = update.ok() && !update->body.has_cluster();
+  if (const uint64_t id = controller.cluster.cluster_id();
+      controller.cluster.has_had_volumes() && 2 * GetClusterRank(id).second > controllers_.size()) {
+    PinCluster(id);
+  }
   if (update.ok()) {
     rpc_.AddRevocations(update->body.credential_ids());
     controller.query.set_known_digest(update->body.digest());

@@ -34,13 +34,23 @@ class RevocationPoller {
   // Completes once a majority of the controllers has sent its list and agrees on the cluster, or
   // every first call has ended, and at the latest after `timeout` or one second.
   Task<> WaitForFirstLists(Duration timeout = kNoTimeout);
-  // For a caller that knows no cluster ID. Fails with kUnavailable if another cluster than that of
-  // this controller has had volumes while its own has not, or else has more controllers. Two that
-  // have had volumes and have as many controllers both fail.
+  // Fails with kUnavailable if this controller serves another cluster than the pinned one. Without
+  // one, it fails if another cluster has had volumes while its own has not, or else has more
+  // controllers. Two that have had volumes and have as many controllers both fail.
   Status CompareClusters(size_t index) const;
   // As CompareClusters, but first asks the controller if its cluster is unknown. Fails only with a
   // retryable error.
   Task<Status> CheckController(size_t index, Duration timeout);
+
+  // Zero if there is none. A cluster that has had volumes is pinned once a majority of the
+  // controllers serves it.
+  uint64_t GetPinnedClusterId() const { return is_pinning_enabled_ ? pinned_cluster_id_ : 0; }
+  // Has no effect if a cluster is pinned.
+  void PinCluster(uint64_t cluster_id) {
+    if (pinned_cluster_id_ == 0) pinned_cluster_id_ = cluster_id;
+  }
+  // For a restore, which can change the ID of the cluster.
+  void DisablePinning() { is_pinning_enabled_ = false; }
 
  private:
   struct ControllerView {
@@ -60,6 +70,8 @@ class RevocationPoller {
   Clock& clock_;
   Rpc& rpc_;
   std::vector<ControllerView> controllers_;
+  uint64_t pinned_cluster_id_ = 0;
+  bool is_pinning_enabled_ = true;
   size_t first_call_count_ = 0;  // Those that have ended.
   Condition first_call_ended_;
   std::vector<Task<>> pollers_;

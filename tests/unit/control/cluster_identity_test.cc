@@ -39,6 +39,34 @@ class ClusterIdentityTest : public RestoreTest {
     simulation_.RunFor(10s);
   }
 
+  // The first controller then leads another cluster, which also has a volume "v".
+  void StartOtherCluster() {
+    MoveControllerToEmptyEtcd(0);
+    const auto all_addresses = std::exchange(controller_addresses_, {controller_addresses_[0]});
+    for (int index = 0; index < 3; ++index) {
+      StartNode(AddNode(fmt::format("other{}", index), fmt::format("rack{}", index)));
+    }
+    simulation_.RunFor(5s);
+    proto::CreateVolumeRequest request;
+    request.set_name("v");
+    request.set_size_bytes(kChunkBytes);
+    ASSERT_TRUE(
+        Call(kCreateVolume, request, &ConnectAs({.role = Role::kAdministrator, .credential_id = 8}))
+            .ok());
+    controller_addresses_ = all_addresses;
+  }
+
+  Client& StartNewClient() {
+    SimulatedProcess& process =
+        simulation_.AddMachine("new-client")
+            .StartProcess({.identity = {.role = Role::kAdministrator, .credential_id = 9}});
+    return process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+  }
+
+  Status TryOpenWriter(Client& client, const std::string& name = "v") {
+    return simulation_.RunUntilDone(client.OpenVolume(name, AccessMode::kWriter, 10s)).status();
+  }
+
   void RestartNodes() {
     for (TestNode& node : nodes_) {
       node.machine->LosePower();
@@ -85,6 +113,10 @@ TEST_F(ClusterIdentityTest, RequestsForAnotherClusterAreRefused) {
   request.set_volume_id(routes.volume_id());
   request.set_cluster_id(routes.cluster_id() + 2);
   EXPECT_THAT(Call(kGetRoutes, request).status().message(), HasSubstr("belongs to cluster"));
+  proto::OpenVolumeRequest open;
+  open.set_name("v");
+  open.set_cluster_id(routes.cluster_id() + 2);
+  EXPECT_THAT(Call(kOpenVolume, open).status().message(), HasSubstr("belongs to cluster"));
 }
 
 TEST_F(ClusterIdentityTest, ReusedWriterEpochLosesNoWrite) {
@@ -234,24 +266,32 @@ TEST_F(ClusterIdentityTest, ControllerOfAnotherClusterIsPassedOver) {
 TEST_F(ClusterIdentityTest, TieBetweenClustersWithVolumesOpensNeither) {
   StartWithVolume(3, 3);
   controllers_[2].machine->CrashProcesses();
-  MoveControllerToEmptyEtcd(0);
-  const auto all_addresses = std::exchange(controller_addresses_, {controller_addresses_[0]});
-  for (int index = 0; index < 3; ++index) {
-    StartNode(AddNode(fmt::format("other{}", index), fmt::format("rack{}", index)));
-  }
-  simulation_.RunFor(5s);
-  proto::CreateVolumeRequest request;
-  request.set_name("v");
-  request.set_size_bytes(kChunkBytes);
-  ASSERT_TRUE(
-      Call(kCreateVolume, request, &ConnectAs({.role = Role::kAdministrator, .credential_id = 8}))
-          .ok());
-  SimulatedProcess& process =
-      simulation_.AddMachine("new-client")
-          .StartProcess({.identity = {.role = Role::kAdministrator, .credential_id = 9}});
-  auto& client = process.Emplace<Client>(process.GetRuntime(), all_addresses);
-  const auto volume = simulation_.RunUntilDone(client.OpenVolume("v", AccessMode::kWriter, 10s));
-  EXPECT_THAT(volume.status().message(), HasSubstr("but another controller serves cluster"));
+  StartOtherCluster();
+  EXPECT_THAT(TryOpenWriter(StartNewClient()).message(),
+              HasSubstr("but another controller serves cluster"));
+}
+
+TEST_F(ClusterIdentityTest, ClientKeepsTheClusterOfTheMajorityWhileOnlyAnotherAnswers) {
+  StartWithVolume(3, 3);
+  StartOtherCluster();
+  Client& client = StartNewClient();
+  ASSERT_EQ(TryOpenWriter(client, "missing").code(), StatusCode::kNotFound);
+  for (const size_t index : {1, 2}) controllers_[index].process->Pause();
+  simulation_.RunFor(15s);
+  EXPECT_THAT(TryOpenWriter(client).message(), HasSubstr("it serves cluster"));
+  for (const size_t index : {1, 2}) controllers_[index].process->Resume();
+  simulation_.RunFor(30s);
+  EXPECT_TRUE(TryOpenWriter(client).ok());
+}
+
+TEST_F(ClusterIdentityTest, ClientKeepsTheClusterOfItsFirstOpen) {
+  StartWithVolume(3, 3);
+  for (const size_t index : {1, 2}) controllers_[index].machine->CrashProcesses();
+  simulation_.RunFor(30s);
+  Client& client = StartNewClient();
+  ASSERT_TRUE(TryOpenWriter(client).ok());
+  StartOtherCluster();
+  EXPECT_THAT(TryOpenWriter(client).message(), HasSubstr("it serves cluster"));
 }
 
 TEST_F(ClusterIdentityTest, CopyOfARunningNodeIsRefusedBeforeAnyWrite) {
