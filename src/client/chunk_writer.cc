@@ -31,6 +31,7 @@ ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   const WriteIndex index = first_index_ + entries_.size();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>());
   entry.write = std::move(write);
+  entry.wire_id = last_wire_id_ = std::max(entry.write.request_id, last_wire_id_ + 1);
   if (entry.write.payload.empty()) discards_.insert(index);
   entry.dependencies = last_writers_.Assign(entry.write.range, index);
   entry.incomplete_dependency_count = entry.dependencies.size();
@@ -171,15 +172,15 @@ Task<Result<Buffer>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_rese
   absl::InlinedVector<RequestId, 2> depends_on;
   for (const WriteIndex index : entry.dependencies) {
     if (const Entry* dependency = FindEntry(index)) {
-      depends_on.push_back(dependency->write.request_id);
+      depends_on.push_back(dependency->wire_id);
     }
   }
   if (CLEAT_MUTATION("ignore_depends_on")) depends_on.clear();
   Packet<WriteRequest> request{.body = {.chunk = chunk_,
                                         .range = write.range,
                                         .writer_epoch = writer_epoch_,
-                                        .request_id = write.request_id,
-                                        .completed_below = entries_.front()->write.request_id,
+                                        .request_id = entry.wire_id,
+                                        .completed_below = entries_.front()->wire_id,
                                         .payload_crc = write.payload_crc},
                                .payload = write.payload,
                                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))};

@@ -77,6 +77,9 @@ class ChunkWriter {
 
   struct Entry {
     ChunkWrite write;
+    // Its ID for the primary. `completed_below` needs these to rise in the order of Add, so it
+    // exceeds `write.request_id` if a later request was added first.
+    RequestId wire_id = 0;
     State state = State::kUnreleased;
     Status refusal;
     LastWriterMap::WriteList dependencies;  // Includes those that have completed since.
@@ -116,6 +119,7 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> candidates_;  // Writes that may have become sendable.
   absl::btree_set<WriteIndex> discards_;    // The incomplete ones.
   WriteIndex first_index_ = 0;
+  RequestId last_wire_id_ = 0;
   absl::btree_set<WriteIndex> sent_beyond_span_;  // Serial writes, complete or not.
   Semaphore space_check_lock_{1};
   Instant space_check_time_ = Instant::min();

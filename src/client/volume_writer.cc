@@ -23,11 +23,13 @@ Task<Status> VolumeWriter::Issue(ByteRange range, Buffer data, WriteOptions opti
                         Request{range, std::move(data), options, router_.GetClock().Now()})
           ->second;
   Task<Status> result = AddWaiter(request_id, request, timeout);
-  if (IsAdmissible(request_id, request)) {
+  if (std::ranges::all_of(SplitIntoParts(range), [&](const ChunkPart& part) {
+        return !queue_.HasRequests(part.chunk_index) && HasRoom(request, part.chunk_index);
+      })) {
     Admit(request_id, request);
   } else {
-    for (const ChunkPart& part : SplitIntoParts(range))
-      queues_[part.chunk_index].insert(request_id);
+    queue_.PushRequest(request_id, range);
+    AdmitQueued();
   }
   return result;
 }
@@ -56,9 +58,14 @@ void VolumeWriter::HandleWriteFinished(uint64_t chunk_index, RequestId request_i
   Request& request = requests_.at(request_id);
   if (request.status.ok()) request.status = status;
   budget_.RemoveUsage(chunk_index, {.request_count = 1});
+  const RequestBudget::Usage payload{.byte_count = request.data.size()};
+  budget_.RemoveUsage(request.charged_chunk_index, payload);
   if (--request.incomplete_part_count == 0) {
-    budget_.RemoveUsage(request.range.offset / kChunkBytes, {.byte_count = request.data.size()});
     Finish(request_id, request.status);
+  } else {
+    // A request with a payload has at most two parts.
+    if (chunk_index == request.charged_chunk_index) ++request.charged_chunk_index;
+    budget_.AddUsage(request.charged_chunk_index, payload);
   }
   AdmitQueued();
 }
@@ -72,16 +79,13 @@ void VolumeWriter::HandleNoSpace(RequestId request_id, const Status& status) {
 void VolumeWriter::HandleFullChunk(uint64_t chunk_index, const Status& status) {
   // The caller cannot lose a write, and the reserve drains the queue.
   if (!MayCancelWrites()) return;
-  absl::btree_set<RequestId> blocked_ids;
-  for (const auto& [index, queue] : queues_) {
+  const auto blocked_ids = queue_.ListRequests([&](uint64_t index) {
     const auto writer = chunk_writers_.find(index);
-    if (index == chunk_index || writer == chunk_writers_.end() || writer->second.IsIdle()) {
-      blocked_ids.insert(queue.begin(), queue.end());
-    }
-  }
+    return index == chunk_index || writer == chunk_writers_.end() || writer->second.IsIdle();
+  });
   for (const RequestId request_id : blocked_ids) {
     if (requests_.at(request_id).data.empty()) continue;
-    Dequeue(request_id);
+    queue_.RemoveRequest(request_id);
     Finish(request_id, status.WithContext("the request was not sent"));
   }
   AdmitQueued();
@@ -114,7 +118,7 @@ Task<Status> VolumeWriter::AddWaiter(RequestId request_id, Request& request, Dur
 void VolumeWriter::HandleTimeout(RequestId request_id, std::list<Waiter>::iterator waiter,
                                  Duration timeout) {
   if (!waiter->is_retry && requests_.at(request_id).parts.empty()) {
-    Dequeue(request_id);
+    queue_.RemoveRequest(request_id);
     Finish(request_id, Status(StatusCode::kUnavailable,
                               "the request was not sent: {} writes with {} bytes are incomplete",
                               budget_.GetTotal().request_count, budget_.GetTotal().byte_count));
@@ -135,46 +139,20 @@ void VolumeWriter::NotifyWaiters(Request& request, const Status& status) {
   request.waiters.clear();
 }
 
-bool VolumeWriter::IsAdmissible(RequestId request_id, const Request& request) const {
-  const auto parts = SplitIntoParts(request.range);
-  const auto has_earlier_request = [&](const ChunkPart& part) {
-    const auto queue = queues_.find(part.chunk_index);
-    return queue != queues_.end() && *queue->second.begin() < request_id;
-  };
-  if (std::ranges::any_of(parts, has_earlier_request)) return false;
-  return std::ranges::any_of(parts, [&](const ChunkPart& part) {
-    // Writes that lack space must not exclude the discards that free it.
-    if (request.data.empty()) {
-      return budget_.HasRoomForRequest(part.chunk_index, 2 * kMaxOutstandingRequests);
-    }
-    return budget_.HasRoomForRequest(part.chunk_index) &&
-           budget_.HasRoomForBytes(part.chunk_index, request.data.size());
-  });
-}
-
-void VolumeWriter::Dequeue(RequestId request_id) {
-  for (const ChunkPart& part : SplitIntoParts(requests_.at(request_id).range)) {
-    const auto queue = queues_.find(part.chunk_index);
-    queue->second.erase(request_id);
-    if (queue->second.empty()) queues_.erase(queue);
-  }
+bool VolumeWriter::HasRoom(const Request& request, uint64_t chunk_index) const {
+  // Writes that lack space must not exclude the discards that free it.
+  if (request.data.empty())
+    return budget_.HasRoomForRequest(chunk_index, 2 * kMaxOutstandingRequests);
+  return budget_.HasRoomForRequest(chunk_index) &&
+         budget_.HasRoomForBytes(chunk_index, request.data.size());
 }
 
 void VolumeWriter::AdmitQueued() {
-  while (true) {
-    std::optional<RequestId> oldest_id;
-    for (const auto& [chunk_index, queue] : queues_) {
-      const RequestId request_id = *queue.begin();
-      if (oldest_id && *oldest_id <= request_id) continue;
-      // A request with several parts is examined once.
-      const Request& request = requests_.at(request_id);
-      if (request.range.offset / kChunkBytes == chunk_index && IsAdmissible(request_id, request)) {
-        oldest_id = request_id;
-      }
-    }
-    if (!oldest_id) return;
-    Dequeue(*oldest_id);
-    Admit(*oldest_id, requests_.at(*oldest_id));
+  const auto has_room = [this](RequestId request_id, uint64_t chunk_index) {
+    return HasRoom(requests_.at(request_id), chunk_index);
+  };
+  while (const std::optional<RequestId> request_id = queue_.PopAdmissible(has_room)) {
+    Admit(*request_id, requests_.at(*request_id));
   }
 }
 
@@ -199,7 +177,8 @@ void VolumeWriter::Admit(RequestId request_id, Request& request) {
     request.parts.push_back({&writer, writer.Add(std::move(write))});
   }
   request.incomplete_part_count = request.parts.size();
-  budget_.AddUsage(request.range.offset / kChunkBytes, {.byte_count = request.data.size()});
+  request.charged_chunk_index = request.range.offset / kChunkBytes;
+  budget_.AddUsage(request.charged_chunk_index, {.byte_count = request.data.size()});
   if (request.range.FitsWithin(router_.GetSizeBytes())) {
     for (const Part& part : request.parts) part.writer->Release(part.index);
   } else {
@@ -240,7 +219,7 @@ Task<> VolumeWriter::FailRequestsWithVolume() {
   co_await router_.WaitForFailure();
   size_checks_.CancelAll();
   chunk_writers_.clear();
-  queues_.clear();
+  queue_ = {};
   while (!requests_.empty()) Finish(requests_.begin()->first, router_.GetFailure());
 }
 

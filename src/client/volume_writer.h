@@ -1,13 +1,13 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <list>
 #include <map>
 #include <optional>
 
 #include "base/task_group.h"
+#include "client/admission_queue.h"
 #include "client/chunk_writer.h"
 #include "client/request_budget.h"
 #include "client/volume.h"
@@ -52,7 +52,8 @@ class VolumeWriter final : private ChunkWriter::Listener {
     Instant issue_time;
     PartList parts;  // Empty until the request is admitted.
     size_t incomplete_part_count = 0;
-    Status status;  // The first error of a part.
+    uint64_t charged_chunk_index = 0;  // `data` counts for this chunk, whose part is incomplete.
+    Status status;                     // The first error of a part.
     std::list<Waiter> waiters;
   };
 
@@ -67,9 +68,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   Task<Status> AddWaiter(RequestId request_id, Request& request, Duration timeout);
   void HandleTimeout(RequestId request_id, std::list<Waiter>::iterator waiter, Duration timeout);
   static void NotifyWaiters(Request& request, const Status& status);
-  // Whether none of its chunks has an earlier queued request, and one has room.
-  bool IsAdmissible(RequestId request_id, const Request& request) const;
-  void Dequeue(RequestId request_id);
+  bool HasRoom(const Request& request, uint64_t chunk_index) const;
   void AdmitQueued();
   void Admit(RequestId request_id, Request& request);
   Task<> ReleaseIfVolumeGrew(ByteRange range, PartList parts);
@@ -84,8 +83,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   bool may_cancel_writes_ = true;
   RequestId next_request_id_ = 1;
   std::map<RequestId, Request> requests_;  // The incomplete ones.
-  // By chunk, those that are not yet admitted because of `budget_`. No set is empty.
-  absl::btree_map<uint64_t, absl::btree_set<RequestId>> queues_;
+  AdmissionQueue queue_;
   RequestBudget budget_;  // Counts the parts of admitted requests.
   // A complete request succeeded, unless it is listed here or is below `forgotten_below_`.
   absl::btree_map<RequestId, Status> failures_;

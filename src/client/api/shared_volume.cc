@@ -81,8 +81,8 @@ Result<RequestId> SharedVolume::Submit(const Operation& operation,
 
 Result<Duration> SharedVolume::AcquireCapacity(const Operation& operation, Duration timeout) {
   // Independent of the payload's size, or small requests could starve a large one.
-  const auto has_capacity = [this, chunk_index = operation.GetChunkIndex()] {
-    return budget_.HasRoomForRequest(chunk_index) && budget_.HasRoomForBytes(chunk_index, 1);
+  const auto has_capacity = [this, index = operation.GetBudgetIndex()] {
+    return budget_.HasRoomForRequest(index) && budget_.HasRoomForBytes(index, 1);
   };
   std::unique_lock lock = LockWithSpinning(capacity_mutex_);
   // A refused retry would report "not applied" for a write that continues.
@@ -100,14 +100,14 @@ Result<Duration> SharedVolume::AcquireCapacity(const Operation& operation, Durat
       !status.ok() && budget_.GetTotal().request_count >= kMaxRequestsWithoutReserve) {
     return status;
   }
-  budget_.AddUsage(operation.GetChunkIndex(), {1, operation.GetPayloadBytes()});
+  budget_.AddUsage(operation.GetBudgetIndex(), {1, operation.GetPayloadBytes()});
   return timeout;
 }
 
 void SharedVolume::ReleaseCapacity(const Operation& operation) {
   {
     const auto lock = LockWithSpinning(capacity_mutex_);
-    budget_.RemoveUsage(operation.GetChunkIndex(), {1, operation.GetPayloadBytes()});
+    budget_.RemoveUsage(operation.GetBudgetIndex(), {1, operation.GetPayloadBytes()});
   }
   capacity_released_.notify_all();
 }

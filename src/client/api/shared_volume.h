@@ -24,7 +24,12 @@ struct Operation {
   RequestId retried_id = 0;
   void* user_data = nullptr;
 
-  uint64_t GetChunkIndex() const { return std::min(range.offset, kMaxVolumeBytes) / kChunkBytes; }
+  // The requests that cross a chunk's end count as a chunk of their own, since they may be waiting
+  // for either side.
+  uint64_t GetBudgetIndex() const {
+    const uint64_t offset = std::min(range.offset, kMaxVolumeBytes);
+    return 2 * (offset / kChunkBytes) + (range.length > kChunkBytes - offset % kChunkBytes ? 1 : 0);
+  }
   uint64_t GetPayloadBytes() const {
     return type == Type::kRead || type == Type::kWrite ? range.length : 0;
   }

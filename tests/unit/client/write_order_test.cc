@@ -245,6 +245,64 @@ TEST_F(WriteOrderTest, OnlyOtherChunksPassAChunkAtTheLimit) {
   EXPECT_THAT(TakeReceivedIds(), ElementsAre(passing_id));
 }
 
+// The parameter is the index of the stalled chunk, which is at the limit on incomplete bytes.
+class StalledChunkTest : public WriteOrderTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void SetUp() override {
+    OpenVolume();
+    on_write = [this](const ReceivedWrite& write) {
+      const WriteRequest& request = write.request;
+      if (is_stalled && request.chunk.index == GetParam()) return;
+      if (request.chunk.index != GetParam()) healthy_chunk_requests.push_back(request);
+      write.responder.SendStatus({});
+    };
+    for (uint64_t offset = 0; offset < kMaxOutstandingBytes; offset += payload.size()) {
+      std::ignore = volume->Write(GetParam() * kChunkBytes + kGiB + offset, payload, kNoTimeout);
+    }
+  }
+
+  // Returns the range of the healthy chunk that is `distance` bytes from the boundary.
+  static ByteRange GetHealthyRange(uint64_t distance, uint64_t length) {
+    return {GetParam() == 0 ? kChunkBytes + distance : kChunkBytes - distance - length, length};
+  }
+
+  void ResumeChunk() {
+    is_stalled = false;
+    LoseWrites();
+  }
+
+  const Buffer payload = Buffer::CopyFrom(std::string(kMaxRequestBytes, 'x'));
+  bool is_stalled = true;
+  std::vector<WriteRequest> healthy_chunk_requests;
+};
+
+TEST_P(StalledChunkTest, CrossingWriteBlocksOnlyTheWritesThatDependOnIt) {
+  std::ignore = Write({GetParam() * kChunkBytes + kMiB, 1});
+  std::ignore = Write({kChunkBytes - 10, 20});
+  std::ignore = Write(GetHealthyRange(5, 11));
+  Task<Status> indirect_dependent = Write(GetHealthyRange(15, 12));
+  EXPECT_EQ(WaitForCode(Write(GetHealthyRange(100, 13), 5s)), StatusCode::kOk);
+  ResumeChunk();
+  EXPECT_EQ(WaitForCode(std::move(indirect_dependent)), StatusCode::kOk);
+  std::vector<uint64_t> lengths;
+  RequestId previous_id = 0;
+  for (const WriteRequest& request : healthy_chunk_requests) {
+    lengths.push_back(request.range.length);
+    // A primary would acknowledge a lower ID as a duplicate, without applying it.
+    EXPECT_GT(request.request_id, std::exchange(previous_id, request.request_id));
+  }
+  EXPECT_THAT(lengths, ElementsAre(13, 10, 11, 12));
+}
+
+TEST_P(StalledChunkTest, CrossingWritesThatTimeOutLeaveRoomAndReleaseTheirDependents) {
+  for (int count = 0; count < 10; ++count) {
+    std::ignore = volume->Write(kChunkBytes - payload.size() / 2, payload, 1s);
+  }
+  EXPECT_EQ(WaitForCode(Write(GetHealthyRange(0, 1), 5s)), StatusCode::kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(BothSides, StalledChunkTest, testing::Values(0, 1));
+
 TEST_F(WriteOrderTest, PicksUpGrowthInIssueOrder) {
   const ByteRange crossing_end{size_bytes - 5, 10};
   EXPECT_EQ(WaitForCode(Write(crossing_end)), StatusCode::kOutOfRange);
