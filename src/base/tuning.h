@@ -177,7 +177,10 @@ inline constexpr Duration kUnusableMemberDuration = 5min;
 inline constexpr Duration kLimitCredit = 20ms;
 // A volume may exceed its limits by their amount for this long.
 inline constexpr Duration kLimitBurstDuration = 100ms;
-// The same for the limits that each shard enforces by itself.
+// A handle charges the first of this many chunks that answers. Without a bound, a writer that is
+// cut off would report the primaries of all chunks.
+inline constexpr size_t kMaxChargedChunks = 16;
+// As kLimitBurstDuration, for the limits that each shard enforces by itself.
 inline constexpr Duration kShardBurstDuration = 1s;
 // The read buffers that a completion queue returns to the client's thread at once.
 inline constexpr size_t kMaxSpentReadBuffers = 128;

@@ -103,21 +103,48 @@ void Router::HandleStall() {
 void Router::HandleFenced(const Status& status) { Fail(status); }
 
 Task<Result<ChargeResponse>> Router::ChargeLimits(LimitCost cost) {
-  const Packet<ChargeRequest> request{.body = {volume_id_, cost, throttle_.GetLimits()},
-                                      .trailer = Buffer::CopyFrom(ViewBytes(waits_))};
+  Packet<ChargeRequest> request{.body = {volume_id_, cost, throttle_.GetLimits()},
+                                .trailer = Buffer::CopyFrom(ViewBytes(waits_))};
   waits_ = {};
-  ChargeResponse response;
-  CLEAT_CO_RETURN_IF_ERROR(co_await CallPrimaryUnthrottled(
-      0, {}, [&](const auto& channel) { return SendCharge(request, channel, response); }));
-  co_return response;
+  const Promise<Result<ChargeResponse>> first_result;
+  const Task<Result<ChargeResponse>> result = first_result.GetTask();
+  for (size_t index = 0; !result.IsDone();) {
+    const size_t chunk_count =
+        std::min(chunks_.size(), throttle_.GetLimits() == VolumeLimits() ? 1 : charges_.size());
+    while (index < chunk_count && charges_[index].IsRunning()) ++index;
+    if (index < chunk_count) {
+      charges_[index] = ChargeChunk(index, request, first_result);
+      request.trailer = {};
+    } else {
+      index = 0;
+    }
+    co_await WaitWithTimeout(GetClock(), result, kLateReplyTime);
+  }
+  co_return co_await result;
 }
 
-Task<Result<Buffer>> Router::SendCharge(Packet<ChargeRequest> request,
+Task<> Router::ChargeChunk(uint64_t chunk_index, Packet<ChargeRequest> request,
+                           Promise<Result<ChargeResponse>> first_result) {
+  ChargeResponse response;
+  const Status status = co_await CallPrimaryUnthrottled(chunk_index, {}, [&](const auto& channel) {
+    return SendCharge(chunk_index, request, channel, response);
+  });
+  // A fallback that an earlier release refuses is like one that is not answered.
+  if (first_result.IsSet() || (chunk_index > 0 && status.code() == StatusCode::kInvalidArgument))
+    co_return;
+  first_result.Set(status.ok() ? Result<ChargeResponse>(response) : status);
+}
+
+Task<Result<Buffer>> Router::SendCharge(uint64_t chunk_index, const Packet<ChargeRequest>& request,
                                         const std::shared_ptr<Channel>& channel,
                                         ChargeResponse& response) {
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const Packet<ChargeResponse> packet,
-      co_await GetRpc().Call(channel, kCharge, std::move(request), kNoTimeout));
+  const Task<Result<Packet<ChargeResponse>>> call =
+      chunk_index == 0
+          ? GetRpc().Call(channel, kCharge, request, kNoTimeout)
+          : GetRpc().Call(channel, kChargeFallback,
+                          {.body = {request.body, chunk_index}, .trailer = request.trailer},
+                          kNoTimeout);
+  CLEAT_CO_ASSIGN_OR_RETURN(const Packet<ChargeResponse> packet, co_await call);
   response = packet.body;
   co_return packet.trailer;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <deque>
 #include <string>
 
@@ -61,8 +62,11 @@ class Router final : private PrimaryCaller::Listener {
   void HandleStall() override;
   void HandleFenced(const Status& status) override;
 
+  // Charges the first chunk that has no unanswered charge, and the next whenever the reply is late.
   Task<Result<ChargeResponse>> ChargeLimits(LimitCost cost);
-  Task<Result<Buffer>> SendCharge(Packet<ChargeRequest> request,
+  Task<> ChargeChunk(uint64_t chunk_index, Packet<ChargeRequest> request,
+                     Promise<Result<ChargeResponse>> first_result);
+  Task<Result<Buffer>> SendCharge(uint64_t chunk_index, const Packet<ChargeRequest>& request,
                                   const std::shared_ptr<Channel>& channel,
                                   ChargeResponse& response);
   Task<Result<Buffer>> SendSpaceCheck(uint64_t chunk_index,
@@ -96,6 +100,7 @@ class Router final : private PrimaryCaller::Listener {
   Instant tick_time_ = Instant::max();  // When `tick_timer_` is due.
   Timer tick_timer_;                    // Pending while a chunk is active.
   Timer stall_timer_;
+  std::array<Task<>, kMaxChargedChunks> charges_;
   VolumeThrottle throttle_{GetClock(), [this](LimitCost cost) { return ChargeLimits(cost); }};
   Task<Status> poll_;
 };

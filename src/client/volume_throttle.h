@@ -11,9 +11,9 @@ namespace cleat {
 // Paces one handle's requests so that all handles of a volume together stay within its limits.
 //
 // The handle sends requests on a small credit, and charges them afterwards to the token buckets at
-// the primary of chunk 0. The response holds the current limits, and how long to wait before that
-// credit is used again. A volume below its limits so waits for nothing. While that primary does not
-// answer, the handle keeps its last share of the limits.
+// the primary of the first chunk that answers. The response holds the current limits, and how long
+// to wait before that credit is used again. A volume below its limits so waits for nothing. While
+// no primary answers, the handle keeps its last share of the limits.
 //
 // Serial writes and the flows of RequestShape take turns by cost. The cost of a large request is
 // charged in slices, for which only its own flow waits. Not thread-safe.

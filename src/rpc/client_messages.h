@@ -66,6 +66,11 @@ struct ChargeRequest {
   VolumeLimits limits;  // Under which `cost` was computed.
 };
 
+struct FallbackChargeRequest {
+  ChargeRequest charge;
+  uint64_t chunk_index = 0;
+};
+
 struct ChargeResponse {
   VolumeLimits limits;
   Duration delay{};  // Until the buckets have tokens for the charge.
@@ -92,5 +97,8 @@ inline constexpr Method<ReadRequest, LeadingRunResponse> kFindLeadingRun{7, kRea
 inline constexpr Method<WriteRequest, Empty> kWriteFromReserve{8, kWriters};
 // Fails with kNoSpace if kWrite would need the reserve.
 inline constexpr Method<ChunkId, Empty> kCheckSpace{9, kWriters};
+// As kCharge, to the buckets of a later chunk, while the earlier ones do not answer. An earlier
+// release fails it with kInvalidArgument.
+inline constexpr Method<FallbackChargeRequest, ChargeResponse> kChargeFallback{10, kReaders};
 
 }  // namespace cleat

@@ -31,8 +31,8 @@ struct Envelope {
 // The body of a message that has none.
 struct Empty {};
 
-// Method IDs: 1-19 client to chunkserver, 20-49 between shards, 50-69 heartbeats and leases,
-// 70-255 other controller methods.
+// Method IDs: 1-19 client to chunkserver, 20-49 and 240-249 between shards, 50-69 heartbeats and
+// leases, 70-239 other controller methods.
 template <typename Body>
 struct Notification {
   uint8_t id;

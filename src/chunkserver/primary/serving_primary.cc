@@ -86,13 +86,14 @@ void ServingPrimary::Verify(uint64_t offset, ClientReply reply) {
   tasks_.Add(ServeVerify(offset, std::move(reply), std::move(reservation)));
 }
 
-void ServingPrimary::Charge(const Packet<ChargeRequest>& request, ClientReply reply) {
+void ServingPrimary::Charge(uint64_t chunk_index, const Packet<ChargeRequest>& request,
+                            ClientReply reply) {
   ShardVolume& volume = replica_.GetVolume();
   std::string_view trailer = request.trailer.view();
   if (const auto waits = ConsumeStruct<WaitTimes<ClientWait>>(trailer))
     volume.waits.client += *waits;
-  reply.SendResponse(
-      Packet<ChargeResponse>{volume.limiter.ChargeSharedBuckets(request.body, context_.Now())});
+  reply.SendResponse(Packet<ChargeResponse>{
+      volume.limiter.ChargeSharedBuckets(chunk_index, request.body, context_.Now())});
 }
 
 void ServingPrimary::HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq) {

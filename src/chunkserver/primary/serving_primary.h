@@ -24,7 +24,7 @@ class ServingPrimary final : private Sequencer::Host {
   void Read(ByteRange range, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
   void Verify(uint64_t offset, ClientReply reply);
-  void Charge(const Packet<ChargeRequest>& request, ClientReply reply);
+  void Charge(uint64_t chunk_index, const Packet<ChargeRequest>& request, ClientReply reply);
   // Fails with kNoSpace if the disks of `chunk`, which is this one, have only their reserve left.
   Status CheckSpace(ChunkId chunk) const;
   // `voter_index` is into ReplicaGroup::GetVoters.

@@ -13,7 +13,8 @@ namespace cleat {
 // the client's role and volume.
 template <typename Request, typename Response>
 constexpr Method<Request, Response> GetRelayedMethod(Method<Request, Response> client_method) {
-  return {static_cast<uint8_t>(40 + client_method.id), kChunkservers};
+  return {static_cast<uint8_t>((client_method.id < 10 ? 40 : 230) + client_method.id),
+          kChunkservers};
 }
 
 // Forwards the requests of clients that cannot use a chunk's primary. It never retries: the client

@@ -16,6 +16,9 @@ const ReplicaAddress& GetAddress(const Body& body) {
 
 ChunkId GetRequestChunk(ChunkId request) { return request; }
 ChunkId GetRequestChunk(const ChargeRequest& request) { return {request.volume, 0}; }
+ChunkId GetRequestChunk(const FallbackChargeRequest& request) {
+  return {request.charge.volume, request.chunk_index};
+}
 template <typename Request>
 ChunkId GetRequestChunk(const Request& request) {
   return request.chunk;
@@ -155,11 +158,20 @@ class Shard final : public ShardControl {
                    });
     });
     ServeOrRelay(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {
-      RunOnPrimary(GetRequestChunk(request.body), {}, 0, {std::move(responder), context_, nullptr},
-                   [request](ServingPrimary& primary, ClientReply reply) {
-                     primary.Charge(request, std::move(reply));
-                   });
+      ChargeLimits(GetRequestChunk(request.body), request, std::move(responder));
     });
+    ServeOrRelay(kChargeFallback, [this](const Packet<FallbackChargeRequest>& request,
+                                         Responder responder) {
+      ChargeLimits(GetRequestChunk(request.body),
+                   {.body = request.body.charge, .trailer = request.trailer}, std::move(responder));
+    });
+  }
+
+  void ChargeLimits(ChunkId chunk, const Packet<ChargeRequest>& request, Responder responder) {
+    RunOnPrimary(chunk, {}, 0, {std::move(responder), context_, nullptr},
+                 [chunk, request](ServingPrimary& primary, ClientReply reply) {
+                   primary.Charge(chunk.index, request, std::move(reply));
+                 });
   }
 
   // As Rpc::Serve, for a client's request that may also come through a backup.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "rpc/client_messages.h"
@@ -11,16 +13,18 @@ class VolumeLimiter {
  public:
   void SetLimits(const VolumeLimits& limits) {
     if (std::exchange(limits_, limits) == limits) return;
-    shared_buckets_.Refill();
+    shared_buckets_.clear();
     shard_buckets_.Refill();
   }
 
   // Answers kCharge. A change of the limits cancels every debt, also one that is charged later.
-  ChargeResponse ChargeSharedBuckets(const ChargeRequest& request, Instant now) {
-    if (limits_ != VolumeLimits() && request.limits == limits_) {
-      shared_buckets_.Charge(request.cost, now);
-    }
-    return {limits_, shared_buckets_.GetDelay(now)};
+  ChargeResponse ChargeSharedBuckets(uint64_t chunk_index, const ChargeRequest& request,
+                                     Instant now) {
+    if (limits_ == VolumeLimits()) return {};
+    LimitBuckets& buckets =
+        shared_buckets_.try_emplace(chunk_index, kLimitBurstDuration).first->second;
+    if (request.limits == limits_) buckets.Charge(request.cost, now);
+    return {limits_, buckets.GetDelay(now)};
   }
 
   // Accounts for one request. Fails if this shard alone gets more than the whole limits, which
@@ -40,7 +44,8 @@ class VolumeLimiter {
 
  private:
   VolumeLimits limits_;
-  LimitBuckets shared_buckets_{kLimitBurstDuration};
+  // By chunk index, because a late charge is repeated at the next chunk.
+  std::map<uint64_t, LimitBuckets> shared_buckets_;
   LimitBuckets shard_buckets_{kShardBurstDuration};
   // The cost of the request that began the current debt. Smaller ones continue while it is paid.
   Duration max_debt_{};

@@ -54,6 +54,16 @@ class VolumeLimitsTest : public ScenarioTest {
     ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kLimitVolume, request)).status()));
   }
 
+  // Drops the charges to the first `chunk_count` chunks.
+  void DropCharges(uint64_t chunk_count) {
+    cluster->SetMessageFilter([=](const NetworkPort&, const NetworkPort&, const Message& message) {
+      const auto fallback = MatchMessage(message, kChargeFallback);
+      const bool is_dropped = fallback ? fallback->body.chunk_index < chunk_count
+                                       : chunk_count > 0 && MatchMessage(message, kCharge);
+      return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+  }
+
   double MeasureRequestsPerSecond() {
     simulation.RunFor(1500ms);
     request_count = 0;
@@ -120,10 +130,16 @@ TEST_F(VolumeLimitsTest, NodesThatMissedAChangeLearnItFromTheNextLeader) {
   EXPECT_NEAR(MeasureRequestsPerSecond(), 300, 15);
 }
 
+TEST_F(VolumeLimitsTest, HandlesWithoutAShareDivideTheLimitWhileTheFirstChunksDoNotAnswer) {
+  for (const uint64_t chunk_count : {1, 4, 0}) {
+    DropCharges(chunk_count);
+    simulation.RunFor(1s);
+    EXPECT_NEAR(MeasureRequestsPerSecond(), 1000, 50) << chunk_count;
+  }
+}
+
 TEST_F(VolumeLimitsTest, HandleWithoutAShareKeepsTheLimitWhileChargesAreLost) {
-  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
-    return MatchMessage(message, kCharge) ? FilterAction::kDrop : FilterAction::kDeliver;
-  });
+  DropCharges(kChunkCount);
   const double rate = MeasureRequestsPerSecond();
   EXPECT_GT(rate, 950);
   EXPECT_LT(rate, 3 * 1030);
@@ -131,9 +147,7 @@ TEST_F(VolumeLimitsTest, HandleWithoutAShareKeepsTheLimitWhileChargesAreLost) {
 
 TEST_F(VolumeLimitsTest, EachHandleKeepsItsShareWhileChargesAreLost) {
   simulation.RunFor(2s);
-  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
-    return MatchMessage(message, kCharge) ? FilterAction::kDrop : FilterAction::kDeliver;
-  });
+  DropCharges(kChunkCount);
   EXPECT_NEAR(MeasureRequestsPerSecond(), 1000, 50);
   cluster->SetMessageFilter(nullptr);
   simulation.RunFor(4s);
