@@ -16,7 +16,12 @@ Until they can be mapped again, a volume accepts 64 requests at a time.
 **Failed attempt.** The first reserve changed nothing: the free lists called `malloc`, which has no handler. The first limit missed
 writes that had timed out (`test_timed_out_writes_exhaust_memory_reserve`).
 
-**Not fixed.** The process still aborts if other threads of the application take the whole reserve as it is released, or take its last memory during a TLS handshake.
+**Beyond the reserve.** Other threads can take the reserve as it is released. A failed allocation is now repeated for 10 s, and so are OpenSSL's in a handshake or a
+key update, which had aborted at once.
+
+**Not fixed.** After those 10 s the process aborts (`test_exhausted_reserve_aborts_application[lasting]`). Waiting forever would hang an application that frees
+memory only after its call returns, since timeouts run on the waiting thread. A private heap would need private copies of libstdc++, Protocol Buffers and OpenSSL,
+which allocate and free the library's objects.
 
 **Cost.** 64 MiB of address space, which count towards `RLIMIT_AS` and `RLIMIT_DATA`, and a process-wide new-handler.
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <new>
+#include <thread>
 
 #include "base/units.h"
 
@@ -13,11 +14,18 @@ namespace cleat {
 namespace {
 
 constexpr size_t kReserveBlockBytes = kMiB;
+constexpr Duration kExhaustionTimeout = 10s;
+constexpr Duration kAllocationRetryDelay = 1ms;
+// An exhaustion has ended once no allocation has failed for this long.
+constexpr Duration kMaxFailureInterval = 100ms;
 
 constinit std::array<std::atomic<void*>, 64> reserve_blocks{};
 constinit std::atomic<int> missing_block_count = 0;
 constinit std::atomic<bool> is_reserve_enabled = false;
 constinit std::atomic<std::new_handler> previous_new_handler = nullptr;
+// Times of the steady clock.
+constinit std::atomic<Duration> exhaustion_start_time{};
+constinit std::atomic<Duration> last_failure_time{};
 
 // Not `thread_local`, whose first use in a thread can allocate.
 pthread_key_t GetScopeKey() {
@@ -46,11 +54,21 @@ bool ReleaseReserveBlock() {
   return false;
 }
 
+// Returns false once allocations have kept failing for kExhaustionTimeout.
+bool WaitForFreeMemory() {
+  const Duration now = std::chrono::steady_clock::now().time_since_epoch();
+  if (now - last_failure_time.load() > kMaxFailureInterval) exhaustion_start_time = now;
+  last_failure_time = now;
+  if (now - exhaustion_start_time.load() >= kExhaustionTimeout) return false;
+  std::this_thread::sleep_for(kAllocationRetryDelay);
+  return true;
+}
+
 void HandleAllocationFailure() {
-  if (pthread_getspecific(GetScopeKey()) != nullptr && ReleaseReserveBlock()) return;
-  const std::new_handler handler = previous_new_handler;
-  if (handler == nullptr) throw std::bad_alloc();
-  handler();
+  const bool may_use_reserve = pthread_getspecific(GetScopeKey()) != nullptr;
+  if (may_use_reserve && ReleaseReserveBlock()) return;
+  if (const std::new_handler handler = previous_new_handler) return handler();
+  if (!may_use_reserve || !WaitForFreeMemory()) throw std::bad_alloc();
 }
 
 }  // namespace
@@ -75,6 +93,14 @@ void MemoryReserve::EnsureHeadroom() {
     munmap(block, kReserveBlockBytes);
   } else {
     ReleaseReserveBlock();
+  }
+}
+
+void MemoryReserve::RetryAllocation(absl::FunctionRef<bool()> try_allocate) {
+  while (!try_allocate()) {
+    const bool may_have_memory =
+        is_reserve_enabled && (ReleaseReserveBlock() || WaitForFreeMemory());
+    CLEAT_CHECK(may_have_memory);
   }
 }
 

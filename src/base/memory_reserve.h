@@ -1,12 +1,15 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "base/status.h"
 
 namespace cleat {
 
 // Untouched mappings, which are released when `operator new` fails within a Scope. A failed
 // allocation cannot be unwound in most steps of a request, so requests in progress finish on the
-// reserve, and new ones are refused. Thread-safe, and lock-free for the sake of `fork`.
+// reserve, and new ones are refused. Once it is used up, the allocation waits for the application
+// to free memory, for a limited time. Thread-safe, and lock-free for the sake of `fork`.
 class MemoryReserve {
  public:
   // Decides whether the calling thread may use the reserve.
@@ -26,6 +29,9 @@ class MemoryReserve {
   static Status Refill();
   // Releases a part if memory is exhausted. Call before code that uses `malloc`, such as OpenSSL.
   static void EnsureHeadroom();
+  // Repeats `try_allocate`, which uses `malloc`, as `operator new` would. Aborts if it keeps
+  // failing.
+  static void RetryAllocation(absl::FunctionRef<bool()> try_allocate);
 };
 
 }  // namespace cleat

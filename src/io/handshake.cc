@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 
+#include "base/memory_reserve.h"
 #include "io/identity_uri.h"
 
 namespace cleat {
@@ -77,12 +78,20 @@ Task<Status> ReceiveRecord(AsyncSocket& socket, SSL& ssl) {
   const size_t body_bytes = TlsStream::GetRecordBytes(record) - record.size();
   CLEAT_CO_ASSIGN_OR_RETURN(const std::string body, co_await socket.ReceiveExactly(body_bytes));
   record += body;
-  CLEAT_CHECK(BIO_write(SSL_get_rbio(&ssl), record.data(), static_cast<int>(record.size())) > 0);
+  MemoryReserve::RetryAllocation([&] {
+    return BIO_write(SSL_get_rbio(&ssl), record.data(), static_cast<int>(record.size())) > 0;
+  });
   co_return Status();
 }
 
+BIO* CreateMemoryBio() {
+  BIO* bio = nullptr;
+  MemoryReserve::RetryAllocation([&] { return (bio = BIO_new(BIO_s_mem())) != nullptr; });
+  return bio;
+}
+
 Task<Status> ExchangeTlsMessages(AsyncSocket& socket, SSL& ssl) {
-  SSL_set_bio(&ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_set_bio(&ssl, CreateMemoryBio(), CreateMemoryBio());
   while (true) {
     ERR_clear_error();
     const int result = SSL_do_handshake(&ssl);

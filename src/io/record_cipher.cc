@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/fork_guard.h"
+#include "base/memory_reserve.h"
 
 namespace cleat {
 namespace {
@@ -39,15 +40,19 @@ std::array<uint8_t, kSize> ExpandLabel(const TrafficSecret& secret, const std::s
   std::array<uint8_t, kSize> output = {};
   size_t size = kSize;
   const ForkGuard fork_guard;
-  EVP_PKEY_CTX* context = EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr);
-  CLEAT_CHECK(EVP_PKEY_derive_init(context) == 1 &&
-              EVP_PKEY_CTX_set_hkdf_mode(context, EVP_KDF_HKDF_MODE_EXPAND_ONLY) == 1 &&
-              EVP_PKEY_CTX_set_hkdf_md(context, EVP_sha256()) == 1 &&
-              EVP_PKEY_CTX_set1_hkdf_key(context, secret.data(), std::ssize(secret)) == 1 &&
-              EVP_PKEY_CTX_add1_hkdf_info(context, reinterpret_cast<const uint8_t*>(info.data()),
-                                          std::ssize(info)) == 1 &&
-              EVP_PKEY_derive(context, output.data(), &size) == 1);
-  EVP_PKEY_CTX_free(context);
+  MemoryReserve::RetryAllocation([&] {
+    EVP_PKEY_CTX* context = EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr);
+    const bool is_derived =
+        context != nullptr && EVP_PKEY_derive_init(context) == 1 &&
+        EVP_PKEY_CTX_set_hkdf_mode(context, EVP_KDF_HKDF_MODE_EXPAND_ONLY) == 1 &&
+        EVP_PKEY_CTX_set_hkdf_md(context, EVP_sha256()) == 1 &&
+        EVP_PKEY_CTX_set1_hkdf_key(context, secret.data(), static_cast<int>(secret.size())) == 1 &&
+        EVP_PKEY_CTX_add1_hkdf_info(context, reinterpret_cast<const uint8_t*>(info.data()),
+                                    static_cast<int>(info.size())) == 1 &&
+        EVP_PKEY_derive(context, output.data(), &size) == 1;
+    EVP_PKEY_CTX_free(context);
+    return is_derived;
+  });
   return output;
 }
 

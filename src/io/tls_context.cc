@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "base/fork_guard.h"
+#include "base/memory_reserve.h"
 #include "io/authority_trust.h"
 
 namespace cleat {
@@ -97,8 +98,11 @@ OpenSslPtr<SSL> TlsContext::CreateSsl(TrafficSecrets& secrets) {
   if (std::exchange(reload_error_, status.message()) != status.message() && !status.ok()) {
     LogWarning(fmt::format("keeping the previous TLS credentials: {}", status));
   }
-  OpenSslPtr<SSL> ssl(SSL_new(context_.get()));
-  CLEAT_CHECK(ssl != nullptr && SSL_set_app_data(ssl.get(), &secrets) == 1);
+  OpenSslPtr<SSL> ssl;
+  MemoryReserve::RetryAllocation([&] {
+    ssl.reset(SSL_new(context_.get()));
+    return ssl != nullptr && SSL_set_app_data(ssl.get(), &secrets) == 1;
+  });
   return ssl;
 }
 

@@ -2,7 +2,7 @@
 set(programs kill_during_page_fault kill_ring_submitter
              exit_with_open_volume fork_beside_connect fork_beside_many_connects kill_during_write
              poll_file_size read_after_append read_after_truncation submit_pages_under_memory_limit
-             close_at_exit submit_under_memory_limit time_out_under_memory_limit)
+             close_at_exit compete_for_memory submit_under_memory_limit time_out_under_memory_limit)
 foreach(program ${programs})
   add_executable(${program} programs/${program}.c)
   target_compile_definitions(${program} PRIVATE _GNU_SOURCE)
@@ -18,6 +18,7 @@ target_link_libraries(kill_ring_submitter PRIVATE PkgConfig::uring)
 target_link_libraries(read_after_append PRIVATE PkgConfig::uring)
 target_link_libraries(submit_pages_under_memory_limit PRIVATE cleat_shared)
 target_link_libraries(submit_under_memory_limit PRIVATE cleat_shared)
+target_link_libraries(compete_for_memory PRIVATE cleat_shared)
 target_link_libraries(time_out_under_memory_limit PRIVATE cleat_shared)
 
 add_custom_target(reproduction_programs DEPENDS ${programs})

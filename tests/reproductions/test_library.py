@@ -341,6 +341,24 @@ def test_timed_out_writes_exhaust_memory_reserve():
     )
 
 
+@pytest.mark.parametrize("variant", ["brief", "lasting"])
+def test_exhausted_reserve_aborts_application(variant):
+    """K76: a program opens a volume while no memory is left, even in the reserve, for 2 or 25 s.
+    Control: for an instant."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    exhaustion_s = 0 if IS_CONTROL else 2 if variant == "brief" else 25
+    result = run_program(
+        "timeout", 80, get_program("compete_for_memory"), exhaustion_s, check=False
+    )
+    assert result.returncode != 2, "the program's set-up failed"
+    check_outcome(
+        result.returncode == 0,
+        f"expected exit status 0, got {result.returncode}: {result.stderr[-150:]}",
+    )
+
+
 def test_close_at_exit_completes_no_request():
     """K110: an exit handler that follows OpenSSL's cleanup closes a volume, and polls for its
     outstanding read. Control: the library is preloaded."""
