@@ -69,8 +69,13 @@ Task<Result<EstablishedSocket>> Connector::EstablishWithVersion(const Endpoint& 
     status = fd.status();
     if (!status.ok()) continue;
     AsyncSocket socket(*loop_, *std::move(fd));
-    status =
-        co_await CancelAfterTimeout(*loop_, socket.Connect(address), connect_timeout, "connect");
+    const Task<Status> connection = socket.Connect(address);
+    if (co_await WaitWithTimeout(*loop_, connection, connect_timeout)) {
+      status = co_await connection;
+    } else {
+      // This code makes the caller double `connect_timeout`.
+      status = {StatusCode::kTimeout, "connect timed out after {} ms", connect_timeout / 1ms};
+    }
     if (!status.ok()) continue;
     co_return co_await RunClientHandshake(socket, tls_, endpoint, expected_role, limits_.is_server,
                                           version);

@@ -1,3 +1,4 @@
+#include "io/socket.h"
 #include "unit/io/test_node.h"
 
 namespace cleat {
@@ -52,6 +53,22 @@ TEST_P(NetworkTest, ThreadIndexSelectsTheLoop) {
   EXPECT_EQ(server_.WaitForMessage().message.header.view(), "first");
   EXPECT_EQ(second_server.WaitForMessage().message.header.view(), "second");
   EXPECT_THAT(client_.WaitForDisconnect(), HasError(StatusCode::kUnavailable, "thread index 2"));
+}
+
+TEST_P(NetworkTest, ConnectTimeoutDoubles) {
+  // The kernel drops a SYN while the accept queue is full.
+  SocketAddress address = ResolveAddress("127.0.0.1:0", NameLookup::kNumericOnly)->front();
+  const UniqueFd listener = *CreateTcpSocket(address);
+  ASSERT_EQ(bind(listener.get(), address.get(), address.length), 0);
+  ASSERT_EQ(listen(listener.get(), 0), 0);
+  ASSERT_EQ(getsockname(listener.get(), address.get(), &address.length), 0);
+  const UniqueFd queued(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(connect(queued.get(), address.get(), address.length), 0);
+  Channel& channel = client_.Connect({FormatAddress(address)});
+  for (const char* message : {"timed out after 500 ms", "timed out after 1000 ms"}) {
+    client_.Send(channel, MakeMessage("lost"));
+    EXPECT_THAT(client_.WaitForDisconnect(), HasError(StatusCode::kUnavailable, message));
+  }
 }
 
 TEST_P(NetworkTest, OutboundChannelReconnectsAfterServerRestart) {
