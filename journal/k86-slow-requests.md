@@ -26,8 +26,7 @@ probes waited behind fetched records on the repair lane, and the primary conclud
 **Rejected.** Longer timeouts only move the limit, and delay a real failover. Bytes that the kernel has taken are no proof of progress: the host
 of a hung server takes them too.
 
-**Still open (K29).** Ten writers of 32 MiB on one link of 50 Mbit/s complete, but cause 3 to 13 handovers. The link's queue drops packets, and TCP ended 27
-connections in one run. The likely cause is that a connection which is starved for 2 s looks like a partition.
+A link that starves single connections is in [K29](k29-starved-bulk-connection.md).
 
 **Cost.** A server keeps a table entry for each open call. Bulk reads use one more connection. A lost message is repeated a round trip later.
 A write that a responsive primary never commits is reported after 8 s (24 s for 32 MiB) instead of 2 s. After a long partition, a connection attempt can take 0.5 s longer.

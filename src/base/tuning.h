@@ -163,6 +163,9 @@ inline constexpr Duration kCallProbeTimeout = 30s;
 inline constexpr uint64_t kMinCallProgressBytes = 16 * kKiB;
 // The first timeout for a write that a responsive primary has received.
 inline constexpr Duration kHeldWriteTimeout = 8s;
+// A saturated link can starve one connection for seconds. A client's bulk transfer may pause for
+// this long, while its server answers on another connection.
+inline constexpr Duration kBulkStallTimeout = 8s;
 // A client of an earlier release accepts responses to this many of a request's latest copies.
 inline constexpr size_t kMaxOpenAttempts = 3;
 inline constexpr Duration kRoutePollTimeout = 15s;

@@ -172,8 +172,13 @@ std::optional<Duration> PrimaryCaller::GetStall(Instant now) const {
 
 Duration PrimaryCaller::GetOldestCallDelay(Instant now) const {
   if (calls_.empty() || !server_) return {};
-  return now - std::max(oldest_call_since_, progress_time_) -
-         GetTransferAllowance(calls_.begin()->second->shape.payload_bytes);
+  const RequestShape shape = calls_.begin()->second->shape;
+  Instant since = std::max(oldest_call_since_, progress_time_);
+  if (shape.IsBulk()) {
+    since =
+        std::clamp(server_contact_time_, since, since + kBulkStallTimeout - kUnusableServerTimeout);
+  }
+  return now - since - GetTransferAllowance(shape.payload_bytes);
 }
 
 std::string PrimaryCaller::DescribeState() const {
@@ -306,6 +311,11 @@ void PrimaryCaller::MonitorOverdueCalls(Instant now) {
 void PrimaryCaller::RecordProgress(const PendingCall& oldest, Instant now) {
   if (ignores_progress_ || !oldest.attempt.IsRunning()) return;
   progress_time_ = std::max(progress_time_, GetMonitor(oldest).GetProgressTime());
+  if (oldest.shape.IsBulk() && now - std::max(oldest_call_since_, progress_time_) >= kResendDelay) {
+    CallMonitor& foreground = server_->GetMonitor(Lane::kForeground, oldest.shape.is_read);
+    foreground.Poll(now);
+    server_contact_time_ = foreground.GetProgressTime();
+  }
   // A primary detects a stalled read, but not one stalled record among others that commit.
   if (!oldest.shape.is_read && oldest.held_time &&
       now - std::max(*oldest.held_time, oldest_call_since_) >=

@@ -108,6 +108,8 @@ class PrimaryCaller {
   // kUnusableServerTimeout, or a path on which each attempt advances and then fails would be kept.
   Instant progress_time_ = Instant::min();
   bool ignores_progress_ = false;
+  // When the foreground lane last advanced while the oldest call was a bulk one in transit.
+  Instant server_contact_time_ = Instant::min();
   Duration held_write_timeout_ = kHeldWriteTimeout;  // Doubles until there is an answer.
   uint64_t next_call_index_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;

@@ -100,6 +100,11 @@ Result<UniqueFd> CreateTcpSocket(const SocketAddress& address) {
   return fd;
 }
 
+void SetSendTimeout(int fd, Duration timeout) {
+  const auto timeout_ms = static_cast<unsigned>(timeout / 1ms);
+  setsockopt(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
+}
+
 TransferCounters ReadTransferCounters(int fd) {
   tcp_info info{};
   socklen_t size = sizeof(info);

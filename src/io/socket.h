@@ -33,6 +33,8 @@ std::string FormatAddress(const SocketAddress& address);
 // Returns a non-blocking socket with the options of every Cleat connection. Accepted sockets
 // inherit them from the listening one.
 Result<UniqueFd> CreateTcpSocket(const SocketAddress& address);
+// Sets TCP_USER_TIMEOUT. After an error, the previous value stays.
+void SetSendTimeout(int fd, Duration timeout);
 // Returns zeros on an error.
 TransferCounters ReadTransferCounters(int fd);
 
