@@ -25,6 +25,8 @@ class ReadService {
   // The caller has checked the lease.
   void Read(ByteRange range, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
+  // Reads the local replica without a confirmation. Fails with kCorruptData or kUnavailable.
+  Task<Result<Buffer>> ReadWithRepair(ByteRange range, WorkClass work_class);
 
   ReadConfirmer& GetConfirmer() { return confirmer_; }
   // The error of a local read that another replica may be able to serve.
@@ -43,7 +45,6 @@ class ReadService {
   ByteBudget::Reservation ReserveMemory(uint64_t payload_bytes, ClientReply& reply);
   Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
   Task<> ServeLeadingRun(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
-  Task<Result<Buffer>> ReadWithRepair(ByteRange range, WorkClass work_class);
 
   Replica& replica_;
   ShardContext& context_;

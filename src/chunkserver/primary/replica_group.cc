@@ -61,6 +61,17 @@ bool ReplicaGroup::HasResponsiveVoter(Instant now) const {
                              [&](const Link& voter) { return voter->IsResponsive(now); });
 }
 
+bool ReplicaGroup::HasAvailableVoter(Instant now) const {
+  return std::ranges::any_of(GetVoters(),
+                             [&](const Link& voter) { return voter->IsAvailable(now); });
+}
+
+bool ReplicaGroup::AreAllVotersAvailable(Instant now) const {
+  return CountSupportingVoters(now) == GetVoters().size() &&
+         std::ranges::all_of(GetVoters(),
+                             [&](const Link& voter) { return voter->IsAvailable(now); });
+}
+
 bool ReplicaGroup::HasSpace(Instant now) const {
   size_t low_count = replica_.GetContext().store.IsLowOnSpace() ? 1 : 0;
   size_t absent_count = 0;

@@ -31,6 +31,9 @@ class ReplicaGroup {
   bool IsSupported(Instant now) const { return CountSupportingVoters(now) > 0; }
   size_t CountSupportingVoters(Instant now) const;
   bool HasResponsiveVoter(Instant now) const;
+  // See FollowerLink::IsAvailable. The second also requires their support.
+  bool HasAvailableVoter(Instant now) const;
+  bool AreAllVotersAvailable(Instant now) const;
   // Whether a quorum, counting this replica, has disk space for more writes.
   bool HasSpace(Instant now) const;
   // Fails with kTooLarge if a voter has reported a log that is too small for `payload_bytes`. Such

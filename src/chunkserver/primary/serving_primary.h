@@ -4,6 +4,7 @@
 
 #include "chunkserver/primary/client_reply.h"
 #include "chunkserver/primary/commit_timer.h"
+#include "chunkserver/primary/partial_block_checker.h"
 #include "chunkserver/primary/read_service.h"
 #include "chunkserver/scrub/verifier.h"
 #include "replication/primary_health.h"
@@ -82,6 +83,7 @@ class ServingPrimary final : private Sequencer::Host {
   Instant next_expiry_time_;
   Task<> scrubs_;
   ReadService reads_;
+  PartialBlockChecker partial_blocks_;
   TaskGroup tasks_;
 };
 

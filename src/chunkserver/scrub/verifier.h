@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
 
 #include "base/tuning.h"
@@ -38,9 +37,6 @@ class Verifier {
   // Repairs the first damaged blocks of the local replica in `range`. Fails with kCorruptData if no
   // replica has a good copy, and with kNotFound if only one that is not in sync may have.
   Task<Status> RepairLocal(ByteRange range);
-  // A checkpoint cannot apply a change to part of a damaged block (V3). While a missing member may
-  // have the rest, such a change fails with kUnavailable, or with kCorruptData if that one is lost.
-  Status CheckPartialBlocks(ByteRange range);
   // Repairs the damage that the replicas know of, in the background, until none is left (V2).
   void ScheduleRepairs();
   // Checkpoints the local replica in the background, once its damaged records have been fetched.
@@ -75,7 +71,6 @@ class Verifier {
   Task<bool> RepairRecords(std::vector<ByteRange> ranges);
   Task<Status> ReplaceRecord(RecordHeader header, ReplicaGroup::Link voter);
   Task<> RepairRecordsAndCheckpoint();
-  Task<Status> RepairBlockForWrite(uint64_t offset);
   Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
   Task<Status> RepairKnownDamage(size_t index);
   // Examines the beginning of `range` and removes it from `range`, and repairs its damaged blocks.
@@ -112,11 +107,6 @@ class Verifier {
   std::optional<uint64_t> exhausted_discovery_count_;
   Task<> repairs_;
   Task<> damage_checkpoint_;
-  struct BlockRepair {
-    Task<Status> task;
-    Instant request_time;  // When a write last needed it.
-  };
-  std::map<uint64_t, BlockRepair> block_repairs_;  // Of CheckPartialBlocks, by offset.
 };
 
 template <typename Request, typename Body>

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 #include <tuple>
 
 #include "base/test_hooks.h"
@@ -26,48 +25,6 @@ Task<Status> Verifier::RepairLocal(ByteRange range) {
     if (was_damaged) break;
   }
   co_return Status();
-}
-
-Status Verifier::CheckPartialBlocks(ByteRange range) {
-  if (!replica_.HasDamagedImage() && block_repairs_.empty()) return {};
-  const Instant now = replica_.GetContext().Now();
-  const auto is_covered = [range](uint64_t offset) {
-    return range.Intersect({offset, kBlockBytes}).length == kBlockBytes;
-  };
-  std::erase_if(block_repairs_, [&](const auto& entry) {
-    return is_covered(entry.first) ||
-           (entry.second.task.IsDone() && now - entry.second.request_time >= kIdlePeriod);
-  });
-  if (range.empty() || (IsAvailable(1) && IsAvailable(2))) return {};
-  std::set<uint64_t> offsets = {AlignDown(range.offset, kBlockBytes),
-                                AlignDown(range.end() - 1, kBlockBytes)};
-  std::erase_if(offsets, [&](uint64_t offset) {
-    return is_covered(offset) || !replica_.GetState().damage.Contains({offset, kBlockBytes});
-  });
-  Status status;
-  for (const uint64_t offset : offsets) {
-    const auto [entry, is_new] = block_repairs_.try_emplace(offset);
-    if (is_new) entry->second.task = RepairBlockForWrite(offset);
-    entry->second.request_time = now;
-    if (entry->second.task.IsDone()) continue;
-    status = {StatusCode::kUnavailable, "the block at offset {} is being repaired", offset};
-  }
-  CLEAT_RETURN_IF_ERROR(status);
-  for (const uint64_t offset : offsets) {
-    CLEAT_RETURN_IF_ERROR(block_repairs_.extract(offset).mapped().task.TakeResult());
-  }
-  return {};
-}
-
-Task<Status> Verifier::RepairBlockForWrite(uint64_t offset) {
-  CLEAT_COVER("partial_write_awaited_repair");
-  co_await replica_.GetContext().runtime.executor.Yield();  // The caller is the sequencer.
-  const Status status = co_await RepairLocal({offset, kBlockBytes});
-  if (status.ok()) co_return status;
-  co_return Status(
-      status.code() == StatusCode::kCorruptData ? status.code() : StatusCode::kUnavailable,
-      "{}; while a member is missing, a write must cover that whole block of {} bytes", status,
-      kBlockBytes);
 }
 
 void Verifier::HandleDamagedVoter(size_t voter_index) {
