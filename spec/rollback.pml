@@ -33,27 +33,47 @@ hidden byte committed_record_is_kept, merged_epoch;
 #define IS_FOLLOWING (SELF.started_epoch == EPOCH)
 #define LAST_RECORD (has_written[EPOCH] -> EPOCH : merged_record[EPOCH])
 
+inline add_replies(replies) {
+  merged_epoch = 0;
+  for (j : 0 .. 2) {
+    if
+    :: CONTAINS(replies, j) ->
+       replicas[j].sealed_epoch = current_epoch;
+       if
+       :: replicas[j].started_epoch > merged_epoch ->
+          merged_epoch = replicas[j].started_epoch;
+          merged_record[current_epoch] = replicas[j].record
+       :: replicas[j].started_epoch == merged_epoch && replicas[j].record != 0 ->
+          merged_record[current_epoch] = replicas[j].record
+       :: else
+       fi
+    :: else
+    fi
+  }
+  is_merged[current_epoch] = true
+}
+
 inline merge_logs(replies) {
   d_step {
     !is_merged[current_epoch] &&
     (IS_QUORUM(replies & ~unconfirmed) || replies == ALL_REPLICAS || MUTATED(COPY_VOTES)) ->
-    merged_epoch = 0;
-    for (j : 0 .. 2) {
-      if
-      :: CONTAINS(replies, j) ->
-         replicas[j].sealed_epoch = current_epoch;
-         if
-         :: replicas[j].started_epoch > merged_epoch ->
-            merged_epoch = replicas[j].started_epoch;
-            merged_record[current_epoch] = replicas[j].record
-         :: replicas[j].started_epoch == merged_epoch && replicas[j].record != 0 ->
-            merged_record[current_epoch] = replicas[j].record
-         :: else
-         fi
-      :: else
-      fi
-    }
-    is_merged[current_epoch] = true
+    add_replies(replies)
+  }
+}
+
+/* V2. All three reply, and of the damaged replica `self` only a record of the merged epoch counts. */
+inline merge_beside_damage() {
+  d_step {
+    !is_merged[current_epoch] ->
+    SELF.sealed_epoch = current_epoch;
+    mask = ALL_REPLICAS & ~BIT(self);
+    add_replies(mask);
+    if
+    :: SELF.record > merged_epoch && !MUTATED(DAMAGED_EPOCH_IGNORED) -> add_replies(ALL_REPLICAS)
+    :: SELF.record == merged_epoch && !MUTATED(DAMAGED_LOG_IGNORED) ->
+       merged_record[current_epoch] = SELF.record
+    :: else
+    fi
   }
 }
 
@@ -71,6 +91,7 @@ inline take_step() {
   if
   :: d_step { self == 0 && current_epoch < EPOCH_COUNT -> current_epoch++ }
   :: merge_logs(3) :: merge_logs(5) :: merge_logs(6) :: merge_logs(ALL_REPLICAS)
+  :: merge_beside_damage()
   :: start_epoch(2) :: start_epoch(3)
   :: d_step {
        IS_FOLLOWING && IS_QUORUM(started[EPOCH]) && merged_record[EPOCH] == 0 ->

@@ -105,12 +105,18 @@ struct ConfirmMessage {
 };
 
 // The trailer is the replica's records, as LogRun values. A floor is reported as the checkpoint
-// (P4). The payload is its LogTrust, which earlier releases omit.
+// (P4). The payload, which earlier releases omit, is SealDetails and then LogRun values: the
+// records whose payload it cannot read, and which it does not know to be committed.
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;
   uint64_t has_damaged_image = 0;  // See Replica::HasDamagedImage.
   Epoch stable_epoch = 0;
+};
+
+struct SealDetails {
+  LogTrust trust = LogTrust::kConfirmed;
+  uint8_t is_partial = 0;
 };
 
 struct BeginCopyRequest {

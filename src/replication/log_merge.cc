@@ -41,6 +41,24 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
   return log;
 }
 
+std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogRuns& dispensable,
+                                           std::span<const LogSummary> others) {
+  constexpr Epoch kGapEpoch = std::numeric_limits<Epoch>::max();
+  const MergedLog log = MergeLogs(others, kGapEpoch);
+  // Two members have held what it has checkpointed. Its last record is no no-op, so two have also
+  // started that record's epoch. The others lack either only after a rollback.
+  const LogRuns checkpointed = ClipRuns(log.records, 1, damaged.checkpoint_seq);
+  if (log.last_seq < damaged.checkpoint_seq ||
+      std::ranges::count(checkpointed, kGapEpoch, &LogRun::epoch) > 0 ||
+      (!damaged.records.empty() && damaged.records.back().epoch > log.merged_epoch)) {
+    return std::nullopt;
+  }
+  LogRuns records = ClipRuns(damaged.records, log.checkpoint_seq + 1, kMaxSeq);
+  std::erase_if(records, [&](const LogRun& run) { return run.epoch != log.merged_epoch; });
+  return LogSummary{.started_epoch = log.merged_epoch,
+                    .records = SubtractRuns(SubtractRuns(records, log.records), dispensable)};
+}
+
 StartPlan PlanStart(const MergedLog& log, const LogSummary& local, Seq image_valid_at) {
   StartPlan plan{.last_seq = std::max({log.last_seq, image_valid_at, local.checkpoint_seq})};
   LogRuns records = log.records;

@@ -40,6 +40,12 @@ struct MergedLog {
 // `replies` are from a quorum of replicas that have sealed `epoch`.
 MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch);
 
+// For a merge that should not depend on the replica with the log `damaged`, although one of the
+// `others` may be rolled back. Returns the reply that stands for that replica: the records that only
+// it has, without the `dispensable` ones. Returns nothing if its whole log is needed.
+std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogRuns& dispensable,
+                                           std::span<const LogSummary> others);
+
 struct StartPlan {
   // Some record is known only as part of a peer's image. The other fields are then incomplete.
   bool needs_copy = false;

@@ -61,11 +61,14 @@ Packet<Empty> EncodeRecords(const std::vector<Record>& records) {
 
 Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> request) {
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(request.body.epoch));
+  const LogRuns dispensable = co_await replica.ListDispensableRecords();
   LogSummary log = replica.SummarizeLog();
+  std::string payload(ViewBytes(SealDetails{replica.GetLogTrust(), replica.GetState().IsPartial()}));
+  payload += ViewArrayBytes<LogRun>(dispensable);
   if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
   co_return Packet<SealResponse>{
       .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage(), log.stable_epoch},
-      .payload = Buffer::CopyFrom(ViewBytes(replica.GetLogTrust())),
+      .payload = Buffer::CopyFrom(payload),
       .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log.records))};
 }
 

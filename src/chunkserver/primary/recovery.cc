@@ -22,6 +22,8 @@ struct SealReply {
   bool has_damaged_image = false;
   std::shared_ptr<const SupportExpiry> support_expiry;
   LogTrust trust = LogTrust::kConfirmed;
+  bool is_partial = false;
+  LogRuns dispensable_records;  // See Replica::ListDispensableRecords.
 };
 
 struct SealRound {
@@ -38,13 +40,14 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
     const bool is_valid = response.ok() && response->body.checkpoint_seq <= kMaxSeq;
     if (auto runs = is_valid ? DecodeRuns(response->trailer.view()) : std::nullopt) {
       std::string_view payload = response->payload.view();
+      const SealDetails details = ConsumeStruct<SealDetails>(payload).value_or(SealDetails());
       round.replies.push_back({lanes,
                                address.replica_id,
                                {response->body.started_epoch, response->body.checkpoint_seq,
                                 *std::move(runs), response->body.stable_epoch},
                                response->body.has_damaged_image != 0,
                                member.support_expiry,
-                               ConsumeStruct<LogTrust>(payload).value_or(LogTrust::kConfirmed)});
+                               details.trust, details.is_partial != 0, DecodeRuns(payload).value_or(LogRuns())});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -103,23 +106,10 @@ std::optional<ReplicaId> SelectDamagedReplica(Runtime& runtime, const SealRound&
   return index < ids.size() ? std::optional(ids[index]) : std::nullopt;
 }
 
-// After a restore, the third log is the evidence against a rollback of another member. It is given
-// up like that of a damaged store, but only once its damage has stopped a recovery.
+// After a restore, the third log is the evidence against a rollback of another member. Its damaged
+// records are given up only once they have stopped a recovery.
 bool MayExcludeRequiredReplica(const Replica& replica, const Grant& grant) {
   return !grant.is_forced_recovery && replica.GetDamagedRecoveryCount() >= kMaxFailedAttempts;
-}
-
-// Two members have held what `id` has checkpointed, so the others lack it only after a rollback.
-bool DoOthersHoldCheckpoint(const SealRound& round, ReplicaId id) {
-  std::vector<LogSummary> others;
-  for (const SealReply& reply : round.replies) {
-    if (reply.replica_id != id) others.push_back(reply.log);
-  }
-  constexpr Epoch kGapEpoch = std::numeric_limits<Epoch>::max();
-  const MergedLog log = MergeLogs(others, kGapEpoch);
-  const Seq seq = std::ranges::find(round.replies, id, &SealReply::replica_id)->log.checkpoint_seq;
-  return log.last_seq >= seq &&
-         std::ranges::count(ClipRuns(log.records, 1, seq), kGapEpoch, &LogRun::epoch) == 0;
 }
 
 // Any two replies are a quorum, if they include the required ones. A merge that includes a replica
@@ -133,16 +123,25 @@ Task<> ExcludeDamagedReplica(const Replica& replica, const Grant& grant, SealRou
     const Task<> change = round.changed.Wait();
     co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
   }
-  const auto allows_exclusion = [id](const SealReply& reply) {
-    return reply.replica_id == id || reply.trust != LogTrust::kCopied;  // M5
-  };
-  if (round.replies.size() < kReplicaCount ||
-      !(grant.is_forced_recovery || std::ranges::all_of(round.replies, allows_exclusion))) {
-    co_return;
+  if (round.replies.size() < kReplicaCount) co_return;
+  std::vector<LogSummary> others;
+  LogTrust trust = LogTrust::kConfirmed;
+  for (const SealReply& reply : round.replies) {
+    if (reply.replica_id == id) continue;
+    others.push_back(reply.log);
+    if (!grant.is_forced_recovery) trust = std::max(trust, reply.trust);
   }
-  if (is_required && !DoOthersHoldCheckpoint(round, id)) co_return;
+  if (trust == LogTrust::kCopied) co_return;  // M5
+  const auto damaged = std::ranges::find(round.replies, id, &SealReply::replica_id);
+  if (is_required || trust != LogTrust::kConfirmed) {
+    std::optional<LogSummary> reduced =
+        ReduceDamagedLog(damaged->log, damaged->dispensable_records, others);
+    if (!reduced) co_return;
+    damaged->log = *std::move(reduced);
+    if (!damaged->log.records.empty()) co_return;
+  }
   CLEAT_COVER("merge_excluded_damaged_replica");
-  round.replies.erase(std::ranges::find(round.replies, id, &SealReply::replica_id));
+  round.replies.erase(damaged);
 }
 
 Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant,
@@ -150,12 +149,13 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   // First, so that this process cannot be the primary of a lower epoch after a restart.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
   sync.RecordStep();
+  const LogRuns dispensable_records = co_await replica.ListDispensableRecords();
   SealRound round;
   TaskGroup calls;
   for (const Member& member : grant.members) {
     if (member.replica_id == replica.GetId()) {
       round.replies.push_back({nullptr, member.replica_id, replica.SummarizeLog(),
-                               replica.HasDamagedImage(), nullptr, replica.GetLogTrust()});
+                               replica.HasDamagedImage(), nullptr, replica.GetLogTrust(), replica.GetState().IsPartial(), dispensable_records});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
                            member, round));

@@ -77,6 +77,28 @@ LogSummary Replica::SummarizeLog() const {
   return {state.started_epoch, state.floor.seq, stored_->ListRecords(), state.floor.epoch};
 }
 
+Task<LogRuns> Replica::ListDispensableRecords() const {
+  LogRuns runs;
+  if (!HasDamagedImage()) co_return runs;
+  const Seq stable_seq = std::max(GetStableSeq(), GetCompletePrefix().seq);
+  std::vector<RecordHeader> headers;
+  std::pair<WriterEpoch, RequestId> completed_below;
+  for (const LogRun& run : ClipRuns(stored_->ListRecords(), stable_seq + 1, kMaxSeq)) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      const RecordHeader header = *stored_->FindHeader(run.epoch, seq);
+      completed_below = std::max(completed_below, {header.writer_epoch, header.completed_below});
+      const auto overlaps = [&](ByteRange range) { return range.Overlaps(header.range); };
+      if (std::ranges::any_of(GetState().damage.GetRanges(), overlaps)) headers.push_back(header);
+    }
+  }
+  for (const RecordHeader& header : headers) {
+    if (std::pair(header.writer_epoch, header.request_id) < completed_below) continue;
+    const Result<Record> record = co_await stored_->ReadRecord(header.epoch, header.seq);
+    if (!record.ok()) AppendRun(runs, {header.seq, header.seq, header.epoch});
+  }
+  co_return runs;
+}
+
 void Replica::SetCheckpointLimits(CheckpointLimits limits) {
   stored_->SetRetainedSeq(limits.retained_seq);
   RaiseStableSeq(limits.stable_seq);
