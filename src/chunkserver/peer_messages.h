@@ -81,6 +81,7 @@ struct StatusMessage {
   bool SupportsFloors() const { return can_vote == kVoterWithFloors; }
   // Release 0.1.0 uses that byte for another purpose.
   bool HasDamagedBlocks() const { return SupportsFloors() && has_damaged_blocks != 0; }
+  bool IsBlockedByDamage() const { return SupportsFloors() && is_blocked_by_damage != 0; }
 
   ReplicaAddress address;
   Epoch sealed_epoch = 0;
@@ -95,7 +96,8 @@ struct StatusMessage {
   uint8_t is_partial : 7 = 0;  // Release 0.1.0 takes it for `is_copying`.
   uint8_t can_vote = 0;        // See ChunkAssignment::can_vote.
   uint8_t is_low_on_space = 0;
-  uint8_t has_damaged_blocks = 0;  // kListDamage would return some.
+  uint8_t has_damaged_blocks : 1 = 0;  // kListDamage would return some.
+  uint8_t is_blocked_by_damage : 7 = 0;  // See ImageCopier::IsBlockedByDamage.
 };
 
 // D2. It is returned unchanged if the recipient has sealed exactly `address.epoch`.
@@ -140,7 +142,7 @@ struct ReadImageRequest {
   uint32_t max_read_bytes = 0;
 };
 
-// The payload is ImageBlocks::encoded.
+// The payload is ImageBlocks::encoded. If it has damaged blocks, the trailer is their DamageScope.
 struct ImageHeader {
   ByteRange range;
   Seq checkpoint_seq = 0;

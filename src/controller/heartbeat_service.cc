@@ -233,7 +233,9 @@ void AddLostMembers(ClusterState& state, const proto::NodeStats& stats,
     if (chunk == nullptr || !chunk->IsStored()) continue;
     for (uint8_t index = 0; index < kReplicaCount; ++index) {
       if (!IsMemberLost(*chunk, index)) continue;
-      response.add_lost_replica_ids(chunk->record.replicas[index].id.value);
+      const uint64_t id = chunk->record.replicas[index].id.value;
+      response.add_lost_replica_ids(id);
+      if (MayMemberReturn(*chunk, index)) response.add_detached_replica_ids(id);
     }
   }
 }

@@ -92,6 +92,7 @@ class LocalReplica final : public StoredReplica,
                                       uint64_t max_read_bytes, DamagePolicy policy) override;
   Task<Status> BeginCopy(Checkpoint target) override;
   Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) override;
+  Task<Status> WriteIntactBlocks(std::vector<ImageBlocks> batch) override;
   Task<Status> WriteHoles(ImageBlocks blocks) override;
   Task<Status> FinishCopy() override;
   Task<Status> AbortCopy() override;
@@ -108,6 +109,7 @@ class LocalReplica final : public StoredReplica,
 
  private:
   using ImageLock = std::shared_ptr<void>;
+  enum class ImportFilter : uint8_t { kAll, kIntact, kHoles };
 
   // Hands `task` to the store, so that it continues if the caller drops the returned Task and ends
   // with the store.
@@ -149,11 +151,12 @@ class LocalReplica final : public StoredReplica,
   Task<Status> SaveDamage();
   Task<Status> LogReplacement(Record record);
   // Gives a damaged run its data if the image or the log has the contents that the source expects.
-  // Fails if they have data that the source cannot show to be outdated.
-  Task<Status> RestoreDamagedRuns(std::vector<ImportedRun>& runs);
+  // Fails with kAlreadyExists if another one would replace a block outside `scope`. Without a
+  // `scope`, the other ones are removed.
+  Task<Status> RestoreDamagedRuns(std::vector<ImportedRun>& runs, std::optional<DamageScope> scope);
   Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);
-  // Fails with kUnavailable unless each block of `range` is a hole or damaged.
-  Task<Status> CheckHasNoIntactData(ByteRange range, const ExtentMap& records);
+  // Fails with kAlreadyExists unless each block of `range` is damaged, or a hole within `scope`.
+  Task<Status> CheckHasNoIntactData(ByteRange range, const ExtentMap& records, DamageScope scope);
   // Sets ReplicaState::is_damaged. The files and records stay as they are until the deletion.
   void Retire(const Status& cause);
 
@@ -191,7 +194,7 @@ class LocalReplica final : public StoredReplica,
                       std::span<const ByteRange> written);
   Task<Status> InstallCheckpoint(Checkpoint checkpoint, bool is_requested);
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
-  Task<Status> ImportImage(std::vector<ImageBlocks> batch, bool omits_data);
+  Task<Status> ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter);
   Task<Status> InstallCopyTarget();
 
   ReplicaContext& context_;

@@ -47,7 +47,7 @@ Task<Status> LocalReplica::SaveDamage() {
   co_return status;
 }
 
-Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs) {
+Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs, std::optional<DamageScope> scope) {
   if (std::ranges::none_of(runs, &ImportedRun::is_damaged)) co_return Status();
   const OperationBarrier::Token token = reads_.BeginOperation();
   ExtentMap records;
@@ -56,20 +56,28 @@ Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs) {
   });
   TaskWindow reads;
   for (ImportedRun& run : runs) {
-    if (!run.is_damaged) continue;
-    reads.Add(run.expected_checksum ? RestoreDamagedRun(run, records)
-                                    : CheckHasNoIntactData(run.range, records));
+    if (!run.expected_checksum) continue;
+    reads.Add(RestoreDamagedRun(run, records));
+    co_await reads.WaitUntilBelow(kItemsPerSlice);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
+  if (!scope) std::erase_if(runs, [](const ImportedRun& run) { return run.is_damaged; });
+  for (const ImportedRun& run : runs) {
+    const bool is_outdated = run.expected_checksum && run.expected_checksum->is_verified != 0;
+    if (!run.is_damaged || (is_outdated && scope != DamageScope::kNone)) continue;
+    reads.Add(CheckHasNoIntactData(run.range, records, *scope));
     co_await reads.WaitUntilBelow(kItemsPerSlice);
   }
   co_return co_await reads.Drain();
 }
 
-Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap& records) {
+Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap& records,
+                                                DamageScope scope) {
   const ChunkView view = MakeView(records, {WorkClass::kRepair});
   CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
                             co_await view.ScanRuns(range, std::nullopt, kMaxRequestBytes));
   for (const BlockRun& run : scan.runs) {
-    if (!run.has_data) continue;
+    if (!run.has_data && scope == DamageScope::kOutdatedOrHole) continue;
     const Result<VerifiedBytes> blocks = co_await view.Read(run.range);
     RangeSet damage;
     if (blocks.ok() && !blocks->has_read_error) {
@@ -77,10 +85,10 @@ Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap
     }
     if (damage.Contains(run.range)) continue;
     CLEAT_COVER("store_refused_damage_over_data");
-    const Status refusal(StatusCode::kUnavailable,
-                         "the source of chunk {} is damaged at offset {}, where this replica may "
-                         "have the last good copy",
-                         durable_.chunk, run.range.offset);
+    const Status refusal(StatusCode::kAlreadyExists,
+                         "the source of chunk {} has {} damaged bytes at offset {}, where this "
+                         "replica or a missing one may have the last good copy",
+                         durable_.chunk, range.length, range.offset);
     if (!std::exchange(has_refused_damage_, true)) spdlog::error("{}", refusal);
     co_return refusal;
   }
@@ -113,7 +121,7 @@ Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& 
       co_return Status();
     }
   }
-  if (!is_verified) co_return co_await CheckHasNoIntactData(run.range, records);
+  if (!is_verified) co_return Status();
   co_return failure.ok() || scan_errors_.AddError(context_.images.clock.Now()) ? Status() : failure;
 }
 

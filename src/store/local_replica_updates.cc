@@ -231,18 +231,24 @@ Task<Status> LocalReplica::SetCopyTarget(std::optional<Checkpoint> target) {
 }
 
 Task<Status> LocalReplica::WriteImageBatch(std::vector<ImageBlocks> batch) {
-  return Detach(ImportImage(std::move(batch), /*omits_data=*/false));
+  return Detach(ImportImage(std::move(batch), ImportFilter::kAll));
+}
+
+Task<Status> LocalReplica::WriteIntactBlocks(std::vector<ImageBlocks> batch) {
+  return Detach(ImportImage(std::move(batch), ImportFilter::kIntact));
 }
 
 Task<Status> LocalReplica::WriteHoles(ImageBlocks blocks) {
-  return Detach(ImportImage({std::move(blocks)}, /*omits_data=*/true));
+  return Detach(ImportImage({std::move(blocks)}, ImportFilter::kHoles));
 }
 
-Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, bool omits_data) {
+Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter) {
+  const bool omits_data = filter == ImportFilter::kHoles;
   const ImageLock lock = co_await LockImage();
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   std::vector<ImportedRun> runs;
   Seq valid_at = 0;
+  DamageScope scope = DamageScope::kOutdatedOrHole;
   for (const ImageBlocks& blocks : batch) {
     CLEAT_CHECK(runs.empty() || runs.back().range.end() <= blocks.range.offset);
     CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ImportedRun> decoded,
@@ -254,12 +260,13 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, bool omit
     }
     std::ranges::move(decoded, std::back_inserter(runs));
     valid_at = std::max(valid_at, blocks.valid_at);
+    scope = std::max(scope, blocks.damage_scope);
   }
   if (omits_data) {
     std::erase_if(runs, [](const ImportedRun& run) { return run.has_data; });
     if (runs.empty() || !image_.HasContents()) co_return Status();
   }
-  CLEAT_CO_RETURN_IF_ERROR(co_await RestoreDamagedRuns(runs));
+  CLEAT_CO_RETURN_IF_ERROR(co_await RestoreDamagedRuns(runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
   next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
     ImageUpdate update(image_, reads_, WorkClass::kRepair);
@@ -280,7 +287,7 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, bool omit
     CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, replaced.GetRanges()));
   }
   for (const ImageBlocks& blocks : batch) {
-    if (next_.copy_target && !omits_data && blocks.range.offset <= next_.copy_offset) {
+    if (next_.copy_target && filter == ImportFilter::kAll && blocks.range.offset <= next_.copy_offset) {
       next_.copy_offset = std::max(next_.copy_offset, blocks.range.end());
     }
   }

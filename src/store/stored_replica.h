@@ -48,12 +48,20 @@ struct Checkpoint {
   RequestTable request_table;
 };
 
+// Which of the receiver's blocks a damaged block of the source may replace, beside damaged ones (V3).
+enum class DamageScope : uint8_t {
+  kOutdatedOrHole,
+  kOutdated,  // Those that differ from a verified checksum.
+  kNone,
+};
+
 // Image blocks, with their checksums and last-modified seq values.
 struct ImageBlocks {
   ByteRange range;         // The part of the chunk that was examined.
   Seq checkpoint_seq = 0;  // The blocks reflect every record through this seq,
   Seq valid_at = 0;        // and none after this one.
   Buffer encoded;          // Opaque outside the store. Validated when it is written.
+  DamageScope damage_scope = DamageScope::kOutdatedOrHole;
 };
 
 struct RangeDigest {
@@ -215,11 +223,15 @@ class StoredReplica {
   // over `blocks.range` if that reaches back to it. Otherwise this is a repair, and
   // `blocks.checkpoint_seq` must be at least every own checkpoint, finished or in progress.
   // Fails with kConflict if it is not, and with kUnavailable if it covers only a part of the span
-  // of an unreadable table page.
+  // of an unreadable table page. Fails with kAlreadyExists, and writes nothing, if a damaged block
+  // would replace one outside `blocks.damage_scope`.
   Task<Status> WriteImage(ImageBlocks blocks) { return WriteImageBatch({std::move(blocks)}); }
   // As WriteImage for each element, with the disk round trips of one. The ranges ascend and do not
   // overlap.
   virtual Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) = 0;
+  // As WriteImageBatch, without the damaged blocks that have no good local copy. It advances no
+  // copy.
+  virtual Task<Status> WriteIntactBlocks(std::vector<ImageBlocks> batch) = 0;
   // As WriteImage for the holes of `blocks` alone. It needs no disk space, and advances no copy.
   virtual Task<Status> WriteHoles(ImageBlocks blocks) = 0;
   // Makes the copied blocks durable, and then installs the target as the checkpoint.

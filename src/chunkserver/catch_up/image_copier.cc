@@ -57,6 +57,7 @@ Task<Status> ImageCopier::BeginCopy(SyncSource source) {
   CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage([&](StoredReplica& stored) {
     return stored.BeginCopy({response.body.checkpoint_seq, *std::move(requests)});
   }));
+  is_blocked_by_damage_ = false;
   session_.RecordStep();
   co_return Status();
 }
@@ -76,6 +77,7 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
     return ReadBlocks(source, step_request);
   });
   std::deque<ImagePrefetcher::Step> steps;
+  Status refusal;
   Task<Status> writes = MakeCompletedTask(Status());
   Status read_status;
   while (!prefetcher.IsFinished()) {
@@ -86,12 +88,14 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
     steps.push_back(*std::move(step));
     if (writes.IsDone()) {
       CLEAT_CO_RETURN_IF_ERROR(writes.TakeResult());
-      writes = WriteSteps(steps);
+      writes = WriteSteps(steps, refusal);
     }
     co_await PaceCopy(received_bytes);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await writes);
   CLEAT_CO_RETURN_IF_ERROR(read_status);
+  is_blocked_by_damage_ = !refusal.ok();
+  CLEAT_CO_RETURN_IF_ERROR(refusal);
   if (CLEAT_MUTATION("copy_takes_final_checkpoint") && (co_await BeginCopy(source)).ok()) {
     CLEAT_CO_ASSIGN_OR_RETURN(
         ImagePrefetcher::Step step,
@@ -107,7 +111,7 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
 
 // An image update is seven or more disk round trips in series, whatever its size. It takes all the
 // steps that arrived during the previous one, so its size grows with the disk's latency.
-Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps) {
+Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps, Status& refusal) {
   // The caller may be waiting for the permits of the steps.
   const absl::Cleanup release_steps = [&steps] { steps.clear(); };
   while (!steps.empty()) {
@@ -121,9 +125,16 @@ Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps) {
       permits.push_back(std::move(steps.front().permit));
     }
     if (batch.size() > 1) CLEAT_COVER("copy_steps_batched");
-    const Status status = co_await replica_.ChangeImage(
-        [&](StoredReplica& stored) { return stored.WriteImageBatch(std::move(batch)); });
-    was_write_refused_ = status.code() == StatusCode::kUnavailable;
+    Status status = co_await replica_.ChangeImage(
+        [&](StoredReplica& stored) { return stored.WriteImageBatch(batch); });
+    if (status.code() == StatusCode::kAlreadyExists && !is_blocked_by_damage_) {
+      CLEAT_COVER("copy_skipped_damage");
+      refusal = status;
+      status = co_await replica_.ChangeImage(
+          [&](StoredReplica& stored) { return stored.WriteIntactBlocks(std::move(batch)); });
+    }
+    was_write_refused_ =
+        status.code() == StatusCode::kUnavailable || status.code() == StatusCode::kAlreadyExists;
     CLEAT_CO_RETURN_IF_ERROR(status);
     session_.RecordStep();
   }
@@ -150,6 +161,9 @@ Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
   replica_.GetCopyRounds().AddBytes(response->payload.size());
   CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
                             DecodeImage(response->body, std::move(response->payload)));
+  std::string_view trailer = response->trailer.view();
+  blocks.damage_scope =
+      std::min(ConsumeStruct<DamageScope>(trailer).value_or(DamageScope()), DamageScope::kNone);
   co_return ImagePrefetcher::Step{std::move(blocks), std::move(permit)};
 }
 

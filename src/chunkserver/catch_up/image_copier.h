@@ -14,6 +14,9 @@ class ImageCopier {
   explicit ImageCopier(SyncSession& session) : session_(session), replica_(session.GetReplica()) {}
 
   bool IsCopying() const { return is_copying_; }
+  // Whether the copy has written everything but damaged blocks that the replica refuses (V3). It
+  // then only retries from the first of those.
+  bool IsBlockedByDamage() const { return is_blocked_by_damage_ && replica_.GetState().copy; }
   // Runs one round of copying, or resumes an interrupted one, from the first source that can.
   Task<Status> CopyImage();
   Task<Status> AbortCopy();
@@ -24,8 +27,9 @@ class ImageCopier {
  private:
   Task<Status> BeginCopy(SyncSource source);
   Task<Status> CopyBlocks(SyncSource source);
-  // Writes `steps` in batches until none is left. The caller may add more meanwhile.
-  Task<Status> WriteSteps(std::deque<ImagePrefetcher::Step>& steps);
+  // Writes `steps` in batches until none is left. The caller may add more meanwhile. Sets `refusal`
+  // if it has skipped damaged blocks.
+  Task<Status> WriteSteps(std::deque<ImagePrefetcher::Step>& steps, Status& refusal);
   Task<Status> CopyHolesFrom(SyncSource source);
   Task<> PaceCopy(uint64_t received_bytes);
   Task<Result<ImagePrefetcher::Step>> ReadBlocks(SyncSource source, ReadImageRequest request);
@@ -33,6 +37,7 @@ class ImageCopier {
   SyncSession& session_;
   Replica& replica_;
   bool is_copying_ = false;
+  bool is_blocked_by_damage_ = false;
   bool was_write_refused_ = false;  // The same blocks would probably be refused again.
   Seq copied_holes_seq_ = 0;        // CopyHoles has covered the discards through this seq.
   Instant next_hole_copy_time_ = Instant::min();

@@ -28,6 +28,7 @@ class LogSync {
   uint32_t GetStepCount() const { return session_.GetStepCount(); }
   bool IsStarting() const { return is_starting_; }
   bool IsCopying() const { return copier_.IsCopying(); }
+  bool IsBlockedByDamage() const { return copier_.IsBlockedByDamage(); }
   // Whether a copy has been interrupted, and FetchNext must finish or abort it.
   bool HasOpenCopy() const { return replica_.GetState().copy && !CopiesInBackground(); }
 

@@ -308,6 +308,7 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();
+  status.is_blocked_by_damage = sync_.IsBlockedByDamage();
   // Its prefix may pass the floor before that is durable, and must not count as complete (P1).
   if (floor_task_.IsRunning()) status.is_partial = 1;
   const Duration disk_latency = replica_.GetContext().store.GetStats().backlog_write_latency;

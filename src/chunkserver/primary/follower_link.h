@@ -33,6 +33,8 @@ class FollowerLink {
   bool IsInSync() const { return progress_.GetState() == FollowerProgress::State::kInSync; }
   // Whether the controller has given up the replica. Known only while the local one has damage.
   bool IsLost() const { return context_.lost_replicas.contains(member_.replica_id); }
+  // Whether it is lost only because its node runs on another disk, and so may return.
+  bool IsDetached() const { return context_.detached_replicas.contains(member_.replica_id); }
   // Whether it is in sync and can be expected to answer. An idle follower is asked nothing, so it
   // stays in sync and responsive after its death.
   bool IsAvailable(Instant now) const;

@@ -149,6 +149,10 @@ void Primary::HandleDamagedImage(uint64_t offset) {
 
 void Primary::CheckpointDamage() {
   if (serving_) return serving_->GetVerifier().CheckpointDamage();
+  // No follower can fetch a damaged record, whereas a copy can skip its blocks.
+  if (log_ && AllowsFloors() && group_.HasMissingVoter(context_.Now())) {
+    replica_.RaiseStableSeq(FindFloor().seq);
+  }
   std::ignore = replica_.GetStored().CheckpointNow();
 }
 
@@ -156,17 +160,27 @@ void Primary::ScheduleRepairs() {
   if (serving_) serving_->GetVerifier().ScheduleRepairs();
 }
 
-bool Primary::MayPassOnDamage() const {
-  if (!log_) return false;
+std::optional<DamageScope> Primary::FindDamageScope() const {
+  if (!log_) return std::nullopt;
   const Instant now = context_.Now();
-  if (serving_ && std::ranges::any_of(group_.GetVoters(), [now](const auto& voter) {
-        return voter->IsAvailable(now);
-      })) {
-    return serving_->GetVerifier().HasExhaustedSources();
+  if (serving_ && group_.HasAvailableVoter(now)) {
+    if (!serving_->GetVerifier().HasExhaustedSources()) return std::nullopt;
+    return DamageScope::kOutdatedOrHole;
   }
-  // A voter that is only absent may return with a good copy, and would then have to copy the
-  // damage.
-  return is_forced_recovery_ || std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsLost);
+  // A voter that returns with a good copy can prove that only by its checksum.
+  if (std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsDetached)) {
+    return DamageScope::kOutdated;
+  }
+  if (is_forced_recovery_ || std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsLost)) {
+    return DamageScope::kOutdatedOrHole;
+  }
+  // If both voters answer, they hold the whole log between them.
+  return group_.HasMissingVoter(now) ? std::optional(DamageScope::kNone) : std::nullopt;
+}
+
+bool Primary::HasBlockedFollower() const {
+  return std::ranges::any_of(group_.GetLinks(),
+                             [](const auto& link) { return link->GetStatus().IsBlockedByDamage(); });
 }
 
 PrimaryReport Primary::BuildReport() const {
@@ -333,6 +347,10 @@ Floor Primary::UpdateFloorOffer(Instant now) {
   return FindFloor();
 }
 
+bool Primary::AllowsFloors() const {
+  return context_.options.supports_floors && is_membership_stored_ && !has_required_seals_;
+}
+
 Floor Primary::FindFloor() const {
   Floor offer = replica_.GetCompletePrefix();
   if (CLEAT_MUTATION("floor_at_end")) offer = {replica_.GetState().contiguous_seq, epoch_};
@@ -342,9 +360,13 @@ Floor Primary::FindFloor() const {
 }
 
 FloorTerms Primary::MakeFloorTerms(const FollowerLink& link, Floor offer) const {
-  // A partial replica could never complete its image from a damaged one.
-  const bool allows_floor = context_.options.supports_floors && is_membership_stored_ &&
-                            !has_required_seals_ && !replica_.HasDamagedImage();
+  // A partial replica cannot complete its image from a damaged one, and a floor releases records
+  // that may be good copies. So that is left for a chunk that has no other quorum (V3).
+  const bool tolerates_damage =
+      (link.GetStatus().IsBlockedByDamage() || link.GetStatus().is_partial != 0) &&
+      group_.HasMissingVoter(context_.Now());
+  const bool allows_floor = AllowsFloors() &&
+                            (!replica_.HasDamagedImage() || tolerates_damage);
   // A learner does not report its release. One that knows no floors ignores the offer.
   const bool is_upgraded = (context_.allows_floors || CLEAT_MUTATION("floor_before_upgrade")) &&
                            (link.SupportsFloor() || !link.IsVoter());

@@ -37,8 +37,10 @@ class Primary {
   // See Verifier.
   void CheckpointDamage();
   void ScheduleRepairs();
-  // Whether a follower may copy the local replica's damage as such (V3).
-  bool MayPassOnDamage() const;
+  // Returns nothing unless a follower may copy the local replica's damage as such (V3).
+  std::optional<DamageScope> FindDamageScope() const;
+  // See StatusMessage::IsBlockedByDamage.
+  bool HasBlockedFollower() const;
   bool IsForcedRecovery() const { return is_forced_recovery_; }
 
   PrimaryReport BuildReport() const;
@@ -63,6 +65,7 @@ class Primary {
   bool PollFollowers(Instant now);
   // Returns the floor that a lagging voter may take now, if any (P2).
   Floor UpdateFloorOffer(Instant now);
+  bool AllowsFloors() const;
   // Returns the highest floor that a follower could take, if any.
   Floor FindFloor() const;
   // The result lacks `offer` if `link` must not take a floor.

@@ -72,6 +72,13 @@ bool ReplicaGroup::AreAllVotersAvailable(Instant now) const {
                              [&](const Link& voter) { return voter->IsAvailable(now); });
 }
 
+bool ReplicaGroup::HasMissingVoter(Instant now) const {
+  return CountSupportingVoters(now) < GetVoters().size() ||
+         std::ranges::any_of(GetVoters(), [&](const Link& voter) {
+           return voter->IsLost() || !voter->IsResponsive(now);
+         });
+}
+
 bool ReplicaGroup::HasSpace(Instant now) const {
   size_t low_count = replica_.GetContext().store.IsLowOnSpace() ? 1 : 0;
   size_t absent_count = 0;

@@ -34,6 +34,8 @@ class ReplicaGroup {
   // See FollowerLink::IsAvailable. The second also requires their support.
   bool HasAvailableVoter(Instant now) const;
   bool AreAllVotersAvailable(Instant now) const;
+  // Whether a voter is lost or does not answer.
+  bool HasMissingVoter(Instant now) const;
   // Whether a quorum, counting this replica, has disk space for more writes.
   bool HasSpace(Instant now) const;
   // Fails with kTooLarge if a voter has reported a log that is too small for `payload_bytes`. Such

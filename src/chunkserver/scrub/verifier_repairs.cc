@@ -181,7 +181,8 @@ Task<Status> Verifier::RepairBlocks(size_t target, RangeDigest damage) {
     if (status.ok()) continue;
     if (IsAvailable(source)) {
       failure = status;
-    } else if (!group_.GetVoters()[source - 1]->IsLost()) {
+    } else if (const FollowerLink& voter = *group_.GetVoters()[source - 1];
+ !voter.IsLost() && !voter.GetStatus().IsBlockedByDamage()) {
       ++absent_count;
     }
   }

@@ -123,7 +123,7 @@ Response<Empty> Chunk::Fetch(Packet<ReplicaAddress> request) {
   Result<Packet<Empty>> response = co_await ServeFetch(replica_, request);
   if (response.status().code() != StatusCode::kCorruptData) co_return response;
   // Otherwise a member may return with the payload, or the writer resend it and get a success.
-  if (MayPassOnDamage(request.body.epoch) && primary_->IsForcedRecovery()) {
+  if (FindDamageScope(request.body.epoch) && primary_->IsForcedRecovery()) {
     co_return EncodeLostRecord(replica_, request);
   }
   const std::vector<ByteRange>& damage = replica_.GetState().damage.GetRanges();
@@ -135,17 +135,22 @@ Response<ImageHeader> Chunk::ReadImage(Packet<ReadImageRequest> packet) {
   const ReadImageRequest request = packet.body;
   Result<Packet<ImageHeader>> response = co_await ServeReadImage(replica_, std::move(packet));
   if (response.status().code() != StatusCode::kCorruptData) co_return response;
-  if (MayPassOnDamage(request.address.epoch)) {
+  if (FindDamageScope(request.address.epoch)) {
     auto marked = co_await ServeReadImageWithPolicy(replica_, request, DamagePolicy::kMark);
     // It may have found more damage, which no repair has tried yet.
-    if (marked.ok() && MayPassOnDamage(request.address.epoch)) co_return marked;
+    if (const auto scope = FindDamageScope(request.address.epoch); marked.ok() && scope) {
+      marked->trailer = Buffer::CopyFrom(ViewBytes(*scope));
+      // A refused block may have been overwritten by a record that is retained.
+      if (primary_->HasBlockedFollower()) primary_->CheckpointDamage();
+      co_return marked;
+    }
   }
   HandleDamagedSource(request.range.offset);
   co_return response;
 }
 
-bool Chunk::MayPassOnDamage(Epoch epoch) const {
-  return primary_ && primary_->GetEpoch() == epoch && primary_->MayPassOnDamage();
+std::optional<DamageScope> Chunk::FindDamageScope(Epoch epoch) const {
+  return primary_ && primary_->GetEpoch() == epoch ? primary_->FindDamageScope() : std::nullopt;
 }
 
 void Chunk::HandleDamagedSource(uint64_t offset) {

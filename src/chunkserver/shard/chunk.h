@@ -42,7 +42,7 @@ class Chunk {
   void ServeInEpoch(Epoch epoch, Packet<Request> request, Responder responder, Handler handler);
   Response<Empty> Fetch(Packet<ReplicaAddress> request);
   Response<ImageHeader> ReadImage(Packet<ReadImageRequest> request);
-  bool MayPassOnDamage(Epoch epoch) const;
+  std::optional<DamageScope> FindDamageScope(Epoch epoch) const;
   // A peer could not catch up from this replica.
   void HandleDamagedSource(uint64_t offset);
   // Tells the primary of the replica's damage, whichever node that is. Never completes.

@@ -69,6 +69,7 @@ struct ShardContext {
   uint64_t restore_floor = 0;                    // See AssignmentUpdate.
   bool allows_floors = false;                    // See AssignmentUpdate.
   absl::flat_hash_set<ReplicaId> lost_replicas;  // See AssignmentUpdate.
+  absl::flat_hash_set<ReplicaId> detached_replicas;  // See AssignmentUpdate.
   bool is_disk_stalled = false;                  // See StallDetectingDisk.
   ShardCounters metrics;
 

@@ -17,8 +17,8 @@ class DamageTest : public ScenarioTest {
   static constexpr size_t kGenerationOffset = 24;  // In a table sector.
   static constexpr size_t kStatesOffset = 64;
 
-  void StartWithWriter(ClusterOptions options = {}) {
-    StartCluster(std::move(options), kCellCount, kCellBytes);
+  void StartWithWriter(ClusterOptions options = {}, size_t cell_count = kCellCount) {
+    StartCluster(std::move(options), cell_count, kCellBytes);
     writer_ = &OpenClient(AccessMode::kWriter);
     primary_ = &FindPrimary();
     first_backup_ = FindBackups()[0];
@@ -38,8 +38,8 @@ class DamageTest : public ScenarioTest {
   }
 
   // Several times the size of the log, so that the members checkpoint despite an absent one.
-  void FillLogs() {
-    for (int count = 0; count < 200; ++count) ASSERT_TRUE(IsOk(WriteCell(0)));
+  void FillLogs(size_t cell = 0) {
+    for (int count = 0; count < 200; ++count) ASSERT_TRUE(IsOk(WriteCell(cell)));
     simulation.RunFor(1s);
   }
 
@@ -252,6 +252,23 @@ TEST_F(DamageTest, DamagedRecordWaitsForTheAbsentMemberThatHoldsIt) {
   simulation.RunFor(60s);
   StartNodes({first_backup_});
   simulation.RunFor(15s);
+  CheckContents();
+}
+
+TEST_F(DamageTest, OtherBlocksServeWhileOnlyAnAbsentMemberHasAStableRecord) {
+  StartWithWriter();
+  second_backup_->machine.LosePower();
+  WriteCells();
+  // Starting an epoch stores `complete_seq`.
+  RestartNodes({primary_});
+  ASSERT_EQ(&FindPrimary(), first_backup_);
+  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+  CorruptRecord(*first_backup_, kDamagedCell);
+  StartNodes({first_backup_, second_backup_});
+  ASSERT_TRUE(IsOk(ReadCell(0, 15s)));
+  ASSERT_TRUE(IsOk(WriteCell(0)));
+  StartNodes({primary_});
+  simulation.RunFor(30s);
   CheckContents();
 }
 
@@ -485,6 +502,151 @@ TEST_F(DamageTest, LaggingMemberRefusesDamageThatItCannotCompareWithItsOwnBlocks
   const std::string states =
       ReadTablePage(*second_backup_).substr(kStatesOffset, kCellCount * kCellBytes / kBlockBytes);
   EXPECT_EQ(std::ranges::count(states, static_cast<char>(BlockState::kDamaged)), 0);
+}
+
+TEST_F(DamageTest, PartialWriteToBlockWithUnknownDamageWaitsForTheAbsentMember) {
+  constexpr size_t kSectorCount = kBlockBytes / kSectorBytes;
+  StartCluster(MakeSmallLogOptions(), 2 * kSectorCount, kSectorBytes);
+  writer_ = &OpenClient(AccessMode::kWriter);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, kSectorCount}))));
+  contents_ = cluster->RunTask(writer_->ReadAll())->front();
+  simulation.RunFor(1s);
+  Node* const absent = FindBackups()[0];
+  absent->machine.LosePower();
+  simulation.RunFor(500ms);
+  for (Node* node : FindMembers()) {
+    if (node != absent) CorruptBlock(*node, 0);
+  }
+  std::ignore = cluster->RunTask(writer_->Write({1, 2}, 1s));
+  for (int count = 0; count < 800; ++count) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({kSectorCount, 2 * kSectorCount}))));
+  }
+  StartNodes({absent});
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->ResolveWrites(60s))));
+  CheckContents();
+}
+
+class DamageBesideRollbackTest : public DamageTest {
+ protected:
+  // Leaves an acknowledged write of kDamagedCell on the primary alone, and stops both backups.
+  void WriteAndRollBackBackup() {
+    second_backup_->machine.LosePower();
+    SimulatedDrive& drive = first_backup_->machine.GetDrive();
+    const DriveSnapshot snapshot = drive.TakeSnapshot();
+    ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+    contents_ = cluster->RunTask(writer_->ReadAll())->front();
+    first_backup_->machine.LosePower();
+    drive.RestoreSnapshot(snapshot);
+    cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(first_backup_->GetName()));
+  }
+
+  Status ReadAfterRestore(const proto::BackupPage& backup) {
+    StartNodes({primary_});
+    EXPECT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(backup, 1))));
+    StartNodes({first_backup_, second_backup_});
+    return cluster->RunTask(OpenClient(AccessMode::kReader).Read({0, kCellCount}, 60s));
+  }
+};
+
+TEST_F(DamageBesideRollbackTest, RestoreKeepsIntactRecordsOfDamagedMember) {
+  StartWithWriter();
+  WriteCells();
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  WriteAndRollBackBackup();
+  const Task<Status> write = StartWriteAndDamageItsOnlyRecord();
+  EXPECT_TRUE(IsOk(ReadAfterRestore(*backup)));
+}
+
+TEST_F(DamageBesideRollbackTest, RestoreKeepsDamagedRecordThatALaterOneShowsToBeAcknowledged) {
+  StartWithWriter();
+  WriteCells();
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  WriteAndRollBackBackup();
+  const Task<Status> write = writer_->Write({0, 1}, 60s);
+  simulation.RunFor(100ms);
+  primary_->machine.LosePower();
+  CorruptRecord(*primary_, kDamagedCell);
+  EXPECT_EQ(ReadAfterRestore(*backup).code(), StatusCode::kTimeout);
+}
+
+TEST_F(DamageBesideRollbackTest, MergeKeepsRecordsOfMemberWithDamagedBlock) {
+  constexpr size_t kLastCell = kCellCount - 1;
+  StartWithWriter();
+  WriteCells();
+  WriteAndRollBackBackup();
+  CorruptBlock(*primary_, kLastCell);
+  ASSERT_EQ(ReadCell(kLastCell, 1s).code(), StatusCode::kTimeout);
+  RestartNodes({primary_, first_backup_, second_backup_});
+  CheckContents();
+}
+
+// The primary has no checksums for the cells, and the second backup lags. The parameter is whether
+// that one has data there, or holes.
+class StaleSectorTest : public DamageTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr size_t kIntactCell = kTablePageSpanBytes / kCellBytes;
+
+  // Leaves all three nodes stopped.
+  void LoseTableWrite() {
+    StartWithWriter(MakeSmallLogOptions(), kIntactCell + 1);
+    GetParam() ? WriteCells() : FillLogs(kIntactCell);
+    second_backup_->machine.LosePower();
+    FillLogs();
+    const std::string old_page = ReadTablePage(*primary_);
+    ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+    FillLogs(kIntactCell);
+    for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+    primary_->machine.GetDrive()
+        .FindFile(FindImageName(*primary_))
+        ->SetBlock(0, FileBlock::CopyFrom(old_page.data()), /*durable=*/true);
+    volume->may_have_bit_rot = true;
+  }
+
+  void CheckOtherBlocksServe(StatusCode damaged_read_code) {
+    ASSERT_TRUE(IsOk(ReadCell(kIntactCell, 15s)));
+    FillLogs(kIntactCell);
+    EXPECT_EQ(ReadCell(kDamagedCell, 15s).code(), damaged_read_code);
+  }
+
+  void CheckRepair() {
+    simulation.RunFor(30s);
+    volume->may_have_bit_rot = false;
+    CheckContents();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, StaleSectorTest, testing::Bool(),
+                         [](const auto& entry) { return entry.param ? "Data" : "Holes"; });
+
+TEST_P(StaleSectorTest, OtherBlocksServeUntilLateMountRepairsAll) {
+  LoseTableWrite();
+  const DriveSnapshot disk = first_backup_->machine.GetDrive().TakeSnapshot();
+  WipeNode(*first_backup_);
+  StartNodes({primary_, first_backup_, second_backup_});
+  ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kCorruptData));
+  RestartNodes({primary_, second_backup_});
+  ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kCorruptData));
+  first_backup_->machine.LosePower();
+  first_backup_->machine.GetDrive().RestoreSnapshot(disk);
+  StartNodes({first_backup_});
+  CheckRepair();
+}
+
+TEST_P(StaleSectorTest, OtherBlocksServeUntilAbsentMemberRepairsAll) {
+  LoseTableWrite();
+  StartNodes({primary_, second_backup_});
+  ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kTimeout));
+  StartNodes({first_backup_});
+  CheckRepair();
+}
+
+TEST_P(StaleSectorTest, OverwriteLetsTheLostMemberBeRebuilt) {
+  LoseTableWrite();
+  WipeNode(*first_backup_);
+  StartNodes({primary_, first_backup_, second_backup_});
+  ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kCorruptData));
+  for (size_t cell = 0; cell < kIntactCell; ++cell) ASSERT_TRUE(IsOk(WriteCell(cell)));
+  CheckRepair();
 }
 
 TEST_F(DamageTest, UnacknowledgedDamagedRecordDoesNotStopChunkThatHasOtherDamage) {
