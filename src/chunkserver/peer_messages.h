@@ -107,18 +107,13 @@ struct ConfirmMessage {
 };
 
 // The trailer is the replica's records, as LogRun values. A floor is reported as the checkpoint
-// (P4). The payload, which earlier releases omit, is SealDetails and then LogRun values: the
-// records whose payload it cannot read, and which it does not know to be committed.
+// (P4). The payload, which earlier releases omit, is its LogTrust, a byte that is set if it is
+// partial, and Replica::ListDispensableRecords.
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;
   uint64_t has_damaged_image = 0;  // See Replica::HasDamagedImage.
   Epoch stable_epoch = 0;
-};
-
-struct SealDetails {
-  LogTrust trust = LogTrust::kConfirmed;
-  uint8_t is_partial = 0;
 };
 
 struct BeginCopyRequest {
@@ -179,6 +174,10 @@ struct DigestDetails {
   uint32_t has_recent_read_error = 0;
 };
 
+struct LeaseStatus {
+  int64_t expiry_ns = 0;  // On the sender's clock, so only a rise has a meaning.
+};
+
 inline constexpr Notification<AppendMessage> kAppend{20, kChunkservers};
 inline constexpr Notification<StartMessage> kStart{21, kChunkservers};
 inline constexpr Notification<ProbeMessage> kProbe{22, kChunkservers};
@@ -204,5 +203,7 @@ inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers
 inline constexpr Method<ListDamageRequest, Empty> kListDamage{36, kChunkservers};
 // Answered at once: with kIoError while the recipient's disk has stalled.
 inline constexpr Method<Empty, Empty> kCheckDisk{37, kChunkservers};
+// Answered at once. The sender would give way to the recipient (P5). See ShardContext::RequireLease.
+inline constexpr Method<Empty, LeaseStatus> kRequireLease{38, kChunkservers};
 
 }  // namespace cleat

@@ -57,7 +57,7 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
           co_await stored.Start(session_.GetEpoch(), std::move(plan.records), plan.last_seq));
     }
   }
-  replica_.SetDeclinedGrant(false);
+  replica_.ResetDeclinedGrantCount();
   co_return Status();
 }
 

@@ -63,7 +63,8 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(request.body.epoch));
   const LogRuns dispensable = co_await replica.ListDispensableRecords();
   LogSummary log = replica.SummarizeLog();
-  std::string payload(ViewBytes(SealDetails{replica.GetLogTrust(), replica.GetState().IsPartial()}));
+  std::string payload(ViewBytes(replica.GetLogTrust()));
+  payload += static_cast<char>(replica.GetState().IsPartial());
   payload += ViewArrayBytes<LogRun>(dispensable);
   if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
   co_return Packet<SealResponse>{

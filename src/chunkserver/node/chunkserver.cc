@@ -34,7 +34,8 @@ class RunningChunkserver final : public Chunkserver {
         context_(control, {shard.runtime, &disk_monitor_.TrackDisk(*shard.disk)},
                  std::move(options),
                  {[this] { heartbeats_->RequestHeartbeat(); },
-                  [this](const Status& status) { HandleDiskFault(status); }}) {
+                  [this](const Status& status) { HandleDiskFault(status); },
+[this] { heartbeats_->RequireLease(); }}) {
     heartbeats_.emplace(context_, revocations_);
     context_.rpc.Serve(kGetReplicaLogs, [this](auto request, const Responder& responder) {
       log_queries_.Add(SendReplicaLogs(std::move(request.body), responder));

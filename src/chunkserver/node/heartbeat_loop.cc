@@ -14,6 +14,7 @@ constexpr Duration kMaxHeartbeatTimeout = 2 * kHeartbeatTimeout;
 // A deposed leader answers for at most 2 s. The fence ends, so that a wrong term does no lasting
 // harm.
 constexpr Duration kLeaseFenceDuration = 3s;
+constexpr Duration kRelayLifetime = 5 * kStateRefreshInterval;  // After RequireLease.
 
 }  // namespace
 
@@ -70,8 +71,11 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
     }
     CLEAT_CO_RETURN_IF_ERROR(co_await (response.ok() ? HandleResponse(*std::move(response), sent_at)
                                                      : HandleFailure(response.status())));
-    if (context_.applied_version != 0 && std::exchange(startup_relay_, nullptr)) {
+    if (!NeedsRelay() && std::exchange(startup_relay_, nullptr)) {
       context_.controllers.SetFallback(nullptr);
+    }
+    if (context_.controllers.UsesFallback() && !leader_probe_.IsRunning()) {
+      leader_probe_ = LeaveRelayIfLeaderAnswers();
     }
     if (context_.applied_version != 0 && on_ready) std::exchange(on_ready, nullptr)();
     revocations_.SaveIfChanged();
@@ -112,13 +116,30 @@ void HeartbeatLoop::ReportDiskHang(const Status& hang) {
   RequestHeartbeat();
 }
 
+void HeartbeatLoop::RequireLease() { relay_expiry_ = context_.Now() + kRelayLifetime; }
+
+bool HeartbeatLoop::NeedsRelay() const {
+  return context_.applied_version == 0 || context_.Now() < relay_expiry_;
+}
+
 void HeartbeatLoop::AddStartupRelay(const std::shared_ptr<Channel>& peer) {
-  if (context_.applied_version != 0) return;
+  if (!NeedsRelay()) return;
   if (!startup_relay_) {
     startup_relay_ = std::make_shared<StartupRelayChannel>(context_);
-    context_.controllers.SetFallback(startup_relay_);
+    context_.controllers.SetFallback(
+        startup_relay_, /*is_next=*/failure_count_ >= context_.controllers.GetControllerCount());
   }
   startup_relay_->AddPeer(peer);
+}
+
+Task<> HeartbeatLoop::LeaveRelayIfLeaderAnswers() {
+  for (const std::shared_ptr<Channel>& channel : context_.controllers.GetChannels()) {
+    co_await Sleep(context_.runtime.clock, kStateRefreshInterval);
+    const auto access = co_await context_.rpc.Call(channel, kGetLeaderAccess, {}, timeout_);
+    if (access.ok() && (access->body.is_leader() || access->body.can_relay())) {
+      co_return context_.controllers.SetFallback(startup_relay_);
+    }
+  }
 }
 
 proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
@@ -128,6 +149,7 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.set_boot_count(context_.identity.boot_count());
   request.set_sequence(++sequence_);
   request.set_timely_sequence(timely_sequence_);
+  request.set_stays_relayed(context_.Now() < relay_expiry_);
   request.set_term(context_.term);
   request.set_known_version(context_.known_version);
   request.set_assignment_version(needs_whole_assignment_ ? 0 : context_.applied_version);
@@ -278,8 +300,10 @@ Task<Status> HeartbeatLoop::UpdateShard(AssignmentUpdate update) {
 Task<> HeartbeatLoop::WaitForNextHeartbeat(Instant sent_at) {
   Clock& clock = context_.runtime.clock;
   const Task<> request = heartbeat_requested_.GetTask();
-  const Duration delay =
+  Duration delay =
       conditions_.is_stopping() ? kStoppingHeartbeatInterval : next_periodic_at_ - clock.Now();
+  // A peer does not relay kRequestHeartbeat.
+  if (context_.controllers.UsesFallback()) delay = std::min(delay, kMinHeartbeatInterval);
   if (delay > 0s) co_await WaitWithTimeout(clock, request, delay);
   const Instant earliest =
       sent_at + kReportSpacingPerChunk * static_cast<int64_t>(assignment_.GetChunkCount());

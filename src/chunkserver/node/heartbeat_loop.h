@@ -23,6 +23,8 @@ class HeartbeatLoop {
   Task<Status> Run(Callback<> on_ready);
   // Sends the next heartbeat at once.
   void RequestHeartbeat();
+  // See ShardEvents::on_lease_required.
+  void RequireLease();
 
   // Completes once the controller has moved the primaries that it can, or is unreachable.
   Task<> HandOverPrimaries();
@@ -33,7 +35,9 @@ class HeartbeatLoop {
   void ReportDiskHang(const Status& hang);
 
  private:
+  bool NeedsRelay() const;
   void AddStartupRelay(const std::shared_ptr<Channel>& peer);
+  Task<> LeaveRelayIfLeaderAnswers();
   proto::HeartbeatRequest BuildRequest();
   Task<Status> HandleFailure(Status status);
   Task<Status> HandleResponse(proto::HeartbeatResponse response, Instant sent_at);
@@ -75,7 +79,9 @@ class HeartbeatLoop {
   Condition heartbeat_finished_;
   Task<> release_check_;
   Task<> round_trip_probe_;
-  std::shared_ptr<StartupRelayChannel> startup_relay_;  // Until the first assignment.
+  std::shared_ptr<StartupRelayChannel> startup_relay_;  // While NeedsRelay.
+  Instant relay_expiry_ = Instant::min();
+  Task<> leader_probe_;
   TaskGroup relayed_calls_;
 };
 

@@ -7,7 +7,7 @@
 
 namespace cleat {
 
-// A starting node's path to the controller leader through the peers that ping it. Not thread-safe.
+// A node's path to the controller leader through the peers that ping it. Not thread-safe.
 class StartupRelayChannel final : public Channel,
                                   public std::enable_shared_from_this<StartupRelayChannel> {
  public:
@@ -31,7 +31,7 @@ class StartupRelayChannel final : public Channel,
   Task<> call_;
 };
 
-// Answers kRelaySealedMessage for a starting peer.
+// Answers kRelaySealedMessage for a peer.
 Task<> RelayToLeader(NodeContext& context, proto::SealedMessage request, Responder responder);
 
 }  // namespace cleat

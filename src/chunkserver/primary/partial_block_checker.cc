@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "store/chunk_view.h"
 
 namespace cleat {
 

@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <limits>
-
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "chunkserver/catch_up/record_fetcher.h"
+#include "replication/commit_tracker.h"
 
 namespace cleat {
 namespace {
@@ -40,14 +39,15 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
     const bool is_valid = response.ok() && response->body.checkpoint_seq <= kMaxSeq;
     if (auto runs = is_valid ? DecodeRuns(response->trailer.view()) : std::nullopt) {
       std::string_view payload = response->payload.view();
-      const SealDetails details = ConsumeStruct<SealDetails>(payload).value_or(SealDetails());
+      const LogTrust trust = ConsumeStruct<LogTrust>(payload).value_or(LogTrust::kConfirmed);
+const bool is_partial = ConsumeStruct<uint8_t>(payload).value_or(0) != 0;
       round.replies.push_back({lanes,
                                address.replica_id,
                                {response->body.started_epoch, response->body.checkpoint_seq,
                                 *std::move(runs), response->body.stable_epoch},
                                response->body.has_damaged_image != 0,
                                member.support_expiry,
-                               details.trust, details.is_partial != 0, DecodeRuns(payload).value_or(LogRuns())});
+                               trust, is_partial, DecodeRuns(payload).value_or(LogRuns())});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -247,12 +247,9 @@ std::vector<SyncSource> ListFloorHolder(const std::vector<SealReply>& replies, F
   return {};
 }
 
-// P5. Another member could serve at once, with this one as a partial backup.
-bool ShouldDeclineGrant(const Replica& replica, const Grant& grant, const MergedLog& log) {
+bool NeedsCopy(const Replica& replica, const MergedLog& log) {
   const ReplicaState& state = replica.GetState();
-  return !replica.HasDeclinedGrant() && grant.required_seals.empty() &&
-         (state.IsPartial() ||
-          PlanStart(log, replica.SummarizeLog(), state.image_valid_at).needs_copy);
+  return state.IsPartial() || PlanStart(log, replica.SummarizeLog(), state.image_valid_at).needs_copy;
 }
 
 uint64_t CountMissingRecords(const MergedLog& log, const LogSummary& summary) {
@@ -277,6 +274,48 @@ bool HasBetterCandidate(const Replica& replica, const std::vector<SealReply>& re
 bool HasAbsentRecords(Replica& replica, const MergedLog& log) {
   const StartPlan plan = PlanStart(log, replica.SummarizeLog(), replica.GetState().image_valid_at);
   return !ListAbsentRecords(replica.GetStored(), plan.missing).empty();
+}
+
+// Returns a member that could serve at once, with the local replica as a partial backup, or null.
+const SealReply* FindCurrentMember(const std::vector<SealReply>& replies, const MergedLog& log) {
+  const auto reply = std::ranges::find_if(replies, [&](const SealReply& other) {
+    return other.lanes && !other.is_partial &&
+           CountMissingRecords(log, other.log) <= kMaxRecordsPastPrefix;
+  });
+  return reply == replies.end() ? nullptr : &*reply;
+}
+
+Task<> WaitForLeaseRenewal(ShardContext& context, const SealReply& member) {
+  for (int64_t expiry_ns = INT64_MAX;; co_await Sleep(context.runtime.clock, kLateReplyTime)) {
+    const auto lease = co_await context.rpc.Call(member.lanes->GetChannel(Lane::kForeground),
+                                                 kRequireLease, {}, kQueuedCallTimeout);
+    if (lease.ok() && std::exchange(expiry_ns, lease->body.expiry_ns) < lease->body.expiry_ns) break;
+  }
+}
+
+// P5. Completes when the local replica should give way to a member that lags less. Nothing is
+// returned if it should not. The delay doubles, so a copy ends even if no other member is granted.
+std::optional<Task<>> StartDeclineTimer(Replica& replica, const std::vector<SealReply>& replies,
+                                        const MergedLog& log) {
+  if (!NeedsCopy(replica, log) && !HasBetterCandidate(replica, replies, log)) return std::nullopt;
+  const SealReply* member = FindCurrentMember(replies, log);
+  const int decline_count = replica.GetDeclinedGrantCount();
+  if (member == nullptr && decline_count > 0) return std::nullopt;
+  return [](ShardContext& context, const SealReply* candidate, int count) -> Task<> {
+    const Duration delay = count == 0 ? kMaxPrimaryFetchTime : kStallTimeout / 2 * (1 << std::min(count, 20));
+    co_await Sleep(context.runtime.clock, kLateReplyTime);  // Most recoveries have ended by then.
+    const Task<> renewal = candidate ? WaitForLeaseRenewal(context, *candidate) : Task<>();
+    co_await Sleep(context.runtime.clock, delay - kLateReplyTime);
+    if (count > 0) co_await renewal;
+  }(replica.GetContext(), member, decline_count);
+}
+
+// Returns whether `timer` has completed before `start`.
+Task<bool> WaitForTimer(Clock& clock, const Task<>& timer, const Task<Status>& start) {
+  while (!timer.IsDone()) {
+    if (co_await WaitWithTimeout(clock, start, kRequestTickInterval)) co_return false;
+  }
+  co_return !start.IsDone();
 }
 
 }  // namespace
@@ -311,9 +350,10 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
       co_return co_await AdoptImage(replica, std::move(log), sync);
     }
   }
-  if (ShouldDeclineGrant(replica, grant, log)) {
+  const bool may_decline = grant.required_seals.empty();
+  if (may_decline && replica.GetDeclinedGrantCount() == 0 && NeedsCopy(replica, log)) {
     CLEAT_COVER("lagging_replica_declined_grant");
-    replica.SetDeclinedGrant(true);
+    replica.CountDeclinedGrant();
     co_return Status(StatusCode::kUnavailable, "the local replica needs a block copy");
   }
 
@@ -328,18 +368,15 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   sync.SetUrgent(true);
   co_await sync.RepairRecords();
   // The merge does not show the sizes of the records, so only the attempt shows what they cost.
-  const bool may_decline = !replica.HasDeclinedGrant() && grant.required_seals.empty() &&
-                           HasBetterCandidate(replica, replies, log);
+  const std::optional<Task<>> decline_timer =
+      may_decline ? StartDeclineTimer(replica, replies, log) : std::nullopt;
   Clock& clock = replica.GetContext().runtime.clock;
-  const Instant decline_time = clock.Now() + kMaxPrimaryFetchTime;
   while (true) {
     const Task<Status> start = sync.StartEpoch(log, {});
-    if (may_decline &&
-        !co_await WaitWithTimeout(clock, start,
-                                  std::max<Duration>(decline_time - clock.Now(), 0s)) &&
-        HasAbsentRecords(replica, log)) {
+    if (decline_timer && co_await WaitForTimer(clock, *decline_timer, start) &&
+        (NeedsCopy(replica, log) || HasAbsentRecords(replica, log))) {
       CLEAT_COVER("fetching_replica_declined_grant");
-      replica.SetDeclinedGrant(true);
+      replica.CountDeclinedGrant();
       co_return Status(StatusCode::kUnavailable, "another member lacks fewer records");
     }
     const Status status = co_await start;

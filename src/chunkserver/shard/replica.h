@@ -61,9 +61,10 @@ class Replica {
   // Every replica sees the digests of a scrub, so a later primary can continue it.
   void RecordDigest(ByteRange range);
 
-  // Whether it has released a grant because it needed a copy, and has started no epoch since (P5).
-  bool HasDeclinedGrant() const { return has_declined_grant_; }
-  void SetDeclinedGrant(bool has_declined) { has_declined_grant_ = has_declined; }
+  // The grants that it has released because it lags, since it last started an epoch (P5).
+  int GetDeclinedGrantCount() const { return declined_grant_count_; }
+  void CountDeclinedGrant() { ++declined_grant_count_; }
+  void ResetDeclinedGrantCount() { declined_grant_count_ = 0; }
 
   LogTrust GetLogTrust() const { return log_trust_; }
   void SetLogTrust(LogTrust trust) { log_trust_ = trust; }
@@ -110,7 +111,7 @@ class Replica {
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
   LogTrust log_trust_ = LogTrust::kConfirmed;
-  bool has_declined_grant_ = false;
+  int declined_grant_count_ = 0;
   bool can_vote_ = false;
   int sync_timeout_factor_ = 1;
   Duration seal_timeout_ = kStallTimeout;

@@ -256,18 +256,16 @@ TEST_F(DamageTest, DamagedRecordWaitsForTheAbsentMemberThatHoldsIt) {
 }
 
 TEST_F(DamageTest, OtherBlocksServeWhileOnlyAnAbsentMemberHasAStableRecord) {
-  StartWithWriter();
+  StartWithWriter({.store = {.log_bytes = 128 * kMiB}});
   second_backup_->machine.LosePower();
   WriteCells();
-  // Starting an epoch stores `complete_seq`.
-  RestartNodes({primary_});
-  ASSERT_EQ(&FindPrimary(), first_backup_);
+  for (int count = 0; count < 3; ++count) FillLogs();  // Enough to store `complete_seq`.
   for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
-  CorruptRecord(*first_backup_, kDamagedCell);
-  StartNodes({first_backup_, second_backup_});
+  CorruptRecord(*primary_, kDamagedCell);
+  StartNodes({primary_, second_backup_});
   ASSERT_TRUE(IsOk(ReadCell(0, 15s)));
   ASSERT_TRUE(IsOk(WriteCell(0)));
-  StartNodes({primary_});
+  StartNodes({first_backup_});
   simulation.RunFor(30s);
   CheckContents();
 }

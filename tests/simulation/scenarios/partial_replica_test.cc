@@ -169,6 +169,20 @@ TEST_P(PartialStallTest, IsBoundedWhileSlowDiskRestarts) {
   RepairAndCheck();
 }
 
+TEST_P(PartialStallTest, IsBoundedIfOnlyTheLaggingMemberReachesAController) {
+  StartMembers({.controller_count = 3});
+  MissWrites();
+  GetVictim().machine.LosePower();
+  cluster->Isolate(GetParam() ? *current : *primary, cluster->ListNodes(NodeKind::kController));
+  const Duration stall = RunLoad(20s);
+  RecordProperty("simulated_stall_ms", fmt::to_string(stall / 1ms));
+  ASSERT_LT(stall / 1ms, (cluster->GetOptions().controller.lease_duration + 5s) / 1ms);
+  simulation.RunFor(30s);
+  WriteAllCells();
+  simulation.GetNetwork().HealAllPartitions();
+  RepairAndCheck();
+}
+
 TEST_F(PartialReplicaTest, RestartKeepsFloorAndRecords) {
   WriteWithoutCurrentBackup();
   lagging->machine.LosePower();
