@@ -1,6 +1,9 @@
 /* Replication (W3), commit (W4), serving (R4) and stable_seq (C1). */
 
 #define CAN_ACKNOWLEDGE(r) (IS_STARTED(r) || MUTATED(APPEND_WITHOUT_SEAL_CHECK))
+#define CAN_APPEND(seq)                                                                   \
+  (SELF.exists && CAN_ACKNOWLEDGE(self) && epochs[SELF.started_epoch].phase == SERVING && \
+   seq > epochs[SELF.started_epoch].end_seq && seq > SELF.floor_seq && SELF.record[seq] == 0)
 
 /*
  * W3. A serving primary has sent a write for every free seq. Each arrives at any time or never,
@@ -8,14 +11,15 @@
  */
 inline append_record(seq) {
   d_step {
-    SELF.exists && CAN_ACKNOWLEDGE(self) && epochs[SELF.started_epoch].phase == SERVING &&
-    seq > epochs[SELF.started_epoch].end_seq && seq > SELF.floor_seq && SELF.record[seq] == 0 ->
+    CAN_APPEND(seq) ->
     SELF.record[seq] = WRITE(SELF.started_epoch);
     SELF.unindexed[seq] = 0
   }
 }
 
-#define IS_HELD(seq) (seq <= replicas[j].floor_seq || replicas[j].record[seq] != 0)
+#define IS_HELD(seq)                                               \
+  (seq <= replicas[j].floor_seq || replicas[j].record[seq] != 0 || \
+   (MUTATED(ACKNOWLEDGE_BEFORE_SNAPSHOT) && CONTAINS(replicas[j].overflow, seq)))
 #define HOLDS_FOR_IMAGE(seq) (seq > replicas[j].image_valid_at || IS_HELD(seq))
 
 inline collect_acknowledgments() {

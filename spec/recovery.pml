@@ -142,6 +142,7 @@ inline write_epoch_start(e) {
   :: SELF.floor_seq == 0 -> cancel_copy(self)
   :: else
   fi;
+  SELF.overflow = 0;
   SELF.started_epoch = e;
   epochs[e].started = epochs[e].started | BIT(self)
 }
@@ -167,7 +168,8 @@ inline start_epoch() {
 inline restart_replica() {
   d_step {
     SELF.exists &&
-    (SELF.copy_seq != 0 || SELF.unsynced != 0 || FOR_SEQS(HAS_UNINDEXED_STATE, ||)) ->
+    (SELF.copy_seq != 0 || SELF.unsynced != 0 || SELF.overflow != 0 ||
+     FOR_SEQS(HAS_UNINDEXED_STATE, ||)) ->
     for (i : SELF.checkpoint_seq + 1 .. SEQ_COUNT) {
       if
       :: CONTAINS(SELF.unindexed[i], SELF.started_epoch) ->
@@ -178,6 +180,7 @@ inline restart_replica() {
       fi
     }
     SELF.unsynced = 0;
+    SELF.overflow = 0;
     cancel_sync(self)
   }
 }

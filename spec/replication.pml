@@ -13,6 +13,7 @@
 #include "controller.pml"
 #include "invariants.pml"
 #include "commit.pml"
+#include "space.pml"
 #include "reduction.pml"
 
 inline take_step() {
@@ -34,6 +35,13 @@ inline take_step() {
 #endif
 #if FLOORS
   :: FOR_SEQS(raise_floor, ::)
+#endif
+#if HOLE_COPY
+  :: copy_hole(0) :: copy_hole(1)
+#endif
+#if OVERFLOW_FILES
+  :: FOR_SEQS(write_overflow_file, ::)
+  :: cover_overflow_files()
 #endif
 #if EARLY_LEARNER
   :: create_empty_learner()

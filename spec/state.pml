@@ -21,6 +21,12 @@
 #ifndef FLOORS
 #define FLOORS 0 /* Enables partial replicas. */
 #endif
+#ifndef HOLE_COPY
+#define HOLE_COPY 0 /* Enables copies of holes alone. */
+#endif
+#ifndef OVERFLOW_FILES
+#define OVERFLOW_FILES 0 /* Enables appends outside the log. */
+#endif
 
 #define REPLICA_COUNT (3 + MEMBERSHIP)
 #define LEARNER 3
@@ -59,6 +65,7 @@ typedef Replica {
   byte copy_seq;                 /* The source's checkpoint at the round's start; 0 if no round. */
   byte copy_table;
   byte copy_block;
+  byte overflow;                 /* Set of the seqs in files that no snapshot covers. */
   byte unsynced                  /* Set of seqs; empty except under START_BEFORE_DURABLE. */
 }
 
