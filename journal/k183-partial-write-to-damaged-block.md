@@ -10,6 +10,13 @@ and neither the block nor the 512 bytes could be read.
 **Fix.** While a member is not available, a write or a discard that covers part of a block with known damage first repairs that block. It waits if the member is only absent, and fails with
 `corrupt data` if it is lost, as a read does. A write of the whole block always succeeds.
 
-**What remains.** If the block is damaged on both running members and the primary does not know that yet, the write is still acknowledged and dropped. That takes faults on two disks.
+**Unknown damage.** The first fix checked only damage that the primary knew of. With the block damaged on both running members, the write was still acknowledged and dropped, as a scenario
+then showed. While a backup is not in sync or gives no support, the primary now reads every partly covered block first. Known damage is checked with all members present too:
+such a write was acknowledged and dropped if no copy was good.
 
-**Test.** `test_small_write_strands_last_good_copy`.
+**Cost.** In a degraded chunk, an unaligned write waits for one read of 4 KiB at each unaligned end, unless that block was read for a write in the last 100 ms. This was not timed.
+
+**Rejected.** Reading before every unaligned write, which puts a disk read into each commit of a healthy chunk. So two copies of one block that are both damaged can still cost
+a write, if the third member stops before its checkpoint or within 450 ms before the write. That is two destroyed copies, which the guarantees exclude.
+
+**Tests.** `DamageTest.PartialWriteToBlockWithUnknownDamageWaitsForTheAbsentMember`, `test_small_write_strands_last_good_copy`.

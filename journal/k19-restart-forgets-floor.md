@@ -11,7 +11,18 @@ restarted replica is in the state of a paused one, which the model covers. The w
 
 **Cost.** One snapshot of up to 6 KiB for each 8 MiB written.
 
-**K20 is open.** If only the lagging survivor reaches a controller, it gets the grant and must copy first. Two designs were considered, and neither was built. Relaying the other survivor's heartbeats
-would let one chunkserver's credential act for another. A primary with a floor would have to read through its backup, which changes D1, P2 and P5.
+**K20: only the lagging survivor reaches a controller.** It got the grant and had to copy first. [Sealed heartbeats](k119-restart-without-leader.md) now let a peer relay without acting for the node.
+A primary with no backup in sync uses them when its own fail, and so keeps its lease. A lagging grant holder asks the current member to do the same, and releases its epoch once that one's lease is renewed.
 
-**Tests.** `PartialReplicaTest.RestartedPrimaryOffersAFloor*`, `test_second_failure_waits_for_copy`.
+Relaying for every node that is cut off was rejected: the controller cannot call such a node, so it should hold only the grants that no other can use. The cost is ten heartbeats a second from it.
+
+**K20's other cases are open.**
+
+| Case | Why |
+| --- | --- |
+| One survivor is outdated and the other partial | Each has only a part of the data. The primary would have to read through its backup, and two members would have gaps at once, which the merge rules exclude (P2). Starting from the records' headers alone fails too: a checkpoint turns a missing payload into damage |
+| An incomplete upgrade | Release 0.1.0 cannot open a log with a floor |
+| A membership change, a restore, a forced recovery | The two holders of a floor are not known to stay members. The model's `FLOOR_IN_PROMOTION` loses a copy |
+| Overflow files are exhausted | The second copy of a new write has no space |
+
+**Tests.** `PartialStallTest.IsBoundedIfOnlyTheLaggingMemberReachesAController`, `PartialReplicaTest.RestartedPrimaryOffersAFloor*`, `test_second_failure_waits_for_copy`.

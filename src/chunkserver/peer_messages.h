@@ -96,7 +96,7 @@ struct StatusMessage {
   uint8_t is_partial : 7 = 0;  // Release 0.1.0 takes it for `is_copying`.
   uint8_t can_vote = 0;        // See ChunkAssignment::can_vote.
   uint8_t is_low_on_space = 0;
-  uint8_t has_damaged_blocks : 1 = 0;  // kListDamage would return some.
+  uint8_t has_damaged_blocks : 1 = 0;    // kListDamage would return some.
   uint8_t is_blocked_by_damage : 7 = 0;  // See ImageCopier::IsBlockedByDamage.
 };
 
@@ -203,7 +203,8 @@ inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers
 inline constexpr Method<ListDamageRequest, Empty> kListDamage{36, kChunkservers};
 // Answered at once: with kIoError while the recipient's disk has stalled.
 inline constexpr Method<Empty, Empty> kCheckDisk{37, kChunkservers};
-// Answered at once. The sender would give way to the recipient (P5). See ShardContext::RequireLease.
+// Answered at once. The sender would give way to the recipient (P5). See
+// ShardContext::RequireLease.
 inline constexpr Method<Empty, LeaseStatus> kRequireLease{38, kChunkservers};
 
 }  // namespace cleat

@@ -82,7 +82,7 @@ struct AssignmentUpdate {
   bool allows_floors = false;                 // The whole cluster has been upgraded (P2).
   std::vector<uint64_t> revoked_credentials;  // Those that no earlier update had.
   std::vector<ReplicaId> lost_replicas;       // The lost members of ShardReport::damaged_chunks.
-  std::vector<ReplicaId> detached_replicas;  // Those of them whose disk may return.
+  std::vector<ReplicaId> detached_replicas;   // Those of them whose disk may return.
 };
 
 enum class PrimaryPhase : uint8_t {

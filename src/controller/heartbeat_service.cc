@@ -339,8 +339,8 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   if (request.term() != context.term) stats.clear_is_clock_rate_wrong();
   // A node that gets no response can use neither a lease nor an assignment, and so counts as down.
   // So does one that starts through a peer, which relays only its first assignment.
-  const bool is_served =
-      TrackResponses(node.session, request, context.Now()) && (!IsSealedChannel(*channel) || request.stays_relayed());
+  const bool is_served = TrackResponses(node.session, request, context.Now()) &&
+                         (!IsSealedChannel(*channel) || request.stays_relayed());
   if (is_served) MarkUp(context, node);
   ApplyStats(context, node, std::move(stats));
   // Until the node has seen this term, an earlier leader could still release its withdrawals.

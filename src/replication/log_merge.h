@@ -41,8 +41,8 @@ struct MergedLog {
 MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch);
 
 // For a merge that should not depend on the replica with the log `damaged`, although one of the
-// `others` may be rolled back. Returns the reply that stands for that replica: the records that only
-// it has, without the `dispensable` ones. Returns nothing if its whole log is needed.
+// `others` may be rolled back. Returns the reply that stands for that replica: the records that
+// only it has, without the `dispensable` ones. Returns nothing if its whole log is needed.
 std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogRuns& dispensable,
                                            std::span<const LogSummary> others);
 

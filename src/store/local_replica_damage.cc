@@ -47,7 +47,8 @@ Task<Status> LocalReplica::SaveDamage() {
   co_return status;
 }
 
-Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs, std::optional<DamageScope> scope) {
+Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
+                                              std::optional<DamageScope> scope) {
   if (std::ranges::none_of(runs, &ImportedRun::is_damaged)) co_return Status();
   const OperationBarrier::Token token = reads_.BeginOperation();
   ExtentMap records;

@@ -266,7 +266,8 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, ImportFil
     std::erase_if(runs, [](const ImportedRun& run) { return run.has_data; });
     if (runs.empty() || !image_.HasContents()) co_return Status();
   }
-  CLEAT_CO_RETURN_IF_ERROR(co_await RestoreDamagedRuns(runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
+  CLEAT_CO_RETURN_IF_ERROR(co_await RestoreDamagedRuns(
+      runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
   next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
     ImageUpdate update(image_, reads_, WorkClass::kRepair);
@@ -287,7 +288,8 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, ImportFil
     CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, replaced.GetRanges()));
   }
   for (const ImageBlocks& blocks : batch) {
-    if (next_.copy_target && filter == ImportFilter::kAll && blocks.range.offset <= next_.copy_offset) {
+    if (next_.copy_target && filter == ImportFilter::kAll &&
+        blocks.range.offset <= next_.copy_offset) {
       next_.copy_offset = std::max(next_.copy_offset, blocks.range.end());
     }
   }

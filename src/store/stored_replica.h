@@ -48,7 +48,8 @@ struct Checkpoint {
   RequestTable request_table;
 };
 
-// Which of the receiver's blocks a damaged block of the source may replace, beside damaged ones (V3).
+// Which of the receiver's blocks a damaged block of the source may replace, beside damaged ones
+// (V3).
 enum class DamageScope : uint8_t {
   kOutdatedOrHole,
   kOutdated,  // Those that differ from a verified checksum.

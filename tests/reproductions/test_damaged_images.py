@@ -482,7 +482,8 @@ def test_lost_table_write_after_crash():
 def test_damage_without_checksum_overwrites_good_block(variant):
     """K138: a lagging member returns with the only good copy of a block, and the third member is
     lost. The source has lost a write of that table sector, or the block has zeros and the sector a
-    flipped bit. Control: no damage."""
+    flipped bit. After a lost write only the third member can show that the copy is current, so the
+    read may fail until its disk returns. Control: no damage."""
     damaged_offset = 4 * MIB
     sector_offset = damaged_offset // (2 * MIB) * BLOCK_SIZE
     loses_write, writes_zeros = variant == "lost-write", variant == "zeros"
@@ -511,14 +512,26 @@ def test_damage_without_checksum_overwrites_good_block(variant):
     elif not IS_CONTROL:
         file_offset = sector_offset + 300
         write_file_range(image, file_offset, bytes([read_file_range(image, file_offset, 1)[0] ^ 1]))
-    shutil.rmtree(cluster.get_data_directory(lost))
-    assert (
-        read_file_range(find_image(cluster, lagging), TABLE_SIZE + damaged_offset, BLOCK_SIZE)
-        == expected
-    ), f"{lagging} lacks the block before its start"
+    directory = cluster.get_data_directory(lost)
+    saved_directory = directory.rename(directory.with_name("saved"))
+
+    def has_good_copy():
+        path = find_image(cluster, lagging)
+        return read_file_range(path, TABLE_SIZE + damaged_offset, BLOCK_SIZE) == expected
+
+    assert has_good_copy(), f"{lagging} lacks the block before its start"
     cluster.try_start_nodes(CHUNKSERVERS)
     poll_until(cluster.is_healthy, 12)
+    status = volume.write_range(GIB, os.urandom(MIB))
+    check_outcome(status == "ok", f"expected a write of other blocks; got '{status[:90]}'")
     status, data = volume.read_range(damaged_offset, BLOCK_SIZE)
+    if loses_write and "is damaged at offset" in status and has_good_copy():
+        cluster.stop_node(lost)
+        shutil.rmtree(directory)
+        saved_directory.rename(directory)
+        cluster.try_start_node(lost)
+        poll_until(cluster.is_healthy, 60)
+        status, data = volume.read_range(damaged_offset, BLOCK_SIZE)
     summary = f"expected the block that {lagging} held intact; got '{status[:90]}'"
     check_outcome(status == "ok" and data == expected, summary)
 

@@ -175,10 +175,13 @@ def test_catch_up_never_converges():
     )
 
 
-@pytest.mark.parametrize("variant", ["primary-restarts", "only-lagging-reaches-controller"])
+@pytest.mark.parametrize(
+    "variant", ["primary-restarts", "only-lagging-reaches-controller", "both-survivors-lag"]
+)
 def test_second_failure_waits_for_copy(variant):
     """K19, K20: one backup copies 320 MiB at 100 Mbit/s, and the other is killed. The primary
-    restarts, or is cut off from the controllers. Control: a copy of 4 MiB."""
+    restarts, is cut off from the controllers, or takes 56 MiB more and is killed as that backup
+    returns. Control: a copy of 4 MiB."""
     cluster = start_cluster()
     network = Network(cluster)
     cluster.create_volume()
@@ -194,8 +197,15 @@ def test_second_failure_waits_for_copy(variant):
     network.limit_bandwidth(100)
     cluster.start_child_node(lagging_backup)
     time.sleep(1.5)
+    if variant == "both-survivors-lag":
+        cluster.kill_node(backup)
+        fill_range(volume, 56 * MIB)
+        network.limit_bandwidth(20)
     probe = Probe(lambda: volume.write_range(GIB, os.urandom(16 * KIB)))
-    if variant == "only-lagging-reaches-controller":
+    if variant == "both-survivors-lag":
+        cluster.kill_node(primary)
+        cluster.start_child_node(backup)
+    elif variant == "only-lagging-reaches-controller":
         cluster.kill_node(backup)
         network.cut_links(primary, cluster.list_names("controller"))
         time.sleep(11)

@@ -14,7 +14,7 @@ class ImageCopier {
   explicit ImageCopier(SyncSession& session) : session_(session), replica_(session.GetReplica()) {}
 
   bool IsCopying() const { return is_copying_; }
-  // Whether the copy has written everything but damaged blocks that the replica refuses (V3). It
+  // Whether the copy has written everything but damaged blocks that the replica refuses (V4). It
   // then only retries from the first of those.
   bool IsBlockedByDamage() const { return is_blocked_by_damage_ && replica_.GetState().copy; }
   // Runs one round of copying, or resumes an interrupted one, from the first source that can.

@@ -21,8 +21,8 @@ Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& 
   update.allows_floors = response.allows_floors();
   for (const uint64_t id : response.lost_replica_ids()) update.lost_replicas.push_back({id});
   for (const uint64_t id : response.detached_replica_ids()) {
- update.detached_replicas.push_back({id});
-}
+    update.detached_replicas.push_back({id});
+  }
   update.extra_copy_rate_percent = response.extra_copy_rate_percent();
   context_.rpc.AddRevocations(response.revoked().credential_ids());
   const RevocationList& revocations = context_.rpc.GetRevocations();

@@ -35,7 +35,7 @@ class RunningChunkserver final : public Chunkserver {
                  std::move(options),
                  {[this] { heartbeats_->RequestHeartbeat(); },
                   [this](const Status& status) { HandleDiskFault(status); },
-[this] { heartbeats_->RequireLease(); }}) {
+                  [this] { heartbeats_->RequireLease(); }}) {
     heartbeats_.emplace(context_, revocations_);
     context_.rpc.Serve(kGetReplicaLogs, [this](auto request, const Responder& responder) {
       log_queries_.Add(SendReplicaLogs(std::move(request.body), responder));

@@ -6,7 +6,7 @@
 
 namespace cleat {
 
-// A checkpoint cannot apply a change to part of a damaged block (V3). So such a block is read, and
+// A checkpoint cannot apply a change to part of a damaged block (V5). So such a block is read, and
 // if necessary repaired, before the change is admitted. Not thread-safe.
 class PartialBlockChecker {
  public:

@@ -179,8 +179,8 @@ std::optional<DamageScope> Primary::FindDamageScope() const {
 }
 
 bool Primary::HasBlockedFollower() const {
-  return std::ranges::any_of(group_.GetLinks(),
-                             [](const auto& link) { return link->GetStatus().IsBlockedByDamage(); });
+  return std::ranges::any_of(
+      group_.GetLinks(), [](const auto& link) { return link->GetStatus().IsBlockedByDamage(); });
 }
 
 PrimaryReport Primary::BuildReport() const {
@@ -362,12 +362,11 @@ Floor Primary::FindFloor() const {
 
 FloorTerms Primary::MakeFloorTerms(const FollowerLink& link, Floor offer) const {
   // A partial replica cannot complete its image from a damaged one, and a floor releases records
-  // that may be good copies. So that is left for a chunk that has no other quorum (V3).
+  // that may be good copies. So that is left for a chunk that has no other quorum (V4).
   const bool tolerates_damage =
       (link.GetStatus().IsBlockedByDamage() || link.GetStatus().is_partial != 0) &&
       group_.HasMissingVoter(context_.Now());
-  const bool allows_floor = AllowsFloors() &&
-                            (!replica_.HasDamagedImage() || tolerates_damage);
+  const bool allows_floor = AllowsFloors() && (!replica_.HasDamagedImage() || tolerates_damage);
   // A learner does not report its release. One that knows no floors ignores the offer.
   const bool is_upgraded = (context_.allows_floors || CLEAT_MUTATION("floor_before_upgrade")) &&
                            (link.SupportsFloor() || !link.IsVoter());

@@ -40,14 +40,16 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
     if (auto runs = is_valid ? DecodeRuns(response->trailer.view()) : std::nullopt) {
       std::string_view payload = response->payload.view();
       const LogTrust trust = ConsumeStruct<LogTrust>(payload).value_or(LogTrust::kConfirmed);
-const bool is_partial = ConsumeStruct<uint8_t>(payload).value_or(0) != 0;
+      const bool is_partial = ConsumeStruct<uint8_t>(payload).value_or(0) != 0;
       round.replies.push_back({lanes,
                                address.replica_id,
                                {response->body.started_epoch, response->body.checkpoint_seq,
                                 *std::move(runs), response->body.stable_epoch},
                                response->body.has_damaged_image != 0,
                                member.support_expiry,
-                               trust, is_partial, DecodeRuns(payload).value_or(LogRuns())});
+                               trust,
+                               is_partial,
+                               DecodeRuns(payload).value_or(LogRuns())});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -155,7 +157,8 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   for (const Member& member : grant.members) {
     if (member.replica_id == replica.GetId()) {
       round.replies.push_back({nullptr, member.replica_id, replica.SummarizeLog(),
-                               replica.HasDamagedImage(), nullptr, replica.GetLogTrust(), replica.GetState().IsPartial(), dispensable_records});
+                               replica.HasDamagedImage(), nullptr, replica.GetLogTrust(),
+                               replica.GetState().IsPartial(), dispensable_records});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
                            member, round));
@@ -249,7 +252,8 @@ std::vector<SyncSource> ListFloorHolder(const std::vector<SealReply>& replies, F
 
 bool NeedsCopy(const Replica& replica, const MergedLog& log) {
   const ReplicaState& state = replica.GetState();
-  return state.IsPartial() || PlanStart(log, replica.SummarizeLog(), state.image_valid_at).needs_copy;
+  return state.IsPartial() ||
+         PlanStart(log, replica.SummarizeLog(), state.image_valid_at).needs_copy;
 }
 
 uint64_t CountMissingRecords(const MergedLog& log, const LogSummary& summary) {
@@ -289,7 +293,8 @@ Task<> WaitForLeaseRenewal(ShardContext& context, const SealReply& member) {
   for (int64_t expiry_ns = INT64_MAX;; co_await Sleep(context.runtime.clock, kLateReplyTime)) {
     const auto lease = co_await context.rpc.Call(member.lanes->GetChannel(Lane::kForeground),
                                                  kRequireLease, {}, kQueuedCallTimeout);
-    if (lease.ok() && std::exchange(expiry_ns, lease->body.expiry_ns) < lease->body.expiry_ns) break;
+    if (lease.ok() && std::exchange(expiry_ns, lease->body.expiry_ns) < lease->body.expiry_ns)
+      break;
   }
 }
 
@@ -302,7 +307,8 @@ std::optional<Task<>> StartDeclineTimer(Replica& replica, const std::vector<Seal
   const int decline_count = replica.GetDeclinedGrantCount();
   if (member == nullptr && decline_count > 0) return std::nullopt;
   return [](ShardContext& context, const SealReply* candidate, int count) -> Task<> {
-    const Duration delay = count == 0 ? kMaxPrimaryFetchTime : kStallTimeout / 2 * (1 << std::min(count, 20));
+    const Duration delay =
+        count == 0 ? kMaxPrimaryFetchTime : kStallTimeout / 2 * (1 << std::min(count, 20));
     co_await Sleep(context.runtime.clock, kLateReplyTime);  // Most recoveries have ended by then.
     const Task<> renewal = candidate ? WaitForLeaseRenewal(context, *candidate) : Task<>();
     co_await Sleep(context.runtime.clock, delay - kLateReplyTime);

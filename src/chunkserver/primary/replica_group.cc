@@ -74,9 +74,9 @@ bool ReplicaGroup::AreAllVotersAvailable(Instant now) const {
 
 bool ReplicaGroup::HasMissingVoter(Instant now) const {
   return CountSupportingVoters(now) < GetVoters().size() ||
-         std::ranges::any_of(GetVoters(), [&](const Link& voter) {
-           return voter->IsLost() || !voter->IsResponsive(now);
-         });
+         std::ranges::any_of(
+             GetVoters(),
+             [&](const Link& voter) { return voter->IsLost() || !voter->IsResponsive(now); });
 }
 
 bool ReplicaGroup::HasSpace(Instant now) const {

@@ -182,7 +182,7 @@ Task<Status> Verifier::RepairBlocks(size_t target, RangeDigest damage) {
     if (IsAvailable(source)) {
       failure = status;
     } else if (const FollowerLink& voter = *group_.GetVoters()[source - 1];
- !voter.IsLost() && !voter.GetStatus().IsBlockedByDamage()) {
+               !voter.IsLost() && !voter.GetStatus().IsBlockedByDamage()) {
       ++absent_count;
     }
   }

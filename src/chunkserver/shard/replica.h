@@ -37,8 +37,8 @@ class Replica {
   Task<Status> Seal(Epoch epoch);
   // A floor counts as the checkpoint (P4).
   LogSummary SummarizeLog() const;
-  // Returns the records in known damage whose payload cannot be read, unless the log shows that they
-  // are committed.
+  // Returns the records in known damage whose payload cannot be read, unless the log shows that
+  // they are committed.
   Task<LogRuns> ListDispensableRecords() const;
 
   // Only for limits that come from the log which this replica holds (C1).
