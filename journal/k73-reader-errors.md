@@ -31,4 +31,4 @@ a reply with other values. Otherwise it discards those replies and gives `ESTALE
 still gives `EINVAL`: no request follows whose reply could lower the size. The `renamed-parent-no-passthrough` variant of `test_reader_cannot_reload_attributes` is expected to fail.
 
 **Tests.** That test, `test_direct_read_fails_beside_truncation`, `test_replaced_name_gives_estale`, `test_truncation_is_seen_beside_other_attribute_requests` and
-`test_unreachable_reader_*`, which are probabilistic.
+`test_unreachable_reader_*`, of which only `discards_new_mode` fails reliably without the fix.

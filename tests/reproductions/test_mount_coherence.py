@@ -629,14 +629,18 @@ def read_value():
     if sys.argv[3] == "size":
         return os.lseek(source, 0, os.SEEK_END)
     try:
-        os.close(os.open("file", os.O_RDONLY, dir_fd=reader))
+        os.close(os.open(f"/proc/self/fd/{source}", os.O_RDONLY))  # Without a lookup.
         return 0o400
     except PermissionError:
         return 0o200
 
 results = collections.Counter()
 for value in [0o400, 0o200] * 150:
-    (os.ftruncate if sys.argv[3] == "size" else os.fchmod)(output, value)
+    if sys.argv[3] == "size":
+        os.ftruncate(output, value)
+    else:
+        os.fchmod(output, value)
+        os.write(output, b"row")  # A size notification makes the kernel discard a reply.
     os.fsync(output)
     for _ in range(10):
         try:
@@ -662,6 +666,29 @@ def test_unreachable_reader_uses_stale_attributes(attribute):
     results = json.load(
         start_python(ATTRIBUTE_CHANGE_SOURCE, writer_path, reader_path, attribute).stdout)
     check_outcome(results == {"correct": 300}, f"expected 300 correct results, got {results}")
+
+
+def test_unreachable_reader_discards_new_mode():
+    """K73: a size notification overlaps the access check of a reader whose mount point has moved.
+    A short outage orders them. Control: the file does not grow."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    reader_path = start_unreachable_reader(cluster)
+    pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
+    write_and_sync(writer_path / "file", b"x")
+    path = f"/proc/self/fd/{os.open(reader_path / 'file', os.O_RDONLY)}"
+    expected, results = [True, False] * 5, []
+    for size, is_executable in enumerate(expected, 1):
+        (writer_path / "file").chmod(0o700 if is_executable else 0o600)
+        write_and_sync(writer_path / "file", b"x", 0 if IS_CONTROL else size)
+        pause_processes(pids)
+        time.sleep(0.1)
+        check = start_thread(lambda: results.append(os.access(path, os.X_OK)))
+        time.sleep(0.05)
+        resume_processes(pids)
+        check.join()
+    check_outcome(results == expected, f"expected {expected}, got {results}")
 
 
 @pytest.mark.no_control

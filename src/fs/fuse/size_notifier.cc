@@ -107,7 +107,11 @@ Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread
                                                 bool uses_size) {
   if (!known_inodes_.contains(number)) co_return 0;
   if (reload_.number == 0 || thread_id != reload_.process_id) {
-    if (co_await ReloadIfStale(number) != 0) {
+    if (!NeedsReload(number)) known_inodes_[number].awaits_retry = false;
+    // A retry must be fast, because each size notification during it causes another.
+    bool needs_caller = thread_id != 0 && known_inodes_[number].awaits_retry;
+    if (!needs_caller) needs_caller = co_await ReloadIfStale(number) != 0;
+    if (needs_caller) {
       const Errno error = co_await ReloadThroughCaller(number, thread_id, uses_size);
       if (error == 0 || (uses_size ? NeedsReload(number) : HasStaleAccessState(number))) {
         co_return error;
@@ -204,12 +208,14 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   if (has_conflict || previous.empty() || previous.mapped().precedes_notification ||
       (has_moved && previous.mapped().access_state != current.access_state)) {
     if (!has_moved) known.last_replies[thread_id] = current;
+    known.awaits_retry = true;
     co_return ESTALE;
   }
   std::erase_if(known.names, is_earlier_name);
   known.max_size_bytes = current.size_bytes;
   known.access_state = current.access_state;
   known.was_reloaded = true;
+  known.awaits_retry = false;
   barriers_[thread_id] = {.number = number, .expiry_time = clock_.Now() + kReplyUseTimeout};
   co_return 0;
 }

@@ -80,6 +80,7 @@ class SizeNotifier {
     std::map<InodeNumber, std::string> names;  // Of a directory, by parent.
     std::map<pid_t, Reply> last_replies;       // By thread ID.
     bool was_reloaded = false;
+    bool awaits_retry = false;  // Of a call that ReloadThroughCaller has failed.
   };
 
   struct Reload {
