@@ -15,6 +15,9 @@ than 2^53 ahead is invalid.
 One heartbeat with a real node's ID still froze it. Such a heartbeat now needs the cluster ID, and is refused while that node and most others are up. A real witness
 keeps being refused, counts as down after 3 s, and is then believed (`ClusterIdentityTest.OneMalformedHeartbeatFreezesNothing`).
 
+That left the same heartbeat for a node that is down. Now no heartbeat freezes the metadata: its sender is told to register again, which
+names its disk (`MalformedHeartbeatOfANodeThatIsDownFreezesNothing`).
+
 **Left.** A clone of a real disk that has run in the copy has the real disk's ID, and still freezes the cluster.
 
 **Cost.** A rollback that only new nodes can show is detected about 12 s later.

@@ -16,8 +16,12 @@ live metadata keeps its nodes.
 only in memory, and a simulator seed restarted the leader after the restore. It is now in the cluster record too. An independent test of the metadata
 (model-run) then found that a forced recovery without a source did not count (`ChunkThatAForcedRecoveryCreatedEmptyOutlastsASecondRestore`).
 
-**What no process can know.** Let every node that ran during or after the recovery be stopped or rolled back, and let the controller that leads be restarted. Then the backup and
-each running disk have the same bytes as if all machines had stopped before the recovery, where serving is right. Only never serving would cover both. The
+**Second fix.** This file claimed that nothing could know of the recovery once the controllers had restarted. That held only because they wrote nothing down. Each controller now saves its summaries
+in a directory of its own, within 100 ms of a deletion or a forced recovery, and otherwise at most once a second. A standby builds its summary from the cluster, node and volume records alone.
+The summaries have the log positions, so this covers the same case of [K9](k9-restore-rollback-removal.md). It costs each controller one small synced write a second under load.
+
+**What no process can know.** Let every node that ran during or after the recovery be stopped or rolled back, and let the leading controller have been down, or have lost its directory with etcd. Then the backup and
+each running disk have the same bytes as if all machines had stopped before the recovery, where serving is right. The
 new members then [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A standby that remembers more than the leader is not asked.
 
 **Cost.** After such a forced recovery, one lost node holds back every restored chunk until it is removed.

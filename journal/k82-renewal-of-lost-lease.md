@@ -13,7 +13,12 @@ round trip, and raises its timeout to at most 3 s. A new leader asks a silent pr
 **Rejected.** A timeout that doubles blindly delays the search for a new leader. Backups that withdraw from a primary without a lease
 would also stop counting it for the next quorum.
 
-**Cost.** After lost responses, a renewal takes one more round trip. Leaders that each last under 2 s still extend the lease.
+**Cost.** After lost responses, a renewal takes one more round trip.
+
+**Later cases.** Leaders that each lasted under 1.8 s never probed. The cluster record now says whether a term has lasted 2.5 s, which costs one transaction, and the successor of a shorter one probes after 0.3 s
+(`ShortTermsDoNotExtendAnExpiredLease`). Probing that early in every term would end leases that resume after an outage of etcd. An independent test of recorded histories (model-run) found stalls of 22 to 26 s (K211):
+a primary that had been asked for a handover counted as having no grant, and was not probed (`RequestedHandoverDoesNotExtendAnInheritedLease`, `test_requested_handover_extends_inherited_lease`).
+A review (model-run) found that a probe without any answer marked a node reachable; it now changes nothing (`UnansweredProbesDoNotMakeANodeReachable`).
 
 **Tests.** `PartialPartitionTest.PrimaryThatGetsNoHeartbeatResponseIsReplaced` and `.ChangesOfLeaderDoNotExtendAnExpiredLease`,
 `test_late_heartbeat_replies_stall_chunk`, `test_leader_changes_extend_expired_lease`.

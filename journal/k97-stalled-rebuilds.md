@@ -19,7 +19,9 @@ A hung image write did not show in the log's latency, so the node now reports a 
 
 **Cost.** Stalled copies that resume exceed `max_copies_per_node` until they end. `copy_rate` still holds.
 
-**Still open.** An independent test of this fix (model-run) found that a target whose links pass only small packets gives up its slots, but is never replaced.
-`test_stalled_rebuild_target_is_kept` is an expected failure.
+**Second fix.** An independent test of this fix (model-run) found that a target whose links pass only small packets was never replaced. A list of causes is never complete,
+so progress now decides: a learner whose offset stands still for 60 s of service gives way to another target, and so does an overdue member. A learner in sync that does not save
+its record counts too. Without another target the copy stays, and keeps its blocks. A copy that only waits for its turn at a very low `copy_rate` looks the same, so the timeout doubles with
+each failure of the other target.
 
 **Tests.** `StalledRepairTest`, `test_unusable_node_is_never_rebuilt`, `test_hung_rebuild_target_is_never_replaced`, `test_unavailable_chunks_hold_copy_slots`.

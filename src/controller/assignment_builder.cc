@@ -88,6 +88,7 @@ void AddChanges(ClusterState& state, const NodeState& node, uint64_t applied_ver
 // Only if the volume was deleted, or three other replicas are in sync and have its history. Two
 // are enough if the node lacks space: nothing else frees the replica, which may prevent the third.
 bool IsReplicaObsolete(ClusterState& state, const NodeState& node, ChunkId id) {
+  if (!IsFirstReportStored(state, node)) return false;
   const ChunkState* chunk = state.FindChunk(id);
   if (chunk == nullptr) return state.IsVolumeDeleted(id.volume);
   const bool is_replaced = LacksSpaceForChunk(node, *chunk)

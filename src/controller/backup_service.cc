@@ -40,7 +40,8 @@ Result<uint64_t> GetRestoreTime(const ControllerOptions& options, uint64_t comma
 }
 
 // Returns a value as it is restored. It has been validated.
-std::string ConvertValue(std::string_view key, std::string value, uint64_t floor) {
+std::string ConvertValue(std::string_view key, std::string value, uint64_t floor,
+                         bool is_verified) {
   if (key.starts_with(kChunkKeyPrefix)) {
     // It keeps its version, which is compared with those of the nodes' records.
     ChunkRecord record = DecodeChunkRecords(value)->front();
@@ -53,6 +54,7 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t floor
     proto::NodeRecord node;
     CLEAT_CHECK(node.ParseFromString(value));
     node.clear_superseded_replica_ids();  // One that was still a member may have served since.
+    if (is_verified) node.set_backup_disk_id(node.disk_id());
     return node.SerializeAsString();
   }
   if (!key.starts_with(kVolumeKeyPrefix)) return value;
@@ -259,17 +261,18 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
   MergeRevocations(context_.rpc.GetRevocations(), revocations);
   revocations.set_version(floor);
   entries[std::string(kRevocationKey)].value = revocations.SerializeAsString();
-  for (auto& [key, stored] : entries) {
-    std::ignore = WriteEntry(key, 0, ConvertValue(key, std::move(stored.value), floor));
-    if (transactions.GetWaitingCount() >= kMaxWaitingWrites) co_await transactions.WaitForCommit();
-  }
-  while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
-  proto::ClusterRecord cluster = ConvertCluster(backup.cluster.record, floor, token);
   // A backup from during a verification knows no more of the disks than the one before it.
   const bool is_verified = std::ranges::none_of(backup.GetVolumesByName(), [](const auto& entry) {
     return std::ranges::any_of(entry.second->chunks,
                                [](const ChunkState& chunk) { return chunk.record.is_unverified; });
   });
+  for (auto& [key, stored] : entries) {
+    std::ignore =
+        WriteEntry(key, 0, ConvertValue(key, std::move(stored.value), floor, is_verified));
+    if (transactions.GetWaitingCount() >= kMaxWaitingWrites) co_await transactions.WaitForCommit();
+  }
+  while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
+  proto::ClusterRecord cluster = ConvertCluster(backup.cluster.record, floor, token);
   if (is_verified) cluster.set_backup_version(backup_version);
   if (marker.cluster_id() == cluster.cluster_id()) {
     *cluster.mutable_replaced_cluster_ids() = marker.replaced_cluster_ids();

@@ -200,8 +200,10 @@ bool Balancer::IsStable(const NodeState& node) const {
 }
 
 bool Balancer::IsMovable(const ChunkState& chunk) const {
+  const auto& nodes = chunk.nodes;
   return ComputeHealth(chunk) == ChunkHealth::kHealthy && IsSettled(chunk) &&
-         chunk.unusable_member_mask == 0 &&
+         CanCommunicate(*nodes[0], *nodes[1]) && CanCommunicate(*nodes[0], *nodes[2]) &&
+         CanCommunicate(*nodes[1], *nodes[2]) && chunk.unusable_member_mask == 0 &&
          !context_.state.FindVolume(chunk.record.chunk.volume)->is_being_deleted;
 }
 

@@ -56,7 +56,9 @@ int64_t CountOtherPrimaries(const ChunkState& chunk, const NodeState& node) {
 // a full one refuses every write once its log is full.
 int GetMemberImpairment(const ChunkState& chunk, uint8_t index) {
   const int impairment = GetImpairment(*chunk.nodes[index]);
-  const bool is_unusable = (chunk.unusable_member_mask >> index & 1) != 0;
+  // A client that has reported all three members has a fault of its own.
+  const bool is_unusable = (chunk.unusable_member_mask >> index & 1) != 0 &&
+                           chunk.unusable_member_mask != (1U << kReplicaCount) - 1;
   return is_unusable ? std::max(impairment + 1, kUnusableImpairment) : impairment;
 }
 
@@ -66,7 +68,8 @@ bool IsMemberUnusable(const ChunkState& chunk, uint8_t index) {
   const NodeState* primary = chunk.GetPrimary();
   return chunk.lag && chunk.lag->is_member_overdue &&
          chunk.lag->member_id == chunk.record.replicas[index].id &&
-         (!node.IsWorking() || (primary != nullptr && !CanCommunicate(*primary, node)));
+         (!node.IsWorking() || (primary != nullptr && !CanCommunicate(*primary, node)) ||
+          chunk.lag->member_progress.idle_duration >= kStalledCopyTimeout);
 }
 
 }  // namespace
@@ -86,6 +89,11 @@ bool IsReplicaInSync(const ChunkState& chunk, uint8_t index) {
   return chunk.phase == proto::PrimaryReport::SERVING && IsReplicaOnline(chunk, index) &&
          chunk.in_sync_boot_counts[index] == node.record.boot_count() &&
          CanCommunicate(*chunk.GetPrimary(), node);
+}
+
+bool HasSavedLearner(const ChunkState& chunk, uint8_t index) {
+  return chunk.nodes[index]->session.stats.saved_records_version() >=
+         chunk.record.replicas[kLearnerIndex].added_version;
 }
 
 bool IsDeclaredLost(const NodeState& node) {
@@ -152,9 +160,15 @@ ChunkHealth ComputeHealth(const ChunkState& chunk) {
   if (chunk.record.is_unverified) return ChunkHealth::kUnverified;
   if (!chunk.IsStored()) return ChunkHealth::kUnavailable;
   if (!IsServing(chunk)) {
-    const size_t intact_count =
-        CountMembers([&](uint8_t index) { return IsReplicaIntact(chunk, index); });
-    if (intact_count < kQuorumSize) return ChunkHealth::kQuorumLost;
+    // A chunk that has not served since a restore or a forced recovery waits for no lost member.
+    const auto is_lost = [&](uint8_t index) {
+      return chunk.record.required_member_mask != 0 ? IsMemberLost(chunk, index)
+                                                    : !IsReplicaIntact(chunk, index);
+    };
+    if (CountMembers(is_lost) >= kQuorumSize ||
+        (chunk.record.IsForcedRecovery() && is_lost(chunk.record.GetSurvivorIndex()))) {
+      return ChunkHealth::kQuorumLost;
+    }
     return chunk.record.required_member_mask != 0 ? ChunkHealth::kUnverified
                                                   : ChunkHealth::kUnavailable;
   }
@@ -213,6 +227,20 @@ std::optional<uint8_t> SelectEvacuationTarget(const ChunkState& chunk) {
   const std::optional<uint8_t> successor = SelectSuccessor(chunk);
   if (successor && GetMemberImpairment(chunk, *successor) < impairment) return successor;
   return std::nullopt;
+}
+
+std::optional<uint8_t> SelectSuccessorReaching(const ChunkState& chunk, const NodeState& node) {
+  const int impairment = GetMemberImpairment(chunk, chunk.record.primary_index);
+  return SelectMember(
+      [&](uint8_t index) {
+        return CanSucceedPrimary(chunk, index) && CanCommunicate(*chunk.nodes[index], node) &&
+               GetMemberImpairment(chunk, index) <= impairment &&
+               CountMembers([&](uint8_t other) {
+                 return IsReplicaInSync(chunk, other) &&
+                        !CanCommunicate(*chunk.nodes[index], *chunk.nodes[other]);
+               }) == 0;
+      },
+      [&](uint8_t index) { return chunk.nodes[index]->usage.primary_count; });
 }
 
 int GetImpairment(const NodeState& node) {

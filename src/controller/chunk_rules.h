@@ -26,6 +26,9 @@ bool IsReplicaIntact(const ChunkState& chunk, uint8_t index);
 bool IsReplicaOnline(const ChunkState& chunk, uint8_t index);
 // Whether the serving primary reaches the replica's current process, and reports it in sync.
 bool IsReplicaInSync(const ChunkState& chunk, uint8_t index);
+// Whether the replica's node has saved the record that names the chunk's learner.
+bool HasSavedLearner(const ChunkState& chunk, uint8_t index);
+
 bool CanCommunicate(const NodeState& first, const NodeState& second);
 
 // The administrator has removed the node, and it does not run.
@@ -53,6 +56,9 @@ bool CanSucceedPrimary(const ChunkState& chunk, uint8_t index);
 std::optional<uint8_t> SelectSuccessor(const ChunkState& chunk);
 // Returns a successor if it is less impaired than the primary.
 std::optional<uint8_t> SelectEvacuationTarget(const ChunkState& chunk);
+// Returns a successor that is no more impaired, and reaches `node` and the members that are in
+// sync.
+std::optional<uint8_t> SelectSuccessorReaching(const ChunkState& chunk, const NodeState& node);
 // Zero for a node without faults. Primaries move to nodes with lower values.
 int GetImpairment(const NodeState& node);
 

@@ -28,12 +28,21 @@ struct ChunkPlan {
   int64_t copy_bytes = 0;
 };
 
+// A copy that makes no progress for this long, without a known cause, has stalled.
+inline constexpr Duration kStalledCopyTimeout = 60s;
+
 // See LagMonitor.
 struct ChunkLag {
+  struct Progress {
+    uint64_t next_offset = 0;  // As in the replica's last CopyReport.
+    Instant advanced_at;
+    Instant blocked_at;        // When another cause than the replica last kept it from advancing.
+    Duration idle_duration{};  // Since the later of the two.
+  };
+
   struct Learner {
     ReplicaId id;
-    uint64_t next_offset = 0;  // As in its last CopyReport.
-    Instant progress_time;
+    Progress progress;
     // When its node was first seen not to work, since its last progress.
     std::optional<Instant> failure_time;
     bool is_stalled = false;  // The copy holds no slots.
@@ -42,6 +51,7 @@ struct ChunkLag {
   ReplicaId member_id;  // A member that is not in sync, if any.
   Instant member_deadline;
   bool is_member_overdue = false;  // It has not been in sync for the rebuild delay.
+  Progress member_progress;
   Learner learner;
 };
 

@@ -35,6 +35,10 @@ bool IsLostOnCurrentDisk(const ChunkState& chunk, uint8_t index) {
          !IsReplicaIntact(chunk, index);
 }
 
+WriterEpoch GetNextWriterEpoch(const LeaderContext& context, const ChunkState& chunk) {
+  return context.state.FindVolume(chunk.record.chunk.volume)->record.writer_epoch() + 1;
+}
+
 void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const NodeState& node) {
   ++record.epoch;
   record.primary_index = index;
@@ -113,17 +117,24 @@ void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId sou
   }
   record.required_member_mask = ChunkRecord::kForcedRecoveryBit | 1U << survivor_index;
   // F4. The survivor may lack the last fence, and the requests that order the writer's retries.
-  record.initial_writer_epoch =
-      context.state.FindVolume(record.chunk.volume)->record.writer_epoch() + 1;
+  record.initial_writer_epoch = GetNextWriterEpoch(context, chunk);
   SetGrant(context, record, survivor_index, *copyset[0]);
   NodeState* deposed = chunk.GetPrimary() == copyset[0] ? nullptr : chunk.GetPrimary();
   context.writer.WriteChunk(chunk, record, deposed);
 }
 
+void EndForcedRecovery(LeaderContext& context, ChunkState& chunk) {
+  CLEAT_COVER("forced_recovery_ended_without_survivor");
+  ChunkRecord record = chunk.record;
+  record.required_member_mask &=
+      ~(ChunkRecord::kForcedRecoveryBit | 1U << record.GetSurvivorIndex());
+  record.initial_writer_epoch = GetNextWriterEpoch(context, chunk);
+  context.writer.WriteChunk(chunk, record);
+}
+
 void FenceWriters(LeaderContext& context, ChunkState& chunk) {
   ChunkRecord record = chunk.record;
-  record.initial_writer_epoch =
-      context.state.FindVolume(record.chunk.volume)->record.writer_epoch() + 1;
+  record.initial_writer_epoch = GetNextWriterEpoch(context, chunk);
   if (record.successor_index == kNoIndex) record.successor_index = record.primary_index;
   context.writer.WriteChunk(chunk, record);
 }

@@ -18,6 +18,8 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk);
 void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId source,
                         const Copyset& copyset);
 
+// Lets any member of a forced recovery be the primary, and fences every writer epoch so far.
+void EndForcedRecovery(LeaderContext& context, ChunkState& chunk);
 // For a chunk that serves: two members have now started from a merge of the required logs.
 void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk);
 // Fences every writer epoch allocated so far, through the start of a new epoch.

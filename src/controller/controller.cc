@@ -10,6 +10,7 @@
 #include "controller/metadata_loader.h"
 #include "controller/node_service.h"
 #include "controller/request_router.h"
+#include "controller/summary_keeper.h"
 #include "rpc/admin_methods.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/revocation_exchange.h"
@@ -26,7 +27,10 @@ constexpr Duration kCredentialCheckInterval = 600ms;
 constexpr Duration kStepDownDelay = 5s;
 // etcd may be stopping too. A standby then takes over when the session expires.
 constexpr Duration kResignationTimeout = 2s;
-constexpr size_t kMaxEarlierSummaries = 8;
+// A deletion or a forced recovery changes the cluster record, and is saved within the first
+// interval.
+constexpr Duration kClusterRecordPollInterval = 100ms;
+constexpr Duration kSummarySaveInterval = 1s;
 
 Status ValidateOptions(const ControllerOptions& options) {
   CLEAT_RETURN_IF_ERROR(ValidateName("controller", options.name));
@@ -45,8 +49,12 @@ Status ValidateOptions(const ControllerOptions& options) {
 
 class ElectedController final : public Controller {
  public:
-  ElectedController(Runtime& runtime, MetadataStore& store, ControllerOptions options)
-      : runtime_(runtime), store_(store), options_(std::move(options)), rpc_(runtime) {
+  ElectedController(Runtime& runtime, MetadataStore& store, ControllerOptions options, Disk* disk)
+      : runtime_(runtime),
+        store_(store),
+        options_(std::move(options)),
+        rpc_(runtime),
+        summaries_(runtime.clock, disk) {
     own_record_.set_name(options_.name);
     own_record_.set_process_token(runtime.random());
     ServeControllerMethods(runtime.clock, rpc_, leader_, [this](const auto& heartbeat) {
@@ -61,6 +69,7 @@ class ElectedController final : public Controller {
         responder.SendStatus({});
       });
     }
+    if (disk != nullptr) summary_updates_ = UpdateSummaries();
     runner_ = Run();
   }
 
@@ -137,6 +146,7 @@ class ElectedController final : public Controller {
 
   void EndStandby() {
     monitor_.reset();
+    standby_cache_ = nullptr;
     relay_.SetLeader({}, 0);
   }
 
@@ -185,17 +195,40 @@ class ElectedController final : public Controller {
     if (record.ParseFromString(stored->value)) rpc_.AddRevocations(record.credential_ids());
   }
 
-  // If etcd is lost, this process may be the only one that runs and knows of the last changes.
   void KeepSummary(ClusterState& state) {
-    if (state.GetNodes().empty()) return;
-    std::string summary = EncodeSummary(state);
-    std::erase(earlier_summaries_, summary);
-    earlier_summaries_.push_back(std::move(summary));
-    if (earlier_summaries_.size() > kMaxEarlierSummaries) earlier_summaries_.pop_front();
+    if (!state.GetNodes().empty()) summaries_.AddEarlierSummary(EncodeSummary(state));
+  }
+
+  // Returns zero while this controller has no copy of the metadata.
+  Revision GetClusterRevision() const {
+    if (leader_) return leader_->GetContext().state.cluster.revision;
+    if (standby_cache_ == nullptr || !standby_cache_->IsLoaded()) return 0;
+    const StoredValue* cluster = standby_cache_->FindValue(kClusterKey);
+    return cluster == nullptr ? 0 : cluster->mod_revision;
+  }
+
+  Task<> UpdateSummaries() {
+    co_await summaries_.LoadSummaries();
+    if (leader_) AddEarlierSummaries();
+    Revision saved_revision = 0;
+    for (Instant saved_at = runtime_.clock.Now();;) {
+      co_await Sleep(runtime_.clock, kClusterRecordPollInterval);
+      const Revision revision = GetClusterRevision();
+      const bool is_due =
+          revision != saved_revision || runtime_.clock.Now() >= saved_at + kSummarySaveInterval;
+      if (revision == 0 || !is_due) continue;
+      saved_revision = revision;
+      saved_at = runtime_.clock.Now();
+      if (!leader_) {
+        summaries_.SetCurrentSummary(co_await SummarizeCache(runtime_.clock, *standby_cache_));
+      } else if (ClusterState& state = leader_->GetContext().state; !state.GetNodes().empty()) {
+        summaries_.SetCurrentSummary(EncodeSummary(state));
+      }
+    }
   }
 
   void AddEarlierSummaries() {
-    for (const std::string& summary : earlier_summaries_)
+    for (const std::string& summary : summaries_.GetEarlierSummaries())
       leader_->GetRestoreVerifier().AddSummary(summary);
   }
 
@@ -213,6 +246,7 @@ class ElectedController final : public Controller {
         summary_loads_.Add(KeepSummaryOfSnapshot(std::move(snapshot)));
       });
       monitor_.emplace(runtime_.clock, cache);
+      standby_cache_ = &cache;
       co_await Campaign(cache);
       EndStandby();
       const Task<> term = RunTerm(cache);
@@ -307,20 +341,22 @@ class ElectedController final : public Controller {
   Rpc rpc_;
   LeaderRelay relay_{runtime_, rpc_,
                      [this] { return IsLeader() ? DescribeServedCluster().cluster_id() : 0; }};
-  std::optional<LeaderMonitor> monitor_;  // While this is a standby.
+  std::optional<LeaderMonitor> monitor_;          // While this is a standby.
+  const MetadataCache* standby_cache_ = nullptr;  // Likewise.
   std::unique_ptr<Leadership> leadership_;
   std::unique_ptr<Leader> leader_;
-  std::deque<std::string> earlier_summaries_;  // Of metadata that this process has discarded.
+  SummaryKeeper summaries_;
   TaskGroup summary_loads_;
   Task<> runner_;
+  Task<> summary_updates_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Controller>> Controller::Create(Runtime& runtime, MetadataStore& store,
-                                                       ControllerOptions options) {
+                                                       ControllerOptions options, Disk* disk) {
   CLEAT_RETURN_IF_ERROR(ValidateOptions(options));
-  return std::make_unique<ElectedController>(runtime, store, std::move(options));
+  return std::make_unique<ElectedController>(runtime, store, std::move(options), disk);
 }
 
 }  // namespace cleat

@@ -49,8 +49,30 @@ std::optional<uint8_t> FindSoleSurvivor(const ChunkState& chunk) {
   return survivor;
 }
 
+// F1 then leaves the chunk without a primary.
+bool HasLostSurvivor(const ChunkState& chunk) {
+  return !chunk.record.is_unverified && chunk.record.IsForcedRecovery() &&
+         IsMemberLostForGood(chunk, chunk.record.GetSurvivorIndex());
+}
+
+// Once a new member has started, the chunk may have served, and the two new members are a quorum.
+bool HasQuorumWithoutSurvivor(const ChunkState& chunk, const ReplicaSurvey& survey) {
+  if (!HasLostSurvivor(chunk)) return false;
+  Epoch started_epoch = 0;
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (index == chunk.record.GetSurvivorIndex()) continue;
+    const std::optional<Epoch> epoch = survey.FindStartedEpoch(chunk, index);
+    if (!epoch || !IsReplicaOnline(chunk, index) ||
+        chunk.nodes[index]->session.stats.is_unconfirmed_copy()) {
+      return false;
+    }
+    started_epoch = std::max(started_epoch, *epoch);
+  }
+  return started_epoch != 0;
+}
+
 bool IsRecoverable(RestoreVerifier& verifier, const ChunkState& chunk) {
-  return FindSoleSurvivor(chunk) || verifier.LacksReplicas(chunk);
+  return FindSoleSurvivor(chunk) || HasLostSurvivor(chunk) || verifier.LacksReplicas(chunk);
 }
 
 // Returns the members that the chunk would get, and changes nothing.
@@ -83,14 +105,15 @@ Result<Copyset> CheckRecovery(LeaderContext& context, const ChunkState& chunk,
 struct Recovery {
   ChunkState* chunk = nullptr;
   RecoverySource source;
-  Copyset copyset;
+  std::optional<Copyset> copyset;  // Absent if the chunk keeps its members.
 };
 
 void RecoverChunk(LeaderContext& context, const Recovery& recovery) {
   ChunkState& chunk = *recovery.chunk;
+  if (!recovery.copyset) return EndForcedRecovery(context, chunk);
   // A new selection counts the replicas that the earlier recoveries have placed.
   const Result<Copyset> balanced = CheckRecovery(context, chunk, recovery.source);
-  const Copyset& copyset = balanced.ok() ? *balanced : recovery.copyset;
+  const Copyset& copyset = balanced.ok() ? *balanced : *recovery.copyset;
   if (recovery.source.node == nullptr) {
     spdlog::warn("creating chunk {} again, as no running node has data of it", chunk.record.chunk);
     return CreateChunk(context, chunk, copyset);
@@ -131,9 +154,14 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
     if (!IsRecoverable(verifier, chunk)) continue;
     CLEAT_ASSIGN_OR_RETURN(const RecoverySource source,
                            survey.SelectSource(chunk, FindSoleSurvivor(chunk), discarded_nodes));
+    if (source.node == nullptr && !chunk.record.is_unverified) continue;
     proto::ForcedRecoveryPlan::Chunk& entry = *plan.add_chunks();
     entry.set_index(chunk.record.chunk.index);
     if (source.node != nullptr) entry.set_source(source.node->record.name());
+    if (HasQuorumWithoutSurvivor(chunk, survey)) {
+      if (accepted.contains(entry.index())) recoveries[entry.index()] = {.chunk = &chunk};
+      continue;
+    }
     if (source.blocking_node != nullptr) {
       entry.set_blocking_node(source.blocking_node->record.name());
       entry.set_refusal(fmt::format(

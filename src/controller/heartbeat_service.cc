@@ -28,10 +28,13 @@ constexpr uint64_t kMaxVersionLead = uint64_t{1} << 53;
 // instead come from a copy of this cluster, such as one on which a restore was rehearsed.
 Status CheckIsRollbackWitness(const LeaderContext& context, NodeId id, DiskId disk) {
   const NodeState* node = context.state.FindNode(id);
-  // A heartbeat names no disk. If its node is up, the heartbeats before it had no lost version.
+  // A heartbeat names no disk, so its sender must repeat the version in a registration.
+  Status verdict =
+      disk ? Status() : Status(StatusCode::kNotFound, "this process is not registered");
+  // If its node is up, the heartbeats before it had no lost version.
   if (node != nullptr &&
       (disk ? disk == node->GetDisk() || FindFormerDisk(*node, disk) != nullptr : !node->is_up)) {
-    return {};
+    return verdict;
   }
   const auto& nodes = context.state.GetNodes();
   const auto is_member = [](const NodeState* other) {
@@ -44,7 +47,7 @@ Status CheckIsRollbackWitness(const LeaderContext& context, NodeId id, DiskId di
         "the data directory has seen metadata that neither the controllers nor most chunkservers "
         "have, so it is from a copy of this cluster; empty it to use it as a new disk"};
   }
-  if (context.Now() >= context.inherited_lease_expiry) return {};
+  if (context.Now() >= context.inherited_lease_expiry) return verdict;
   return {StatusCode::kUnavailable, "the new leader has not heard from most chunkservers yet"};
 }
 
@@ -102,11 +105,6 @@ void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats)
     context.state.QueueForReview(node);
   }
   RaisePositions(node.positions, stats.positions());
-  // The first creation or deletion after a restore raises a shard's version above all earlier ones.
-  if (stats.has_stored_version() &&
-      stats.stored_version() < context.state.cluster.record.restore_floor()) {
-    node.session.stored_version_before_restore = stats.stored_version();
-  }
   node.session.stats = std::move(stats);
 }
 

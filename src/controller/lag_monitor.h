@@ -12,7 +12,7 @@ class LagMonitor {
  public:
   explicit LagMonitor(LeaderContext& context) : context_(context) {}
 
-  // Call in each review of `chunk`, and periodically while it has a learner.
+  // Call in each review of `chunk`, and periodically while it has a learner or an overdue member.
   void UpdateLag(ChunkState& chunk);
   // Queues for review the chunks whose member has become overdue. Call it periodically.
   void QueueOverdueChunks();

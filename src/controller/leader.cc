@@ -19,6 +19,8 @@ constexpr Duration kCompactionInterval = 5min;
 constexpr size_t kAssignmentsPerSlice = 16;
 constexpr size_t kMaxWaitingAssignments = 4096;
 constexpr Duration kStatusReviewTimeout = 500ms;
+// A leader has probed the leases of the nodes that it does not hear by then.
+constexpr Duration kShortTermDuration = 2500ms;
 
 }  // namespace
 
@@ -56,6 +58,8 @@ Task<> Leader::BeginTerm() {
   }
   cluster.clear_leader_address();
   cluster.clear_minority_node_count();
+  context_.follows_short_term = cluster.is_term_recent();
+  cluster.set_is_term_recent(!state_->GetNodes().empty());
   RandomizeVolumeIds(cluster, context_.runtime.random);
   transactions_.SkipToVersion(
       SkipVersions(cluster, transactions_.GetVersion(), context_.runtime.random));
@@ -69,9 +73,6 @@ Task<> Leader::BeginTerm() {
   context_.inherited_lease_expiry =
       ComputeGrantorExpiry(context_.Now(), Leadership::kConfirmationWindow + lease_duration);
   context_.is_frozen = state_->cluster.record.needs_restore();
-  state_->forced_recovery_version =
-      std::max(state_->forced_recovery_version, state_->cluster.record.forced_recovery_version());
-  state_->restore_floors.insert(state_->cluster.record.restore_floor());
   state_->AdvanceAllAssignments(context_.term);
   context_.rpc.AddRevocations(state_->revocations.record.credential_ids());
   monitor_.emplace(context_);
@@ -150,8 +151,8 @@ void Leader::CheckOwnClock() {
                            disagreeing_count, up_count});
 }
 
-// Stores a freeze, the end of an upgrade, the version of a forced recovery, and a shorter lease
-// duration once the longer leases have expired.
+// Stores a freeze, the end of an upgrade, the version of a forced recovery, the term's age, and a
+// shorter lease duration once the longer leases have expired.
 Task<> Leader::UpdateClusterRecord() {
   const proto::ClusterRecord& stored = state_->cluster.record;
   const int64_t lease_duration_ns = context_.options.lease_duration.count();
@@ -164,12 +165,17 @@ Task<> Leader::UpdateClusterRecord() {
                              FindOutdatedNode(*state_) == nullptr;
     const bool has_forced_recovery =
         stored.forced_recovery_version() < state_->forced_recovery_version;
-    if (!context_.is_frozen && !has_shorter_leases && !is_upgraded && !has_forced_recovery)
+    const bool is_term_recent =
+        stored.is_term_recent() && context_.Now() < context_.elected_at + kShortTermDuration;
+    if (!context_.is_frozen && !has_shorter_leases && !is_upgraded && !has_forced_recovery &&
+        is_term_recent == stored.is_term_recent()) {
       continue;
+    }
     const Semaphore::Permit lock = co_await state_->cluster.write_lock.Acquire();
     if (backups_.IsRestoring()) continue;
     proto::ClusterRecord cluster = stored;
     cluster.set_needs_restore(context_.is_frozen);
+    cluster.set_is_term_recent(is_term_recent);
     cluster.set_forced_recovery_version(state_->forced_recovery_version);
     if (has_shorter_leases) cluster.set_lease_duration_ns(lease_duration_ns);
     if (is_upgraded) {

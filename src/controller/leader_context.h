@@ -33,6 +33,7 @@ struct LeaderContext {
   Instant elected_at;
   // Every lease that an earlier leader renewed has expired by then (L3).
   Instant inherited_lease_expiry;
+  bool follows_short_term = false;  // See ClusterRecord::is_term_recent.
   // The metadata is out of date or is being restored: only a restore may change it.
   bool is_frozen = false;
   uint64_t highest_reported_version = 0;

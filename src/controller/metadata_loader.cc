@@ -24,6 +24,8 @@ Result<uint64_t> LoadCluster(const StoredValue& stored, ClusterState& state) {
     return Status(StatusCode::kUnsupportedVersion, "the metadata has format version {}, not {}",
                   state.cluster.record.format_version(), kMetadataFormatVersion);
   }
+  state.forced_recovery_version = state.cluster.record.forced_recovery_version();
+  state.restore_floors.insert(state.cluster.record.restore_floor());
   return version;
 }
 

@@ -55,6 +55,7 @@ void NodeMonitor::Tick() {
   if (now - std::exchange(last_tick_at_, now) > kMaxTickGap) ExtendDeadlines(now);
   for (NodeState* node : context_.state.GetNodes()) {
     UpdateLiveness(*node, now);
+    StoreFirstReport(*node);
     StoreReconciliation(*node);
     RepeatLostRemoval(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
@@ -171,6 +172,22 @@ void NodeMonitor::UpdateCopyRate() {
   for (NodeState* node : nodes) {
     if (IsReceivingBlocks(node)) context_.state.RequestHeartbeat(*node);
   }
+}
+
+void NodeMonitor::StoreFirstReport(NodeState& node) {
+  if (IsFirstReportStored(context_.state, node) || !node.session.channel ||
+      context_.writer.HasPendingWrite(node.id)) {
+    return;
+  }
+  const uint64_t floor = context_.state.cluster.record.restore_floor();
+  const proto::NodeStats& stats = node.session.stats;
+  proto::NodeRecord record = node.record;
+  record.set_reported_floor(floor);
+  record.clear_stored_version_before_restore();
+  if (stats.has_stored_version() && stats.stored_version() < floor) {
+    record.set_stored_version_before_restore(stats.stored_version());
+  }
+  std::ignore = context_.writer.WriteNode(std::move(record));
 }
 
 // Later leaders then know it even while the node is down or has a damaged store, and after the

@@ -22,6 +22,7 @@ class NodeMonitor {
   void UpdateAbsence(Instant now);
   void UpdateSlowness(Instant now);
   void UpdateCopyRate();
+  void StoreFirstReport(NodeState& node);
   void StoreReconciliation(NodeState& node);
   void RepeatLostRemoval(NodeState& node);
   void FinishRemoval(NodeState& node);

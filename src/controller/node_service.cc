@@ -77,6 +77,17 @@ Status CheckOtherRacks(const ClusterState& state, const NodeState& leaving,
           kReplicaCount};
 }
 
+// V3. Such a chunk waits for the node's copy of a block, until the node is declared lost.
+bool IsAwaitedForDamage(const ClusterState& state, const NodeState& node) {
+  const auto is_shared = [&](const proto::ReplicaName& name) {
+    return node.chunks.contains({{name.volume_id()}, name.chunk_index()});
+  };
+  return !node.HasRunningShards() && std::ranges::any_of(node.peers, [&](const auto& entry) {
+    const NodeState& peer = *state.FindNode(entry.first);
+    return peer.is_up && std::ranges::any_of(peer.session.stats.damaged_chunks(), is_shared);
+  });
+}
+
 // Also fails if another node of the group cannot leave, so that a refusal changes none of them.
 Status CheckCanLeave(const ClusterState& state, const NodeState& first, const NameList& group_names,
                      proto::NodeRecord::State new_state) {
@@ -93,6 +104,7 @@ Status CheckCanLeave(const ClusterState& state, const NodeState& first, const Na
                  entry.second->record.required_member_mask != 0;
         });
     if (is_blocking_restore || node->record.state() == new_state) continue;
+    if (new_state == proto::NodeRecord::REMOVING && IsAwaitedForDamage(state, *node)) continue;
     CLEAT_RETURN_IF_ERROR(CheckOtherRacks(state, *node, group));
   }
   return {};

@@ -44,8 +44,6 @@ struct NodeSession {
   absl::btree_set<ReplicaId> lost_replicas;
   absl::btree_map<ChunkId, ReplicaId> unassigned_replicas;
   bool is_replica_list_truncated = false;
-  // The last NodeStats::stored_version that was from before the restore.
-  std::optional<uint64_t> stored_version_before_restore;
   // The last records of the `unassigned_replicas` that have not served since the restore. One that
   // the node has lost is empty.
   absl::btree_map<ChunkId, ChunkRecord> records_before_restore;
@@ -117,7 +115,7 @@ struct NodeState {
   // Replicas from before a restore that a chunk's members have explained, which later members may
   // not, and those that a forced recovery has surveyed and not chosen.
   absl::btree_set<ReplicaId> superseded_replicas;
-  // Copies to it that a partition ended, since its last successful one.
+  // Copies to it that failed or stalled, since its last successful one.
   uint32_t unreachable_learner_count = 0;
   // Set once `is_clock_rate_wrong` has lasted long enough to show that the leader is not at fault.
   bool has_wrong_clock = false;

@@ -18,6 +18,8 @@ constexpr Duration kNextWitnessDelay = 200ms;
 constexpr Duration kProbeRetryDelay = 500ms;
 // A node that reaches the new leader has done so by then, and resumes its lease in the same epochs.
 constexpr Duration kLeaseProbeDelay = kHeartbeatTimeout + 3 * kSharedRetryDelay;
+// This term may be as short as the last one, and then never reach that delay.
+constexpr Duration kShortTermProbeDelay = 3 * kSharedRetryDelay;
 
 // A learner proves nothing: it may never have reached its primary.
 bool IsMember(const NodeState& node) {
@@ -37,6 +39,11 @@ Instant GetNextProbeTime(const NodeState& node) {
   return node.session.probed_at + (is_suspected ? kProbeRetryDelay : kReachableProbeInterval);
 }
 
+bool HoldsGrant(const NodeState& node) {
+  return std::ranges::any_of(
+      node.chunks, [&](const auto& entry) { return entry.second->GetPrimary() == &node; });
+}
+
 // Only earlier leaders can have renewed its lease.
 bool IsUnheard(const NodeState& node) {
   return !node.session.channel && node.registered_at == Instant::min();
@@ -48,11 +55,13 @@ void PeerProber::StartProbes() {
   std::erase_if(probes_, [](const auto& entry) { return entry.second.IsDone(); });
   if (!context_.CanChangeMetadata()) return;
   const Instant now = context_.Now();
+  const Instant lease_probe_time =
+      context_.elected_at + (context_.follows_short_term ? kShortTermProbeDelay : kLeaseProbeDelay);
   for (NodeState* node : context_.state.GetNodes()) {
     if (node->IsRemoved() || now < GetNextProbeTime(*node) || probes_.contains(node->id)) continue;
     if (!node->is_up) {
-      if (IsUnheard(*node) && !node->is_lease_expired && node->usage.primary_count > 0 &&
-          now >= context_.elected_at + kLeaseProbeDelay) {
+      if (IsUnheard(*node) && !node->is_lease_expired && now >= lease_probe_time &&
+          HoldsGrant(*node)) {
         probes_.emplace(node->id, ShortenInheritedLease(*node));
       }
     } else if (!node->IsUnreachable() && !node->session.needs_probe &&
@@ -66,17 +75,22 @@ void PeerProber::StartProbes() {
 
 Task<> PeerProber::ProbeReachability(NodeState& node) {
   const uint64_t boot_count = node.record.boot_count();
-  std::vector<Task<bool>> pairs;
+  std::vector<Task<std::optional<bool>>> pairs;
   for (const NodeState* witness : SelectWitnesses(node)) {
     pairs.push_back(ProbePair(node, *witness));
     if (!co_await WaitWithTimeout(context_.runtime.clock, pairs.back(), kNextWitnessDelay))
       continue;
-    const bool has_succeeded = pairs.back().TakeResult();
+    const std::optional<bool> has_succeeded = pairs.back().TakeResult();
     pairs.back() = MakeCompletedTask(has_succeeded);
-    if (has_succeeded) break;
+    if (has_succeeded == true) break;
   }
-  bool is_reachable = pairs.empty();
-  for (; !is_reachable && !pairs.empty(); pairs.pop_back()) is_reachable = co_await pairs.back();
+  std::optional<bool> best_result;
+  if (pairs.empty()) best_result = true;
+  for (; best_result != true && !pairs.empty(); pairs.pop_back()) {
+    const std::optional<bool> result = co_await pairs.back();
+    best_result = std::max(best_result, result);
+  }
+  const bool is_reachable = best_result.value_or(!node.IsUnreachable());
   if (node.record.boot_count() != boot_count) co_return;
   if (!is_reachable && !node.IsUnreachable()) {
     CLEAT_COVER("node_found_unreachable");
@@ -88,12 +102,14 @@ Task<> PeerProber::ProbeReachability(NodeState& node) {
   node.session.probed_at = context_.Now();
 }
 
-Task<bool> PeerProber::ProbePair(const NodeState& node, const NodeState& witness) {
+Task<std::optional<bool>> PeerProber::ProbePair(const NodeState& node, const NodeState& witness) {
   const auto inbound_call = CallNode(witness, node, 0);
   const auto outbound = co_await CallNode(node, witness, 0);
   const auto inbound = co_await inbound_call;
   const auto has_failed = [](const auto& answer) { return answer && !answer->is_reachable(); };
-  co_return !has_failed(inbound) && !has_failed(outbound);
+  if (has_failed(inbound) || has_failed(outbound)) co_return false;
+  if (!inbound || !outbound) co_return std::nullopt;
+  co_return true;
 }
 
 // Otherwise each change of leader would add a whole lease duration to one that has long expired.
@@ -125,6 +141,12 @@ Task<std::optional<proto::PeerProbeResponse>> PeerProber::CallNode(const NodeSta
   auto response =
       co_await context_.rpc.Call(caller.session.channel, kProbePeer, {std::move(request)},
                                  kPeerProbeTimeout + kProbeRetryDelay);
+  if (response.status().code() == StatusCode::kInvalidArgument) {
+    // A node of an earlier release does not know the method.
+    proto::PeerProbeResponse presumed;
+    presumed.set_is_reachable(true);
+    co_return presumed;
+  }
   if (!response.ok()) co_return std::nullopt;
   co_return std::move(response->body);
 }

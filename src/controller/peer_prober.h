@@ -19,8 +19,9 @@ class PeerProber {
 
  private:
   Task<> ProbeReachability(NodeState& node);
-  // Returns false if either node reports that it cannot call the other.
-  Task<bool> ProbePair(const NodeState& node, const NodeState& witness);
+  // Returns false if either node reports that it cannot call the other, and otherwise nothing
+  // unless both answer.
+  Task<std::optional<bool>> ProbePair(const NodeState& node, const NodeState& witness);
   Task<> ShortenInheritedLease(NodeState& node);
   // Returns nothing if `caller` does not answer.
   Task<std::optional<proto::PeerProbeResponse>> CallNode(const NodeState& caller,

@@ -260,12 +260,17 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
   const auto is_busy = [&](const NodeState& node) {
     return node.usage.incoming_copy_cost + GetCopyCost(chunk) > max_incoming_cost;
   };
+  // The primary's withdrawal proves nothing: a new disk has no peers, and so sends no pings.
+  const auto get_partition_rank = [&](const NodeState& node) {
+    if (!node.HasWithdrawnFrom(*chunk.GetPrimary())) return 0;
+    return node.HasWithdrawnFrom(first) && node.HasWithdrawnFrom(second) ? 2 : 1;
+  };
   NodeState* target = SelectNode(
       state, chunk,
       [&](const NodeState& node) {
-        // The primary's withdrawal proves nothing: a new disk has no peers, and so sends no pings.
         return node.rack_index != first.rack_index && node.rack_index != second.rack_index &&
-               !(is_intact && &node == &replaced) && !node.HasWithdrawnFrom(*chunk.GetPrimary()) &&
+               !(is_intact && &node == &replaced) && &node != chunk.nodes[kLearnerIndex] &&
+
                CanReplaceMember(chunk, replaced_index, node) && HasSpaceForCopy(node, chunk);
       },
       [&](const NodeState& node) {
@@ -273,10 +278,11 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
             std::max(copyset_count, node.usage.copysets.size()) >= kRepairCopysetLimit &&
             std::ranges::find(third_nodes, node.id) == third_nodes.end();
         // A rolled-back disk still has most of the blocks, so its own node is preferred.
-        return std::tuple(GetFaultRank(node), node.unreachable_learner_count, exceeds_copyset_limit,
-                          is_busy(node), &node != &replaced,
-                          GetFillRatio(node, GetReplicaWeight(chunk)));
+        return std::tuple(get_partition_rank(node), GetFaultRank(node),
+                          node.unreachable_learner_count, exceeds_copyset_limit, is_busy(node),
+                          &node != &replaced, GetFillRatio(node, GetReplicaWeight(chunk)));
       });
+  if (target != nullptr && get_partition_rank(*target) > 0) return {.cut_off_node = target};
   return {target, target != nullptr && is_busy(*target)};
 }
 

@@ -38,6 +38,8 @@ uint8_t SelectFirstPrimary(const Copyset& copyset);
 struct ReplacementTarget {
   NodeState* node = nullptr;  // Null if no node is eligible.
   bool is_busy = false;       // The copy would take it over `max_incoming_cost`.
+  // If `node` is null: one that could take the replica, but does not reach the primary.
+  const NodeState* cut_off_node = nullptr;
 };
 
 // Selects the node for a learner that replaces member `replaced_index`.

@@ -1,5 +1,7 @@
 #include "controller/reconciler.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
 #include "controller/chunk_transitions.h"
@@ -25,6 +27,10 @@ constexpr Duration kDeferralDelay = 500ms;
 constexpr Duration kDegradedPlacementDelay = 5s;
 constexpr Duration kRepairSchedulingDelay = 2ms;
 constexpr Duration kLearnerTimeout = 30s;
+// A link has failed if it stays down for this long. Both ends have reported their other links by
+// then.
+constexpr Duration kFailedLinkDelay = 3s;
+constexpr uint32_t kMaxTimeoutDoublingCount = 5;
 constexpr int kMaxBusyTargetsPerSource = 4;
 constexpr ptrdiff_t kPrefetchDistance = 8;
 constexpr size_t kCacheLineBytes = 64;
@@ -52,7 +58,6 @@ bool IsLearnerObsolete(const ChunkState& chunk, Instant now) {
     return true;
   }
   const uint8_t replaced_index = chunk.record.replaced_index;
-  if (MustKeepMember(chunk, replaced_index)) return true;
   const std::optional<RepairUrgency> urgency = GetRepairUrgency(chunk, replaced_index);
   // A move gives way to the repair of another member.
   const std::optional<RepairNeed> need = FindRepairNeed(chunk);
@@ -63,12 +68,11 @@ bool IsLearnerObsolete(const ChunkState& chunk, Instant now) {
 // The learner must have every write. Each member that stays must have saved the record
 // that names the learner, so that verification after a restore knows to ask the learner.
 bool CanPromoteLearner(const ChunkState& chunk) {
-  const uint64_t added_version = chunk.record.replicas[kLearnerIndex].added_version;
   for (uint8_t index = 0; index < kReplicaSlotCount; ++index) {
-    if (index == chunk.record.replaced_index) continue;
-    if (chunk.nodes[index]->session.stats.saved_records_version() < added_version) return false;
+    if (index != chunk.record.replaced_index && !HasSavedLearner(chunk, index)) return false;
   }
   return IsReplicaInSync(chunk, kLearnerIndex) &&
+         !MustKeepMember(chunk, chunk.record.replaced_index) &&
          AreOtherMembersReady(chunk, chunk.record.replaced_index);
 }
 
@@ -172,7 +176,7 @@ void Reconciler::Review(ChunkState& chunk) {
     return;
   }
   lag_monitor_.UpdateLag(chunk);
-  if (chunk.record.HasLearner()) Defer(chunk);
+  if (chunk.record.HasLearner() || (chunk.lag && chunk.lag->is_member_overdue)) Defer(chunk);
   if (chunk.record.is_unverified) {
     if (!verifier_.VerifyChunk(chunk)) Defer(chunk);
   } else if (!chunk.IsStored()) {
@@ -222,12 +226,31 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
     ClearRequiredMembers(context_, chunk);
   } else if (const std::optional<uint8_t> successor = SelectEvacuationTarget(chunk)) {
     EvacuatePrimary(chunk, *successor);
+  } else if (const std::optional<uint8_t> member = FindBetterConnectedMember(chunk)) {
+    EvacuatePrimary(chunk, *member);
   } else if (record.HasLearner()) {
     AdvanceLearner(chunk);
   } else if (const std::optional<RepairNeed> need = FindRepairNeed(chunk); need) {
     chunk.GetPrimary()->repair_queues[static_cast<size_t>(need->urgency)].insert(record.chunk);
     has_queued_repairs_ = true;
   }
+}
+
+// A replica copies only from the primary.
+std::optional<uint8_t> Reconciler::FindBetterConnectedMember(ChunkState& chunk) {
+  const NodeState& primary = *chunk.GetPrimary();
+  for (uint8_t index = 0; index < kReplicaSlotCount; ++index) {
+    const NodeState* node = chunk.nodes[index];
+    if (node == nullptr || index == chunk.record.replaced_index || CanCommunicate(primary, *node) ||
+        !IsReplicaOnline(chunk, index))
+      continue;
+    Defer(chunk);
+    const Instant changed_at =
+        std::max(node->liveness_changed_at, node->session.withdrawals_changed_at);
+    if (context_.Now() >= changed_at + kFailedLinkDelay && node->HasWithdrawnFrom(primary))
+      return SelectSuccessorReaching(chunk, *node);
+  }
+  return std::nullopt;
 }
 
 void Reconciler::EvacuatePrimary(ChunkState& chunk, uint8_t successor_index) {
@@ -259,12 +282,32 @@ void Reconciler::AdvanceLearner(ChunkState& chunk) {
   if (HasLearnerFailed(chunk, context_.Now())) {
     ++learner.unreachable_learner_count;
   } else if (!IsLearnerObsolete(chunk, context_.Now())) {
-    if (!CanPromoteLearner(chunk)) return;
+    if (!CanPromoteLearner(chunk)) return ReplaceStalledLearner(chunk);
     learner.unreachable_learner_count = 0;
     RequestPromotion(context_, chunk);
     return;
   }
   CancelLearner(context_, chunk);
+}
+
+void Reconciler::ReplaceStalledLearner(ChunkState& chunk) {
+  const Duration idle_duration = chunk.lag->learner.progress.idle_duration;
+  if (idle_duration < kStalledCopyTimeout) return;
+  if (chunk.record.is_balancing) return CancelLearner(context_, chunk);
+  const uint8_t index = chunk.record.replaced_index;
+  const ReplacementTarget target = SelectReplacement(
+      state_, chunk, index, (context_.options.max_copies_per_node - 1) * kCopySlotCost);
+  if (target.node == nullptr || target.is_busy) return;
+  // Two targets that are only slow must not take turns without end.
+  const uint32_t doubling_count =
+      std::min(target.node->unreachable_learner_count, kMaxTimeoutDoublingCount);
+  if (idle_duration < kStalledCopyTimeout * (1U << doubling_count)) return;
+  NodeState& learner = *chunk.nodes[kLearnerIndex];
+  spdlog::warn("the copy of chunk {} to node {} has not advanced for {}s: copying to node {}",
+               chunk.record.chunk, learner.record.name(), idle_duration / 1s,
+               target.node->record.name());
+  ++learner.unreachable_learner_count;
+  AddLearner(context_, chunk, index, *target.node, false);
 }
 
 void Reconciler::ScheduleRepairs() {
@@ -302,6 +345,10 @@ void Reconciler::ScheduleRepairsFrom(NodeState& source, RepairUrgency urgency) {
         // The files of a damaged replica may be what leaves no space for its rebuild.
         if (LacksSpaceForChunk(*chunk->nodes[index], *chunk) && HasCurrentQuorum(*chunk)) {
           UnassignLostReplica(context_, *chunk, index);
+        }
+        if (target.cut_off_node != nullptr && !chunk->has_pending_write) {
+          const auto successor = SelectSuccessorReaching(*chunk, *target.cut_off_node);
+          if (successor) EvacuatePrimary(*chunk, *successor);
         }
         Defer(*chunk);
       } else {

@@ -26,9 +26,12 @@ class Reconciler {
   void Review(ChunkState& chunk);
   void PlaceChunk(ChunkState& chunk);
   void AdvanceGrant(ChunkState& chunk);
+  std::optional<uint8_t> FindBetterConnectedMember(ChunkState& chunk);
   void EvacuatePrimary(ChunkState& chunk, uint8_t successor_index);
   Task<> ResumeEvacuations();
   void AdvanceLearner(ChunkState& chunk);
+  // Does nothing while the learner advances, or no other node can take its place.
+  void ReplaceStalledLearner(ChunkState& chunk);
   void ScheduleRepairs();
   void ScheduleRepairsFrom(NodeState& source, RepairUrgency urgency);
   // For a chunk that is blocked by something whose change does not queue it.

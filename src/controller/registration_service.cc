@@ -11,6 +11,7 @@
 #include "controller/heartbeat_service.h"
 #include "controller/peer_positions.h"
 #include "controller/provisional_disks.h"
+#include "controller/restored_replicas.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/node_name.h"
 #include "rpc/startup_relay.h"
@@ -131,7 +132,12 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
     boot.set_boot_token(identity.boot_token());
     *boot.mutable_positions() = request.positions();
   }
-  if (record.disk_id() != identity.disk_id()) record.clear_reconciled_floor();
+  if (record.disk_id() != identity.disk_id()) {
+    record.clear_reconciled_floor();
+    record.clear_reported_floor();
+    record.set_is_on_first_disk(node == nullptr && identity.registered_boot_count() == 0 &&
+                                request.erased_disk_id() == 0);
+  }
   record.set_disk_id(identity.disk_id());
   record.set_boot_count(identity.boot_count());
   record.set_boot_token(identity.boot_token());
@@ -146,6 +152,15 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
     record.set_state(proto::NodeRecord::ACTIVE);
   }
   return record;
+}
+
+// Whether nodes that joined after a restored backup may still be unknown.
+bool MayLackNodes(const LeaderContext& context) {
+  const ClusterState& state = context.state;
+  return state.cluster.record.restore_floor() != 0 &&
+         (context.Now() < context.inherited_lease_expiry || state.HasUnverifiedChunks() ||
+          !state.unlisted_node_names.empty() || state.GetNodes().empty() ||
+          FindUnreportedNode(state) != nullptr);
 }
 
 Task<Status> CheckProcessIsSilent(LeaderContext& context, NodeState& node) {
@@ -247,7 +262,7 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
     co_return response;
   }
   // Restored metadata may lack the node's earlier disk.
-  if (node != nullptr || context.state.cluster.record.restore_floor() != 0) {
+  if (node != nullptr || MayLackNodes(context)) {
     response.set_replacement_version(context.transactions.GetVersion());
   }
   Status earlier_process;

@@ -91,6 +91,14 @@ Result<std::string> ReplicaSurvey::DescribeUnknownReplicas(const NodeState& node
   return fmt::format("it did not list its replicas: {}", answer->second.status);
 }
 
+std::optional<Epoch> ReplicaSurvey::FindStartedEpoch(const ChunkState& chunk, uint8_t index) const {
+  const std::vector<AttachedReplica>& replicas = chunks_.at(chunk.record.chunk).replicas;
+  const auto replica =
+      std::ranges::find(replicas, chunk.record.replicas[index].id, &AttachedReplica::id);
+  if (replica == replicas.end() || replica->is_damaged) return std::nullopt;
+  return replica->log.started_epoch;
+}
+
 Result<RecoverySource> ReplicaSurvey::SelectSource(
     const ChunkState& chunk, std::optional<uint8_t> survivor_index,
     const absl::btree_set<std::string>& discarded_nodes) const {
@@ -99,10 +107,13 @@ Result<RecoverySource> ReplicaSurvey::SelectSource(
       (!survivor_index && chunk.has_pending_write)) {
     return Status(StatusCode::kUnavailable, "chunk {} has just changed", chunk.record.chunk.index);
   }
-  // A restored record may not name the nodes with the latest replicas, so none is left out.
+  // Without a last member, any replica may be the latest, so none is left out.
   for (const NodeState* node : context_.state.GetNodes()) {
-    if (chunk.record.is_unverified && !node->HasRunningShards() && !IsDeclaredLost(*node) &&
-        node->session.unassigned_replicas.contains(chunk.record.chunk)) {
+    const bool has_replica =
+        chunk.record.is_unverified
+            ? node->session.unassigned_replicas.contains(chunk.record.chunk)
+            : node->chunks.contains(chunk.record.chunk) && !node->has_damaged_store;
+    if (!survivor_index && has_replica && !node->HasRunningShards() && !IsDeclaredLost(*node)) {
       return Status(StatusCode::kConflict,
                     "node {} has a replica of chunk {}; start it, or remove it if it is lost",
                     node->record.name(), chunk.record.chunk.index);

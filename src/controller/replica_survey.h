@@ -14,7 +14,7 @@ bool CoversLog(const LogSummary& log, const LogSummary& other, Seq floor_seq = 0
 
 // The replica that a forced recovery starts from.
 struct RecoverySource {
-  NodeState* node = nullptr;  // Null for an unverified chunk of which no intact replica has data.
+  NodeState* node = nullptr;  // Null if there is no last member, and no intact replica has data.
   ReplicaId replica_id;
   const NodeState* blocking_node = nullptr;  // If not null, it may have records that this lacks.
   std::string obstacle;                      // Why `blocking_node` is not the source.
@@ -30,10 +30,12 @@ class ReplicaSurvey {
   Task<> QueryNodes(std::vector<const ChunkState*> chunks);
   // Returns the replica that has every record of the others, preferably the last member. Replicas
   // on `discarded_nodes` block no recovery. Fails with kUnavailable if the survey is out of date.
-  // `survivor_index` is that member's, and is absent for an unverified chunk.
+  // `survivor_index` is that member's, and is absent if the chunk has none.
   Result<RecoverySource> SelectSource(const ChunkState& chunk,
                                       std::optional<uint8_t> survivor_index,
                                       const absl::btree_set<std::string>& discarded_nodes) const;
+  // Returns nothing unless the member's node has listed its replica as intact.
+  std::optional<Epoch> FindStartedEpoch(const ChunkState& chunk, uint8_t index) const;
 
  private:
   struct AttachedReplica {

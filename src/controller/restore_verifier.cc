@@ -68,6 +68,9 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   summary_digests_.insert(ComputeSummaryDigest(bytes));
   const auto add_boots = [&](const auto& boots) {
     for (const proto::NodeBoot& boot : boots) {
+      if (boot.undone_removal_token() != 0) {
+        undone_removals_.emplace(NodeId{boot.node_id()}, boot.undone_removal_token());
+      }
       proto::NodeBoot& latest = state.reported_boots[{boot.node_id()}];
       if (boot.boot_count() > latest.boot_count() ||
           (boot.boot_count() == latest.boot_count() &&
@@ -82,8 +85,29 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   Tick();
 }
 
+bool RestoreVerifier::HasRejoinedSinceBackup(const NodeState& node) const {
+  if (!node.IsRemoved() && !node.IsBeingRemoved()) return false;
+  const ClusterState& state = context_.state;
+  const auto boot = state.reported_boots.find(node.id);
+  return undone_removals_.contains({node.id, node.record.removal_token()}) ||
+         (node.IsRemoved() && node.record.version() < state.cluster.record.restore_floor() &&
+          boot != state.reported_boots.end() &&
+          boot->second.boot_count() > node.record.boot_count());
+}
+
 void RestoreVerifier::Tick() {
   if (!context_.CanChangeMetadata()) return;
+  for (const NodeState* node : context_.state.GetNodes()) {
+    if (HasRejoinedSinceBackup(*node))
+      context_.state.unlisted_node_names.insert(node->record.name());
+    // Later summaries do not have the earlier disk.
+    if (node->record.is_on_first_disk() && IsOtherDiskReported(context_.state, *node) &&
+        !context_.writer.HasPendingWrite(node->id)) {
+      proto::NodeRecord record = node->record;
+      record.clear_is_on_first_disk();
+      std::ignore = context_.writer.WriteNode(std::move(record));
+    }
+  }
   for (const std::string& name : context_.state.unlisted_node_names)
     AddPlaceholderNode(ComputeNodeId(name));
   volumes_.AdoptReportedSizes();
@@ -346,12 +370,19 @@ bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
     if (is_named && CheckReport(record.chunk, *replica) == ReplicaReport::kHeld) continue;
     if (node->IsBeingRemoved() || node->IsRemoved() || node->has_damaged_store) {
       excused_count += is_named ? 1 : 0;
-    } else if (node->session.stats.disk_replacement_version() >= known_version ||
+    } else if (HasChangedDiskSince(context_.state, *node, known_version) ||
                (is_named && replica->disk != node->GetDisk())) {
       nodes.push_back(node);
     }
   }
-  if (nodes.empty() || nodes.size() + excused_count < kQuorumSize) {
+  // Only a forced recovery makes members of nodes that no record names, and it needs two racks. So
+  // a chunkserver that no summary has either is taken for a new one, such as a replacement.
+  const auto is_new_node = [&](const NodeState* node) {
+    return node->record.is_on_first_disk() && !context_.state.reported_boots.empty() &&
+           !IsOtherDiskReported(context_.state, *node) && !named_nodes_.contains(node->id) &&
+           node->rack_index == nodes.front()->rack_index;
+  };
+  if (std::ranges::all_of(nodes, is_new_node) || nodes.size() + excused_count < kQuorumSize) {
     // The chunk may stay unverified for another reason.
     if (chunk_awaiting_disks_ == record.chunk) nodes_on_other_disks_.clear();
     return false;
@@ -381,8 +412,9 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
   const NodeSession& session = node->session;
   const auto listed = session.unassigned_replicas.find(chunk);
   const bool is_listed = listed != session.unassigned_replicas.end();
-  const bool has_reported =
-      HasReportedReplicas(context_.state, *node) && session.CoversChunk(chunk);
+  const bool has_reported = HasReportedReplicas(context_.state, *node) &&
+                            IsFirstReportStored(context_.state, *node) &&
+                            session.CoversChunk(chunk);
   // No lease of the lost node may remain.
   const bool is_waived = (IsDeclaredLost(*node) || node->has_damaged_store) &&
                          context_.Now() >= context_.inherited_lease_expiry;
@@ -393,12 +425,12 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
   if (!has_reported) return ReplicaReport::kAbsent;
   if (is_listed && listed->second == replica.id) return ReplicaReport::kHeld;
   const bool is_uncreated = replica.disk == node->GetDisk() &&
-                            session.stored_version_before_restore &&
-                            *session.stored_version_before_restore < replica.added_version;
+                            node->record.has_stored_version_before_restore() &&
+                            node->record.stored_version_before_restore() < replica.added_version;
   return is_uncreated ? ReplicaReport::kNeverCreated : ReplicaReport::kAbsent;
 }
 
-// Gives a node that joined after the backup a name by which it can be listed and removed.
+// Lists a node that joined or rejoined after the backup, so that it is awaited and can be removed.
 void RestoreVerifier::AddPlaceholderNode(NodeId id) {
   if (context_.writer.HasPendingWrite(id)) return;
   const auto& names = context_.state.unlisted_node_names;
@@ -408,7 +440,12 @@ void RestoreVerifier::AddPlaceholderNode(NodeId id) {
 }
 
 Task<> RestoreVerifier::WritePlaceholderNode(NodeId id, std::string name) {
-  co_await context_.writer.WriteNode(MakePlaceholderNode(id, std::move(name)));
+  const NodeState* node = context_.state.FindNode(id);
+  proto::NodeRecord record =
+      node == nullptr ? MakePlaceholderNode(id, std::move(name)) : node->record;
+  record.set_state(proto::NodeRecord::ACTIVE);
+  record.clear_removal_token();
+  co_await context_.writer.WriteNode(std::move(record));
   // As for the nodes that the backup has.
   context_.state.FindNode(id)->liveness_changed_at = context_.elected_at;
 }

@@ -76,14 +76,16 @@ class RestoreVerifier {
   bool MayOtherDisksHaveLaterRecord(const ChunkRecord& record);
   // A replica on a node that is declared lost, or has a damaged store, is kAbsent.
   ReplicaReport CheckReport(ChunkId chunk, const ReplicaRecord& replica);
+  bool HasRejoinedSinceBackup(const NodeState& node) const;
   void AddPlaceholderNode(NodeId id);
   Task<> WritePlaceholderNode(NodeId id, std::string name);
 
   LeaderContext& context_;
   absl::btree_map<ChunkId, ChunkRecord> latest_records_;
   RestoredVolumes volumes_{context_};
-  absl::btree_set<uint64_t> summary_digests_;  // Of those that have been added.
-  absl::btree_set<NodeId> named_nodes_;        // In any reported record.
+  absl::btree_set<uint64_t> summary_digests_;                     // Of those that have been added.
+  absl::btree_set<NodeId> named_nodes_;                           // In any reported record.
+  absl::btree_set<std::pair<NodeId, uint64_t>> undone_removals_;  // With their tokens.
   const NodeState* awaited_node_ = nullptr;
   std::vector<const NodeState*> nodes_on_other_disks_;
   ChunkId chunk_awaiting_disks_;

@@ -53,6 +53,10 @@ const NodeState* FindUnreportedNode(const ClusterState& state) {
   return unreported == state.GetNodes().end() ? nullptr : *unreported;
 }
 
+bool IsFirstReportStored(const ClusterState& state, const NodeState& node) {
+  return node.record.reported_floor() == state.cluster.record.restore_floor();
+}
+
 bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node) {
   if (state.cluster.record.restore_floor() == 0) return false;
   if (!HasReportedReplicas(state, node)) return !state.IsReconciled(node);
@@ -62,6 +66,19 @@ bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node) {
            return chunk == nullptr ? !state.IsVolumeDeleted(entry.first.volume)
                                    : chunk->record.is_unverified != 0;
          });
+}
+
+bool IsOtherDiskReported(const ClusterState& state, const NodeState& node) {
+  const auto boot = state.reported_boots.find(node.id);
+  return boot != state.reported_boots.end() && boot->second.disk_id() != node.record.disk_id();
+}
+
+bool HasChangedDiskSince(const ClusterState& state, const NodeState& node, uint64_t version) {
+  const uint64_t first_version = node.session.stats.disk_replacement_version();
+  const bool has_earlier_disk_returned = node.record.backup_disk_id() != 0 &&
+                                         node.record.backup_disk_id() != node.record.disk_id() &&
+                                         first_version < state.cluster.record.backup_version();
+  return first_version >= version || has_earlier_disk_returned;
 }
 
 bool IsRolledBackAcrossRestore(const ClusterState& state, const NodeState& node) {
@@ -141,6 +158,7 @@ std::vector<ChunkId> ListRetainedReplicas(ClusterState& state, const NodeState& 
 
 bool CanPlaceReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
   const ChunkId id = chunk.record.chunk;
+  if (!IsFirstReportStored(state, node)) return false;
   if (id.volume.value >= state.cluster.record.restore_floor()) return true;
   const bool is_listed = HasReportedReplicas(state, node) && node.session.CoversChunk(id);
   return (is_listed || state.IsReconciled(node)) && !RetainsReplica(state, node, chunk);

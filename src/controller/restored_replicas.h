@@ -14,6 +14,10 @@ proto::NodeRecord MakePlaceholderNode(NodeId id, std::string name);
 bool HasReportedReplicas(const ClusterState& state, const NodeState& node);
 // Returns a node that has not done so to any leader, and is not declared lost, or null.
 const NodeState* FindUnreportedNode(const ClusterState& state);
+// Whether the node's record shows which replicas it had never created before the restore. Until
+// then it must neither create nor delete one, which raises the version that shows it.
+bool IsFirstReportStored(const ClusterState& state, const NodeState& node);
+
 // Whether the node has, or has not ruled out, a replica of a chunk that is not verified yet.
 bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node);
 
@@ -34,6 +38,12 @@ bool RetainsReplica(const ClusterState& state, const NodeState& node, const Chun
 std::vector<ChunkId> ListRetainedReplicas(ClusterState& state, const NodeState& node);
 // Whether a new replica of `chunk` on the node is known to overwrite no retained one.
 bool CanPlaceReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk);
+
+// Whether a summary from before the restore has the node on another disk.
+bool IsOtherDiskReported(const ClusterState& state, const NodeState& node);
+// Whether the node may have used another disk since metadata `version`, which is at least that of
+// the restored backup.
+bool HasChangedDiskSince(const ClusterState& state, const NodeState& node, uint64_t version);
 
 // Returns whether a summary has a later state of the node's disk than the disk itself knew of.
 bool IsRolledBackAcrossRestore(const ClusterState& state, const NodeState& node);

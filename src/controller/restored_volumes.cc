@@ -25,8 +25,7 @@ bool IsQuorumMissing(const ClusterState& state) {
   const uint64_t backup_version = state.cluster.record.backup_version();
   const size_t missing_count = std::ranges::count_if(state.GetNodes(), [&](const NodeState* node) {
     if (node->IsRemoved() && node->record.version() <= backup_version) return false;
-    return !HasReportedReplicas(state, *node) ||
-           node->session.stats.disk_replacement_version() >= backup_version;
+    return !HasReportedReplicas(state, *node) || HasChangedDiskSince(state, *node, backup_version);
   });
   return missing_count >= kQuorumSize;
 }

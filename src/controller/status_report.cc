@@ -199,8 +199,13 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
   const proto::NodeStats& stats = node.session.stats;
   if (!node.is_up) return DescribeAbsence(context, node, rack_count);
   if (node.HasFailedDisk()) {
-    return fmt::format("has a failed disk ({}); replace the disk and restart the node",
-                       stats.disk_failure());
+    const bool is_needed = std::ranges::any_of(node.chunks, [](const auto& entry) {
+      return entry.second->health >= ChunkHealth::kUnavailable;
+    });
+    return fmt::format(
+        "has a failed disk ({}); {} and restart the node", stats.disk_failure(),
+        is_needed ? "unavailable chunks may need its data, so keep the disk, correct its fault"
+                  : "replace the disk");
   }
   if (stats.is_clock_rate_wrong())
     return "gets no lease, as its clock rate is off by over 5%; check its clock source and NTP";

@@ -29,6 +29,7 @@ void AddBoots(const ClusterState& state, bool has_positions, proto::ClusterSumma
     boot.set_disk_id(node->record.disk_id());
     boot.set_boot_count(node->record.boot_count());
     boot.set_boot_token(node->record.boot_token());
+    if (!node->IsBeingRemoved()) boot.set_undone_removal_token(node->record.removal_token());
     if (has_positions)
       boot.mutable_positions()->Assign(node->positions.begin(), node->positions.end());
   }

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -145,3 +146,22 @@ def test_restore_keeps_a_revocation_that_no_daemon_has(start_cluster, directory)
     wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0, "a leader")
     cluster.run("metadata", "restore", directory / "backup")
     assert cluster.get_report("credentials", "list-revoked")["credential_ids"] == [credential_id]
+
+
+def test_replaced_etcd_authority_keeps_ids_in_use(directory):
+    """The runbook's procedure."""
+    original, temporary = directory / "original", directory / "temporary"
+    for path in (original, temporary):
+        get_report(*CREATE, "--dir", path, "--controllers", "127.0.0.1:7000")
+    installed_id, etcd_id = (
+        get_report("credentials", "show", path / "controller-1")["credential_id"]
+        for path in (original, temporary))
+    for path in filter(Path.is_file, temporary.glob("**/etcd-*")):
+        shutil.copy(path, original / path.relative_to(temporary))
+    get_report("credentials", "rotate", "--dir", original, original / "etcd-1")
+    report = get_report("credentials", "rotate", "--dir", original, original / "controller-1")
+    assert report["previous_credential_id"] == installed_id
+    assert report["previous_etcd_credential_id"] == etcd_id
+    for bundle in ("etcd-1", "controller-1"):
+        run_program("openssl", "verify", "-CAfile", temporary / "etcd-authority.pem",
+                    original / bundle / "etcd-credential.pem")

@@ -1,5 +1,6 @@
 """Restores during which the nodes with the newest data are absent."""
 
+import shutil
 import time
 
 import pytest
@@ -174,17 +175,19 @@ def test_late_replica_deleted_after_forced_recovery():
     check_outcome(copy_count == 3, outcome)
 
 
-def restart_controllers(cluster):
+def restart_controllers(cluster, loses_state):
     """They forget the metadata that etcd has lost."""
     cluster.kill_nodes(cluster.list_names("controller"))
+    for name in cluster.list_names("controller") if loses_state else []:
+        shutil.rmtree(cluster.directory / name / f"{name}-state")
     cluster.try_start_nodes(cluster.list_names("controller"))
 
 
-@pytest.mark.parametrize("variant", ["witness", "no-witness"])
+@pytest.mark.parametrize("variant", ["witness", "restarted", "no-witness"])
 def test_restore_serves_history_before_forced_recovery(variant):
     """K8: after the backup, a forced recovery replaces two members. The survivor is rolled back,
-    and only the three old members run for the restore. In the second variant, the controllers
-    restart too. Control: the new members run too."""
+    and only the three old members run for the restore. In the later variants, the controllers
+    restart too; in the last, without their state. Control: the new members run too."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
@@ -202,8 +205,8 @@ def test_restore_serves_history_before_forced_recovery(variant):
     cluster.kill_nodes([survivor, *new_names])
     roll_back_disk(cluster, survivor, copy_path)
     replace_etcd(cluster)
-    if variant == "no-witness":
-        restart_controllers(cluster)
+    if variant in ("restarted", "no-witness"):
+        restart_controllers(cluster, loses_state=variant == "no-witness")
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])
     status, data = Volume(timeout_s=40).read_range(0, PAGE_SIZE)
@@ -217,17 +220,17 @@ def test_restore_serves_history_before_forced_recovery(variant):
     )
 
 
-@pytest.mark.parametrize("variant", ["copy", "in-place", "same-boot", "no-witness"])
+@pytest.mark.parametrize("variant", ["copy", "in-place", "same-boot", "restarted", "no-witness"])
 def test_restore_with_rollback_and_removal_loses_write(variant):
     """K9: of the two members that have a write, one is rolled back, and one is removed after the
-    restore. The last two variants roll back in place, to no earlier boot; in the last, the
-    controllers restart too. Control: no rollback."""
+    restore. The last three variants roll back in place, to no earlier boot; in the last two, the
+    controllers restart too, with and without their state. Control: no rollback."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
     backup_path = back_up_metadata(cluster)
     rolled_back, removed, lagging = cluster.list_chunks()[0]["replicas"]
-    if variant in ("same-boot", "no-witness"):
+    if variant in ("same-boot", "restarted", "no-witness"):
         copy_path = cluster.root / "snapshot"
         run_program("cp", "-a", cluster.get_data_directory(rolled_back), copy_path)
     else:
@@ -241,8 +244,8 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     if not IS_CONTROL:
         roll_back_disk(cluster, rolled_back, copy_path, variant != "copy")
     replace_etcd(cluster)
-    if variant == "no-witness":
-        restart_controllers(cluster)
+    if variant in ("restarted", "no-witness"):
+        restart_controllers(cluster, loses_state=variant == "no-witness")
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([rolled_back, lagging])
     cluster.run("node", "remove", removed, "--no-wait")

@@ -25,10 +25,20 @@ Status RunController(const GlobalOptions& global) {
 
   Runtime& runtime = thread->GetRuntime();
   std::unique_ptr<MetadataStore> store;
+  std::unique_ptr<Disk> disk;
   std::unique_ptr<Controller> controller;
   Status status = CallAndWait(*thread, [&]() -> Status {
     CLEAT_ASSIGN_OR_RETURN(store, CreateEtcdStore(runtime, config.etcd));
-    CLEAT_ASSIGN_OR_RETURN(controller, Controller::Create(runtime, *store, config.options));
+    if (auto opened = thread->OpenDisk(config.state_directory); opened.ok()) {
+      disk = *std::move(opened);
+    } else {
+      spdlog::warn(
+          "state_directory: {}; a metadata restore after a restart will lack this controller's "
+          "summaries",
+          opened.status());
+    }
+    CLEAT_ASSIGN_OR_RETURN(controller,
+                           Controller::Create(runtime, *store, config.options, disk.get()));
     return {};
   });
   MetricsEndpoint metrics({"controller", config.options.name, config.io.tls});
@@ -45,6 +55,7 @@ Status RunController(const GlobalOptions& global) {
   }
   thread->RunAndWait([&] {
     controller.reset();
+    disk.reset();
     store.reset();
   });
   return status;

@@ -169,6 +169,11 @@ Result<ControllerConfig> LoadControllerConfig(const std::filesystem::path& path)
   ControllerConfig config;
   file.ReadRequired("name", config.options.name);
   config.listen_address = ReadAddress(file, "listen");
+  const char* unit_directory = std::getenv("STATE_DIRECTORY");  // Set by systemd.
+  config.state_directory = unit_directory != nullptr
+                               ? std::filesystem::path(unit_directory)
+                               : path.parent_path() / (config.options.name + "-state");
+  file.Read("state_directory", config.state_directory);
   config.io = ReadServerOptions(file, {.max_inbound_connections = kMaxControllerConnections});
   config.io.polling = false;
   config.metrics = ReadMetricsOptions(file, kDefaultControllerMetricsAddress);

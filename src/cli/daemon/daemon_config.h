@@ -23,6 +23,7 @@ uint32_t ChooseNetworkThreadCount(uint32_t core_count, uint64_t shard_count);
 
 struct ControllerConfig {
   std::string listen_address;
+  std::filesystem::path state_directory;
   IoOptions io;
   EtcdOptions etcd;
   MetricsEndpoint::Options metrics;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "rpc/heartbeat_methods.h"
+
 namespace cleat {
 namespace {
 
@@ -111,10 +113,12 @@ void MemberRouter::ReportFailure(const Route& route, const Status& status) {
 }
 
 Task<> MemberRouter::ProbeMember(size_t index) {
+  // A path that drops large packets would pass a short probe, and no batch of grants.
+  const std::string request = "{" + std::string(kProbePaddingBytes, ' ') + "}";
   for (Instant warning_time = clock_.Now() + kWarningDelay;;) {
     const Instant start = clock_.Now();
     auto exchange =
-        http_->Post(members_[index].address, kStatusPath, "{}", ConnectionReuse::kAllowed);
+        http_->Post(members_[index].address, kStatusPath, request, ConnectionReuse::kAllowed);
     std::string response;
     std::optional<Status> result;
     while (!result && clock_.Now() - start < kProbeTimeout) {

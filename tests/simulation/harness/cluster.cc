@@ -217,7 +217,8 @@ void Cluster::StartController(Node& node) {
   options.name = node.GetName();
   options.supports_floors = !node.is_outdated;
   auto controller =
-      Controller::Create(process.GetRuntime(), etcd_.Connect(process, node.GetName()), options);
+      Controller::Create(process.GetRuntime(), etcd_.Connect(process, node.GetName()), options,
+                         options_.has_controller_disks ? &process.GetDisk() : nullptr);
   if (!controller.ok()) {
     verdict_.ReportViolation("{} cannot start: {}", node.GetName(), controller.status());
     return;

@@ -21,6 +21,7 @@ struct ClusterOptions {
   size_t chunkserver_count = 3;
   size_t rack_count = 3;
   size_t controller_count = 1;
+  bool has_controller_disks = true;  // Otherwise each restart of a controller loses its summaries.
   // Above 1, each drive starts with that many logs, as release 0.1.0 formatted it.
   uint32_t shard_count = 1;
   // If true, the nodes of a rack are the disks of one chunkserver, and share its credential. Each

@@ -14,6 +14,7 @@ ClusterOptions DrawClusterOptions(Random& random) {
   options.rack_count = random.DrawInteger(3, options.chunkserver_count);
   options.controller_count = random.DrawChoice({1, 2, 3});
   options.shard_count = random.DrawChoice({1, 1, 2});
+  options.has_controller_disks = options.rack_count % 2 == 0;
   options.has_several_disks = options.chunkserver_count % 2 == 0;
   options.controller.lease_duration = random.DrawChoice<Duration>({2s, 3s, 10s});
   options.controller.rebuild_delay = random.DrawChoice<Duration>({1s, 2s, 10min});
@@ -95,6 +96,11 @@ void RemoveFault(SeedPlan& plan, Task<> (*run)(FaultContext&)) {
 
 }  // namespace
 
+bool SeedPlan::HasFault(Task<> (*run)(FaultContext&)) const {
+  return std::ranges::any_of(faults,
+                             [run](const WeightedFault& fault) { return fault.type->run == run; });
+}
+
 SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   SeedPlan plan = {.cluster = DrawClusterOptions(random),
                    .chunk_count = random.DrawChoice<uint64_t>({1, 1, 2, 2, 3, 4})};
@@ -152,6 +158,11 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
     plan.initial_chunk_count = 1;
   // The operator forces the recovery of the checked volume only.
   if (plan.forces_recovery) RemoveFault(plan, CreateAndDeleteVolume);
+  // A removal declares that a node's empty directory is its disk, so a new chunk may rely on it.
+  if (plan.HasFault(StartWithoutDisks) &&
+      (plan.HasFault(CreateAndDeleteVolume) || plan.initial_chunk_count < plan.chunk_count)) {
+    RemoveFault(plan, RemoveNode);
+  }
   if (plan.faults.empty()) plan.faults.push_back({&ListFaultTypes().front(), 1});
   return plan;
 }

@@ -40,6 +40,8 @@ struct SeedPlan {
   Duration fault_phase{};
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
+
+  bool HasFault(Task<> (*run)(FaultContext&)) const;
 };
 
 // `fault_names`, if not empty, replaces the seed's own choice of faults.

@@ -76,7 +76,7 @@ class SeedRun {
     if (growth_.IsRunning()) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitForTask(growth_, "the resize"));
     CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress after the faults"));
-    if (has_restored) GiveUpRetainedReplicas();
+    if (has_restored) CLEAT_RETURN_IF_ERROR(GiveUpRetainedReplicas());
     CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
     CLEAT_RETURN_IF_ERROR(WaitUntilTruncatedFilesAreReplaced());
     CLEAT_RETURN_IF_ERROR(CheckHealth());
@@ -107,10 +107,11 @@ class SeedRun {
     faults_.emplace(cluster_, *workload_, *volume_, plan_.max_fault_duration);
     if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
     faults_->combines_removal_rollback_and_restore =
-        HasFault(RemoveNode) && (HasFault(RollBackBeforeRestore) ||
-                                 ((HasFault(RollBackDrive) || HasFault(ReturnRolledBackDisk) ||
-                                   HasFault(RestoreCopiedDirectory)) &&
-                                  HasFault(RestoreStaleMetadata)));
+        plan_.HasFault(RemoveNode) &&
+        (plan_.HasFault(RollBackBeforeRestore) ||
+         ((plan_.HasFault(RollBackDrive) || plan_.HasFault(ReturnRolledBackDisk) ||
+           plan_.HasFault(RestoreCopiedDirectory)) &&
+          plan_.HasFault(RestoreStaleMetadata)));
     // Some seeds have faults while the first primaries start.
     return random_.DrawBool(0.1) ? Status() : WaitUntilHealthy();
   }
@@ -125,11 +126,6 @@ class SeedRun {
     return {};
   }
 
-  bool HasFault(Task<> (*run)(FaultContext&)) const {
-    return std::ranges::any_of(
-        plan_.faults, [run](const WeightedFault& fault) { return fault.type->run == run; });
-  }
-
   // A writer that opens meanwhile must fence the new chunks too (W7).
   Task<> GrowVolume() {
     volume_->acknowledged_size_bytes = plan_.initial_chunk_count * kChunkBytes;
@@ -139,7 +135,7 @@ class SeedRun {
     request.set_name(volume_->name);
     request.set_size_bytes(plan_.chunk_count * kChunkBytes);
     while (faults_->restore.IsRunning()) co_await simulation_.Sleep(200ms);
-    if (HasFault(RestoreStaleMetadata) && random_.DrawBool(0.7) &&
+    if (plan_.HasFault(RestoreStaleMetadata) && random_.DrawBool(0.7) &&
         simulation_.GetTime() < plan_.fault_phase) {
       faults_->StartFault(RestoreDuringCreation(*faults_));
       co_await simulation_.Sleep(10ms);  // Its first backup precedes the resize.
@@ -315,18 +311,21 @@ class SeedRun {
   }
 
   // A damaged drive may have lost the records that would explain its replicas after a restore.
-  void GiveUpRetainedReplicas() {
+  Status GiveUpRetainedReplicas() {
     Node* node = faults_->damaged_node;
-    if (node == nullptr || !RunFor(5s)) return;
+    if (node == nullptr || !RunFor(5s)) return {};
     const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
     const std::regex advice(
         fmt::format("node {} (started too late|has a damaged.*it is emptied)", node->GetName()));
-    if (!status.ok() || !std::regex_search(status->DebugString(), advice)) return;
+    if (!status.ok() || !std::regex_search(status->DebugString(), advice)) return {};
     CLEAT_COVER("operator_gave_up_retained_replicas");
     AuditDurability(cluster_, *volume_, node);
+    // Its chunks may not become healthy before, so only the replicas in sync are compared.
+    CLEAT_RETURN_IF_ERROR(CheckReplicas(/*skips_lagging_members=*/true));
     KillNode(*faults_, *node);
     node->machine.GetDrive().Wipe();
     faults_->RestartNode(*node);
+    return {};
   }
 
   // Drains, removals and restores together can leave fewer than three racks in service.
@@ -466,14 +465,17 @@ class SeedRun {
     return {};
   }
 
-  Status CheckReplicas() {
+  Status CheckReplicas(bool skips_lagging_members = false) {
     RecordedClient& reader =
         RecordedClient::Start(cluster_, cluster_.AddClientNode(), *volume_, AccessMode::kReader);
     CLEAT_RETURN_IF_ERROR(cluster_.RunTask(reader.Open()));
     CLEAT_ASSIGN_OR_RETURN(const std::vector<std::string> contents,
                            cluster_.RunTask(reader.ReadAll(kProgressTimeout)));
-    CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info,
+    CLEAT_ASSIGN_OR_RETURN(proto::VolumeInfo info,
                            cluster_.RunTask(administrator_.GetVolume(volume_->name)));
+    for (proto::ChunkInfo& chunk : *info.mutable_chunks()) {
+      if (skips_lagging_members) *chunk.mutable_replicas() = chunk.in_sync();
+    }
     AuditReplicas(cluster_, *volume_, info, contents,
                   faults_->damage_is_latent ? faults_->damaged_node : nullptr);
     return {};

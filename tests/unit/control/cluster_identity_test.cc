@@ -350,5 +350,18 @@ TEST_F(ClusterIdentityTest, NewDiskThatJoinedAnEmptyEtcdRejoinsAfterTheRestore) 
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+TEST_F(ClusterIdentityTest, MalformedHeartbeatOfANodeThatIsDownFreezesNothing) {
+  StartWithVolume(4, 4);
+  nodes_[0].machine->LosePower();
+  simulation_.RunFor(20s);
+  TestCaller& caller = ConnectAs({.role = Role::kChunkserver, .name = "node0"});
+  proto::HeartbeatRequest request;
+  request.set_node_id(ComputeNodeId("node0").value);
+  request.set_known_version(uint64_t{1} << 50);
+  request.set_cluster_id(OpenReaderRoutes().cluster_id());
+  EXPECT_EQ(Call(kHeartbeat, request, &caller).status().code(), StatusCode::kNotFound);
+  EXPECT_TRUE(CreateVolume("other", 1).ok());
+}
+
 }  // namespace
 }  // namespace cleat

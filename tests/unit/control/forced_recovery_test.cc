@@ -309,5 +309,68 @@ TEST_F(ForcedRecoveryTest, NewReplicasNeverServeAnEmptyChunk) {
   EXPECT_EQ(GetPlan().chunks_size(), 0);
 }
 
+// The survivor's disk is lost after the chunk has served, and before the controller knows that.
+TEST_F(ForcedRecoveryTest, RecoveryThatLostItsSurvivorIsFinishedWithoutLoss) {
+  StartWithVolume(3, 3);
+  LoseTwoDisks();
+  for (const size_t index : {1, 2})
+    nodes_[index].machine->GetDrive().SetFilter(
+        [](const DiskOperation& operation) { return operation.type == DiskOperationType::kWrite; });
+  ASSERT_TRUE(ForceChunks().ok());
+  simulation_.RunFor(300ms);
+  Isolate("node0", /*from_controllers=*/true, /*from_nodes=*/false);
+  for (const size_t index : {1, 2}) {
+    nodes_[index].machine->GetDrive().SetFilter(nullptr);
+    nodes_[index].machine->GetDrive().ReleaseHeldOperations();
+  }
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  WipeNode(nodes_[0]);
+  simulation_.GetNetwork().HealAllPartitions();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(15s);
+  EXPECT_THAT(GetStatusText(), testing::HasSubstr("force-recover"));
+  ASSERT_EQ(GetPlan().chunks_size(), 1);
+  ExpectRecoveryOf("new");
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(ForcedRecoveryTest, RecoveryWhoseSurvivorIsRolledBackBeforeTheCopyIsRepeated) {
+  StartWithVolume(3, 3);
+  LoseTwoDisks();
+  Isolate("node0", /*from_controllers=*/false, /*from_nodes=*/true);
+  ASSERT_TRUE(ForceChunks().ok());
+  simulation_.RunFor(1s);
+  nodes_[0].machine->LosePower();
+  RollBackOneBoot(nodes_[0]);
+  const DriveSnapshot disk = nodes_[0].machine->GetDrive().TakeSnapshot();
+  WipeNode(nodes_[0]);
+  simulation_.GetNetwork().HealAllPartitions();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(15s);
+  EXPECT_EQ(GetPlan().chunks_size(), 0);  // No replica has data.
+
+  nodes_[0].machine->LosePower();
+  nodes_[0].machine->GetDrive().RestoreSnapshot(disk);
+  StartNode(nodes_[0]);
+  simulation_.RunFor(15s);
+  ASSERT_EQ(GetPlan().chunks_size(), 1);
+  ExpectRecoveryOf("old");
+}
+
+TEST_F(ForcedRecoveryTest, StatusAdvisesToKeepHungDisksOfAnUnavailableChunk) {
+  StartWithVolume(3, 3);
+  const auto hang_disk = [&](TestNode& node) {
+    node.machine->GetDrive().SetFilter([](const DiskOperation&) { return true; });
+    std::ignore = WriteToEachChunk("new");
+    simulation_.RunFor(30s);
+  };
+  hang_disk(nodes_[0]);
+  EXPECT_THAT(GetStatusText(), testing::HasSubstr("replace the disk"));
+  hang_disk(nodes_[1]);
+  EXPECT_THAT(GetStatusText(), testing::Not(testing::HasSubstr("replace the disk")));
+  EXPECT_THAT(GetStatusText(), testing::HasSubstr("keep the disk"));
+}
+
 }  // namespace
 }  // namespace cleat

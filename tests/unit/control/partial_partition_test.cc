@@ -149,5 +149,95 @@ TEST_F(PartialPartitionTest, ResizeIsRefusedIfItsChunksWouldHaveNoQuorum) {
   EXPECT_THAT(Call(kResizeVolume, request).status().message(), HasSubstr("needs reachable nodes"));
 }
 
+TEST_F(PartialPartitionTest, ShortTermsDoNotExtendAnExpiredLease) {
+  StartWithVolume(3, 3);
+  Isolate(GetPrimary().name, /*from_controllers=*/true, /*from_nodes=*/false);
+  const Duration deadline = simulation_.GetTime() + options_.lease_duration + 3s;
+  while (simulation_.GetTime() < deadline) {
+    TestController& leader = GetLeader();
+    simulation_.RunFor(800ms);
+    simulation_.RunUntilDone(leader.controller->Resign());
+    leader.machine->CrashProcesses();
+    StartController(&leader - controllers_.data());
+  }
+  EXPECT_EQ(DescribeFirstChunk().epoch(), 2);
+}
+
+TEST_F(PartialPartitionTest, UnansweredProbesDoNotMakeANodeReachable) {
+  StartWithVolume(3, 3);
+  for (const char* other : {"node0", "node1", "node2"}) CutLink("new", other);
+  StartNode(AddNode("new", "rack0"));
+  const auto is_unreachable = [&] {
+    return GetStatusText().find("new:1 and the other nodes cannot reach") != std::string::npos;
+  };
+  ASSERT_TRUE(WaitUntil(is_unreachable));
+  // Of a controller's messages to the nodes, only probes have an address.
+  simulation_.GetNetwork().SetFilter(
+      [](const NetworkPort& from, const NetworkPort& to, const Message& message) {
+        const bool is_probe =
+            from.machine.starts_with("controller") && to.machine[0] == 'n' &&
+            (std::string(message.header.view()) += message.payload.view()).find(":1") !=
+                std::string::npos;
+        return is_probe ? FilterAction::kDrop : FilterAction::kDeliver;
+      });
+  EXPECT_FALSE(WaitUntil(std::not_fn(is_unreachable), 10s));
+}
+
+TEST_F(PartialPartitionTest, RequestedHandoverDoesNotExtendAnInheritedLease) {
+  StartWithVolume(3, 3);
+  const std::string primary = GetPrimary().name;
+  CutLink(primary, "client");
+  const Task<Status> write = volume_->Write(0, Buffer::CopyFrom("new"), 60s);
+  simulation_.RunFor(1s);
+  Isolate(primary, /*from_controllers=*/true, /*from_nodes=*/false);
+  simulation_.RunFor(8s);
+  simulation_.RunUntilDone(GetLeader().controller->Resign());
+  simulation_.RunFor(6s);
+  EXPECT_TRUE(write.IsDone());
+}
+
+TEST_F(PartialPartitionTest, EarlierOutageOfTheWriterDoesNotPreventAHandover) {
+  StartWithVolume(3, 3);
+  for (const TestNode& node : nodes_) CutLink(node.name, "client");
+  std::ignore = WriteToEachChunk("new", 9s);
+  simulation_.GetNetwork().HealAllPartitions();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(70s);  // The client leaves its relay.
+  const std::string primary = GetPrimary().name, first = GetBackup(0).name,
+                    second = GetBackup(1).name;
+  CutLink(primary, first);
+  for (const std::string& name : {primary, second}) CutLink(name, "client");
+  EXPECT_LT(MeasureWrite(), 15s);
+}
+
+TEST_F(PartialPartitionTest, PrimariesMoveToTheMemberThatReachesBothOthers) {
+  StartWithVolume(3, 3, 6);
+  CutLink("node0", "node1");
+  MeasureLongestWrite(10s);
+  EXPECT_TRUE(GetClusterStatus().healthy());
+  const std::vector<uint64_t> epochs = ListEpochs();
+  MeasureLongestWrite(60s);
+  EXPECT_EQ(ListEpochs(), epochs);
+}
+
+TEST_F(PartialPartitionTest, PrimariesMoveToTheMemberThatReachesTheOnlyTarget) {
+  options_.rebuild_delay = 3s;
+  StartWithVolume(4, 4, 12);
+  CutLink("node0", "node1");
+  nodes_[2].machine->LosePower();
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(WaitUntil([&] { return GetClusterStatus().degraded_chunk_count() == 0; }, 25s));
+}
+
+TEST_F(PartialPartitionTest, PrimaryMovesToTheMemberThatReachesTheLearner) {
+  options_.rebuild_delay = 3s;
+  StartWithVolume(3, 3);
+  CutLink(GetPrimary().name, "spare");
+  StartNode(AddNode("spare", "spare"));
+  GetBackup().machine->LosePower();
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(WaitUntilHealthy(25s));
+}
+
 }  // namespace
 }  // namespace cleat

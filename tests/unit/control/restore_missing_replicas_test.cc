@@ -202,5 +202,22 @@ TEST_F(MissingReplicasRestoreTest, WriteToAChunkWhoseRecordNoNodeSavedIsRecovere
   EXPECT_TRUE(EachChunkContains("two"));
 }
 
+// The new volume raises the version that shows that a node has never created its replica.
+TEST_F(RestoreTest, UncreatedReplicasAreKnownAfterANewVolumeAndARestart) {
+  StartWithVolume(3, 3);
+  for (const size_t index : {0, 1}) nodes_[index].process->Pause();
+  ASSERT_TRUE(CreateVolume("uncreated", 1).ok());
+  for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  ASSERT_TRUE(Restore(backup).ok());
+  for (const size_t index : {0, 1}) StartNode(nodes_[index]);
+  ASSERT_TRUE(WaitUntil([&] { return CreateVolume("later", 1).ok(); }));
+  simulation_.RunFor(1s);
+  for (TestController& controller : controllers_) controller.machine->CrashProcesses();
+  StartControllers();
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 }  // namespace
 }  // namespace cleat

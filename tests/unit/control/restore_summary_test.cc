@@ -335,6 +335,16 @@ class WitnessedForkRestoreTest : public SummaryRestoreTest {
     nodes_[2].machine->GetDrive().RestoreSnapshot(snapshot);
   }
 
+  // On an empty etcd, and more often than a controller has summaries.
+  void RestartOnlyController(size_t index) {
+    etcds_.emplace_back(simulation_);
+    for (int count = 0; count < 10; ++count) {
+      for (TestController& controller : controllers_) controller.machine->LosePower();
+      StartController(index);
+      simulation_.RunFor(2s);
+    }
+  }
+
   void ExpectChunkToWaitForTheNewMembers() {
     ASSERT_TRUE(Restore(backup_).ok());
     for (TestNode& node : nodes_) {
@@ -378,6 +388,22 @@ TEST_F(WitnessedForkRestoreTest, FormerStandbyRevealsIt) {
   GetLeader().machine->CrashProcesses();
   etcds_.back().ReplaceContents({});
   simulation_.RunFor(10s);
+  ExpectChunkToWaitForTheNewMembers();
+}
+
+TEST_F(WitnessedForkRestoreTest, RestartedLeaderRevealsIt) {
+  has_controller_disks_ = true;
+  StartWithVolume(3, 3);
+  ForkAndRollBack();
+  RestartOnlyController(&GetLeader() - controllers_.data());
+  ExpectChunkToWaitForTheNewMembers();
+}
+
+TEST_F(WitnessedForkRestoreTest, RestartedStandbyRevealsIt) {
+  has_controller_disks_ = true;
+  StartWithVolume(3, 3);
+  ForkAndRollBack();
+  RestartOnlyController((&GetLeader() - controllers_.data() + 1) % controllers_.size());
   ExpectChunkToWaitForTheNewMembers();
 }
 

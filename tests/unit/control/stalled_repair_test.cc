@@ -24,6 +24,18 @@ class StalledRepairTest : public ClusterTest {
     });
   }
 
+  void DropLargePeerMessages(std::string name) {
+    simulation_.GetNetwork().SetFilter([name = std::move(name)](const NetworkPort& from,
+                                                                const NetworkPort& to,
+                                                                const Message& message) {
+      const bool is_dropped =
+          to.machine == name && from.machine.starts_with("node") && message.payload.size() > 1000;
+      return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+  }
+
+  void WriteLargeRecord() { ASSERT_TRUE(WriteToEachChunk(std::string(64 * kKiB, 'x')).ok()); }
+
   // Writes once a second, and calls `step` as often.
   void ExpectRebuildAfterDelay(absl::FunctionRef<void()> step) {
     const Duration start_time = simulation_.GetTime();
@@ -126,6 +138,40 @@ TEST_F(StalledRepairTest, UnavailableChunksGiveUpTheirCopySlots) {
     });
   }));
   EXPECT_GT(independent_count, 0);
+}
+
+TEST_F(StalledRepairTest, TargetThatGetsOnlySmallMessagesIsReplacedOnceAnotherExists) {
+  StartWithVolume(3, 3);
+  WriteLargeRecord();
+  AddSpareNode("stalled");
+  DropLargePeerMessages("stalled");
+  GetBackup().machine->LosePower();
+  ASSERT_TRUE(WaitUntil([&] { return DescribeFirstChunk().learners_size() > 0; }));
+  simulation_.RunFor(10s);
+  const uint64_t transaction_count = GetClusterStatus().transaction_count();
+  simulation_.RunFor(150s);
+  EXPECT_EQ(GetClusterStatus().transaction_count(), transaction_count);
+  AddSpareNode("spare");
+  EXPECT_TRUE(WaitUntil([&] { return ListReplicaNodes().contains("spare"); }, 10s));
+}
+
+TEST_F(StalledRepairTest, TargetThatCannotSaveItsRecordsIsReplaced) {
+  StartWithVolume(3, 3);
+  AddSpareNode("stalled");
+  HoldWrites(GetNode("stalled"), "chunk-records.copy");
+  GetBackup().machine->LosePower();
+  ASSERT_TRUE(WaitUntil([&] { return DescribeFirstChunk().learners_size() > 0; }));
+  AddSpareNode("spare");
+  EXPECT_TRUE(WaitUntil([&] { return ListReplicaNodes().contains("spare"); }, 70s));
+}
+
+TEST_F(StalledRepairTest, MemberThatGetsOnlySmallMessagesIsRebuilt) {
+  StartWithVolume(3, 3);
+  AddSpareNode("spare");
+  DropLargePeerMessages(GetBackup().name);
+  WriteLargeRecord();
+  EXPECT_FALSE(WaitUntil([&] { return ListReplicaNodes().contains("spare"); }, 55s));
+  EXPECT_TRUE(WaitUntil([&] { return ListReplicaNodes().contains("spare"); }, 45s));
 }
 
 }  // namespace

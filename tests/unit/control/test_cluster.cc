@@ -47,8 +47,9 @@ void ClusterTest::StartController(size_t index) {
   options_.name = entry.machine->GetName();
   MetadataStore& store = etcds_.back().Connect(*entry.process, options_.name);
   entry.controller = entry.process
-                         ->Emplace<std::unique_ptr<Controller>>(
-                             *Controller::Create(entry.process->GetRuntime(), store, options_))
+                         ->Emplace<std::unique_ptr<Controller>>(*Controller::Create(
+                             entry.process->GetRuntime(), store, options_,
+                             has_controller_disks_ ? &entry.process->GetDisk() : nullptr))
                          .get();
 }
 

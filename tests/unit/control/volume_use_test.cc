@@ -110,5 +110,15 @@ TEST_F(VolumeUseTest, ForceDeletesOnlyTheVolumeWithTheGivenId) {
   EXPECT_EQ(GetClusterStatus().volume_count(), 1);
 }
 
+TEST_F(VolumeUseTest, NewLeaderDoesNotTakeARunningWriterForASilentOne) {
+  GetLeader().machine->LosePower();
+  simulation_.GetNetwork().SetFilter([](const NetworkPort& from, const auto&, const auto&) {
+    return from.machine == "client" ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  ASSERT_TRUE(WaitUntilHealthy());
+  simulation_.Schedule(1s, [this] { simulation_.GetNetwork().SetFilter(nullptr); });
+  EXPECT_THAT(DeleteVolume().message(), testing::HasSubstr("1 open handles: a writer in"));
+}
+
 }  // namespace
 }  // namespace cleat

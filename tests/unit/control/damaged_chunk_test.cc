@@ -1,0 +1,76 @@
+// What the controller does beside a replica that has a damaged block.
+
+#include <gmock/gmock.h>
+
+#include "unit/control/test_cluster.h"
+
+namespace cleat {
+namespace {
+
+class DamagedChunkTest : public ClusterTest {
+ protected:
+  // Writes a block of 'x', and then more than the log holds, so that the block is in the images.
+  void WriteAndCheckpointBlock() {
+    ASSERT_TRUE(WriteToEachChunk(block_).ok());
+    for (int count = 0; count < 100; ++count) {
+      const Buffer bytes = Buffer::CopyFrom(std::string(256 * kKiB, 'y'));
+      ASSERT_TRUE(simulation_.RunUntilDone(volume_->Write(kMiB, bytes, 30s)).ok());
+    }
+    simulation_.RunFor(5s);
+  }
+
+  void RestartWithDamagedBlock(TestNode& node) {
+    node.machine->LosePower();
+    SimulatedDrive& drive = node.machine->GetDrive();
+    for (const std::string& name : drive.ListFileNames()) {
+      const FileContents& file = *drive.FindFile(name);
+      for (const uint64_t index : file.ListNonzeroBlocks()) {
+        if (file.GetBlock(index).data.view() == block_)
+          drive.CorruptByte(name, index * kBlockBytes);
+      }
+    }
+    StartNode(node);
+  }
+
+  StatusCode ReadByte(uint64_t offset) {
+    return simulation_.RunUntilDone(volume_->Read({offset, 1}, 20s)).status().code();
+  }
+
+  const std::string block_ = std::string(kBlockBytes, 'x');
+};
+
+TEST_F(DamagedChunkTest, LostNodeCanBeRemovedFromThreeRacks) {
+  StartWithVolume(3, 3);
+  nodes_[2].machine->LosePower();
+  WriteAndCheckpointBlock();
+  proto::RemoveNodeRequest removal;
+  removal.set_name("node2");
+  EXPECT_THAT(Call(kRemoveNode, removal).status().message(), testing::HasSubstr("add a node"));
+
+  nodes_[1].machine->LosePower();
+  RestartWithDamagedBlock(nodes_[0]);
+  StartNode(nodes_[2]);
+  ASSERT_EQ(ReadByte(0), StatusCode::kTimeout);
+  removal.set_name("node1");
+  ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  EXPECT_EQ(ReadByte(kMiB), StatusCode::kOk);
+  EXPECT_EQ(ReadByte(0), StatusCode::kCorruptData);
+}
+
+TEST_F(DamagedChunkTest, RebuildOfAMemberThatMayReturnKeepsItsProgress) {
+  StartWithVolume(3, 3);
+  WriteAndCheckpointBlock();
+  nodes_[2].machine->LosePower();
+  nodes_[2].machine->GetDrive().Wipe();
+  nodes_[2].machine->GetDrive().GetOptions().latency.usual = {15ms, 15ms};
+  for (const size_t index : {0, 1}) RestartWithDamagedBlock(nodes_[index]);
+  StartNode(nodes_[2]);
+  ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().damaged_chunk_count() == 1; }));
+  simulation_.RunFor(30s);
+  EXPECT_EQ(DescribeFirstChunk().learners_size(), 1);
+  ASSERT_TRUE(WriteToEachChunk(block_).ok());
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+}  // namespace
+}  // namespace cleat
