@@ -194,13 +194,16 @@ def test_second_failure_waits_for_copy(variant):
     time.sleep(1)
     if cluster.get_primary() == backup:
         primary, backup = backup, primary
-    network.limit_bandwidth(100)
+    if variant == "both-survivors-lag":
+        network.limit_bandwidth(100, [primary])
+    else:
+        network.limit_bandwidth(100)
     cluster.start_child_node(lagging_backup)
     time.sleep(1.5)
     if variant == "both-survivors-lag":
         cluster.kill_node(backup)
         fill_range(volume, 56 * MIB)
-        network.limit_bandwidth(20)
+        network.limit_bandwidth(20, [lagging_backup])
     probe = Probe(lambda: volume.write_range(GIB, os.urandom(16 * KIB)))
     if variant == "both-survivors-lag":
         cluster.kill_node(primary)
