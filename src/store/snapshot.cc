@@ -220,6 +220,10 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
       header->request_table_bytes > bytes.size()) {
     return std::nullopt;
   }
+  // Before log version 4, known damage was only in memory. An overdue scrub finds it again.
+  if ((header->flags & kHasImageFields) == 0 && !snapshot.image.mapped_pages.empty()) {
+    snapshot.hints.scrub_time = 1;
+  }
   auto table = RequestTable::Decode(bytes.substr(0, header->request_table_bytes));
   if (!table) return std::nullopt;
   snapshot.checkpoint.request_table = *std::move(table);

@@ -9,7 +9,8 @@ from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_pages
 from testbed.cluster import CHUNKSERVERS, get_old_program, start_old_cluster
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.store_files import find_image, wait_for_checkpoint
+from testbed.store_files import corrupt_block, find_image, wait_for_checkpoint
+from testbed.timing import poll_until
 from testbed.units import GIB, MIB, PAGE_SIZE
 
 
@@ -57,3 +58,29 @@ def test_image_from_before_upgrade_serves_stale_data():
         if data != make_page(label):
             stale_pages[label] = describe_page(data)
     check_outcome(not stale_pages, f"expected no stale page; got these by label: {stale_pages}")
+
+
+@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs CLEAT_OLD_BUILD")
+def test_upgrade_forgets_known_damage():
+    """K201: release 0.1.0 has found a block that is damaged on all replicas, and is then upgraded.
+    Control: the block is read again after the upgrade."""
+    cluster = start_old_cluster()
+    run_program(get_old_program(), "volume", "create", "db", "--size", "10GiB")
+    cluster.wait_until_healthy()
+    volume = Volume(is_writer=True, timeout_s=10)
+    write_pages(volume, {0: "old"})
+    wait_for_checkpoint(cluster, 0, make_page("old"))
+    time.sleep(1)
+    for name in CHUNKSERVERS:
+        corrupt_block(cluster, name, 0)
+        cluster.set_node_option(name, "allow_volatile_storage", True)
+    assert run_program(get_old_program(), "volume", "verify", "db", check=False).returncode != 0
+    assert poll_until(lambda: "1 damaged" in cluster.get_status_text())
+    for name in (*CHUNKSERVERS, "controller-1"):
+        cluster.stop_node(name)
+        cluster.start_child_node(name)
+        assert poll_until(lambda: cluster.read_log(name).count(" ready\n") == 2)
+    if IS_CONTROL:
+        volume.read_range(0, PAGE_SIZE)
+    check_outcome(poll_until(lambda: "1 damaged" in cluster.get_status_text(), 30),
+                  f"expected the status to report the damage; got {cluster.get_status_text()}")
