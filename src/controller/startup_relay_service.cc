@@ -47,6 +47,7 @@ void ServeSealedMessage(LeaderContext& context, const proto::SealedMessage& mess
   if (node != nullptr)
     header = UnsealHeader(node->record.relay_key(), message.sealed_header(), MessageKind::kRequest);
   if (!header || (GetEnvelope(*header).method_id != kRegister.id &&
+                  GetEnvelope(*header).method_id != kCheckNodeIsNotRunning.id &&
                   GetEnvelope(*header).method_id != kHeartbeat.id)) {
     return responder.SendStatus(
         {StatusCode::kInvalidArgument,

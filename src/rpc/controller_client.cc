@@ -5,6 +5,9 @@
 namespace cleat {
 namespace {
 
+// Each may take a whole timeout, so a round of many controllers would exceed the stall bound.
+constexpr size_t kMaxFailuresBeforeFallback = 3;
+
 std::string ListCauses(const std::vector<Status>& failures) {
   std::string causes;
   for (const Status& failure : failures) {
@@ -51,7 +54,7 @@ Status ControllerClient::HandleFailure(size_t index, const Status& status) {
   const bool should_switch = IsRetryable(status) || status.code() == StatusCode::kConflict;
   if (should_switch && leader_index_ == index) {
     leader_index_ = (index + 1) % channels_.size();
-    uses_fallback_ = fallback_ && leader_index_ == 0;
+    uses_fallback_ = fallback_ && leader_index_ % kMaxFailuresBeforeFallback == 0;
   }
   return IsRetryable(status) ? AddAddress(addresses_[index], status) : status;
 }

@@ -6,6 +6,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -375,6 +376,32 @@ def test_restarted_node_cannot_serve_without_leader():
     check_outcome(
         status == "ok" and stall_s <= 15,
         f"expected a write within 15 s; got {status[:7]!r} after {stall_s:.1f} s",
+    )
+
+
+@pytest.mark.parametrize("controller_count", [3, 5])
+def test_start_through_peer_waits_for_silent_controllers(controller_count):
+    """K119: a backup restarts, and its connections to the controllers are accepted and never
+    answered. The primary is then killed. Control: those connections are refused."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume = Volume(is_writer=True, timeout_s=40)
+    volume.write_checked(0, b"data")
+    primary, backup = cluster.get_primary(), cluster.get_backups()[0]
+    sockets = [socket.socket() for _ in range(controller_count)]
+    for silent_socket in sockets:
+        silent_socket.bind(("127.0.0.1", 0))
+        if not IS_CONTROL:
+            silent_socket.listen()
+    cluster.set_node_option(backup, "controllers",
+                            [f"127.0.0.1:{entry.getsockname()[1]}" for entry in sockets])
+    cluster.kill_nodes([backup, primary])
+    cluster.start_child_node(backup)
+    status, stall_s = measure_call(volume.write_range, 0, b"next")
+    check_outcome(
+        status == "ok" and stall_s <= STALL_BOUND_S,
+        f"expected a write within {STALL_BOUND_S} s; got {status[:7]!r} after {stall_s:.1f} s",
     )
 
 
