@@ -42,6 +42,8 @@ std::optional<NameResolver::Addresses> NameResolver::PollAddresses(const std::st
   });
   if (thread.ok()) {
     thread->detach();
+  } else if (!entry->addresses || !entry->addresses->ok()) {
+    entry->StoreResult(ResolveAddress(address, NameLookup::kBlocking));
   } else {
     entry->StoreResult(thread.status().WithContext("name lookup"));
   }

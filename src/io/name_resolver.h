@@ -18,6 +18,7 @@ class NameResolver {
 
   // Returns nothing until the first lookup of HOST:PORT `address` has ended. After that it returns
   // the last successful result, or else the last error, and repeats the lookup in the background.
+  // At a thread limit, it blocks for a name that has no successful result.
   std::optional<Addresses> PollAddresses(const std::string& address);
 
  private:

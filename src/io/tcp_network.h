@@ -31,6 +31,8 @@ class TcpNetwork final : public Network {
   // loses one: this socket, if no other has more.
   void AdoptSocket(EstablishedSocket socket);
   size_t CountOffloadedConnections() const { return pool_ ? pool_->CountConnections() : 0; }
+  // Starts the connector's thread on first use.
+  Result<Connector*> GetConnector();
 
  private:
   class TcpChannel;
@@ -40,8 +42,6 @@ class TcpNetwork final : public Network {
   // Closes a connection of the credential that has the most, if that is at least two more than
   // `credential_id` has.
   void EvictConnectionFor(uint64_t credential_id);
-  // Starts the connector's thread on first use.
-  Result<Connector*> GetConnector();
 
   TlsContext* const tls_;
   const TransportLimits limits_;

@@ -3,6 +3,7 @@
 #include "base/cores.h"
 #include "base/tuning.h"
 #include "io/emulated_disk.h"
+#include "io/run_task.h"
 #include "io/uring_disk.h"
 
 namespace cleat {
@@ -36,8 +37,12 @@ Result<std::unique_ptr<IoThread>> IoThread::Start(const std::string& name,
                            EventLoop::Start(fmt::format("{}-net-{}", name, index),
                                             std::min(poll_time, kNetworkThreadPollTime)));
   }
-  return std::make_unique<UringThread>(std::move(loop), std::move(network_loops), std::move(tls),
-                                       options);
+  auto thread = std::make_unique<UringThread>(std::move(loop), std::move(network_loops),
+                                              std::move(tls), options);
+  if (options.limits.is_server) {
+    CLEAT_RETURN_IF_ERROR(CallAndWait(*thread, [&] { return thread->StartConnector(); }));
+  }
+  return std::unique_ptr<IoThread>(std::move(thread));
 }
 
 UringThread::UringThread(std::unique_ptr<EventLoop> loop,

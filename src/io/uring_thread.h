@@ -23,6 +23,9 @@ class UringThread final : public IoThread {
   Status RetainFile(int fd) override { return loop_->RetainFile(fd); }
   Result<std::unique_ptr<Disk>> OpenDisk(const std::filesystem::path& directory) override;
 
+  // Loop thread only. A server must not need a new thread when it takes over as a primary.
+  Status StartConnector() { return network_->GetConnector().status(); }
+
   // These are thread-safe.
   const TransportLimits& GetLimits() const { return options_.limits; }
   TlsContext* GetTlsContext() const { return tls_.get(); }

@@ -6,7 +6,7 @@ import shutil
 import time
 
 from harness.command import CLEAT, run_program
-from testbed.client import Volume
+from testbed.client import Volume, fill_range
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.nbd_client import export_volume
 from testbed.outcome import IS_CONTROL, BugReproduced, check_outcome, log_step
@@ -34,10 +34,9 @@ def test_thread_limit_blocks_failover():
     states = [node["disk_state"] for node in cluster.get_node_states().values()]
     cluster.kill_node(cluster.get_primary())
     status = volume.write_range(0, os.urandom(BLOCK_SIZE))
-    summary = (
-        f"expected the state `exhausted` or a failover; got the states {states} and '{status[:70]}'"
-    )
-    check_outcome(status == "ok" or "exhausted" in states, summary)
+    check_outcome(status == "ok", f"expected a failover; got '{status[:70]}'")
+    assert ("exhausted" in states) != IS_CONTROL, states
+    fill_range(volume, 64 * MIB, MIB)  # Several laps of the log.
 
 
 def test_descriptors_exhausted():
