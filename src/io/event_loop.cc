@@ -16,12 +16,15 @@
 #include "base/tuning.h"
 #include "io/fd_watcher.h"
 #include "io/preemption.h"
+#include "io/ring_setup.h"
 
 namespace cleat {
 namespace {
 
 constexpr Duration kMaxSleepTime = 1h;
 constexpr size_t kMaxThreadNameBytes = 15;
+// The kernel's limit on a ring's worker threads for reads and writes would be RLIMIT_NPROC.
+constexpr unsigned kMaxTransferWorkerCount = 64;
 
 // The tolerated errors leave entries in the submission queue, for the next iteration.
 void CheckEnterResult(int result) {
@@ -52,12 +55,16 @@ Status EventLoop::CreateRing() {
   if (!wakeup_event_) return Status::FromErrno(errno, "eventfd");
   // With deferred task work, a completion sets a flag that the loop can poll, and interrupts
   // nothing.
-  io_uring_params parameters = {.cq_entries = kCompletionEntryCount,
-                                .flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
-                                         IORING_SETUP_TASKRUN_FLAG | IORING_SETUP_SUBMIT_ALL |
-                                         IORING_SETUP_CQSIZE};
-  const int result = io_uring_queue_init_params(kSubmissionEntryCount, &ring_, &parameters);
-  if (result == 0) return {};
+  const io_uring_params parameters = {
+      .cq_entries = kCompletionEntryCount,
+      .flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG |
+               IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE};
+  const int result = InitializeRing(kSubmissionEntryCount, ring_, parameters);
+  if (result == 0) {
+    std::array<unsigned, 2> worker_limits = {0, kMaxTransferWorkerCount};  // Zero changes nothing.
+    io_uring_register_iowq_max_workers(&ring_, worker_limits.data());
+    return {};
+  }
   return {StatusCode::kIoError,
           "io_uring is unavailable ({}); it requires Linux 6.1 or later, the sysctl "
           "kernel.io_uring_disabled=0, a seccomp profile that allows it and a sufficient "

@@ -83,6 +83,18 @@ class EventLoop final : public Clock, public Executor {
     return entry->user_data;
   }
 
+  // For every operation on a disk. io_uring would first attempt it on the loop's thread, where the
+  // file system may wait despite the no-wait flag, as ext4 does to journal a timestamp.
+  template <typename Prepare>
+  void SubmitToWorker(Prepare prepare, CompletionHandler handler) {
+    Submit(
+        [&](io_uring_sqe* entry) {
+          prepare(entry);
+          entry->flags |= IOSQE_ASYNC;
+        },
+        std::move(handler));
+  }
+
  private:
   explicit EventLoop(Duration poll_time) : polling_(poll_time > 0ns), polling_policy_(poll_time) {}
 

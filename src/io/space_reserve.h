@@ -1,29 +1,37 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
+#include <memory>
+#include <vector>
 
-#include "io/clock.h"
-#include "io/unique_fd.h"
+#include "io/disk.h"
+#include "io/event_loop.h"
 
 namespace cleat {
 
-// Disk space in an unnamed file, for the overwrites of a log. Those need space on btrfs, and on XFS
-// after a reflinked copy. The calls block, and are rare. Not thread-safe.
+// Disk space in unnamed files, for the overwrites of a log. Those need space on btrfs, and on XFS
+// after a reflinked copy. No call waits for the disk. Loop thread only.
 class SpaceReserve {
  public:
-  // It stays empty on a file system that always overwrites in place.
-  explicit SpaceReserve(const std::filesystem::path& directory);
+  // `log_fd` is a file in `directory`, and outlives the reserve. That stays empty on a file system
+  // which always overwrites in place.
+  SpaceReserve(EventLoop& loop, int log_fd, std::filesystem::path directory);
 
-  // Takes what the reserve lacks, if the disk has that much to spare.
-  void Refill(Instant now);
-  // Frees a part. Returns false if the reserve is empty.
+  // Starts to take what the reserve lacks, if the disk has that much to spare.
+  void Refill();
+  // Starts to free a part. Returns false if the reserve is empty.
   bool ReleasePart();
 
  private:
-  UniqueFd fd_;
-  int64_t part_count_ = 0;
-  Instant next_refill_time_ = Instant::min();
+  Task<> AddParts();
+
+  EventLoop& loop_;
+  const int log_fd_;
+  const std::filesystem::path directory_;
+  // A part is a whole file, because io_uring cannot truncate before Linux 6.9.
+  std::vector<std::shared_ptr<File>> parts_;
+  Instant next_refill_time_ = Instant::max();
+  Task<> refill_;
 };
 
 }  // namespace cleat

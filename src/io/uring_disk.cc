@@ -64,15 +64,15 @@ template <typename Prepare>
 void SubmitInDirectory(EventLoop& loop, const std::shared_ptr<UniqueFd>& fd,
                        const std::shared_ptr<const std::string>& name, Prepare prepare,
                        Callback<void(int32_t)> handler) {
-  loop.Submit([&](io_uring_sqe* entry) { prepare(entry, fd->get(), *name); },
-              [=, &loop, handler = std::move(handler)](int32_t result, uint32_t) mutable {
-                if (result != -ECANCELED) return handler(result);
-                // io_uring could not start a worker thread.
-                loop.Schedule(kSharedRetryDelay,
-                              [=, &loop, handler = std::move(handler)]() mutable {
-                                SubmitInDirectory(loop, fd, name, prepare, std::move(handler));
-                              });
-              });
+  loop.SubmitToWorker([&](io_uring_sqe* entry) { prepare(entry, fd->get(), *name); },
+                      [=, &loop, handler = std::move(handler)](int32_t result, uint32_t) mutable {
+                        if (result != -ECANCELED) return handler(result);
+                        // io_uring could not start a worker thread.
+                        loop.Schedule(
+                            kSharedRetryDelay, [=, &loop, handler = std::move(handler)]() mutable {
+                              SubmitInDirectory(loop, fd, name, prepare, std::move(handler));
+                            });
+                      });
 }
 
 class UringDisk final : public Disk {
@@ -175,7 +175,7 @@ class UringDisk final : public Disk {
         },
         [promise, &loop = loop_, file_bytes](int32_t fd) {
           if (fd < 0) return promise.Set(-fd);
-          loop.Submit(
+          loop.SubmitToWorker(
               [&](io_uring_sqe* entry) {
                 io_uring_prep_fallocate(entry, fd, 0, static_cast<off_t>(file_bytes - kBlockBytes),
                                         kBlockBytes);

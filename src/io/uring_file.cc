@@ -49,12 +49,8 @@ UringFile::~UringFile() {
   // number for the same one. It still reports an access that races with this close.
   __sanitizer_syscall_pre_close(fd_.get());
 #endif
-  loop_.Submit(
-      [this](io_uring_sqe* entry) {
-        io_uring_prep_close(entry, fd_.Release());
-        entry->flags |= IOSQE_ASYNC;
-      },
-      nullptr);
+  loop_.SubmitToWorker([this](io_uring_sqe* entry) { io_uring_prep_close(entry, fd_.Release()); },
+                       nullptr);
 }
 
 Task<Result<Buffer>> UringFile::Read(ByteRange range) {
@@ -68,8 +64,8 @@ Task<Result<Buffer>> UringFile::Read(ByteRange range) {
 
 Task<Status> UringFile::Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) {
   if (durability == Durability::kDurable) {
-    if (!reserve_) reserve_.emplace(std::filesystem::path(path_).parent_path());
-    reserve_->Refill(loop_.Now());
+    if (!reserve_) reserve_.emplace(loop_, fd_.get(), std::filesystem::path(path_).parent_path());
+    reserve_->Refill();
   }
   const Promise<Status> promise;
   RunTransfer(durability, offset, std::move(buffers),
@@ -117,19 +113,20 @@ Task<Status> UringFile::RunOperation(const char* verb, std::function<void(io_uri
 void UringFile::SubmitOperation(Operation operation) {
   ++ring_operation_count_;
   const auto prepare = operation.prepare;
-  loop_.Submit(std::cref(prepare), [self = shared_from_this(), operation = std::move(operation)](
-                                       int32_t result, uint32_t) {
-    --self->ring_operation_count_;
-    if (result == -EINTR) return self->SubmitOperation(operation);
-    if (result == -ECANCELED) {  // io_uring could not start a worker thread.
-      self->loop_.Schedule(kSharedRetryDelay,
-                           [self, operation] { self->SubmitOperation(operation); });
-      return;
-    }
-    if (result >= 0) return operation.promise.Set();
-    operation.promise.Set(
-        Status::FromErrno(-result, fmt::format("{} {}", operation.verb, self->path_)));
-  });
+  loop_.SubmitToWorker(
+      std::cref(prepare),
+      [self = shared_from_this(), operation = std::move(operation)](int32_t result, uint32_t) {
+        --self->ring_operation_count_;
+        if (result == -EINTR) return self->SubmitOperation(operation);
+        if (result == -ECANCELED) {  // io_uring could not start a worker thread.
+          self->loop_.Schedule(kSharedRetryDelay,
+                               [self, operation] { self->SubmitOperation(operation); });
+          return;
+        }
+        if (result >= 0) return operation.promise.Set();
+        operation.promise.Set(
+            Status::FromErrno(-result, fmt::format("{} {}", operation.verb, self->path_)));
+      });
 }
 
 void UringFile::RunTransfer(std::optional<Durability> durability, uint64_t offset,
@@ -149,7 +146,7 @@ void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
   Transfer& state = *transfer;
   state.FillVectors(state.remaining.length);
   ++ring_operation_count_;
-  loop_.Submit(
+  loop_.SubmitToWorker(
       [&](io_uring_sqe* entry) {
         const auto prepare = state.IsRead() ? io_uring_prep_readv2 : io_uring_prep_writev2;
         prepare(entry, fd_.get(), state.vectors.data(), state.vectors.size(),
@@ -165,10 +162,7 @@ void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
 void UringFile::HandleTransferResult(std::unique_ptr<Transfer> transfer, int64_t result) {
   const bool is_read = transfer->IsRead();
   if (result == -EINTR || result == -EAGAIN) return ContinueTransfer(std::move(transfer));
-  if (result == -ENOSPC && reserve_ && reserve_->ReleasePart()) {
-    return ContinueTransfer(std::move(transfer));
-  }
-  if (result == -ECANCELED) {
+  if (result == -ECANCELED || (result == -ENOSPC && reserve_ && reserve_->ReleasePart())) {
     loop_.Schedule(kSharedRetryDelay,
                    [self = shared_from_this(), transfer = std::move(transfer)]() mutable {
                      self->ContinueTransfer(std::move(transfer));

@@ -1,5 +1,6 @@
 """Disks that fail, hang, or hold what this node must not change."""
 
+import contextlib
 import json
 import os
 import re
@@ -17,18 +18,20 @@ from testbed.client import Volume, make_page, try_open_writer, write_and_close, 
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import FaultyDisk, mount_loop_device, move_to_disk, restart_on_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import pause_processes, resume_processes
 from testbed.store_files import (
-    compute_crc32c, find_image, read_file_range, wait_for_checkpoint, write_file_range)
+    compute_crc32c, find_image, get_log_path, read_file_range, wait_for_checkpoint,
+    write_file_range)
 from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE, MIB, PAGE_SIZE
 
 
-def restart_beside_frozen_disk(cluster, signal_number):
+def restart_beside_frozen_disk(cluster, signal_number, launcher=()):
     """End a chunkserver whose first disk is frozen, and check that its second disk starts again."""
     name, errors = CHUNKSERVERS[0], []
     cluster.stop_node(name)
     mount_point = move_to_disk(cluster, name, 300, "ext4")
-    cluster.start_child_node(name)
+    cluster.start_child_node(name, launcher)
     cluster.wait_for_second_boot(name)
     if not IS_CONTROL:
         run_program("fsfreeze", "-f", mount_point)
@@ -113,6 +116,47 @@ def test_hung_idle_disk_stays_in_service():
     check_outcome(is_rebuilt, summary)
 
 
+def list_blocked_threads(pid):
+    """Return the name and the kernel function of each thread in an uninterruptible wait."""
+    threads = set()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if "State:\tD" in (task / "status").read_text():
+                threads.add(((task / "comm").read_text().strip(), (task / "wchan").read_text()))
+    return threads
+
+
+def test_held_journal_blocks_event_loop():
+    """K28: the primary's device hangs during a commit of the ext4 journal that has the log's inode,
+    and a write follows. Control: the device hangs after that commit."""
+    cluster = start_cluster("--controllers", "1")
+    disks = {name: FaultyDisk(cluster, name) for name in CHUNKSERVERS}
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, primary = Volume(is_writer=True), cluster.get_primary()
+    pid, data = cluster.get_pid(primary), os.urandom(BLOCK_SIZE)
+    volume.write_checked(0, data)
+    wait_for_checkpoint(cluster, 0, data)
+    time.sleep(1)
+    log_path = get_log_path(cluster, primary)
+    log_path.touch()
+    if IS_CONTROL:
+        run_program("sync", log_path)
+    pause_processes([disks[primary].server.pid])
+    cluster.spawn_process("sync", log_path)
+    time.sleep(0.3)
+    volume.write_checked(0, data)
+    blocked = list_blocked_threads(pid)
+    for _ in range(10):
+        time.sleep(0.1)
+        blocked &= list_blocked_threads(pid)
+    resume_processes([disks[primary].server.pid])
+    check_outcome(
+        all(name.startswith("iou-wrk") for name, _ in blocked),
+        f"expected only io_uring's workers to block; got {blocked}",
+    )
+
+
 def test_foreign_directory_is_modified():
     """K51: a chunkserver starts on the directory of a node of the same name, from another cluster
     of release 0.1.0. Control: it does not start there."""
@@ -174,11 +218,14 @@ def test_unknown_image_version_is_overwritten():
     check_outcome(is_unchanged, summary)
 
 
-def test_hung_disk_locks_healthy_disk():
+@pytest.mark.parametrize("variant", ["this-kernel", "earlier-kernel"])
+def test_hung_disk_locks_healthy_disk(variant):
     """K30: a thread that is blocked in the kernel outlives SIGKILL, with the lock and the port of
-    every disk. Control: no disk is frozen."""
+    every disk. In one variant the kernel reports a version before 6.10. Control: no disk is
+    frozen."""
     cluster = start_cluster("--controllers", "1", "--disks", "2")
-    restart_beside_frozen_disk(cluster, signal.SIGKILL)
+    launcher = ["setarch", "--uname-2.6"] if variant == "earlier-kernel" else []
+    restart_beside_frozen_disk(cluster, signal.SIGKILL, launcher)
 
 
 def test_hung_disk_keeps_metrics_port():

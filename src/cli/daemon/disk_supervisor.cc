@@ -1,6 +1,7 @@
 #include "cli/daemon/disk_supervisor.h"
 
 #include <fmt/ranges.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -41,6 +42,10 @@ DiskSupervisor::DiskSupervisor(const ChunkserverConfig& config, DaemonProcess& p
     : config_(config), process_(process), release_ports_(std::move(release_ports)) {
   for (const DiskConfig& disk : config.disks) disks_.push_back({.config = disk});
   for (DiskState& disk : disks_) disk.thread = std::thread([this, &disk] { SuperviseDisk(disk); });
+  // No disk's table may inherit what the caller opens next.
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock,
+                [&] { return std::ranges::all_of(disks_, &DiskState::has_descriptor_table); });
 }
 
 DiskSupervisor::~DiskSupervisor() {
@@ -82,12 +87,8 @@ std::vector<DiskMetrics> DiskSupervisor::CollectMetrics() {
     const bool is_pending =
         disk.metrics.valid() && disk.metrics.wait_for(0s) != std::future_status::ready;
     if (is_running && !is_pending) {
-      std::promise<ChunkserverMetrics> promise;
-      disk.metrics = promise.get_future();
-      disk.threads->GetControlThread().GetRuntime().executor.Post(
-          [&disk, chunkserver = disk.chunkserver, promise = std::move(promise)]() mutable {
-            disk.metrics_task = PublishMetrics(*chunkserver, std::move(promise));
-          });
+      disk.metrics = disk.metrics_request.emplace().get_future();
+      changed_.notify_all();
     }
     futures.push_back(is_running ? disk.metrics : std::shared_future<ChunkserverMetrics>());
   }
@@ -99,7 +100,29 @@ std::vector<DiskMetrics> DiskSupervisor::CollectMetrics() {
   return results;
 }
 
+void DiskSupervisor::ForwardMetricsRequest(DiskState& disk) {
+  if (!disk.metrics_request) return;
+  disk.threads->GetControlThread().GetRuntime().executor.Post(
+      [&disk, chunkserver = disk.chunkserver,
+       promise = *std::exchange(disk.metrics_request, {})]() mutable {
+        disk.metrics_task = PublishMetrics(*chunkserver, std::move(promise));
+      });
+}
+
+// A thread that is blocked on a hung disk outlives SIGKILL, and keeps its descriptor table. That
+// must not hold the locks and ports of other disks. The node's threads inherit the new table.
+void DiskSupervisor::SeparateDescriptorTable(DiskState& disk) {
+#if !__has_feature(thread_sanitizer)  // It takes equal descriptor numbers for one file.
+  if (disks_.size() > 1 && unshare(CLONE_FILES) != 0) {
+    spdlog::warn("if the disk of node {} hangs, the others cannot restart after SIGKILL: {}",
+                 disk.config.node_name, Status::FromErrno(errno, "unshare(CLONE_FILES)"));
+  }
+#endif
+  UpdateState([&] { disk.has_descriptor_table = true; });
+}
+
 void DiskSupervisor::SuperviseDisk(DiskState& disk) {
+  SeparateDescriptorTable(disk);
   std::unique_lock lock(mutex_);
   for (Duration delay = kMinDiskRestartDelay; !is_stopping_;
        delay = std::min(2 * delay, kMaxDiskRestartDelay)) {
@@ -160,6 +183,7 @@ Status DiskSupervisor::RunNode(DiskState& disk) {
     disk.threads = nullptr;
     disk.chunkserver = nullptr;
     disk.metrics = {};
+    disk.metrics_request.reset();
   });
   RunTaskAndWait(control, [&] {
     disk.metrics_task = {};
@@ -170,7 +194,10 @@ Status DiskSupervisor::RunNode(DiskState& disk) {
 }
 
 Status DiskSupervisor::WaitForStop(DiskState& disk) {
-  const auto must_stop = [&] { return is_stopping_ || !disk.fatal_error.ok(); };
+  const auto must_stop = [&] {
+    ForwardMetricsRequest(disk);  // Each of the waits below serves them.
+    return is_stopping_ || !disk.fatal_error.ok();
+  };
   const auto is_settled = [](const DiskState& other) {
     return other.is_ready || !other.error.ok();
   };

@@ -5,6 +5,7 @@
 #include <deque>
 #include <future>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "cli/daemon/daemon_process.h"
@@ -34,7 +35,8 @@ class DiskSupervisor {
   struct DiskState {
     const DiskConfig& config;
     SteadyClock::time_point start_time = SteadyClock::now();
-    Status error;  // Of the last attempt. Kept until a later one is ready.
+    Status error;                       // Of the last attempt. Kept until a later one is ready.
+    bool has_descriptor_table = false;  // Its own, or for good that of the process.
     bool is_finished = false;
     std::thread thread;
 
@@ -44,13 +46,17 @@ class DiskSupervisor {
     bool is_ready = false;
     Status fatal_error;
     std::shared_future<ChunkserverMetrics> metrics;
+    std::optional<std::promise<ChunkserverMetrics>> metrics_request;
     Task<> metrics_task;  // Control thread only.
   };
 
+  void SeparateDescriptorTable(DiskState& disk);
   void SuperviseDisk(DiskState& disk);
   // Returns once the supervisor stops, or with the reason why the node cannot run.
   Status RunNode(DiskState& disk);
   Status WaitForStop(DiskState& disk);
+  // Requires `mutex_`. Only from the disk's thread: Executor::Post writes to a descriptor.
+  static void ForwardMetricsRequest(DiskState& disk);
   OtherDisks DescribeOtherDisks(const DiskState& disk, uint64_t device_id);
   // Requires `mutex_`. Success unless every disk has an error.
   Status GetCombinedError() const;
