@@ -49,6 +49,12 @@ struct ImageSummary {
   uint64_t witness_page_index = 0;
 };
 
+// Blocks whose unused slots may still have space: those in `range` that changed after the seq.
+struct UnfreedBlocks {
+  ByteRange range;
+  Seq changed_after = 0;
+};
+
 struct VerifiedBytes {
   Buffer bytes;
   std::vector<ByteRange> corrupt_ranges;  // In the chunk. `bytes` has no meaning there.

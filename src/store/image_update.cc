@@ -13,10 +13,6 @@ namespace {
 // Rewriting this many unchanged table pages costs the disk less than one more operation does.
 constexpr uint64_t kMaxBridgedPages = kRequestOverheadCost / kBlockBytes;
 
-// A punch locks the file against reads for a time in proportion to its extents, and each block may
-// be one.
-constexpr uint64_t kMaxBlocksPerPunch = 8192;
-
 void AddBlock(std::vector<ByteRange>& ranges, uint64_t offset) {
   if (!ranges.empty() && ranges.back().end() == offset) {
     ranges.back().length += kBlockBytes;
@@ -119,6 +115,7 @@ Task<Status> ImageUpdate::LoadDiscardedPages() {
 }
 
 Task<Status> ImageUpdate::Sync() {
+  if (!file_) co_return Status();
   TaskWindow sync;
   co_await Schedule(sync, 0, [this] { return file_->Sync(); });
   co_return ClassifySyncResult(co_await sync.Drain());
@@ -264,16 +261,34 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, TaskWindow* pu
       if (table->GetState(offset) != BlockState::kHole) ++unpunched_block_count_;
       SetBlock(*table, offset, BlockState::kHole, {}, seq, frees_now);
     }
-    if (frees_now && unpunched_block_count_ >= kMaxBlocksPerPunch) {
+    if (frees_now && is_deferring_) {
+      deferred_range_ = EncloseRanges(deferred_range_, part);
+    } else if (frees_now && unpunched_block_count_ >= kMaxBlocksPerPunch) {
       unpunched_block_count_ = 0;
       co_await PunchSlots(ByteRange::FromBounds(std::exchange(punched_end, part.end()), part.end()),
                           *punches);
       co_await punches->WaitUntilBelow(1);
+      is_deferring_ = should_defer_ && should_defer_();
     }
     if (++page_count % kItemsPerSlice == 0) co_await WaitForSlice();
   }
-  if (frees_now && page_count > 0 && punched_end < range.end()) {
+  if (frees_now && !is_deferring_ && page_count > 0 && punched_end < range.end()) {
     co_await PunchSlots(ByteRange::FromBounds(punched_end, range.end()), *punches);
+  }
+  co_return Status();
+}
+
+Task<Status> ImageUpdate::FreeUnusedSlots(uint64_t page_index, Seq changed_after) {
+  const auto page = co_await image_.LoadPage(page_index);
+  // The repair of an unreadable page frees its slots.
+  if (!page.ok()) co_return page.status().code() == StatusCode::kIoError ? Status() : page.status();
+  const TablePage& table = (*page)->table;
+  const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
+  for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
+    const BlockState state = table.GetState(offset);
+    if (table.GetSeq(offset) <= changed_after || state == BlockState::kDamaged) continue;
+    if (state != BlockState::kPrimarySlot) AddBlock(old_primary_slots_, offset);
+    if (state != BlockState::kAlternateSlot) AddBlock(old_alternate_slots_, offset);
   }
   co_return Status();
 }

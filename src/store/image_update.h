@@ -12,6 +12,10 @@
 
 namespace cleat {
 
+// A punch locks the file against reads for a time in proportion to its extents, and each block may
+// be one.
+inline constexpr uint64_t kMaxBlocksPerPunch = 8192;
+
 enum class UpdateMode : uint8_t {
   // The log holds every byte of the blocks and will be replayed, so a crash may tear them.
   kReplayable,
@@ -51,6 +55,15 @@ class ImageUpdate {
     old_primary_slots_.push_back(range);
     old_alternate_slots_.push_back(range);
   }
+  // Commit frees the unused slots of those blocks of a table page that changed after that seq. The
+  // page counts as one change.
+  Task<Status> FreeUnusedSlots(uint64_t page_index, Seq changed_after);
+  // DiscardBlocks calls `should_defer` after each kMaxBlocksPerPunch blocks. Once it has returned
+  // true, further discards keep their space, and GetDeferredRange covers them.
+  void AllowDeferredPunches(Callback<bool()> should_defer) {
+    should_defer_ = std::move(should_defer);
+  }
+  ByteRange GetDeferredRange() const { return deferred_range_; }
   // Returns the error that ends the update, because it needs the unreadable bytes of `range`.
   Status FailOnReadError(ByteRange range);
 
@@ -68,6 +81,8 @@ class ImageUpdate {
   Task<Status> DiscardBlocks(ByteRange range, Seq seq, TaskWindow* punches = nullptr);
   // Makes the changes durable and updates the image's summary.
   Task<Status> Commit();
+  // After Commit, makes its punches durable.
+  Task<Status> Sync();
   void Abort();
 
   // The blocks that the update has found or left damaged, or could not read.
@@ -80,7 +95,6 @@ class ImageUpdate {
   bool IsTracked(uint64_t page_index) const {
     return written_pages_[page_index] || image_.IsMapped(page_index);
   }
-  Task<Status> Sync();
   // Reads concurrently the table pages that DiscardBlocks would read one at a time.
   Task<Status> LoadDiscardedPages();
   Task<Result<TablePage*>> GetTable(uint64_t page_index);
@@ -114,6 +128,9 @@ class ImageUpdate {
   RangeSet damage_;
   int64_t added_block_count_ = 0;
   uint64_t unpunched_block_count_ = 0;  // Discarded since the last wait for the punches.
+  Callback<bool()> should_defer_;
+  ByteRange deferred_range_;
+  bool is_deferring_ = false;
   bool has_read_error_ = false;
   bool needs_data_before_table_ = false;
   bool needs_recount_ = false;

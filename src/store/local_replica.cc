@@ -106,6 +106,7 @@ void LocalReplica::RefreshState() {
   if (durable_.copy_target) state_.copy = {durable_.copy_target->seq, durable_.copy_offset};
   context_.scheduler.Update(shared_from_this());
   ScheduleSpill();
+  ScheduleFreeing();
 }
 
 Task<Status> LocalReplica::SaveSnapshot(bool is_requested) {

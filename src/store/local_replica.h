@@ -193,6 +193,10 @@ class LocalReplica final : public StoredReplica,
   Status FinishUpdate(ImageUpdate& update, const Status& status,
                       std::span<const ByteRange> written);
   Task<Status> InstallCheckpoint(Checkpoint checkpoint, bool is_requested);
+  // Frees the space of ReplicaSnapshot::unfreed, in steps between which checkpoints run.
+  void ScheduleFreeing();
+  Task<Status> RunFreeing();
+  Task<Status> FreeNextBlocks();
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
   Task<Status> ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter);
   Task<Status> InstallCopyTarget();
@@ -215,6 +219,7 @@ class LocalReplica final : public StoredReplica,
   ReadErrorStreak update_errors_;
   ReadErrorStreak scan_errors_;  // Of digests and exports.
   bool is_spilling_ = false;
+  bool is_freeing_ = false;
   bool has_extended_log_ = false;  // `overflow_seq` stems from AppendOutsideLog without a floor.
   bool is_saving_damage_ = false;
   bool is_retired_ = false;

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 #include "store/block_transfer.h"
 #include "store/local_replica.h"
 
@@ -101,6 +102,10 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge, bool is_retry) {
   const ImageLock lock = co_await LockImage();
   if (!CheckUsable().ok() || GetCheckpointNeed() < Need::kEventual) co_return Status();
   ImageUpdate update(image_, reads_, WorkClass::kCheckpoint);
+  // The log is freed only at the end. A retry may need the disk space for its writes.
+  update.AllowDeferredPunches([&log = context_.log, is_retry] {
+    return !is_retry && log.GetLiveBytes() > log.GetLimits().admission_limit_bytes / 4;
+  });
   auto overlay = std::make_shared<CheckpointOverlay>();
   // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
   const Seq min_seq = std::max(next_.applying_seq, is_retry ? GetLastDiscardSeq() : 0);
@@ -123,6 +128,8 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge, bool is_retry) {
   }
   overlay.reset();  // Otherwise it would keep the records, and then free them all in one slice.
   if (status.ok()) {
+    if (next_.unfreed.range.empty()) next_.unfreed.changed_after = next_.checkpoint.seq;
+    next_.unfreed.range = EncloseRanges(next_.unfreed.range, update.GetDeferredRange());
     status = co_await InstallCheckpoint(std::move(checkpoint), /*is_requested=*/false);
   }
   if (status.ok() || !CheckUsable().ok()) co_return Status();
@@ -209,6 +216,45 @@ Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint, bool is_requ
     co_await image_.GetScheduler().WaitForSlice(WorkClass::kCheckpoint);
   } while (records_.DropCheckpointed(seq, kItemsPerSlice));
   co_return Status();
+}
+
+void LocalReplica::ScheduleFreeing() {
+  if (durable_.unfreed.range.empty() || is_retired_ || std::exchange(is_freeing_, true)) return;
+  std::ignore = Detach(RunFreeing());
+}
+
+Task<Status> LocalReplica::RunFreeing() {
+  while (CheckUsable().ok() && !is_retired_ && !next_.unfreed.range.empty()) {
+    co_await image_.GetScheduler().WaitForSlice(WorkClass::kRepair);
+    if (!(co_await FreeNextBlocks()).ok()) co_await Sleep(image_.GetClock(), kDiskRetryDelay);
+  }
+  is_freeing_ = false;
+  co_return Status();
+}
+
+Task<Status> LocalReplica::FreeNextBlocks() {
+  const ImageLock lock = co_await LockImage();
+  ImageUpdate update(image_, reads_, WorkClass::kRepair);
+  Status status = co_await BeginUpdate(update, /*is_requested=*/false);
+  ByteRange rest = next_.unfreed.range;
+  TaskWindow loads;
+  for (uint64_t block_count = 0;
+       status.ok() && !rest.empty() && block_count < kMaxBlocksPerPunch;) {
+    const uint64_t index = rest.offset / kTablePageSpanBytes;
+    rest = ByteRange::FromBounds((index + 1) * kTablePageSpanBytes, rest.end());
+    if (!image_.IsMapped(index)) continue;
+    block_count += kTablePageSpanBytes / kBlockBytes;
+    co_await update.Schedule(loads, kBlockBytes, [&] {
+      return update.FreeUnusedSlots(index, next_.unfreed.changed_after);
+    });
+  }
+  if (status.ok()) status = co_await loads.Drain();
+  if (status.ok()) status = co_await update.Commit();
+  // Otherwise a power loss could undo punches that the snapshot no longer lists.
+  if (status.ok()) status = co_await update.Sync();
+  CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, {}));
+  next_.unfreed.range = rest;
+  co_return co_await SaveSnapshot(/*is_requested=*/false);
 }
 
 Task<Status> LocalReplica::BeginCopy(Checkpoint target) {

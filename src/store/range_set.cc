@@ -4,6 +4,12 @@
 
 namespace cleat {
 
+ByteRange EncloseRanges(ByteRange first, ByteRange second) {
+  if (first.empty() || second.empty()) return first.empty() ? second : first;
+  return ByteRange::FromBounds(std::min(first.offset, second.offset),
+                               std::max(first.end(), second.end()));
+}
+
 bool RangeSet::Contains(ByteRange range) const {
   const auto found = std::ranges::upper_bound(ranges_, range.offset, {}, &ByteRange::end);
   return range.empty() || (found != ranges_.end() && found->Intersect(range) == range);

@@ -7,6 +7,9 @@
 
 namespace cleat {
 
+// Returns the smallest range that contains the bytes of both.
+ByteRange EncloseRanges(ByteRange first, ByteRange second);
+
 // A set of bytes, for few ranges: a change takes time in proportion to their number.
 class RangeSet {
  public:

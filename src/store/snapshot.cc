@@ -20,8 +20,9 @@ constexpr uint32_t kHasStableEpoch = 2;
 constexpr uint32_t kHasFloorFields = 4;   // Only in a log whose superblock has `allows_floors`.
 constexpr uint32_t kHasDamageFields = 8;  // This and the rest, from log version 4 on.
 constexpr uint32_t kHasImageFields = 16;
-constexpr uint32_t kHasGenerationRuns = 32;  // Otherwise each generation has one byte.
-constexpr uint32_t kHasHints = 64;           // They precede the runs.
+constexpr uint32_t kHasGenerationRuns = 32;      // Otherwise each generation has one byte.
+constexpr uint32_t kHasHints = 64;               // They precede the runs.
+constexpr uint32_t kHasUnfreedBlocks = 1 << 16;  // They follow the hints.
 
 struct FloorFields {
   Floor floor;
@@ -211,6 +212,11 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
     if (!hints || hints->scrub_offset >= kChunkBytes) return std::nullopt;
     snapshot.hints = *hints;
   }
+  if ((header->flags & kHasUnfreedBlocks) != 0) {
+    const auto unfreed = ConsumeStruct<UnfreedBlocks>(bytes);
+    if (!unfreed || !unfreed->range.FitsWithin(kChunkBytes)) return std::nullopt;
+    snapshot.unfreed = *unfreed;
+  }
   if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
       !((header->flags & kHasImageFields) != 0
             ? ConsumeImageFields(bytes, header->bitmap_word_count, snapshot.image)
@@ -296,6 +302,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
       .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
       .copy_offset = snapshot.copy_offset,
       .flags = kHasStableEpoch | kHasGenerationRuns | (has_hints ? kHasHints : 0) |
+               (snapshot.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
                (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
                (has_floor_fields ? kHasFloorFields : 0) |
                (has_damage_fields ? kHasDamageFields : 0) |
@@ -307,6 +314,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   bytes += ViewBytes(snapshot.stable_epoch);
   if (has_floor_fields) bytes += ViewBytes(FloorFields{snapshot.floor, snapshot.overflow_seq});
   if (has_hints) bytes += ViewBytes(snapshot.hints);
+  if (!snapshot.unfreed.range.empty()) bytes += ViewBytes(snapshot.unfreed);
   bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
   if (has_image_fields) AppendImageFields(snapshot.image, bytes);
   AppendGenerationRuns(snapshot.image, bytes);

@@ -38,6 +38,7 @@ struct ReplicaSnapshot {
   Seq overflow_seq = 0;
   RangeSet damage;  // See ReplicaState.
   ReplicaHints hints;
+  UnfreedBlocks unfreed;
 
   // The gap-free log begins after this seq.
   Seq GetBaseSeq() const { return std::max(checkpoint.seq, floor.seq); }

@@ -1,5 +1,6 @@
 """Synced data on `cleat mount`."""
 
+import ctypes
 import errno
 import os
 import signal
@@ -155,6 +156,35 @@ def test_unmount_returns_before_sync():
         intact_count == len(contents),
         f"expected {len(contents)} intact files, got {intact_count} ({state})",
     )
+
+
+@pytest.mark.parametrize("variant", ["overwrite", "punch"])
+def test_write_through_loses_modification_time(variant):
+    """K200: a mount without a loop device writes through. It is killed after a change of an open
+    file, which does not change the size, and a `syncfs`. Control: after an `fsync`."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    run_program("mount", "--bind", "/dev/null", "/dev/loop-control")
+    path, mount = start_mount(cluster, "old")
+    assert "syncfs" in mount.read_log(), mount.read_log()
+    write_and_sync(path / "file", b"old data")
+    os.utime(path / "file", (1, 1))
+    descriptor = os.open(path / "file", os.O_WRONLY)
+    libc = ctypes.CDLL(None)  # A child process would close its copy of the descriptor.
+    if variant == "overwrite":
+        os.pwrite(descriptor, bytes(3), 0)
+    else:
+        punch_mode = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+        assert libc.fallocate(descriptor, punch_mode, ctypes.c_long(0), ctypes.c_long(3)) == 0
+    assert (libc.fsync if IS_CONTROL else libc.syncfs)(descriptor) == 0
+    expected_time_ns = os.fstat(descriptor).st_mtime_ns
+    mount.kill()
+    mount.wait()
+    path, _ = start_mount(cluster, "new")
+    assert (path / "file").read_bytes() == bytes(3) + b" data"
+    time_ns = (path / "file").stat().st_mtime_ns
+    check_outcome(time_ns == expected_time_ns,
+                  f"expected the modification time {expected_time_ns}; got {time_ns}")
 
 
 def test_snapshot_exceeds_log_quarter():

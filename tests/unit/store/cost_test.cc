@@ -124,5 +124,38 @@ TEST_F(CostTest, LargeDiscardIsPunchedInParts) {
   EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes - kDataBytes);
 }
 
+TEST_F(CostTest, SlowPunchesKeepNoLogSpaceAndContinueAfterPowerLoss) {
+  constexpr uint64_t kDataBytes = 256 * kMiB;
+  const std::string zeros(kMiB, '\0');
+  const std::string contents = MakeBytes(1, 64 * kKiB);
+  for (uint64_t offset = 0; offset < kDataBytes; offset += kMiB) Write(offset, zeros);
+  RunCheckpoint();
+  Write(kDataBytes - 1, "x");  // Takes an alternate slot.
+  RunCheckpoint();
+  SimulatedDrive& drive = store_.GetDrive();
+  const uint64_t used_bytes = drive.GetUsedBytes();
+  drive.SetFilter([](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kPunchHole;
+  });
+  Discard(kWholeChunk);
+  const Seq discard_seq = last_seq_;
+  simulation_.RunFor(1s);
+  while (store_->GetStats().log_used_bytes < store_.GetOptions().log_bytes / 4) {
+    Write(kDataBytes - contents.size(), contents);
+  }
+  for (int punch_count = 0; punch_count < 4; ++punch_count) {
+    drive.ReleaseHeldOperations();
+    simulation_.RunFor(1s);
+  }
+  ASSERT_GT(replica_->GetState().checkpoint_seq, discard_seq);
+  EXPECT_GT(drive.GetUsedBytes(), used_bytes - kDataBytes + 64 * kMiB);
+  drive.SetFilter(nullptr);
+  Restart();
+  RunUntilIdle();
+  EXPECT_EQ(drive.GetUsedBytes(), used_bytes - kDataBytes + contents.size());
+  EXPECT_TRUE(Read(ByteRange::FromBounds(kDataBytes - kMiB - contents.size(), kDataBytes)) ==
+              zeros + contents);
+}
+
 }  // namespace
 }  // namespace cleat
