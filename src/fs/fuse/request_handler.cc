@@ -127,6 +127,8 @@ Task<Errno> RequestHandler::RefreshInode(fuse_req_t request, InodeNumber number)
 Task<Errno> RequestHandler::FinishChange(InodeNumber number, Task<Errno> change) {
   const Errno error = co_await change;
   if (error != 0 || write_mode_ == WriteMode::kBehind) co_return error;
+  // No syncfs(2) arrives that would save the times.
+  if (write_mode_ == WriteMode::kThrough) co_return co_await writer_->SyncWithTimes(number);
   co_return co_await writer_->Sync(number);
 }
 
