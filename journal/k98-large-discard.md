@@ -8,9 +8,11 @@
 
 **Fix.** A punch covers about 8,192 allocated blocks at most, and the next one starts after it has ended. On XFS reads then waited for at most 0.34 s, and no epoch ended.
 
-**Still open.** In three of four runs on an overloaded machine, writes to that chunk waited for 1.1 to 2.0 s. The checkpoint frees no log space until its last punch has ended: with
-writes of 4 KiB instead of 64 KiB, which do not fill the 64 MiB log, the wait was 0.14 s. Punching after the checkpoint would need the pending ranges in the snapshot, or a crash would leak their space.
+**Second cause.** Writes to that chunk still waited for 1.1 to 2.0 s on a busy machine, because the checkpoint freed no log space until its last punch had ended.
 
-**Cost.** The discard of a full chunk takes 320 round trips to the disk in its checkpoint, instead of one.
+**Second fix.** Once the log fills, the checkpoint only marks the holes, and its snapshot lists the range. A background task punches the slots that the table does not use,
+so later writes and crashes are harmless. In one pair of runs on a busy machine, the longest write fell from 1.65 to 0.09 s.
 
-**Tests.** `CostTest.LargeDiscardIsPunchedInParts`, `test_large_discard_stalls_chunk`.
+**Cost.** The discard of a full chunk takes 320 round trips to the disk in its checkpoint, instead of one. Under load, the space returns some seconds after the checkpoint.
+
+**Tests.** `CostTest.LargeDiscardIsPunchedInParts`, `.SlowPunchesKeepNoLogSpaceAndContinueAfterPowerLoss`, `test_large_discard_stalls_chunk`.

@@ -115,6 +115,7 @@ class Rpc final : public MessageReceiver {
   void SetDisconnectHandler(Callback<void(Channel&)> handler);
   // From then on, refuses the messages of peers that connected to reach another cluster.
   void SetClusterId(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  uint64_t GetClusterId() const { return cluster_id_; }
   // Ends the connections of these credentials, and refuses them from then on, as clients and as
   // servers. `credential_ids` is a range of uint64_t.
   template <typename Range>

@@ -31,7 +31,14 @@ Task<> StartupRelayChannel::CallThroughPeers(Buffer header) {
   proto::SealedMessage request;
   request.set_node_id(context_.id.value);
   request.set_sealed_header(SealHeader(key, header.view(), context_.runtime.random));
-  for (size_t count = peers_.size(); count > 0; --count) {
+  // The peers reconnect when they learn of the registration.
+  const bool expects_reconnections =
+      context_.applied_version == 0 && context_.rpc.GetClusterId() != 0;
+  const Instant deadline = context_.Now() + (expects_reconnections ? kStallTimeout : Duration());
+  for (size_t count = 0; count < peers_.size() || context_.Now() < deadline; ++count) {
+    if (count >= peers_.size()) {
+      co_await Sleep(context_.runtime.clock, kSharedRetryDelay / std::ssize(peers_));
+    }
     // Before the call, which its caller's timeout may cancel.
     const std::shared_ptr<Channel> peer = peers_.front();
     std::ranges::rotate(peers_, peers_.begin() + 1);
