@@ -12,9 +12,7 @@ restarted replica is in the state of a paused one, which the model covers. The w
 **Cost.** One snapshot of up to 6 KiB for each 8 MiB written.
 
 **K20: only the lagging survivor reaches a controller.** It got the grant and had to copy first. [Sealed heartbeats](k119-restart-without-leader.md) now let a peer relay without acting for the node.
-A primary with no backup in sync uses them when its own fail, and so keeps its lease. A lagging grant holder asks the current member to do the same, and releases its epoch once that one's lease is renewed.
-
-Relaying for every node that is cut off was rejected: the controller cannot call such a node, so it should hold only the grants that no other can use. The cost is ten heartbeats a second from it.
+At first, only a shard with a chunk's only current replica asked for that relay. [K222](k222-member-without-controller.md) made it general. A lagging grant holder releases its epoch once the current member's lease is renewed.
 
 **K20's other cases are open.**
 

@@ -203,8 +203,7 @@ inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers
 inline constexpr Method<ListDamageRequest, Empty> kListDamage{36, kChunkservers};
 // Answered at once: with kIoError while the recipient's disk has stalled.
 inline constexpr Method<Empty, Empty> kCheckDisk{37, kChunkservers};
-// Answered at once. The sender would give way to the recipient (P5). See
-// ShardContext::RequireLease.
-inline constexpr Method<Empty, LeaseStatus> kRequireLease{38, kChunkservers};
+// Answered at once. The sender would give way to the recipient (P5).
+inline constexpr Method<Empty, LeaseStatus> kGetLeaseStatus{38, kChunkservers};
 
 }  // namespace cleat

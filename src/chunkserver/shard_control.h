@@ -146,8 +146,6 @@ struct ShardEvents {
   Callback<> on_report_changed;
   // The disk failed. The shard has stopped answering.
   Callback<void(const Status&)> on_disk_failure;
-  // Repeated each kStateRefreshInterval while heartbeats that fail should go through a peer.
-  Callback<> on_lease_required = [] {};
 };
 
 struct ShardOptions {

@@ -193,6 +193,7 @@ void Router::PollIfDue() {
     if (const std::optional<Duration> stall = chunks_[index].GetStall(now)) {
       request.add_chunk_indexes(index);
       shortest_stall = std::min(shortest_stall, *stall);
+      if (*stall >= kUnusableServerTimeout) request.add_stalled_chunk_indexes(index);
       if (!chunks_[index].IsServerUnusable(now)) continue;
       proto::ChunkEpoch& report = *request.add_unanswered_chunks();
       report.set_index(index);

@@ -52,14 +52,28 @@ int64_t CountOtherPrimaries(const ChunkState& chunk, const NodeState& node) {
   return node.usage.primary_count - (chunk.plan.primary == &node ? 1 : 0);
 }
 
+bool IsUnusableForClients(const ChunkState& chunk, uint8_t index) {
+  if (chunk.unusable_member_mask == 0) return false;
+  // With one failed link, only under the third member can both backups be relays.
+  for (uint8_t third = 0; third < kReplicaCount; ++third) {
+    const NodeState& first = *chunk.nodes[(third + 1) % kReplicaCount];
+    const NodeState& second = *chunk.nodes[(third + 2) % kReplicaCount];
+    if (!CanCommunicate(first, second) && IsReplicaOnline(chunk, third) &&
+        CanCommunicate(first, *chunk.nodes[third]) && CanCommunicate(second, *chunk.nodes[third])) {
+      return index != third;
+    }
+  }
+  // A client that has reported all three members has a fault of its own.
+  return (chunk.unusable_member_mask >> index & 1) != 0 &&
+         chunk.unusable_member_mask != (1U << kReplicaCount) - 1;
+}
+
 // As GetImpairment, for one chunk. The writer reaches an unusable primary through a relay, whereas
 // a full one refuses every write once its log is full.
 int GetMemberImpairment(const ChunkState& chunk, uint8_t index) {
   const int impairment = GetImpairment(*chunk.nodes[index]);
-  // A client that has reported all three members has a fault of its own.
-  const bool is_unusable = (chunk.unusable_member_mask >> index & 1) != 0 &&
-                           chunk.unusable_member_mask != (1U << kReplicaCount) - 1;
-  return is_unusable ? std::max(impairment + 1, kUnusableImpairment) : impairment;
+  return IsUnusableForClients(chunk, index) ? std::max(impairment + 1, kUnusableImpairment)
+                                            : impairment;
 }
 
 // Its node may never be down for long, as in a crash loop. A member that catches up is usable.

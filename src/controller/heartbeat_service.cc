@@ -88,6 +88,7 @@ bool TrackResponses(NodeSession& session, const proto::HeartbeatRequest& request
 
 void MarkUp(LeaderContext& context, NodeState& node) {
   node.last_heartbeat_at = context.Now();
+  node.session.was_up = true;
   if (!node.is_up) {
     spdlog::info("node {} is up", node.record.name());
     node.is_up = true;
@@ -336,9 +337,11 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   proto::NodeStats stats = request.stats();
   if (request.term() != context.term) stats.clear_is_clock_rate_wrong();
   // A node that gets no response can use neither a lease nor an assignment, and so counts as down.
-  // So does one that starts through a peer, which relays only its first assignment.
+  // So does one that this leader cannot call, unless a client or a handover waits for it.
+  const bool is_relayed = IsSealedChannel(*channel);
+  node.session.has_stalled_chunk &= is_relayed;
   const bool is_served = TrackResponses(node.session, request, context.Now()) &&
-                         (!IsSealedChannel(*channel) || request.stays_relayed());
+                         (!is_relayed || node.session.has_stalled_chunk || stats.is_stopping());
   if (is_served) MarkUp(context, node);
   ApplyStats(context, node, std::move(stats));
   // Until the node has seen this term, an earlier leader could still release its withdrawals.

@@ -4,6 +4,7 @@
 
 #include "base/tuning.h"
 #include "controller/leader_relay.h"
+#include "controller/startup_relay_service.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -17,7 +18,8 @@ constexpr Duration kNodeCountDelay = 2 * kHeartbeatTimeout;
 std::string SelectLeaderAddress(const ClusterState& state) {
   absl::btree_map<std::string_view, size_t> counts;
   for (const NodeState* node : state.GetNodes()) {
-    if (node->is_up && !LeaderRelay::IsRelayed(*node->session.channel)) {
+    if (node->is_up && !LeaderRelay::IsRelayed(*node->session.channel) &&
+        !IsSealedChannel(*node->session.channel)) {
       ++counts[node->session.stats.controller_address()];
     }
   }

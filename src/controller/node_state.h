@@ -34,6 +34,10 @@ struct NodeSession {
   uint64_t reported_version = 0;  // The assignment version that its last report reflects.
   proto::DirectoryLocation location;
   bool has_complete_report = false;
+  bool was_up = false;
+  // A client has reported one of its chunks as stalled, and a peer has relayed each heartbeat
+  // since.
+  bool has_stalled_chunk = false;
   bool is_notified = false;          // It was asked for a heartbeat that has not arrived yet.
   std::optional<bool> is_reachable;  // By other nodes. See PeerProber.
   bool needs_probe = false;          // A client has had no answer from it.

@@ -46,7 +46,7 @@ bool HoldsGrant(const NodeState& node) {
 
 // Only earlier leaders can have renewed its lease.
 bool IsUnheard(const NodeState& node) {
-  return !node.session.channel && node.registered_at == Instant::min();
+  return !node.session.was_up && node.registered_at == Instant::min();
 }
 
 }  // namespace

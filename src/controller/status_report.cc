@@ -10,6 +10,7 @@
 #include "controller/leader_relay.h"
 #include "controller/placement.h"
 #include "controller/restored_replicas.h"
+#include "controller/startup_relay_service.h"
 #include "controller/unusable_primaries.h"
 #include "rpc/expiration_report.h"
 
@@ -245,6 +246,8 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
   }
   if (LeaderRelay::IsRelayed(*node.session.channel))
     return "reaches the leading controller only through a standby; check the network";
+  if (IsSealedChannel(*node.session.channel))
+    return "reaches the controllers only through another chunkserver; check the network";
   return {};
 }
 

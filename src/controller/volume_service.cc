@@ -347,6 +347,12 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
 absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeState& volume,
                                                  const proto::GetRoutesRequest& request,
                                                  const PeerIdentity& peer) {
+  for (const uint64_t index : request.stalled_chunk_indexes()) {
+    if (index >= volume.chunks.size()) continue;
+    for (NodeState* node : volume.chunks[index].nodes) {
+      if (node != nullptr) node->session.has_stalled_chunk = true;
+    }
+  }
   absl::btree_set<uint64_t> relayed_indexes;
   for (const proto::ChunkEpoch& report : request.unanswered_chunks()) {
     if (report.index() >= volume.chunks.size()) continue;

@@ -66,13 +66,11 @@ class ControllerClient {
   // A controller is passed over while `check` returns a retryable error for its index.
   void SetControllerCheck(ControllerCheck check) { check_ = std::move(check); }
 
-  // `channel` also leads to the leader, and is tried after each round of failures, and with the
-  // next call if it `is_next`. Null removes it.
-  void SetFallback(std::shared_ptr<Channel> channel, bool is_next = false) {
+  // `channel` also leads to the leader, and is tried after each round of failures. Null removes it.
+  void SetFallback(std::shared_ptr<Channel> channel) {
     fallback_ = std::move(channel);
-    uses_fallback_ = is_next;
+    uses_fallback_ = false;
   }
-  bool UsesFallback() const { return uses_fallback_; }
 
   // These two describe the controller that the next call goes to.
   const std::shared_ptr<Channel>& GetLeaderChannel() const { return channels_[leader_index_]; }

@@ -34,8 +34,7 @@ class RunningChunkserver final : public Chunkserver {
         context_(control, {shard.runtime, &disk_monitor_.TrackDisk(*shard.disk)},
                  std::move(options),
                  {[this] { heartbeats_->RequestHeartbeat(); },
-                  [this](const Status& status) { HandleDiskFault(status); },
-                  [this] { heartbeats_->RequireLease(); }}) {
+                  [this](const Status& status) { HandleDiskFault(status); }}) {
     heartbeats_.emplace(context_, revocations_);
     context_.rpc.Serve(kGetReplicaLogs, [this](auto request, const Responder& responder) {
       log_queries_.Add(SendReplicaLogs(std::move(request.body), responder));

@@ -14,7 +14,6 @@ constexpr Duration kMaxHeartbeatTimeout = 2 * kHeartbeatTimeout;
 // A deposed leader answers for at most 2 s. The fence ends, so that a wrong term does no lasting
 // harm.
 constexpr Duration kLeaseFenceDuration = 3s;
-constexpr Duration kRelayLifetime = 5 * kStateRefreshInterval;  // After RequireLease.
 
 }  // namespace
 
@@ -23,7 +22,10 @@ HeartbeatLoop::HeartbeatLoop(NodeContext& context, RevocationArchive& revocation
       revocations_(revocations),
       peers_(
           context, [this] { RequestHeartbeat(); },
-          [this](const auto& peer) { AddStartupRelay(peer); }),
+          [this](const auto& peer) {
+            AddStartupRelay(peer);
+            sender_.AddPeer(peer);
+          }),
       archive_(context, [this] { RequestHeartbeat(); }),
       summary_(context, [this] { RequestHeartbeat(); }),
       assignment_(context, peers_, archive_),
@@ -32,7 +34,8 @@ HeartbeatLoop::HeartbeatLoop(NodeContext& context, RevocationArchive& revocation
   context.rpc.Serve(kRelaySealedMessage, [this](auto request, const Responder& responder) {
     if (failure_count_ > 0)
       return responder.SendStatus({StatusCode::kUnavailable, "heartbeats are failing"});
-    relayed_calls_.Add(RelayToLeader(context_, std::move(request.body), responder));
+    relayed_calls_.Add(
+        RelayToLeader(context_, std::move(request.body), responder, sender_.GetRelayPeer()));
   });
 }
 
@@ -58,9 +61,8 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
     const Instant sent_at = context_.Now();
     if (sent_at >= fence_expiry_) min_renewal_term_ = 0;
     const std::shared_ptr<Channel> controller = context_.controllers.GetLeaderChannel();
-    auto response = co_await context_.controllers.CallOnce(
-        kHeartbeat, std::move(request),
-        is_large && failure_count_ == 0 ? kLargeHeartbeatTimeout : timeout_);
+    auto response = co_await sender_.SendHeartbeat(
+        std::move(request), is_large && failure_count_ == 0 ? kLargeHeartbeatTimeout : timeout_);
     if (response.status().code() == StatusCode::kTimeout && !round_trip_probe_.IsRunning()) {
       round_trip_probe_ = MeasureRoundTrip(controller);
       peers_.SendPaddedPings();
@@ -71,11 +73,8 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
     }
     CLEAT_CO_RETURN_IF_ERROR(co_await (response.ok() ? HandleResponse(*std::move(response), sent_at)
                                                      : HandleFailure(response.status())));
-    if (!NeedsRelay() && std::exchange(startup_relay_, nullptr)) {
+    if (context_.applied_version != 0 && std::exchange(startup_relay_, nullptr)) {
       context_.controllers.SetFallback(nullptr);
-    }
-    if (context_.controllers.UsesFallback() && !leader_probe_.IsRunning()) {
-      leader_probe_ = LeaveRelayIfLeaderAnswers();
     }
     if (context_.applied_version != 0 && on_ready) std::exchange(on_ready, nullptr)();
     revocations_.SaveIfChanged();
@@ -116,30 +115,13 @@ void HeartbeatLoop::ReportDiskHang(const Status& hang) {
   RequestHeartbeat();
 }
 
-void HeartbeatLoop::RequireLease() { relay_expiry_ = context_.Now() + kRelayLifetime; }
-
-bool HeartbeatLoop::NeedsRelay() const {
-  return context_.applied_version == 0 || context_.Now() < relay_expiry_;
-}
-
 void HeartbeatLoop::AddStartupRelay(const std::shared_ptr<Channel>& peer) {
-  if (!NeedsRelay()) return;
+  if (context_.applied_version != 0) return;
   if (!startup_relay_) {
     startup_relay_ = std::make_shared<StartupRelayChannel>(context_);
-    context_.controllers.SetFallback(
-        startup_relay_, /*is_next=*/failure_count_ >= context_.controllers.GetControllerCount());
+    context_.controllers.SetFallback(startup_relay_);
   }
   startup_relay_->AddPeer(peer);
-}
-
-Task<> HeartbeatLoop::LeaveRelayIfLeaderAnswers() {
-  for (const std::shared_ptr<Channel>& channel : context_.controllers.GetChannels()) {
-    co_await Sleep(context_.runtime.clock, kStateRefreshInterval);
-    const auto access = co_await context_.rpc.Call(channel, kGetLeaderAccess, {}, timeout_);
-    if (access.ok() && (access->body.is_leader() || access->body.can_relay())) {
-      co_return context_.controllers.SetFallback(startup_relay_);
-    }
-  }
 }
 
 proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
@@ -149,7 +131,6 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.set_boot_count(context_.identity.boot_count());
   request.set_sequence(++sequence_);
   request.set_timely_sequence(timely_sequence_);
-  request.set_stays_relayed(context_.Now() < relay_expiry_);
   request.set_term(context_.term);
   request.set_known_version(context_.known_version);
   request.set_assignment_version(needs_whole_assignment_ ? 0 : context_.applied_version);
@@ -303,7 +284,7 @@ Task<> HeartbeatLoop::WaitForNextHeartbeat(Instant sent_at) {
   Duration delay =
       conditions_.is_stopping() ? kStoppingHeartbeatInterval : next_periodic_at_ - clock.Now();
   // A peer does not relay kRequestHeartbeat.
-  if (context_.controllers.UsesFallback()) delay = std::min(delay, kMinHeartbeatInterval);
+  if (sender_.IsRelayed()) delay = std::min(delay, kMinHeartbeatInterval);
   if (delay > 0s) co_await WaitWithTimeout(clock, request, delay);
   const Instant earliest =
       sent_at + kReportSpacingPerChunk * static_cast<int64_t>(assignment_.GetChunkCount());

@@ -2,6 +2,7 @@
 
 #include "base/tuning.h"
 #include "chunkserver/node/assignment_table.h"
+#include "chunkserver/node/heartbeat_sender.h"
 #include "chunkserver/node/peer_probe_service.h"
 #include "chunkserver/node/report_builder.h"
 #include "chunkserver/node/revocation_archive.h"
@@ -23,8 +24,6 @@ class HeartbeatLoop {
   Task<Status> Run(Callback<> on_ready);
   // Sends the next heartbeat at once.
   void RequestHeartbeat();
-  // See ShardEvents::on_lease_required.
-  void RequireLease();
 
   // Completes once the controller has moved the primaries that it can, or is unreachable.
   Task<> HandOverPrimaries();
@@ -35,9 +34,7 @@ class HeartbeatLoop {
   void ReportDiskHang(const Status& hang);
 
  private:
-  bool NeedsRelay() const;
   void AddStartupRelay(const std::shared_ptr<Channel>& peer);
-  Task<> LeaveRelayIfLeaderAnswers();
   proto::HeartbeatRequest BuildRequest();
   Task<Status> HandleFailure(Status status);
   Task<Status> HandleResponse(proto::HeartbeatResponse response, Instant sent_at);
@@ -53,6 +50,7 @@ class HeartbeatLoop {
   NodeContext& context_;
   RevocationArchive& revocations_;
   VersionArchive versions_{context_};
+  HeartbeatSender sender_{context_};
   PeerTable peers_;
   RecordArchive archive_;
   SummaryArchive summary_;
@@ -79,9 +77,7 @@ class HeartbeatLoop {
   Condition heartbeat_finished_;
   Task<> release_check_;
   Task<> round_trip_probe_;
-  std::shared_ptr<StartupRelayChannel> startup_relay_;  // While NeedsRelay.
-  Instant relay_expiry_ = Instant::min();
-  Task<> leader_probe_;
+  std::shared_ptr<StartupRelayChannel> startup_relay_;  // Until the first assignment.
   TaskGroup relayed_calls_;
 };
 

@@ -59,11 +59,6 @@ struct ShardHost::Remote {
         if (const auto receiver = events.lock()) receiver->on_disk_failure(status);
       });
     };
-    shard_events.on_lease_required = [this] {
-      control.Post([events = events] {
-        if (const auto receiver = events.lock()) receiver->on_lease_required();
-      });
-    };
     shard = ShardControl::Create(*thread.runtime, *store, shard_options, std::move(shard_events));
     tasks.Add(PublishPositions());
     tasks.Add(DetectDiskStalls());

@@ -49,21 +49,28 @@ Task<> StartupRelayChannel::CallThroughPeers(Buffer header) {
       CLEAT_COVER("startup_relayed_by_peer");
       std::erase(peers_, peer);
       peers_.push_front(peer);
+      last_relay_ = peer;
       co_return context_.rpc.HandleMessage(shared_from_this(), {.header = *std::move(unsealed)});
     }
   }
   context_.rpc.HandleDisconnect(*this, {StatusCode::kUnavailable, "no peer can relay the request"});
 }
 
-Task<> RelayToLeader(NodeContext& context, proto::SealedMessage request, Responder responder) {
-  if (!CanActAsNode(responder.GetPeer(), {request.node_id()})) {
-    co_return responder.SendStatus({StatusCode::kInvalidArgument, "node_id is not the sender's"});
+Task<> RelayToLeader(NodeContext& context, proto::SealedMessage request, Responder responder,
+                     std::shared_ptr<Channel> own_relay) {
+  if (!request.is_forwarded()) {
+    if (!CanActAsNode(responder.GetPeer(), {request.node_id()})) {
+      co_return responder.SendStatus({StatusCode::kInvalidArgument, "node_id is not the sender's"});
+    }
+    request.set_credential_id(responder.GetPeer().credential_id);
+  } else if (own_relay) {
+    co_return responder.SendStatus({StatusCode::kUnavailable, "a path has at most two peers"});
   }
-  request.set_credential_id(responder.GetPeer().credential_id);
+  request.set_is_forwarded(true);
   co_await RespondWhenDone(
       std::move(responder),
-      context.rpc.Call(context.controllers.GetLeaderChannel(), kRelaySealedMessage,
-                       {std::move(request)}, kQueuedCallTimeout));
+      context.rpc.Call(own_relay ? own_relay : context.controllers.GetLeaderChannel(),
+                       kRelaySealedMessage, {std::move(request)}, kQueuedCallTimeout));
 }
 
 }  // namespace cleat

@@ -14,6 +14,8 @@ class StartupRelayChannel final : public Channel,
   explicit StartupRelayChannel(NodeContext& context) : context_(context) {}
 
   void AddPeer(const std::shared_ptr<Channel>& peer);
+  // After a successful call, returns the peer that relayed it.
+  const std::shared_ptr<Channel>& GetLastRelay() const { return last_relay_; }
 
   // Cancels the previous request.
   bool Send(Message message) override;
@@ -28,10 +30,12 @@ class StartupRelayChannel final : public Channel,
   NodeContext& context_;
   const PeerIdentity leader_{.role = Role::kController};
   std::deque<std::shared_ptr<Channel>> peers_;  // The first is tried next.
+  std::shared_ptr<Channel> last_relay_;
   Task<> call_;
 };
 
-// Answers kRelaySealedMessage for a peer.
-Task<> RelayToLeader(NodeContext& context, proto::SealedMessage request, Responder responder);
+// Answers kRelaySealedMessage for a peer. `own_relay` is null if this node reaches a controller.
+Task<> RelayToLeader(NodeContext& context, proto::SealedMessage request, Responder responder,
+                     std::shared_ptr<Channel> own_relay);
 
 }  // namespace cleat

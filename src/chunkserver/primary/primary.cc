@@ -279,7 +279,6 @@ void Primary::Poll() {
   }
   AdvancePhase();
   if (phase_ == PrimaryPhase::kReleased) return;
-  if (log_ && !group_.HasAvailableVoter(now)) context_.RequireLease();
   const bool is_settled = log_ && PollFollowers(now);
   if (!serving_ || serving_->IsBusy() || now - request_time_ < kIdlePeriod ||
       now - progress_time_ < kIdlePeriod) {

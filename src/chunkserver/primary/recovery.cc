@@ -292,7 +292,7 @@ const SealReply* FindCurrentMember(const std::vector<SealReply>& replies, const 
 Task<> WaitForLeaseRenewal(ShardContext& context, const SealReply& member) {
   for (int64_t expiry_ns = INT64_MAX;; co_await Sleep(context.runtime.clock, kLateReplyTime)) {
     const auto lease = co_await context.rpc.Call(member.lanes->GetChannel(Lane::kForeground),
-                                                 kRequireLease, {}, kQueuedCallTimeout);
+                                                 kGetLeaseStatus, {}, kQueuedCallTimeout);
     if (lease.ok() && std::exchange(expiry_ns, lease->body.expiry_ns) < lease->body.expiry_ns)
       break;
   }

@@ -238,8 +238,7 @@ class Shard final : public ShardControl {
     context_.rpc.Serve(kCheckDisk, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendStatus(context_.is_disk_stalled ? Status(StatusCode::kIoError) : Status());
     });
-    context_.rpc.Serve(kRequireLease, [this](const Packet<Empty>&, const Responder& responder) {
-      context_.RequireLease();
+    context_.rpc.Serve(kGetLeaseStatus, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendResponse(Packet<LeaseStatus>{{context_.lease_expiry.time_since_epoch() / 1ns}});
     });
     RouteToReplica(kStart, &Chunk::HandleStart);

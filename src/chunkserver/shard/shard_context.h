@@ -56,13 +56,6 @@ struct ShardContext {
     return status.code() == StatusCode::kUnavailable ? status : Status();
   }
 
-  // Call repeatedly while a chunk would wait for a copy under any other primary.
-  void RequireLease() {
-    if (Now() < next_lease_event_time) return;
-    next_lease_event_time = Now() + kStateRefreshInterval;
-    events.on_lease_required();
-  }
-
   Runtime& runtime;
   Store& store;
   const uint64_t max_payload_bytes = store.GetStats().max_payload_bytes;
@@ -72,7 +65,6 @@ struct ShardContext {
   LanePool lanes;
   VolumeTable volumes;
   Instant lease_expiry = Instant::min();
-  Instant next_lease_event_time = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
   uint64_t restore_floor = 0;                        // See AssignmentUpdate.
   bool allows_floors = false;                        // See AssignmentUpdate.

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "chunkserver/peer_messages.h"
+#include "rpc/startup_relay.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
 
@@ -114,7 +115,9 @@ class PartialReplicaTest : public ScenarioTest {
     simulation.RunFor(100ms);
     cluster->Isolate(*current, cluster->ListNodes(NodeKind::kController));
     is_copy_blocked = false;
-    is_dropped_too = nullptr;
+    is_dropped_too = [](const NetworkPort&, const Message& sent) {
+      return MatchMessage(sent, kRelaySealedMessage).has_value();
+    };
     ASSERT_TRUE(IsOk(cluster->RunTask(reader->ReadAll(60s)).status()));
     EXPECT_EQ(&FindPrimary(), lagging);
     simulation.GetNetwork().HealAllPartitions();

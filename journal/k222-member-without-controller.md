@@ -1,0 +1,27 @@
+# K222: partial partitions stalled a chunk that had a quorum
+
+**Found by** the outside check, once it computed whether random faults leave a quorum, and held them. It had excused every stall under those faults (K35), and had ended a fault without
+waiting for the readers. 3 of 62 combinations broke the stall bound. `PartitionTest` then showed it in 82 of 400 simulated ones.
+
+**Symptoms.** Stalls of 18 s, or until the partition ended.
+
+| Cause | Fix |
+| --- | --- |
+| A member that reached no controller kept an old assignment, so it relayed requests to a former primary. Its withdrawals never arrived, so a new leader waited for a whole lease | `HeartbeatSender` sends its heartbeats through up to two peers, under the [seal of K119](k119-restart-without-leader.md) |
+| That member could hold no grant, even if no other was usable | It gets a lease once a client reports a stall of 2 s |
+| With one failed link between members, a client's report moved the primary to one of its ends, and so cut off the client's only relay | Such a report selects the third member |
+
+| Step | Failing combinations |
+| --- | --- |
+| Relay through one peer | 5 of 400 |
+| The third member as primary | 10 of 2,000 |
+| Relay through two peers | 3 of 2,000 |
+
+**Rejected.** A lease for every relayed node: the leader cannot call it for a survey, a probe or a resize, so its primaries should move and its replicas be rebuilt. Trying the peers in turn with the
+controllers: each try would delay every node's search for a new leader.
+
+**Cost.** Ten heartbeats a second from a relayed node. Without a leader, each node asks its peers about three times a second.
+
+**Still open.** In the last three, the leader is lost too, and its successor reaches at most one chunkserver. The search for a path, a preemption and two handovers then add up to over 15 s.
+
+**Tests.** `PartitionTest`, `test_relayed_heartbeats.py`, and the outside check's `hold_random_faults`.
