@@ -4,11 +4,12 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster
-from harness.command import COMMAND_TIMEOUT_S, pause_processes
+from harness.command import COMMAND_TIMEOUT_S, pause_processes, run_program
 from harness.files import open_descriptor, write_durably
 from harness.mount import CAN_MOUNT, Mount, mount_volume
 
@@ -83,3 +84,17 @@ def test_only_a_fatal_signal_ends_a_waiting_call(cluster: Cluster) -> None:
         for index in range(len(calls)):
             write_durably(writer.path / str(index), b"n" * PAGE_BYTES)
             assert (reader.path / str(index)).read_bytes() == b"n" * PAGE_BYTES
+
+
+def dump_core(directory: Path) -> int:
+    """Abort a process whose working directory is `directory`, and return the core file's size."""
+    run_program("sh", "-c", 'cd "$0"; ulimit -c unlimited; kill -ABRT $$', directory, check=False)
+    return next(directory.glob("core*")).stat().st_size
+
+
+def test_core_dump_is_complete(cluster: Cluster, directory: Path) -> None:
+    if Path("/proc/sys/kernel/core_pattern").read_text() != "core\n":
+        pytest.skip("needs the default kernel.core_pattern")
+    cluster.run("mkfs", cluster.create_volume("data", "10GiB"))
+    with mount_volume(cluster.config, "data") as mount:
+        assert [dump_core(mount.path) for _ in range(3)] == [dump_core(directory)] * 3

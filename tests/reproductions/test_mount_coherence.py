@@ -1,7 +1,6 @@
 """What a read-only or fenced mount returns."""
 
 import contextlib
-import ctypes
 import errno
 import fcntl
 import json
@@ -9,7 +8,6 @@ import mmap
 import os
 import select
 import signal
-import struct
 import subprocess
 import time
 
@@ -17,6 +15,7 @@ import pytest
 
 from harness.command import BUILD_DIRECTORY, CLEAT, run_program
 from harness.mount import WITHOUT_PASSTHROUGH
+from testbed.aio import AioContext
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import (
     create_file_system, get_watchdog_pid, start_mount, start_reader, write_and_sync)
@@ -482,27 +481,10 @@ def test_replaced_name_gives_estale():
     check_outcome(not errors, summary)
 
 
-SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
-
-
 def read_with_aio(descriptor, length, offset):
-    libc, context, buffer = (
-        ctypes.CDLL(None, use_errno=True), ctypes.c_ulong(), mmap.mmap(-1, length),
-    )
-    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
-    request = ctypes.create_string_buffer(
-        struct.pack("QIIHhIQQqQII", 0, 0, 0, 0, 0, descriptor, address, length, offset, 0, 0, 0)
-    )
-    event = (ctypes.c_int64 * 4)()
-    assert libc.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
-    assert (
-        libc.syscall(SYS_IO_SUBMIT, context, 1, (ctypes.c_void_p * 1)(ctypes.addressof(request)))
-        == 1
-    )
-    assert libc.syscall(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1
-    if event[2] < 0:
-        raise OSError(-event[2], "AIO read")
-    return event[2]
+    context = AioContext(capacity=1)
+    context.submit_read(descriptor, length, offset)
+    return context.wait_for_result()
 
 
 def get_result(call):

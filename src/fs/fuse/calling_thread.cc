@@ -99,14 +99,15 @@ bool SystemCall::HasManyBuffers() const {
 }
 
 // Any signal that ends a process without a core dump makes SIGKILL pending for each thread, until
-// the thread starts to exit.
+// the thread starts to exit. A thread that writes a core dump has PF_SIGNALED too.
 bool IsThreadKilled(pid_t thread_id) {
   constexpr int kFlagsField = 9;
   constexpr int kPendingSignalsField = 31;
   constexpr uint64_t kSignaledFlag = 0x400;  // PF_SIGNALED.
+  constexpr uint64_t kCoreDumpFlag = 0x200;  // PF_DUMPCORE.
   const std::string text = ReadThreadFile(thread_id, fmt::format("task/{}/stat", thread_id));
   return (ParseStatField(text, kPendingSignalsField) & (1U << (SIGKILL - 1))) != 0 ||
-         (ParseStatField(text, kFlagsField) & kSignaledFlag) != 0;
+         (ParseStatField(text, kFlagsField) & (kSignaledFlag | kCoreDumpFlag)) == kSignaledFlag;
 }
 
 bool HasThreadExited(pid_t thread_id) {

@@ -9,7 +9,8 @@
 namespace cleat::cleatfs {
 namespace {
 
-constexpr unsigned kMaxBackgroundRequests = 256;
+// The protocol's maximum. At the limit, later calls pass an asynchronous write or a FUSE_RELEASE.
+constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
 
 RequestHandler& GetHandler(fuse_req_t request) {
   return **static_cast<RequestHandler**>(fuse_req_userdata(request));

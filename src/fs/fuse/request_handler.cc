@@ -67,11 +67,15 @@ void RequestHandler::StartRequest(fuse_session* session, const fuse_buf& request
     return;
   }
   if (header.opcode == FUSE_SYNCFS) SetWriteMode(WriteMode::kBehind);
-  requests_.Add(CountAsActive(SyncFileSystem(header.unique)));
+  requests_.Add(CountAsActive(SyncFileSystem(header.unique, header.opcode == FUSE_DESTROY)));
 }
 
-Task<> RequestHandler::SyncFileSystem(uint64_t request_id) {
-  const Status status = co_await writer_->SyncAll();
+Task<> RequestHandler::SyncFileSystem(uint64_t request_id, bool is_unmount) {
+  // A thread of this process must not wait for the cluster. The session syncs before it ends.
+  bool is_own_unmount = false;
+  if (is_unmount) is_own_unmount = co_await replier_.IsReplyBlocked();
+  Status status;
+  if (!is_own_unmount) status = co_await writer_->SyncAll();
   const fuse_out_header reply = {
       .len = sizeof(reply), .error = status.ok() ? 0 : -EIO, .unique = request_id};
   // Fails only if the connection has ended.
@@ -83,8 +87,16 @@ Task<> RequestHandler::StopNotifications() {
   co_await size_notifier_.WaitForUpdates();
 }
 
-Task<> RequestHandler::WaitForActiveCountAtMost(size_t count) {
-  while (active_count_ > count) co_await request_finished_.Wait();
+Task<> RequestHandler::WaitUntilIdle() {
+  while (active_count_ > 0) co_await request_finished_.Wait();
+}
+
+Task<Errno> RequestHandler::WaitUnlessKilled(fuse_req_t request, Task<> task) {
+  const auto wait = [](Task<> awaited) -> Task<Errno> {
+    co_await awaited;
+    co_return 0;
+  };
+  return CancelIfKilled(request, wait(std::move(task)));
 }
 
 Task<> RequestHandler::CountAsActive(Task<> request) {
@@ -302,6 +314,10 @@ Task<Errno> RequestHandler::Rename(fuse_req_t /*request*/, const EntryName& sour
 
 Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber number,
                                              AttributeChanges changes) {
+  if (const Errno error = co_await WaitUnlessKilled(
+          request, pending_writes_.WaitForWrites(number, {0, kMaxFileBytes}))) {
+    co_return error;
+  }
   if (const Errno error = co_await FinishChange(
           number, CancelIfKilled(request, writer_->ChangeAttributes(number, changes)))) {
     co_return error;

@@ -8,7 +8,9 @@
 #include "fs/fuse/backing_file.h"
 #include "fs/fuse/calling_thread.h"
 #include "fs/fuse/page_invalidator.h"
+#include "fs/fuse/pending_writes.h"
 #include "fs/fuse/size_notifier.h"
+#include "fs/fuse/transfer_replier.h"
 #include "fs/lock_table.h"
 #include "fs/writer.h"
 #include "io/runtime.h"
@@ -36,7 +38,9 @@ class RequestHandler {
   void SetBackingFile(BackingFile* backing_file) { backing_file_ = backing_file; }
   // `request` is as the kernel sent it to `session`, which is the mount's or its backing file's.
   void StartRequest(fuse_session* session, const fuse_buf& request);
-  Task<> WaitForActiveCountAtMost(size_t count);
+  // Waits while reads and writes hold too much memory. They free it without further requests.
+  Task<> WaitForBufferSpace() { co_await buffer_limit_.Acquire(0); }
+  Task<> WaitUntilIdle();
   // Must run while a writer handles requests. Returns when the watchdog has ended.
   Task<> ReceiveWatchdogReplies(IoThread& thread) {
     return notifier_.ReceiveWatchdogReplies(thread);
@@ -67,6 +71,9 @@ class RequestHandler {
   static constexpr Errno kReplied = -1;
   // The kernel reports only the first signal of a request.
   static constexpr Duration kKillCheckInterval = 100ms;
+  static constexpr uint64_t kMaxBufferBytes = 1 * kGiB;
+  // Limits the number of small reads and writes.
+  static constexpr uint64_t kMinBufferBytes = kMaxBufferBytes / 8192;
 
   struct ListedEntry {
     std::string name;
@@ -107,7 +114,7 @@ class RequestHandler {
                             size_t first_index, size_t max_bytes);
   Task<Errno> ReleaseDirectory(fuse_req_t request, FileHandle handle);
   Task<Errno> GetUsage(fuse_req_t request);
-  Task<> SyncFileSystem(uint64_t request_id);
+  Task<> SyncFileSystem(uint64_t request_id, bool is_unmount);
 
   // Also opens the new file if `file` is set.
   Task<Errno> Create(fuse_req_t request, EntryName entry, uint32_t mode, std::string target,
@@ -120,14 +127,25 @@ class RequestHandler {
 
   // Open files (request_handler_files.cc).
   Task<Errno> Open(fuse_req_t request, InodeNumber number, fuse_file_info file);
+  Task<> ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file);
   Task<Errno> Release(fuse_req_t request, InodeNumber number, FileHandle handle);
   Task<Errno> Read(fuse_req_t request, InodeNumber number, ByteRange range, fuse_file_info file);
+  Task<ReadResult> ReadData(fuse_req_t request, InodeNumber number, ByteRange range,
+                            fuse_file_info file);
+  // Reads after the writes that have been received.
+  Task<ReadResult> ReadInOrder(InodeNumber number, ByteRange range);
   Task<Errno> Poll(fuse_req_t request, InodeNumber number, FileHandle handle);
   // `whence` is SEEK_DATA or SEEK_HOLE; the kernel handles the others.
   Task<Errno> Seek(fuse_req_t request, InodeNumber number, uint64_t offset, int whence);
   Task<Errno> Sync(fuse_req_t request, InodeNumber number, bool includes_times);
   Task<Errno> Write(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
                     fuse_file_info file);
+  // All of Write but the reply.
+  Task<Errno> WriteData(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
+                        fuse_file_info file);
+  // Updates the kernel's cache after a write, and syncs as `open_flags` require.
+  Task<Errno> FinishWrite(fuse_req_t request, InodeNumber number, ByteRange range, int open_flags,
+                          bool extends_file);
   // May copy only a prefix of `range`.
   Task<Errno> CopyRange(fuse_req_t request, InodeNumber source, ByteRange range, InodeNumber target,
                         uint64_t target_offset, FileHandle target_handle);
@@ -139,7 +157,6 @@ class RequestHandler {
   // Fails in the first case, and replaces `data` with the whole page in the second.
   Task<Errno> CompletePage(fuse_req_t request, uint64_t offset, Buffer& data, fuse_file_info file);
   bool MayHaveBeenKilled(pid_t thread_id, const fuse_file_info& file);
-  Task<Errno> StoreWrite(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> SyncInode(InodeNumber number, bool includes_times);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
@@ -161,6 +178,12 @@ class RequestHandler {
       }
     }
     co_return task.TakeResult();
+  }
+
+  Task<Errno> WaitUnlessKilled(fuse_req_t request, Task<> task);
+  // The bytes count for WaitForBufferSpace while the result exists.
+  Task<Semaphore::Permit> ReserveBuffer(uint64_t size_bytes) {
+    return buffer_limit_.Acquire(std::max(size_bytes, kMinBufferBytes));
   }
 
   // Must precede every answer from the metadata in memory.
@@ -198,12 +221,15 @@ class RequestHandler {
   std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
   FileHandle next_handle_ = 1;
   KernelNotifier notifier_;
+  TransferReplier replier_{notifier_, clock_};
+  PendingWrites pending_writes_;
   SizeNotifier size_notifier_;  // For a reader. The next five are for a writer.
   CacheLease lease_;
   PageInvalidator page_invalidator_;
   LockTable locks_;
   std::list<FileLock> waiting_locks_;
   Condition locks_changed_;
+  Semaphore buffer_limit_{kMaxBufferBytes};
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

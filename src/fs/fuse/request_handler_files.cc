@@ -1,6 +1,7 @@
 // The RequestHandler's operations on open files. journal/filesystem-kernel-cache.md has the kernel
 // behavior that they rely on.
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
 
@@ -33,6 +34,7 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
 void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   open_flags_.erase(handle);
   submitters_.erase(handle);
+  replier_.RecordRelease(handle);
   if (backing_file_ != nullptr) backing_file_->RecordRelease(handle);
   size_notifier_.RecordRelease(number);
   page_invalidator_.RecordRelease(number);
@@ -53,11 +55,16 @@ Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_fi
   if (co_await size_notifier_.RaiseSize(number) == 0 && writer_ == nullptr) {
     size_notifier_.RecordAttributeReply(number, GetThreadId(request));  // Follows the notification.
   }
+  // It does not count as active, because it may wait for a request that a stop leaves unread.
+  requests_.Add(ReplyToOpen(request, number, file));
+  co_return kReplied;
+}
+
+Task<> RequestHandler::ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file) {
   const Task<int> reply = backing_file_ != nullptr
                               ? backing_file_->ReplyToOpen(request, number, file.fh)
                               : MakeCompletedTask(fuse_reply_open(request, &file));
   if (co_await reply != 0) ReleaseHandle(number, file.fh);
-  co_return kReplied;
 }
 
 Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, FileHandle handle) {
@@ -68,21 +75,37 @@ Task<Errno> RequestHandler::Release(fuse_req_t /*request*/, InodeNumber number, 
 
 Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRange range,
                                  fuse_file_info file) {
+  TransferReplier::Transfer transfer = replier_.StartTransfer(request, file);
+  const ReadResult result = co_await ReadData(request, number, range, file);
+  const Task<> reply = replier_.FinishTransfer(std::move(transfer), [request, result] {
+    result.error != 0 ? fuse_reply_err(request, result.error)
+                      : fuse_reply_buf(request, result.data.data(), result.data.size());
+  });
+  co_await reply;
+  co_return kReplied;
+}
+
+Task<ReadResult> RequestHandler::ReadInOrder(InodeNumber number, ByteRange range) {
+  const Task<Semaphore::Permit> reservation = ReserveBuffer(range.length);
+  co_await pending_writes_.WaitForWrites(number, range);
+  co_return co_await file_system_.Read(number, range);
+}
+
+Task<ReadResult> RequestHandler::ReadData(fuse_req_t request, InodeNumber number, ByteRange range,
+                                          fuse_file_info file) {
   // Only a read for the page cache has no lock owner.
   const bool is_fill = file.lock_owner == 0;
   // A reader does not learn of overwrites, and the kernel splices cached pages without a request.
-  if (is_fill && writer_ == nullptr) co_return EINVAL;
+  if (is_fill && writer_ == nullptr) co_return {EINVAL};
   Task<ReadResult> read = is_fill ? page_invalidator_.ReadPages(number, range, GetThreadId(request))
-                                  : file_system_.Read(number, range);
+                                  : ReadInOrder(number, range);
   ReadResult result = co_await CancelIfKilled(request, std::move(read));
   while (result.error == 0 && result.data.empty() && IsSizeCheckedByKernel(open_flags_[file.fh]) &&
          !size_notifier_.AdmitEmptyRead(number, range.offset, GetThreadId(request))) {
     if (co_await size_notifier_.ReloadIfStale(number) != 0) break;
-    result = co_await CancelIfKilled(request, file_system_.Read(number, range));
+    result = co_await CancelIfKilled(request, ReadInOrder(number, range));
   }
-  if (result.error != 0) co_return result.error;
-  fuse_reply_buf(request, result.data.data(), result.data.size());
-  co_return kReplied;
+  co_return result;
 }
 
 // io_uring polls a file before each read, and then ends the read at the cached size.
@@ -111,8 +134,12 @@ Task<Errno> RequestHandler::Seek(fuse_req_t request, InodeNumber number, uint64_
 }
 
 Task<Errno> RequestHandler::Sync(fuse_req_t request, InodeNumber number, bool includes_times) {
-  if (writer_ == nullptr) return MakeCompletedTask(kReplyWithSuccess);
-  return CancelIfKilled(request, SyncInode(number, includes_times));
+  if (writer_ == nullptr) co_return kReplyWithSuccess;
+  if (const Errno error = co_await WaitUnlessKilled(
+          request, pending_writes_.WaitForWrites(number, {0, kMaxFileBytes}))) {
+    co_return error;
+  }
+  co_return co_await CancelIfKilled(request, SyncInode(number, includes_times));
 }
 
 Task<Errno> RequestHandler::SyncInode(InodeNumber number, bool includes_times) {
@@ -129,20 +156,6 @@ Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
   const Errno error = co_await writer_->ChangeAttributes(number, {.permissions = mode & ~bits});
   fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);  // Only the attributes.
   co_return error;
-}
-
-// The kernel forgets the changes of a mapped page whose write-back has failed, or of which a
-// write(2) has. So every write within a cached file is a write-back. One can follow the last close.
-Task<Errno> RequestHandler::StoreWrite(fuse_req_t request, InodeNumber number, uint64_t offset,
-                                       Buffer data) {
-  const Inode* inode = GetMetadata().FindInode(number);
-  if (cached_inodes_.contains(number) && inode != nullptr &&
-      offset < inode->attributes.size_bytes) {
-    return FinishChange(number, writer_->WriteBack(number, offset, std::move(data)));
-  }
-  Task<Errno> write = CancelIfKilled(request, writer_->Write(number, offset, std::move(data)));
-  if (write_mode_ == WriteMode::kBehindUntilClose) return write;
-  return FinishChange(number, std::move(write));
 }
 
 // The submitter of an asynchronous write may have exited. It was not killed if its process lives.
@@ -180,30 +193,63 @@ Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Bu
 
 Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
                                   Buffer data, fuse_file_info file) {
+  TransferReplier::Transfer transfer = replier_.StartTransfer(request, file);
   const size_t request_bytes = data.size();
-  if (!cached_inodes_.contains(number) && MayBePagePrefix({offset, request_bytes})) {
+  const Errno error = co_await WriteData(request, number, offset, std::move(data), file);
+  const Task<> reply = replier_.FinishTransfer(std::move(transfer), [=] {
+    error != 0 ? fuse_reply_err(request, error) : fuse_reply_write(request, request_bytes);
+  });
+  co_await reply;
+  co_return kReplied;
+}
+
+Task<Errno> RequestHandler::WriteData(fuse_req_t request, InodeNumber number, uint64_t offset,
+                                      Buffer data, fuse_file_info file) {
+  Task<Semaphore::Permit> reservation = ReserveBuffer(data.size());
+  const PendingWrites::Ticket ticket = pending_writes_.AddWrite(number, {offset, data.size()});
+  absl::Cleanup remove_write = [&] { pending_writes_.RemoveWrite(ticket); };
+  if (!cached_inodes_.contains(number) && MayBePagePrefix({offset, data.size()})) {
     if (const Errno error = co_await CompletePage(request, offset, data, file)) co_return error;
   }
-  const size_t data_bytes = data.size();
+  const ByteRange range = {offset, data.size()};
   if (fuse_req_ctx(request)->uid != 0) {
     if (const Errno error = co_await ClearSetIdBits(number)) co_return error;
   }
-  const Inode* inode = GetMetadata().FindInode(number);
-  const bool extends_file = inode != nullptr && offset + data_bytes > inode->attributes.size_bytes;
-  if (const Errno error = co_await StoreWrite(request, number, offset, std::move(data)))
+  if (const Errno error =
+          co_await WaitUnlessKilled(request, pending_writes_.WaitForEarlierWrites(ticket, range))) {
     co_return error;
+  }
+  const Inode* inode = GetMetadata().FindInode(number);
+  const bool extends_file = inode != nullptr && range.end() > inode->attributes.size_bytes;
+  // The kernel forgets the changes of a mapped page whose write-back has failed, or of which a
+  // write(2) has. So every write within a cached file is a write-back. One can follow the last
+  // close.
+  const bool is_write_back =
+      cached_inodes_.contains(number) && inode != nullptr && offset < inode->attributes.size_bytes;
+  const Task<Errno> write =
+      is_write_back ? writer_->WriteBack(number, offset, std::move(data))
+                    : CancelIfKilled(request, writer_->Write(number, offset, std::move(data)));
+  if (const Errno error = co_await write) co_return error;
+  std::move(remove_write).Invoke();
+  reservation = {};
+  if (is_write_back || write_mode_ != WriteMode::kBehindUntilClose) {
+    if (const Errno error = co_await FinishChange(number, MakeCompletedTask(0))) co_return error;
+  }
+  co_return co_await FinishWrite(request, number, range, file.flags, extends_file);
+}
+
+Task<Errno> RequestHandler::FinishWrite(fuse_req_t request, InodeNumber number, ByteRange range,
+                                        int open_flags, bool extends_file) {
   if (cached_inodes_.contains(number)) {
-    if (const Errno error = page_invalidator_.RecordPages(number, {offset, data_bytes}))
-      co_return error;
-  } else if (const Errno error =
-                 co_await page_invalidator_.DropOverwrittenPages(number, {offset, data_bytes})) {
+    if (const Errno error = page_invalidator_.RecordPages(number, range)) co_return error;
+  } else if (const Errno error = co_await page_invalidator_.DropOverwrittenPages(number, range)) {
     co_return error;
   }
   // Without the page cache, the kernel sends no fsync for O_DSYNC. O_SYNC includes that bit.
-  if (file.flags & O_DSYNC) {
-    const bool includes_times = (file.flags & O_SYNC) == O_SYNC;
-    const Task<Errno> sync =
-        extends_file ? SyncInode(number, includes_times) : Sync(request, number, includes_times);
+  if (open_flags & O_DSYNC) {
+    const bool includes_times = (open_flags & O_SYNC) == O_SYNC;
+    Task<Errno> sync = SyncInode(number, includes_times);
+    if (!extends_file) sync = CancelIfKilled(request, std::move(sync));
     if (const Errno error = co_await sync) co_return error;
   } else if (number == synced_inode_) {
     // Probably a commit. The reply wakes the caller, which would delay the send by about 20 us. The
@@ -212,8 +258,7 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
     co_await executor_.Yield();
     co_await executor_.Yield();
   }
-  fuse_reply_write(request, request_bytes);
-  co_return kReplied;
+  co_return 0;
 }
 
 // The kernel's own implementation would read through the page cache.
@@ -221,7 +266,7 @@ Task<Errno> RequestHandler::CopyRange(fuse_req_t request, InodeNumber source, By
                                       InodeNumber target, uint64_t target_offset,
                                       FileHandle target_handle) {
   const ReadResult result = co_await CancelIfKilled(
-      request, writer_->Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)}));
+      request, ReadInOrder(source, {range.offset, std::min(range.length, kMaxCopyBytes)}));
   if (result.error != 0) co_return result.error;
   const fuse_file_info file = {.flags = open_flags_[target_handle], .fh = target_handle};
   co_return co_await Write(request, target, target_offset, result.data, file);
@@ -229,16 +274,21 @@ Task<Errno> RequestHandler::CopyRange(fuse_req_t request, InodeNumber source, By
 
 Task<Errno> RequestHandler::Allocate(fuse_req_t request, InodeNumber number, int mode,
                                      ByteRange range) {
+  if (const Errno error =
+          co_await WaitUnlessKilled(request, pending_writes_.WaitForWrites(number, range))) {
+    co_return error;
+  }
   switch (mode) {
     case 0:
     case FALLOC_FL_KEEP_SIZE:
-      return FinishChange(
+      co_return co_await FinishChange(
           number,
           CancelIfKilled(request, writer_->Allocate(number, range, /*keep_size=*/mode != 0)));
     case FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE:
-      return FinishChange(number, CancelIfKilled(request, writer_->PunchHole(number, range)));
+      co_return co_await FinishChange(number,
+                                      CancelIfKilled(request, writer_->PunchHole(number, range)));
     default:
-      return MakeCompletedTask(EOPNOTSUPP);
+      co_return EOPNOTSUPP;
   }
 }
 

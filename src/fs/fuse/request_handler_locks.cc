@@ -60,6 +60,7 @@ Task<Errno> RequestHandler::WaitForLock(fuse_req_t request, FileLock lock) {
 Task<Errno> RequestHandler::Flush(fuse_req_t request, InodeNumber number, FileHandle handle,
                                   uint64_t lock_owner) {
   if (writer_ == nullptr) co_return ENOSYS;  // The kernel stops asking.
+  co_await replier_.PrepareClose(handle, lock_owner, GetThreadId(request));
   const bool needs_sync =
       write_mode_ == WriteMode::kBehindUntilClose && (open_flags_[handle] & O_ACCMODE) != O_RDONLY;
   const Errno error = co_await SetLock(

@@ -17,8 +17,6 @@
 namespace cleat::cleatfs {
 namespace {
 
-// Further requests wait in the kernel. Each may hold 1 MiB.
-constexpr size_t kMaxActiveRequests = 1024;
 // Requests started before the loop gets a turn to send and receive.
 constexpr int kMaxRequestBatch = 8;
 // Longer than a failover.
@@ -216,7 +214,7 @@ Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_sys
   backing_receiver = {};
   // `umount -f` does not abort the reads of the backing file, which the exit does.
   if (backing_file_ && is_unmounted_) co_return status;
-  const Task<> idle = handler.WaitForActiveCountAtMost(0);
+  const Task<> idle = handler.WaitUntilIdle();
   co_await WaitWithTimeout(clock, idle, GetRemainingUnmountTime(clock));
   co_return status;
 }
@@ -245,7 +243,7 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, fuse_session* session, Pro
   ReceiveBuffer buffer;
   int result = 0;  // A request's size, 0 after an unmount, or a negated errno.
   do {
-    co_await handler_->WaitForActiveCountAtMost(kMaxActiveRequests - kMaxRequestBatch);
+    co_await handler_->WaitForBufferSpace();
     co_await thread.WaitForDescriptor(fuse_session_fd(session), POLLIN);
     for (int index = 0; index < kMaxRequestBatch; ++index) {
       result = fuse_session_receive_buf(session, &buffer.value);

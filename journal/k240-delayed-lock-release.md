@@ -1,0 +1,16 @@
+# K240: a deep AIO queue delayed the release of a lock
+
+**Found by** an independent test of the mount (model-run).
+
+**Symptom.** Beside 512 AIO writes, `flock` gave `EAGAIN` after the holder's `close` in 1,225 of 1,405 attempts.
+
+**Cause.** Since [K198](k198-io-uring-short-read.md), AIO filled the kernel's 256 slots for background requests. `FUSE_RELEASE` waited for one, and the lock request passed it.
+
+**Fix.** The mount asks for 65,535 slots, the protocol's maximum, so requests arrive in order. Without root, the kernel's `max_user_bgreq` caps that.
+
+AIO could then reach the mount's limit of 1,024 active requests, with writes that wait for a page whose fill the mount has yet to receive. So the limit is now 1 GiB of buffers, of at least 128 KiB each, and a write
+frees its share once it is applied.
+
+**Cost.** At that limit, other calls wait behind the AIO.
+
+**Tests.** `test_deep_aio_queue_keeps_closed_lock`. `test_deep_aio_queue_starves_page_faults` guards the limit, and also passes with 256 slots.

@@ -1,0 +1,175 @@
+"""Linux AIO on a writer's mount, whose requests the kernel sends in the background."""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import threading
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.aio import LIBC, AioContext
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.processes import (
+    get_thread_states, pause_processes, resume_processes, start_python, start_thread)
+from testbed.timing import poll_until
+from testbed.units import MIB
+
+PAGE_BYTES = 16384
+PUNCH_HOLE_MODE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+
+
+def start_writer_with_table():
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "data")
+    write_and_sync(path / "table", os.urandom(16 * MIB))
+    return cluster, path, mount
+
+
+@contextlib.contextmanager
+def abort_connection_at_exit(cluster, path):
+    """Only an abort of the mount's own connection ends a deadlock once no mount point is left."""
+    connections = cluster.root / "connections"
+    connections.mkdir()
+    run_program("mount", "-t", "fusectl", "fusectl", connections)
+    device = path.stat().st_dev
+    name = str(os.major(device) << 20 | os.minor(device))
+    with open(connections / name / "abort", "wb", buffering=0) as abort_file:
+        run_program("umount", "-l", connections)
+        try:
+            yield
+        finally:
+            abort_file.write(b"1")
+
+
+def check_exit(mount):
+    if not poll_until(lambda: mount.poll() is not None, 20):
+        check_outcome(False, f"expected an exit, got thread states {get_thread_states(mount.pid)}")
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_last_aio_completion_deadlocks_unmount(has_outage):
+    """K237: after a lazy unmount, a process closes its file before its AIO write has completed.
+    Control: it waits for the write first."""
+    cluster, path, mount = start_writer_with_table()
+    pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
+    with abort_connection_at_exit(cluster, path):
+        descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
+        run_program("fusermount3", "-uz", path)
+        if has_outage:
+            pause_processes(pids)
+            threading.Timer(2, resume_processes, [pids]).start()
+        context = AioContext()
+        context.submit_writes(descriptor, (os.urandom(MIB), 0))
+        if IS_CONTROL:
+            context.wait_for_result()
+        os.close(descriptor)
+        check_exit(mount)
+    assert mount.poll() == 0, mount.read_log()
+    assert IS_CONTROL or context.wait_for_result() == MIB
+
+
+def test_close_during_aio_submission_deadlocks_unmount():
+    """K237: during an outage and after a lazy unmount, a thread closes a file while another waits
+    in io_submit for the inode's lock. The mount is then killed. Control: no unmount."""
+    cluster, path, mount = start_writer_with_table()
+    with abort_connection_at_exit(cluster, path):
+        descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT)
+        lock_holder = cluster.spawn_process(
+            "dd", "if=/dev/urandom", f"of={path / 'table'}", "oflag=dsync", "conv=notrunc")
+        time.sleep(1)
+        if not IS_CONTROL:
+            run_program("fusermount3", "-uz", path)
+        pause_processes([cluster.get_pid(name) for name in CHUNKSERVERS])
+        context = AioContext()
+        time.sleep(0.5)
+        start_thread(lambda: context.submit_writes(descriptor, (b"x" * (12 * MIB), 0)))
+        time.sleep(1)
+        threading.Timer(0.5, lock_holder.kill).start()
+        os.close(descriptor)
+        time.sleep(2)
+        mount.kill()
+        check_exit(mount)
+
+
+@pytest.mark.parametrize("operation", ["write", "read", "truncate", "punch"])
+def test_later_call_passes_aio_write(operation):
+    """K238: a thread submits a write of 8 KiB, and then uses the same range. Control: the write
+    has 16 KiB."""
+    _, path, _ = start_writer_with_table()
+    descriptor = os.open(path / "table", os.O_RDWR | os.O_DIRECT)
+    context = AioContext()
+    first_data = b"1" * (PAGE_BYTES if IS_CONTROL else PAGE_BYTES // 2)
+    expected = {"write": b"2", "read": b"1"}.get(operation, b"\0") * len(first_data)
+    # The other pages keep the thread running, which delays the first write.
+    writes = [(first_data, 0), *((b"2" * PAGE_BYTES, index * PAGE_BYTES)
+                                 for index in range(0 if operation == "write" else 1, 30))]
+    reordered_count = 0
+    for _ in range(200):
+        os.pwrite(descriptor, b"0" * PAGE_BYTES, 0)
+        context.submit_writes(descriptor, *writes)
+        if operation == "read":
+            reordered_count += os.pread(descriptor, len(expected), 0) != expected
+        elif operation == "truncate":
+            os.ftruncate(descriptor, 0)
+        elif operation == "punch":
+            assert LIBC.fallocate(descriptor, PUNCH_HOLE_MODE, ctypes.c_long(0),
+                                  ctypes.c_long(PAGE_BYTES)) == 0
+        assert all(context.wait_for_result() > 0 for _ in writes)
+        os.ftruncate(descriptor, MIB)
+        reordered_count += os.pread(descriptor, len(expected), 0) != expected
+    check_outcome(reordered_count == 0,
+                  f"expected issue order, got the reverse in {reordered_count} of 200 attempts")
+
+
+def start_aio_writes(cluster, path, depth, *options):
+    return cluster.spawn_process(
+        "fio", "--name=pages", f"--filename={path}", "--ioengine=libaio", "--direct=1",
+        "--rw=randwrite", "--bs=16k", f"--iodepth={depth}", *options)
+
+
+def test_deep_aio_queue_keeps_closed_lock():
+    """K240: a process closes a locked descriptor and locks another, while fio has up to 512 AIO
+    writes to another file in flight. Control: 64."""
+    cluster, path, _ = start_writer_with_table()
+    load = start_aio_writes(cluster, path / "table", 64 if IS_CONTROL else 512, "--time_based",
+                            "--runtime=60")
+    time.sleep(2)
+    attempt_count = refusal_count = 0
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        with open(path / "lock", "ab") as first, open(path / "lock", "ab") as second:
+            fcntl.flock(first, fcntl.LOCK_EX)
+            first.close()
+            attempt_count += 1
+            try:
+                fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                refusal_count += 1
+    assert load.poll() is None, load.read_log()
+    check_outcome(refusal_count == 0, "expected flock to succeed after the holder's close, got"
+                  f" EAGAIN in {refusal_count} of {attempt_count}")
+
+
+MAP_FILE_SOURCE = """
+import mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+mapping = mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+while True:
+    mapping[::4096]
+"""
+
+
+def test_deep_aio_queue_starves_page_faults():
+    """K240: 2,048 AIO writes wait to drop pages that a page fault has locked. Control: 64."""
+    cluster, path, _ = start_writer_with_table()
+    start_python(MAP_FILE_SOURCE, path / "table")
+    load = start_aio_writes(cluster, path / "table", 64 if IS_CONTROL else 2048, "--norandommap",
+                            "--io_size=64m")
+    check_outcome(poll_until(lambda: load.poll() is not None, 120), "expected fio to finish")
+    assert load.poll() == 0, load.read_log()

@@ -1,0 +1,61 @@
+"""Opens on a read-only mount by callers outside its PID namespace, as beside a container."""
+
+import os
+import signal
+import time
+
+from testbed.cluster import start_cluster
+from testbed.mounts import create_file_system, start_mount, start_reader, write_and_sync
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.processes import start_python
+from testbed.timing import measure_call, poll_until
+
+OWN_PID_NAMESPACE = ["unshare", "--pid", "--kill-child"]
+CONCURRENT_OPENS_SOURCE = """
+import os, sys, threading
+path, thread_count, open_count = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+barrier = threading.Barrier(thread_count)
+def open_repeatedly():
+    barrier.wait()
+    for _ in range(open_count):
+        os.close(os.open(path, os.O_RDONLY))
+for _ in range(thread_count):
+    threading.Thread(target=open_repeatedly).start()
+print("started")
+"""
+
+
+def test_concurrent_opens_deadlock_reader():
+    """K236: 1,500 threads outside a reader's PID namespace open a file. Control: 900 threads."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    write_and_sync(start_mount(cluster, "writer")[0] / "table", b"row")
+    path, _ = start_reader(cluster, launcher=OWN_PID_NAMESPACE)
+    client = start_python(CONCURRENT_OPENS_SOURCE, path / "table", 900 if IS_CONTROL else 1500, 10)
+    has_finished = poll_until(lambda: client.poll() is not None, 60)
+    client.kill()
+    probe = cluster.spawn_process("cat", path / "table")
+    has_answered = poll_until(lambda: probe.poll() is not None, 20)
+    check_outcome(has_finished and has_answered,
+                  f"expected the opens and a later cat to end; has_finished={has_finished},"
+                  f" has_answered={has_answered}, exit status after SIGKILL: {client.poll()}")
+
+
+def test_waiting_open_delays_reader_exit():
+    """K236: a reader gets SIGTERM while eight threads outside its PID namespace open a file.
+    Control: one thread."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    write_and_sync(start_mount(cluster, "writer")[0] / "table", b"row")
+    durations_s = []
+    while len(durations_s) < 10 and max(durations_s, default=0) < 10:
+        path, launcher = start_reader(cluster, launcher=OWN_PID_NAMESPACE)
+        client = start_python(CONCURRENT_OPENS_SOURCE, path / "table", 1 if IS_CONTROL else 8,
+                              10**9)
+        client.stdout.readline()
+        time.sleep(0.5)
+        with open(f"/proc/{launcher.pid}/task/{launcher.pid}/children") as children:
+            os.kill(int(children.read()), signal.SIGTERM)
+        durations_s.append(round(measure_call(launcher.wait, 60)[1], 1))
+        client.kill()
+    check_outcome(max(durations_s) < 10, f"expected exits within 10 s, got {durations_s}")
