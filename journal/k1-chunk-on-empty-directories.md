@@ -45,3 +45,15 @@ Emptying a provisional directory in place at first counted as evidence too, whic
 Tests: `NewChunksDoNotEstablishEmptyDirectories`, `ChunkIsNotRebuiltOntoSecondMissingMount`, `ClusterWithoutVolumesIsEmptiedInPlaceAllAtOnce` and
 `test_chunk_is_rebuilt_onto_missing_mounts`. The simulator again audits the older chunks and impairs a node after this fault, and audits the other drives
 before it gives up retained replicas.
+
+**Must the rest cost a byte, or the quorum?** No byte: nothing is deleted or served, the status names both nodes, and either newer directory brings back every write
+(`OutdatedDirectoriesThatReturnTogetherDestroyNothing`). Writes are lost only if both newer directories are deleted and the third member lagged. The quorum is a real cost: in that test, no attached
+disk has the last write, so serving would be a wrong answer. Three ways around it were considered, and none was built.
+
+| Option | Why not |
+| --- | --- |
+| Recover from the third member if it was the last primary | It covers a third of the chunks, and makes an automatic forced recovery of what may be two late mounts |
+| Refuse the second rebuild if the directory was replaced, not emptied | `rm -r` looks the same as `mv`, so ordinary repairs would stay on two copies |
+| Tell the two apart, by a hard link or a file handle | The first writes outside the data directory, and the second needs `CAP_DAC_READ_SEARCH`. Neither sees a move to another file system |
+
+Seed 71065 of commit 2ccb142 looked like this case. There the simulated operator had removed a node that ran on an empty directory, which declares that its disk is gone, and later mounted that disk. The simulator no longer combines the two with new chunks.

@@ -12,10 +12,10 @@ restore, that record seemed to be from before the first, and no member that was 
 **First fix.** The leader remembered the members with a damaged store, in memory. That missed rolled-back and removed members, and every later leader.
 
 **Fix.** A proof stays valid, so it is stored. Before a restored chunk may change its members, each replica that it explains and that took no part in its first recovery is
-listed in its node's record. A disk that is reconciled stays so until the next restore, and its list is dropped. A node saves each record that a restore has changed.
+listed in its node's record. A disk that is reconciled stays so until the next restore, and its list is dropped. The learner of the verified record is listed too, since it may not have saved any record. A node saves each record that a restore has changed.
 
 **Rejected.** The verified membership in each chunk's record would be simpler, but that record has a fixed size and is part of the wire format.
 
 **Cost.** The repair of such a chunk starts up to 0.5 s later. A node's record grows by 8 bytes for each such replica, up to 64 KiB.
 
-**Tests.** The four cases of `ObsoleteReplicaRestoreTest`, which fail without the fix, and `test_damaged_store_is_kept_after_restore`.
+**Tests.** The five cases of `ObsoleteReplicaRestoreTest`, which fail without the fix, and `test_damaged_store_is_kept_after_restore`.

@@ -17,12 +17,12 @@ only in memory, and a simulator seed restarted the leader after the restore. It 
 (model-run) then found that a forced recovery without a source did not count (`ChunkThatAForcedRecoveryCreatedEmptyOutlastsASecondRestore`).
 
 **Second fix.** This file claimed that nothing could know of the recovery once the controllers had restarted. That held only because they wrote nothing down. Each controller now saves its summaries
-in a directory of its own, within 100 ms of a deletion or a forced recovery, and otherwise at most once a second. A standby builds its summary from the cluster, node and volume records alone.
+in a directory of its own, within 100 ms of a deletion or a forced recovery, and otherwise at most once a second. A standby builds its summary from the cluster, node and volume records alone, and after a restore it sends its summaries to each leader.
 The summaries have the log positions, so this covers the same case of [K9](k9-restore-rollback-removal.md). It costs each controller one small synced write a second under load.
 
-**What no process can know.** Let every node that ran during or after the recovery be stopped or rolled back, and let the leading controller have been down, or have lost its directory with etcd. Then the backup and
+**What no process can know.** Let every node that ran during or after the recovery be stopped or rolled back, and let every controller that saw it be stopped too, or have lost its directory with etcd. Then the backup and
 each running disk have the same bytes as if all machines had stopped before the recovery, where serving is right. The
-new members then [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A standby that remembers more than the leader is not asked.
+new members then [retain](k53-late-replicas-deleted.md) their replicas, and the status warns.
 
 **Cost.** After such a forced recovery, one lost node holds back every restored chunk until it is removed.
 

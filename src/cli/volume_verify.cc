@@ -1,5 +1,7 @@
 #include "cli/volume_verify.h"
 
+#include <fmt/ranges.h>
+
 #include "cli/report.h"
 #include "rpc/admin_methods.h"
 #include "rpc/client_messages.h"
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kStepTimeout = 15s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr size_t kMaxListedFindings = 16;  // Of one chunk.
 
 bool IsTransient(const Status& status) {
   return ControllerClient::IsRetryable(status) || status.code() == StatusCode::kNotPrimary ||
@@ -52,25 +55,37 @@ class VolumeVerifier {
     Clock& clock = context_.runtime.clock;
     uint64_t offset = 0;
     Instant last_progress_time = clock.Now();
+    std::vector<std::string> findings;
+    Status status;
     for (;;) {
-      const Status status = co_await VerifyAtPrimary(chunk, offset, last_progress_time);
-      if (!IsTransient(status) || clock.Now() - last_progress_time >= options_.timeout) {
-        co_return status;
-      }
+      status = co_await VerifyAtPrimary(chunk, offset, last_progress_time, findings);
+      if (!IsTransient(status) || clock.Now() - last_progress_time >= options_.timeout) break;
       co_await Sleep(clock, kRetryDelay);
     }
+    if (findings.empty()) co_return status;
+    if (const size_t count = findings.size(); count > kMaxListedFindings) {
+      findings.resize(kMaxListedFindings);
+      findings.push_back(
+          fmt::format("{} more findings are in the primary's log", count - kMaxListedFindings));
+    }
+    if (!status.ok()) findings.emplace_back(status.message());
+    co_return Status(status.ok() ? StatusCode::kCorruptData : status.code(), "{}",
+                     fmt::join(findings, "; "));
   }
 
   // Advances `offset` to the end of the chunk, or to the first error.
-  Task<Status> VerifyAtPrimary(ChunkId chunk, uint64_t& offset, Instant& last_progress_time) {
+  Task<Status> VerifyAtPrimary(ChunkId chunk, uint64_t& offset, Instant& last_progress_time,
+                               std::vector<std::string>& findings) {
     CLEAT_CO_ASSIGN_OR_RETURN(const auto channel, co_await ConnectToPrimary(chunk));
     while (offset < kChunkBytes) {
       CLEAT_CO_ASSIGN_OR_RETURN(
           const auto response,
-          co_await context_.rpc.Call(channel, kVerify, {{chunk, offset}}, kStepTimeout));
+          co_await context_.rpc.Call(
+              channel, kVerify, {{chunk, offset}, Buffer::CopyFrom("findings")}, kStepTimeout));
       if (response.body.next_offset <= offset) {
         co_return Status(StatusCode::kUnavailable, "no progress at offset {}", offset);
       }
+      if (!response.payload.empty()) findings.emplace_back(response.payload.view());
       verified_bytes_ += response.body.next_offset - offset;
       offset = response.body.next_offset;
       last_progress_time = context_.runtime.clock.Now();

@@ -55,8 +55,11 @@ Task<Result<proto::VolumeRoutes>> RouteSource::GetRoutes(proto::GetRoutesRequest
                                                          Duration timeout) {
   return CallLeader(
       CallKind::kRefresh,
-      [this, request = std::move(request)](const auto& channel, Duration attempt_timeout) {
-        return rpc_.Call(channel, kGetRoutes, {request}, attempt_timeout);
+      [this, request = std::move(request), start_time = clock_.Now()](const auto& channel,
+                                                                      Duration attempt_timeout) {
+        Packet<proto::GetRoutesRequest> packet{request};
+        if (clock_.Now() < start_time + kUnusableServerTimeout) packet.body.clear_known_epochs();
+        return rpc_.Call(channel, kGetRoutes, std::move(packet), attempt_timeout);
       },
       timeout);
 }

@@ -192,6 +192,9 @@ void Router::PollIfDue() {
   for (const uint64_t index : active_chunks_) {
     if (const std::optional<Duration> stall = chunks_[index].GetStall(now)) {
       request.add_chunk_indexes(index);
+      proto::ChunkEpoch& known = *request.add_known_epochs();
+      known.set_index(index);
+      known.set_epoch(chunks_[index].GetEpoch());
       shortest_stall = std::min(shortest_stall, *stall);
       if (*stall >= kUnusableServerTimeout) request.add_stalled_chunk_indexes(index);
       if (!chunks_[index].IsServerUnusable(now)) continue;

@@ -70,6 +70,7 @@ struct ChunkState {
   bool has_unrepairable_data = false;
   // By member index: the primaries that the writer has recently been unable to use.
   uint8_t unusable_member_mask = 0;
+  Instant marked_unusable_at;  // Of the last of them.
 
   ChunkHealth health = ChunkHealth::kUnavailable;
   bool has_pending_write = false;

@@ -10,8 +10,10 @@
 #include "controller/metadata_loader.h"
 #include "controller/node_service.h"
 #include "controller/request_router.h"
+#include "controller/standby_routes.h"
 #include "controller/summary_keeper.h"
 #include "rpc/admin_methods.h"
+#include "rpc/controller_client.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/revocation_exchange.h"
 
@@ -31,6 +33,10 @@ constexpr Duration kResignationTimeout = 2s;
 // interval.
 constexpr Duration kClusterRecordPollInterval = 100ms;
 constexpr Duration kSummarySaveInterval = 1s;
+constexpr Duration kSummarySendInterval = 100ms;
+
+// From a standby to the leader of restored metadata.
+constexpr Method<proto::SummaryList, Empty> kAddSummaries{79, kControllers};
 
 Status ValidateOptions(const ControllerOptions& options) {
   CLEAT_RETURN_IF_ERROR(ValidateName("controller", options.name));
@@ -57,9 +63,13 @@ class ElectedController final : public Controller {
         summaries_(runtime.clock, disk) {
     own_record_.set_name(options_.name);
     own_record_.set_process_token(runtime.random());
-    ServeControllerMethods(runtime.clock, rpc_, leader_, [this](const auto& heartbeat) {
-      if (monitor_) monitor_->RecordRefusedHeartbeat({heartbeat.node_id()}, heartbeat.cluster_id());
-    });
+    ServeControllerMethods(
+        runtime.clock, rpc_, leader_,
+        [this](const auto& heartbeat) {
+          if (monitor_)
+            monitor_->RecordRefusedHeartbeat({heartbeat.node_id()}, heartbeat.cluster_id());
+        },
+        std::bind_front(&ElectedController::FindStandbyRoutes, this));
     ServeRevocations(rpc_, kGetRevocations, [this] { return DescribeServedCluster(); });
     rpc_.Serve(kGetControllerState, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendResponse(Packet<proto::ControllerState>{DescribeState()});
@@ -69,6 +79,12 @@ class ElectedController final : public Controller {
         responder.SendStatus({});
       });
     }
+    rpc_.Serve(kAddSummaries, [this](const auto& list, const Responder& responder) {
+      if (!IsLeader()) return responder.SendStatus(Status(StatusCode::kNotLeader));
+      for (const std::string& summary : list.body.summaries())
+        leader_->GetRestoreVerifier().AddSummary(summary);
+      responder.SendStatus({});
+    });
     if (disk != nullptr) summary_updates_ = UpdateSummaries();
     runner_ = Run();
   }
@@ -141,12 +157,29 @@ class ElectedController final : public Controller {
     if (is_current && cluster != nullptr && standby_cluster_.ParseFromString(cluster->value)) {
       standby_cluster_seen_at_ = runtime_.clock.Now();
       relay_.SetLeader(standby_cluster_.leader_address(), standby_cluster_.cluster_id());
+      if (standby_cluster_.restore_floor() != 0 &&
+          std::exchange(summary_leader_revision_, leader_key.mod_revision) !=
+              leader_key.mod_revision) {
+        summary_sender_ = SendSummariesToLeader();
+      }
     }
+  }
+
+  // Epochs decide what commits, so an outdated route costs only time.
+  std::optional<proto::VolumeRoutes> FindStandbyRoutes(const proto::GetRoutesRequest& request,
+                                                       const PeerIdentity& peer) const {
+    if (request.known_epochs().empty() || standby_cache_ == nullptr || request.cluster_id() == 0 ||
+        request.cluster_id() != DescribeServedCluster().cluster_id()) {
+      return std::nullopt;
+    }
+    return FindLaterRoutes(*standby_cache_, request, peer);
   }
 
   void EndStandby() {
     monitor_.reset();
     standby_cache_ = nullptr;
+    summary_sender_ = {};
+    summary_leader_revision_ = 0;
     relay_.SetLeader({}, 0);
   }
 
@@ -224,6 +257,22 @@ class ElectedController final : public Controller {
       } else if (ClusterState& state = leader_->GetContext().state; !state.GetNodes().empty()) {
         summaries_.SetCurrentSummary(EncodeSummary(state));
       }
+    }
+  }
+
+  Task<> SendSummariesToLeader() {
+    for (std::deque<std::string> sent;; co_await Sleep(runtime_.clock, kSummarySendInterval)) {
+      const auto& summaries = summaries_.GetEarlierSummaries();
+      const auto next = std::ranges::find_if(
+          summaries.rbegin(), summaries.rend(),
+          [&](const auto& summary) { return std::ranges::count(sent, summary) == 0; });
+      const std::shared_ptr<Channel> leader = relay_.GetLeaderChannel();
+      if (next == summaries.rend() || !leader) continue;
+      Packet<proto::SummaryList> list;
+      list.body.add_summaries(sent.emplace_back(*next));
+      const auto response =
+          co_await rpc_.Call(leader, kAddSummaries, std::move(list), kVacancyPollInterval);
+      if (!response.ok() && ControllerClient::IsRetryable(response.status())) sent.pop_back();
     }
   }
 
@@ -347,6 +396,8 @@ class ElectedController final : public Controller {
   std::unique_ptr<Leader> leader_;
   SummaryKeeper summaries_;
   TaskGroup summary_loads_;
+  Revision summary_leader_revision_ = 0;  // Identifies the leader of `summary_sender_`.
+  Task<> summary_sender_;
   Task<> runner_;
   Task<> summary_updates_;
 };

@@ -56,7 +56,10 @@ Result<NodeState*> FindSender(ClusterState& state, const proto::HeartbeatRequest
   if (node == nullptr || node->record.boot_count() < request.boot_count()) {
     return Status(StatusCode::kNotFound, "this process is not registered");
   }
-  if (node->record.boot_count() > request.boot_count()) {
+  // After a restore, two processes can have had the same boot count.
+  const uint64_t token = request.stats().process_token();
+  if (node->record.boot_count() > request.boot_count() ||
+      (token != 0 && token != node->record.process_token())) {
     return Status(StatusCode::kFenced, "another process has registered as node {}, at {}",
                   node->record.name(), node->record.address());
   }

@@ -21,6 +21,9 @@ class LeaderRelay final : public MessageReceiver {
   // Names the leader of this standby's cluster. With an empty `address`, nothing is relayed.
   void SetLeader(const std::string& address, uint64_t cluster_id);
 
+  // Null unless this is a standby whose leader answers.
+  std::shared_ptr<Channel> GetLeaderChannel() const { return CanRelay() ? leader_link_ : nullptr; }
+
   void HandleMessage(const std::shared_ptr<Channel>& channel, Message message) override;
   void HandleDisconnect(Channel& channel, const Status& reason) override;
   Status CheckServer(const PeerIdentity& server) const override { return rpc_.CheckServer(server); }

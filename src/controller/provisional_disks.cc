@@ -6,6 +6,7 @@
 
 #include "controller/chunk_rules.h"
 #include "controller/disk_history.h"
+#include "controller/placement.h"
 
 namespace cleat {
 namespace {
@@ -97,7 +98,7 @@ Status CheckProvisionalDisks(const ClusterState& state, const NodeState* new_pro
   for (const NodeState* node : state.GetNodes()) {
     if (node == new_provisional_node || (HasProvisionalDisk(*node) && !node->IsRemoved())) {
       provisional_names.push_back(node->record.name());
-    } else if (!node->IsRemoved()) {
+    } else if (new_provisional_node == nullptr ? AcceptsReplicas(*node) : !node->IsRemoved()) {
       established_racks.insert(node->rack_index);
     }
   }

@@ -17,8 +17,8 @@ proto::DiskState ClassifyDisk(const ClusterState& state, const NodeState& node,
 bool IsDiskReplacementComplete(const NodeState& node);
 bool HasProvisionalDisk(const NodeState& node);
 
-// A new chunk has at most one provisional disk. Fails if that leaves no placement, also with
-// `new_provisional_node`, which may be null.
+// A new chunk has at most one provisional disk. Fails if that leaves no placement now, or,
+// with a `new_provisional_node`, none even after the other nodes have started.
 Status CheckProvisionalDisks(const ClusterState& state, const NodeState* new_provisional_node);
 
 // Returns whether `target` may take the place of the member at `replaced_index`. A repair needs

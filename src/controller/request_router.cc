@@ -71,9 +71,11 @@ Task<Result<proto::VolumeRoutes>> AddClusterIdWhenDone(const LeaderContext& cont
 
 class Router {
  public:
-  Router(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader)
+  Router(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader,
+         StandbyRouteFinder find_standby_routes)
       : rpc_(rpc),
         leader_(leader),
+        find_standby_routes_(std::move(find_standby_routes)),
         queries_(std::make_shared<SlicedQueue>(clock, kQueriesPerSlice, kMaxWaitingQueries)) {}
 
   // `handler` has the signature void(Leader&, Request, const Responder&).
@@ -91,8 +93,12 @@ class Router {
   // slices, so that they do not delay the takeovers or the election that they wait for.
   template <typename Request, typename Response, typename Handler>
   void ServeQuery(Method<Request, Response> method, Handler handler) {
-    const auto answer = [&leader = leader_, handler](const Request& request,
-                                                     const Responder& responder) {
+    const auto answer = [&leader = leader_, handler, find_standby_routes = find_standby_routes_](
+                            const Request& request, const Responder& responder) {
+      if constexpr (std::is_same_v<Request, proto::GetRoutesRequest>) {
+        if (auto routes = find_standby_routes(request, responder.GetPeer()))
+          return Respond<Response>(responder, *std::move(routes));
+      }
       if (!CheckLeadership(leader.get(), request, responder)) return;
       LeaderContext& context = leader->GetContext();
       if (context.state.cluster.record.is_partly_restored()) {
@@ -177,6 +183,7 @@ class Router {
  private:
   Rpc& rpc_;
   const std::unique_ptr<Leader>& leader_;
+  StandbyRouteFinder find_standby_routes_;
   std::shared_ptr<SlicedQueue> queries_;
   std::shared_ptr<int> pending_slot_ = std::make_shared<int>();
 };
@@ -255,8 +262,9 @@ void ServeClusterMethods(Router& router) {
 }  // namespace
 
 void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader,
-                            const HeartbeatObserver& on_heartbeat) {
-  Router router(clock, rpc, leader);
+                            const HeartbeatObserver& on_heartbeat,
+                            StandbyRouteFinder find_standby_routes) {
+  Router router(clock, rpc, leader, std::move(find_standby_routes));
   router.ServeHeartbeats(on_heartbeat);
   ServeNodeMethods(router);
   ServeVolumeMethods(router);

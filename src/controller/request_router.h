@@ -4,15 +4,20 @@
 #include <memory>
 
 #include "controller/leader.h"
+#include "rpc/routing.pb.h"
 
 namespace cleat {
 
 using HeartbeatObserver = std::function<void(const proto::HeartbeatRequest&)>;
+// Returns the routes with which a standby answers, if any.
+using StandbyRouteFinder = std::function<std::optional<proto::VolumeRoutes>(
+    const proto::GetRoutesRequest&, const PeerIdentity&)>;
 
 // Serves every controller method on `rpc`. Requests go to `leader`, or get kNotLeader while it is
 // null or unconfirmed. `leader` must outlive `rpc`'s use. `on_heartbeat` sees each heartbeat that
 // is sent under its own node's credential.
 void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader,
-                            const HeartbeatObserver& on_heartbeat);
+                            const HeartbeatObserver& on_heartbeat,
+                            StandbyRouteFinder find_standby_routes);
 
 }  // namespace cleat

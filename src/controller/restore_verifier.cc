@@ -203,6 +203,11 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     CLEAT_COVER("verification_found_rollback");
     member.disk = {context_.GenerateId()};
   }
+  // Its node may have no record that explains it.
+  if (const ReplicaRecord& learner = record.replicas[kLearnerIndex];
+      learner.node && CheckReport(record.chunk, learner) == ReplicaReport::kHeld) {
+    context_.state.FindNode(learner.node)->superseded_replicas.insert(learner.id);
+  }
   record.RemoveLearner();
   record.is_unverified = 0;
   record.required_member_mask &= ChunkRecord::kForcedRecoveryBit;

@@ -18,6 +18,7 @@ void MarkPrimaryUnusable(LeaderContext& context, ChunkState& chunk) {
                                                   chunk.record.chunk);
   }
   chunk.unusable_member_mask |= bit;
+  chunk.marked_unusable_at = context.Now();
   context.state.QueueForReview(chunk);
 }
 
@@ -45,6 +46,11 @@ bool CanRelayRequests(const ChunkState& chunk, uint8_t index) {
 bool IsPrimaryStaying(const ChunkState& chunk) {
   return IsServing(chunk) && !chunk.has_pending_write && chunk.record.successor_index == kNoIndex &&
          !SelectEvacuationTarget(chunk);
+}
+
+bool IsHandoverOverdue(const ChunkState& chunk, Instant now) {
+  return (chunk.unusable_member_mask >> chunk.record.primary_index & 1) != 0 &&
+         now >= chunk.marked_unusable_at + kUnusableServerTimeout;
 }
 
 void ExpireUnusableMembers(LeaderContext& context) {

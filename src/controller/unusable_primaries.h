@@ -17,6 +17,8 @@ bool ConfirmPrimaryFault(const ChunkState& chunk);
 bool CanRelayRequests(const ChunkState& chunk, uint8_t index);
 // Whether the chunk is serving, and no handover is due or in progress.
 bool IsPrimaryStaying(const ChunkState& chunk);
+// Whether an unusable primary still serves, as it does while many handovers are queued.
+bool IsHandoverOverdue(const ChunkState& chunk, Instant now);
 // Call periodically.
 void ExpireUnusableMembers(LeaderContext& context);
 // Returns a warning that describes the marked chunks, or an empty string.

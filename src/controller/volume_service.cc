@@ -361,7 +361,8 @@ absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeS
     if ((request.is_writer() && kWriters.Contains(peer.role)) || ConfirmPrimaryFault(chunk)) {
       MarkPrimaryUnusable(context, chunk);
     }
-    if (IsPrimaryStaying(chunk)) relayed_indexes.insert(report.index());
+    if (IsPrimaryStaying(chunk) || IsHandoverOverdue(chunk, context.Now()))
+      relayed_indexes.insert(report.index());
   }
   return relayed_indexes;
 }

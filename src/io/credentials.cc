@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <arpa/inet.h>
 #include <fcntl.h>
+#include <openssl/err.h>
 #include <openssl/rand.h>
 #include <sys/stat.h>
 
@@ -200,7 +201,12 @@ Result<CertificateInfo> IssueCredential(const AuthorityFiles& authority, const C
                                         const fs::path& output) {
   CLEAT_ASSIGN_OR_RETURN(const auto chain, LoadCertificates(authority.certificate));
   CLEAT_ASSIGN_OR_RETURN(const auto issuer_key, LoadPrivateKey(authority.private_key));
-  X509& issuer = *chain.front();
+  // A root that is trusted too precedes its intermediate.
+  const auto owner = std::ranges::find_if(chain, [&](const OpenSslPtr<X509>& certificate) {
+    return X509_check_private_key(certificate.get(), issuer_key.get()) == 1;
+  });
+  ERR_clear_error();
+  X509& issuer = owner == chain.end() ? *chain.front() : **owner;
   CLEAT_RETURN_IF_ERROR(ValidateAuthority(authority, issuer, *issuer_key));
   if (std::error_code ignored; fs::equivalent(output, authority.private_key, ignored) ||
                                fs::equivalent(output, authority.certificate, ignored)) {

@@ -51,6 +51,7 @@ struct LeadingRunResponse {
   WriterEpoch writer_epoch = 0;  // As in ReadResponse.
 };
 
+// If the request has a payload, a finding is the response's payload, as text, instead of an error.
 struct VerifyRequest {
   ChunkId chunk;
   uint64_t offset = 0;

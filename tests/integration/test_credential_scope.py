@@ -165,3 +165,16 @@ def test_replaced_etcd_authority_keeps_ids_in_use(directory):
     for bundle in ("etcd-1", "controller-1"):
         run_program("openssl", "verify", "-CAfile", temporary / "etcd-authority.pem",
                     original / bundle / "etcd-credential.pem")
+
+
+def test_intermediate_issues_with_its_root_listed_first(directory):
+    root, own = directory / "root.pem", directory / "own.pem"
+    create_authority(directory / "root")
+    create_authority(directory / "own", "-CA", root, "-CAkey", directory / "root.key")
+    own.write_text(root.read_text() + own.read_text())
+    get_report(*CREATE, "--dir", directory / "own", "--controllers", "127.0.0.1:7000",
+               "--authority", own, "--authority-key", directory / "own.key")
+    bundle = directory / "own/chunkservers/a"
+    assert (bundle / "authority.pem").read_text() == own.read_text()
+    run_program("openssl", "verify", "-CAfile", root, "-untrusted", bundle / "credential.pem",
+                bundle / "credential.pem")

@@ -155,6 +155,19 @@ def test_block_without_a_good_copy_fails_to_read(cluster, first_block):
         assert handle.pread(MIB, MIB) == generate_block(0, MIB)
 
 
+def test_verify_continues_after_damage(cluster, first_block):
+    write_checkpointed_pattern(cluster)
+    later_block = generate_block(0, 16 * MIB)[:512]
+    nodes = cluster.list_nodes("chunkserver")
+    for node in nodes:
+        corrupt_data(node, first_block)
+    corrupt_data(nodes[0], later_block)
+    error = cluster.get_error("volume", "verify", "v")
+    assert "at offset 0; the repair failed" in error
+    assert f"at offset {16 * MIB}; it has been repaired" in error
+    assert find_data(nodes[0], later_block)
+
+
 def test_export_keeps_the_intact_blocks_of_a_damaged_replica(cluster, first_block, directory):
     write_checkpointed_pattern(cluster)
     node = cluster.get_node(cluster.get_primary("v"))

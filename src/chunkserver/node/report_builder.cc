@@ -187,6 +187,7 @@ void ReportBuilder::AddIrregularReplicas(proto::IrregularReplicas& list) const {
 
 void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   stats.MergeFrom(periodic_stats_);
+  stats.set_process_token(context_.process_token);
   stats.set_max_write_bytes(max_write_bytes_);
   stats.set_saved_records_version(archive_.GetSavedVersion());
   stats.set_is_unconfirmed_copy(context_.identity.is_unconfirmed_copy());

@@ -78,13 +78,13 @@ bool ServingPrimary::CheckRead(uint64_t payload_bytes, ClientReply& reply) {
   return false;
 }
 
-void ServingPrimary::Verify(uint64_t offset, ClientReply reply) {
+void ServingPrimary::Verify(uint64_t offset, bool returns_finding, ClientReply reply) {
   auto reservation = context_.verify_requests.TryReserve(0);
   if (!reservation) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "too many verifications are in progress"));
     return;
   }
-  tasks_.Add(ServeVerify(offset, std::move(reply), std::move(reservation)));
+  tasks_.Add(ServeVerify(offset, returns_finding, std::move(reply), std::move(reservation)));
 }
 
 void ServingPrimary::Charge(uint64_t chunk_index, const Packet<ChargeRequest>& request,
@@ -248,16 +248,22 @@ Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
   }
 }
 
-Task<> ServingPrimary::ServeVerify(uint64_t offset, ClientReply reply,
+Task<> ServingPrimary::ServeVerify(uint64_t offset, bool returns_finding, ClientReply reply,
                                    ByteBudget::Reservation /*reservation*/) {
   const Result<Verifier::Step> step = co_await verifier_.VerifyStep(offset, kCopyStepBytes);
   if (!step.ok()) {
     reply.SendStatus(Status(StatusCode::kUnavailable, "{}", step.status()));
-  } else if (!step->finding.ok()) {
-    reply.SendStatus(Status(StatusCode::kCorruptData, "{}; {}", step->finding,
-                            step->is_repaired ? "it has been repaired" : "the repair failed"));
+    co_return;
+  }
+  const std::string finding =
+      step->finding.ok()
+          ? ""
+          : fmt::format("{}; {}", step->finding,
+                        step->is_repaired ? "it has been repaired" : "the repair failed");
+  if (finding.empty() || returns_finding) {
+    reply.SendResponse(Packet<VerifyResponse>{{step->next_offset}, Buffer::CopyFrom(finding)});
   } else {
-    reply.SendResponse(Packet<VerifyResponse>{{step->next_offset}});
+    reply.SendStatus(Status(StatusCode::kCorruptData, "{}", finding));
   }
 }
 

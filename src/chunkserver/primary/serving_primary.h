@@ -24,7 +24,7 @@ class ServingPrimary final : private Sequencer::Host {
   void Submit(Submission submission, ClientReply reply);
   void Read(ByteRange range, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
-  void Verify(uint64_t offset, ClientReply reply);
+  void Verify(uint64_t offset, bool returns_finding, ClientReply reply);
   void Charge(uint64_t chunk_index, const Packet<ChargeRequest>& request, ClientReply reply);
   // Fails with kNoSpace if the disks of `chunk`, which is this one, have only their reserve left.
   Status CheckSpace(ChunkId chunk) const;
@@ -62,7 +62,8 @@ class ServingPrimary final : private Sequencer::Host {
   Status CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const;
   PrimaryHealth::Sample SampleHealth(Instant now);
   Task<> AppendLocally(Record record, Instant admitted_at);
-  Task<> ServeVerify(uint64_t offset, ClientReply reply, ByteBudget::Reservation reservation);
+  Task<> ServeVerify(uint64_t offset, bool returns_finding, ClientReply reply,
+                     ByteBudget::Reservation reservation);
 
   Replica& replica_;
   ShardContext& context_;

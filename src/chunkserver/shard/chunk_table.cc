@@ -67,6 +67,8 @@ ShardReport ChunkTable::BuildReport() {
                      .is_low_on_space = context_.store.IsLowOnSpace()};
   // The replicas are not lost: they serve again if the disk works after a restart.
   if (is_stopped_) return report;
+  // A restore activates the replicas again, which must not undo their confirmation.
+  context_.options.is_unconfirmed_copy = report.has_copied_replicas;
   const auto add_replica = [&](ChunkId id, const ReplicaState& state, ReplicaCondition condition) {
     report.replicas.push_back(
         {id, state.replica_id, condition, state.sealed_epoch, state.allocated_bytes});

@@ -147,8 +147,9 @@ class Shard final : public ShardControl {
       const uint64_t offset = AlignDown(request.body.offset, kBlockBytes);
       RunOnPrimary(request.body.chunk, CheckChunkRange({offset, 1}), 0,
                    {std::move(responder), context_, nullptr},
-                   [offset](ServingPrimary& primary, ClientReply reply) {
-                     primary.Verify(offset, std::move(reply));
+                   [offset, returns_finding = !request.payload.empty()](ServingPrimary& primary,
+                                                                        ClientReply reply) {
+                     primary.Verify(offset, returns_finding, std::move(reply));
                    });
     });
     ServeOrRelay(kCheckSpace, [this](const Packet<ChunkId>& request, Responder responder) {

@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <fstream>
+#include <regex>
 
 #include "base/files.h"
 #include "base/parse.h"
 #include "base/product_limits.h"
 #include "cli/file_lock.h"
 #include "cli/inspect/overlay_disk.h"
+#include "cli/inspect/salvage.h"
 #include "cli/report.h"
 #include "io/run_task.h"
 #include "store/log_file.h"
@@ -87,10 +89,6 @@ Task<Status> ExportRange(StoredReplica& replica, ByteRange range, std::ofstream&
 // that it adds to `damage`.
 Task<Status> ExportReplica(StoredReplica& replica, std::vector<ByteRange> ranges, fs::path path,
                            RangeSet& damage) {
-  const ReplicaState& state = replica.GetState();
-  if (state.checkpoint_seq < state.image_valid_at || state.IsPartial()) {
-    co_return Status(StatusCode::kUnavailable, "a block copy into the image is unfinished");
-  }
   replica.PublishAll();
   std::ofstream file(path, std::ios::binary);
   for (const ByteRange range : ranges) {
@@ -121,25 +119,30 @@ class Inspector {
                        options_.data_directory.string(), GetLogFileName(0));
     }
     for (uint32_t index = 0; index < log_count; ++index) {
-      AddIfError(co_await InspectShard(*disk, index));
+      AddIfError(co_await InspectShard(*disk, files, index));
     }
     co_return Status();
   }
 
   Status PrintResult(const GlobalOptions& global) const {
-    PrintReport(global, {{"replicas", replicas_}, {"errors", errors_}}, rows_);
+    PrintReport(global, {{"replicas", replicas_}, {"images", images_}, {"errors", errors_}}, rows_);
     if (errors_.empty()) return {};
     return {StatusCode::kCorruptData, "{}", fmt::join(errors_, "; ")};
   }
 
  private:
-  Task<Status> InspectShard(Disk& disk, uint32_t shard_index) {
+  Task<Status> InspectShard(Disk& disk, const std::vector<std::string>& files,
+                            uint32_t shard_index) {
     StoreOptions store_options{.shard_index = shard_index};
     if (const Result<LogFile> log = co_await LogFile::Open(disk, shard_index); log.ok()) {
       store_options.log_bytes = log->GetSuperblock().log_bytes;
     }
-    CLEAT_CO_ASSIGN_OR_RETURN(const auto store,
-                              co_await Store::Open(runtime_, disk, store_options));
+    const auto opened = co_await Store::Open(runtime_, disk, store_options);
+    if (opened.status().code() == StatusCode::kCorruptData && !options_.export_directory.empty()) {
+      SalvageImages(files, shard_index);
+    }
+    CLEAT_CO_RETURN_IF_ERROR(opened);
+    const auto& store = *opened;
     for (const ChunkId chunk : store->ListReplicas()) {
       const std::shared_ptr<StoredReplica> replica = store->FindReplica(chunk);
       AddReplica(chunk, shard_index, *replica);
@@ -147,9 +150,17 @@ class Inspector {
       const fs::path path = options_.export_directory /
                             fmt::format("volume-{}-chunk-{}", chunk.volume.value, chunk.index);
       RangeSet damage;
-      const Status status = co_await ExportReplica(*replica, export_ranges_, path, damage);
+      const ReplicaState& state = replica->GetState();
+      const bool is_incomplete = state.checkpoint_seq < state.image_valid_at || state.IsPartial();
+      Task<Status> writing = is_incomplete
+                                 ? SalvageReplica(runtime_, *replica, export_ranges_, path, damage)
+                                 : ExportReplica(*replica, export_ranges_, path, damage);
+      const Status status = co_await writing;
       if (status.ok()) {
-        AddExport(path, damage);
+        AddExport(replicas_.back(), path, damage);
+        if (is_incomplete)
+          errors_.push_back(fmt::format(
+              "{} mixes older and newer blocks, as a block copy is unfinished", path.string()));
       } else {
         unlink(path.c_str());
       }
@@ -190,16 +201,36 @@ class Inspector {
     }
   }
 
-  // For the last replica.
-  void AddExport(const fs::path& path, const RangeSet& damage) {
+  void SalvageImages(const std::vector<std::string>& files, uint32_t shard_index) {
+    // A merged log has the images of all earlier shards.
+    const bool is_only_log = !std::ranges::binary_search(files, GetLogFileName(1));
+    const std::regex pattern(fmt::format(R"({}{}-chunk-(\d+)\.(\d+)-([0-9a-f]{{1,16}})\.image)",
+                                         kStoreFilePrefix,
+                                         is_only_log ? R"(\d+)" : fmt::to_string(shard_index)));
+    for (const std::string& name : files) {
+      std::smatch match;
+      if (!std::regex_match(name, match, pattern)) continue;
+      const fs::path path = options_.export_directory / match.format("volume-$1-chunk-$2-image-$3");
+      RangeSet damage;
+      const Status status =
+          SalvageImage(options_.data_directory / name, std::stoull(match[3], nullptr, 16),
+                       export_ranges_, path, damage);
+      AddIfError(status);
+      if (!status.ok()) continue;
+      AddExport(images_.emplace_back(), path, damage);
+      errors_.push_back(fmt::format("{} lacks the writes that only the log has", path.string()));
+    }
+  }
+
+  void AddExport(ReportJson& entry, const fs::path& path, const RangeSet& damage) {
     ReportJson ranges = ReportJson::array();
     std::vector<std::string> range_texts;
     for (const ByteRange range : damage.GetRanges()) {
       ranges.push_back({{"offset", range.offset}, {"length", range.length}});
       range_texts.push_back(fmt::format("{}+{}", range.offset, range.length));
     }
-    replicas_.back()["export_file"] = path.string();
-    replicas_.back()["missing_ranges"] = ranges;
+    entry["export_file"] = path.string();
+    entry["missing_ranges"] = ranges;
     if (damage.IsEmpty()) return;
     AddIfError({StatusCode::kCorruptData, "{} has zeros instead of the damaged bytes {}",
                 path.string(), fmt::join(range_texts, ", ")});
@@ -213,6 +244,7 @@ class Inspector {
   const InspectOptions& options_;
   std::vector<ByteRange> export_ranges_;
   ReportJson replicas_ = ReportJson::array();
+  ReportJson images_ = ReportJson::array();  // The exports of a damaged store.
   std::vector<std::string> errors_;
   ReportRows rows_ = {{"VOLUME ID", "CHUNK", "SEALED", "STARTED", "CHECKPOINT", "ALLOCATED",
                        "RECORDS (EPOCH:SEQ)"}};

@@ -93,6 +93,7 @@ class FaultContext {
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.
   Task<> restore;
+  bool has_second_restore = false;
 
  private:
   struct MessageTrigger {

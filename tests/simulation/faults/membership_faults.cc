@@ -122,11 +122,16 @@ Task<> ChangeVolumeLimits(FaultContext& context) {
 }
 
 Task<> RestoreStaleMetadata(FaultContext& context) {
+  const bool follows_restore = context.restore.IsDone();
   auto backup = co_await context.cluster.GetAdministrator().Call(kBackUpMetadata, {});
   if (!backup.ok()) co_return;
   CLEAT_CHECK(!backup->has_next());
   context.StartFault(DrainNode(context));
   co_await context.simulation.Sleep(2 * context.DrawDuration());
+  if (follows_restore && !std::exchange(context.has_second_restore, true)) {
+    CLEAT_COVER("second_restore");
+    context.restore = {};
+  }
   StartRestore(context, *backup);
 }
 

@@ -55,6 +55,18 @@ class DiskHistoryTest : public ClusterTest {
   }
 
   bool IsReadable() { return simulation_.RunUntilDone(volume_->Read({0, 3}, 20s)).ok(); }
+
+  // Returns the disk, which the node has first reported as a mount.
+  DriveSnapshot RestartWithoutMount(TestNode& node) {
+    node.location.set_mount_point("/disk");
+    MountDisk(node, MountDisk(node, {}));
+    simulation_.RunFor(5s);
+    EXPECT_TRUE(WaitUntilHealthy());
+    node.location.clear_mount_point();
+    DriveSnapshot disk = MountDisk(node, {});
+    simulation_.RunFor(20s);
+    return disk;
+  }
 };
 
 TEST_F(DiskHistoryTest, AllDisksReturnSeveralTimesUnderChangingLeaders) {
@@ -170,20 +182,41 @@ TEST_F(DiskHistoryTest, NewChunksDoNotEstablishEmptyDirectories) {
 TEST_F(DiskHistoryTest, ChunkIsNotRebuiltOntoSecondMissingMount) {
   StartWithVolume(3, 3);
   std::vector<DriveSnapshot> disks;
-  for (const size_t index : {0, 1}) {
-    TestNode& node = nodes_[index];
-    node.location.set_mount_point("/disk");
-    MountDisk(node, MountDisk(node, {}));
-    simulation_.RunFor(5s);
-    ASSERT_TRUE(WaitUntilHealthy());
-    node.location.clear_mount_point();
-    disks.push_back(MountDisk(node, {}));
-    simulation_.RunFor(20s);
-  }
+  for (const size_t index : {0, 1}) disks.push_back(RestartWithoutMount(nodes_[index]));
   EXPECT_THAT(GetStatusText(), HasSubstr("node1 runs without the mount"));
   ASSERT_TRUE(WriteToEachChunk("new").ok());
   for (const size_t index : {0, 1}) nodes_[index].location.set_mount_point("/disk");
   ExchangeDisks(disks);
+  EXPECT_TRUE(EachChunkContains("new"));
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(DiskHistoryTest, DrainedNodeDoesNotAdmitAResizeOntoMissingMounts) {
+  StartWithVolume(4, 3);
+  ASSERT_TRUE(DrainNode("node3"));
+  for (const size_t index : {0, 1}) RestartWithoutMount(nodes_[index]);
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  EXPECT_THAT(Call(kResizeVolume, resize).status().message(), HasSubstr("empty directories"));
+  EXPECT_EQ(DescribeVolume().chunks_size(), 1);
+}
+
+TEST_F(DiskHistoryTest, OutdatedDirectoriesThatReturnTogetherDestroyNothing) {
+  StartWithVolume(3, 3);
+  std::vector<DriveSnapshot> disks;
+  for (const size_t index : {0, 1}) {
+    disks.push_back(MountDisk(nodes_[index], {}));
+    simulation_.RunFor(5s);
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+  nodes_[2].machine->LosePower();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  ExchangeDisks(disks);
+  StartNode(nodes_[2]);
+  EXPECT_FALSE(IsReadable());  // No attached disk has "new".
+  EXPECT_THAT(GetStatusText(), HasSubstr("node0 has started on another disk"));
+  MountDisk(nodes_[0], disks[0]);
   EXPECT_TRUE(EachChunkContains("new"));
   EXPECT_TRUE(WaitUntilHealthy());
 }

@@ -239,5 +239,22 @@ TEST_F(PartialPartitionTest, PrimaryMovesToTheMemberThatReachesTheLearner) {
   EXPECT_TRUE(WaitUntilHealthy(25s));
 }
 
+TEST_F(PartialPartitionTest, StandbysThatDoNotReachTheLeaderNameANewPrimary) {
+  StartWithVolume(3, 3);
+  TestNode& primary = GetPrimary();
+  const std::string leader = GetLeader().machine->GetName();
+  Isolate(leader, /*from_controllers=*/true, /*from_nodes=*/false);
+  CutLink(leader, "client");
+  primary.machine->LosePower();
+  EXPECT_LT(MeasureWrite(), 5s);
+}
+
+TEST_F(PartialPartitionTest, WriterUsesRelaysWhileHandoversAreQueued) {
+  StartWithVolume(3, 3, 600);
+  etcds_.back().GetOptions().latency.usual = {200ms, 200ms};
+  CutLink("node0", "client");
+  EXPECT_LT(MeasureWrite(), 6s);
+}
+
 }  // namespace
 }  // namespace cleat

@@ -119,5 +119,47 @@ TEST_F(RestoreTest, NewNodeDoesNotDelayTheChunksOfARemovedOne) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+TEST_F(RestoreTest, CopiedDirectoryThatHasCaughtUpStillVotes) {
+  StartWithVolume(3, 3);
+  nodes_[0].machine->LosePower();
+  SimulatedDrive& drive = nodes_[0].machine->GetDrive();
+  drive.RestoreCopy(drive.TakeSnapshot());
+  StartNode(nodes_[0]);
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(10s);
+  ASSERT_TRUE(WaitUntilHealthy());
+  const proto::RestoreRequest backup = BackUp();
+  nodes_[2].machine->LosePower();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  RemoveNode("node2");
+  simulation_.RunFor(20s);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+// After the first restore, a new disk gets the boot count that the later backup has for another.
+TEST_F(RestoreTest, ProcessIsNotTakenForAnotherWithItsBootCount) {
+  StartWithVolume(3, 3);
+  std::array<proto::RestoreRequest, 2> backups = {BackUp()};
+  nodes_[0].machine->LosePower();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(5s);
+  backups[1] = BackUp();
+  nodes_[0].machine->LosePower();
+  nodes_[0].machine->GetDrive().Wipe();
+  for (proto::RestoreRequest& backup : backups) backup.set_overwrite(true);
+  ASSERT_TRUE(Restore(backups[0]).ok());
+  StartNode(nodes_[0]);
+  simulation_.RunFor(5s);
+  ASSERT_EQ(DescribeNode("node0").boot_count(), 2);
+  ASSERT_TRUE(Restore(backups[1]).ok());
+  simulation_.RunFor(5s);
+  EXPECT_EQ(nodes_[0].fatal_error.code(), StatusCode::kFenced);
+  nodes_[0].machine->LosePower();
+  StartNode(nodes_[0]);
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
 }  // namespace
 }  // namespace cleat

@@ -113,5 +113,25 @@ TEST_F(ObsoleteReplicaRestoreTest, MemberThatWasReplacedBetweenTwoRestoresIsNotR
   ExpectNothingRetained();
 }
 
+TEST_F(ObsoleteReplicaRestoreTest, LearnerThatHasNotSavedItsRecordIsNotRetained) {
+  TestNode& learner = GetNode("spare");
+  learner.machine->GetDrive().SetFilter([](const DiskOperation& operation) {
+    return operation.file_name.starts_with("chunk-records");
+  });
+  proto::DrainNodeRequest drain;
+  drain.set_name(GetNewestMember().name);
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  ASSERT_TRUE(Call(kDrainNode, drain).ok());
+  simulation_.RunFor(2s);
+  learner.machine->LosePower();
+  learner.machine->GetDrive().SetFilter(nullptr);
+  for (const char* suffix : {"chunk-records", "chunk-records.copy"})
+    learner.machine->GetDrive().DeleteFiles(suffix);
+  ASSERT_TRUE(Restore(backup).ok());
+  StartNode(learner);
+  ExpectNothingRetained();
+}
+
 }  // namespace
 }  // namespace cleat

@@ -407,5 +407,17 @@ TEST_F(WitnessedForkRestoreTest, RestartedStandbyRevealsIt) {
   ExpectChunkToWaitForTheNewMembers();
 }
 
+TEST_F(WitnessedForkRestoreTest, StandbyRevealsItToALeaderOnANewMachine) {
+  has_controller_disks_ = true;
+  StartWithVolume(3, 3);
+  ForkAndRollBack();
+  controllers_[0].machine->LosePower();
+  controllers_[0].machine->GetDrive().Wipe();
+  RestartOnlyController(0);
+  StartController(1);
+  ExpectChunkToWaitForTheNewMembers();
+  EXPECT_EQ(&GetLeader(), controllers_.data());
+}
+
 }  // namespace
 }  // namespace cleat

@@ -1,0 +1,136 @@
+#include "cli/inspect/salvage.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <limits>
+
+#include "io/unique_fd.h"
+#include "store/block_table.h"
+#include "store/block_transfer.h"
+
+namespace cleat {
+namespace {
+
+constexpr uint64_t kSalvageStepBytes = 8 * kMiB;
+
+class SalvageFile {
+ public:
+  SalvageFile(std::filesystem::path path, std::vector<ByteRange> ranges, RangeSet& damage)
+      : path_(std::move(path)), ranges_(std::move(ranges)), damage_(damage) {}
+
+  Status CreateFile() {
+    descriptor_ = UniqueFd(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    return CheckResult(descriptor_.get() >= 0 && ftruncate(descriptor_.get(), kChunkBytes) == 0);
+  }
+
+  // Empty `data` stands for zeros.
+  Status WriteRange(ByteRange range, std::string_view data) const {
+    for (const ByteRange selected : ranges_) {
+      if (!selected.Overlaps(range)) continue;
+      const ByteRange part = selected.Intersect(range);
+      const auto offset = static_cast<off_t>(part.offset);
+      const auto length = static_cast<off_t>(part.length);
+      constexpr int kPunchHole = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+      CLEAT_RETURN_IF_ERROR(
+          CheckResult(data.empty() ? fallocate(descriptor_.get(), kPunchHole, offset, length) == 0
+                                   : pwrite(descriptor_.get(), &data[part.offset - range.offset],
+                                            part.length, offset) == length));
+    }
+    return {};
+  }
+
+  Status WriteDamage(ByteRange range) const {
+    for (const ByteRange selected : ranges_) {
+      if (selected.Overlaps(range)) damage_.Insert(selected.Intersect(range));
+    }
+    return WriteRange(range, {});
+  }
+
+ private:
+  Status CheckResult(bool has_succeeded) const {
+    if (has_succeeded) return {};
+    return Status::FromErrno(errno, fmt::format("cannot write {}", path_.string()));
+  }
+
+  std::filesystem::path path_;
+  std::vector<ByteRange> ranges_;
+  RangeSet& damage_;
+  UniqueFd descriptor_;
+};
+
+bool ReadImageBlock(const UniqueFd& image, uint64_t offset, std::string& block) {
+  block.resize(kBlockBytes);
+  return std::cmp_equal(pread(image.get(), block.data(), kBlockBytes, static_cast<off_t>(offset)),
+                        kBlockBytes);
+}
+
+}  // namespace
+
+Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
+                    const std::vector<ByteRange>& ranges, const std::filesystem::path& path,
+                    RangeSet& damage) {
+  const UniqueFd image(open(image_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (image.get() < 0) return Status::FromErrno(errno, image_path.string());
+  SalvageFile file(path, ranges, damage);
+  CLEAT_RETURN_IF_ERROR(file.CreateFile());
+  constexpr GenerationRange kAnyGeneration{0, std::numeric_limits<PageGeneration>::max()};
+  std::string block;
+  for (uint64_t page_index = 0; page_index < kTablePageCount; ++page_index) {
+    const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
+    const bool is_read = ReadImageBlock(image, page_index * kBlockBytes, block);
+    if (is_read && block.find_first_not_of('\0') == std::string::npos) continue;
+    TablePage table;
+    if (!is_read || !table.Decode(block, image_id, page_index, kAnyGeneration).ok()) {
+      CLEAT_RETURN_IF_ERROR(file.WriteDamage(span));
+      continue;
+    }
+    for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
+      const BlockState state = table.GetState(offset);
+      if (state == BlockState::kHole) continue;
+      const bool is_intact = state != BlockState::kDamaged &&
+                             ReadImageBlock(image, GetFileOffset(offset, state), block) &&
+                             table.GetChecksum(offset).Matches(block, offset);
+      CLEAT_RETURN_IF_ERROR(is_intact ? file.WriteRange({offset, kBlockBytes}, block)
+                                      : file.WriteDamage({offset, kBlockBytes}));
+    }
+  }
+  return {};
+}
+
+Task<Status> SalvageReplica(Runtime& runtime, StoredReplica& replica, std::vector<ByteRange> ranges,
+                            std::filesystem::path path, RangeSet& damage) {
+  SalvageFile file(std::move(path), std::move(ranges), damage);
+  CLEAT_CO_RETURN_IF_ERROR(file.CreateFile());
+  DiskScheduler scheduler(runtime);
+  // After a failed step, it reads single blocks until it has passed the damaged one.
+  for (uint64_t offset = 0, max_length = kChunkBytes; offset < kChunkBytes;) {
+    const ByteRange range{offset, std::min(max_length, kChunkBytes - offset)};
+    const Result<ImageBlocks> blocks =
+        co_await replica.ReadImage(range, std::nullopt, kSalvageStepBytes);
+    if (blocks.status().code() == StatusCode::kCorruptData) {
+      max_length = range.length > kBlockBytes ? kBlockBytes : kChunkBytes;
+      if (range.length > kBlockBytes) continue;
+      CLEAT_CO_RETURN_IF_ERROR(file.WriteDamage(range));
+      offset = range.end();
+      continue;
+    }
+    CLEAT_CO_RETURN_IF_ERROR(blocks);
+    CLEAT_CO_ASSIGN_OR_RETURN(const auto runs, co_await DecodeBlocks(scheduler, *blocks));
+    for (const ImportedRun& run : runs)
+      CLEAT_CO_RETURN_IF_ERROR(file.WriteRange(run.range, run.data.view()));
+    offset = blocks->range.end();
+  }
+  for (const LogRun& run : replica.ListRecords()) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      const ByteRange range = replica.FindHeader(run.epoch, seq).value_or(RecordHeader()).range;
+      if (range.empty()) continue;
+      const Result<Record> record = co_await replica.ReadRecord(run.epoch, seq);
+      CLEAT_CO_RETURN_IF_ERROR(record.ok() ? file.WriteRange(range, record->payload.view())
+                                           : file.WriteDamage(range));
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace cleat

@@ -1,0 +1,25 @@
+#pragma once
+
+// Exports of data that is no consistent state of a chunk, but may be the last copy of some writes.
+// Each writes a new sparse file that has the bytes of `ranges` at their offsets in the chunk, other
+// than those that it adds to `damage`.
+
+#include <filesystem>
+#include <vector>
+
+#include "io/runtime.h"
+#include "store/range_set.h"
+#include "store/stored_replica.h"
+
+namespace cleat {
+
+// Writes the blocks of an image file, without the store's log. Blocks meanwhile.
+Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
+                    const std::vector<ByteRange>& ranges, const std::filesystem::path& path,
+                    RangeSet& damage);
+
+// Writes the image of a replica whose block copy is unfinished, and then its logged records.
+Task<Status> SalvageReplica(Runtime& runtime, StoredReplica& replica, std::vector<ByteRange> ranges,
+                            std::filesystem::path path, RangeSet& damage);
+
+}  // namespace cleat
