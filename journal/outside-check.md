@@ -144,7 +144,7 @@ the two had taken a floor a second earlier, and was acknowledging writes.
 | --- | --- |
 | Count a replica that cannot be exported as a copy | Accepts a partial replica that acknowledges without logging |
 | Skip the chunk in that snapshot | The same |
-| **Export its image blocks and logged records with a test program, and compare every byte** | Chosen (`export_incomplete/`) |
+| **Export its image blocks and logged records with a test program, and compare every byte** | Chosen; [now part of](k216-export-before-forced-recovery.md) `cleat inspect` |
 
 The disks of that run were gone, so its snapshot could not be checked again. `cut_power_beside_partial_replica` provokes a partial
 replica instead: five faults gave 12 incomplete replicas, 8 of them with a floor. The history passes with their bytes, and has 2,627 such

@@ -16,7 +16,3 @@ add_executable(cleat_volatile_disk volatile_disk/volatile_disk.cc)
 target_link_libraries(cleat_volatile_disk PRIVATE PkgConfig::fuse3)
 target_compile_definitions(cleat_volatile_disk PRIVATE FUSE_USE_VERSION=35)
 add_dependencies(cleat_history cleat_volatile_disk)
-
-add_executable(cleat_export_incomplete export_incomplete/export_incomplete.cc)
-target_link_libraries(cleat_export_incomplete PRIVATE cleat_cli)
-add_dependencies(cleat_history cleat_export_incomplete)

@@ -4,10 +4,8 @@ import json
 import tempfile
 from pathlib import Path
 
-from harness.command import BUILD_DIRECTORY, run_cleat, run_program
+from harness.command import run_cleat, run_program
 from outside.load import CHUNK_BYTES, CLEAT_HISTORY, LoadOptions
-
-CLEAT_EXPORT_INCOMPLETE = BUILD_DIRECTORY / "bin" / "cleat_export_incomplete"
 
 
 def is_incomplete(replica: dict[str, int]) -> bool:
@@ -35,9 +33,7 @@ def record_copies(data_directory: Path, history_directories: dict[int, Path], op
                 continue
             if is_incomplete(replica):
                 print(f"{time_us} {data_directory.name} has an incomplete replica: {replica}")
-                replica["export_file"] = Path(export_directory) / f"incomplete-{volume_id}-{index}"
-                run_program(CLEAT_EXPORT_INCOMPLETE, data_directory, volume_id, index,
-                            replica["export_file"])
+                assert "export_file" in replica and not replica["missing_ranges"], result.stderr
             if "export_file" not in replica:
                 continue
             history = (history_directories[volume_id] /

@@ -103,6 +103,8 @@ Node& DrawDamageTarget(FaultContext& context) {
 
 bool ClaimDamage(FaultContext& context, Node& node) {
   if (context.may_lack_copy || context.damage_limit == DamageLimit::kNoNode) return false;
+  // An unknown node refuses a damaged directory, which may be another cluster's.
+  if (!node.has_registered) return false;
   const bool is_second_node = context.damaged_node != nullptr && context.damaged_node != &node;
   if (is_second_node && context.damage_limit == DamageLimit::kOneNode) return false;
   context.damaged_node = &node;

@@ -182,7 +182,7 @@ void Cluster::StartChunkserver(Node& node) {
   SimulatedProcess& process = node.machine.StartProcess(
       {.address = MakeAddress(node), .thread_count = 2, .identity = identity});
   node.process = &process;
-  ChunkserverEvents events = {.on_ready = [&node] { node.is_ready = true; },
+  ChunkserverEvents events = {.on_ready = [&node] { node.is_ready = node.has_registered = true; },
                               .on_fatal_error =
                                   [this, &node, &process](const Status& status) {
                                     spdlog::info("{} exits: {}", node.GetName(), status);

@@ -48,7 +48,8 @@ struct Node {
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.
   bool is_ready = false;
-  bool is_outdated = false;  // It acts as the release before floors.
+  bool has_registered = false;  // In any of its processes.
+  bool is_outdated = false;     // It acts as the release before floors.
   uint64_t exit_token = 0;
   Status fatal_error;
   Chunkserver* chunkserver = nullptr;
