@@ -196,6 +196,7 @@ inline constexpr Method<ReplicaAddress, SealResponse> kSeal{30, kChunkservers};
 // The request's payload is as in rpc/disk_latency.h: a slower disk gets more records at once.
 inline constexpr Method<ReplicaAddress, Empty> kFetch{31, kChunkservers};
 inline constexpr Method<BeginCopyRequest, BeginCopyResponse> kBeginCopy{32, kChunkservers};
+// The response's trailer may have a DamageScope, and then the source's `allocated_bytes`.
 inline constexpr Method<ReadImageRequest, ImageHeader> kReadImage{33, kChunkservers};
 inline constexpr Method<RepairRequest, Empty> kRepair{34, kChunkservers};
 inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers};

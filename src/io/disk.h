@@ -18,6 +18,9 @@ inline constexpr size_t kSectorBytes = 512;
 enum class Durability : uint8_t {
   kUnsynced,           // Durable only after a later Sync.
   kUnsyncedOverwrite,  // The same, with a hint that the range is no hole.
+  // The same, for a write that freeing space depends on. Like kDurable, it has priority when a
+  // copy-on-write file system is full.
+  kUnsyncedMetadata,
   // Durable on completion (RWF_DSYNC), but only over blocks that were written and synced before.
   // ext4 before Linux 6.1.64 does not sync the new size of a file that such a write extends.
   kDurable,

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <vector>
 
@@ -13,21 +12,24 @@ namespace cleat {
 // after a reflinked copy. No call waits for the disk. Loop thread only.
 class SpaceReserve {
  public:
-  // `log_fd` is a file in `directory`, and outlives the reserve. That stays empty on a file system
-  // which always overwrites in place.
-  SpaceReserve(EventLoop& loop, int log_fd, std::filesystem::path directory);
+  // It stays empty on a file system that always overwrites in place.
+  SpaceReserve(EventLoop& loop, std::shared_ptr<UniqueFd> directory);
 
   // Starts to take what the reserve lacks, if the disk has that much to spare.
   void Refill();
-  // Starts to free a part. Returns false if the reserve is empty.
-  bool ReleasePart();
+  // Starts to free a part for a write that lacks space. Returns false if it has none for that
+  // write.
+  bool ReleasePart(Durability durability);
+  // Whether a write must leave the disk's remaining space to those that may use the reserve.
+  bool RefusesWrite(Durability durability) const;
 
  private:
   Task<> AddParts();
 
   EventLoop& loop_;
-  const int log_fd_;
-  const std::filesystem::path directory_;
+  const std::shared_ptr<UniqueFd> directory_;
+  bool is_btrfs_ = false;
+  bool is_in_use_ = false;  // Overwrites need space, and the reserve could not be completed since.
   // A part is a whole file, because io_uring cannot truncate before Linux 6.9.
   std::vector<std::shared_ptr<File>> parts_;
   Instant next_refill_time_ = Instant::max();

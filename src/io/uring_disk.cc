@@ -93,8 +93,13 @@ class UringDisk final : public Disk {
         [flags](io_uring_sqe* entry, int fd, const std::string& name) {
           io_uring_prep_openat(entry, fd, name.c_str(), flags, 0600);
         },
-        [promise, &loop = loop_, make_file = make_file_, path = GetPath(name)](int32_t result) {
-          if (result >= 0) return promise.Set(make_file(loop, UniqueFd(result), path));
+        [promise, &loop = loop_, make_file = make_file_, reserve = reserve_,
+         path = GetPath(name)](int32_t result) {
+          if (result >= 0) {
+            const std::shared_ptr<UringFile> file = make_file(loop, UniqueFd(result), path);
+            file->SetReserve(reserve);
+            return promise.Set(std::shared_ptr<File>(file));
+          }
           const Status error = Status::FromErrno(
               -result, "open " + path + (result == -EINVAL ? " with O_DIRECT" : ""));
           const bool lacks_resources = result == -EMFILE || result == -ENFILE || result == -ENOMEM;
@@ -214,6 +219,8 @@ class UringDisk final : public Disk {
   const fs::path path_;
   const std::shared_ptr<UniqueFd> fd_;
   const FileFactory make_file_;
+  // The first durable write fills it.
+  const std::shared_ptr<SpaceReserve> reserve_ = std::make_shared<SpaceReserve>(loop_, fd_);
 };
 
 }  // namespace
@@ -228,7 +235,7 @@ Result<std::unique_ptr<Disk>> OpenUringDisk(EventLoop& loop, const fs::path& dir
   return std::make_unique<UringDisk>(loop, std::move(path), std::move(fd), std::move(make_file));
 }
 
-std::shared_ptr<File> MakeUringFile(EventLoop& loop, UniqueFd fd, std::string path) {
+std::shared_ptr<UringFile> MakeUringFile(EventLoop& loop, UniqueFd fd, std::string path) {
   return std::make_shared<UringFile>(loop, std::move(fd), std::move(path));
 }
 

@@ -8,9 +8,10 @@
 
 namespace cleat {
 
-using FileFactory = std::function<std::shared_ptr<File>(EventLoop&, UniqueFd, std::string path)>;
+using FileFactory =
+    std::function<std::shared_ptr<UringFile>(EventLoop&, UniqueFd, std::string path)>;
 
-std::shared_ptr<File> MakeUringFile(EventLoop& loop, UniqueFd fd, std::string path);
+std::shared_ptr<UringFile> MakeUringFile(EventLoop& loop, UniqueFd fd, std::string path);
 
 // Creates `directory` durably, private to its owner, if it is absent. Blocks meanwhile. Loop thread
 // only.

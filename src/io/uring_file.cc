@@ -63,9 +63,10 @@ Task<Result<Buffer>> UringFile::Read(ByteRange range) {
 }
 
 Task<Status> UringFile::Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) {
-  if (durability == Durability::kDurable) {
-    if (!reserve_) reserve_.emplace(loop_, fd_.get(), std::filesystem::path(path_).parent_path());
+  if (reserve_ && durability == Durability::kDurable) reserve_->Refill();
+  if (reserve_ && reserve_->RefusesWrite(durability)) {
     reserve_->Refill();
+    return MakeCompletedTask(Status::FromErrno(ENOSPC, "write " + path_));
   }
   const Promise<Status> promise;
   RunTransfer(durability, offset, std::move(buffers),
@@ -162,7 +163,8 @@ void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
 void UringFile::HandleTransferResult(std::unique_ptr<Transfer> transfer, int64_t result) {
   const bool is_read = transfer->IsRead();
   if (result == -EINTR || result == -EAGAIN) return ContinueTransfer(std::move(transfer));
-  if (result == -ECANCELED || (result == -ENOSPC && reserve_ && reserve_->ReleasePart())) {
+  if (result == -ECANCELED ||
+      (result == -ENOSPC && reserve_ && !is_read && reserve_->ReleasePart(*transfer->durability))) {
     loop_.Schedule(kSharedRetryDelay,
                    [self = shared_from_this(), transfer = std::move(transfer)]() mutable {
                      self->ContinueTransfer(std::move(transfer));

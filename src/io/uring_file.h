@@ -24,6 +24,9 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
       : loop_(loop), fd_(std::move(fd)), path_(std::move(path)) {}
   ~UringFile() override;
 
+  // `reserve` is shared by the files of a disk.
+  void SetReserve(std::shared_ptr<SpaceReserve> reserve) { reserve_ = std::move(reserve); }
+
   Task<Result<Buffer>> Read(ByteRange range) override;
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override;
   Task<Status> Sync() override;
@@ -80,7 +83,7 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
   UniqueFd fd_;
   const std::string path_;
   size_t ring_operation_count_ = 0;
-  std::optional<SpaceReserve> reserve_;  // From the first durable write on.
+  std::shared_ptr<SpaceReserve> reserve_;  // May be null.
 };
 
 }  // namespace cleat

@@ -61,6 +61,14 @@ void ImageSummary::RecordPageWrite(uint64_t page_index) {
   *generation = update_count;
 }
 
+size_t ImageSummary::CountGenerationChanges() const {
+  size_t change_count = 0;
+  for (size_t index = 1; index < page_generations.size(); ++index) {
+    if (page_generations[index] != page_generations[index - 1]) ++change_count;
+  }
+  return change_count;
+}
+
 size_t ImageSummary::CountMappedPages(uint64_t end_index) const {
   size_t page_count = 0;
   for (size_t index = 0; index < mapped_pages.size() && index * 64 < end_index; ++index) {

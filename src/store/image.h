@@ -33,6 +33,8 @@ struct ImageSummary {
   }
   // Maps the page, with the generation of the current update.
   void RecordPageWrite(uint64_t page_index);
+  // Counts the mapped pages whose generation differs from that of the previous one.
+  size_t CountGenerationChanges() const;
   // Counts those below `end_index`.
   size_t CountMappedPages(uint64_t end_index) const;
 

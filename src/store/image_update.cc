@@ -66,6 +66,11 @@ void ImageUpdate::MarkDiscarded(ByteRange range) {
   }
 }
 
+void ImageUpdate::MarkTableRewritten() {
+  MarkDiscarded({0, kChunkBytes});  // So that Begin loads the pages.
+  rewrites_table_ = true;
+}
+
 void ImageUpdate::MarkReplaced(ByteRange range) {
   for (uint64_t index = AlignUp(range.offset, kTablePageSpanBytes) / kTablePageSpanBytes;
        index < range.end() / kTablePageSpanBytes; ++index) {
@@ -200,7 +205,8 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
       CLEAT_COVER("store_kept_block_marked_damaged");
     } else {
       const Buffer run = blocks.bytes.Slice(offset - range.offset, end - offset);
-      CLEAT_CO_RETURN_IF_ERROR(co_await WriteFile(GetFileOffset(offset, state), run));
+      CLEAT_CO_RETURN_IF_ERROR(
+          co_await WriteFile(GetFileOffset(offset, state), run, Durability::kUnsynced));
     }
     // Readers follow the cached table, so it changes only after the data is in the file.
     for (; offset < end; offset += kBlockBytes) {
@@ -300,9 +306,9 @@ Task<> ImageUpdate::PunchSlots(ByteRange range, TaskWindow& punches) {
   }
 }
 
-Task<Status> ImageUpdate::WriteFile(uint64_t file_offset, Buffer bytes) {
+Task<Status> ImageUpdate::WriteFile(uint64_t file_offset, Buffer bytes, Durability durability) {
   image_.context_.written_bytes += bytes.size();
-  return file_->Write(file_offset, {std::move(bytes)}, Durability::kUnsynced);
+  return file_->Write(file_offset, {std::move(bytes)}, durability);
 }
 
 ImageUpdate::Pages ImageUpdate::SelectPagesForWrite(uint64_t first_index) {
@@ -333,7 +339,7 @@ Task<Status> ImageUpdate::WritePages(uint64_t first_index, const Pages& pages) {
     pages[index]->table.Encode(image_.id_, page_index, image_.summary_.update_count,
                                bytes.data() + index * kBlockBytes);
   }
-  return WriteFile(first_index * kBlockBytes, std::move(bytes));
+  return WriteFile(first_index * kBlockBytes, std::move(bytes), Durability::kUnsyncedMetadata);
 }
 
 Task<Status> ImageUpdate::WriteTable() {
@@ -353,6 +359,9 @@ Task<Status> ImageUpdate::Commit() {
   if (const uint64_t witness = image_.summary_.witness_page_index; image_.IsMapped(witness)) {
     const auto [first, last] = image_.summary_.GetGenerations(witness);
     if (last - first >= kWitnessInterval) CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(witness));
+  }
+  for (uint64_t index = 0; rewrites_table_ && index < kTablePageCount; ++index) {
+    if (image_.IsMapped(index)) CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(index));
   }
   if (needs_data_before_table_) CLEAT_CO_RETURN_IF_ERROR(co_await Sync());
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteTable());

@@ -47,6 +47,8 @@ class ImageUpdate {
   void MarkWritten(ByteRange range);
   // Declares that `range` will be discarded.
   void MarkDiscarded(ByteRange range);
+  // Declares that Commit writes every mapped table page, so that they all have one generation.
+  void MarkTableRewritten();
   // Declares that every block of `range` will get known contents. A table page that lies within it
   // is replaced if it is unreadable. Any other unreadable one fails the update.
   void MarkReplaced(ByteRange range);
@@ -107,7 +109,7 @@ class ImageUpdate {
   Task<Status> WritePages(uint64_t first_index, const Pages& pages);
   Task<> PunchSlots(ByteRange range, TaskWindow& punches);
   Task<Status> WriteTable();
-  Task<Status> WriteFile(uint64_t file_offset, Buffer bytes);
+  Task<Status> WriteFile(uint64_t file_offset, Buffer bytes, Durability durability);
   void InstallPages();
   void CollectDamage(uint64_t page_index, const TablePage& table);
   Task<Status> RecountBlocks();
@@ -131,6 +133,7 @@ class ImageUpdate {
   Callback<bool()> should_defer_;
   ByteRange deferred_range_;
   bool is_deferring_ = false;
+  bool rewrites_table_ = false;
   bool has_read_error_ = false;
   bool needs_data_before_table_ = false;
   bool needs_recount_ = false;

@@ -105,8 +105,18 @@ void LocalReplica::RefreshState() {
             .damage_discovery_count = state_.damage_discovery_count};
   if (durable_.copy_target) state_.copy = {durable_.copy_target->seq, durable_.copy_offset};
   context_.scheduler.Update(shared_from_this());
+  UpdateContextTotals();
   ScheduleSpill();
   ScheduleFreeing();
+}
+
+void LocalReplica::UpdateContextTotals() {
+  const uint64_t charge = snapshot_entry_ ? context_.log.GetCharge(*snapshot_entry_) : 0;
+  context_.snapshot_charge += charge - std::exchange(snapshot_charge_, charge);
+  if (is_deleted_ || (!next_.copy_target && next_.floor.seq == 0)) copy_source_bytes_ = 0;
+  const uint64_t growth_bytes =
+      copy_source_bytes_ - std::min(copy_source_bytes_, durable_.image.allocated_bytes);
+  context_.copy_growth_bytes += growth_bytes - std::exchange(copy_growth_bytes_, growth_bytes);
 }
 
 Task<Status> LocalReplica::SaveSnapshot(bool is_requested) {
@@ -172,6 +182,7 @@ Task<Status> LocalReplica::LogDeletion() {
       {.entry = entry,
        .predecessor = std::move(snapshot_entry_),
        .on_completion = [logged](const Status& status) { logged.Set(status); }});
+  UpdateContextTotals();
   CLEAT_CO_RETURN_IF_ERROR(co_await logged.GetTask());
   // Every snapshot is before it, so the tail cannot pass it and leave one behind.
   context_.log.Release(*entry);

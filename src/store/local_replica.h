@@ -25,6 +25,8 @@ struct ReplicaContext {
   std::string file_prefix;
   RecordTotals totals;
   uint64_t overflow_file_count = 0;  // Created by this process.
+  uint64_t snapshot_charge = 0;      // Of the last snapshot of each replica.
+  uint64_t copy_growth_bytes = 0;    // The disk space that the copies in progress still need.
   Semaphore spill_files{kMaxConcurrentSpillFiles};
 };
 
@@ -91,6 +93,7 @@ class LocalReplica final : public StoredReplica,
   Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
                                       uint64_t max_read_bytes, DamagePolicy policy) override;
   Task<Status> BeginCopy(Checkpoint target) override;
+  void SetCopySourceBytes(uint64_t allocated_bytes) override;
   Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) override;
   Task<Status> WriteIntactBlocks(std::vector<ImageBlocks> batch) override;
   Task<Status> WriteHoles(ImageBlocks blocks) override;
@@ -136,6 +139,8 @@ class LocalReplica final : public StoredReplica,
   Status CheckUsable() const;
   Status CheckRecoveredParts(bool has_image_file) const;
   void RefreshState();
+  // Updates its parts of the context's `snapshot_charge` and `copy_growth_bytes`.
+  void UpdateContextTotals();
   // Logs `next_`, which becomes `durable_` on completion.
   Task<Status> SaveSnapshot(bool is_requested);
   void InstallSnapshot(ReplicaSnapshot snapshot);
@@ -186,6 +191,7 @@ class LocalReplica final : public StoredReplica,
   // In local_replica_updates.cc: checkpoints and copies, which exclude each other.
   Task<ImageLock> LockImage();
   Seq GetCheckpointLimit() const;
+  bool ShouldMergeGenerations() const;
   Task<Result<Checkpoint>> WaitForCheckpoint(Seq last_seq);
   Task<Checkpoint> CollectRecords(uint64_t max_charge, Seq min_seq, CheckpointOverlay& overlay,
                                   ImageUpdate& update);
@@ -215,6 +221,9 @@ class LocalReplica final : public StoredReplica,
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
   Seq spilled_seq_ = 0;   // No record above the floor and through this seq takes log space.
   uint64_t bytes_since_snapshot_ = 0;  // Of appended payloads.
+  uint64_t snapshot_charge_ = 0;
+  uint64_t copy_source_bytes_ = 0;
+  uint64_t copy_growth_bytes_ = 0;
   uint64_t failed_checkpoint_count_ = 0;
   ReadErrorStreak update_errors_;
   ReadErrorStreak scan_errors_;  // Of digests and exports.

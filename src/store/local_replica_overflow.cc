@@ -142,8 +142,10 @@ Task<Status> LocalReplica::RunSpills() {
 Task<Status> LocalReplica::SpillOldestRecords() {
   const uint64_t capacity_bytes = context_.log.GetLimits().capacity_bytes;
   CLEAT_CO_ASSIGN_OR_RETURN(const DiskSpace space, context_.images.disk.GetSpace());
-  // The copy and the checkpoints need the rest.
-  if (space.available_bytes < 2 * capacity_bytes) co_return Status(StatusCode::kNoSpace);
+  // Only the end of the copy releases the files, so they must leave it and the checkpoints room.
+  if (space.available_bytes < 2 * capacity_bytes + context_.copy_growth_bytes) {
+    co_return Status(StatusCode::kNoSpace);
+  }
 
   const uint64_t file_charge = std::min(kUrgentBatchBytes, capacity_bytes / 16);
   std::vector<Task<Result<std::shared_ptr<OverflowFile>>>> writes;

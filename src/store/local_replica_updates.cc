@@ -98,6 +98,15 @@ Task<Result<Checkpoint>> LocalReplica::WaitForCheckpoint(Seq last_seq) {
   co_return durable_.checkpoint;
 }
 
+// Snapshots stay in the log, and must leave it room for the largest record.
+bool LocalReplica::ShouldMergeGenerations() const {
+  constexpr size_t kMaxGenerationChanges = 32;
+  const LogLimits& limits = context_.log.GetLimits();
+  return context_.snapshot_charge >
+             (limits.admission_limit_bytes - limits.GetCharge(limits.max_payload_bytes)) / 2 &&
+         image_.GetSummary().CountGenerationChanges() > kMaxGenerationChanges;
+}
+
 Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge, bool is_retry) {
   const ImageLock lock = co_await LockImage();
   if (!CheckUsable().ok() || GetCheckpointNeed() < Need::kEventual) co_return Status();
@@ -106,6 +115,7 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge, bool is_retry) {
   update.AllowDeferredPunches([&log = context_.log, is_retry] {
     return !is_retry && log.GetLiveBytes() > log.GetLimits().admission_limit_bytes / 4;
   });
+  if (!is_retry && ShouldMergeGenerations()) update.MarkTableRewritten();
   auto overlay = std::make_shared<CheckpointOverlay>();
   // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
   const Seq min_seq = std::max(next_.applying_seq, is_retry ? GetLastDiscardSeq() : 0);
@@ -259,6 +269,11 @@ Task<Status> LocalReplica::FreeNextBlocks() {
 
 Task<Status> LocalReplica::BeginCopy(Checkpoint target) {
   return Detach(SetCopyTarget(std::move(target)));
+}
+
+void LocalReplica::SetCopySourceBytes(uint64_t allocated_bytes) {
+  copy_source_bytes_ = std::min(allocated_bytes, kChunkBytes);
+  UpdateContextTotals();
 }
 
 Task<Status> LocalReplica::AbortCopy() { return Detach(SetCopyTarget(std::nullopt)); }

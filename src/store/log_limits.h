@@ -40,8 +40,8 @@ struct LogLimits {
     return 6 * max_batch_bytes + 8 * GetBatchBytes(group_commit_bytes + kMaxSmallPayloadBytes);
   }
 
-  // The replicas whose snapshots fit a quarter of the log. One takes about 200 bytes, and a byte
-  // for each table page, of which a disk holds far fewer than its log has bytes.
+  // The replicas whose snapshots fit a quarter of the log. One takes about 200 bytes, without
+  // its request table and generations: see LocalReplica::ShouldMergeGenerations.
   uint64_t GetMaxReplicaCount() const { return capacity_bytes / 4 / GetCharge(512); }
 
   Status CheckPayloadBytes(uint64_t payload_bytes) const {

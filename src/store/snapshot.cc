@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 #include <span>
 
 namespace cleat {
@@ -23,6 +24,10 @@ constexpr uint32_t kHasImageFields = 16;
 constexpr uint32_t kHasGenerationRuns = 32;      // Otherwise each generation has one byte.
 constexpr uint32_t kHasHints = 64;               // They precede the runs.
 constexpr uint32_t kHasUnfreedBlocks = 1 << 16;  // They follow the hints.
+constexpr uint32_t kHasCompactRequestTables = 1 << 17;
+
+// Far more than a primary admits.
+constexpr uint64_t kMaxRequestTableWords = 1 << 20;
 
 struct FloorFields {
   Floor floor;
@@ -129,30 +134,73 @@ std::optional<uint64_t> ConsumeVarint(std::string_view& bytes) {
   return std::nullopt;
 }
 
-// For each run of pages of one generation: twice its age in updates, plus one if its length
-// follows.
-void AppendGenerationRuns(const ImageSummary& image, std::string& bytes) {
-  const std::vector<PageGeneration>& generations = image.page_generations;
-  for (size_t index = 0, end_index = 0; index < generations.size(); index = end_index) {
-    while (end_index < generations.size() && generations[end_index] == generations[index]) {
-      ++end_index;
-    }
-    const uint64_t age = static_cast<PageGeneration>(image.update_count - generations[index]);
+// For each run of equal values: the value, and its length if that is not one. A varint has the
+// value's low 32 bits and two flags: whether the length follows, and whether the high bits do.
+void AppendRuns(std::span<const uint64_t> values, std::string& bytes) {
+  for (size_t index = 0, end_index = 0; index < values.size(); index = end_index) {
+    while (end_index < values.size() && values[end_index] == values[index]) ++end_index;
     const bool has_length = end_index - index > 1;
-    AppendVarint(2 * age + (has_length ? 1 : 0), bytes);
+    const bool has_high_bits = values[index] > UINT32_MAX;
+    AppendVarint(
+        uint64_t{has_high_bits} << 33 | (values[index] & UINT32_MAX) << 1 | uint64_t{has_length},
+        bytes);
     if (has_length) AppendVarint(end_index - index, bytes);
+    if (has_high_bits) AppendVarint(values[index] >> 32, bytes);
   }
 }
 
-bool ConsumeGenerationRuns(std::string_view& bytes, ImageSummary& image) {
-  for (std::span rest = image.page_generations; !rest.empty();) {
+bool ConsumeRuns(std::string_view& bytes, std::span<uint64_t> values) {
+  while (!values.empty()) {
     const std::optional<uint64_t> code = ConsumeVarint(bytes);
-    const uint64_t length = code && *code % 2 == 0 ? 1 : ConsumeVarint(bytes).value_or(0);
-    if (!code || length == 0 || length > rest.size()) return false;
-    std::ranges::fill(rest.first(length), image.update_count - *code / 2);
-    rest = rest.subspan(length);
+    if (!code) return false;
+    const uint64_t length = *code % 2 == 0 ? 1 : ConsumeVarint(bytes).value_or(0);
+    const std::optional<uint64_t> high_bits = *code >> 33 == 0 ? 0 : ConsumeVarint(bytes);
+    if (!high_bits || length == 0 || length > values.size()) return false;
+    std::ranges::fill(values.first(length), *high_bits << 32 | (*code >> 1 & UINT32_MAX));
+    values = values.subspan(length);
   }
   return true;
+}
+
+// The age of each generation, in updates.
+void AppendGenerationRuns(const ImageSummary& image, std::string& bytes) {
+  std::vector<uint64_t> ages(image.page_generations.size());
+  std::ranges::transform(image.page_generations, ages.begin(), [&](PageGeneration generation) {
+    return static_cast<PageGeneration>(image.update_count - generation);
+  });
+  AppendRuns(ages, bytes);
+}
+
+bool ConsumeGenerationRuns(std::string_view& bytes, ImageSummary& image) {
+  std::vector<uint64_t> ages(image.page_generations.size());
+  if (!ConsumeRuns(bytes, ages)) return false;
+  std::ranges::transform(ages, image.page_generations.begin(),
+                         [&](uint64_t age) { return image.update_count - age; });
+  return true;
+}
+
+// The number of words in RequestTable::Encode, and the difference of each to the previous one.
+std::string EncodeRequestTable(const RequestTable& table) {
+  const std::string words = table.Encode();
+  std::vector<uint64_t> differences;
+  uint64_t previous = 0;
+  for (std::string_view rest = words; const auto word = ConsumeStruct<uint64_t>(rest);) {
+    differences.push_back(*word - std::exchange(previous, *word));
+  }
+  std::string bytes;
+  AppendVarint(differences.size(), bytes);
+  AppendRuns(differences, bytes);
+  return bytes;
+}
+
+std::optional<RequestTable> DecodeRequestTable(std::string_view bytes, uint32_t flags) {
+  if ((flags & kHasCompactRequestTables) == 0) return RequestTable::Decode(bytes);
+  const std::optional<uint64_t> word_count = ConsumeVarint(bytes);
+  if (!word_count || *word_count > kMaxRequestTableWords) return std::nullopt;
+  std::vector<uint64_t> words(*word_count);
+  if (!ConsumeRuns(bytes, words) || !bytes.empty()) return std::nullopt;
+  std::partial_sum(words.begin(), words.end(), words.begin());
+  return RequestTable::Decode(ViewArrayBytes<uint64_t>(words));
 }
 
 bool ConsumeGenerations(std::string_view& bytes, uint32_t flags, ImageSummary& image) {
@@ -230,11 +278,11 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
   if ((header->flags & kHasImageFields) == 0 && !snapshot.image.mapped_pages.empty()) {
     snapshot.hints.scrub_time = 1;
   }
-  auto table = RequestTable::Decode(bytes.substr(0, header->request_table_bytes));
+  auto table = DecodeRequestTable(bytes.substr(0, header->request_table_bytes), header->flags);
   if (!table) return std::nullopt;
   snapshot.checkpoint.request_table = *std::move(table);
   if (header->copy_target_seq != 0) {
-    table = RequestTable::Decode(bytes.substr(header->request_table_bytes));
+    table = DecodeRequestTable(bytes.substr(header->request_table_bytes), header->flags);
     if (!table) return std::nullopt;
     snapshot.copy_target = {header->copy_target_seq, *std::move(table)};
   }
@@ -282,7 +330,7 @@ std::string EncodeDescriptor(const RecordDescriptor& record) {
 }
 
 std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
-  const std::string table = snapshot.checkpoint.request_table.Encode();
+  const std::string table = EncodeRequestTable(snapshot.checkpoint.request_table);
   const bool has_floor_fields = snapshot.floor.seq != 0 || snapshot.overflow_seq != 0;
   const bool has_damage_fields = !snapshot.damage.IsEmpty();
   const bool has_image_fields =
@@ -301,12 +349,12 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
       .allocated_bytes = snapshot.image.allocated_bytes,
       .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
       .copy_offset = snapshot.copy_offset,
-      .flags = kHasStableEpoch | kHasGenerationRuns | (has_hints ? kHasHints : 0) |
-               (snapshot.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
-               (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
-               (has_floor_fields ? kHasFloorFields : 0) |
-               (has_damage_fields ? kHasDamageFields : 0) |
-               (has_image_fields ? kHasImageFields : 0),
+      .flags =
+          kHasStableEpoch | kHasGenerationRuns | kHasCompactRequestTables |
+          (has_hints ? kHasHints : 0) | (snapshot.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
+          (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
+          (has_floor_fields ? kHasFloorFields : 0) | (has_damage_fields ? kHasDamageFields : 0) |
+          (has_image_fields ? kHasImageFields : 0),
       .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};
@@ -320,7 +368,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   AppendGenerationRuns(snapshot.image, bytes);
   if (has_damage_fields) AppendDamageFields(snapshot, bytes);
   bytes += table;
-  if (snapshot.copy_target) bytes += snapshot.copy_target->request_table.Encode();
+  if (snapshot.copy_target) bytes += EncodeRequestTable(snapshot.copy_target->request_table);
   return bytes;
 }
 

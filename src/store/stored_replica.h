@@ -219,6 +219,8 @@ class StoredReplica {
   // Durably begins a copy towards `target`, replacing any other. Own checkpoints are suspended
   // until it ends. Fails with kConflict if the checkpoint has reached `target.seq`.
   virtual Task<Status> BeginCopy(Checkpoint target) = 0;
+  // Until the copy ends, overflow files leave room for the image to grow to the size of its source.
+  virtual void SetCopySourceBytes(uint64_t allocated_bytes) = 0;
   // Durably raises `image_valid_at` to `blocks.valid_at`, and then overwrites the image.
   // During a copy, `blocks.checkpoint_seq` must be at least its target, and `next_offset` advances
   // over `blocks.range` if that reaches back to it. Otherwise this is a repair, and

@@ -164,6 +164,9 @@ Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
   std::string_view trailer = response->trailer.view();
   blocks.damage_scope =
       std::min(ConsumeStruct<DamageScope>(trailer).value_or(DamageScope()), DamageScope::kNone);
+  if (const auto source_bytes = ConsumeStruct<uint64_t>(trailer)) {
+    replica_.GetStored().SetCopySourceBytes(*source_bytes);
+  }
   co_return ImagePrefetcher::Step{std::move(blocks), std::move(permit)};
 }
 

@@ -149,8 +149,11 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
                                 std::min(request.max_read_bytes, kMaxTransferBytes), policy));
   CLEAT_CHECK(replica.GetSealedEpoch() == request.address.epoch);  // C3
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
+  std::string trailer(ViewBytes(DamageScope()));
+  trailer += ViewBytes(replica.GetState().allocated_bytes);
   co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
-                                std::move(blocks.encoded)};
+                                std::move(blocks.encoded),
+                                Buffer::CopyFrom(trailer)};
 }
 
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {

@@ -1,5 +1,6 @@
 // A store that lacks log space or disk space.
 
+#include "store/snapshot.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {
@@ -67,6 +68,42 @@ TEST_F(SpaceTest, RecordsOutsideLogSurviveRestartUntilStartVoidsThem) {
   Restart();
   EXPECT_FALSE(replica_->GetState().is_damaged);
   EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 2, 1}}));
+}
+
+TEST(SnapshotSizeTest, ScatteredWritesDoNotGrowSnapshotsThatAreShortOfSpace) {
+  constexpr uint64_t kPageCount = 1000;
+  Simulation simulation;
+  TestStore store(simulation, {.log_bytes = kMiB});
+  std::shared_ptr<StoredReplica> replica;
+  for (uint32_t index = 0; store->GetStats().log_used_bytes < kMiB / 8; ++index) {
+    replica = store.StartReplica({kChunk.volume, index});
+  }
+  const uint64_t used_bytes = store->GetStats().log_used_bytes;
+  const std::string block(kBlockBytes, '\0');
+  replica->SetStableSeq(kPageCount);
+  for (Seq seq = 1; seq <= kPageCount; ++seq) {
+    // Neighboring pages are in different checkpoints.
+    const uint64_t offset = seq * 101 % kPageCount * kTablePageSpanBytes;
+    EXPECT_OK(simulation.RunUntilDone(replica->Append(MakeWrite(seq, offset, block))));
+  }
+  simulation.RunFor(10s);
+  EXPECT_LT(store->GetStats().log_used_bytes, used_bytes + kPageCount / 2);
+}
+
+TEST(SnapshotSizeTest, RequestTableKeepsEveryId) {
+  ReplicaSnapshot snapshot;
+  for (const RequestId id :
+       std::vector<RequestId>{7, 8, 9, 10, 12, 14, 500, kTiB, 2 * kTiB, 3 * kTiB, UINT64_MAX}) {
+    RecordHeader header = MakeWrite(1, 0, "x").header;
+    header.writer_epoch = 9;
+    header.request_id = id;
+    header.completed_below = 5;
+    snapshot.checkpoint.request_table.Apply(header);
+  }
+  const Result<Descriptor> decoded = DecodeLogEntry(EncodeDescriptor(snapshot), 0);
+  ASSERT_TRUE(decoded.ok());
+  EXPECT_EQ(std::get<ReplicaSnapshot>(*decoded).checkpoint.request_table,
+            snapshot.checkpoint.request_table);
 }
 
 }  // namespace

@@ -1,0 +1,89 @@
+"""Overflow files that take the space which their replica's copy needs."""
+
+import os
+import time
+
+from testbed.client import Queue, Volume, fill_range
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.disks import list_free_mib, restart_on_disk
+from testbed.network import Network, remove_bandwidth_limits
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.timing import poll_until
+from testbed.units import BLOCK_SIZE, KIB, MIB
+
+
+def test_overflow_files_block_their_own_copy():
+    """K220: a backup that has missed 300 MiB takes a floor while the other restarts. During its
+    copy, the client overwrites 1 MiB 400 times. All disks have 600 MiB. Control: 40 overwrites."""
+    cluster = start_cluster("--controllers", "1", "--network-threads", "0", "--log-size", "32MiB",
+                            "--copy-rate", "8MiB")
+    disks = {name: restart_on_disk(cluster, name, 600) for name in CHUNKSERVERS}
+    network = Network(cluster)
+    cluster.create_volume()
+    volume = Volume(is_writer=True, timeout_s=30)
+    cluster.wait_until_healthy()
+    primary, (lagging, other) = cluster.get_primary(), cluster.get_backups()
+
+    def describe_space():
+        paths = cluster.get_data_directory(lagging).glob("*.overflow")
+        return (f"{sum(path.stat().st_size for path in paths) // MIB} MiB of overflow files, and"
+                f" {list_free_mib(disks.values())} MiB free")
+
+    cluster.kill_node(lagging)
+    fill_range(volume, 300 * MIB)
+    time.sleep(1)
+    # Only so that the urgent copy outlasts the restart of `other`.
+    network.limit_link_bandwidth(primary, lagging, 200)
+    cluster.start_child_node(lagging)
+    time.sleep(1.5)
+    cluster.kill_node(other)
+    volume.write_checked(0, bytes(BLOCK_SIZE))
+    assert "acknowledging writes above" in cluster.read_log(lagging)
+    cluster.start_child_node(other)
+    time.sleep(2)
+    remove_bandwidth_limits()
+    data = os.urandom(MIB)
+    for _ in range(40 if IS_CONTROL else 400):
+        volume.write_checked(0, data)
+        time.sleep(0.02)
+    log_step("the overwrites have ended")
+    is_healthy = poll_until(cluster.is_healthy, 120, 1)
+    outcome = f"{describe_space()}; status: {cluster.get_status_text()}"
+    if not is_healthy:
+        cluster.kill_nodes(CHUNKSERVERS)
+        for name in CHUNKSERVERS:
+            cluster.start_child_node(name)
+        outcome += (f"; 60 s after a restart of all: healthy={poll_until(cluster.is_healthy, 60, 1)},"
+                    f" {describe_space()}")
+    check_outcome(is_healthy, "expected three replicas in sync within 120 s on idle disks that the"
+                  f" data fills to 56%; got {outcome}")
+
+
+def test_overflow_files_stop_writes():
+    """K220: a backup that has missed 300 MiB returns as the other one dies. During its copy at
+    400 Mbit/s, the client overwrites existing data 40 times. Control: twice."""
+    cluster = start_cluster("--controllers", "1", "--network-threads", "0", "--log-size", "32MiB")
+    disks = [restart_on_disk(cluster, name, 440) for name in CHUNKSERVERS]
+    network = Network(cluster)
+    cluster.create_volume()
+    volume = Volume(is_writer=True, timeout_s=30)
+    cluster.wait_until_healthy()
+    primary, (lagging, other) = cluster.get_primary(), cluster.get_backups()
+    cluster.kill_node(lagging)
+    fill_range(volume, 300 * MIB)
+    network.limit_link_bandwidth(primary, lagging, 400)
+    cluster.kill_node(other)
+    cluster.start_child_node(lagging)
+    queue, payloads = Queue(), [os.urandom(MIB)] * 8 + [os.urandom(64 * KIB)] * 100
+    for _ in range(2 if IS_CONTROL else 40):
+        for index, payload in enumerate(payloads):
+            assert volume.submit_write(queue, index * MIB, payload) == "ok"
+        if set(queue.collect_completions(len(payloads), 40)) != {"ok"}:
+            break
+    remove_bandwidth_limits()
+    poll_until(lambda: volume.write_range(200 * MIB, bytes(BLOCK_SIZE)) == "ok", 60)
+    status = volume.write_range(200 * MIB, bytes(BLOCK_SIZE))
+    overflow_paths = cluster.get_data_directory(lagging).glob("*.overflow")
+    check_outcome(status == "ok",
+                  f"expected a write within 60 s of the load's end; got '{status[:8]}', with"
+                  f" {list_free_mib(disks)} MiB free and {len(list(overflow_paths))} overflow files")
