@@ -8,6 +8,9 @@
 
 **Fix.** While the reserve is in use, the disk refuses all writes but those of the log and of block tables. A discard needs the latter, so they may use half of the reserve.
 
-**Cost.** After a full btrfs, data is written again only once about 4 MiB are free beside a complete reserve.
+That was not enough for a disk that filled during the log's first lap: btrfs keeps a preallocated extent until all of it is replaced. So the data directory also gets `NOCOW`,
+which new files inherit. A log that was copied there or has a snapshot can still use up the reserve in its next lap.
+
+**Cost.** btrfs keeps no checksums of those files; the store has its own. After a full btrfs, data is written again only once about 4 MiB are free beside a complete reserve.
 
 **Tests.** `test_full_btrfs_backup_exhausts_its_reserve` and `test_full_btrfs_backup_blocks_failover`.

@@ -55,6 +55,8 @@ class LocalReplica final : public StoredReplica,
   Task<Status> Delete();
   // Sets ReplicaState::is_damaged if Image::CheckFile fails.
   Task<> CheckImageFile();
+  // Moves records that are not stable to overflow files, if none became stable since the last call.
+  void SpillIfStalled();
   void WakeWaiters() { changed_.NotifyAll(); }
 
   // ---- StoredReplica
@@ -174,7 +176,10 @@ class LocalReplica final : public StoredReplica,
   bool ShouldSpill() const;
   void ScheduleSpill();
   Task<Status> RunSpills();
-  Task<Status> SpillOldestRecords();
+  Task<Status> SpillUnstableRecords();
+  // Moves some of the gap-free records after `last_seq`, through `limit_seq` at most. Returns the
+  // seq that it has reached.
+  Task<Result<Seq>> SpillRecords(Seq last_seq, Seq limit_seq);
   Task<Result<std::shared_ptr<OverflowFile>>> CopyToOverflowFile(
       std::vector<RecordIndex::RecordPointer> logged_records);
 
@@ -220,7 +225,8 @@ class LocalReplica final : public StoredReplica,
   Seq retained_seq_ = UINT64_MAX;
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
   Seq spilled_seq_ = 0;   // No record above the floor and through this seq takes log space.
-  uint64_t bytes_since_snapshot_ = 0;  // Of appended payloads.
+  std::optional<Seq> polled_stable_seq_;  // At the last SpillIfStalled.
+  uint64_t bytes_since_snapshot_ = 0;     // Of appended payloads.
   uint64_t snapshot_charge_ = 0;
   uint64_t copy_source_bytes_ = 0;
   uint64_t copy_growth_bytes_ = 0;
@@ -229,7 +235,7 @@ class LocalReplica final : public StoredReplica,
   ReadErrorStreak scan_errors_;  // Of digests and exports.
   bool is_spilling_ = false;
   bool is_freeing_ = false;
-  bool has_extended_log_ = false;  // `overflow_seq` stems from AppendOutsideLog without a floor.
+  bool has_extended_log_ = false;  // `overflow_seq` was raised without a floor.
   bool is_saving_damage_ = false;
   bool is_retired_ = false;
   bool has_refused_damage_ = false;

@@ -1,5 +1,5 @@
-// Records outside the log: those that wait for a start (R3), those of a partial replica (P6), and
-// those that a small log has no room for (C7).
+// Records outside the log: those that wait for a start (R3), those of a partial replica (P6),
+// those that a small log has no room for (C7), and those of a chunk that commits nothing.
 
 #include <algorithm>
 #include <utility>
@@ -132,14 +132,45 @@ Task<Status> LocalReplica::RunSpills() {
   Clock& clock = context_.images.clock;
   co_await image_.GetScheduler().WaitForSlice(WorkClass::kCheckpoint);
   while (ShouldSpill()) {
-    if (!(co_await SpillOldestRecords()).ok()) co_await Sleep(clock, kDiskRetryDelay);
+    const Result<Seq> seq = co_await SpillRecords(std::max(spilled_seq_, next_.GetBaseSeq()),
+                                                  records_.GetStablePrefixSeq());
+    if (seq.ok()) {
+      spilled_seq_ = *seq;
+    } else {
+      co_await Sleep(clock, kDiskRetryDelay);
+    }
   }
   is_spilling_ = false;
   co_return Status();
 }
 
-// Only stable records move, so no start can void one that `overflow_seq` covers.
-Task<Status> LocalReplica::SpillOldestRecords() {
+void LocalReplica::SpillIfStalled() {
+  const Seq stable_seq = records_.GetStablePrefixSeq();
+  if (std::exchange(polled_stable_seq_, stable_seq) != stable_seq ||
+      stable_seq == records_.GetContiguousSeq() || is_retired_ ||
+      std::exchange(is_spilling_, true)) {
+    return;
+  }
+  std::ignore = Detach(SpillUnstableRecords());
+}
+
+Task<Status> LocalReplica::SpillUnstableRecords() {
+  const Seq stable_seq = records_.GetStablePrefixSeq();
+  for (Result<Seq> seq = stable_seq; seq.ok() && CheckUsable().ok() &&
+                                     records_.GetStablePrefixSeq() == stable_seq &&
+                                     context_.totals.overflow_charge < kMaxOverflowCharge;) {
+    const Seq last_seq = std::max(*seq, next_.GetBaseSeq());
+    if (last_seq >= records_.GetContiguousSeq()) break;
+    seq = co_await SpillRecords(last_seq, records_.GetContiguousSeq());
+  }
+  is_spilling_ = false;
+  ScheduleSpill();
+  co_return Status();
+}
+
+Task<Result<Seq>> LocalReplica::SpillRecords(Seq last_seq, Seq limit_seq) {
+  const bool is_stable = limit_seq <= records_.GetStablePrefixSeq();
+  const std::pair start(durable_.started_epoch, durable_.started_last_seq);
   const uint64_t capacity_bytes = context_.log.GetLimits().capacity_bytes;
   CLEAT_CO_ASSIGN_OR_RETURN(const DiskSpace space, context_.images.disk.GetSpace());
   // Only the end of the copy releases the files, so they must leave it and the checkpoints room.
@@ -149,8 +180,6 @@ Task<Status> LocalReplica::SpillOldestRecords() {
 
   const uint64_t file_charge = std::min(kUrgentBatchBytes, capacity_bytes / 16);
   std::vector<Task<Result<std::shared_ptr<OverflowFile>>>> writes;
-  Seq last_seq = std::max(spilled_seq_, next_.GetBaseSeq());
-  const Seq limit_seq = records_.GetStablePrefixSeq();
   while (writes.size() < kMaxConcurrentSpillFiles && last_seq < limit_seq) {
     std::vector<RecordIndex::RecordPointer> records;
     for (uint64_t charge = 0; charge < file_charge && last_seq < limit_seq;) {
@@ -162,6 +191,7 @@ Task<Status> LocalReplica::SpillOldestRecords() {
     }
     if (!records.empty()) writes.push_back(CopyToOverflowFile(std::move(records)));
   }
+  if (writes.empty() && !is_stable) co_return last_seq;
 
   Status status;
   std::vector<LoggedRecord> copies;
@@ -173,7 +203,13 @@ Task<Status> LocalReplica::SpillOldestRecords() {
       status = file.status();
     }
   }
+  // A start may have voided these records. One that follows the snapshot lowers `overflow_seq`.
+  if (!is_stable && start != std::pair(next_.started_epoch, next_.started_last_seq)) {
+    status = Status(StatusCode::kConflict, "an epoch started during the spill");
+  }
   if (status.ok() && !CLEAT_MUTATION("spill_without_snapshot")) {
+    if (!is_stable) CLEAT_COVER("store_spilled_unstable_records");
+    if (!is_stable && next_.overflow_seq == 0) has_extended_log_ = next_.floor.seq == 0;
     if (last_seq > next_.checkpoint.seq)
       next_.overflow_seq = std::max(next_.overflow_seq, last_seq);
     status = co_await SaveSnapshot(/*is_requested=*/false);
@@ -184,8 +220,7 @@ Task<Status> LocalReplica::SpillOldestRecords() {
   }
   CLEAT_CO_RETURN_IF_ERROR(status);
   CLEAT_COVER("store_spilled_records");
-  spilled_seq_ = last_seq;
-  co_return Status();
+  co_return last_seq;
 }
 
 Task<Result<std::shared_ptr<OverflowFile>>> LocalReplica::CopyToOverflowFile(

@@ -433,6 +433,10 @@ StoreStats LocalStore::GetStats() const {
 
 Task<Status> LocalStore::CheckFiles() {
   if (IsLowOnSpace() || scheduler_.LacksSpace()) scheduler_.FreeDiskSpace();
+  // A record that extends its prefix is admitted beyond this limit, and may then lose its quorum.
+  if (context_.totals.unstable_bytes > log_.GetLimits().gap_admission_limit_bytes) {
+    for (const auto& [chunk, replica] : replicas_) replica->SpillIfStalled();
+  }
   images_.files.ShrinkTo(options_.max_open_image_count);
   if (const Status status = co_await log_.CheckFileSize();
       status.code() == StatusCode::kCorruptData) {

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.command import run_program
 from testbed.client import Volume
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import list_free_mib, restart_on_disk
@@ -15,11 +16,24 @@ from testbed.units import CHUNK_SIZE, MIB
 SMALL_NODE = CHUNKSERVERS[2]
 
 
-def fill_small_disk():
-    cluster = start_cluster("--controllers", "1", "--network-threads", "0", "--log-size", "64MiB")
-    disk = restart_on_disk(cluster, SMALL_NODE, 320, "ext4" if IS_CONTROL else "btrfs")
+def fill_small_disk(is_first_lap=False, is_copied=False):
+    """With `is_first_lap`, the disk is full before its log has been overwritten once. Unless it
+    `is_copied`, that log is created on the disk."""
+    cluster = start_cluster("--controllers", "1", "--network-threads", "0",
+                            "--log-size", "256MiB" if is_first_lap else "64MiB")
+    disk = restart_on_disk(cluster, SMALL_NODE, 700 if is_first_lap else 320,
+                           "ext4" if IS_CONTROL else "btrfs")
+    if is_first_lap and not is_copied:
+        cluster.stop_node(SMALL_NODE)
+        for path in (disk / "data").iterdir():
+            path.unlink()
+        run_program("sync", "-f", disk)
+        cluster.start_node(SMALL_NODE)
+        cluster.wait_until_healthy()
     cluster.create_volume(size="40GiB")
     cluster.wait_until_healthy()
+    if is_first_lap:
+        run_program("fallocate", "-l", f"{list_free_mib([disk])[0] - 60}M", disk / "filler")
     volume, data = Volume(is_writer=True), os.urandom(MIB)
     for number in range(400):
         volume.write_checked(number % 4 * CHUNK_SIZE + number * MIB, data)
@@ -44,18 +58,13 @@ def test_full_btrfs_backup_exhausts_its_reserve(variant):
 
     was_freed = poll_until(is_freed, 45, 1)
     outcome = f"{list_free_mib([disk])} MiB free; status: {cluster.get_status_text()}"
-    if not was_freed:
-        cluster.kill_node(SMALL_NODE)
-        cluster.start_child_node(SMALL_NODE)
-        poll_until(is_freed, 30, 1)
-        outcome += (f"; 30 s after a restart, {list_free_mib([disk])} MiB free, and the log ends with"
-                    f" {cluster.get_log_tail(SMALL_NODE, 2)}")
     check_outcome(was_freed, f"expected free space within 45 s of the {variant}; got {outcome}")
 
 
-def test_full_btrfs_backup_blocks_failover():
+@pytest.mark.parametrize("variant", ["first-lap", "later-lap", "copied-log"])
+def test_full_btrfs_backup_blocks_failover(variant):
     """K221: the same disks and writes. The primary is then killed. Control: ext4."""
-    cluster, _, volume = fill_small_disk()
+    cluster, _, volume = fill_small_disk(variant != "later-lap", variant == "copied-log")
     chunk = next(chunk for chunk in cluster.list_chunks() if chunk["primary"] != SMALL_NODE)
     cluster.kill_node(chunk["primary"])
     status = volume.read_range(chunk["index"] * CHUNK_SIZE, MIB)[0]

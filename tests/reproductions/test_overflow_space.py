@@ -49,12 +49,6 @@ def test_overflow_files_block_their_own_copy():
     log_step("the overwrites have ended")
     is_healthy = poll_until(cluster.is_healthy, 120, 1)
     outcome = f"{describe_space()}; status: {cluster.get_status_text()}"
-    if not is_healthy:
-        cluster.kill_nodes(CHUNKSERVERS)
-        for name in CHUNKSERVERS:
-            cluster.start_child_node(name)
-        outcome += (f"; 60 s after a restart of all: healthy={poll_until(cluster.is_healthy, 60, 1)},"
-                    f" {describe_space()}")
     check_outcome(is_healthy, "expected three replicas in sync within 120 s on idle disks that the"
                   f" data fills to 56%; got {outcome}")
 
@@ -86,4 +80,4 @@ def test_overflow_files_stop_writes():
     overflow_paths = cluster.get_data_directory(lagging).glob("*.overflow")
     check_outcome(status == "ok",
                   f"expected a write within 60 s of the load's end; got '{status[:8]}', with"
-                  f" {list_free_mib(disks)} MiB free and {len(list(overflow_paths))} overflow files")
+                  f" {list_free_mib(disks)} MiB free and {len(list(overflow_paths))} files")

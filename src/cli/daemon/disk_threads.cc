@@ -1,6 +1,10 @@
 #include "cli/daemon/disk_threads.h"
 
+#include <fcntl.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -28,6 +32,21 @@ Status CheckPersistentStorage(const std::filesystem::path& directory) {
           directory.string(), file_system.f_type == TMPFS_MAGIC ? "tmpfs" : "ramfs"};
 }
 
+// btrfs frees an extent only once all of it has been replaced, so the first lap of a log could need
+// far more space than the SpaceReserve has. Files inherit the flag when they are created.
+void DisableCopyOnWrite(const std::filesystem::path& directory) {
+  const UniqueFd fd(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct statfs file_system = {};
+  int flags = 0;
+  if (!fd || fstatfs(fd.get(), &file_system) != 0 || file_system.f_type != BTRFS_SUPER_MAGIC ||
+      ioctl(fd.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_NOCOW_FL) != 0) {
+    return;
+  }
+  flags = (flags | FS_NOCOW_FL) & ~FS_COMPR_FL;
+  if (ioctl(fd.get(), FS_IOC_SETFLAGS, &flags) == 0) return;
+  spdlog::warn("{}", Status::FromErrno(errno, "disable copy-on-write in " + directory.string()));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<DiskThreads>> DiskThreads::Start(const ChunkserverConfig& config,
@@ -41,6 +60,7 @@ Result<std::unique_ptr<DiskThreads>> DiskThreads::Start(const ChunkserverConfig&
   if (!config.allow_volatile_storage) CLEAT_RETURN_IF_ERROR(CheckPersistentStorage(disk.directory));
   Result<UniqueFd> lock = LockFile(disk.directory / "lock", kDirectoryLockTimeout);
   CLEAT_RETURN_IF_ERROR(lock.status().WithContext("data_directory"));
+  DisableCopyOnWrite(disk.directory);
 
   auto result = std::make_unique<DiskThreads>();
   result->lock_ = *std::move(lock);

@@ -70,6 +70,31 @@ TEST_F(SpaceTest, RecordsOutsideLogSurviveRestartUntilStartVoidsThem) {
   EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 2, 1}}));
 }
 
+TEST(StalledReplicaTest, RecordsLeaveTheLogAndCanStillBeVoided) {
+  Simulation simulation;
+  TestStore store(simulation, {.log_bytes = kMiB});
+  std::shared_ptr<StoredReplica> replica = store.StartReplica(kChunk);
+  const std::string bytes = MakeBytes(1, 128 * kKiB);
+  for (Seq seq = 1; seq <= 3; ++seq) {
+    Record record = MakeWrite(seq, 0, bytes);
+    record.header.chunk = kChunk;
+    EXPECT_OK(simulation.RunUntilDone(replica->Append(record)));
+  }
+  ASSERT_FALSE(store->CheckCapacity(kMiB / 4, /*extends_prefix=*/true).ok());
+  for (int check_count = 0; check_count < 2; ++check_count) {
+    EXPECT_OK(simulation.RunUntilDone(store->CheckFiles()));
+    simulation.RunFor(1s);
+  }
+  EXPECT_OK(store->CheckCapacity(kMiB / 4, /*extends_prefix=*/true));
+  EXPECT_TRUE(simulation.RunUntilDone(replica->ReadRecord(1, 3))->payload.view() == bytes);
+  EXPECT_OK(simulation.RunUntilDone(replica->Seal(2)));
+  EXPECT_OK(simulation.RunUntilDone(replica->Start(2, {{1, 2, 1}}, 2)));
+  ASSERT_TRUE(store.Restart().ok());
+  replica = store->FindReplica(kChunk);
+  EXPECT_FALSE(replica->GetState().is_damaged);
+  EXPECT_EQ(replica->ListRecords(), (LogRuns{{1, 2, 1}}));
+}
+
 TEST(SnapshotSizeTest, ScatteredWritesDoNotGrowSnapshotsThatAreShortOfSpace) {
   constexpr uint64_t kPageCount = 1000;
   Simulation simulation;
