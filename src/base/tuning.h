@@ -60,6 +60,11 @@ inline constexpr Duration kStallTimeout = 1s;
 inline constexpr Duration kMaxFollowerLag = 1s;
 // A disk read that spans one whole period has stalled.
 inline constexpr Duration kReadStallPeriod = 2s;
+// A disk is slow if, for most of such a period, its oldest read has taken this long.
+inline constexpr Duration kSlowDiskLatency = 250ms;
+// A primary gives way if a record waits this long behind queues that send fewer bytes per second.
+inline constexpr Duration kSlowSendTimeout = 5s;
+inline constexpr uint64_t kMinPrimarySendRate = 4 * kMiB;
 // A primary serves for at least this long before it gives up because of a failed read.
 inline constexpr Duration kMinServingTime = 500ms;
 // A server is given up after this long without an answer or any progress towards one.

@@ -107,13 +107,18 @@ struct ConfirmMessage {
 };
 
 // The trailer is the replica's records, as LogRun values. A floor is reported as the checkpoint
-// (P4). The payload, which earlier releases omit, is its LogTrust, a byte that is set if it is
-// partial, and Replica::ListDispensableRecords.
+// (P4). The payload, which earlier releases omit, is its LogTrust, SealFlags, and
+// Replica::ListDispensableRecords.
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;
   uint64_t has_damaged_image = 0;  // See Replica::HasDamagedImage.
   Epoch stable_epoch = 0;
+};
+
+struct SealFlags {
+  uint8_t is_partial = 0;
+  uint8_t has_stalled_as_primary = 0;  // See Replica.
 };
 
 struct BeginCopyRequest {

@@ -71,6 +71,8 @@ struct ChunkState {
   // By member index: the primaries that the writer has recently been unable to use.
   uint8_t unusable_member_mask = 0;
   Instant marked_unusable_at;  // Of the last of them.
+  // The primary of the previous epoch, if it released that and the present one has not served.
+  uint8_t failed_primary_index = kNoIndex;
 
   ChunkHealth health = ChunkHealth::kUnavailable;
   bool has_pending_write = false;

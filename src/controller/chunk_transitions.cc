@@ -84,7 +84,13 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
     record.learner_phase = LearnerPhase::kPromoting;
   } else {
     if (record.HasLearner()) record.learner_phase = LearnerPhase::kCopying;
-    index = SelectPrimary(chunk, context.Now());
+    // After two members have released in turn, the third gets the grant.
+    index = SelectPrimary(
+        chunk, context.Now(),
+        record.successor_index == kNoIndex && chunk.phase == proto::PrimaryReport::RELEASED
+            ? chunk.failed_primary_index
+            : kNoIndex);
+    if (!index || index == chunk.record.primary_index) index = SelectPrimary(chunk, context.Now());
     if (!index) return false;
   }
   NodeState* deposed = nullptr;

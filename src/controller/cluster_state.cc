@@ -228,7 +228,11 @@ void ClusterState::ApplyChunk(const ChunkRecord& record, Revision revision) {
     NoteSummaryChange(SummaryChange::kUrgent);
   }
   if (IsRevived(volume)) NoteSummaryChange(SummaryChange::kUrgent);
-  if (record.epoch != chunk.record.epoch) chunk.phase = proto::PrimaryReport::RECOVERING;
+  if (record.epoch != chunk.record.epoch) {
+    const auto phase = std::exchange(chunk.phase, proto::PrimaryReport::RECOVERING);
+    chunk.failed_primary_index =
+        phase == proto::PrimaryReport::RELEASED ? chunk.record.primary_index : kNoIndex;
+  }
   CountAssignments(chunk, -1);
   if (record.replicas != chunk.record.replicas) {
     LogAssignmentChange(chunk, record.version);

@@ -208,6 +208,7 @@ void Reconciler::PlaceChunk(ChunkState& chunk) {
 
 void Reconciler::AdvanceGrant(ChunkState& chunk) {
   const ChunkRecord& record = chunk.record;
+  if (chunk.phase == proto::PrimaryReport::SERVING) chunk.failed_primary_index = kNoIndex;
   if (record.successor_index == kNoIndex && IsPrimaryIsolated(chunk)) {
     const auto successor = SelectPrimary(chunk, context_.Now(), record.primary_index);
     if (successor) return RequestHandover(context_, chunk, *successor);

@@ -7,10 +7,11 @@
 
 namespace cleat {
 
-bool PrimaryHealth::StallDetector::IsStalled(bool expects_change, uint64_t value, Instant now) {
+bool PrimaryHealth::StallDetector::IsStalled(bool expects_change, uint64_t value, Instant now,
+                                             Duration min_timeout) {
   if (std::exchange(value_, value) != value || !expects_change) since_.reset();
   if (expects_change && !since_) since_ = now;
-  return since_ && now - *since_ >= timeout_;
+  return since_ && now - *since_ >= std::max(timeout_, min_timeout);
 }
 
 Status PrimaryHealth::CheckProgress(const Sample& sample, Instant now) {
@@ -27,12 +28,20 @@ Status PrimaryHealth::CheckProgress(const Sample& sample, Instant now) {
     CLEAT_COVER("primary_released_after_failed_read");
     return {StatusCode::kUnavailable, "a local read failed: {}", sample.read_failure};
   }
+  // A backup can go on copying from a disk whose writes hang.
+  if (disk_stall_.IsStalled(sample.has_uncommitted || sample.lacks_log_space, sample.commit_count,
+                            now) &&
+      sample.has_stalled_disk) {
+    return {StatusCode::kUnavailable, "the local disk has stalled"};
+  }
+  const Duration min_timeout = 2 * std::min(sample.disk_latency, kDiskStallTimeout);
   // The disk may hang although no log write shows it. A backup that catches up from this disk shows
   // that it works (C5).
   if (sample.has_stalled_read ||
-      checkpoint_stall_.IsStalled(sample.awaits_checkpoint, sample.checkpoint_progress, now) ||
+      checkpoint_stall_.IsStalled(sample.awaits_checkpoint, sample.checkpoint_progress, now,
+                                  min_timeout) ||
       write_stall_.IsStalled(sample.has_uncommitted || sample.lacks_log_space,
-                             sample.commit_count + sample.backup_progress, now)) {
+                             sample.commit_count + sample.backup_progress, now, min_timeout)) {
     return {StatusCode::kUnavailable, "reads or writes make no progress"};
   }
   if (confirm_stall_.IsStalled(sample.has_unconfirmed_read, sample.confirmed_round, now)) {

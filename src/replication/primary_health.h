@@ -24,7 +24,9 @@ class PrimaryHealth {
     Seq stable_seq = 0;
     bool awaits_checkpoint = false;
     uint64_t checkpoint_progress = 0;
-    Status read_failure;  // Another replica may be able to serve that read.
+    bool has_stalled_disk = false;
+    Duration disk_latency{};  // That of the write quorum.
+    Status read_failure;      // Another replica may be able to serve that read.
     bool has_stalled_read = false;
     bool has_unconfirmed_read = false;
     uint64_t confirmed_round = 0;
@@ -41,7 +43,7 @@ class PrimaryHealth {
   class StallDetector {
    public:
     explicit StallDetector(Duration timeout = kStallTimeout) : timeout_(timeout) {}
-    bool IsStalled(bool expects_change, uint64_t value, Instant now);
+    bool IsStalled(bool expects_change, uint64_t value, Instant now, Duration min_timeout = {});
 
    private:
     Duration timeout_;
@@ -52,6 +54,7 @@ class PrimaryHealth {
   Instant start_time_;
   StallDetector commit_stall_;
   StallDetector local_stall_;
+  StallDetector disk_stall_;
   StallDetector write_stall_{kCheckpointStallTimeout};
   StallDetector checkpoint_stall_{kCheckpointStallTimeout};
   StallDetector confirm_stall_;

@@ -168,6 +168,47 @@ bool IsValidRun(const TransferRun& run, uint64_t min_offset, const ImageBlocks& 
          (run.type == RunType::kHole || run.range.length <= kMaxRunBytes);
 }
 
+Status MakeMalformedError(const ImageBlocks& blocks) {
+  return {StatusCode::kCorruptData, "the image blocks at offset {} are malformed",
+          blocks.range.offset};
+}
+
+struct EncodedRun {
+  TransferRun run;
+  Buffer data;
+};
+
+// Validates everything but the checksums of the runs' data.
+Result<std::vector<EncodedRun>> SplitRuns(const ImageBlocks& blocks) {
+  std::string_view bytes = blocks.encoded.view();
+  const auto header = ConsumeStruct<TransferHeader>(bytes);
+  if (header && header->version != kTransferFormatVersion &&
+      header->version != kDamageTransferVersion) {
+    return Status(StatusCode::kUnsupportedVersion, "image block format {} is not supported",
+                  header->version);
+  }
+  if (!header || header->run_count > bytes.size() / sizeof(TransferRun))
+    return MakeMalformedError(blocks);
+  std::string_view run_bytes = bytes.substr(0, header->run_count * sizeof(TransferRun));
+  if (header->crc != ComputeTransferCrc(blocks, run_bytes) ||
+      !blocks.range.FitsWithin(kChunkBytes)) {
+    return MakeMalformedError(blocks);
+  }
+  std::vector<EncodedRun> runs;
+  uint64_t data_offset = sizeof(TransferHeader) + run_bytes.size();
+  while (const auto run = ConsumeStruct<TransferRun>(run_bytes)) {
+    const uint64_t min_offset = runs.empty() ? blocks.range.offset : runs.back().run.range.end();
+    const ByteRange data{data_offset, run->GetDataBytes()};
+    if (!IsValidRun(*run, min_offset, blocks) || !data.FitsWithin(blocks.encoded.size())) {
+      return MakeMalformedError(blocks);
+    }
+    runs.push_back({*run, blocks.encoded.Slice(data.offset, data.length)});
+    data_offset = data.end();
+  }
+  if (data_offset != blocks.encoded.size()) return MakeMalformedError(blocks);
+  return runs;
+}
+
 }  // namespace
 
 Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore& submission_lock) {
@@ -263,45 +304,46 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
 
 Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
                                                     const ImageBlocks& blocks) {
-  const Status malformed(StatusCode::kCorruptData, "the image blocks at offset {} are malformed",
-                         blocks.range.offset);
-  std::string_view bytes = blocks.encoded.view();
-  const auto header = ConsumeStruct<TransferHeader>(bytes);
-  if (header && header->version != kTransferFormatVersion &&
-      header->version != kDamageTransferVersion) {
-    co_return Status(StatusCode::kUnsupportedVersion, "image block format {} is not supported",
-                     header->version);
-  }
-  if (!header || header->run_count > bytes.size() / sizeof(TransferRun)) co_return malformed;
-  std::string_view run_bytes = bytes.substr(0, header->run_count * sizeof(TransferRun));
-  if (header->crc != ComputeTransferCrc(blocks, run_bytes) ||
-      !blocks.range.FitsWithin(kChunkBytes)) {
-    co_return malformed;
-  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<EncodedRun> encoded_runs, SplitRuns(blocks));
   std::vector<ImportedRun> runs;
-  uint64_t data_offset = sizeof(TransferHeader) + run_bytes.size();
-  uint64_t slice_end = kMaxRunBytes;
-  while (const auto run = ConsumeStruct<TransferRun>(run_bytes)) {
-    const uint64_t min_offset = runs.empty() ? blocks.range.offset : runs.back().range.end();
-    const ByteRange data{data_offset, run->GetDataBytes()};
-    if (!IsValidRun(*run, min_offset, blocks) || !data.FitsWithin(blocks.encoded.size())) {
-      co_return malformed;
-    }
-    runs.push_back({{run->range, run->seq, run->type != RunType::kHole},
-                    blocks.encoded.Slice(data.offset, data.length),
-                    run->type >= RunType::kDamaged});
-    std::string_view run_data = runs.back().data.view();
-    if (ComputeCrc32c(run_data) != run->data_crc) co_return malformed;
-    if (run->type == RunType::kDamagedWithChecksum) {
+  uint64_t slice_bytes = 0;
+  for (const auto& [run, data] : encoded_runs) {
+    runs.push_back(
+        {{run.range, run.seq, run.type != RunType::kHole}, data, run.type >= RunType::kDamaged});
+    std::string_view run_data = data.view();
+    if (ComputeCrc32c(run_data) != run.data_crc) co_return MakeMalformedError(blocks);
+    if (run.type == RunType::kDamagedWithChecksum) {
       runs.back().expected_checksum = ConsumeStruct<ExpectedChecksum>(run_data);
     }
-    data_offset = data.end();
-    if (data_offset < slice_end) continue;
-    slice_end = data_offset + kMaxRunBytes;
+    slice_bytes += data.size();
+    if (slice_bytes < kMaxRunBytes) continue;
+    slice_bytes = 0;
     co_await scheduler.WaitForSlice(WorkClass::kRepair);
   }
-  if (data_offset != blocks.encoded.size()) co_return malformed;
   co_return runs;
+}
+
+Result<ImageBlocks> SelectBlocks(ImageBlocks blocks, const RangeSet& ranges) {
+  CLEAT_ASSIGN_OR_RETURN(const std::vector<EncodedRun> runs, SplitRuns(blocks));
+  std::vector<TransferRun> parts;
+  std::string selected_data;
+  for (const auto& [run, data] : runs) {
+    if (run.type >= RunType::kDamaged || ComputeCrc32c(data.view()) != run.data_crc) {
+      return MakeMalformedError(blocks);
+    }
+    for (const ByteRange range : ranges.GetRanges()) {
+      if (!range.Overlaps(run.range)) continue;
+      TransferRun& part = parts.emplace_back(range.Intersect(run.range), run.seq, run.type);
+      if (run.type == RunType::kHole) continue;
+      const auto bytes =
+          data.view().substr(part.range.offset - run.range.offset, part.range.length);
+      part.data_crc = ComputeCrc32c(bytes);
+      selected_data += bytes;
+    }
+  }
+  std::ranges::copy(selected_data, AllocateTransfer(blocks, parts).data());
+  EncodeRuns(blocks, parts, kTransferFormatVersion);
+  return blocks;
 }
 
 std::vector<ByteRange> ListExportedRanges(std::string_view encoded) {

@@ -12,7 +12,7 @@ from testbed.loads import create_serving_chunks, start_write_probe
 from testbed.network import Network, become_client, set_ethernet_mtu
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.timing import measure_call, poll_until
-from testbed.units import PAGE_SIZE, STALL_BOUND_S
+from testbed.units import MIB, PAGE_SIZE, STALL_BOUND_S
 
 
 def check_request_stall(request, *arguments):
@@ -114,3 +114,36 @@ def test_client_reaches_only_standbys_that_cannot_relay():
     network.cut_links(leader, ["writer", *([] if IS_CONTROL else cluster.list_names("controller"))])
     cluster.kill_node(primary)
     check_request_stall(volume.write_range, 0, os.urandom(PAGE_SIZE))
+
+
+@pytest.mark.parametrize("loss_percent", [50])
+def test_recovery_waits_for_deposed_lossy_primary(loss_percent):
+    """K227: the primary's links to both backups lose some packets over 1,400 bytes, during writes
+    of 1 MiB. The backups' disks take 2 ms, so the primary answers a seal first. Control: the links
+    lose all packets."""
+    cluster, network, volume = start_filtered_cluster()
+    cluster.restart_as_children(cluster.get_backups()[:1], {"injection.disk_latency": "2ms"})
+    cluster.restart_as_children(cluster.get_backups()[1:], {"injection.disk_latency": "2ms"})
+    probe = start_write_probe(volume, length=MIB, interval_s=0.3)
+    assert probe.wait_for_successes(5, 30)
+    network.cut_links(
+        cluster.get_primary(), cluster.get_backups(),
+        "" if IS_CONTROL else f"meta length > 1400 numgen random mod 100 < {loss_percent}")
+    time.sleep(60)
+    wait_s = probe.get_longest_wait_s()
+    check_outcome(wait_s <= 15, f"expected each write within 15 s; one waited for {wait_s:.1f} s")
+
+
+def test_long_round_trip_gives_no_support():
+    """K234: one backup is dead, and the round trip to the other takes 460 ms. Control: 200 ms."""
+    cluster, network, volume = start_filtered_cluster()
+    distant_node, dead_node = cluster.get_backups()
+    cluster.kill_node(distant_node)
+    cluster.set_node_option(distant_node, "injection.network_latency",
+                            "200ms" if IS_CONTROL else "460ms")
+    cluster.start_child_node(distant_node)
+    time.sleep(10)
+    cluster.wait_until_healthy()
+    cluster.kill_node(dead_node)
+    time.sleep(1)
+    check_request_stall(lambda: volume.read_range(0, PAGE_SIZE)[0])

@@ -7,14 +7,14 @@ import time
 import pytest
 
 from testbed.client import Volume, fill_range, write_in_parallel
-from testbed.cluster import start_cluster
-from testbed.disks import FaultyDisk
-from testbed.loads import PageLoad, Probe, start_write_probe
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.disks import FaultyDisk, list_free_mib, move_to_disk
+from testbed.loads import PageLoad, Probe, create_serving_chunks, start_write_probe
 from testbed.network import Network, become_client, remove_bandwidth_limits
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.store_files import corrupt_block
 from testbed.timing import measure_call, poll_until
-from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB
+from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 
 
 def prepare_used_chunk(cluster, disk_latency, used_bytes):
@@ -277,3 +277,61 @@ def test_new_leader_grants_lagging_replica():
         f"expected a write within 15 s; got {status[:7]!r} after {stall_s:.1f} s from"
         f" {cluster.get_primary()} (lagging: {lagging_backup})",
     )
+
+
+def test_staged_records_fill_disk():
+    """K232: a member with a log of 16 MiB and 130 MiB free misses a failover and 200 overwrites of
+    8 MiB in all, which the logs of 1 GiB retain. Control: 40 overwrites."""
+    cluster = start_cluster("--controllers", "1", "--network-threads", "0", "--log-size", "1GiB")
+    small_node = CHUNKSERVERS[2]
+    cluster.stop_node(small_node)
+    cluster.wipe_node(small_node)
+    cluster.set_node_option(small_node, "log_size", "16MiB")
+    move_to_disk(cluster, small_node, 150)
+    cluster.start_node(small_node)
+    cluster.wait_until_healthy()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, data = Volume(is_writer=True), os.urandom(MIB)
+    time.sleep(1)
+    cluster.kill_node(small_node)
+    for number in range(40 if IS_CONTROL else 200):
+        volume.write_checked(number % 8 * MIB, data)
+    primary = cluster.get_primary()
+    cluster.stop_node(primary)
+    cluster.start_node(primary)
+    volume.write_checked(0, data)
+    cluster.start_node(small_node)
+    directory = cluster.get_data_directory(small_node)
+    check_outcome(poll_until(cluster.is_healthy, 60, 1),
+                  f"expected three replicas in sync within 60 s; got {list_free_mib([directory])}"
+                  f" MiB free and {len(list(directory.glob('*.overflow')))} overflow files;"
+                  f" status: {cluster.get_status_text()}")
+
+
+def test_restart_after_new_epoch_forgets_floor():
+    """K19: one backup misses 320 MiB, and the primary then restarts twice. Later both current
+    members stop, and the two backups start, with links of 100 Mbit/s. Control: no new epoch."""
+    cluster = start_cluster("--network-threads", 0)
+    network = Network(cluster)
+    volume = create_serving_chunks(cluster, 1)
+    primary, lagging_backup = cluster.get_primary(), cluster.get_backups()[1]
+    cluster.kill_node(lagging_backup)
+    fill_range(volume, 320 * MIB)
+    for _ in range(0 if IS_CONTROL else 2):
+        primary = cluster.get_primary()
+        cluster.stop_node(primary)
+        cluster.start_child_node(primary)
+        time.sleep(4)
+    for _ in range(20):
+        volume.write_checked(GIB, os.urandom(PAGE_SIZE))
+        time.sleep(0.1)
+    primary = cluster.get_primary()
+    backup = next(name for name in cluster.get_backups() if name != lagging_backup)
+    network.limit_bandwidth(100)
+    cluster.kill_nodes([primary, backup])
+    cluster.start_child_node(backup)
+    cluster.start_child_node(lagging_backup)
+    status, stall_s = measure_call(volume.write_range, GIB, os.urandom(PAGE_SIZE))
+    check_outcome(status == "ok" and stall_s <= 15,
+                  f"expected a write within 15 s; got {status[:7]!r} after {stall_s:.1f} s")

@@ -95,13 +95,6 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
     CLEAT_COVER("copy_resumed");
     if ((co_await copier_.CopyImage()).ok()) co_return Status();
   }
-  // Staged records must not fill the log: blocks take their place as far as they are stable.
-  if (is_staged && !store.CheckCapacity(0, /*extends_prefix=*/false).ok() &&
-      !std::exchange(has_copied_for_space_, true)) {
-    CLEAT_COVER("copy_instead_of_staging");
-    if ((co_await copier_.CopyImage()).ok()) co_return Status();
-  }
-
   const Seq first_missing_seq = missing.front().first_seq;
   Semaphore::Permit permit = co_await session_.GetBudget().fetches.Acquire();
   Result<std::vector<Record>> records = co_await FetchRecords(session_, std::move(missing));
@@ -113,6 +106,13 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
   }
   CLEAT_CO_RETURN_IF_ERROR(records);
   if (!CanStore(replica_, records->front(), is_staged)) co_return co_await copier_.CopyImage();
+  // Staged records must fill neither the log nor the disk: blocks replace the stable ones.
+  if (is_staged && replica_.GetContext().Now() >= next_copy_for_space_time_ &&
+      !store.CheckCapacity(records->front().payload.size(), /*extends_prefix=*/false).ok()) {
+    CLEAT_COVER("copy_instead_of_staging");
+    if ((co_await copier_.CopyImage()).ok()) co_return Status();
+    next_copy_for_space_time_ = replica_.GetContext().Now() + kStateRefreshInterval;
+  }
   if (replica_.GetState().copy) CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
   co_return co_await StoreRecords(*std::move(records), is_staged);
 }

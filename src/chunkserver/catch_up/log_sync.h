@@ -63,7 +63,7 @@ class LogSync {
   SyncSession session_;
   ImageCopier copier_;
   bool is_starting_ = false;  // StartEpoch has been called.
-  bool has_copied_for_space_ = false;
+  Instant next_copy_for_space_time_ = Instant::min();
   bool is_awaited_ = true;
   Task<> background_copy_;
 };

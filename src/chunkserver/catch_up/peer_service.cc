@@ -64,7 +64,7 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
   const LogRuns dispensable = co_await replica.ListDispensableRecords();
   LogSummary log = replica.SummarizeLog();
   std::string payload(ViewBytes(replica.GetLogTrust()));
-  payload += static_cast<char>(replica.GetState().IsPartial());
+  payload += ViewBytes(SealFlags{replica.GetState().IsPartial(), replica.HasStalledAsPrimary()});
   payload += ViewArrayBytes<LogRun>(dispensable);
   if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
   co_return Packet<SealResponse>{
@@ -173,7 +173,8 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
   const DigestRequest request = packet.body;
   CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.range));
   Clock& clock = replica.GetContext().runtime.clock;
-  const Instant deadline = clock.Now() + kDigestWaitTimeout;
+  const Instant deadline = clock.Now() + kDigestWaitTimeout +
+                           2 * replica.GetContext().store.GetStats().log_write_latency;
   while (!replica.IsFollowing(request.address.epoch) || replica.GetState().copy ||
          replica.GetState().IsPartial() || replica.GetState().contiguous_seq < request.seq) {
     if (clock.Now() >= deadline) {

@@ -44,6 +44,14 @@ bool FollowerLink::IsCongested(Lane lane, Instant now) {
   return true;
 }
 
+uint64_t FollowerLink::CountSentBytes() const {
+  uint64_t bytes = GetChannel(Lane::kRepair)->SampleTransfer().acknowledged_bytes;
+  for (const Lane lane : MonitoredLanes::kAppendLanes) {
+    bytes += GetChannel(lane)->SampleTransfer().acknowledged_bytes;
+  }
+  return bytes;
+}
+
 bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant now) {
   const StatusMessage& status = message.body;
   if (status.boot_count < status_.boot_count) return false;
@@ -74,7 +82,19 @@ bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant no
   }
   RaiseNeededSeq(status_.contiguous_seq);
   UpdateInSync(now);
-  return status_.sync_step_count != previous.sync_step_count;
+  const bool has_advanced = status_.sync_step_count != previous.sync_step_count;
+  auto end = outstanding_.begin();
+  for (; end != outstanding_.end() && (has_advanced || end->seq <= status_.contiguous_seq); ++end) {
+    outstanding_bytes_ -= end->bytes;
+  }
+  outstanding_.erase(outstanding_.begin(), end);
+  return has_advanced;
+}
+
+void FollowerLink::AddOutstandingPayload(const RecordHeader& header, Instant now) {
+  if (header.GetPayloadBytes() == 0) return;
+  outstanding_.push_back({header.seq, header.GetPayloadBytes(), now});
+  outstanding_bytes_ += header.GetPayloadBytes();
 }
 
 void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits limits,
@@ -173,8 +193,10 @@ void FollowerLink::AdvanceExpectedSeq(Seq last_seq, Instant now) {
 
 void FollowerLink::UpdateInSync(Instant now) {
   const bool was_in_sync = IsInSync();
-  progress_.UpdateState(IsConfirmed() && !IsPartial(), status_.contiguous_seq, last_seq_at_poll_,
-                        now);
+  // A follower does not lag behind records that no member has made durable.
+  const Seq durable_seq = std::max(primary_.GetState().contiguous_seq, primary_.GetStableSeq());
+  progress_.UpdateState(IsConfirmed() && !IsPartial(), status_.contiguous_seq,
+                        std::min(last_seq_at_poll_, durable_seq), now);
   if (IsInSync() == was_in_sync) return;
   if (IsInSync()) copy_round_count_ = 0;
   context_.events.on_report_changed();

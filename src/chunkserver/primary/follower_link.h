@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <vector>
 
 #include "chunkserver/peer_messages.h"
 #include "chunkserver/shard/replica.h"
@@ -50,11 +51,21 @@ class FollowerLink {
     return lanes_->GetMonitor(Lane::kBulk).GetQueueStepCount() +
            lanes_->GetMonitor(Lane::kRepair).GetQueueStepCount();
   }
+  // What the peer has received on all lanes. A reconnection lowers it.
+  uint64_t CountSentBytes() const;
   // As of the latest status.
   Duration GetDiskLatency() const { return disk_latency_; }
   // It needs the records after this seq.
   Seq GetNeededSeq() const { return needed_seq_; }
   void RaiseNeededSeq(Seq seq) { needed_seq_ = std::max(needed_seq_, seq); }
+
+  // The payload counts as outstanding until the follower has it, or its catch-up has advanced.
+  void AddOutstandingPayload(const RecordHeader& header, Instant now);
+  uint64_t GetOutstandingBytes() const { return outstanding_bytes_; }
+  // The age of the oldest such payload, or zero.
+  Duration GetOutstandingTime(Instant now) const {
+    return outstanding_.empty() ? 0ns : now - outstanding_.front().admission_time;
+  }
 
   // Returns the number of copy rounds that it has begun since it was in sync, this one included.
   int CountCopyRound() { return ++copy_round_count_; }
@@ -73,6 +84,12 @@ class FollowerLink {
   bool IsSettled(Seq last_seq, CheckpointLimits limits) const;
 
  private:
+  struct OutstandingPayload {
+    Seq seq = 0;
+    uint64_t bytes = 0;
+    Instant admission_time;
+  };
+
   bool IsConfirmed() const {
     return (is_voter_ ? CanVote() : HasStarted()) && status_.boot_count >= member_.boot_count;
   }
@@ -95,6 +112,8 @@ class FollowerLink {
   Seq needed_seq_;
   Seq floorless_seq_ = 0;
   int copy_round_count_ = 0;
+  std::vector<OutstandingPayload> outstanding_;
+  uint64_t outstanding_bytes_ = 0;
   // The records through `expected_seq_` are no longer on their way. `candidate_seq_`, which was the
   // last at `candidate_time_`, is its next value.
   Seq expected_seq_ = 0;

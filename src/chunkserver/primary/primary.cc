@@ -271,7 +271,8 @@ void Primary::SchedulePoll(Duration interval) {
 
 void Primary::Poll() {
   const Instant now = context_.Now();
-  const Status status = serving_ ? serving_->Poll(now) : PollRecovery(now);
+  Status status = serving_ ? serving_->Poll(now) : PollRecovery(now);
+  if (status.ok() && serving_) status = CheckSendRate(now);
   if (!status.ok()) {
     CLEAT_COVER("primary_released_after_stall");
     Release(status);
@@ -317,6 +318,26 @@ Status Primary::PollRecovery(Instant now) {
   return {StatusCode::kUnavailable, "recovery makes no progress"};
 }
 
+Status Primary::CheckSendRate(Instant now) {
+  const Duration wait_time = now - quorum_wait_time_.value_or(now);
+  if (wait_time < kStallTimeout) send_sample_.reset();
+  if (wait_time < (send_sample_ ? kSlowSendTimeout : kStallTimeout)) return {};
+  SendSample sample;
+  for (const ReplicaGroup::Link& voter : group_.GetVoters()) {
+    sample.bytes += voter->CountSentBytes();
+    sample.queue_step_count += voter->CountQueueSteps();
+  }
+  if (!send_sample_) send_sample_ = sample;
+  const uint64_t min_bytes = kMinPrimarySendRate * ((wait_time - kStallTimeout) / 1s);
+  if (sample.queue_step_count == send_sample_->queue_step_count ||
+      sample.bytes >= send_sample_->bytes + min_bytes ||
+      group_.CountSupportingVoters(now) < group_.GetVoters().size() ||
+      !replica_.TryBeginSpeculativeRelease()) {
+    return {};
+  }
+  return {StatusCode::kUnavailable, "the links to both backups are too slow"};
+}
+
 bool Primary::PollFollowers(Instant now) {
   const Seq last_seq = serving_ ? serving_->GetLastSeq() : log_->last_seq;
   const CheckpointLimits limits =
@@ -343,6 +364,7 @@ Floor Primary::UpdateFloorOffer(Instant now) {
     }
     if (stable_seq == serving_->GetLastSeq()) quorum_wait_time_.reset();
   }
+  replica_.SetStalledEpoch(now - quorum_wait_time_.value_or(now) >= kFloorDelay ? epoch_ : 0);
   if (!quorum_wait_time_ || now - *quorum_wait_time_ < context_.options.floor_delay) return {};
   return FindFloor();
 }

@@ -52,6 +52,11 @@ class Primary {
     ByteBudget::Reservation reservation;
   };
 
+  struct SendSample {
+    uint64_t bytes = 0;
+    uint64_t queue_step_count = 0;
+  };
+
   Task<> Recover(Grant grant);
   // Keeps serving until few enough of the shard's other chunks are being handed over.
   Task<> HandOver();
@@ -61,6 +66,8 @@ class Primary {
   void SchedulePoll(Duration interval);
   void Poll();
   Status PollRecovery(Instant now);
+  // Fails if the serving primary cannot replicate in time because it sends very slowly.
+  Status CheckSendRate(Instant now);
   // Returns whether every follower is settled.
   bool PollFollowers(Instant now);
   // Returns the floor that a lagging voter may take now, if any (P2).
@@ -83,6 +90,7 @@ class Primary {
   bool has_required_seals_ = false;  // A restore or a forced recovery has not ended.
   // Since when the epoch has been waiting for a second member, to serve or to raise `stable_seq`.
   std::optional<Instant> quorum_wait_time_;
+  std::optional<SendSample> send_sample_;  // From kStallTimeout into that wait.
   Seq polled_stable_seq_ = 0;
   std::optional<Instant> handover_deadline_;
   Instant progress_time_;

@@ -28,13 +28,22 @@ void ReadService::FindLeadingRun(ByteRange range, ClientReply reply) {
 }
 
 bool ReadService::DetectStall(Instant now) {
+  const bool has_reads = read_counts_[0].total + read_counts_[1].total > 0;
+  const Duration stall = has_reads ? context_.store.GetStats().background_stall : 0ns;
+  slow_sample_balance_ += stall >= kSlowDiskLatency ? 1 : -1;
   if (now < next_read_period_time_) return false;
   next_read_period_time_ = now + kReadStallPeriod;
   read_period_ ^= 1;
+  const bool is_disk_slow = std::exchange(slow_sample_balance_, 0) > 0;
   if (read_counts_[read_period_].foreground > 0) return true;
+  if (read_counts_[read_period_].total == 0) return false;
   // Any other read may be large, or wait in the disk's queue.
-  return read_counts_[read_period_].total > 0 &&
-         context_.store.GetStats().background_stall >= kReadStallPeriod;
+  const auto may_be_faster = [now](const ReplicaGroup::Link& voter) {
+    return voter->IsAvailable(now) && voter->GetDiskLatency() < kSlowDiskLatency;
+  };
+  return stall >= kReadStallPeriod ||
+         (is_disk_slow && std::ranges::any_of(group_.GetVoters(), may_be_faster) &&
+          replica_.TryBeginSpeculativeRelease());
 }
 
 bool ReadService::IsBusy() const {

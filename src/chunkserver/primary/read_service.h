@@ -56,6 +56,7 @@ class ReadService {
   // Disk reads in progress, by the parity of the period in which they began.
   std::array<ReadCounts, 2> read_counts_{};
   size_t read_period_ = 0;
+  int slow_sample_balance_ = 0;  // The samples of a slow disk in this period, less the others.
   Instant next_read_period_time_ = Instant::min();
   TaskGroup tasks_;
 };

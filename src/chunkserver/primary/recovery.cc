@@ -21,7 +21,7 @@ struct SealReply {
   bool has_damaged_image = false;
   std::shared_ptr<const SupportExpiry> support_expiry;
   LogTrust trust = LogTrust::kConfirmed;
-  bool is_partial = false;
+  SealFlags flags;
   LogRuns dispensable_records;  // See Replica::ListDispensableRecords.
 };
 
@@ -40,7 +40,7 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
     if (auto runs = is_valid ? DecodeRuns(response->trailer.view()) : std::nullopt) {
       std::string_view payload = response->payload.view();
       const LogTrust trust = ConsumeStruct<LogTrust>(payload).value_or(LogTrust::kConfirmed);
-      const bool is_partial = ConsumeStruct<uint8_t>(payload).value_or(0) != 0;
+      const SealFlags flags = ConsumeStruct<SealFlags>(payload).value_or(SealFlags());
       round.replies.push_back({lanes,
                                address.replica_id,
                                {response->body.started_epoch, response->body.checkpoint_seq,
@@ -48,7 +48,7 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
                                response->body.has_damaged_image != 0,
                                member.support_expiry,
                                trust,
-                               is_partial,
+                               flags,
                                DecodeRuns(payload).value_or(LogRuns())});
       break;
     }
@@ -77,6 +77,15 @@ bool HasEnoughReplies(const SealRound& round, const Grant& grant) {
          });
 }
 
+// For a round that has a quorum. Returns whether the third reply has come in time.
+Task<bool> WaitForAllReplies(Clock& clock, SealRound& round) {
+  if (round.replies.size() < kReplicaCount) {
+    const Task<> change = round.changed.Wait();
+    co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
+  }
+  co_return round.replies.size() == kReplicaCount;
+}
+
 // M5. A member that has restarted may have lost its last records to a rollback that no check shows.
 // The third member then has them.
 Task<> WaitForThirdReply(Clock& clock, SealRound& round, LogSync& sync) {
@@ -88,8 +97,7 @@ Task<> WaitForThirdReply(Clock& clock, SealRound& round, LogSync& sync) {
   }
   CLEAT_COVER("merge_waited_for_third_reply");
   sync.RecordStep();
-  const Task<> change = round.changed.Wait();
-  co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
+  co_await WaitForAllReplies(clock, round);
 }
 
 // Returns the replica with damage that the merge should do without, if any. Of several, each gets a
@@ -114,18 +122,9 @@ bool MayExcludeRequiredReplica(const Replica& replica, const Grant& grant) {
   return !grant.is_forced_recovery && replica.GetDamagedRecoveryCount() >= kMaxFailedAttempts;
 }
 
-// Any two replies are a quorum, if they include the required ones. A merge that includes a replica
-// with damage can make a lagging replica copy that block or record, which may never succeed.
-Task<> ExcludeDamagedReplica(const Replica& replica, const Grant& grant, SealRound& round,
-                             ReplicaId id) {
-  const bool is_required = std::ranges::count(grant.required_seals, id) > 0;
-  if (is_required && !MayExcludeRequiredReplica(replica, grant)) co_return;
-  Clock& clock = replica.GetContext().runtime.clock;
-  if (round.replies.size() < kReplicaCount) {
-    const Task<> change = round.changed.Wait();
-    co_await WaitWithTimeout(clock, change, kThirdReplyTimeout);
-  }
-  if (round.replies.size() < kReplicaCount) co_return;
+// Any two of three replies are a quorum. The third stays as far as it is evidence against a
+// rollback.
+void ExcludeReply(const Grant& grant, SealRound& round, ReplicaId id) {
   std::vector<LogSummary> others;
   LogTrust trust = LogTrust::kConfirmed;
   for (const SealReply& reply : round.replies) {
@@ -133,17 +132,44 @@ Task<> ExcludeDamagedReplica(const Replica& replica, const Grant& grant, SealRou
     others.push_back(reply.log);
     if (!grant.is_forced_recovery) trust = std::max(trust, reply.trust);
   }
-  if (trust == LogTrust::kCopied) co_return;  // M5
-  const auto damaged = std::ranges::find(round.replies, id, &SealReply::replica_id);
-  if (is_required || trust != LogTrust::kConfirmed) {
+  if (trust == LogTrust::kCopied) return;  // M5
+  const auto excluded = std::ranges::find(round.replies, id, &SealReply::replica_id);
+  if (std::ranges::count(grant.required_seals, id) > 0 || trust != LogTrust::kConfirmed) {
     std::optional<LogSummary> reduced =
-        ReduceDamagedLog(damaged->log, damaged->dispensable_records, others);
-    if (!reduced) co_return;
-    damaged->log = *std::move(reduced);
-    if (!damaged->log.records.empty()) co_return;
+        ReduceDamagedLog(excluded->log, excluded->dispensable_records, others);
+    if (!reduced) return;
+    excluded->log = *std::move(reduced);
+    if (!excluded->log.records.empty()) return;
   }
+  round.replies.erase(excluded);
+}
+
+// A merge that includes a replica with damage can make a lagging replica copy that block or record,
+// which may never succeed.
+Task<> ExcludeDamagedReplica(const Replica& replica, const Grant& grant, SealRound& round,
+                             ReplicaId id) {
+  const bool is_required = std::ranges::count(grant.required_seals, id) > 0;
+  if (is_required && !MayExcludeRequiredReplica(replica, grant)) co_return;
+  if (!co_await WaitForAllReplies(replica.GetContext().runtime.clock, round)) co_return;
   CLEAT_COVER("merge_excluded_damaged_replica");
-  round.replies.erase(damaged);
+  ExcludeReply(grant, round, id);
+}
+
+// The records that the last primary could not replicate would probably be as slow to fetch. If the
+// other two are intact and whole, they can serve without those.
+Task<> ExcludeStalledPrimary(const Replica& replica, const Grant& grant, SealRound& round) {
+  const auto has_stalled = [](const SealReply& reply) {
+    return reply.flags.has_stalled_as_primary != 0;
+  };
+  if (std::ranges::none_of(round.replies, has_stalled) || !grant.required_seals.empty()) co_return;
+  if (!co_await WaitForAllReplies(replica.GetContext().runtime.clock, round)) co_return;
+  if (std::ranges::any_of(round.replies, [](const SealReply& reply) {
+        return reply.has_damaged_image || reply.flags.is_partial != 0;
+      })) {
+    co_return;
+  }
+  CLEAT_COVER("merge_excluded_stalled_primary");
+  ExcludeReply(grant, round, std::ranges::find_if(round.replies, has_stalled)->replica_id);
 }
 
 Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant,
@@ -156,9 +182,14 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   TaskGroup calls;
   for (const Member& member : grant.members) {
     if (member.replica_id == replica.GetId()) {
-      round.replies.push_back({nullptr, member.replica_id, replica.SummarizeLog(),
-                               replica.HasDamagedImage(), nullptr, replica.GetLogTrust(),
-                               replica.GetState().IsPartial(), dispensable_records});
+      round.replies.push_back({nullptr,
+                               member.replica_id,
+                               replica.SummarizeLog(),
+                               replica.HasDamagedImage(),
+                               nullptr,
+                               replica.GetLogTrust(),
+                               {replica.GetState().IsPartial()},
+                               dispensable_records});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
                            member, round));
@@ -170,6 +201,8 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   const auto damaged_id = SelectDamagedReplica(replica.GetContext().runtime, round, epoch);
   if (round.failure.ok() && damaged_id) {
     co_await ExcludeDamagedReplica(replica, grant, round, *damaged_id);
+  } else if (round.failure.ok()) {
+    co_await ExcludeStalledPrimary(replica, grant, round);
   }
   CLEAT_CO_RETURN_IF_ERROR(round.failure);
   co_return std::move(round.replies);
@@ -283,7 +316,7 @@ bool HasAbsentRecords(Replica& replica, const MergedLog& log) {
 // Returns a member that could serve at once, with the local replica as a partial backup, or null.
 const SealReply* FindCurrentMember(const std::vector<SealReply>& replies, const MergedLog& log) {
   const auto reply = std::ranges::find_if(replies, [&](const SealReply& other) {
-    return other.lanes && !other.is_partial &&
+    return other.lanes && other.flags.is_partial == 0 &&
            CountMissingRecords(log, other.log) <= kMaxRecordsPastPrefix;
   });
   return reply == replies.end() ? nullptr : &*reply;

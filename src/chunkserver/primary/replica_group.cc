@@ -92,6 +92,27 @@ bool ReplicaGroup::HasSpace(Instant now) const {
   return low_count == 0 || kReplicaCount - low_count - absent_count >= kQuorumSize;
 }
 
+FollowerLink* ReplicaGroup::FindOnlyVoterWithSpace() const {
+  const bool is_first_low = links_[0]->GetStatus().is_low_on_space != 0;
+  if (is_first_low == (links_[1]->GetStatus().is_low_on_space != 0)) return nullptr;
+  return links_[is_first_low ? 1 : 0].get();
+}
+
+Status ReplicaGroup::CheckOutstandingBytes(uint64_t payload_bytes, Instant now) const {
+  const FollowerLink* voter = FindOnlyVoterWithSpace();
+  if (voter == nullptr) return {};
+  const FollowerLink& full_voter = *links_[voter == links_[0].get() ? 1 : 0];
+  const uint64_t bytes = voter->GetOutstandingBytes();
+  const bool has_answered = voter->GetStatus().address.epoch == epoch_;
+  if (has_answered &&
+      (bytes == 0 || bytes + payload_bytes <= full_voter.GetStatus().max_payload_bytes / 4)) {
+    return {};
+  }
+  if (voter->GetOutstandingTime(now) < kStallTimeout) return Status(StatusCode::kUnavailable);
+  return {StatusCode::kNoSpace, "one backup of chunk {} is full, and the other makes no progress",
+          replica_.GetChunk()};
+}
+
 Status ReplicaGroup::CheckPayloadBytes(uint64_t payload_bytes) const {
   for (const Link& voter : GetVoters()) {
     const uint64_t limit_bytes = voter->GetStatus().max_payload_bytes;

@@ -38,6 +38,12 @@ class ReplicaGroup {
   bool HasMissingVoter(Instant now) const;
   // Whether a quorum, counting this replica, has disk space for more writes.
   bool HasSpace(Instant now) const;
+  // Returns null unless exactly one voter is low on space.
+  FollowerLink* FindOnlyVoterWithSpace() const;
+  // C6. If that voter fails, no epoch starts until the full one has logged its outstanding
+  // payloads. Fails with kUnavailable if one more might not fit, and with kNoSpace if that has
+  // lasted.
+  Status CheckOutstandingBytes(uint64_t payload_bytes, Instant now) const;
   // Fails with kTooLarge if a voter has reported a log that is too small for `payload_bytes`. Such
   // a record could neither commit nor be recovered.
   Status CheckPayloadBytes(uint64_t payload_bytes) const;

@@ -140,6 +140,8 @@ PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
       .awaits_checkpoint = awaits_checkpoint,
       .checkpoint_progress =
           awaits_checkpoint ? context_.store.GetStats().image_bytes_written + queue_step_count : 0,
+      .has_stalled_disk = context_.is_disk_stalled,
+      .disk_latency = group_.GetQuorumDiskLatency(now),
       .read_failure = reads_.GetFailure(),
       .has_stalled_read = reads_.DetectStall(now),
       .has_unconfirmed_read = reads_.GetConfirmer().HasPending(),
@@ -181,6 +183,7 @@ Status ServingPrimary::CheckAdmission(Record& record) {
   // Discards free space, and a fence is needed to open the volume for them.
   if (header.type == RecordType::kWrite && !record.may_use_reserve) {
     CLEAT_RETURN_IF_ERROR(CheckSpace(header.chunk));
+    CLEAT_RETURN_IF_ERROR(group_.CheckOutstandingBytes(header.GetPayloadBytes(), now));
   }
   CLEAT_RETURN_IF_ERROR(partial_blocks_.CheckRange(header.range));
   if (CLEAT_MUTATION("schedule_waits_for_slowest") && group_.GetRetainedSeq() + 64 < GetLastSeq()) {
@@ -213,6 +216,9 @@ void ServingPrimary::Replicate(const Record& record) {
     } else {
       link->SendAppend(record, lane, limits, now);
     }
+  }
+  if (FollowerLink* voter = group_.FindOnlyVoterWithSpace(); voter && !record.may_use_reserve) {
+    voter->AddOutstandingPayload(record.header, now);
   }
   commit_timer_.RecordAdmission(record.header.seq, now);
   if (record.wait_cause)

@@ -47,6 +47,9 @@ class Verifier {
   Task<> RunScrubs();
 
  private:
+  // A call may wait for one image update, and then make another.
+  static constexpr int kMaxCallDiskRoundTrips = 32;
+
   // Indexes: 0 is the local replica, and the voters follow.
   struct Digest : RangeDigest {
     bool has_only_crc_digest = false;  // The replica runs an earlier release.
@@ -86,9 +89,11 @@ class Verifier {
   // Removes what it has copied from `ranges`.
   Task<Status> CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
                                 bool is_target_unreadable);
-  // Copies the beginning of `request.range`, and returns what the source has sent.
+  // Copies the beginning of `request.range`, and returns what the target has written. With a
+  // `selection`, it writes only those ranges.
   Task<Result<Packet<ImageHeader>>> CopyBlocks(size_t source, size_t target,
-                                               ReadImageRequest request);
+                                               ReadImageRequest request,
+                                               const RangeSet* selection = nullptr);
 
   // Runs a peer method on the replica with `index`, local or remote.
   template <typename Request, typename Body>
@@ -125,8 +130,9 @@ Response<Body> Verifier::Call(size_t index, Method<Request, Body> method,
   }
   request.body.address = voter.GetAddress();
   ShardContext& context = replica_.GetContext();
-  const Response<Body> call = context.rpc.Call(voter.GetChannel(Lane::kRepair), method,
-                                               std::move(request), kQueuedCallTimeout);
+  const Response<Body> call =
+      context.rpc.Call(voter.GetChannel(Lane::kRepair), method, std::move(request),
+                       kQueuedCallTimeout + kMaxCallDiskRoundTrips * voter.GetDiskLatency());
   // Checkpoints are held during the call, so waiting out its timeout could fill the logs.
   while (!co_await WaitWithTimeout(context.runtime.clock, call, kMaxProbeInterval)) {
     if (IsAvailable(index)) continue;

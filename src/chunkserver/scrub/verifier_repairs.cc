@@ -17,6 +17,11 @@ bool LacksSource(const Status& status) {
   return status.code() == StatusCode::kCorruptData || status.code() == StatusCode::kNotFound;
 }
 
+// `ranges` is not empty.
+ByteRange GetBounds(const RangeSet& ranges) {
+  return ByteRange::FromBounds(ranges.GetRanges().front().offset, ranges.GetRanges().back().end());
+}
+
 }  // namespace
 
 Task<Status> Verifier::RepairLocal(ByteRange range) {
@@ -205,34 +210,40 @@ Task<Status> Verifier::RepairBlocks(size_t target, RangeDigest damage) {
 Task<Status> Verifier::CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
                                         bool is_target_unreadable) {
   Status failure;
-  for (ByteRange rest : std::vector(ranges.GetRanges())) {
-    while (!rest.empty()) {
-      CLEAT_CO_ASSIGN_OR_RETURN(const Digest digest,
-                                co_await ComputeDigest(source, rest, kRepairStepBytes));
-      rest = ByteRange::FromBounds(digest.range.end(), rest.end());
-      if (digest.has_recent_read_error) failure = {StatusCode::kIoError, "a source is unreadable"};
-      RangeSet intact;
-      intact.Insert(digest.range);
-      for (const ByteRange corrupt : digest.corrupt_ranges) intact.Erase(corrupt);
-      while (!intact.IsEmpty()) {
-        const ByteRange range = intact.GetRanges().front();
-        ReadImageRequest request{
-            .range = range, .includes_unchanged = 1, .max_read_bytes = kRepairStepBytes};
-        auto image = co_await CopyBlocks(source, target, request);
-        if (image.status().code() == StatusCode::kUnavailable && is_target_unreadable) {
-          // An unreadable table page can only be replaced whole.
-          request.range = {AlignDown(range.offset, kTablePageSpanBytes), kTablePageSpanBytes};
-          request.max_read_bytes = 2 * kTablePageSpanBytes;
-          image = co_await CopyBlocks(source, target, request);
-        }
-        CLEAT_CO_RETURN_IF_ERROR(image);
-        const ByteRange copied = image->body.range;
-        if (!copied.Overlaps(range))
-          co_return Status(StatusCode::kUnavailable, "no block was sent");
-        intact.Erase(copied);
-        ranges.Erase(copied);
-      }
+  RangeSet sendable = ranges;
+  RangeSet intact;
+  for (ByteRange rest = GetBounds(ranges); !rest.empty();) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const Digest digest,
+                              co_await ComputeDigest(source, rest, kCopyStepBytes));
+    rest = ByteRange::FromBounds(digest.range.end(), rest.end());
+    intact.Insert(digest.range);
+    for (const ByteRange corrupt : digest.corrupt_ranges) {
+      intact.Erase(corrupt);
+      sendable.Erase(corrupt);
     }
+    if (digest.has_recent_read_error && sendable != ranges) {
+      failure = {StatusCode::kIoError, "a source is unreadable"};
+    }
+  }
+  // An image update takes many round trips to the disk, so each has as many ranges as possible.
+  while (!sendable.IsEmpty()) {
+    const ByteRange first = sendable.GetRanges().front();
+    intact.Erase({0, first.offset});
+    ReadImageRequest request{.range = GetBounds(sendable).Intersect(intact.GetRanges().front()),
+                             .includes_unchanged = 1,
+                             .max_read_bytes = kCopyStepBytes};
+    auto image = co_await CopyBlocks(source, target, request, &sendable);
+    if (image.status().code() == StatusCode::kUnavailable && is_target_unreadable) {
+      // An unreadable table page can only be replaced whole.
+      request.range = {AlignDown(first.offset, kTablePageSpanBytes), kTablePageSpanBytes};
+      request.max_read_bytes = 2 * kTablePageSpanBytes;
+      image = co_await CopyBlocks(source, target, request);
+    }
+    CLEAT_CO_RETURN_IF_ERROR(image);
+    const ByteRange copied = image->body.range;
+    if (!copied.Overlaps(first)) co_return Status(StatusCode::kUnavailable, "no block was sent");
+    sendable.Erase(copied);
+    ranges.Erase(copied);
   }
   co_return failure;
 }
@@ -269,12 +280,19 @@ Task<Result<RangeSet>> Verifier::CopyWrittenBlocks(size_t source, size_t target,
 }
 
 Task<Result<Packet<ImageHeader>>> Verifier::CopyBlocks(size_t source, size_t target,
-                                                       ReadImageRequest request) {
+                                                       ReadImageRequest request,
+                                                       const RangeSet* selection) {
   request.min_checkpoint_seq = checkpoint_limit_;
   CLEAT_CO_ASSIGN_OR_RETURN(Packet<ImageHeader> image,
                             co_await Call(source, kReadImage, ServeReadImage, {request}));
   if (image.body.range.offset != request.range.offset || image.body.range.empty()) {
     co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
+  }
+  if (selection != nullptr && !selection->Contains(image.body.range)) {
+    CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks, DecodeImage(image.body, image.payload));
+    CLEAT_CO_ASSIGN_OR_RETURN(blocks, SelectBlocks(std::move(blocks), *selection));
+    image.payload = std::move(blocks.encoded);
+    image.body.payload_crc = ComputeCrc32c(image.payload.view());
   }
   CLEAT_CO_RETURN_IF_ERROR(
       co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, image.payload}));

@@ -66,6 +66,20 @@ class Replica {
   void CountDeclinedGrant() { ++declined_grant_count_; }
   void ResetDeclinedGrantCount() { declined_grant_count_ = 0; }
 
+  // Whether it was the primary of the epoch before the sealed one, and its last records there did
+  // not reach a second member in time.
+  bool HasStalledAsPrimary() const {
+    return stalled_epoch_ != 0 && stalled_epoch_ + 1 == sealed_epoch_;
+  }
+  void SetStalledEpoch(Epoch epoch) { stalled_epoch_ = epoch; }
+
+  // Limits the rate of releases in favor of a member that may turn out to be as slow.
+  bool TryBeginSpeculativeRelease() {
+    if (context_.Now() < next_speculative_release_time_) return false;
+    next_speculative_release_time_ = context_.Now() + kUnusableMemberDuration;
+    return true;
+  }
+
   LogTrust GetLogTrust() const { return log_trust_; }
   void SetLogTrust(LogTrust trust) { log_trust_ = trust; }
 
@@ -110,6 +124,8 @@ class Replica {
   std::shared_ptr<StoredReplica> stored_;
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
+  Epoch stalled_epoch_ = 0;
+  Instant next_speculative_release_time_ = Instant::min();
   LogTrust log_trust_ = LogTrust::kConfirmed;
   int declined_grant_count_ = 0;
   bool can_vote_ = false;

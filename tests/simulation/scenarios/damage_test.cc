@@ -743,6 +743,22 @@ TEST_F(DamageTest, StatusReportsDamageAcrossEpochsAndRestarts) {
   CheckOnlyOneCellIsLost();
 }
 
+TEST_F(DamageTest, RepairOfScatteredBlocksOnASlowBackupDelaysNoWrite) {
+  constexpr size_t kDamagedCellCount = kMiB / kCellBytes;
+  StartWithWriter({}, kDamagedCellCount + 1);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, kDamagedCellCount}))));
+  WriteCells();
+  first_backup_->machine.GetDrive().GetOptions().latency = {.usual = {60ms, 60ms}};
+  for (size_t cell = 0; cell < kDamagedCellCount; ++cell) CorruptBlock(*first_backup_, cell);
+  const Task<Status> verification = GetAdministrator().VerifyChunk({volume->id, 0});
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_TRUE(
+        IsOk(cluster->RunTask(writer_->Write({kDamagedCellCount, kDamagedCellCount + 1}, 1s))));
+    simulation.RunFor(20ms);
+  }
+  CheckContents();
+}
+
 TEST_F(DamageTest, BlockWithNoGoodCopyStopsNoRepairOfLaterBlocks) {
   StartWithWriter();
   WriteCells();

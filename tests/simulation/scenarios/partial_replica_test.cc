@@ -268,6 +268,28 @@ TEST_F(PartialReplicaTest, DamagedPrimaryIsRepairedFromOutdatedMemberAndPartialR
   EXPECT_TRUE(IsOk(cluster->RunTask(reader->ReadAll()).status()));
 }
 
+using FullBackupTest = ScenarioTest;
+
+TEST_F(FullBackupTest, WritesDuringTheFailureOfTheOtherBackupBlockNoDiscard) {
+  constexpr size_t kCellCount = 140;
+  StartCluster({.store = {.log_bytes = 16 * kMiB, .cache_bytes = kMiB}}, kCellCount, 256 * kKiB);
+  volume->may_run_out_of_space = true;
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  const std::vector<Node*> backups = FindBackups();
+  SimulatedDrive& drive = backups[0]->machine.GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes() + 16 * kMiB;
+  for (size_t cell = 0; cell < kCellCount; ++cell) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 1}))));
+    simulation.RunFor(30ms);
+  }
+  for (size_t cell = 100; cell < kCellCount; ++cell) std::ignore = writer.Write({cell, cell + 1});
+  simulation.RunFor(2ms);
+  backups[1]->machine.LosePower();
+  simulation.RunFor(20s);
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Read({0, 1}, 15s))));
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer.Discard({0, 100}, 15s))));
+}
+
 // The parameter is the kind of the server that is upgraded last: a member, or a standby.
 class FloorUpgradeTest : public PartialReplicaTest, public testing::WithParamInterface<NodeKind> {
  protected:

@@ -1,0 +1,16 @@
+# K228: A full backup and a stopped one blocked reads and discards
+
+**Found by** a simulated scenario for a suspicion (model-run).
+
+**Symptom.** Writes arrived as the backup with space failed. One epoch then failed after another. 104 of 256 variants of the scenario failed.
+
+**Cause.** The primary took 1 s to notice, and admitted more than the full backup could log. No floor covers those records, so that backup could start no epoch.
+
+**Fix.** While one backup is low on space, the primary admits only a quarter of that one's largest record beyond what the other has. A step of the other's catch-up renews that amount, so writes do not wait for a whole copy.
+
+**Cost.** Such a chunk has at most 8 MiB, or one record, in flight.
+
+**Limit.** One of 23 variants that were rerun still fails. There another program fills the disk at the instant of the failure, with 10 MiB in flight to a log of 16 MiB. Those records may have been
+acknowledged, so they cannot be dropped, and their second copy has no space. The chunk waits for space or for the third member. Many chunks at their limit could add up to the same.
+
+**Tests.** `FullBackupTest.WritesDuringTheFailureOfTheOtherBackupBlockNoDiscard`.
