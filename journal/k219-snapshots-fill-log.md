@@ -12,7 +12,7 @@ a checkpoint rewrites its whole table, which leaves one generation.
 
 **Cost.** In that state, up to 20 MiB of writes for a checkpoint.
 
-**Still open.** Bursts whose IDs alternate at random between two chunks leave 3 KiB each. About 60 idle chunks like that fill a log of 1 MiB, until their next write or writer.
+**Still open.** Bursts whose IDs alternate at random between two chunks leave 3 KiB each. 40 to 60 idle chunks like that fill a log of 1 MiB, until their next write or writer.
 Refusing such a checkpoint would keep the record that shrinks the table out of the log. A fix needs a record that only advances `completed_below`, or snapshots outside the log.
 
 **Tests.** `SnapshotSizeTest`, `test_request_tables_fill_log` and `test_snapshots_exceed_small_logs`.

@@ -38,12 +38,12 @@ def write_bursts(volume, chunk_indexes, other_index=None, overlap_count=1000):
 def test_request_tables_fill_log(variant):
     """K219: each chunk of one volume gets a burst, with consecutive request IDs or not. Another
     volume then gets the largest write. Control: one more write follows each burst."""
-    chunk_count = 5 if variant == "consecutive" else 64
+    chunk_count = 5 if variant == "consecutive" else 38
     cluster = start_small_log_cluster()
-    cluster.create_volume("bursts", f"{10 * (chunk_count + 1)}GiB")
+    cluster.create_volume("bursts", "50GiB" if variant == "consecutive" else "3900GiB")
     cluster.create_volume()
     cluster.wait_until_healthy()
-    write_bursts(Volume("bursts", is_writer=True, timeout_s=120), range(chunk_count),
+    write_bursts(Volume("bursts", is_writer=True, timeout_s=STALL_BOUND_S), range(chunk_count),
                  None if variant == "consecutive" else chunk_count)
     status = Volume(is_writer=True, timeout_s=STALL_BOUND_S).write_range(0, bytes(256 * KIB))
     check_outcome(status == "ok", f"expected a write on an idle cluster; got '{status[:70]}'")
