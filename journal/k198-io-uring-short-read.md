@@ -15,7 +15,7 @@ fails if its thread is exiting on a signal, or has exited and its process is not
 | Refusing a read that looks like a continuation | A read of 4 KiB after one of 8 KiB, on a file of 4 KiB, looks the same |
 | Accepting the write of an exited thread if the file's opener is alive | A killed child with an inherited descriptor would tear a page |
 
-**Cost.** If each submitting thread exits at once, asynchronous writes of under 16 KiB can fail with `EINTR`: 285 of 300 did, each on a new descriptor, and none on a descriptor whose process was known.
+**Cost.** It caused [K237](k237-last-aio-completion.md), [K238](k238-reordered-aio-writes.md), [K239](k239-empty-core-dumps.md), [K240](k240-delayed-lock-release.md) and [K241](k241-exited-submitter.md).
 A killed process waits for its AIO, as on a local disk.
 
 **Tests.** That test, and `test_killed_pwrite_tears_page`. Without the check, each of its asynchronous variants tore 15 pages within 330 kills.

@@ -127,6 +127,27 @@ def test_later_call_passes_aio_write(operation):
                   f"expected issue order, got the reverse in {reordered_count} of 200 attempts")
 
 
+def test_write_of_exited_thread_fails():
+    """K241: a thread submits the first write of a descriptor, and exits before the mount has
+    received it. Control: the write has 16 KiB."""
+    _, path, mount = start_writer_with_table()
+    context = AioContext()
+    for _ in range(20):
+        data = os.urandom(PAGE_BYTES if IS_CONTROL else PAGE_BYTES // 2)
+        descriptor = os.open(path / "table", os.O_RDWR | os.O_DIRECT)
+        # The kernel then has no other request to wait for in io_submit.
+        os.pwrite(descriptor, bytes(PAGE_BYTES), 0)
+        pause_processes([mount.pid])
+        start_thread(context.submit_writes, descriptor, (data, 0)).join(1)
+        time.sleep(0.01)
+        resume_processes([mount.pid])
+        try:
+            context.wait_for_result()
+        except InterruptedError:
+            check_outcome(False, "expected the write to succeed, got EINTR")
+        assert os.pread(descriptor, len(data), 0) == data
+
+
 def start_aio_writes(cluster, path, depth, *options):
     return cluster.spawn_process(
         "fio", "--name=pages", f"--filename={path}", "--ioengine=libaio", "--direct=1",

@@ -25,6 +25,10 @@ constexpr Duration kMinCallerPollInterval = 10us;
 constexpr Duration kMaxCallerPollInterval = 1ms;
 // A thread that uses more has submitted its request asynchronously.
 constexpr Duration kMaxCpuTimeBeforeWait = 2ms;
+constexpr Duration kProcessExitTimeout = 250ms;
+// Processes that are inspected before the loop gets a turn.
+constexpr size_t kProcessBatchSize = 16;
+constexpr int kStatFlagsField = 9;
 
 bool IsProcOfOwnNamespace() {
   std::error_code error;
@@ -75,6 +79,20 @@ uint64_t ParseStatField(const std::string& text, int field) {
   return index == std::string::npos ? 0 : std::strtoull(&text[index], nullptr, 10);
 }
 
+std::string ReadThreadStat(pid_t thread_id) {
+  return ReadThreadFile(thread_id, fmt::format("task/{}/stat", thread_id));
+}
+
+// Any signal that ends a process without a core dump makes SIGKILL pending for each thread, until
+// the thread starts to exit. A thread that writes a core dump has PF_SIGNALED too.
+bool HasFatalSignal(const std::string& text) {
+  constexpr int kPendingSignalsField = 31;
+  constexpr uint64_t kSignaledFlag = 0x400;  // PF_SIGNALED.
+  constexpr uint64_t kCoreDumpFlag = 0x200;  // PF_DUMPCORE.
+  return (ParseStatField(text, kPendingSignalsField) & (1U << (SIGKILL - 1))) != 0 ||
+         (ParseStatField(text, kStatFlagsField) & (kSignaledFlag | kCoreDumpFlag)) == kSignaledFlag;
+}
+
 // Returns nothing if the thread is runnable.
 std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
   const std::string text = ReadThreadFile(thread_id, "syscall");
@@ -85,6 +103,18 @@ std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
   call.number = std::strtoll(text.c_str(), &next, 10);
   for (uint64_t& argument : call.arguments) argument = std::strtoull(next, &next, 16);
   return call;
+}
+
+// Returns false if the process is still exiting after the timeout.
+Task<bool> WaitWhileExiting(Clock& clock, pid_t process_id) {
+  const Task<SystemCall> call = WaitForSystemCall(clock, process_id);
+  co_await WaitWithTimeout(clock, call, kProcessExitTimeout);
+  const Instant deadline = clock.Now() + kProcessExitTimeout;
+  while (ReadProcessState(process_id) == ProcessState::kExiting) {
+    if (clock.Now() > deadline) co_return false;
+    co_await Sleep(clock, kMaxCallerPollInterval);
+  }
+  co_return true;
 }
 
 }  // namespace
@@ -98,17 +128,7 @@ bool SystemCall::HasManyBuffers() const {
          arguments[2] > kMaxBuffersPerRequest && arguments[2] <= UIO_MAXIOV;
 }
 
-// Any signal that ends a process without a core dump makes SIGKILL pending for each thread, until
-// the thread starts to exit. A thread that writes a core dump has PF_SIGNALED too.
-bool IsThreadKilled(pid_t thread_id) {
-  constexpr int kFlagsField = 9;
-  constexpr int kPendingSignalsField = 31;
-  constexpr uint64_t kSignaledFlag = 0x400;  // PF_SIGNALED.
-  constexpr uint64_t kCoreDumpFlag = 0x200;  // PF_DUMPCORE.
-  const std::string text = ReadThreadFile(thread_id, fmt::format("task/{}/stat", thread_id));
-  return (ParseStatField(text, kPendingSignalsField) & (1U << (SIGKILL - 1))) != 0 ||
-         (ParseStatField(text, kFlagsField) & (kSignaledFlag | kCoreDumpFlag)) == kSignaledFlag;
-}
+bool IsThreadKilled(pid_t thread_id) { return HasFatalSignal(ReadThreadStat(thread_id)); }
 
 bool HasThreadExited(pid_t thread_id) {
   return thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH;
@@ -138,6 +158,36 @@ Task<SystemCall> WaitForSystemCall(Clock& clock, pid_t thread_id) {
     co_await Sleep(clock, interval);
     interval = std::min(2 * interval, kMaxCallerPollInterval);
   }
+}
+
+ProcessState ReadProcessState(pid_t process_id) {
+  constexpr int kThreadCountField = 20;
+  constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING.
+  const std::string text = ReadThreadStat(process_id);
+  if (text.empty() || (text.compare(text.rfind(')'), 3, ") Z") == 0 &&
+                       ParseStatField(text, kThreadCountField) <= 1)) {
+    return ProcessState::kEnded;
+  }
+  const bool is_exiting =
+      HasFatalSignal(text) || (ParseStatField(text, kStatFlagsField) & kExitingFlag) != 0;
+  return is_exiting ? ProcessState::kExiting : ProcessState::kAlive;
+}
+
+Task<Status> WaitForProcessExits(Clock& clock) {
+  std::error_code error;
+  std::vector<Task<bool>> waits;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    const auto process_id =
+        static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
+    if (process_id == 0) continue;
+    waits.push_back(WaitWhileExiting(clock, process_id));
+    if (waits.size() % kProcessBatchSize == 0) co_await Sleep(clock, kMinCallerPollInterval);
+  }
+  for (const Task<bool>& wait : waits) {
+    if (!co_await wait) co_return Status(StatusCode::kTimeout);
+  }
+  co_return error ? Status::FromErrno(error.value(), "cannot list /proc") : Status();
 }
 
 bool MayBePagePrefix(ByteRange range) {

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/byte_range.h"
+#include "base/status.h"
 #include "io/clock.h"
 
 namespace cleat::cleatfs {
@@ -31,6 +32,13 @@ bool HasThreadExited(pid_t thread_id);
 pid_t ReadProcessId(pid_t thread_id);
 // Returns the call in which the thread waits, or an unknown one if it keeps running.
 Task<SystemCall> WaitForSystemCall(Clock& clock, pid_t thread_id);
+
+// kEnded is also the state of an unknown process.
+enum class ProcessState : uint8_t { kAlive, kExiting, kEnded };
+// A main thread kills the others before it starts to exit, so first use WaitForSystemCall on it.
+ProcessState ReadProcessState(pid_t process_id);
+// Waits until every process that was exiting at the call has ended, or fails after a timeout.
+Task<Status> WaitForProcessExits(Clock& clock);
 
 // Whether a write request may be the first part of a page that must be written atomically.
 bool MayBePagePrefix(ByteRange range);

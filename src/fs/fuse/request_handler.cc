@@ -164,7 +164,7 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
     cached_inodes_.insert(number);
   }
   const pid_t thread_id = GetThreadId(request);
-  if (file) PrepareOpenFile(number, *file);
+  if (file) PrepareOpenFile(number, thread_id, *file);
   const int result =
       file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
   RevokeIfLate(entry.directory, timeout);

@@ -10,6 +10,7 @@
 #include "fs/fuse/page_invalidator.h"
 #include "fs/fuse/pending_writes.h"
 #include "fs/fuse/size_notifier.h"
+#include "fs/fuse/submitter_tracker.h"
 #include "fs/fuse/transfer_replier.h"
 #include "fs/lock_table.h"
 #include "fs/writer.h"
@@ -87,12 +88,6 @@ class RequestHandler {
     uint64_t lookup_count = 0;
   };
 
-  // The last process that wrote through a handle. Its threads share a lock owner.
-  struct Submitter {
-    uint64_t lock_owner = 0;
-    pid_t process_id = 0;
-  };
-
   enum class Access : uint8_t { kRead, kWrite };
 
   // Runs the handler `Method`. Its parameters copy what libfuse lends only for the callback.
@@ -150,13 +145,12 @@ class RequestHandler {
   Task<Errno> CopyRange(fuse_req_t request, InodeNumber source, ByteRange range, InodeNumber target,
                         uint64_t target_offset, FileHandle target_handle);
   Task<Errno> Allocate(fuse_req_t request, InodeNumber number, int mode, ByteRange range);
-  void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
+  void PrepareOpenFile(InodeNumber number, pid_t thread_id, fuse_file_info& file);
   bool IsSizeCheckedByKernel(int open_flags) const;
   void ReleaseHandle(InodeNumber number, FileHandle handle);
   // The kernel sends only a part of a page if the caller is killed meanwhile, or has many buffers.
   // Fails in the first case, and replaces `data` with the whole page in the second.
   Task<Errno> CompletePage(fuse_req_t request, uint64_t offset, Buffer& data, fuse_file_info file);
-  bool MayHaveBeenKilled(pid_t thread_id, const fuse_file_info& file);
   Task<Errno> SyncInode(InodeNumber number, bool includes_times);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
@@ -216,12 +210,12 @@ class RequestHandler {
   InodeNumber synced_inode_ = 0;  // The last that was synced, until its next write.
   std::unordered_set<InodeNumber> cached_inodes_;   // Those opened with the kernel's page cache.
   std::unordered_map<FileHandle, int> open_flags_;  // As of open(2).
-  std::unordered_map<FileHandle, Submitter> submitters_;
   std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
   std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
   FileHandle next_handle_ = 1;
   KernelNotifier notifier_;
   TransferReplier replier_{notifier_, clock_};
+  SubmitterTracker submitters_{clock_, replier_};
   PendingWrites pending_writes_;
   SizeNotifier size_notifier_;  // For a reader. The next five are for a writer.
   CacheLease lease_;

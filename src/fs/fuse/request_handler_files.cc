@@ -16,7 +16,7 @@ constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
 
 // With `direct_io`, a reader sees no stale data, and a write arrives as one request, which makes a
 // page atomic. But the kernel then refuses shared mappings, which SQLite needs for its "-shm" file.
-void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
+void RequestHandler::PrepareOpenFile(InodeNumber number, pid_t thread_id, fuse_file_info& file) {
   file.fh = next_handle_++;
   open_flags_[file.fh] = file.flags;
   file.keep_cache = cached_inodes_.contains(number);
@@ -24,6 +24,7 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   if (writer_ == nullptr) {
     size_notifier_.RecordOpen(number);
   } else {
+    submitters_.RecordOpen(thread_id, file);
     page_invalidator_.RecordOpen(number, file.keep_cache);
     if (!file.keep_cache) return;
     page_invalidator_.RecordPages(number,
@@ -33,7 +34,7 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
 
 void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   open_flags_.erase(handle);
-  submitters_.erase(handle);
+  submitters_.RecordRelease(handle);
   replier_.RecordRelease(handle);
   if (backing_file_ != nullptr) backing_file_->RecordRelease(handle);
   size_notifier_.RecordRelease(number);
@@ -50,7 +51,7 @@ bool RequestHandler::IsSizeCheckedByKernel(int open_flags) const {
 
 Task<Errno> RequestHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
   if (const Errno error = co_await RefreshInode(request, number)) co_return error;
-  PrepareOpenFile(number, file);
+  PrepareOpenFile(number, GetThreadId(request), file);
   // The replies of this call may have been discarded, and a splice may follow.
   if (co_await size_notifier_.RaiseSize(number) == 0 && writer_ == nullptr) {
     size_notifier_.RecordAttributeReply(number, GetThreadId(request));  // Follows the notification.
@@ -158,29 +159,17 @@ Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
   co_return error;
 }
 
-// The submitter of an asynchronous write may have exited. It was not killed if its process lives.
-bool RequestHandler::MayHaveBeenKilled(pid_t thread_id, const fuse_file_info& file) {
-  if (IsThreadKilled(thread_id)) return true;
-  Submitter& submitter = submitters_[file.fh];
-  const auto is_process_known = [&] {
-    return submitter.lock_owner == file.lock_owner && submitter.process_id != 0 &&
-           !HasThreadExited(submitter.process_id);
-  };
-  if (HasThreadExited(thread_id))
-    return IsThreadKilled(submitter.process_id) || !is_process_known();
-  if (!is_process_known()) submitter = {file.lock_owner, ReadProcessId(thread_id)};
-  return false;
-}
-
 Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data,
                                          fuse_file_info file) {
   const pid_t thread_id = GetThreadId(request);
   const Task<SystemCall> wait = WaitForSystemCall(clock_, thread_id);
   // Records the process of a running thread, which may exit during the wait.
-  if (!wait.IsDone() && MayHaveBeenKilled(thread_id, file)) co_return EINTR;
+  if (!wait.IsDone()) {
+    if (co_await submitters_.MayHaveBeenKilled(thread_id, file)) co_return EINTR;
+  }
   const SystemCall call = co_await wait;
   if (call.IsWriteOfLength(data.size())) co_return 0;
-  if (MayHaveBeenKilled(thread_id, file)) co_return EINTR;
+  if (co_await submitters_.MayHaveBeenKilled(thread_id, file)) co_return EINTR;
   if (!call.HasManyBuffers()) co_return 0;
   const auto page = std::make_shared<std::string>(data.view());
   Callback<> read_page = [thread_id, offset, page, call] {

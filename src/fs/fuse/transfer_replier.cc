@@ -51,6 +51,7 @@ Task<> TransferReplier::FinishTransfer(Transfer transfer, std::function<void()> 
 
 Task<> TransferReplier::PrepareClose(uint64_t handle, uint64_t lock_owner, pid_t thread_id) {
   const std::shared_ptr<Descriptor> descriptor = GetDescriptor(handle, lock_owner);
+  descriptor->has_started_close = true;
   const auto transfers = std::exchange(descriptor->transfers, Descriptor().transfers);
   const Task<Semaphore::Permit> replies = transfers->Acquire(UINT64_MAX);
   const bool has_replied = co_await WaitWithTimeout(clock_, replies, kMaxCloseDelay);

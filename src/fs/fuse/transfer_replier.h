@@ -31,6 +31,10 @@ class TransferReplier {
   // Must precede the reply to FUSE_FLUSH.
   Task<> PrepareClose(uint64_t handle, uint64_t lock_owner, pid_t thread_id);
   void RecordRelease(uint64_t handle) { descriptors_.erase(handle); }
+  // Whether `file.lock_owner` has called close(2) for that open file, which has a transfer.
+  bool HasStartedClose(const fuse_file_info& file) const {
+    return descriptors_.at(file.fh).at(file.lock_owner)->has_started_close;
+  }
   // Whether the kernel has blocked the thread that sent a reply.
   Task<bool> IsReplyBlocked();
 
@@ -39,6 +43,7 @@ class TransferReplier {
   struct Descriptor {
     // Each transfer since the last close holds one unit.
     std::unique_ptr<Semaphore> transfers = std::make_unique<Semaphore>(UINT64_MAX);
+    bool has_started_close = false;
     // Set by a close. Only this thread's transfers cannot have started before it. 0 matches none.
     std::optional<pid_t> closing_thread_id;
   };

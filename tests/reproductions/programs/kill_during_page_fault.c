@@ -1,7 +1,8 @@
 // Kills children that write one page, whose buffer's second half needs a major page fault. Prints
 // the numbers of torn pages and of kills.
 // Usage: kill_during_page_fault PATH DURATION_S TOUCHES_BUFFER DISK_DIRECTORY METHOD, where METHOD
-// is pwrite, aio, aio-thread or io_uring.
+// is pwrite, aio, aio-thread, aio-thread-exit or io_uring. With aio-thread-exit, the child's main
+// thread kills the writing one by its exit.
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
@@ -61,11 +62,15 @@ static void* write_pages(void* unused) {
   }
 }
 
+static void exit_process(int signal_number) { _exit(signal_number); }
+
 int main(int argument_count, char** arguments) {
   if (argument_count != 6) return 2;
   int kill_count = 0, torn_count = 0;
   touches_buffer = atoi(arguments[3]);
   method = arguments[5];
+  const int signal_number = strcmp(method, "aio-thread-exit") == 0 ? SIGUSR1 : SIGKILL;
+  signal(SIGUSR1, exit_process);
   descriptor =
       open(arguments[1], O_RDWR | O_CREAT | (strcmp(method, "pwrite") ? O_DIRECT : 0), 0644);
   source = open(arguments[4], O_RDWR | O_TMPFILE, 0600);
@@ -83,7 +88,7 @@ int main(int argument_count, char** arguments) {
     *has_started = 0;
     pid_t child = fork();
     if (child < 0) return 2;
-    if (child == 0 && strcmp(method, "aio-thread") == 0) {
+    if (child == 0 && strstr(method, "aio-thread") != NULL) {
       pthread_t thread;
       if (pthread_create(&thread, NULL, write_pages, NULL) != 0) _exit(2);
       pthread_join(thread, NULL);
@@ -91,9 +96,10 @@ int main(int argument_count, char** arguments) {
     if (child == 0) write_pages(NULL);
     while (!*has_started) usleep(20);
     usleep(rand() % 300);
-    kill(child, SIGKILL);
+    kill(child, signal_number);
     int wait_status = 0;
-    if (waitpid(child, &wait_status, 0) != child || !WIFSIGNALED(wait_status)) return 2;
+    if (waitpid(child, &wait_status, 0) != child) return 2;
+    if (!WIFSIGNALED(wait_status) && WEXITSTATUS(wait_status) != SIGUSR1) return 2;
     if (fsync(descriptor) || pread(descriptor, page, kPageBytes, 0) != kPageBytes) return 2;
     torn_count += page[0] != page[kPageBytes - 1];
   }
