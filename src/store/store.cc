@@ -339,6 +339,10 @@ Status LocalStore::RequestHeadroom(VolumeId volume, LogPriority priority, Instan
   }
   Status status = CheckCapacity(headroom_bytes, /*extends_prefix=*/true);
   if (status.ok()) return status;
+  // Without new records, the waiting checkpoints would not become due.
+  if (log_.GetLiveBytes() + GetRecordCharge(headroom_bytes) > limits.admission_limit_bytes) {
+    scheduler_.FreeLogSpace();
+  }
   const auto& charges = context_.totals.volume_charges;
   const auto own = charges.find(volume);
   const uint64_t shared_bytes = limits.admission_limit_bytes - GetRecordCharge(headroom_bytes);

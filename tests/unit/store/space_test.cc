@@ -8,10 +8,8 @@ namespace {
 
 class SpaceTest : public StoreFixture {
  protected:
-  bool RequestCapacity(uint64_t payload_bytes) {
-    return store_
-        ->RequestCapacity(kChunk, payload_bytes, /*extends_prefix=*/true, LogPriority::kForeground)
-        .ok();
+  bool RequestCapacity(uint64_t payload_bytes, LogPriority priority = LogPriority::kForeground) {
+    return store_->RequestCapacity(kChunk, payload_bytes, /*extends_prefix=*/true, priority).ok();
   }
 };
 
@@ -31,6 +29,19 @@ TEST_F(SpaceTest, DiscardFreesLowDiskWhileLogIsNeverIdle) {
 TEST_F(SpaceTest, RefusedRecordStartsCheckpointWhileLogIsNeverIdle) {
   Write(0, MakeBytes(1, kMiB));
   for (int count = 0; !RequestCapacity(kMiB); ++count) {
+    ASSERT_LT(count, 20);
+    Write(0, "small");
+    simulation_.RunFor(10ms);
+  }
+}
+
+TEST_F(SpaceTest, BacklogWithoutHeadroomStartsCheckpointWhileLogIsNeverIdle) {
+  // The records become stable together, so that their checkpoint is not yet due.
+  while (RequestCapacity(16 * kKiB, LogPriority::kBacklog)) {
+    EXPECT_OK(Await(replica_->Append(MakeWrite(++last_seq_, 0, MakeBytes(1, 16 * kKiB)))));
+  }
+  replica_->SetStableSeq(last_seq_);
+  for (int count = 0; !RequestCapacity(16 * kKiB, LogPriority::kBacklog); ++count) {
     ASSERT_LT(count, 20);
     Write(0, "small");
     simulation_.RunFor(10ms);
