@@ -255,6 +255,9 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
     const Duration target_latency =
         GetTargetLatency(call.shape, path_latency_, DecodeDiskLatency(*trailer));
     flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), latency, target_latency);
+    if (latency > target_latency && flow.window.IsBelowInitialCost() && !path_probe_.IsRunning()) {
+      path_probe_ = MeasurePath();
+    }
   }
   if (call.waits != nullptr) {
     const Instant first_attempt_time = call.first_attempt_time.value_or(attempt_time);
@@ -275,6 +278,17 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
   if (!refused_calls_.empty()) ResendRefused(refused_calls_.begin());
   ResendRefusedInRotation();
   SendWaiting(flow);
+}
+
+Task<> PrimaryCaller::MeasurePath() {
+  const std::shared_ptr<ShardConnection> server = server_;
+  const Instant start_time = clock_.Now();
+  CallMonitor& foreground = server->GetMonitor(Lane::kForeground, /*is_read=*/false);
+  if (co_await foreground.PingServer() && server == server_) {
+    // A request also needs a round trip between the chunkservers.
+    path_latency_ = std::min(2 * (clock_.Now() - start_time), kMaxPathLatency);
+  }
+  co_await Sleep(clock_, kCallProbeInterval);
 }
 
 void PrimaryCaller::ResendRefused(absl::btree_set<uint64_t>::iterator refused) {

@@ -84,6 +84,9 @@ class PrimaryCaller {
   void Send(PendingCall& call);
   Task<> RunAttempt(PendingCall& call);
   void HandleResponse(PendingCall& call, const Result<Buffer>& trailer, Instant attempt_time);
+  // Updates `path_latency_` during a backlog, which has no foreground requests. Call it only while
+  // the window is small, or it would measure its own queue.
+  Task<> MeasurePath();
   void ResendRefused(absl::btree_set<uint64_t>::iterator refused);
   void ResendRefusedInRotation();
   CallMonitor& GetMonitor(const PendingCall& call) const;
@@ -127,6 +130,7 @@ class PrimaryCaller {
   Instant next_probe_time_;
   std::optional<Instant> unanswered_since_;
   Status transient_error_;  // Cleared by a definitive answer.
+  Task<> path_probe_;
 };
 
 }  // namespace cleat

@@ -22,8 +22,12 @@ void CallMonitor::Poll(Instant now) {
   probes_.Add(SendProbe(now));
 }
 
+Task<bool> CallMonitor::PingServer() {
+  co_return (co_await rpc_.FailLostCalls(channel_, kCallProbeTimeout)).ok();
+}
+
 Task<> CallMonitor::SendProbe(Instant send_time) {
-  if (!(co_await rpc_.FailLostCalls(channel_, kCallProbeTimeout)).ok()) co_return;
+  if (!co_await PingServer()) co_return;
   confirmed_probe_time_ = std::max(confirmed_probe_time_, send_time);
   progress_time_ = clock_.Now();
 }

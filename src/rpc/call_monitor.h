@@ -20,6 +20,8 @@ class CallMonitor {
 
   // Call at least once in each kCallProbeInterval, while a call is overdue.
   void Poll(Instant now);
+  // Returns whether the server has answered.
+  Task<bool> PingServer();
   // Whether the server has confirmed that it holds an unanswered call that began at `send_time`.
   bool IsHeld(Instant send_time) const { return send_time < confirmed_probe_time_; }
   // The last time at which a transfer advanced, or the server reported that it is busy.

@@ -13,6 +13,7 @@ class CongestionWindow {
  public:
   // One request always fits, so the flow makes progress at any latency.
   bool HasRoom() const { return in_flight_cost_ < window_cost_; }
+  bool IsBelowInitialCost() const { return window_cost_ < kInitialWindowCost; }
   void AddRequest(uint64_t cost) { in_flight_cost_ += cost; }
   void RemoveRequest(uint64_t cost) { in_flight_cost_ -= cost; }
   // Call before RemoveRequest. In each round trip the window changes by the factor
