@@ -137,6 +137,11 @@ inline constexpr Duration kCongestedLaneDelay = 120ms;
 inline constexpr uint64_t kMinDiskQueueDepth = 2;
 // While checkpoints are not paced, background operations may queue for this much longer.
 inline constexpr Duration kUnpacedDiskQueueDelay = 10ms;
+// While checkpoints are overdue, foreground log writes beyond this many bytes in progress wait in
+// the disk's queue, with this weight. One volume's pages stay below it. A checkpoint costs about
+// twice as much as its records, and so gains on them.
+inline constexpr uint64_t kMaxUnqueuedForegroundBytes = 320 * kKiB;
+inline constexpr int kExcessForegroundWeight = 3;
 // The idle latency of a busy disk is measured this often.
 inline constexpr Duration kDiskProbePeriod = 500ms;
 

@@ -41,7 +41,8 @@ class DiskQueue {
       paced_.push_back(std::move(entry));
       ReleasePacedEntries();
     } else {
-      ready_.PushBack({flow.work_class, flow.volume}, kDiskQuantumCost, std::move(entry));
+      const int weight = flow.work_class == WorkClass::kForeground ? kExcessForegroundWeight : 1;
+      ready_.PushBack({flow.work_class, flow.volume}, weight * kDiskQuantumCost, std::move(entry));
     }
   }
 

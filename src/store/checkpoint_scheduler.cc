@@ -165,6 +165,7 @@ void CheckpointScheduler::UpdatePace() {
               appended_bytes != idle_appended_bytes_ && urgency_.use_count() == 1 && !IsStalled() &&
               log_.GetFailure().ok() &&
               log_.GetLiveBytes() < log_.GetLimits().admission_limit_bytes / 2;
+  disk_.SetCheckpointsOverdue(late_bytes >= interval_bytes_);
   // The factor rises from 0 to 2.5, and settles where checkpoints just keep up.
   const uint64_t cost = 4 * logged_cost * late_bytes / interval_bytes_;
   disk_.PaceCheckpoints(is_paced_ ? std::optional<int64_t>(cost) : std::nullopt);

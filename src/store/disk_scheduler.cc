@@ -21,8 +21,8 @@ Task<DiskScheduler::Permit> DiskScheduler::Acquire(DiskFlow flow, uint64_t io_by
   const Promise<Permit> promise;
   const auto waiter = std::make_shared<std::optional<Promise<Permit>>>(promise);
   queue_.Push(flow, {GetCost(io_bytes), waiter});
-  if (io_bytes <= kMaxSmallOperationBytes &&
-      (flow.work_class == WorkClass::kReplication || flow.work_class == WorkClass::kBacklog)) {
+  if (io_bytes <= kMaxSmallOperationBytes && flow.work_class != WorkClass::kCheckpoint &&
+      flow.work_class != WorkClass::kRepair) {
     small_operations_.push_back(waiter);
   }
   ScheduleDispatch();

@@ -71,6 +71,9 @@ class DiskScheduler {
 
   // See DiskQueue::PaceCheckpoints.
   void PaceCheckpoints(std::optional<int64_t> cost);
+  // While checkpoints are overdue, foreground writes that load the disk wait for their turn too.
+  void SetCheckpointsOverdue(bool are_overdue) { are_checkpoints_overdue_ = are_overdue; }
+  bool AreCheckpointsOverdue() const { return are_checkpoints_overdue_; }
 
   Task<> WaitForSlice(WorkClass work_class) { return runtime_.executor.WaitForSlice(work_class); }
 
@@ -89,6 +92,7 @@ class DiskScheduler {
   DiskWindow window_;
   std::list<Instant> read_start_times_;
   Instant completion_time_ = runtime_.clock.Now();
+  bool are_checkpoints_overdue_ = false;
   size_t foreground_write_count_ = 0;
   Instant gap_deadline_;  // Valid while `foreground_write_count_` is not zero.
   Timer gap_timer_;

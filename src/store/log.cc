@@ -181,7 +181,7 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
   lane.write_bytes += batch_bytes;
   const bool is_foreground = &lane == &foreground_lane_;
   if (is_foreground) disk_.BeginForegroundWrite();
-  co_await WriteBatch(std::move(items), is_requested, /*is_backlog=*/&lane == &backlog_lane_);
+  co_await WriteBatch(std::move(items), is_requested, &lane);
   if (is_foreground) disk_.EndForegroundWrite();
   lane.write_bytes -= batch_bytes;
   --lane.write_count;
@@ -194,7 +194,7 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
   ScheduleSubmission();
 }
 
-Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_backlog) {
+Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, const Lane* lane) {
   BatchHeader header{.durable_position = GetDurablePosition()};
   for (const BatchItem& item : items) {
     header.directory_bytes += sizeof(EntryHeader) + item.entry->descriptor_.size();
@@ -223,7 +223,7 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_
   head_position_ += GetBatchBytes(data_bytes - sizeof(header));
   CLEAT_CHECK(GetUsedBytes() <= limits_.capacity_bytes);
   BatchEncoder encoder(GetGeneration(), batch.position, std::move(parts), file_.GetSectorCrcs());
-  const Status status = co_await WriteBlocks(encoder, head_position_ - batch.position, is_backlog);
+  const Status status = co_await WriteBlocks(encoder, head_position_ - batch.position, lane);
   if (!status.ok()) Fail(status);
   if (!failure_.ok()) co_return;
 
@@ -240,9 +240,12 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_
   ScheduleReclaim();
 }
 
-Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool is_backlog) {
+Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, const Lane* lane) {
   constexpr uint64_t kMaxWriteBytes = kMaxBlocksPerWrite * kBlockBytes;
   TaskWindow writes;
+  const bool is_backlog = lane == &backlog_lane_;
+  const bool is_excess_foreground = lane == &foreground_lane_ && disk_.AreCheckpointsOverdue() &&
+                                    lane->write_bytes > kMaxUnqueuedForegroundBytes;
   is_backlog_batch_waiting_ |= is_backlog;
   const Instant start_time = is_backlog ? runtime_.clock.Now() : Instant();
   for (uint64_t offset = 0; offset < batch_bytes && !writes.HasFailed(); offset += kMaxWriteBytes) {
@@ -250,9 +253,10 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool 
         write_queue_times_.insert(write_queue_times_.end(), runtime_.clock.Now());
     DiskScheduler::Permit permit;
     // Only copy-forward has a batch of several writes outside the backlog.
-    if (is_backlog || offset > 0) {
-      permit = co_await disk_.Acquire({WorkClass::kReplication},
-                                      std::min(batch_bytes - offset, kMaxWriteBytes));
+    if (is_backlog || is_excess_foreground || offset > 0) {
+      permit = co_await disk_.Acquire(
+          {is_excess_foreground ? WorkClass::kForeground : WorkClass::kReplication},
+          std::min(batch_bytes - offset, kMaxWriteBytes));
     }
     Task<Status> write;
     if (is_backlog) {

@@ -161,8 +161,8 @@ class Log {
   void SubmitLane(Lane& lane);
   Task<> WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes);
   // Takes the next position before it first suspends. Moves the entries there on success.
-  Task<> WriteBatch(std::vector<BatchItem> items, bool is_requested, bool is_backlog);
-  Task<Status> WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, bool is_backlog);
+  Task<> WriteBatch(std::vector<BatchItem> items, bool is_requested, const Lane* lane);
+  Task<Status> WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, const Lane* lane);
   Task<Status> EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
                               std::list<Instant>::iterator queue_time);
   Task<Status> WriteTimed(uint64_t position, Buffer blocks);

@@ -170,7 +170,7 @@ Task<bool> Log::CopyForward() {
   if (!items.empty() && GetUsedBytes() + GetBatchBytes(entry_bytes) <= limits_.capacity_bytes) {
     CLEAT_COVER("store_copied_entries_forward");
     copy_errors_ = {};
-    co_await WriteBatch(std::move(items), /*is_requested=*/false, /*is_backlog=*/false);
+    co_await WriteBatch(std::move(items), /*is_requested=*/false, /*lane=*/nullptr);
   }
   co_return true;
 }
