@@ -1,7 +1,8 @@
 # K23: a write starved beside a slow survivor with a small log
 
 **Found by** the project's simulator. Its seeds with a slow survivor had been given a 32 MiB log. Those with disks of 20 and 50 ms have their 1 or 2 MiB again.
-Those with 200 ms keep 32 MiB: with the small logs, 2 of 800 seeds with single faults still exceeded the simulator's bound of 3 s.
+Those with 200 ms keep 32 MiB: with the small logs, 8 of 2,000 seeds with single faults still exceed the simulator's bound of 3 s.
+CI runs that case as an expected failure (`--faults slowest_survivor`).
 
 **How it showed.** With 4 MiB logs, eight busy volumes and a 200 ms disk in the only quorum, a write of 1 MiB waited for 35 to 52 s. It now waited for 4.4 s in one run.
 

@@ -14,6 +14,8 @@ def test_known_issues_are_the_marked_bugs():
     first_cells = re.findall(r"^\| (K[^|]+)\|", section.partition("\n## ")[0], re.MULTILINE)
     listed_ids = set(re.findall(r"K\d+", " ".join(first_cells)))
     marked_ids = {bug.bug_id for bug in read_open_bugs().values()} | UNTESTED_IDS
+    simulated_bugs = (REPOSITORY / "tests/simulation/open_bugs.txt").read_text()
+    marked_ids.update(re.findall(r"^K\d+", simulated_bugs, re.MULTILINE))
     assert listed_ids == marked_ids, (f"only in README.md: {listed_ids - marked_ids}; "
                                       f"only in open_bugs.txt: {marked_ids - listed_ids}")
 

@@ -33,4 +33,13 @@ elseif(CLEAT_TEST_HOOKS)
     set_tests_properties(simulator_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION
                                                           "FAILED ${invariant}:")
   endforeach()
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS open_bugs.txt)
+  file(STRINGS open_bugs.txt open_bugs REGEX "^K")
+  foreach(line IN LISTS open_bugs)
+    separate_arguments(fields UNIX_COMMAND "${line}")
+    list(POP_FRONT fields bug_id name violation)
+    add_test(NAME expected_failure_${bug_id}_${name} COMMAND cleat-simulator ${fields})
+    set_tests_properties(expected_failure_${bug_id}_${name} PROPERTIES PASS_REGULAR_EXPRESSION
+                                                                       "${violation}")
+  endforeach()
 endif()

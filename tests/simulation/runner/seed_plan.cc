@@ -108,14 +108,17 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   plan.layout = DrawLayout(random, plan.chunk_count);
   plan.workload = DrawWorkloadOptions(random);
   plan.network.latency.usual.max = random.DrawChoice<Duration>({100us, 100us, 1500us});
+  const bool has_slowest_survivor =
+      !fault_names.empty() && fault_names.front() == kSlowestSurvivorName;
   plan.checks_failover_bound =
-      fault_names.empty() ? random.DrawBool(0.13) : fault_names.front() == kSingleFaultsName;
+      fault_names.empty() ? random.DrawBool(0.13)
+                          : has_slowest_survivor || fault_names.front() == kSingleFaultsName;
   plan.fault_phase = random.DrawDuration({4s, 16s});
   plan.mean_fault_interval = random.DrawLogUniformDuration({180ms, 1350ms});
   plan.max_fault_duration = random.DrawChoice<Duration>({1s, 2s, 2s, 5s, 12s});
   if (plan.checks_failover_bound) {
     plan.workload.short_timeout_probability = 0;
-    plan.has_lagging_survivor = random.DrawBool(0.37);
+    plan.has_lagging_survivor = has_slowest_survivor || random.DrawBool(0.37);
     if (plan.has_lagging_survivor) {
       // The bound excludes an upgrade or a membership change that is in progress.
       plan.cluster.first_boot_supports_floors = true;
@@ -124,6 +127,7 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
         plan.survivor_disk_latency = random.DrawChoice<Duration>({20ms, 50ms, 200ms});
       // The bound is only 15 of its round trips, too few to reclaim a full log as well.
       if (plan.survivor_disk_latency == 200ms) plan.cluster.store.log_bytes = 32 * kMiB;
+      if (has_slowest_survivor) plan.survivor_disk_latency = 200ms;
     }
     return plan;
   }

@@ -9,6 +9,8 @@ namespace cleat {
 
 // In place of a list of faults, selects SeedPlan::checks_failover_bound.
 inline constexpr std::string_view kSingleFaultsName = "single_faults";
+// As kSingleFaultsName, with the slowest lagging survivor and a small log, which other seeds omit.
+inline constexpr std::string_view kSlowestSurvivorName = "slowest_survivor";
 // In a list of faults, selects SeedPlan::forces_recovery.
 inline constexpr std::string_view kForcedRecoveryName = "forced_recovery";
 // In a list of faults, selects SeedPlan::has_unlimited_damage.
