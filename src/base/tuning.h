@@ -173,6 +173,9 @@ inline constexpr Duration kCallProbeTimeout = 30s;
 inline constexpr uint64_t kMinCallProgressBytes = 16 * kKiB;
 // The first timeout for a write that a responsive primary has received.
 inline constexpr Duration kHeldWriteTimeout = 8s;
+// The first timeout for a write whose connection transfers less than this much.
+inline constexpr Duration kSlowTransferTimeout = 4s;
+inline constexpr uint64_t kSlowTransferBytes = 256 * kKiB;
 // A saturated link can starve one connection for seconds. A client's bulk transfer may pause for
 // this long, while its server answers on another connection.
 inline constexpr Duration kBulkStallTimeout = 8s;

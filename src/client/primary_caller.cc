@@ -268,7 +268,7 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
   }
   if (call.index == calls_.begin()->first) {
     RestartServerTimeout();
-    held_write_timeout_ = kHeldWriteTimeout;
+    write_timeout_factor_ = 1;
   }
   Unregister(call);
   call.result.Set(status);
@@ -330,12 +330,16 @@ void PrimaryCaller::RecordProgress(const PendingCall& oldest, Instant now) {
     foreground.Poll(now);
     server_contact_time_ = foreground.GetProgressTime();
   }
-  // A primary detects a stalled read, but not one stalled record among others that commit.
-  if (!oldest.shape.is_read && oldest.held_time &&
-      now - std::max(*oldest.held_time, oldest_call_since_) >=
-          held_write_timeout_ +
-              kMaxQueuedWriteCount * GetTransferAllowance(oldest.shape.payload_bytes)) {
-    held_write_timeout_ *= 2;
+  if (oldest.shape.is_read) return;
+  // A primary detects a stalled read, but not one stalled record among others that commit, nor a
+  // lossy link on which a write barely advances.
+  const Instant since = oldest.held_time.value_or(GetMonitor(oldest).GetSendProgressTime());
+  const Duration timeout = oldest.held_time ? kHeldWriteTimeout : kSlowTransferTimeout;
+  if (now - std::max(since, oldest_call_since_) >=
+      write_timeout_factor_ * timeout +
+          kMaxQueuedWriteCount * GetTransferAllowance(oldest.shape.payload_bytes)) {
+    write_timeout_factor_ *= 2;
+    server_contact_time_ = Instant::min();
     RecordFailure(Status(StatusCode::kTimeout));
   }
 }

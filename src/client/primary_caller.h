@@ -113,7 +113,7 @@ class PrimaryCaller {
   bool ignores_progress_ = false;
   // When the foreground lane last advanced while the oldest call was a bulk one in transit.
   Instant server_contact_time_ = Instant::min();
-  Duration held_write_timeout_ = kHeldWriteTimeout;  // Doubles until there is an answer.
+  int64_t write_timeout_factor_ = 1;  // Doubles until there is an answer.
   uint64_t next_call_index_ = 0;
   absl::btree_map<uint64_t, PendingCall*> calls_;
   std::array<Flow, RequestShape::kFlowCount> flows_;  // For `server_`.

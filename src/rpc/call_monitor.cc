@@ -15,6 +15,11 @@ void CallMonitor::Poll(Instant now) {
     transfer_ = sample;  // The previous sample is old, or that of an earlier connection.
   } else if (sample.received_bytes >= transfer_.received_bytes + kMinCallProgressBytes ||
              sample.HasSentSince(transfer_.acknowledged_bytes)) {
+    sent_bytes_ += sample.acknowledged_bytes - transfer_.acknowledged_bytes;
+    if (sent_bytes_ >= kSlowTransferBytes) {
+      sent_bytes_ = 0;
+      send_progress_time_ = now;
+    }
     transfer_ = sample;
     progress_time_ = now;
   }

@@ -26,6 +26,10 @@ class CallMonitor {
   bool IsHeld(Instant send_time) const { return send_time < confirmed_probe_time_; }
   // The last time at which a transfer advanced, or the server reported that it is busy.
   Instant GetProgressTime() const { return std::max(progress_time_, channel_->GetPeerDelayTime()); }
+  // The last time at which another kSlowTransferBytes had been sent, or the server was busy.
+  Instant GetSendProgressTime() const {
+    return std::max(send_progress_time_, channel_->GetPeerDelayTime());
+  }
 
  private:
   Task<> SendProbe(Instant send_time);
@@ -37,7 +41,9 @@ class CallMonitor {
   Instant next_poll_time_ = Instant::min();
   Instant confirmed_probe_time_ = Instant::min();
   Instant progress_time_ = Instant::min();
-  TaskGroup probes_;  // A probe can be lost too, or wait behind a long transfer.
+  Instant send_progress_time_ = Instant::min();
+  uint64_t sent_bytes_ = 0;  // Since then.
+  TaskGroup probes_;         // A probe can be lost too, or wait behind a long transfer.
 };
 
 }  // namespace cleat

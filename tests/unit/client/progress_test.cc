@@ -58,6 +58,18 @@ TEST_F(ProgressTest, WritesOnASlowLinkAreSentOnce) {
   EXPECT_FALSE(IsPrimaryReported());
 }
 
+TEST_F(ProgressTest, WriteThatBarelyAdvancesIsReportedAndContinues) {
+  simulation.GetNetwork().GetOptions().transfer_time_per_kib = 40ms;
+  on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
+  for (uint64_t index = 0; index < 10; ++index) std::ignore = Write({index * kMiB, 32 * kKiB});
+  Task<Status> write = Write({kChunkBytes, 32 * kKiB});
+  simulation.RunFor(3s);
+  EXPECT_FALSE(IsPrimaryReported());
+  simulation.RunFor(2s);
+  EXPECT_TRUE(IsPrimaryReported());
+  EXPECT_TRUE(simulation.RunUntilDone(write).ok());
+}
+
 TEST_F(ProgressTest, ServerLearnsThatAReadHasTimedOut) {
   std::vector<Responder> responders;
   on_read = [&](const ReadRequest&, const Responder& responder) {

@@ -1,0 +1,33 @@
+"""One node whose interface loses large packets, as with a high bit error rate."""
+
+import time
+
+import pytest
+
+from harness.command import run_program
+from testbed.cluster import start_cluster
+from testbed.loads import create_serving_chunks, start_write_probe
+from testbed.network import Network, become_client
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.units import CHUNK_SIZE, KIB
+
+
+@pytest.mark.parametrize("loss_percent", [25, 30, 40, 50])
+def test_node_that_loses_large_packets_stalls_chunks(loss_percent):
+    """K35: one node loses packets over 1,400 bytes on all of its links, during serial writes of
+    256 KiB to nine chunks. Control: it loses every packet."""
+    cluster = start_cluster("--network-threads", "0", "--disk-latency", "2ms")
+    run_program("ip", "link", "set", "lo", "mtu", 1500, "gso_max_segs", 1)
+    network = Network(cluster)
+    become_client("writer")
+    volume = create_serving_chunks(cluster, 9)
+    probes = [start_write_probe(volume, index * CHUNK_SIZE, 256 * KIB, 0.3) for index in range(9)]
+    time.sleep(2)
+    network.cut_links(
+        "chunkserver-3", network.names,
+        "" if IS_CONTROL else f"meta length > 1400 numgen random mod 100 < {loss_percent}")
+    time.sleep(50)
+    waits = [(round(probe.get_longest_wait_s(), 1), chunk["epoch"], chunk["primary"])
+             for probe, chunk in zip(probes, cluster.list_chunks())]
+    check_outcome(max(waits)[0] <= 15,
+                  f"expected each write within 15 s; got (seconds, epoch, primary) {waits}")
