@@ -59,7 +59,13 @@ Status ValidateSize(uint64_t size_bytes) {
           FormatSize(kMinVolumeBytes), FormatSize(kMaxVolumeBytes), FormatSize(size_bytes)};
 }
 
-Status CheckCapacity(const ClusterState& state, uint64_t chunk_count) {
+bool MayBeRestarting(const NodeState& node, Instant now) {
+  constexpr Duration kRestartTimeout = 3s;
+  return node.IsActive() && !node.is_up && now < node.liveness_changed_at + kRestartTimeout;
+}
+
+Status CheckCapacity(const LeaderContext& context, uint64_t chunk_count) {
+  const ClusterState& state = context.state;
   absl::btree_map<uint32_t, uint64_t> free_slots_by_rack;
   bool has_full_node = false;
   int64_t max_count = 0;
@@ -79,7 +85,11 @@ Status CheckCapacity(const ClusterState& state, uint64_t chunk_count) {
     max_count = std::max(max_count, GetMaxReplicaCount(*node));
   }
   if (free_slots_by_rack.size() < kReplicaCount) {
-    return {has_full_node ? StatusCode::kNoSpace : StatusCode::kConflict,
+    const bool should_retry = std::ranges::any_of(state.GetNodes(), [&](const NodeState* node) {
+      return MayBeRestarting(*node, context.Now());
+    });
+    const StatusCode code = should_retry ? StatusCode::kUnavailable : StatusCode::kConflict;
+    return {has_full_node ? StatusCode::kNoSpace : code,
             "a chunk needs chunkservers on {} racks, but only {} racks have one that is up, is not "
             "draining and has space",
             kReplicaCount, free_slots_by_rack.size()};
@@ -165,7 +175,7 @@ Status CheckCanResize(LeaderContext& context, RestoreVerifier& verifier, const V
   }
   if (const uint64_t count = GetChunkCount(size_bytes) - volume.chunks.size()) {
     CLEAT_RETURN_IF_ERROR(verifier.CheckCanAddChunks(volume));
-    CLEAT_RETURN_IF_ERROR(CheckCapacity(context.state, count));
+    CLEAT_RETURN_IF_ERROR(CheckCapacity(context, count));
     CLEAT_RETURN_IF_ERROR(CheckReachableRacks(context.state));
   }
   return {};
@@ -233,7 +243,7 @@ Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolum
     }
     co_return Status(StatusCode::kAlreadyExists, "volume {} already exists", request.name());
   }
-  CLEAT_CO_RETURN_IF_ERROR(CheckCapacity(state, GetChunkCount(request.size_bytes())));
+  CLEAT_CO_RETURN_IF_ERROR(CheckCapacity(context, GetChunkCount(request.size_bytes())));
   proto::ClusterRecord cluster = state.cluster.record;
   const VolumeId id{cluster.next_volume_id()};
   cluster.set_next_volume_id(id.value + 1);

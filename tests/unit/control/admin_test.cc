@@ -20,6 +20,19 @@ Request MakeNamedRequest(const std::string& name) {
   return request;
 }
 
+TEST_F(AdminTest, CreationWaitsOnlyForABriefRestart) {
+  StartCluster(3, 3);
+  simulation_.RunFor(20s);
+  nodes_[0].machine->CrashProcesses();
+  simulation_.RunFor(100ms);
+  Timer restart_timer(nodes_[1].process->GetRuntime().clock);
+  restart_timer.Start(1s, [this] { StartNode(nodes_[0]); });
+  EXPECT_EQ(CreateVolume("first", 1).status().code(), StatusCode::kOk);
+  nodes_[0].machine->CrashProcesses();
+  simulation_.RunFor(100ms);
+  EXPECT_EQ(CreateVolume("second", 1).status().code(), StatusCode::kConflict);
+}
+
 TEST_F(AdminTest, InvalidVolumesAreRefused) {
   StartCluster(4, 2);
   EXPECT_EQ(CreateVolume("v", 1).status().code(), StatusCode::kConflict);
