@@ -1,2 +1,2 @@
 cleat_add_library(cleat_controller cleat_rpc cleat_replication)
-target_link_libraries(cleat_controller PRIVATE cleat_chunkserver CURL::libcurl nlohmann_json::nlohmann_json)
+target_link_libraries(cleat_controller PRIVATE CURL::libcurl nlohmann_json::nlohmann_json)

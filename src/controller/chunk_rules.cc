@@ -261,7 +261,7 @@ int GetImpairment(const NodeState& node) {
   if (node.session.stats.is_stopping() || node.has_wrong_clock || node.HasFailedDisk())
     return kStoppingImpairment;
   if (node.IsFull()) return kFullImpairment;
-  if (node.is_slow) return 2;
+  if (node.is_slow || node.session.is_relayed_by_peer) return 2;
   return node.IsActive() ? 0 : 1;
 }
 

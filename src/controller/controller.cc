@@ -55,12 +55,13 @@ Status ValidateOptions(const ControllerOptions& options) {
 
 class ElectedController final : public Controller {
  public:
-  ElectedController(Runtime& runtime, MetadataStore& store, ControllerOptions options, Disk* disk)
+  ElectedController(Runtime& runtime, MetadataStore& store, ControllerOptions options,
+                    const SummaryStorage& storage)
       : runtime_(runtime),
         store_(store),
         options_(std::move(options)),
         rpc_(runtime),
-        summaries_(runtime.clock, disk) {
+        summaries_(storage) {
     own_record_.set_name(options_.name);
     own_record_.set_process_token(runtime.random());
     ServeControllerMethods(
@@ -85,7 +86,7 @@ class ElectedController final : public Controller {
         leader_->GetRestoreVerifier().AddSummary(summary);
       responder.SendStatus({});
     });
-    if (disk != nullptr) summary_updates_ = UpdateSummaries();
+    if (storage.save_contents) summary_updates_ = UpdateSummaries();
     runner_ = Run();
   }
 
@@ -228,10 +229,6 @@ class ElectedController final : public Controller {
     if (record.ParseFromString(stored->value)) rpc_.AddRevocations(record.credential_ids());
   }
 
-  void KeepSummary(ClusterState& state) {
-    if (!state.GetNodes().empty()) summaries_.AddEarlierSummary(EncodeSummary(state));
-  }
-
   // Returns zero while this controller has no copy of the metadata.
   Revision GetClusterRevision() const {
     if (leader_) return leader_->GetContext().state.cluster.revision;
@@ -241,8 +238,6 @@ class ElectedController final : public Controller {
   }
 
   Task<> UpdateSummaries() {
-    co_await summaries_.LoadSummaries();
-    if (leader_) AddEarlierSummaries();
     Revision saved_revision = 0;
     for (Instant saved_at = runtime_.clock.Now();;) {
       co_await Sleep(runtime_.clock, kClusterRecordPollInterval);
@@ -252,10 +247,10 @@ class ElectedController final : public Controller {
       if (revision == 0 || !is_due) continue;
       saved_revision = revision;
       saved_at = runtime_.clock.Now();
-      if (!leader_) {
-        summaries_.SetCurrentSummary(co_await SummarizeCache(runtime_.clock, *standby_cache_));
-      } else if (ClusterState& state = leader_->GetContext().state; !state.GetNodes().empty()) {
-        summaries_.SetCurrentSummary(EncodeSummary(state));
+      if (leader_) {
+        summaries_.SetCurrentSummary(leader_->GetContext().state);
+      } else {
+        co_await summaries_.SetCurrentSummary(runtime_.clock, *standby_cache_);
       }
     }
   }
@@ -284,7 +279,7 @@ class ElectedController final : public Controller {
   Task<> KeepSummaryOfSnapshot(MetadataSnapshot snapshot) {
     ClusterState state;
     if ((co_await LoadMetadata(runtime_.clock, std::move(snapshot), state)).ok()) {
-      KeepSummary(state);
+      summaries_.AddEarlierSummary(state);
       if (leader_) AddEarlierSummaries();
     }
   }
@@ -303,7 +298,7 @@ class ElectedController final : public Controller {
       co_await leadership_->WaitUntilEnded();
       const bool should_step_down = credential_checks.IsDone() ||
                                     (!leader_ ? !metadata_error_.ok() : leader_->HasWrongClock());
-      if (leader_) KeepSummary(leader_->GetContext().state);
+      if (leader_) summaries_.AddEarlierSummary(leader_->GetContext().state);
       leader_.reset();
       if (should_step_down) {
         co_await EndSession();
@@ -405,9 +400,10 @@ class ElectedController final : public Controller {
 }  // namespace
 
 Result<std::unique_ptr<Controller>> Controller::Create(Runtime& runtime, MetadataStore& store,
-                                                       ControllerOptions options, Disk* disk) {
+                                                       ControllerOptions options,
+                                                       const SummaryStorage& storage) {
   CLEAT_RETURN_IF_ERROR(ValidateOptions(options));
-  return std::make_unique<ElectedController>(runtime, store, std::move(options), disk);
+  return std::make_unique<ElectedController>(runtime, store, std::move(options), storage);
 }
 
 }  // namespace cleat

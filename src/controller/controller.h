@@ -5,7 +5,6 @@
 
 #include "controller/controller_options.h"
 #include "controller/metadata_store.h"
-#include "io/disk.h"
 #include "io/runtime.h"
 #include "rpc/admin.pb.h"
 
@@ -24,11 +23,11 @@ struct ControllerMetrics {
 // destroy it on the runtime's thread. Destroying it is equivalent to a process crash.
 class Controller {
  public:
-  // Fails with kInvalidArgument if an option is out of range. `runtime`, `store` and `disk` must
-  // outlive the controller. Without a `disk`, a restart loses its summaries of the metadata.
+  // Fails with kInvalidArgument if an option is out of range. `runtime` and `store` must outlive
+  // the controller.
   static Result<std::unique_ptr<Controller>> Create(Runtime& runtime, MetadataStore& store,
                                                     ControllerOptions options,
-                                                    Disk* disk = nullptr);
+                                                    const SummaryStorage& storage = {});
   virtual ~Controller() = default;
 
   virtual bool IsLeader() const = 0;

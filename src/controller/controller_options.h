@@ -2,11 +2,20 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/units.h"
 
 namespace cleat {
+
+// The file in which a controller keeps its summaries of the metadata across restarts.
+struct SummaryStorage {
+  std::string store_name;  // Contents that were saved under another name are ignored.
+  std::string initial_contents;
+  // Replaces the contents atomically, without blocking. If null, nothing is saved.
+  std::function<void(std::string)> save_contents;
+};
 
 // All controllers of a cluster should have the same options, except `name`.
 struct ControllerOptions {

@@ -343,6 +343,8 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   // So does one that this leader cannot call, unless a client or a handover waits for it.
   const bool is_relayed = IsSealedChannel(*channel);
   node.session.has_stalled_chunk &= is_relayed;
+  if (std::exchange(node.session.is_relayed_by_peer, is_relayed) != is_relayed)
+    context.state.QueueForReview(node);
   const bool is_served = TrackResponses(node.session, request, context.Now()) &&
                          (!is_relayed || node.session.has_stalled_chunk || stats.is_stopping());
   if (is_served) MarkUp(context, node);

@@ -41,6 +41,14 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
     summary_digests_.insert(ComputeSummaryDigest(bytes));
     return;
   }
+  // The backup is newer than this summary of a controller, except for the log positions.
+  if (summary.version() != 0 && summary.version() <= state.cluster.record.backup_version()) {
+    summary.clear_node_names();
+    summary.clear_volumes();
+    summary.set_next_volume_id(1);
+  }
+  // That process may have been configured for a rehearsal.
+  if (summary.is_from_earlier_process()) disk_version = summary.version();
   for (const std::string& name : summary.node_names()) {
     if (ValidateNodeName(name).ok() && state.FindNode(ComputeNodeId(name)) == nullptr) {
       state.unlisted_node_names.insert(name);

@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "chunkserver/node/checked_file.h"
+#include "base/crc32c.h"
+#include "controller/cluster_history.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
 #include "controller/summary_publisher.h"
@@ -11,24 +12,49 @@ namespace cleat {
 namespace {
 
 constexpr size_t kMaxEarlierSummaries = 8;
-constexpr Duration kSummarySaveRetryDelay = 1s;
-
-// Two files are overwritten in turn, so that a crash leaves one intact.
-std::string GetSummaryFileName(uint64_t sequence) {
-  return sequence % 2 == 0 ? "cluster-summaries.copy" : "cluster-summaries";
-}
+constexpr uint32_t kSummaryListFormatVersion = 1;
 
 }  // namespace
 
-Task<std::string> SummarizeCache(Clock& clock, const MetadataCache& cache) {
+SummaryKeeper::SummaryKeeper(SummaryStorage storage) : storage_(std::move(storage)) {
+  std::string_view bytes = storage_.initial_contents;
+  if (bytes.empty()) return;
+  const std::optional<uint32_t> crc = ConsumeStruct<uint32_t>(bytes);
+  proto::SummaryList list;
+  if (crc != ComputeCrc32c(bytes) || !list.ParseFromString(std::string(bytes)) ||
+      list.format_version() != kSummaryListFormatVersion ||
+      list.store_name() != storage_.store_name) {
+    spdlog::warn(
+        "replacing the saved cluster summaries, which are damaged, or of another format version or "
+        "other etcd settings");
+    return;
+  }
+  proto::ClusterSummary marker;
+  marker.set_is_from_earlier_process(true);
+  for (const std::string& summary : list.summaries())
+    earlier_.push_back(summary + marker.SerializeAsString());
+  while (earlier_.size() > kMaxEarlierSummaries) earlier_.pop_front();
+}
+
+void SummaryKeeper::AddEarlierSummary(ClusterState& state) {
+  if (state.GetNodes().empty()) return;
+  std::string summary = EncodeSummary(state);
+  std::erase(earlier_, summary);
+  earlier_.push_back(std::move(summary));
+  if (earlier_.size() > kMaxEarlierSummaries) earlier_.pop_front();
+  SaveSummaries();
+}
+
+Task<> SummaryKeeper::SetCurrentSummary(Clock& clock, const MetadataCache& cache) {
   // A ClusterState would allocate every chunk of these volumes.
   proto::ClusterSummary volumes;
   for (const auto& [key, stored] : cache.ListValues(kVolumeKeyPrefix)) {
     proto::VolumeRecord record;
-    if (!record.ParseFromString(stored.value)) co_return std::string();
+    if (!record.ParseFromString(stored.value)) co_return;
     proto::VolumeSize& volume = *volumes.add_volumes();
     volume.set_volume_id(record.volume_id());
     volume.set_size_bytes(record.size_bytes());
+    volumes.set_version(std::max(volumes.version(), record.version()));
   }
   MetadataSnapshot snapshot;
   for (const std::string_view prefix : {kClusterKey, kNodeKeyPrefix}) {
@@ -36,64 +62,42 @@ Task<std::string> SummarizeCache(Clock& clock, const MetadataCache& cache) {
   }
   ClusterState state;
   const Result<uint64_t> version = co_await LoadMetadata(clock, std::move(snapshot), state);
-  if (!version.ok() || state.GetNodes().empty()) co_return std::string();
-  co_return EncodeSummary(state) + volumes.SerializeAsString();  // Parsing merges the two.
+  if (!version.ok()) co_return;
+  volumes.set_version(std::max(volumes.version(), *version));
+  SetCurrentSummary(state, volumes.SerializeAsString());
 }
 
-Task<> SummaryKeeper::LoadSummaries() {
-  if (disk_ == nullptr) co_return;
-  proto::SummaryList latest;
-  for (const uint64_t sequence : {0, 1}) {
-    const Result<std::string> contents =
-        co_await ReadCheckedFile(*disk_, GetSummaryFileName(sequence));
-    if (proto::SummaryList list; contents.ok() && list.ParseFromString(*contents)) {
-      if (list.sequence() > latest.sequence()) latest = std::move(list);
-    } else if (contents.status().code() != StatusCode::kNotFound) {
-      spdlog::warn("a copy of the cluster summaries will be replaced: {}", contents.status());
-    }
-  }
-  earlier_.insert(earlier_.begin(), latest.summaries().begin(), latest.summaries().end());
-  while (earlier_.size() > kMaxEarlierSummaries) earlier_.pop_front();
-  sequence_ = latest.sequence();
-  is_loaded_ = true;
-  if (has_unsaved_changes_) ScheduleSave();
-}
-
-void SummaryKeeper::AddEarlierSummary(std::string summary) {
-  std::erase(earlier_, summary);
-  earlier_.push_back(std::move(summary));
-  if (earlier_.size() > kMaxEarlierSummaries) earlier_.pop_front();
-  ScheduleSave();
-}
-
-void SummaryKeeper::SetCurrentSummary(std::string summary) {
-  if (summary.empty() || summary == current_) return;
+void SummaryKeeper::SetCurrentSummary(ClusterState& state, const std::string& extension) {
+  if (state.GetNodes().empty()) return;
+  std::string summary = EncodeSummary(state) + extension;
+  if (summary == current_) return;
   current_ = std::move(summary);
-  ScheduleSave();
+  proto::ClusterSummary current;
+  CLEAT_CHECK(current.ParseFromString(current_));
+  // The present metadata continues such a history, and may have undone what that summary has.
+  const proto::ClusterRecord& cluster = state.cluster.record;
+  std::erase_if(earlier_, [&](const std::string& bytes) {
+    proto::ClusterSummary earlier;
+    return earlier.ParseFromString(bytes) && earlier.cluster_id() == cluster.cluster_id() &&
+           earlier.own_restore_floor() == cluster.restore_floor() &&
+           earlier.version() < current.version() && !cluster.needs_restore() &&
+           !IsVersionLost(cluster, current.version(), earlier.version()) &&
+           earlier.is_from_earlier_process();
+  });
+  SaveSummaries();
 }
 
-void SummaryKeeper::ScheduleSave() {
-  has_unsaved_changes_ = true;
-  if (is_loaded_ && !saver_.IsRunning()) saver_ = SaveUntilCurrent();
-}
-
-Task<> SummaryKeeper::SaveUntilCurrent() {
-  for (bool has_warned = false; std::exchange(has_unsaved_changes_, false);) {
-    proto::SummaryList list;
-    list.set_sequence(sequence_ + 1);
-    list.mutable_summaries()->Add(earlier_.begin(), earlier_.end());
-    if (!current_.empty() && std::ranges::count(earlier_, current_) == 0)
-      list.add_summaries(current_);
-    const Status status = co_await OverwriteCheckedFile(*disk_, GetSummaryFileName(list.sequence()),
-                                                        list.SerializeAsString());
-    if (status.ok()) {
-      sequence_ = list.sequence();
-      continue;
-    }
-    if (!std::exchange(has_warned, true)) spdlog::warn("saving the cluster summaries: {}", status);
-    has_unsaved_changes_ = true;
-    co_await Sleep(clock_, kSummarySaveRetryDelay);
-  }
+void SummaryKeeper::SaveSummaries() const {
+  if (!storage_.save_contents) return;
+  proto::SummaryList list;
+  list.set_format_version(kSummaryListFormatVersion);
+  list.set_store_name(storage_.store_name);
+  list.mutable_summaries()->Add(earlier_.begin(), earlier_.end());
+  if (!current_.empty() && std::ranges::count(earlier_, current_) == 0)
+    list.add_summaries(current_);
+  const std::string bytes = list.SerializeAsString();
+  const uint32_t crc = ComputeCrc32c(bytes);
+  storage_.save_contents(std::string(ViewBytes(crc)) + bytes);
 }
 
 }  // namespace cleat

@@ -19,6 +19,15 @@ uint64_t GetStoredSize(ClusterState& state, VolumeId id) {
                                         : std::max(own_bytes, state.reported_stored_sizes[id]);
 }
 
+uint64_t GetHighestRecordVersion(const ClusterState& state) {
+  uint64_t version = state.cluster.record.version();
+  for (const NodeState* node : state.GetNodes())
+    version = std::max(version, node->record.version());
+  for (const auto& [name, volume] : state.GetVolumesByName())
+    version = std::max(version, volume->record.version());
+  return version;
+}
+
 void AddBoots(const ClusterState& state, bool has_positions, proto::ClusterSummary& summary) {
   std::vector<NodeState*> nodes = state.GetNodes();
   std::ranges::sort(nodes, {}, &NodeState::id);
@@ -59,6 +68,10 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
   }
   for (const std::string& name : names) summary.add_node_names(name);
   AddBoots(state, has_positions, summary);
+  if (has_positions) {
+    summary.set_version(GetHighestRecordVersion(state));
+    summary.set_own_restore_floor(state.cluster.record.restore_floor());
+  }
 
   absl::btree_map<VolumeId, uint64_t> sizes;
   for (const auto& [id, size_bytes] : state.reported_sizes) {

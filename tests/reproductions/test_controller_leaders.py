@@ -122,6 +122,7 @@ def test_late_heartbeat_replies_stall_chunk():
     for name in CHUNKSERVERS:
         cluster.set_node_option(name, "controllers", [proxy.address for proxy in proxies[name]])
     cluster.restart_as_children()
+    assert poll_until(lambda: cluster.get_status_field("live_rack_count") == len(CHUNKSERVERS))
     cluster.create_volume()
     probe = start_write_probe(Volume(is_writer=True, timeout_s=120))
     time.sleep(2)

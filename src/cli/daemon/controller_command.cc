@@ -4,6 +4,7 @@
 
 #include "cli/daemon/daemon_config.h"
 #include "cli/daemon/daemon_process.h"
+#include "cli/daemon/summary_file.h"
 #include "cli/log_sink.h"
 #include "cli/monitoring/daemon_metrics.h"
 #include "controller/controller.h"
@@ -18,6 +19,7 @@ Status RunController(const GlobalOptions& global) {
   CLEAT_ASSIGN_OR_RETURN(ControllerConfig config, LoadControllerConfig(global.config));
   config.options.get_wall_time = [] { return std::chrono::system_clock::now(); };
   CLEAT_RETURN_IF_ERROR(CheckOwnCredential(config.io, Role::kController, config.options.name));
+  const SummaryStorage summary_storage = OpenSummaryFile(config);
   CLEAT_ASSIGN_OR_RETURN(const auto thread, IoThread::Start("controller", config.io));
   const std::array threads = {thread.get()};
   CLEAT_ASSIGN_OR_RETURN(const auto listener, Listener::Start(config.listen_address, threads));
@@ -25,20 +27,11 @@ Status RunController(const GlobalOptions& global) {
 
   Runtime& runtime = thread->GetRuntime();
   std::unique_ptr<MetadataStore> store;
-  std::unique_ptr<Disk> disk;
   std::unique_ptr<Controller> controller;
   Status status = CallAndWait(*thread, [&]() -> Status {
     CLEAT_ASSIGN_OR_RETURN(store, CreateEtcdStore(runtime, config.etcd));
-    if (auto opened = thread->OpenDisk(config.state_directory); opened.ok()) {
-      disk = *std::move(opened);
-    } else {
-      spdlog::warn(
-          "state_directory: {}; a metadata restore after a restart will lack this controller's "
-          "summaries",
-          opened.status());
-    }
     CLEAT_ASSIGN_OR_RETURN(controller,
-                           Controller::Create(runtime, *store, config.options, disk.get()));
+                           Controller::Create(runtime, *store, config.options, summary_storage));
     return {};
   });
   MetricsEndpoint metrics({"controller", config.options.name, config.io.tls});
@@ -55,7 +48,6 @@ Status RunController(const GlobalOptions& global) {
   }
   thread->RunAndWait([&] {
     controller.reset();
-    disk.reset();
     store.reset();
   });
   return status;

@@ -216,9 +216,13 @@ void Cluster::StartController(Node& node) {
   ControllerOptions options = options_.controller;
   options.name = node.GetName();
   options.supports_floors = !node.is_outdated;
-  auto controller =
-      Controller::Create(process.GetRuntime(), etcd_.Connect(process, node.GetName()), options,
-                         options_.has_controller_disks ? &process.GetDisk() : nullptr);
+  SummaryStorage storage{.initial_contents = node.summary_file};
+  if (options_.has_controller_disks)
+    storage.save_contents = [&node](std::string contents) {
+      node.summary_file = std::move(contents);
+    };
+  auto controller = Controller::Create(process.GetRuntime(), etcd_.Connect(process, node.GetName()),
+                                       options, storage);
   if (!controller.ok()) {
     verdict_.ReportViolation("{} cannot start: {}", node.GetName(), controller.status());
     return;

@@ -47,6 +47,7 @@ struct Node {
   proto::DirectoryLocation location;
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.
+  std::string summary_file;  // Of a controller.
   bool is_ready = false;
   bool has_registered = false;  // In any of its processes.
   bool is_outdated = false;     // It acts as the release before floors.

@@ -412,7 +412,7 @@ TEST_F(WitnessedForkRestoreTest, StandbyRevealsItToALeaderOnANewMachine) {
   StartWithVolume(3, 3);
   ForkAndRollBack();
   controllers_[0].machine->LosePower();
-  controllers_[0].machine->GetDrive().Wipe();
+  controllers_[0].summary_file.clear();
   RestartOnlyController(0);
   StartController(1);
   ExpectChunkToWaitForTheNewMembers();

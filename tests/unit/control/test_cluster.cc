@@ -45,11 +45,15 @@ void ClusterTest::StartController(size_t index) {
       &entry.machine->StartProcess({.address = controller_addresses_[index],
                                     .identity = {.role = Role::kController, .credential_id = 3}});
   options_.name = entry.machine->GetName();
+  SummaryStorage storage{.initial_contents = entry.summary_file};
+  if (has_controller_disks_)
+    storage.save_contents = [&entry](std::string contents) {
+      entry.summary_file = std::move(contents);
+    };
   MetadataStore& store = etcds_.back().Connect(*entry.process, options_.name);
   entry.controller = entry.process
                          ->Emplace<std::unique_ptr<Controller>>(*Controller::Create(
-                             entry.process->GetRuntime(), store, options_,
-                             has_controller_disks_ ? &entry.process->GetDisk() : nullptr))
+                             entry.process->GetRuntime(), store, options_, storage))
                          .get();
 }
 

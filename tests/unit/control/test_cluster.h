@@ -29,6 +29,7 @@ struct TestController {
   SimulatedMachine* machine = nullptr;
   SimulatedProcess* process = nullptr;
   Controller* controller = nullptr;
+  std::string summary_file;
 };
 
 // A connection to the controllers with one credential.

@@ -1,0 +1,13 @@
+# K242: saved summaries changed a restore
+
+**Found by** an independent test of the [second fix of K8](k8-history-before-forced-recovery.md) (model-run).
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The status advised to delete a live volume, which a rehearsal on that controller had deleted | The file outlived the rehearsal's configuration | The file names its etcd prefix and members, and is ignored under others. A saved summary from after another restore of the backup deletes nothing |
+| A failed resize took effect, and a removed node was awaited | The last summary of each earlier process was kept, although the next had continued its history | It is dropped once the metadata has passed its version. A summary that is no newer than the backup adds only boots and positions |
+| A controller that was killed while its state directory hung kept its port | A blocked io_uring worker shared its descriptors | One thread with a descriptor table of its own replaces the file atomically |
+
+**Cost.** The summaries do not survive a restart with other etcd addresses.
+
+**Tests.** `test_saved_summaries.py` and `test_state_directory.py`.
