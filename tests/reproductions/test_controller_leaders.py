@@ -25,7 +25,7 @@ from testbed.network import Network, become_client
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import start_thread
 from testbed.proxy import TcpProxy
-from testbed.timing import measure_call
+from testbed.timing import measure_call, poll_until
 from testbed.units import GIB, MIB, STALL_BOUND_S
 
 
@@ -122,7 +122,8 @@ def test_late_heartbeat_replies_stall_chunk():
     for name in CHUNKSERVERS:
         cluster.set_node_option(name, "controllers", [proxy.address for proxy in proxies[name]])
     cluster.restart_as_children()
-    assert poll_until(lambda: cluster.get_status_field("live_rack_count") == len(CHUNKSERVERS))
+    assert poll_until(
+        lambda: all(node["state"] == "up" for node in cluster.get_node_states().values()))
     cluster.create_volume()
     probe = start_write_probe(Volume(is_writer=True, timeout_s=120))
     time.sleep(2)
