@@ -9,7 +9,7 @@
 **Fix.** A writer reports its primary once the connection needs over 4 s for 256 KiB, plus 0.5 s for each MiB of the write. As for a held write, the timeout doubles
 until there is an answer, so a write on a slow link still completes.
 
-**Not fixed.** Most writes now wait about 4 s. In one of four runs the epochs then alternated between the lossy node and another for 20 s, because each recovery needed its records.
+**Not fixed.** Most writes now wait about 4 s. In one of eight runs the epochs then alternated between the lossy node and another for 20 s, because each recovery needed its records.
 
 **Cost.** A writer whose connection has under 64 KiB/s causes two handovers of a chunk in 5 minutes, and repeats some transfers.
 

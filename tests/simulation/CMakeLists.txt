@@ -27,11 +27,13 @@ elseif(CLEAT_TEST_HOOKS)
   file(STRINGS sweep/mutations.txt sweep_mutations REGEX "^schedule_")
   foreach(line IN LISTS sweep_mutations)
     separate_arguments(fields UNIX_COMMAND "${line}")
-    list(POP_FRONT fields mutation invariant seed)
-    add_test(NAME simulator_${mutation}
-             COMMAND cleat-simulator --sweep --mutation ${mutation} --replay ${seed})
-    set_tests_properties(simulator_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION
-                                                          "FAILED ${invariant}:")
+    list(POP_FRONT fields mutation invariant)
+    list(JOIN fields "\n" seeds)
+    set(seed_file ${CMAKE_CURRENT_BINARY_DIR}/${mutation}_seeds.txt)
+    file(WRITE ${seed_file} "${seeds}\n")
+    add_test(NAME simulator_${mutation} COMMAND cleat-simulator --sweep --mutation ${mutation}
+                                                --seed-file ${seed_file} --max-failures 1)
+    set_tests_properties(simulator_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION " ${invariant}: ")
   endforeach()
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS open_bugs.txt)
   file(STRINGS open_bugs.txt open_bugs REGEX "^K")
