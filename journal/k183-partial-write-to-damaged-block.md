@@ -14,7 +14,7 @@ and neither the block nor the 512 bytes could be read.
 then showed. While a backup is not in sync or gives no support, the primary now reads every partly covered block first. Known damage is checked with all members present too:
 such a write was acknowledged and dropped if no copy was good.
 
-**Cost.** In a degraded chunk, an unaligned write waits for one read of 4 KiB at each unaligned end, unless that block was read for a write in the last 100 ms. This was not timed.
+**Cost.** In a degraded chunk, an unaligned write waits for one read of 4 KiB at each unaligned end, unless that block was read for a write in the last second. See [K249](k249-partial-write-burst-stalls-degraded-chunk.md).
 
 **Rejected.** Reading before every unaligned write, which puts a disk read into each commit of a healthy chunk. So two copies of one block that are both damaged can still cost
 a write, if the third member stops before its checkpoint or within 450 ms before the write. That is two destroyed copies, which the guarantees exclude.

@@ -11,6 +11,9 @@ restarted replica is in the state of a paused one, which the model covers. The w
 
 **Cost.** One snapshot of up to 6 KiB for each 8 MiB written.
 
+**After a new epoch.** An independent test (model-run) found that a follower's start stores zero, which a lightly written chunk never replaced. A write then waited for 27.7 s.
+The first value after a zero is now stored at once, which costs one snapshot for each start.
+
 **K20: only the lagging survivor reaches a controller.** It got the grant and had to copy first. [Sealed heartbeats](k119-restart-without-leader.md) now let a peer relay without acting for the node.
 At first, only a shard with a chunk's only current replica asked for that relay. [K222](k222-member-without-controller.md) made it general. A lagging grant holder releases its epoch once the current member's lease is renewed.
 
@@ -23,4 +26,4 @@ At first, only a shard with a chunk's only current replica asked for that relay.
 | A membership change, a restore, a forced recovery | The two holders of a floor are not known to stay members. The model's `FLOOR_IN_PROMOTION` loses a copy |
 | Overflow files are exhausted | The second copy of a new write has no space |
 
-**Tests.** `PartialStallTest.IsBoundedIfOnlyTheLaggingMemberReachesAController`, `PartialReplicaTest.RestartedPrimaryOffersAFloor*`, `test_second_failure_waits_for_copy`.
+**Tests.** `test_restart_after_new_epoch_forgets_floor`, `PartialStallTest.IsBoundedIfOnlyTheLaggingMemberReachesAController`, `PartialReplicaTest.RestartedPrimaryOffersAFloor*`, `test_second_failure_waits_for_copy`.

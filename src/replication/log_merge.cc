@@ -45,11 +45,13 @@ std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogR
                                            std::span<const LogSummary> others) {
   constexpr Epoch kGapEpoch = std::numeric_limits<Epoch>::max();
   const MergedLog log = MergeLogs(others, kGapEpoch);
-  // Two members have held what it has checkpointed. Its last record is no no-op, so two have also
-  // started that record's epoch. The others lack either only after a rollback.
+  // Two members have held what it has checkpointed, in its stable epoch. Its last record is no
+  // no-op, so two have also started that record's epoch. The others lack either only after a
+  // rollback.
   const LogRuns checkpointed = ClipRuns(log.records, 1, damaged.checkpoint_seq);
   if (log.last_seq < damaged.checkpoint_seq ||
       std::ranges::count(checkpointed, kGapEpoch, &LogRun::epoch) > 0 ||
+      std::min(damaged.stable_epoch, damaged.started_epoch) > log.merged_epoch ||
       (!damaged.records.empty() && damaged.records.back().epoch > log.merged_epoch)) {
     return std::nullopt;
   }

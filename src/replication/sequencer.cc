@@ -97,7 +97,8 @@ void Sequencer::ExpireWaiting() {
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     if (std::exchange(entry->second.is_old, true)) {
       const std::optional<PrimaryWait> cause = entry->second.record.wait_cause;
-      const bool is_queued = cause == PrimaryWait::kLogSpace || cause == PrimaryWait::kReplication;
+      const bool is_queued = cause == PrimaryWait::kLogSpace ||
+                             cause == PrimaryWait::kReplication || cause == PrimaryWait::kDisk;
       entry->second.waiters.Finish(
           Status(is_queued ? StatusCode::kOverloaded : StatusCode::kUnavailable,
                  "the request waited too long"));

@@ -358,7 +358,8 @@ std::vector<ByteRange> ListExportedRanges(std::string_view encoded) {
   return ranges;
 }
 
-Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update) {
+Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update,
+                          UpdateMode mode) {
   TaskWindow writes;
   for (const ImportedRun& run : runs) {
     if (writes.HasFailed()) break;
@@ -371,7 +372,7 @@ Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& upd
         }
         return update.MarkDamaged(run.range, checksum, run.seq);
       }
-      return update.WriteBlocks(run.range.offset, {run.data}, run.seq, UpdateMode::kAtomic);
+      return update.WriteBlocks(run.range.offset, {run.data}, run.seq, mode);
     });
   }
   co_return co_await writes.Drain();

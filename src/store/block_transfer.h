@@ -46,7 +46,7 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
 std::vector<ByteRange> ListExportedRanges(std::string_view encoded);
 // Returns what `blocks`, which has no damage, holds of `ranges`. Those are block-aligned.
 Result<ImageBlocks> SelectBlocks(ImageBlocks blocks, const RangeSet& ranges);
-// Writes each block atomically.
-Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update);
+Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update,
+                          UpdateMode mode);
 
 }  // namespace cleat

@@ -193,9 +193,11 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
     const ByteRange block{offset, kBlockBytes};
     const auto overlaps_block = [&](ByteRange corrupt) { return corrupt.Overlaps(block); };
     if (std::ranges::any_of(blocks.corrupt_ranges, overlaps_block)) return BlockState::kDamaged;
-    const bool keeps_primary_slot =
-        mode == UpdateMode::kAtomic && table->GetState(offset) == BlockState::kPrimarySlot;
-    return keeps_primary_slot ? BlockState::kAlternateSlot : BlockState::kPrimarySlot;
+    const BlockState old_state = table->GetState(offset);
+    const bool uses_alternate_slot =
+        (mode == UpdateMode::kAtomic && old_state == BlockState::kPrimarySlot) ||
+        (mode == UpdateMode::kInPlace && old_state == BlockState::kAlternateSlot);
+    return uses_alternate_slot ? BlockState::kAlternateSlot : BlockState::kPrimarySlot;
   };
   for (uint64_t offset = range.offset; offset < range.end();) {
     const BlockState state = select_state(offset);

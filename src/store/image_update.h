@@ -21,6 +21,8 @@ enum class UpdateMode : uint8_t {
   kReplayable,
   // A crash leaves each block in its old or its new version, with the matching checksum.
   kAtomic,
+  // Each block keeps its slot, so a crash may leave it damaged.
+  kInPlace,
 };
 
 // One set of changes to an image, at most one at a time. Call Begin, then any of the changes, which

@@ -155,8 +155,11 @@ void LocalReplica::InstallSnapshot(ReplicaSnapshot snapshot) {
 void LocalReplica::SetHints(const ReplicaHints& hints) {
   // After a restart, a lagging member fetches the records above the stored `complete_prefix`.
   constexpr uint64_t kSaveIntervalBytes = 8 * kMiB;
-  const int64_t scrub_time = std::exchange(next_.hints, hints).scrub_time;
-  if ((scrub_time != 0 && scrub_time != hints.scrub_time) ||
+  const ReplicaHints previous = std::exchange(next_.hints, hints);
+  // A later epoch's start may have stored zero, and an idle chunk logs no further snapshot.
+  if ((previous.complete_prefix.seq == 0 && hints.complete_prefix.seq != 0 &&
+       hints.complete_prefix.epoch > 1) ||
+      (previous.scrub_time != 0 && previous.scrub_time != hints.scrub_time) ||
       bytes_since_snapshot_ >= kSaveIntervalBytes) {
     std::ignore = SaveSnapshot(/*is_requested=*/false);
   }

@@ -161,6 +161,8 @@ class LocalReplica final : public StoredReplica,
   // Fails with kAlreadyExists if another one would replace a block outside `scope`. Without a
   // `scope`, the other ones are removed.
   Task<Status> RestoreDamagedRuns(std::vector<ImportedRun>& runs, std::optional<DamageScope> scope);
+  // A partial replica needs no checksum for a block that its records through `valid_at` cover (V4).
+  Task<> RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at);
   Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);
   // Fails with kAlreadyExists unless each block of `range` is damaged, or a hole within `scope`.
   Task<Status> CheckHasNoIntactData(ByteRange range, const ExtentMap& records, DamageScope scope);
@@ -210,6 +212,7 @@ class LocalReplica final : public StoredReplica,
   Task<Status> FreeNextBlocks();
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
   Task<Status> ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter);
+  Task<Status> WriteRuns(const std::vector<ImportedRun>& runs, bool omits_data, UpdateMode mode);
   Task<Status> InstallCopyTarget();
 
   ReplicaContext& context_;

@@ -47,6 +47,37 @@ Task<Status> LocalReplica::SaveDamage() {
   co_return status;
 }
 
+Task<> LocalReplica::RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at) {
+  // Before the start of the source's epoch, the records may be void.
+  if (!state_.IsPartial() || state_.started_epoch != next_.sealed_epoch ||
+      state_.contiguous_seq < valid_at || std::ranges::none_of(runs, &ImportedRun::is_damaged)) {
+    co_return;
+  }
+  const OperationBarrier::Token token = reads_.BeginOperation();
+  ExtentMap records;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    const Seq seq = record->header.seq;
+    if (seq > state_.floor.seq && seq <= valid_at) records.Insert({record->header.range, record});
+  });
+  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+  for (const ImportedRun& run : std::exchange(runs, {})) {
+    if (!run.is_damaged || records.FindAll(run.range).empty()) {
+      runs.push_back(run);
+      continue;
+    }
+    for (uint64_t offset = run.range.offset; offset < run.range.end(); offset += kBlockBytes) {
+      ImportedRun& block = runs.emplace_back(run);
+      block.range = {offset, kBlockBytes};
+      RangeSet logged;
+      for (const Extent& extent : records.FindAll(block.range)) logged.Insert(extent.range);
+      if (!logged.Contains(block.range)) continue;
+      const Result<VerifiedBytes> read = co_await view.Read(block.range);
+      if (!read.ok() || !read->corrupt_ranges.empty()) continue;
+      block = {{block.range, run.seq, /*has_data=*/true}, read->bytes};
+    }
+  }
+}
+
 Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
                                               std::optional<DamageScope> scope) {
   if (std::ranges::none_of(runs, &ImportedRun::is_damaged)) co_return Status();

@@ -327,26 +327,21 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, ImportFil
     std::erase_if(runs, [](const ImportedRun& run) { return run.has_data; });
     if (runs.empty() || !image_.HasContents()) co_return Status();
   }
+  co_await RestoreLoggedBlocks(runs, valid_at);
   CLEAT_CO_RETURN_IF_ERROR(co_await RestoreDamagedRuns(
       runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
   next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
-    ImageUpdate update(image_, reads_, WorkClass::kRepair);
-    RangeSet replaced;
-    for (const ImportedRun& run : runs) {
-      if (run.has_data || (run.seq > 0 && !omits_data)) update.MarkWritten(run.range);
-      if (!run.has_data) update.MarkDiscarded(run.range);
-      // A failed update may have left blocks there that the table does not list.
-      if (!run.has_data && run.seq > 0 && run.range.length >= kMaxRunBytes) {
-        update.FreeAtCommit(run.range);
-      }
-      if (!run.is_damaged) replaced.Insert(run.range);
+    const auto is_repair = [this](const ImportedRun& run) {
+      return state_.damage.Contains(run.range);
+    };
+    Status status = co_await WriteRuns(runs, omits_data, UpdateMode::kAtomic);
+    // A damaged block has no version to keep, and its own slot needs no space.
+    if (status.code() == StatusCode::kNoSpace && !next_.copy_target &&
+        std::ranges::all_of(runs, is_repair)) {
+      status = co_await WriteRuns(runs, omits_data, UpdateMode::kInPlace);
     }
-    for (const ByteRange range : replaced.GetRanges()) update.MarkReplaced(range);
-    Status status = co_await BeginUpdate(update, /*is_requested=*/true);
-    if (status.ok()) status = co_await ImportBlocks(runs, update);
-    if (status.ok()) status = co_await update.Commit();
-    CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, replaced.GetRanges()));
+    CLEAT_CO_RETURN_IF_ERROR(status);
   }
   for (const ImageBlocks& blocks : batch) {
     if (next_.copy_target && filter == ImportFilter::kAll &&
@@ -355,6 +350,26 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, ImportFil
     }
   }
   co_return co_await SaveSnapshot(/*is_requested=*/true);
+}
+
+Task<Status> LocalReplica::WriteRuns(const std::vector<ImportedRun>& runs, bool omits_data,
+                                     UpdateMode mode) {
+  ImageUpdate update(image_, reads_, WorkClass::kRepair);
+  RangeSet replaced;
+  for (const ImportedRun& run : runs) {
+    if (run.has_data || (run.seq > 0 && !omits_data)) update.MarkWritten(run.range);
+    if (!run.has_data) update.MarkDiscarded(run.range);
+    // A failed update may have left blocks there that the table does not list.
+    if (!run.has_data && run.seq > 0 && run.range.length >= kMaxRunBytes) {
+      update.FreeAtCommit(run.range);
+    }
+    if (!run.is_damaged) replaced.Insert(run.range);
+  }
+  for (const ByteRange range : replaced.GetRanges()) update.MarkReplaced(range);
+  Status status = co_await BeginUpdate(update, /*is_requested=*/true);
+  if (status.ok()) status = co_await ImportBlocks(runs, update, mode);
+  if (status.ok()) status = co_await update.Commit();
+  co_return FinishUpdate(update, status, replaced.GetRanges());
 }
 
 Task<Status> LocalReplica::FinishCopy() { return Detach(InstallCopyTarget()); }

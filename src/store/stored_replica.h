@@ -162,7 +162,7 @@ class StoredReplica {
 
   virtual const ReplicaHints& GetHints() const = 0;
   // They are durable once a later Start is, and otherwise in the background: after a change of
-  // `scrub_time`, or after some megabytes of records.
+  // `scrub_time`, a `complete_prefix` that follows none, or some megabytes of records.
   virtual void SetHints(const ReplicaHints& hints) = 0;
 
   // ---- Checkpoints. They run in the background, and cover at most min(stable, contiguous) seq.

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from harness.command import run_program
-from testbed.client import Volume, make_page, write_and_close, write_in_parallel, write_pages
+from testbed.client import Queue, Volume, make_page, write_and_close, write_in_parallel, write_pages
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import FaultyDisk
 from testbed.metadata import back_up_metadata
@@ -438,8 +438,10 @@ def test_lost_table_write_after_crash():
         return read_file_range(image, BLOCK_SIZE, 512)
 
     first_sector = read_sector()
-    for offset in (0, 4 * MIB):
-        volume.write_checked(offset, os.urandom(16 * KIB))
+    queue, page = Queue(), os.urandom(16 * KIB)
+    for offset in (0, 4 * MIB):  # Concurrently, so that one checkpoint takes both.
+        volume.submit_write(queue, offset, page)
+    assert queue.collect_completions(2, 30) == ["ok", "ok"]
     assert poll_until(
         lambda: read_sector() != first_sector, interval_s=0.001
     ), "no checkpoint wrote the table"

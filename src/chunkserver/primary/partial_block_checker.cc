@@ -1,12 +1,19 @@
 #include "chunkserver/primary/partial_block_checker.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "store/chunk_view.h"
 
 namespace cleat {
+namespace {
 
-Status PartialBlockChecker::CheckRange(ByteRange range) {
+constexpr size_t kMaxPartialBlockReads = 2 * kBackgroundDepth;
+
+}  // namespace
+
+Status PartialBlockChecker::CheckRange(ByteRange range, WorkClass work_class) {
   const ByteRange blocks = WidenToBlocks(range);
   if (range.empty() || (blocks == range && checks_.empty())) return {};
   const auto is_covered = [range](uint64_t offset) {
@@ -25,6 +32,11 @@ Status PartialBlockChecker::CheckRange(ByteRange range) {
     if (is_covered(offset) || !(is_degraded || state.damage.Contains({offset, kBlockBytes}))) {
       continue;
     }
+    // The reads bypass the disk scheduler. Foreground writes have a budget of their own.
+    if (work_class != WorkClass::kForeground && read_count_ >= kMaxPartialBlockReads &&
+        !checks_.contains(offset)) {
+      return Status(StatusCode::kUnavailable);
+    }
     const auto [check, is_new] = checks_.try_emplace(offset);
     if (is_new) check->second.task = CheckBlock(offset, check->second);
     if (status.ok()) status = check->second.result;
@@ -38,6 +50,8 @@ void PartialBlockChecker::ExpireResults(Instant now) {
 
 Task<> PartialBlockChecker::CheckBlock(uint64_t offset, BlockCheck& check) {
   CLEAT_COVER("partial_write_checked_block");
+  ++read_count_;
+  const absl::Cleanup end_read = [this] { --read_count_; };
   const Instant start_time = replica_.GetContext().Now();
   const auto read = reads_.ReadWithRepair({offset, kBlockBytes}, WorkClass::kForeground);
   const bool has_waiter = !read.IsDone();
@@ -46,7 +60,7 @@ Task<> PartialBlockChecker::CheckBlock(uint64_t offset, BlockCheck& check) {
   if (status.ok()) {
     check.result = status;
     // On a slow disk too, it must outlast the check of the change's other block.
-    check.expiry += kIdlePeriod + (check.expiry - start_time);
+    check.expiry += kStallTimeout + (check.expiry - start_time);
   } else {
     check.result = {status.code(), "{}; a write must cover that whole block of {} bytes", status,
                     kBlockBytes};

@@ -21,7 +21,7 @@ class PartialBlockChecker {
 
   // Checks the blocks that `range` covers partly: those with known damage, and all while a voter is
   // not available. Fails as their read does, and with kUnavailable until that has ended.
-  Status CheckRange(ByteRange range);
+  Status CheckRange(ByteRange range, WorkClass work_class);
   // Call periodically, after the waiting changes have been checked again.
   void ExpireResults(Instant now);
 
@@ -40,6 +40,7 @@ class PartialBlockChecker {
   Callback<> on_checked_;
   Timer timer_;
   uint64_t damage_discovery_count_ = 0;
+  size_t read_count_ = 0;                  // In progress.
   std::map<uint64_t, BlockCheck> checks_;  // By offset.
 };
 

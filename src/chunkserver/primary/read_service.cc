@@ -1,5 +1,7 @@
 #include "chunkserver/primary/read_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "chunkserver/shard/payload_verifier.h"
@@ -113,9 +115,12 @@ Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work
     const uint32_t foreground_count = work_class == WorkClass::kForeground ? 1 : 0;
     ++counts.total;
     counts.foreground += foreground_count;
+    absl::Cleanup end_read = [&counts, foreground_count] {  // The caller may cancel it.
+      --counts.total;
+      counts.foreground -= foreground_count;
+    };
     Result<Buffer> data = co_await replica_.GetStored().Read(range, work_class);
-    --counts.total;
-    counts.foreground -= foreground_count;
+    std::move(end_read).Invoke();
     if (data.ok()) co_return data;
     Status status = data.status();
     if (status.code() == StatusCode::kCorruptData && !replica_.GetState().is_damaged &&

@@ -185,7 +185,10 @@ Status ServingPrimary::CheckAdmission(Record& record) {
     CLEAT_RETURN_IF_ERROR(CheckSpace(header.chunk));
     CLEAT_RETURN_IF_ERROR(group_.CheckOutstandingBytes(header.GetPayloadBytes(), now));
   }
-  CLEAT_RETURN_IF_ERROR(partial_blocks_.CheckRange(header.range));
+  if (Status status = partial_blocks_.CheckRange(header.range, record.work_class); !status.ok()) {
+    record.wait_cause = PrimaryWait::kDisk;
+    return status;
+  }
   if (CLEAT_MUTATION("schedule_waits_for_slowest") && group_.GetRetainedSeq() + 64 < GetLastSeq()) {
     return Status(StatusCode::kUnavailable);
   }

@@ -17,6 +17,13 @@ bool LacksSource(const Status& status) {
   return status.code() == StatusCode::kCorruptData || status.code() == StatusCode::kNotFound;
 }
 
+// V4. A blocked voter can serve its blocks only together with the other one.
+bool MayBecomeSource(const ReplicaGroup& group, size_t voter_index) {
+  const FollowerLink& voter = *group.GetVoters()[voter_index];
+  return !voter.IsLost() &&
+         !(voter.GetStatus().IsBlockedByDamage() && group.GetVoters()[1 - voter_index]->IsLost());
+}
+
 // `ranges` is not empty.
 ByteRange GetBounds(const RangeSet& ranges) {
   return ByteRange::FromBounds(ranges.GetRanges().front().offset, ranges.GetRanges().back().end());
@@ -186,8 +193,7 @@ Task<Status> Verifier::RepairBlocks(size_t target, RangeDigest damage) {
     if (status.ok()) continue;
     if (IsAvailable(source)) {
       failure = status;
-    } else if (const FollowerLink& voter = *group_.GetVoters()[source - 1];
-               !voter.IsLost() && !voter.GetStatus().IsBlockedByDamage()) {
+    } else if (MayBecomeSource(group_, source - 1)) {
       ++absent_count;
     }
   }

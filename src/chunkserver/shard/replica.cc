@@ -71,7 +71,12 @@ Task<Status> Replica::Seal(Epoch epoch) {
 LogSummary Replica::SummarizeLog() const {
   const ReplicaState& state = GetState();
   if (!state.IsPartial()) {
-    return {state.started_epoch, state.checkpoint_seq, stored_->ListRecords(), state.stable_epoch,
+    // The checkpoint may have been taken in an epoch that never served.
+    const Floor prefix = GetCompletePrefix();
+    const Epoch stable_epoch = prefix.seq != 0 && prefix.seq >= state.checkpoint_seq
+                                   ? std::min(state.stable_epoch, prefix.epoch)
+                                   : state.stable_epoch;
+    return {state.started_epoch, state.checkpoint_seq, stored_->ListRecords(), stable_epoch,
             std::min(GetStableSeq(), state.contiguous_seq)};
   }
   return {state.started_epoch, state.floor.seq, stored_->ListRecords(), state.floor.epoch};
