@@ -15,11 +15,13 @@ from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import create_file_system, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import (
-    get_thread_states, pause_processes, resume_processes, start_python, start_thread)
+    get_thread_states, pause_processes, resume_processes, run_in_child, start_python,
+    start_thread)
 from testbed.timing import poll_until
 from testbed.units import MIB
 
 PAGE_BYTES = 16384
+MNT_DETACH = 2
 PUNCH_HOLE_MODE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 
 
@@ -148,6 +150,50 @@ def test_write_of_exited_thread_fails():
         assert os.pread(descriptor, len(data), 0) == data
 
 
+def test_blocked_proc_read_deadlocks_mount():
+    """K245: a read of a submitter's file in /proc blocks until its AIO has completed, as if it had
+    exited during that read. A FIFO replaces the file. Control: the write has 16 KiB."""
+    cluster, path, _ = start_writer_with_table()
+    descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT)
+    os.mkfifo(cluster.root / "fifo")
+    stat_path = f"/proc/{os.getpid()}/task/{os.getpid()}/stat"
+    context = AioContext()
+    with open(cluster.root / "fifo", "r+b", buffering=0):
+        run_program("mount", "--bind", cluster.root / "fifo", stat_path)
+        try:
+            data = bytes(PAGE_BYTES if IS_CONTROL else PAGE_BYTES // 2)
+            context.submit_writes(descriptor, (data, 0))
+            sync = start_thread(os.fsync, descriptor)
+            sync.join(20)
+            check_outcome(not sync.is_alive(), "expected an fsync within 20 s")
+        finally:
+            assert LIBC.umount2(stat_path.encode(), MNT_DETACH) == 0
+
+
+def test_exec_with_pending_aio_deadlocks_mount():
+    """K245: a process submits a write of 8 KiB, and calls execve before the mount has received it.
+    Control: the write has 16 KiB."""
+    cluster, path, mount = start_writer_with_table()
+    descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT)
+    os.set_inheritable(descriptor, True)
+
+    def submit_and_exec():
+        context = AioContext()
+        os.pwrite(descriptor, bytes(PAGE_BYTES), 0)
+        pause_processes([mount.pid])
+        data = bytes(PAGE_BYTES if IS_CONTROL else PAGE_BYTES // 2)
+        context.submit_writes(descriptor, (data, 0))
+        os.execv("/bin/true", ["true"])
+
+    child_pid = run_in_child(submit_and_exec)
+    assert poll_until(lambda: set(get_thread_states(mount.pid)) == {"T"}, 20)
+    time.sleep(1)
+    resume_processes([mount.pid])
+    check_outcome(poll_until(lambda: get_thread_states(child_pid) == ["Z"], 20),
+                  "expected the new program to exit within 20 s")
+    assert os.waitpid(child_pid, 0)[1] == 0
+
+
 def start_aio_writes(cluster, path, depth, *options):
     return cluster.spawn_process(
         "fio", "--name=pages", f"--filename={path}", "--ioengine=libaio", "--direct=1",
@@ -194,3 +240,34 @@ def test_deep_aio_queue_starves_page_faults():
                             "--io_size=64m")
     check_outcome(poll_until(lambda: load.poll() is not None, 120), "expected fio to finish")
     assert load.poll() == 0, load.read_log()
+
+
+def test_waiting_aio_reads_block_healthy_chunk():
+    """K246: 300 AIO reads wait for an unavailable chunk, and another process writes a file of a
+    healthy one with AIO. Control: 200 reads."""
+    stall_s, chunk_count = 20, 6
+    cluster = start_cluster("--chunkservers", "6")
+    create_file_system(cluster, f"{10 * chunk_count}GiB")
+    chunks = cluster.list_chunks()
+    differences = [sorted(set(chunk["replicas"]) - set(chunks[0]["replicas"])) for chunk in chunks]
+    stalled_index = next(index for index, names in enumerate(differences) if len(names) >= 2)
+    path, _ = start_mount(cluster, "writer")
+    for index in range(chunk_count):
+        write_and_sync(path / str(index), os.urandom(256 * PAGE_BYTES))
+    # As Writer::ChoosePreferredOffset.
+    path_by_chunk = {entry.stat().st_ino % chunk_count: entry for entry in path.iterdir()}
+    cluster.spawn_process(
+        "fio", "--name=scan", f"--filename={path_by_chunk[stalled_index]}", "--ioengine=libaio",
+        "--direct=1", "--rw=randread", "--bs=4k", f"--iodepth={200 if IS_CONTROL else 300}",
+        "--time_based", "--runtime=60")
+    time.sleep(2)
+    pids = [cluster.get_pid(name) for name in differences[stalled_index][:2]]
+    pause_processes(pids)
+    threading.Timer(stall_s, resume_processes, [pids]).start()
+    time.sleep(2)
+    context, start = AioContext(), time.monotonic()
+    descriptor = os.open(path_by_chunk[0], os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
+    context.submit_writes(descriptor, (os.urandom(PAGE_BYTES), 0))
+    assert context.wait_for_result() == PAGE_BYTES
+    elapsed_s = time.monotonic() - start
+    check_outcome(elapsed_s < 3, f"expected a write to chunk 0 within 3 s, got {elapsed_s:.2f} s")

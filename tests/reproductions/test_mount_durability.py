@@ -233,7 +233,8 @@ with open(sys.argv[1], "w") as file:
 """
 
 
-@pytest.mark.parametrize("method", ["pwrite", "aio", "aio-thread", "aio-thread-exit", "io_uring"])
+@pytest.mark.parametrize("method", ["pwrite", "aio", "aio-thread", "aio-thread-exit", "io_uring",
+                                    "io_uring-thread-exit", "io_uring-thread-exec"])
 def test_killed_pwrite_tears_page(method):
     """K160: a process is killed during a write of one page, whose buffer needs a major page fault,
     while lock requests keep the mount busy. Control: it reads the buffer first."""

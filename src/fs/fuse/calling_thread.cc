@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "base/units.h"
-#include "io/unique_fd.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -26,25 +25,10 @@ constexpr Duration kMaxCallerPollInterval = 1ms;
 // A thread that uses more has submitted its request asynchronously.
 constexpr Duration kMaxCpuTimeBeforeWait = 2ms;
 constexpr Duration kProcessExitTimeout = 250ms;
-// Processes that are inspected before the loop gets a turn.
+// Processes that are inspected at once, each of which takes a thread.
 constexpr size_t kProcessBatchSize = 16;
 constexpr int kStatFlagsField = 9;
-
-bool IsProcOfOwnNamespace() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
-}
-
-// Returns an empty string after an error. One read suffices, which matters on the path of a commit.
-std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
-  static const bool kHasThreadFiles = IsProcOfOwnNamespace();
-  if (!kHasThreadFiles) return {};
-  const UniqueFd file(
-      open(fmt::format("/proc/{}/{}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 1 * kKiB> text{};
-  const ssize_t length = file ? read(file.get(), text.data(), text.size()) : 0;
-  return {text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
-}
+constexpr int kStackAddressField = 28;
 
 // Returns nothing for an append, whose offset only the kernel knows.
 std::optional<uint64_t> FindCallOffset(pid_t thread_id, const SystemCall& call) {
@@ -79,9 +63,7 @@ uint64_t ParseStatField(const std::string& text, int field) {
   return index == std::string::npos ? 0 : std::strtoull(&text[index], nullptr, 10);
 }
 
-std::string ReadThreadStat(pid_t thread_id) {
-  return ReadThreadFile(thread_id, fmt::format("task/{}/stat", thread_id));
-}
+std::string MakeStatPath(pid_t thread_id) { return fmt::format("task/{}/stat", thread_id); }
 
 // Any signal that ends a process without a core dump makes SIGKILL pending for each thread, until
 // the thread starts to exit. A thread that writes a core dump has PF_SIGNALED too.
@@ -94,8 +76,7 @@ bool HasFatalSignal(const std::string& text) {
 }
 
 // Returns nothing if the thread is runnable.
-std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
-  const std::string text = ReadThreadFile(thread_id, "syscall");
+std::optional<SystemCall> ParseSystemCall(const std::string& text) {
   if (text.starts_with("running")) return std::nullopt;
   SystemCall call;
   if (text.empty()) return call;
@@ -105,16 +86,25 @@ std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
   return call;
 }
 
+pid_t ParseProcessId(const std::string& text) {
+  constexpr std::string_view kLabel = "\nTgid:";
+  const size_t index = text.find(kLabel);
+  if (index == std::string::npos) return 0;
+  return static_cast<pid_t>(std::strtol(&text[index + kLabel.size()], nullptr, 10));
+}
+
 // Returns false if the process is still exiting after the timeout.
-Task<bool> WaitWhileExiting(Clock& clock, pid_t process_id) {
-  const Task<SystemCall> call = WaitForSystemCall(clock, process_id);
+Task<bool> WaitWhileExiting(ProcReader& reader, pid_t process_id) {
+  Clock& clock = reader.GetClock();
+  const Task<SystemCall> call = WaitForSystemCall(reader, process_id);
   co_await WaitWithTimeout(clock, call, kProcessExitTimeout);
   const Instant deadline = clock.Now() + kProcessExitTimeout;
-  while (ReadProcessState(process_id) == ProcessState::kExiting) {
+  while (true) {
+    const ThreadStatus status = co_await ReadThreadStatus(reader, process_id);
+    if (status.state != ThreadState::kExiting) co_return true;
     if (clock.Now() > deadline) co_return false;
     co_await Sleep(clock, kMaxCallerPollInterval);
   }
-  co_return true;
 }
 
 }  // namespace
@@ -123,57 +113,71 @@ bool SystemCall::IsWriteOfLength(uint64_t length) const {
   return (number == SYS_write || number == SYS_pwrite64) && arguments[2] == length;
 }
 
+bool SystemCall::IsExec() const { return number == SYS_execve || number == SYS_execveat; }
+
 bool SystemCall::HasManyBuffers() const {
   return (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) &&
          arguments[2] > kMaxBuffersPerRequest && arguments[2] <= UIO_MAXIOV;
 }
 
-bool IsThreadKilled(pid_t thread_id) { return HasFatalSignal(ReadThreadStat(thread_id)); }
+bool IsThreadKilled(pid_t thread_id) {
+  return HasFatalSignal(ReadThreadFile(thread_id, MakeStatPath(thread_id)));
+}
 
 bool HasThreadExited(pid_t thread_id) {
   return thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH;
 }
 
-pid_t ReadProcessId(pid_t thread_id) {
-  constexpr std::string_view kLabel = "\nTgid:";
-  const std::string text = ReadThreadFile(thread_id, "status");
-  const size_t index = text.find(kLabel);
-  if (index == std::string::npos) return 0;
-  return static_cast<pid_t>(std::strtol(&text[index + kLabel.size()], nullptr, 10));
+pid_t ReadProcessId(pid_t thread_id) { return ParseProcessId(ReadThreadFile(thread_id, "status")); }
+
+uint64_t ReadStackAddress(pid_t thread_id) {
+  return ParseStatField(ReadThreadFile(thread_id, MakeStatPath(thread_id)), kStackAddressField);
 }
 
-Task<SystemCall> WaitForSystemCall(Clock& clock, pid_t thread_id) {
+Task<pid_t> ReadProcessId(ProcReader& reader, pid_t thread_id) {
+  const Task<std::optional<std::string>> read = reader.ReadFile(thread_id, "status");
+  co_return ParseProcessId((co_await read).value_or(""));
+}
+
+Task<SystemCall> WaitForSystemCall(ProcReader& reader, pid_t thread_id) {
   // The first sample can lack the time since the last tick, which may precede the request.
   std::optional<Duration> first_time;
   std::optional<Duration> start_time;
   for (Duration interval = kMinCallerPollInterval;;) {
-    if (const std::optional<SystemCall> call = ReadSystemCall(thread_id)) co_return *call;
-    const std::string text = ReadThreadFile(thread_id, "schedstat");
+    Task<std::optional<std::string>> read = reader.ReadFile(thread_id, "syscall");
+    std::string text = (co_await read).value_or("");
+    if (const std::optional<SystemCall> call = ParseSystemCall(text)) co_return *call;
+    read = reader.ReadFile(thread_id, "schedstat");
+    text = (co_await read).value_or("");
     const Duration cpu_time(std::strtoll(text.c_str(), nullptr, 10));
     if (!first_time) first_time = cpu_time;
     if (!start_time && cpu_time != first_time) start_time = cpu_time;
     if (text.empty() || cpu_time - start_time.value_or(cpu_time) > kMaxCpuTimeBeforeWait) {
       co_return SystemCall();
     }
-    co_await Sleep(clock, interval);
+    co_await Sleep(reader.GetClock(), interval);
     interval = std::min(2 * interval, kMaxCallerPollInterval);
   }
 }
 
-ProcessState ReadProcessState(pid_t process_id) {
+Task<ThreadStatus> ReadThreadStatus(ProcReader& reader, pid_t thread_id) {
   constexpr int kThreadCountField = 20;
   constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING.
-  const std::string text = ReadThreadStat(process_id);
-  if (text.empty() || (text.compare(text.rfind(')'), 3, ") Z") == 0 &&
-                       ParseStatField(text, kThreadCountField) <= 1)) {
-    return ProcessState::kEnded;
+  const Task<std::optional<std::string>> read = reader.ReadFile(thread_id, MakeStatPath(thread_id));
+  const std::optional<std::string> text = co_await read;
+  if (!text) co_return {.state = ThreadState::kExiting, .is_killed = true};
+  ThreadStatus status = {.is_killed = HasFatalSignal(*text),
+                         .stack_address = ParseStatField(*text, kStackAddressField)};
+  if (text->empty() || (text->compare(text->rfind(')'), 3, ") Z") == 0 &&
+                        ParseStatField(*text, kThreadCountField) <= 1)) {
+    status.state = ThreadState::kEnded;
+  } else if (status.is_killed || (ParseStatField(*text, kStatFlagsField) & kExitingFlag) != 0) {
+    status.state = ThreadState::kExiting;
   }
-  const bool is_exiting =
-      HasFatalSignal(text) || (ParseStatField(text, kStatFlagsField) & kExitingFlag) != 0;
-  return is_exiting ? ProcessState::kExiting : ProcessState::kAlive;
+  co_return status;
 }
 
-Task<Status> WaitForProcessExits(Clock& clock) {
+Task<Status> WaitForProcessExits(ProcReader& reader) {
   std::error_code error;
   std::vector<Task<bool>> waits;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
@@ -181,8 +185,10 @@ Task<Status> WaitForProcessExits(Clock& clock) {
     const auto process_id =
         static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
     if (process_id == 0) continue;
-    waits.push_back(WaitWhileExiting(clock, process_id));
-    if (waits.size() % kProcessBatchSize == 0) co_await Sleep(clock, kMinCallerPollInterval);
+    waits.push_back(WaitWhileExiting(reader, process_id));
+    if (waits.size() % kProcessBatchSize == 0) {
+      co_await WaitWithTimeout(reader.GetClock(), waits.back(), kMaxCallerPollInterval);
+    }
   }
   for (const Task<bool>& wait : waits) {
     if (!co_await wait) co_return Status(StatusCode::kTimeout);

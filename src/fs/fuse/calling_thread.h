@@ -11,7 +11,7 @@
 
 #include "base/byte_range.h"
 #include "base/status.h"
-#include "io/clock.h"
+#include "fs/fuse/proc_reader.h"
 
 namespace cleat::cleatfs {
 
@@ -23,22 +23,32 @@ struct SystemCall {
   bool IsWriteOfLength(uint64_t length) const;
   // Whether this is a writev(2) whose buffers may not fit in one request, however short they are.
   bool HasManyBuffers() const;
+  bool IsExec() const;
 };
 
-// Whether the thread will end without returning from its system call.
+// A main thread is kExiting until the other threads have ended. An unknown thread is kEnded.
+enum class ThreadState : uint8_t { kAlive, kExiting, kEnded };
+
+struct ThreadStatus {
+  ThreadState state = ThreadState::kAlive;
+  bool is_killed = false;      // It will end without returning from its system call.
+  uint64_t stack_address = 0;  // Of its process. execve(2) changes it.
+};
+
+// These three are only for a thread that waits for a request which the mount has received.
 bool IsThreadKilled(pid_t thread_id);
+pid_t ReadProcessId(pid_t thread_id);
+uint64_t ReadStackAddress(pid_t thread_id);
+
 bool HasThreadExited(pid_t thread_id);
 // Returns 0 if it is unknown.
-pid_t ReadProcessId(pid_t thread_id);
+Task<pid_t> ReadProcessId(ProcReader& reader, pid_t thread_id);
 // Returns the call in which the thread waits, or an unknown one if it keeps running.
-Task<SystemCall> WaitForSystemCall(Clock& clock, pid_t thread_id);
-
-// kEnded is also the state of an unknown process.
-enum class ProcessState : uint8_t { kAlive, kExiting, kEnded };
+Task<SystemCall> WaitForSystemCall(ProcReader& reader, pid_t thread_id);
 // A main thread kills the others before it starts to exit, so first use WaitForSystemCall on it.
-ProcessState ReadProcessState(pid_t process_id);
+Task<ThreadStatus> ReadThreadStatus(ProcReader& reader, pid_t thread_id);
 // Waits until every process that was exiting at the call has ended, or fails after a timeout.
-Task<Status> WaitForProcessExits(Clock& clock);
+Task<Status> WaitForProcessExits(ProcReader& reader);
 
 // Whether a write request may be the first part of a page that must be written atomically.
 bool MayBePagePrefix(ByteRange range);

@@ -73,7 +73,7 @@ void RequestHandler::StartRequest(fuse_session* session, const fuse_buf& request
 Task<> RequestHandler::SyncFileSystem(uint64_t request_id, bool is_unmount) {
   // A thread of this process must not wait for the cluster. The session syncs before it ends.
   bool is_own_unmount = false;
-  if (is_unmount) is_own_unmount = co_await replier_.IsReplyBlocked();
+  if (is_unmount) is_own_unmount = co_await replier_.IsReplyBlocked(proc_reader_);
   Status status;
   if (!is_own_unmount) status = co_await writer_->SyncAll();
   const fuse_out_header reply = {

@@ -215,7 +215,8 @@ class RequestHandler {
   FileHandle next_handle_ = 1;
   KernelNotifier notifier_;
   TransferReplier replier_{notifier_, clock_};
-  SubmitterTracker submitters_{clock_, replier_};
+  ProcReader proc_reader_{executor_, clock_};
+  SubmitterTracker submitters_{proc_reader_, replier_};
   PendingWrites pending_writes_;
   SizeNotifier size_notifier_;  // For a reader. The next five are for a writer.
   CacheLease lease_;

@@ -162,12 +162,7 @@ Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
 Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data,
                                          fuse_file_info file) {
   const pid_t thread_id = GetThreadId(request);
-  const Task<SystemCall> wait = WaitForSystemCall(clock_, thread_id);
-  // Records the process of a running thread, which may exit during the wait.
-  if (!wait.IsDone()) {
-    if (co_await submitters_.MayHaveBeenKilled(thread_id, file)) co_return EINTR;
-  }
-  const SystemCall call = co_await wait;
+  const SystemCall call = co_await WaitForSystemCall(proc_reader_, thread_id);
   if (call.IsWriteOfLength(data.size())) co_return 0;
   if (co_await submitters_.MayHaveBeenKilled(thread_id, file)) co_return EINTR;
   if (!call.HasManyBuffers()) co_return 0;

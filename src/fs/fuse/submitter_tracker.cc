@@ -6,36 +6,43 @@
 
 namespace cleat::cleatfs {
 
-SubmitterTracker::SubmitterTracker(Clock& clock, const TransferReplier& replier)
-    : clock_(clock),
+SubmitterTracker::SubmitterTracker(ProcReader& reader, const TransferReplier& replier)
+    : reader_(reader),
       replier_(replier),
-      process_exits_([&clock] { return WaitForProcessExits(clock); }) {}
+      process_exits_([&reader] { return WaitForProcessExits(reader); }) {}
 
 void SubmitterTracker::RecordOpen(pid_t thread_id, const fuse_file_info& file) {
   if ((file.flags & O_ACCMODE) == O_RDONLY) return;
-  files_[file.fh].opener_process_id = ReadProcessId(thread_id);
+  files_[file.fh].opener = {ReadProcessId(thread_id), ReadStackAddress(thread_id)};
+}
+
+Task<bool> SubmitterTracker::MayHaveKilledThreads(Process process) {
+  const SystemCall call = co_await WaitForSystemCall(reader_, process.id);
+  const ThreadStatus status = co_await ReadThreadStatus(reader_, process.id);
+  co_return call.IsExec() || status.state != ThreadState::kAlive ||
+      status.stack_address != process.stack_address;
 }
 
 Task<bool> SubmitterTracker::MayHaveBeenKilled(pid_t thread_id, fuse_file_info file) {
-  if (IsThreadKilled(thread_id)) co_return true;
-  OpenFile& state = files_[file.fh];
-  const bool is_process_known = state.lock_owner == file.lock_owner && state.process_id != 0 &&
-                                !HasThreadExited(state.process_id);
-  if (!HasThreadExited(thread_id)) {
-    if (!is_process_known) state.process_id = ReadProcessId(thread_id);
+  const ThreadStatus thread = co_await ReadThreadStatus(reader_, thread_id);
+  if (thread.is_killed) co_return true;
+  OpenFile& state = files_[file.fh];  // The write keeps it from being released.
+  const Process process = state.last_writer;
+  const bool is_process_known =
+      state.lock_owner == file.lock_owner && process.id != 0 && !HasThreadExited(process.id);
+  if (thread.state == ThreadState::kAlive &&
+      (!is_process_known || process.stack_address != thread.stack_address)) {
+    const pid_t process_id = co_await ReadProcessId(reader_, thread_id);
+    state.last_writer = {process_id, thread.stack_address};
     state.lock_owner = file.lock_owner;
-    co_return false;
   }
-  if (const pid_t process_id = state.process_id; is_process_known) {
-    co_await WaitForSystemCall(clock_, process_id);
-    co_return ReadProcessState(process_id) != ProcessState::kAlive;
-  }
+  if (thread.state != ThreadState::kEnded || !HasThreadExited(thread_id)) co_return false;
+  if (is_process_known) co_return co_await MayHaveKilledThreads(process);
   // A process closes its descriptors before its exit completes. A direct descriptor of io_uring
   // has no close, and belongs to the opener.
-  const pid_t opener_process_id = state.opener_process_id;
   const Status status = co_await process_exits_.Call();
-  co_return !status.ok() || replier_.HasStartedClose(file) ||
-      ReadProcessState(opener_process_id) != ProcessState::kAlive;
+  if (!status.ok() || replier_.HasStartedClose(file)) co_return true;
+  co_return co_await MayHaveKilledThreads(state.opener);
 }
 
 }  // namespace cleat::cleatfs

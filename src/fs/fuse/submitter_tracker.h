@@ -11,21 +11,28 @@ namespace cleat::cleatfs {
 // write may have exited, and its request does not name its process. Not thread-safe.
 class SubmitterTracker {
  public:
-  SubmitterTracker(Clock& clock, const TransferReplier& replier);
+  SubmitterTracker(ProcReader& reader, const TransferReplier& replier);
 
   void RecordOpen(pid_t thread_id, const fuse_file_info& file);
   void RecordRelease(uint64_t handle) { files_.erase(handle); }
   Task<bool> MayHaveBeenKilled(pid_t thread_id, fuse_file_info file);
 
  private:
-  struct OpenFile {
-    pid_t opener_process_id = 0;
-    // Of the last process that wrote. Its threads share a lock owner.
-    uint64_t lock_owner = 0;
-    pid_t process_id = 0;
+  struct Process {
+    pid_t id = 0;
+    uint64_t stack_address = 0;
   };
 
-  Clock& clock_;
+  struct OpenFile {
+    Process opener;
+    Process last_writer;
+    uint64_t lock_owner = 0;  // Of `last_writer`, whose threads share it.
+  };
+
+  // Whether an exit or execve(2) may have killed its threads.
+  Task<bool> MayHaveKilledThreads(Process process);
+
+  ProcReader& reader_;
   const TransferReplier& replier_;
   std::unordered_map<uint64_t, OpenFile> files_;  // By handle.
   CoalescedCall process_exits_;

@@ -59,8 +59,8 @@ Task<> TransferReplier::PrepareClose(uint64_t handle, uint64_t lock_owner, pid_t
   descriptor->closing_thread_id = has_replied && is_only_closer ? thread_id : 0;
 }
 
-Task<bool> TransferReplier::IsReplyBlocked() {
-  const SystemCall call = co_await WaitForSystemCall(clock_, *replying_thread_id_);
+Task<bool> TransferReplier::IsReplyBlocked(ProcReader& reader) {
+  const SystemCall call = co_await WaitForSystemCall(reader, *replying_thread_id_);
   co_return call.number == SYS_writev;
 }
 

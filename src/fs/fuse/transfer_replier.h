@@ -5,6 +5,7 @@
 #include <map>
 
 #include "fs/fuse/kernel_notifier.h"
+#include "fs/fuse/proc_reader.h"
 
 namespace cleat::cleatfs {
 
@@ -36,7 +37,7 @@ class TransferReplier {
     return descriptors_.at(file.fh).at(file.lock_owner)->has_started_close;
   }
   // Whether the kernel has blocked the thread that sent a reply.
-  Task<bool> IsReplyBlocked();
+  Task<bool> IsReplyBlocked(ProcReader& reader);
 
  private:
   // One process's descriptors of an open file.

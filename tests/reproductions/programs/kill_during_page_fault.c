@@ -1,8 +1,8 @@
 // Kills children that write one page, whose buffer's second half needs a major page fault. Prints
 // the numbers of torn pages and of kills.
 // Usage: kill_during_page_fault PATH DURATION_S TOUCHES_BUFFER DISK_DIRECTORY METHOD, where METHOD
-// is pwrite, aio, aio-thread, aio-thread-exit or io_uring. With aio-thread-exit, the child's main
-// thread kills the writing one by its exit.
+// is pwrite, aio or io_uring. With the suffix -thread, a second thread writes. With -thread-exit or
+// -thread-exec, the child's main thread kills it by that call.
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
@@ -25,7 +25,7 @@ static const char* method;
 
 static long write_page(char* buffer) {
   if (strcmp(method, "pwrite") == 0) return pwrite(descriptor, buffer, kPageBytes, 0);
-  if (strcmp(method, "io_uring") == 0) {
+  if (strstr(method, "io_uring") != NULL) {
     static struct io_uring ring;
     if (ring.ring_fd == 0 && io_uring_queue_init(1, &ring, 0) != 0) return -1;
     io_uring_prep_write(io_uring_get_sqe(&ring), descriptor, buffer, kPageBytes, 0);
@@ -62,15 +62,19 @@ static void* write_pages(void* unused) {
   }
 }
 
-static void exit_process(int signal_number) { _exit(signal_number); }
+static void end_threads(int signal_number) {
+  (void)signal_number;
+  if (strstr(method, "-exec") != NULL) execl("/bin/sleep", "sleep", "0.01", NULL);
+  _exit(0);
+}
 
 int main(int argument_count, char** arguments) {
   if (argument_count != 6) return 2;
   int kill_count = 0, torn_count = 0;
   touches_buffer = atoi(arguments[3]);
   method = arguments[5];
-  const int signal_number = strcmp(method, "aio-thread-exit") == 0 ? SIGUSR1 : SIGKILL;
-  signal(SIGUSR1, exit_process);
+  const int signal_number = strstr(method, "-thread-") != NULL ? SIGUSR1 : SIGKILL;
+  signal(SIGUSR1, end_threads);
   descriptor =
       open(arguments[1], O_RDWR | O_CREAT | (strcmp(method, "pwrite") ? O_DIRECT : 0), 0644);
   source = open(arguments[4], O_RDWR | O_TMPFILE, 0600);
@@ -88,7 +92,7 @@ int main(int argument_count, char** arguments) {
     *has_started = 0;
     pid_t child = fork();
     if (child < 0) return 2;
-    if (child == 0 && strstr(method, "aio-thread") != NULL) {
+    if (child == 0 && strstr(method, "-thread") != NULL) {
       pthread_t thread;
       if (pthread_create(&thread, NULL, write_pages, NULL) != 0) _exit(2);
       pthread_join(thread, NULL);
@@ -99,7 +103,7 @@ int main(int argument_count, char** arguments) {
     kill(child, signal_number);
     int wait_status = 0;
     if (waitpid(child, &wait_status, 0) != child) return 2;
-    if (!WIFSIGNALED(wait_status) && WEXITSTATUS(wait_status) != SIGUSR1) return 2;
+    if (!WIFSIGNALED(wait_status) && WEXITSTATUS(wait_status) != 0) return 2;
     if (fsync(descriptor) || pread(descriptor, page, kPageBytes, 0) != kPageBytes) return 2;
     torn_count += page[0] != page[kPageBytes - 1];
   }
