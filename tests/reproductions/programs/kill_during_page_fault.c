@@ -49,6 +49,10 @@ static long write_page(char* buffer) {
 
 static void* write_pages(void* unused) {
   (void)unused;
+  // SIGUSR1 is for the main thread, and would interrupt this one's wait.
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, NULL);
   char* pool = mmap(NULL, kPoolBytes, PROT_READ, MAP_SHARED, source, 0);
   madvise(pool, kPoolBytes, MADV_RANDOM);
   for (long count = 0;; ++count) {
@@ -58,7 +62,10 @@ static void* write_pages(void* unused) {
     (void)*(volatile char*)buffer;
     if (touches_buffer) (void)*(volatile char*)(buffer + kPageBytes - 1);
     *has_started = 1;
-    if (write_page(buffer) != kPageBytes) _exit(2);
+    const long result = write_page(buffer);
+    if (result == kPageBytes) continue;
+    fprintf(stderr, "expected %d written bytes, got %ld\n", kPageBytes, result);
+    _exit(2);
   }
 }
 
