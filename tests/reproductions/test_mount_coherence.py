@@ -14,6 +14,7 @@ import time
 import pytest
 
 from harness.command import BUILD_DIRECTORY, CLEAT, run_program
+from harness.files import sync_path
 from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.aio import AioContext
 from testbed.cluster import CHUNKSERVERS, start_cluster
@@ -22,6 +23,7 @@ from testbed.mounts import (
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import (
     get_program, pause_processes, resume_processes, start_python, start_thread)
+from testbed.timing import poll_until
 from testbed.units import GIB
 
 
@@ -740,3 +742,25 @@ def test_io_uring_keeps_file_position():
     data = b"".join(subprocess.check_output([*command, offset, "3"], pass_fds=[descriptor])
                     for offset in (["0", "3"] if IS_CONTROL else ["-1", "-1"]))
     check_outcome(data == b"onetwo", f"expected b'onetwo', got {data}")
+
+
+def test_truncation_hangs_busy_reader():
+    """K254: the writer truncates a file while 1,500 threads call fstat on a reader.
+    Control: 900 threads."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    for name in ("table", "other"):
+        write_and_sync(writer_path / name, b"x" * 100)
+    reader_path, reader = start_mount(cluster, "reader", "--read-only")
+    program = get_program("stat_in_threads")
+    load = cluster.spawn_process(program, reader_path / "table", 900 if IS_CONTROL else 1500)
+    load.wait_until_ready(lambda: "started" in load.read_log())
+    for truncation_count in range(1, 11):
+        os.truncate(writer_path / "table", 100 - truncation_count)
+        sync_path(writer_path / "table")
+        time.sleep(0.5)
+        probe = cluster.spawn_process("cat", reader_path / "other")
+        check_outcome(poll_until(lambda: probe.poll() == 0, 45),
+                      f"expected cat of another file to succeed within 45 s after truncation"
+                      f" {truncation_count}; last log line: {reader.get_last_log_line()}")
