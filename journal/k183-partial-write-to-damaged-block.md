@@ -16,7 +16,10 @@ such a write was acknowledged and dropped if no copy was good.
 
 **Cost.** In a degraded chunk, an unaligned write waits for one read of 4 KiB at each unaligned end, unless that block was read for a write in the last second. See [K249](k249-partial-write-burst-stalls-degraded-chunk.md).
 
-**Rejected.** Reading before every unaligned write, which puts a disk read into each commit of a healthy chunk. So two copies of one block that are both damaged can still cost
-a write, if the third member stops before its checkpoint or within 450 ms before the write. That is two destroyed copies, which the guarantees exclude.
+**Rejected.** Reading before every unaligned write, which puts a disk read into each commit of a healthy chunk.
 
-**Tests.** `DamageTest.PartialWriteToBlockWithUnknownDamageWaitsForTheAbsentMember`, `test_small_write_strands_last_good_copy`.
+**Still open.** Two copies of one block that are both damaged can still cost
+a write, if the third member stops before its checkpoint or within 450 ms before the write. An independent test (model-run) showed it.
+No check at admission closes that. A checkpoint that waits for the repair would fill the log of every chunk on both disks, and one that keeps the bytes needs a new image format. Neither was built.
+
+**Tests.** `test_partial_write_just_after_member_loss`, `DamageTest.PartialWriteToBlockWithUnknownDamageWaitsForTheAbsentMember`, `test_small_write_strands_last_good_copy`.

@@ -1,0 +1,39 @@
+"""A write to part of a damaged block, before the primary has noticed that a member is missing."""
+
+import os
+import time
+
+from testbed.client import Volume, write_in_parallel
+from testbed.cluster import start_cluster
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.store_files import corrupt_block, wait_for_checkpoint
+from testbed.timing import poll_until
+from testbed.units import BLOCK_SIZE, GIB, KIB, MIB
+
+
+def test_partial_write_just_after_member_loss():
+    """K183: a block is damaged on two members. The third is killed, and 512 bytes of that block are
+    written 0.1 s later. It returns after a checkpoint. Control: the write is 2 s later."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "4MiB")
+    cluster.restart_as_children()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, block, sector = Volume(is_writer=True), os.urandom(BLOCK_SIZE), os.urandom(512)
+    primary, (backup, intact) = cluster.get_primary(), cluster.get_backups()
+    volume.write_checked(0, block)
+    wait_for_checkpoint(cluster, 0, block)
+    time.sleep(0.5)
+    for name in (primary, backup):
+        corrupt_block(cluster, name, 0)
+    cluster.kill_node(intact)
+    time.sleep(2 if IS_CONTROL else 0.1)
+    volume.set_timeout(2)
+    log_step("the partial write gave", volume.write_range(BLOCK_SIZE - len(sector), sector)[:40])
+    volume.set_timeout(10)
+    write_in_parallel(volume, range(GIB, GIB + 8 * MIB, 256 * KIB), 256 * KIB, thread_count=1)
+    cluster.start_child_node(intact)
+    poll_until(cluster.is_healthy, 15)
+    time.sleep(3)  # A write that has timed out continues.
+    status, data = volume.read_range(0, BLOCK_SIZE)
+    check_outcome(data == block[:-len(sector)] + sector,
+                  f"expected both writes; got '{status[:90]}'. {cluster.get_status_text()}")
