@@ -7,10 +7,10 @@
 **Cause.** A request names only its thread, so the mount refused the write if it did not know the process. If it did, it looked only for a fatal signal, which a main thread that exits does not have.
 
 **Fix.** A process counts as killed once its main thread is exiting or in `execve`, or its stack address has changed. If the process is unknown, the mount waits until all that are exiting have ended. A killed one has then closed its
-descriptor, so the write is accepted if no close has arrived. The opener must also be alive, because a direct descriptor of io_uring is never closed.
+descriptor, so the write is accepted if no close has arrived. The opener must also be alive, because a direct descriptor of io_uring is never closed, and have no child younger than the open, which could have called `execve`.
 
 **Cost.** A read of `/proc` for each open for writing, and a scan of it for such a write. Where a kill cannot be ruled out, the write still fails with `EINTR`; docs/filesystem.md lists the cases.
 
-**Open.** An `execve` goes unnoticed if the process is unknown and not the opener, or if another thread makes the call. That is from the code, and is one of [K15](k15-vectored-writes.md)'s calls that the mount cannot inspect.
+**Open.** An `execve` goes unnoticed if the process is unknown and does not descend from the opener, or if another thread makes the call. That is from the code, and is one of [K15](k15-vectored-writes.md)'s calls that the mount cannot inspect.
 
-**Tests.** `test_write_of_exited_thread_fails`, and the `-exit` and `-exec` variants of `test_killed_pwrite_tears_page`, which is probabilistic. Without the fix, 133 calls of `execve` tore 15 pages.
+**Tests.** `test_write_of_exited_thread_fails`, `test_exec_hides_killed_submitter`, and the `-exit` and `-exec` variants of `test_killed_pwrite_tears_page`, which is probabilistic. Without the fix, 133 calls of `execve` tore 15 pages.

@@ -194,6 +194,29 @@ def test_exec_with_pending_aio_deadlocks_mount():
     assert os.waitpid(child_pid, 0)[1] == 0
 
 
+def test_exec_hides_killed_submitter():
+    """K241: execve kills a thread that has submitted the first write to an inherited descriptor.
+    Its 4 KiB stand for the part of a page that such a kill leaves. Control: no write."""
+    _, path, mount = start_writer_with_table()
+    descriptor = os.open(path / "table", os.O_RDWR | os.O_DIRECT)
+    os.set_inheritable(descriptor, True)
+
+    def submit_and_exec():
+        context = AioContext()
+        os.pwrite(descriptor, bytes(PAGE_BYTES), 0)
+        pause_processes([mount.pid])
+        writes = [] if IS_CONTROL else [(b"x" * 4096, 0)]
+        start_thread(lambda: (context.submit_writes(descriptor, *writes), time.sleep(60))).join(0.2)
+        os.execv("/bin/sleep", ["sleep", "60"])
+
+    run_in_child(submit_and_exec)
+    assert poll_until(lambda: set(get_thread_states(mount.pid)) == {"T"}, 20)
+    time.sleep(1)
+    resume_processes([mount.pid])
+    check_outcome(os.pread(descriptor, PAGE_BYTES, 0) == bytes(PAGE_BYTES),
+                  "expected an unchanged page, got the killed thread's data")
+
+
 def start_aio_writes(cluster, path, depth, *options):
     return cluster.spawn_process(
         "fio", "--name=pages", f"--filename={path}", "--ioengine=libaio", "--direct=1",

@@ -93,16 +93,15 @@ pid_t ParseProcessId(const std::string& text) {
   return static_cast<pid_t>(std::strtol(&text[index + kLabel.size()], nullptr, 10));
 }
 
-// Returns false if the process is still exiting after the timeout.
-Task<bool> WaitWhileExiting(ProcReader& reader, pid_t process_id) {
+// The process may still be exiting after a timeout.
+Task<ThreadStatus> WaitWhileExiting(ProcReader& reader, pid_t process_id) {
   Clock& clock = reader.GetClock();
   const Task<SystemCall> call = WaitForSystemCall(reader, process_id);
   co_await WaitWithTimeout(clock, call, kProcessExitTimeout);
   const Instant deadline = clock.Now() + kProcessExitTimeout;
   while (true) {
     const ThreadStatus status = co_await ReadThreadStatus(reader, process_id);
-    if (status.state != ThreadState::kExiting) co_return true;
-    if (clock.Now() > deadline) co_return false;
+    if (status.state != ThreadState::kExiting || clock.Now() > deadline) co_return status;
     co_await Sleep(clock, kMaxCallerPollInterval);
   }
 }
@@ -161,13 +160,17 @@ Task<SystemCall> WaitForSystemCall(ProcReader& reader, pid_t thread_id) {
 }
 
 Task<ThreadStatus> ReadThreadStatus(ProcReader& reader, pid_t thread_id) {
+  constexpr int kParentField = 4;
   constexpr int kThreadCountField = 20;
+  constexpr int kStartTimeField = 22;
   constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING.
   const Task<std::optional<std::string>> read = reader.ReadFile(thread_id, MakeStatPath(thread_id));
   const std::optional<std::string> text = co_await read;
   if (!text) co_return {.state = ThreadState::kExiting, .is_killed = true};
   ThreadStatus status = {.is_killed = HasFatalSignal(*text),
-                         .stack_address = ParseStatField(*text, kStackAddressField)};
+                         .stack_address = ParseStatField(*text, kStackAddressField),
+                         .parent_id = static_cast<pid_t>(ParseStatField(*text, kParentField)),
+                         .start_tick = ParseStatField(*text, kStartTimeField)};
   if (text->empty() || (text->compare(text->rfind(')'), 3, ") Z") == 0 &&
                         ParseStatField(*text, kThreadCountField) <= 1)) {
     status.state = ThreadState::kEnded;
@@ -177,9 +180,16 @@ Task<ThreadStatus> ReadThreadStatus(ProcReader& reader, pid_t thread_id) {
   co_return status;
 }
 
-Task<Status> WaitForProcessExits(ProcReader& reader) {
+uint64_t GetCurrentTick() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return (std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)) /
+         (Duration(1s) / sysconf(_SC_CLK_TCK));
+}
+
+Task<Status> WaitForProcessExits(ProcReader& reader, std::map<pid_t, uint64_t>& child_start_ticks) {
   std::error_code error;
-  std::vector<Task<bool>> waits;
+  std::vector<Task<ThreadStatus>> waits;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
        entry.increment(error)) {
     const auto process_id =
@@ -190,9 +200,13 @@ Task<Status> WaitForProcessExits(ProcReader& reader) {
       co_await WaitWithTimeout(reader.GetClock(), waits.back(), kMaxCallerPollInterval);
     }
   }
-  for (const Task<bool>& wait : waits) {
-    if (!co_await wait) co_return Status(StatusCode::kTimeout);
+  std::map<pid_t, uint64_t> start_ticks;
+  for (const Task<ThreadStatus>& wait : waits) {
+    const ThreadStatus status = co_await wait;
+    if (status.state == ThreadState::kExiting) co_return Status(StatusCode::kTimeout);
+    start_ticks[status.parent_id] = std::max(start_ticks[status.parent_id], status.start_tick);
   }
+  child_start_ticks = std::move(start_ticks);
   co_return error ? Status::FromErrno(error.value(), "cannot list /proc") : Status();
 }
 

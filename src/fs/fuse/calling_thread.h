@@ -33,6 +33,8 @@ struct ThreadStatus {
   ThreadState state = ThreadState::kAlive;
   bool is_killed = false;      // It will end without returning from its system call.
   uint64_t stack_address = 0;  // Of its process. execve(2) changes it.
+  pid_t parent_id = 0;
+  uint64_t start_tick = 0;  // As GetCurrentTick.
 };
 
 // These three are only for a thread that waits for a request which the mount has received.
@@ -48,7 +50,10 @@ Task<SystemCall> WaitForSystemCall(ProcReader& reader, pid_t thread_id);
 // A main thread kills the others before it starts to exit, so first use WaitForSystemCall on it.
 Task<ThreadStatus> ReadThreadStatus(ProcReader& reader, pid_t thread_id);
 // Waits until every process that was exiting at the call has ended, or fails after a timeout.
-Task<Status> WaitForProcessExits(ProcReader& reader);
+// Sets `child_start_ticks` to the start of each remaining process's youngest child.
+Task<Status> WaitForProcessExits(ProcReader& reader, std::map<pid_t, uint64_t>& child_start_ticks);
+// Counts from the boot.
+uint64_t GetCurrentTick();
 
 // Whether a write request may be the first part of a page that must be written atomically.
 bool MayBePagePrefix(ByteRange range);

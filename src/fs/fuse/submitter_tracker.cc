@@ -9,11 +9,12 @@ namespace cleat::cleatfs {
 SubmitterTracker::SubmitterTracker(ProcReader& reader, const TransferReplier& replier)
     : reader_(reader),
       replier_(replier),
-      process_exits_([&reader] { return WaitForProcessExits(reader); }) {}
+      process_exits_([this] { return WaitForProcessExits(reader_, child_start_ticks_); }) {}
 
 void SubmitterTracker::RecordOpen(pid_t thread_id, const fuse_file_info& file) {
   if ((file.flags & O_ACCMODE) == O_RDONLY) return;
   files_[file.fh].opener = {ReadProcessId(thread_id), ReadStackAddress(thread_id)};
+  files_[file.fh].open_tick = GetCurrentTick();
 }
 
 Task<bool> SubmitterTracker::MayHaveKilledThreads(Process process) {
@@ -42,6 +43,8 @@ Task<bool> SubmitterTracker::MayHaveBeenKilled(pid_t thread_id, fuse_file_info f
   // has no close, and belongs to the opener.
   const Status status = co_await process_exits_.Call();
   if (!status.ok() || replier_.HasStartedClose(file)) co_return true;
+  // A child that has inherited the descriptor keeps it when execve(2) kills its threads.
+  if (child_start_ticks_[state.opener.id] >= state.open_tick) co_return true;
   co_return co_await MayHaveKilledThreads(state.opener);
 }
 

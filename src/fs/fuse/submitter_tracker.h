@@ -25,6 +25,7 @@ class SubmitterTracker {
 
   struct OpenFile {
     Process opener;
+    uint64_t open_tick = 0;
     Process last_writer;
     uint64_t lock_owner = 0;  // Of `last_writer`, whose threads share it.
   };
@@ -35,6 +36,7 @@ class SubmitterTracker {
   ProcReader& reader_;
   const TransferReplier& replier_;
   std::unordered_map<uint64_t, OpenFile> files_;  // By handle.
+  std::map<pid_t, uint64_t> child_start_ticks_;   // Set by `process_exits_`.
   CoalescedCall process_exits_;
 };
 
