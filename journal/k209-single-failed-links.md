@@ -9,6 +9,9 @@
 | K212 | A chunk stayed on two copies while its primary could not reach a member or the only spare | A replica copies only from the primary | After 3 s the primary moves to a member that reaches both, unless that one is more impaired. Balancing leaves such a chunk alone |
 | K215 | A client that reached only standbys, which were cut off from the leader, learned of no failover | Only the leader gave routes | After 2 s the client lists its epochs, and a standby answers if it knows a later one |
 
+**Wrong guess.** For K212, the successor at first had to reach only the members in sync. An independent test of that fix (model-run) made two primaries alternate, with two failed links and
+a learner (`test_alternating_handovers.py`). It must now reach every node that the primary reaches.
+
 **Rejected.** For K215, a standby that takes the leadership may reach no chunkserver, and would stall every volume for one client's sake.
 
 **Cost.** 40 KiB/s from each controller to each etcd member.

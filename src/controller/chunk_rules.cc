@@ -245,14 +245,17 @@ std::optional<uint8_t> SelectEvacuationTarget(const ChunkState& chunk) {
 
 std::optional<uint8_t> SelectSuccessorReaching(const ChunkState& chunk, const NodeState& node) {
   const int impairment = GetMemberImpairment(chunk, chunk.record.primary_index);
+  // Each such handover then adds to the nodes that the primary reaches, so they cannot alternate.
+  const auto keeps_links = [&](const NodeState& successor) {
+    return std::ranges::all_of(chunk.nodes, [&](const NodeState* other) {
+      return other == nullptr || !other->is_up || !CanCommunicate(*chunk.GetPrimary(), *other) ||
+             CanCommunicate(successor, *other);
+    });
+  };
   return SelectMember(
       [&](uint8_t index) {
         return CanSucceedPrimary(chunk, index) && CanCommunicate(*chunk.nodes[index], node) &&
-               GetMemberImpairment(chunk, index) <= impairment &&
-               CountMembers([&](uint8_t other) {
-                 return IsReplicaInSync(chunk, other) &&
-                        !CanCommunicate(*chunk.nodes[index], *chunk.nodes[other]);
-               }) == 0;
+               GetMemberImpairment(chunk, index) <= impairment && keeps_links(*chunk.nodes[index]);
       },
       [&](uint8_t index) { return chunk.nodes[index]->usage.primary_count; });
 }

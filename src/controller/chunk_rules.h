@@ -56,8 +56,7 @@ bool CanSucceedPrimary(const ChunkState& chunk, uint8_t index);
 std::optional<uint8_t> SelectSuccessor(const ChunkState& chunk);
 // Returns a successor if it is less impaired than the primary.
 std::optional<uint8_t> SelectEvacuationTarget(const ChunkState& chunk);
-// Returns a successor that is no more impaired, and reaches `node` and the members that are in
-// sync.
+// Returns a successor that is no more impaired, and reaches `node` and all that the primary does.
 std::optional<uint8_t> SelectSuccessorReaching(const ChunkState& chunk, const NodeState& node);
 // Zero for a node without faults. Primaries move to nodes with lower values.
 int GetImpairment(const NodeState& node);
