@@ -16,4 +16,6 @@ a learner (`test_alternating_handovers.py`). It must now reach every node that t
 
 **Cost.** 40 KiB/s from each controller to each etcd member.
 
+**Still open (K215).** A standby lists no relays, so such a client hangs if it does not reach the primary either (`test_standby_relays.py`). Each of its polls also waits 2 s for the leader. No fix was tried.
+
 **Tests.** `test_failed_links.py`, and in `PartialPartitionTest`: `EarlierOutageOfTheWriterDoesNotPreventAHandover`, `StandbysThatDoNotReachTheLeaderNameANewPrimary` and the three cases of `Primar*Move*ToTheMemberThatReaches*`.

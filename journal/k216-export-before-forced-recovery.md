@@ -10,4 +10,4 @@
 
 **Limit.** The intact records of a damaged log are not exported.
 
-**Tests.** `test_export_omits_partial_replica` and `test_export_omits_images_of_damaged_store`.
+**Tests.** `test_export_without_log.py`, `test_export_omits_partial_replica` and `test_export_omits_images_of_damaged_store`.

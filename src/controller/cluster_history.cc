@@ -43,6 +43,17 @@ uint64_t SkipVersions(proto::ClusterRecord& cluster, uint64_t last_version,
   return skipped.end() - 1;
 }
 
+// Two terms that begin from the same metadata skip different numbers of the same versions.
+bool HasHistoryDiverged(
+    const proto::ClusterRecord& cluster,
+    const google::protobuf::RepeatedPtrField<proto::IdRange>& skipped_versions) {
+  return std::ranges::any_of(skipped_versions, [&](const proto::IdRange& other) {
+    return std::ranges::any_of(cluster.skipped_versions(), [&](const proto::IdRange& own) {
+      return own.begin() < other.end() && other.begin() < own.end() && own.end() != other.end();
+    });
+  });
+}
+
 bool IsVersionLost(const proto::ClusterRecord& cluster, uint64_t current_version,
                    uint64_t version) {
   if (version > current_version) return true;

@@ -21,6 +21,11 @@ bool HasReplacedCluster(const proto::ClusterRecord& cluster, uint64_t cluster_id
 // the last of them. After a rollback of etcd, the lost versions are thus not used again.
 uint64_t SkipVersions(proto::ClusterRecord& cluster, uint64_t last_version,
                       std::mt19937_64& random);
+// Whether the metadata with `skipped_versions` is neither an earlier nor a later state of
+// `cluster`.
+bool HasHistoryDiverged(const proto::ClusterRecord& cluster,
+                        const google::protobuf::RepeatedPtrField<proto::IdRange>& skipped_versions);
+
 // Whether `version`, which a node has seen, shows that the metadata has lost changes.
 bool IsVersionLost(const proto::ClusterRecord& cluster, uint64_t current_version, uint64_t version);
 

@@ -3,6 +3,7 @@
 #include "base/parse.h"
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
+#include "controller/cluster_history.h"
 #include "controller/restored_replicas.h"
 #include "controller/writer_epochs.h"
 #include "rpc/cluster_summary.pb.h"
@@ -29,7 +30,8 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   proto::ClusterSummary summary;
   if (bytes.empty() || summary_digests_.contains(ComputeSummaryDigest(bytes)) ||
       !summary.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      summary.cluster_id() != state.cluster.record.cluster_id()) {
+      summary.cluster_id() != state.cluster.record.cluster_id() ||
+      HasHistoryDiverged(state.cluster.record, summary.skipped_versions())) {
     return;
   }
   state.NoteSummaryChange(SummaryChange::kUrgent);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/crc32c.h"
-#include "controller/cluster_history.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
 #include "controller/summary_publisher.h"
@@ -37,8 +36,10 @@ SummaryKeeper::SummaryKeeper(SummaryStorage storage) : storage_(std::move(storag
 }
 
 void SummaryKeeper::AddEarlierSummary(ClusterState& state) {
-  if (state.GetNodes().empty()) return;
-  std::string summary = EncodeSummary(state);
+  if (!state.GetNodes().empty()) AddEarlierSummary(EncodeSummary(state));
+}
+
+void SummaryKeeper::AddEarlierSummary(std::string summary) {
   std::erase(earlier_, summary);
   earlier_.push_back(std::move(summary));
   if (earlier_.size() > kMaxEarlierSummaries) earlier_.pop_front();
@@ -71,18 +72,20 @@ void SummaryKeeper::SetCurrentSummary(ClusterState& state, const std::string& ex
   if (state.GetNodes().empty()) return;
   std::string summary = EncodeSummary(state) + extension;
   if (summary == current_) return;
-  current_ = std::move(summary);
-  proto::ClusterSummary current;
-  CLEAT_CHECK(current.ParseFromString(current_));
-  // The present metadata continues such a history, and may have undone what that summary has.
   const proto::ClusterRecord& cluster = state.cluster.record;
+  // A standby discards no complete copy during a restore over the live metadata.
+  if (proto::ClusterSummary last; last.ParseFromString(current_) &&
+                                  last.cluster_id() == cluster.cluster_id() &&
+                                  last.own_restore_floor() < cluster.restore_floor()) {
+    AddEarlierSummary(current_);
+  }
+  current_ = std::move(summary);
+  // No restore has followed such a summary, so the metadata has continued or abandoned its history.
   std::erase_if(earlier_, [&](const std::string& bytes) {
     proto::ClusterSummary earlier;
-    return earlier.ParseFromString(bytes) && earlier.cluster_id() == cluster.cluster_id() &&
-           earlier.own_restore_floor() == cluster.restore_floor() &&
-           earlier.version() < current.version() && !cluster.needs_restore() &&
-           !IsVersionLost(cluster, current.version(), earlier.version()) &&
-           earlier.is_from_earlier_process();
+    return earlier.ParseFromString(bytes) && earlier.is_from_earlier_process() &&
+           earlier.cluster_id() == cluster.cluster_id() && !cluster.needs_restore() &&
+           earlier.own_restore_floor() >= cluster.restore_floor();
   });
   SaveSummaries();
 }

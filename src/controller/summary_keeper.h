@@ -25,6 +25,7 @@ class SummaryKeeper {
  private:
   // `extension` is a proto::ClusterSummary that is merged into that of `state`.
   void SetCurrentSummary(ClusterState& state, const std::string& extension);
+  void AddEarlierSummary(std::string summary);
   void SaveSummaries() const;
 
   SummaryStorage storage_;

@@ -70,6 +70,7 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
   AddBoots(state, has_positions, summary);
   if (has_positions) {
     summary.set_version(GetHighestRecordVersion(state));
+    *summary.mutable_skipped_versions() = state.cluster.record.skipped_versions();
     summary.set_own_restore_floor(state.cluster.record.restore_floor());
   }
 

@@ -115,6 +115,8 @@ class Inspector {
     const auto log_count = std::ranges::count_if(
         files, [](const std::string& name) { return name.ends_with(".log"); });
     if (!std::ranges::binary_search(files, GetLogFileName(0))) {
+      if (!options_.export_directory.empty()) SalvageImages(files, 0);
+      if (!errors_.empty()) co_return Status();
       co_return Status(StatusCode::kNotFound, "{} has no {}: it is not a formatted data directory",
                        options_.data_directory.string(), GetLogFileName(0));
     }

@@ -1,0 +1,94 @@
+"""A restore beside a standby that has led a rehearsal on copies of the disks."""
+
+import re
+import shutil
+import time
+
+from harness.command import run_program
+from testbed.client import Volume, describe_page, make_page, write_and_close
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.processes import get_output
+from testbed.timing import poll_until
+from testbed.units import PAGE_SIZE
+
+
+def check_restore_after_power_loss(cluster, names):
+    write_and_close({0: "written"})
+    cluster.wait_until_healthy()
+    backup_path = back_up_metadata(cluster)
+    cluster.kill_nodes(names)
+    replace_etcd(cluster)
+    cluster.run("metadata", "restore", backup_path)
+    cluster.try_start_nodes(names)
+    if not poll_until(cluster.is_healthy, 15):
+        recovery = cluster.run("volume", "force-recover", "db", check=False)
+        check_outcome(False, f"expected a healthy cluster; got {cluster.get_status_text()};"
+                      f" force-recover: {get_output(recovery)}")
+    status, data = Volume().read_range(0, PAGE_SIZE)
+    check_outcome(data == make_page("written"),
+                  f"expected the page 'written'; got {status} and {describe_page(data)}")
+
+
+def test_rehearsal_makes_disks_seem_rolled_back():
+    """K242: a spare controller rehearses a restore on copies of the data directories, under another
+    `etcd.prefix` and port, and later runs as a standby. After a power loss that destroys etcd, a
+    newer backup is restored. Control: the spare's state directory is emptied after the
+    rehearsal."""
+    cluster = start_cluster("--lease-duration", "3s", "--log-size", "16MiB")
+    cluster.create_volume()
+    write_and_close({0: "first"})
+    cluster.wait_until_healthy()
+    spare, address = "controller-3", "127.0.0.1:7004"
+    names, backup_path = [spare, *CHUNKSERVERS], back_up_metadata(cluster)
+    configs = {path: path.read_text() for path in
+               [cluster.config, *(cluster.directory / name / "config.toml" for name in names)]}
+    cluster.stop_nodes(names)
+    cluster.set_node_option(spare, "listen", address)
+    cluster.set_node_option(spare, "etcd.prefix", "/rehearsal/")
+    cluster.start_child_node(spare)
+    cluster.config.write_text(re.sub(r"(?m)^controllers = .*", f'controllers = ["{address}"]',
+                                     configs[cluster.config]))
+    cluster.run("metadata", "restore", backup_path)
+    for name in CHUNKSERVERS:
+        run_program("cp", "-a", cluster.get_data_directory(name), cluster.root / name)
+        cluster.set_node_option(name, "data_directory", str(cluster.root / name))
+        cluster.set_node_option(name, "controllers", [address])
+        cluster.start_child_node(name)
+    cluster.wait_until_healthy()
+    write_and_close({index * PAGE_SIZE: "rehearsal" for index in range(100)})
+    time.sleep(3)
+    cluster.stop_nodes(names)
+    for path, text in configs.items():
+        path.write_text(text)
+    if IS_CONTROL:
+        shutil.rmtree(cluster.directory / spare / f"{spare}-state")
+
+    cluster.try_start_nodes(names)
+    check_restore_after_power_loss(cluster, [*CHUNKSERVERS, spare])
+
+
+def test_cold_rollback_breaks_later_restore():
+    """K242: etcd and all chunkservers return to copies from one graceful stop, and serve again.
+    After a power loss that destroys etcd, a newer backup is restored. Control: the controllers'
+    state directories are emptied at the rollback."""
+    cluster = start_cluster("--lease-duration", "3s", "--log-size", "16MiB")
+    cluster.create_volume()
+    write_and_close({0: "first"})
+    names = cluster.list_names()
+    cluster.stop_nodes(CHUNKSERVERS)
+    cluster.kill_nodes(names)
+    for name in [*CHUNKSERVERS, *cluster.list_names("etcd")]:
+        run_program("cp", "-a", cluster.get_data_directory(name), cluster.root / name)
+    cluster.start()
+    write_and_close({index * PAGE_SIZE: "abandoned" for index in range(100)})
+    time.sleep(3)
+    cluster.kill_nodes(names)
+    for name in [*CHUNKSERVERS, *cluster.list_names("etcd")]:
+        shutil.rmtree(cluster.get_data_directory(name))
+        (cluster.root / name).rename(cluster.get_data_directory(name))
+    for path in cluster.directory.glob("*/*-state") if IS_CONTROL else []:
+        shutil.rmtree(path)
+    cluster.start()
+    check_restore_after_power_loss(cluster, CHUNKSERVERS)
