@@ -120,6 +120,8 @@ In two runs of 3.3 and 3.7 s the probe had ended earlier, and the drain had seve
 | The log's backlog bypasses a probe | Saves up to 1.4 s, but a flood would then inflate the idle latency, and with it every queue |
 | A partial replica pauses its copy while its log has a backlog | Shortens the probe's drain, but a sustained backlog would keep the chunk degraded |
 
+A scenario later stalled for 3.07 s, of which the seal took 1.4 s. The superblock's round trip was then removed: log version 4 excludes earlier releases already.
+
 ## Left open
 
 - The stall beside a 200 ms disk exceeds 3 s in some runs, as described above.

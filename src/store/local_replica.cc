@@ -273,7 +273,6 @@ Task<Status> LocalReplica::RaiseFloor(Floor floor) { return Detach(SaveFloor(flo
 Task<Status> LocalReplica::SaveFloor(Floor floor) {
   // A seal waits for it, so that its reply is the replica's final state in the earlier epochs.
   const OperationBarrier::Token token = log_writes_.BeginOperation();
-  CLEAT_CO_RETURN_IF_ERROR(co_await context_.log.AllowFloors());
   if (floor.seq > next_.GetBaseSeq()) next_.floor = floor;
   co_return co_await SaveSnapshot(/*is_requested=*/true);
 }

@@ -102,8 +102,6 @@ class Log {
   // released before the call. The Task must be awaited.
   Task<Result<Buffer>> ReadPayload(const LogEntry& entry, ByteRange range);
 
-  // Durably sets Superblock::allows_floors.
-  Task<Status> AllowFloors();
   Task<Status> CheckFileSize() { return file_.CheckSize(); }
 
   // Takes the log out of service. Only the first cause is kept.
@@ -223,7 +221,6 @@ class Log {
   bool is_backlog_batch_waiting_ = false;  // For the DiskScheduler to start its first write.
   bool is_reclaiming_ = false;
   bool needs_idle_marker_ = false;
-  bool needs_floors_ = false;
   Condition superblock_written_;  // Or the log has failed.
 
   Timer idle_timer_;

@@ -41,7 +41,7 @@ struct Superblock {
   uint64_t durable_position = 0;     // Every batch below was durable.
   // Follow the ring and are never written, so no write restores the size of a truncated file.
   uint64_t guard_bytes = 0;
-  uint64_t allows_floors = 0;        // Set before the first floor, and selects kFloorLogVersion.
+  uint64_t allows_floors = 0;        // Selects kFloorLogVersion. Later versions ignore it.
   uint64_t merged_log_count = 0;     // If not zero, selects kMergedLogVersion.
   uint64_t has_sector_crcs = 0;      // Selects kSectorCrcLogVersion, whatever the other fields say.
   uint64_t sector_crc_position = 0;  // Blocks below it were written by an earlier version.

@@ -24,22 +24,12 @@ uint64_t Log::FindOldestPosition() {
   return head_position_;
 }
 
-Task<Status> Log::AllowFloors() {
-  needs_floors_ = true;
-  ScheduleReclaim();
-  while (failure_.ok() && file_.GetSuperblock().allows_floors == 0) {
-    co_await superblock_written_.Wait();
-  }
-  co_return failure_;
-}
-
 bool Log::IsWaitingForSpace() const {
   return foreground_lane_.is_waiting_for_space || metadata_lane_.is_waiting_for_space ||
          backlog_lane_.is_waiting_for_space;
 }
 
 bool Log::NeedsSuperblock() {
-  if (needs_floors_ && file_.GetSuperblock().allows_floors == 0) return true;
   const uint64_t unused_bytes = FindOldestPosition() - file_.GetSuperblock().tail_position;
   const bool is_short = IsWaitingForSpace() || GetUsedBytes() > limits_.record_limit_bytes;
   return needs_idle_marker_ || unused_bytes >= limits_.capacity_bytes / 16 ||
@@ -86,7 +76,6 @@ Task<> Log::Reclaim() {
       Superblock superblock = file_.GetSuperblock();
       superblock.tail_position = FindOldestPosition();
       superblock.durable_position = GetDurablePosition();
-      if (needs_floors_) superblock.allows_floors = 1;
       const Status status =
           co_await RepeatWhileFull([&] { return file_.WriteSuperblock(superblock); });
       if (!status.ok()) Fail(status);

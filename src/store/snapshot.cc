@@ -18,7 +18,7 @@ enum class DescriptorType : uint32_t {
 
 constexpr uint32_t kIsUpdatingImage = 1;
 constexpr uint32_t kHasStableEpoch = 2;
-constexpr uint32_t kHasFloorFields = 4;   // Only in a log whose superblock has `allows_floors`.
+constexpr uint32_t kHasFloorFields = 4;   // From kFloorLogVersion on.
 constexpr uint32_t kHasDamageFields = 8;  // This and the rest, from log version 4 on.
 constexpr uint32_t kHasImageFields = 16;
 constexpr uint32_t kHasGenerationRuns = 32;      // Otherwise each generation has one byte.
