@@ -18,9 +18,9 @@ METHODS = {
         18: CHUNKSERVERS,  # Receive delay.
         19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([1, 2, 3, 8, 9], WRITERS),  # Write, discard, fence, use the reserve.
-        **dict.fromkeys([4, 6, 7], READERS),  # Read, charge, find a leading run.
+        **dict.fromkeys([4, 6, 7, 10], READERS),  # Read, charge, find a leading run.
         5: ADMINISTRATORS,  # Verify.
-        **dict.fromkeys([*range(20, 27), *range(30, 38)], CHUNKSERVERS),  # Replication.
+        **dict.fromkeys([*range(20, 27), *range(30, 39)], CHUNKSERVERS),  # Replication.
         **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49], CHUNKSERVERS),  # Relayed requests.
     },
     "control_thread": {
@@ -45,6 +45,7 @@ METHODS = {
         104: CHUNKSERVERS,  # Check that the node is not running.
         76: READERS | CHUNKSERVERS | {"controller"},  # Access to the leader.
         **dict.fromkeys([77, 78], {"controller"}),  # Relayed messages.
+        79: {"controller"},  # A standby's saved summaries.
         102: READERS | CHUNKSERVERS,  # Revocation list.
     },
 }
