@@ -30,3 +30,17 @@ The same commands were run again after the changes to timeouts, windows, checkpo
 | Longest write stall after the kill, ms | 94, 106, 57 | 119, 80, 81 |
 
 The ranges overlap, so these runs resolve no cost. Each commit had one run with a long stall, which was not traced.
+
+## With disk I/O on worker threads
+
+The fix for [K28](k28-loop-blocks-in-journal.md) sends every disk operation to an io_uring worker.
+
+| Measure | `282ee11` | `7f6536e` |
+| --- | --- | --- |
+| Small writes in the mix: p50, µs | 553, 578, 610 | 967, 741, 647 |
+| p99, ms | 1.8, 2.7, 2.6 | 4.0, 3.3, 2.4 |
+| 16 KiB writes/s at depth 64 | 13,257, 13,272, 14,760 | 10,569, 13,859, 15,362 |
+| Longest write stall after the kill, ms | 78, 62, 63 | 92, 82, 57 |
+| CPU time of all three commands, s | 187, 188, 185 | 204, 203, 202 |
+
+The median write takes about 160 µs, or 28%, longer, and the CPU time is 9% higher. The other ranges overlap. In the first run of `7f6536e`, the virtual CPUs waited 10 s for the host.

@@ -21,7 +21,7 @@ METHODS = {
         **dict.fromkeys([4, 6, 7, 10], READERS),  # Read, charge, find a leading run.
         5: ADMINISTRATORS,  # Verify.
         **dict.fromkeys([*range(20, 27), *range(30, 39)], CHUNKSERVERS),  # Replication.
-        **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49], CHUNKSERVERS),  # Relayed requests.
+        **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49, 240], CHUNKSERVERS),  # Relayed requests.
     },
     "control_thread": {
         18: CHUNKSERVERS,  # Receive delay.
