@@ -11,6 +11,12 @@
 
 **Cost.** The summaries do not survive a restart with other etcd addresses, or on a snapshot of etcd.
 
-**Limit.** A controller that is stopped from such a return until a restore, of a backup from before the copies, still brings the abandoned history. This was not run.
+**Open.** A controller that is stopped from such a return until a restore, of a backup from before the copies, still brings the abandoned history, and all three members count
+as rolled back (`test_stopped_controller_keeps_abandoned_summary`, expected to fail). Emptying the state directories at the rollback avoids it.
+
+`force-recover` refused such a chunk, as it had no survivor, so the volume was lost. It now takes the most recent rolled-back replica
+(`test_forced_recovery_refuses_three_rolled_back_members`).
+
+**Rejected.** Ignoring a summary that contradicts all three members: an accidental rollback of the three disks would then serve stale data without an error.
 
 **Tests.** `test_saved_summaries.py`, `test_rehearsal_on_copies.py`, `test_standby_summary.py` and `test_state_directory.py`.

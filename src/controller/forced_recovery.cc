@@ -71,8 +71,20 @@ bool HasQuorumWithoutSurvivor(const ChunkState& chunk, const ReplicaSurvey& surv
   return started_epoch != 0;
 }
 
+// Whether all members are lost, and the node of one runs, as on a disk that counts as rolled back.
+bool MayHaveOnlyRolledBackReplicas(const ChunkState& chunk) {
+  if (!chunk.IsStored() || chunk.record.is_unverified) return false;
+  bool has_running_node = false;
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (!IsMemberLostForGood(chunk, index)) return false;
+    has_running_node |= chunk.nodes[index]->HasRunningShards();
+  }
+  return has_running_node;
+}
+
 bool IsRecoverable(RestoreVerifier& verifier, const ChunkState& chunk) {
-  return FindSoleSurvivor(chunk) || HasLostSurvivor(chunk) || verifier.LacksReplicas(chunk);
+  return FindSoleSurvivor(chunk) || HasLostSurvivor(chunk) ||
+         MayHaveOnlyRolledBackReplicas(chunk) || verifier.LacksReplicas(chunk);
 }
 
 // Returns the members that the chunk would get, and changes nothing.

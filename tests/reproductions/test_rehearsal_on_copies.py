@@ -14,6 +14,12 @@ from testbed.timing import poll_until
 from testbed.units import PAGE_SIZE
 
 
+def check_written_page():
+    status, data = Volume().read_range(0, PAGE_SIZE)
+    check_outcome(data == make_page("written"),
+                  f"expected the page 'written'; got {status} and {describe_page(data)}")
+
+
 def check_restore_after_power_loss(cluster, names):
     write_and_close({0: "written"})
     cluster.wait_until_healthy()
@@ -26,9 +32,7 @@ def check_restore_after_power_loss(cluster, names):
         recovery = cluster.run("volume", "force-recover", "db", check=False)
         check_outcome(False, f"expected a healthy cluster; got {cluster.get_status_text()};"
                       f" force-recover: {get_output(recovery)}")
-    status, data = Volume().read_range(0, PAGE_SIZE)
-    check_outcome(data == make_page("written"),
-                  f"expected the page 'written'; got {status} and {describe_page(data)}")
+    check_written_page()
 
 
 def test_rehearsal_makes_disks_seem_rolled_back():
@@ -69,13 +73,9 @@ def test_rehearsal_makes_disks_seem_rolled_back():
     check_restore_after_power_loss(cluster, [*CHUNKSERVERS, spare])
 
 
-def test_cold_rollback_breaks_later_restore():
-    """K242: etcd and all chunkservers return to copies from one graceful stop, and serve again.
-    After a power loss that destroys etcd, a newer backup is restored. Control: the controllers'
-    state directories are emptied at the rollback."""
-    cluster = start_cluster("--lease-duration", "3s", "--log-size", "16MiB")
-    cluster.create_volume()
-    write_and_close({0: "first"})
+def roll_back_stopped_cluster(cluster):
+    """Copies the data directories of etcd and the chunkservers, runs further writes, and restores
+    the copies. Leaves all nodes stopped. In a control run, also empties the state directories."""
     names = cluster.list_names()
     cluster.stop_nodes(CHUNKSERVERS)
     cluster.kill_nodes(names)
@@ -90,5 +90,59 @@ def test_cold_rollback_breaks_later_restore():
         (cluster.root / name).rename(cluster.get_data_directory(name))
     for path in cluster.directory.glob("*/*-state") if IS_CONTROL else []:
         shutil.rmtree(path)
+
+
+def test_cold_rollback_breaks_later_restore():
+    """K242: etcd and all chunkservers return to copies from one graceful stop, and serve again.
+    After a power loss that destroys etcd, a newer backup is restored. Control: the controllers'
+    state directories are emptied at the rollback."""
+    cluster = start_cluster("--lease-duration", "3s", "--log-size", "16MiB")
+    cluster.create_volume()
+    write_and_close({0: "first"})
+    roll_back_stopped_cluster(cluster)
     cluster.start()
     check_restore_after_power_loss(cluster, CHUNKSERVERS)
+
+
+def restore_with_abandoned_summary():
+    """Returns a cluster that was restored from a backup older than its rollback. One controller
+    was stopped from that rollback until the loss of etcd."""
+    cluster = start_cluster("--lease-duration", "3s", "--log-size", "16MiB")
+    cluster.create_volume()
+    write_and_close({0: "first"})
+    backup_path = back_up_metadata(cluster)
+    roll_back_stopped_cluster(cluster)
+    *running_controllers, stopped_controller = cluster.list_names("controller")
+    cluster.try_start_nodes([name for name in cluster.list_names() if name != stopped_controller])
+    cluster.wait_until_healthy()
+    write_and_close({0: "written"})
+    cluster.kill_nodes(CHUNKSERVERS)
+    replace_etcd(cluster)
+    cluster.stop_nodes(running_controllers)
+    cluster.try_start_nodes([stopped_controller])
+    cluster.run("metadata", "restore", backup_path)
+    cluster.try_start_nodes([*running_controllers, *CHUNKSERVERS])
+    assert poll_until(
+        lambda: cluster.is_healthy() or "lost two of their three" in cluster.get_status_text())
+    return cluster
+
+
+def test_stopped_controller_keeps_abandoned_summary():
+    """K242: the restored volume must serve without a forced recovery. Control: the controllers'
+    state directories are emptied at the rollback."""
+    cluster = restore_with_abandoned_summary()
+    check_outcome(cluster.is_healthy(),
+                  f"expected a healthy cluster; got {cluster.get_status_text()}")
+    check_written_page()
+
+
+def test_forced_recovery_refuses_three_rolled_back_members():
+    """K242: `force-recover` must recover a chunk whose three members all count as rolled back.
+    Control: the controllers' state directories are emptied at the rollback."""
+    cluster = restore_with_abandoned_summary()
+    if not cluster.is_healthy():
+        recovery = cluster.run("volume", "force-recover", "db", "--accept-data-loss", check=False)
+        check_outcome(recovery.returncode == 0,
+                      f"expected a forced recovery; got {get_output(recovery)}")
+    cluster.wait_until_healthy()
+    check_written_page()

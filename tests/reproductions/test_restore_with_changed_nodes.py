@@ -4,7 +4,7 @@ import time
 
 from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_and_close
-from testbed.cluster import start_cluster
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.timing import poll_until
@@ -118,3 +118,23 @@ def test_new_chunkserver_blocks_restore():
     check_outcome(data == make_page("written"),
                   f"expected the chunk to serve from its two intact members within 45 s; got"
                   f" {status}; status: {cluster.get_status_text()}")
+
+
+def test_chunkserver_exits_before_restore():
+    """K256: a node with a new disk joins the empty etcd, and an intact one then starts before the
+    restore. Control: the first node has its disk."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    back_up_metadata(cluster)
+    cluster.kill_nodes(CHUNKSERVERS)
+    replace_etcd(cluster)
+    assert poll_until(lambda: cluster.get_status_field("volume_count") == 0)
+    if not IS_CONTROL:
+        cluster.wipe_node("chunkserver-1")
+    cluster.start_child_node("chunkserver-1")
+    if not IS_CONTROL:
+        assert poll_until(cluster.get_node_states)
+    cluster.start_child_node("chunkserver-2")
+    has_exited = poll_until(lambda: cluster.child_nodes["chunkserver-2"].poll() is not None, 15)
+    check_outcome(not has_exited, "expected chunkserver-2 to wait for the restore; got"
+                  f" exited={has_exited}: {cluster.get_log_tail('chunkserver-2', 1)}")
