@@ -10,7 +10,8 @@
 
 **Cost.** Such a chunk has at most 8 MiB, or one record, in flight.
 
-**Limit.** One of 23 variants that were rerun still fails. There another program fills the disk at the instant of the failure, with 10 MiB in flight to a log of 16 MiB. Those records may have been
+**Still open.** One of 23 variants that were rerun still fails. There another program fills the disk at the instant of the failure, with 10 MiB in flight to a log of 16 MiB. Those records may have been
 acknowledged, so they cannot be dropped, and their second copy has no space. The chunk waits for space or for the third member. Many chunks at their limit could add up to the same.
+With the disk filled at that instant, 6 of 16 timings of the writes blocked reads. Each recovered once space was freed.
 
-**Tests.** `FullBackupTest.WritesDuringTheFailureOfTheOtherBackupBlockNoDiscard`.
+**Tests.** `FullBackupTest.WritesDuringTheFailureOfTheOtherBackupBlockNoDiscard`, and the expected failure `expected_failure_K228_full_backup`.

@@ -290,6 +290,28 @@ TEST_F(FullBackupTest, WritesDuringTheFailureOfTheOtherBackupBlockNoDiscard) {
   EXPECT_TRUE(IsOk(cluster->RunTask(writer.Discard({0, 100}, 15s))));
 }
 
+// K228, which ../open_bugs.txt runs as an expected failure.
+TEST_F(FullBackupTest, DISABLED_DiskThatFillsAsTheOtherBackupFailsBlocksNoRead) {
+  constexpr size_t kCellCount = 140;
+  StartCluster({.store = {.log_bytes = 16 * kMiB, .cache_bytes = kMiB}}, kCellCount, 256 * kKiB);
+  volume->may_run_out_of_space = true;
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  const std::vector<Node*> backups = FindBackups();
+  for (size_t cell = 0; cell < 40; ++cell) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 1}))));
+  }
+  for (size_t cell = 100; cell < kCellCount; ++cell) std::ignore = writer.Write({cell, cell + 1});
+  SimulatedDrive& drive = backups[0]->machine.GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+  backups[1]->machine.LosePower();
+  simulation.RunFor(20s);
+  const Status status = cluster->RunTask(writer.Read({0, 1}, 15s));
+
+  drive.GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Read({0, 1}, 60s))));
+  EXPECT_TRUE(IsOk(status)) << "the read waited for free space";
+}
+
 // The parameter is the kind of the server that is upgraded last: a member, or a standby.
 class FloorUpgradeTest : public PartialReplicaTest, public testing::WithParamInterface<NodeKind> {
  protected:
