@@ -8,7 +8,8 @@
 
 **Narrowed.** A chunk has at most eight such reads in progress for its backlog, and a result lasts for 1 s. A write that waits for one counts as queued, so its client requests no handover.
 
-**Failed attempt.** Reading as backlog work. The burst then ran at 58 writes a second.
+**Failed attempts.** Reading as backlog work: the burst ran at 58 writes a second. One read at a time, so that log writes would not queue behind them: 790 writes completed in 35 s,
+and both disks were still marked as slow, with two handovers.
 
 **Still open.** The primary no longer releases its epoch. But log writes queue behind the reads in the device, so the controller marks the disk as slow and hands over twice.
 In one run, 1,912 writes completed in 35 s; before, all 2,500 took 26 s. Without the reads, [K183](k183-partial-write-to-damaged-block.md) loses writes. A checkpoint that kept the bytes beside the damaged block would need none, but a new image format.
