@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "base/check.h"
 
@@ -96,9 +97,19 @@ Task<LogRuns> Replica::ListDispensableRecords() const {
       if (std::ranges::any_of(GetState().damage.GetRanges(), overlaps)) headers.push_back(header);
     }
   }
+  std::erase_if(headers, [&](const RecordHeader& header) {
+    return std::pair(header.writer_epoch, header.request_id) < completed_below;
+  });
+  // Serial reads would exceed the timeout of the seal.
+  constexpr size_t kMaxConcurrentReads = 128;
+  std::deque<Task<Result<Record>>> reads;
+  auto unread = headers.begin();
   for (const RecordHeader& header : headers) {
-    if (std::pair(header.writer_epoch, header.request_id) < completed_below) continue;
-    const Result<Record> record = co_await stored_->ReadRecord(header.epoch, header.seq);
+    for (; unread != headers.end() && reads.size() < kMaxConcurrentReads; ++unread) {
+      reads.push_back(stored_->ReadRecord(unread->epoch, unread->seq));
+    }
+    const Result<Record> record = co_await reads.front();
+    reads.pop_front();
     if (!record.ok()) AppendRun(runs, {header.seq, header.seq, header.epoch});
   }
   co_return runs;
