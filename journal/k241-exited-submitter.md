@@ -11,6 +11,7 @@ descriptor, so the write is accepted if no close has arrived. The opener must al
 
 **Cost.** A read of `/proc` for each open for writing, and a scan of it for such a write. Where a kill cannot be ruled out, the write still fails with `EINTR`; docs/filesystem.md lists the cases.
 
-**Open.** An `execve` goes unnoticed if the process is unknown and does not descend from the opener, or if another thread makes the call. That is from the code, and is one of [K15](k15-vectored-writes.md)'s calls that the mount cannot inspect.
+**Open.** An `execve` goes unnoticed if the process is unknown and does not descend from the opener, or if another thread makes the call. The first case is from the code. In the second, the caller takes over the main thread's ID,
+so a killed main thread appears to be alive. `test_exec_hides_killed_submitter[other-thread]` is expected to fail for that, and `test_write_of_exited_thread_fails[new-child]` for the remaining `EINTR`.
 
 **Tests.** `test_write_of_exited_thread_fails`, `test_exec_hides_killed_submitter`, and the `-exit` and `-exec` variants of `test_killed_pwrite_tears_page`, which is probabilistic. Without the fix, 133 calls of `execve` tore 15 pages.

@@ -223,6 +223,9 @@ def test_hung_disk_locks_healthy_disk(variant):
     """K30: a thread that is blocked in the kernel outlives SIGKILL, with the lock and the port of
     every disk. In one variant the kernel reports a version before 6.10. Control: no disk is
     frozen."""
+    kernel_version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    if variant == "this-kernel" and kernel_version < (6, 10):
+        pytest.skip("needs Linux 6.10")
     cluster = start_cluster("--controllers", "1", "--disks", "2")
     launcher = ["setarch", "--uname-2.6"] if variant == "earlier-kernel" else []
     restart_beside_frozen_disk(cluster, signal.SIGKILL, launcher)

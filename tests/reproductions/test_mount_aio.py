@@ -25,10 +25,10 @@ MNT_DETACH = 2
 PUNCH_HOLE_MODE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 
 
-def start_writer_with_table():
+def start_writer_with_table(*flags):
     cluster = start_cluster()
     create_file_system(cluster)
-    path, mount = start_mount(cluster, "data")
+    path, mount = start_mount(cluster, "data", *flags)
     write_and_sync(path / "table", os.urandom(16 * MIB))
     return cluster, path, mount
 
@@ -79,7 +79,9 @@ def test_last_aio_completion_deadlocks_unmount(has_outage):
 def test_close_during_aio_submission_deadlocks_unmount():
     """K237: during an outage and after a lazy unmount, a thread closes a file while another waits
     in io_submit for the inode's lock. The mount is then killed. Control: no unmount."""
-    cluster, path, mount = start_writer_with_table()
+    # On Linux 6.1 and 6.12, close takes the inode's lock, which a killed caller keeps during an
+    # outage if the mount writes through.
+    cluster, path, mount = start_writer_with_table("--ignore-syncfs")
     with abort_connection_at_exit(cluster, path):
         descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT)
         lock_holder = cluster.spawn_process(
@@ -129,14 +131,18 @@ def test_later_call_passes_aio_write(operation):
                   f"expected issue order, got the reverse in {reordered_count} of 200 attempts")
 
 
-def test_write_of_exited_thread_fails():
+@pytest.mark.parametrize("variant", ["no-child", "new-child"])
+def test_write_of_exited_thread_fails(variant):
     """K241: a thread submits the first write of a descriptor, and exits before the mount has
-    received it. Control: the write has 16 KiB."""
-    _, path, mount = start_writer_with_table()
+    received it. With `new-child`, the process has started a child since the open. Control: the
+    write has 16 KiB."""
+    cluster, path, mount = start_writer_with_table()
     context = AioContext()
     for _ in range(20):
         data = os.urandom(PAGE_BYTES if IS_CONTROL else PAGE_BYTES // 2)
         descriptor = os.open(path / "table", os.O_RDWR | os.O_DIRECT)
+        if variant == "new-child":
+            cluster.spawn_process("sleep", 60)
         # The kernel then has no other request to wait for in io_submit.
         os.pwrite(descriptor, bytes(PAGE_BYTES), 0)
         pause_processes([mount.pid])
@@ -194,7 +200,8 @@ def test_exec_with_pending_aio_deadlocks_mount():
     assert os.waitpid(child_pid, 0)[1] == 0
 
 
-def test_exec_hides_killed_submitter():
+@pytest.mark.parametrize("exec_caller", ["main-thread", "other-thread"])
+def test_exec_hides_killed_submitter(exec_caller):
     """K241: execve kills a thread that has submitted the first write to an inherited descriptor.
     Its 4 KiB stand for the part of a page that such a kill leaves. Control: no write."""
     _, path, mount = start_writer_with_table()
@@ -206,6 +213,10 @@ def test_exec_hides_killed_submitter():
         os.pwrite(descriptor, bytes(PAGE_BYTES), 0)
         pause_processes([mount.pid])
         writes = [] if IS_CONTROL else [(b"x" * 4096, 0)]
+        if exec_caller == "other-thread":
+            context.submit_writes(descriptor, *writes)
+            start_thread(os.execv, "/bin/sleep", ["sleep", "60"]).join()
+            return
         start_thread(lambda: (context.submit_writes(descriptor, *writes), time.sleep(60))).join(0.2)
         os.execv("/bin/sleep", ["sleep", "60"])
 
@@ -265,9 +276,10 @@ def test_deep_aio_queue_starves_page_faults():
     assert load.poll() == 0, load.read_log()
 
 
-def test_waiting_aio_reads_block_healthy_chunk():
-    """K246: 300 AIO reads wait for an unavailable chunk, and another process writes a file of a
-    healthy one with AIO. Control: 200 reads."""
+@pytest.mark.parametrize("variant", ["below-limit", "above-limit"])
+def test_waiting_aio_reads_block_healthy_chunk(variant):
+    """K246: 300 AIO reads wait for an unavailable chunk, or 8,500 with `above-limit`, and a file of
+    a healthy one gets an AIO write. Control: 200 or 8,000 reads."""
     stall_s, chunk_count = 20, 6
     cluster = start_cluster("--chunkservers", "6")
     create_file_system(cluster, f"{10 * chunk_count}GiB")
@@ -284,10 +296,16 @@ def test_waiting_aio_reads_block_healthy_chunk():
         "--direct=1", "--rw=randread", "--bs=4k", f"--iodepth={200 if IS_CONTROL else 300}",
         "--time_based", "--runtime=60")
     time.sleep(2)
+    stalled_descriptor = os.open(path_by_chunk[stalled_index], os.O_RDONLY | os.O_DIRECT)
     pids = [cluster.get_pid(name) for name in differences[stalled_index][:2]]
     pause_processes(pids)
     threading.Timer(stall_s, resume_processes, [pids]).start()
     time.sleep(2)
+    if variant == "above-limit":
+        added_read_count = 7800 if IS_CONTROL else 8200
+        read_context = AioContext(added_read_count)
+        for _ in range(added_read_count):
+            read_context.submit_read(stalled_descriptor, 4096, 0)
     context, start = AioContext(), time.monotonic()
     descriptor = os.open(path_by_chunk[0], os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
     context.submit_writes(descriptor, (os.urandom(PAGE_BYTES), 0))

@@ -29,14 +29,19 @@ def start_mount(cluster: Cluster, directory_name: str, *flags: Argument,
     return path, mount
 
 
+def require_passthrough(mount: LoggedProcess) -> None:
+    """Skip the test if the kernel has refused the backing file of the read-only `mount`."""
+    if "FUSE_DEV_IOC_BACKING_OPEN" in mount.read_log():
+        pytest.skip("needs FUSE passthrough")
+
+
 def start_reader(cluster: Cluster, has_passthrough: bool = True, launcher: Sequence[Argument] = ()
                  ) -> tuple[Path, LoggedProcess]:
     """Mount read-only. Skip the test if it needs FUSE passthrough, and the kernel refuses that."""
     if not has_passthrough:
         launcher = [*launcher, *map(str, WITHOUT_PASSTHROUGH)]
     path, mount = start_mount(cluster, "reader", "--read-only", launcher=launcher)
-    if "FUSE_DEV_IOC_BACKING_OPEN" in mount.read_log():
-        pytest.skip("needs FUSE passthrough")
+    require_passthrough(mount)
     return path, mount
 
 
