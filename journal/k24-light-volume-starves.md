@@ -22,8 +22,8 @@ and the busy volumes, all in the foreground, kept the log fuller than that.
 **Failed attempts.** Putting a peer's fetches into the disk's queue fixed one of six seeds. A foreground weight of 2 instead of 3 made two of ten seeds exceed a bound before
 any disturbance. Waiting until checkpoints are two intervals late left seed 171 with a median of 455 ms.
 
-**Not fixed.** CI runs 20 more seeds, and expects three to fail (`tests/simulation/open_bugs.txt`). Of the first 60, it omits 17, 20, 26, 38, 50 and 56, which are of
-the fourth kind. Such seeds pass or fail with unrelated changes: 50 and 84 were put back, failed, and are omitted again. Seed 36, which CI runs, failed in one of four builds.
+**Not fixed.** CI runs 22 more seeds, and expects three to fail (`tests/simulation/open_bugs.txt`). Of the first 60, it omits 17, 26, 38 and 56, which are of
+the fourth kind. Such seeds pass or fail with unrelated changes: 84 was put back, failed, and is omitted again. Seeds 36 and 50, which CI runs, have each failed in an earlier build.
 
 **Cost.** During those 10 s, the commits of a volume above its share wait for log space like its backlog. While checkpoints are late, a commit beside several volumes' page
 writes can wait for a turn of the checkpoints, which is 1 MiB.

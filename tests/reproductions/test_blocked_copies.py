@@ -53,6 +53,7 @@ def test_second_blocked_member_gets_no_floor(variant):
     cluster.start_child_node(outdated)
     volume.set_timeout(20)
     status = volume.write_range(3 * GIB, bytes(BLOCK_SIZE))
+    assert cluster.child_nodes[outdated].poll() is None, f"{outdated} has exited"
     check_outcome(status == "ok", f"expected a write of other blocks with two members running;"
                                   f" got '{status[:90]}'. {cluster.get_status_text()}")
 

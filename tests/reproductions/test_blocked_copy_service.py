@@ -47,5 +47,6 @@ def test_waiting_partial_write_blocks_chunk():
         if statuses != ["ok"] * 100:
             break
     log_step("failovers:", cluster.get_epoch() - epoch)
+    assert completed_count >= 8191, f"only {completed_count} writes within the window of 8192"
     check_outcome(completed_count == 15000,
                   f"expected 15000 writes of intact blocks; got {completed_count}")

@@ -71,6 +71,7 @@ def test_partial_write_burst_stalls_degraded_chunk(write_count=2500, read_latenc
                f" {time.monotonic() - completion_times[0]:.1f} s, no completion for"
                f" {get_longest_gap(completion_times):.1f} s, a commit of another volume that took"
                f" {get_longest_gap(commit_times):.1f} s")
+    assert set(statuses) == {"ok"}, summary
     failover_count = cluster.get_epoch() - epoch
     check_outcome(statuses == ["ok"] * write_count and failover_count == 0,
                   f"expected all writes and no failover; got {failover_count} failovers, {summary}")

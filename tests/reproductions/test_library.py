@@ -352,7 +352,7 @@ def test_exhausted_reserve_aborts_application(variant):
     result = run_program(
         "timeout", 80, get_program("compete_for_memory"), exhaustion_s, check=False
     )
-    assert result.returncode != 2, "the program's set-up failed"
+    assert result.returncode in (0, -signal.SIGABRT), result
     check_outcome(
         result.returncode == 0,
         f"expected exit status 0, got {result.returncode}: {result.stderr[-150:]}",

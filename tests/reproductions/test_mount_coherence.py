@@ -19,8 +19,13 @@ from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.aio import AioContext
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import (
+<<<<<<< ours
     create_file_system, get_watchdog_pid, require_passthrough, start_mount, start_reader,
     write_and_sync)
+=======
+    create_file_system, get_watchdog_pid, skip_if_kernel_lacks_passthrough, start_mount,
+    start_reader, write_and_sync)
+>>>>>>> theirs
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import (
     get_program, pause_processes, resume_processes, start_python, start_thread)
@@ -36,7 +41,8 @@ def test_reader_size_lags(variant):
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
-    reader_path, _ = start_reader(cluster, variant != "no-passthrough")
+    reader_path, _ = (start_mount(cluster, "reader", "--read-only") if variant == "copy-file-range"
+                      else start_reader(cluster, variant == "passthrough"))
     pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
     write_and_sync(writer_path / "log", b"x" * 100)
     reader, size = os.open(reader_path / "log", os.O_RDONLY), 100
@@ -69,9 +75,10 @@ def test_reader_size_lags(variant):
     pause_processes(pids)
     time.sleep(5)
     outage_results = []
-    start_thread(lambda: outage_results.append(reports_end(calls["sendfile"])))
+    outage_call = start_thread(lambda: outage_results.append(reports_end(calls["sendfile"])))
     time.sleep(1)
     resume_processes(pids)
+    outage_call.join()
     summary = (
         f"expected no false end of file in 20 calls each, got {counts}; 5 s into an outage:"
         f" {any(outage_results)}"
@@ -570,7 +577,7 @@ def test_truncate_and_unlink_crashes_reader():
 
 
 LAUNCHERS = {"private-root": ["setpriv", "--bounding-set=-all,+sys_admin"],
-             "ignored-sigchld": ["env", "--ignore-signal=CHLD"],
+             "ignored-sigchld": ["env", "--ignore-signal=CHLD", *WITHOUT_PASSTHROUGH],
              "renamed-parent-no-passthrough": WITHOUT_PASSTHROUGH}
 
 
@@ -588,8 +595,12 @@ def test_reader_cannot_reload_attributes(variant):
     launcher = [] if IS_CONTROL else LAUNCHERS.get(variant, [])
     mount = cluster.spawn_process(*launcher, CLEAT, "mount", "db", reader_path, "--read-only")
     mount.wait_until_ready(lambda: " ready\n" in mount.read_log())
+<<<<<<< ours
     if variant in ("private-root", "renamed-parent"):
         require_passthrough(mount)
+=======
+    skip_if_kernel_lacks_passthrough(mount)
+>>>>>>> theirs
     if variant.startswith("renamed-parent") and not IS_CONTROL:
         reader_path = reader_path.parent.rename(cluster.root / "renamed") / "reader"
     write_and_sync(writer_path / "table", b"x" * 8192)

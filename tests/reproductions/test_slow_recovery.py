@@ -217,6 +217,9 @@ def test_second_failure_waits_for_copy(variant):
         cluster.kill_node(backup)
         cluster.start_child_node(primary)
     probe.wait_for_successes(20, 80)
+    if variant == "both-survivors-lag":
+        for name in (backup, lagging_backup):
+            assert cluster.child_nodes[name].poll() is None, f"{name} has exited"
     stall_s = probe.get_longest_wait_s()
     check_outcome(
         stall_s <= 15, f"expected no write to wait over 15 s; got a wait of {stall_s:.1f} s"

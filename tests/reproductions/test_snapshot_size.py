@@ -27,7 +27,10 @@ def write_bursts(volume, chunk_indexes, other_index=None, overlap_count=1000):
             is_other = sector and other_index is not None and generator.random() < 0.5
             offset = (other_index if is_other else index) * CHUNK_SIZE + sector * SECTOR_SIZE
             assert volume.submit_write(queue, offset, data) == "ok"
-        if queue.collect_completions(len(sectors), 120) != ["ok"] * len(sectors):
+        statuses = queue.collect_completions(len(sectors), 120)
+        if statuses != ["ok"] * len(sectors):
+            check_outcome(other_index is not None,
+                          f"expected {len(sectors)} writes to chunk {index}; got {set(statuses)}")
             break
         if IS_CONTROL:
             volume.write_checked(index * CHUNK_SIZE, data)
@@ -43,7 +46,8 @@ def test_request_tables_fill_log(variant):
     cluster.create_volume("bursts", "50GiB" if variant == "consecutive" else "3900GiB")
     cluster.create_volume()
     cluster.wait_until_healthy()
-    write_bursts(Volume("bursts", is_writer=True, timeout_s=STALL_BOUND_S), range(chunk_count),
+    timeout_s = 120 if variant == "consecutive" else STALL_BOUND_S
+    write_bursts(Volume("bursts", is_writer=True, timeout_s=timeout_s), range(chunk_count),
                  None if variant == "consecutive" else chunk_count)
     status = Volume(is_writer=True, timeout_s=STALL_BOUND_S).write_range(0, bytes(256 * KIB))
     check_outcome(status == "ok", f"expected a write on an idle cluster; got '{status[:70]}'")

@@ -1,5 +1,6 @@
 """Runs `cleat mount`, and leaves it in whatever state the test produces."""
 
+import errno
 import os
 from pathlib import Path
 from typing import Sequence
@@ -41,8 +42,20 @@ def start_reader(cluster: Cluster, has_passthrough: bool = True, launcher: Seque
     if not has_passthrough:
         launcher = [*launcher, *map(str, WITHOUT_PASSTHROUGH)]
     path, mount = start_mount(cluster, "reader", "--read-only", launcher=launcher)
+<<<<<<< ours
     require_passthrough(mount)
+=======
+    skip_if_kernel_lacks_passthrough(mount)
+>>>>>>> theirs
     return path, mount
+
+
+def skip_if_kernel_lacks_passthrough(mount: LoggedProcess) -> None:
+    """EPERM for root means that the mount's reply to FUSE_INIT has not enabled passthrough."""
+    log = mount.read_log()
+    assert f"FUSE_DEV_IOC_BACKING_OPEN: {os.strerror(errno.EPERM)}" not in log, log
+    if "FUSE_DEV_IOC_BACKING_OPEN" in log:
+        pytest.skip("needs FUSE passthrough")
 
 
 def get_watchdog_pid(mount: LoggedProcess) -> int:

@@ -89,6 +89,7 @@ class FaultContext {
   // The machines on whose fast clocks those errors lasted for long enough to fail the disk.
   std::set<std::string> unreadable_machines;
   bool has_removed_node = false;
+  bool creates_chunks = false;  // The seed creates or grows a volume during the faults.
   bool combines_removal_rollback_and_restore = false;
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.

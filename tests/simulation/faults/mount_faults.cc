@@ -56,6 +56,8 @@ Task<> ReturnRolledBackDisk(FaultContext& context) {
 Task<> StartWithoutDisks(FaultContext& context) {
   co_await context.WaitForLoad();
   if (context.damaged_node != nullptr || context.may_lack_copy) co_return;
+  // A removal declares that a node's empty directory is its disk, so a new chunk may rely on it.
+  if (context.creates_chunks && context.has_removed_node) co_return;
   const ReplicaMonitor& monitor = context.cluster.GetReplicaMonitor();
   const std::set<ChunkId> earlier_chunks = monitor.ListChunks();
   bool has_new_chunk = false;

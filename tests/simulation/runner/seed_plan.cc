@@ -162,11 +162,6 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
     plan.initial_chunk_count = 1;
   // The operator forces the recovery of the checked volume only.
   if (plan.forces_recovery) RemoveFault(plan, CreateAndDeleteVolume);
-  // A removal declares that a node's empty directory is its disk, so a new chunk may rely on it.
-  if (plan.HasFault(StartWithoutDisks) &&
-      (plan.HasFault(CreateAndDeleteVolume) || plan.initial_chunk_count < plan.chunk_count)) {
-    RemoveFault(plan, RemoveNode);
-  }
   if (plan.faults.empty()) plan.faults.push_back({&ListFaultTypes().front(), 1});
   return plan;
 }

@@ -106,6 +106,8 @@ class SeedRun {
     workload_.emplace(cluster_, *volume_, plan_.workload);
     faults_.emplace(cluster_, *workload_, *volume_, plan_.max_fault_duration);
     if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
+    faults_->creates_chunks =
+        plan_.HasFault(CreateAndDeleteVolume) || plan_.initial_chunk_count < plan_.chunk_count;
     faults_->combines_removal_rollback_and_restore =
         plan_.HasFault(RemoveNode) &&
         (plan_.HasFault(RollBackBeforeRestore) ||
