@@ -19,13 +19,8 @@ from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.aio import AioContext
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import (
-<<<<<<< ours
     create_file_system, get_watchdog_pid, require_passthrough, start_mount, start_reader,
     write_and_sync)
-=======
-    create_file_system, get_watchdog_pid, skip_if_kernel_lacks_passthrough, start_mount,
-    start_reader, write_and_sync)
->>>>>>> theirs
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import (
     get_program, pause_processes, resume_processes, start_python, start_thread)
@@ -595,12 +590,8 @@ def test_reader_cannot_reload_attributes(variant):
     launcher = [] if IS_CONTROL else LAUNCHERS.get(variant, [])
     mount = cluster.spawn_process(*launcher, CLEAT, "mount", "db", reader_path, "--read-only")
     mount.wait_until_ready(lambda: " ready\n" in mount.read_log())
-<<<<<<< ours
     if variant in ("private-root", "renamed-parent"):
         require_passthrough(mount)
-=======
-    skip_if_kernel_lacks_passthrough(mount)
->>>>>>> theirs
     if variant.startswith("renamed-parent") and not IS_CONTROL:
         reader_path = reader_path.parent.rename(cluster.root / "renamed") / "reader"
     write_and_sync(writer_path / "table", b"x" * 8192)

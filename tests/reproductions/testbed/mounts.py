@@ -31,8 +31,11 @@ def start_mount(cluster: Cluster, directory_name: str, *flags: Argument,
 
 
 def require_passthrough(mount: LoggedProcess) -> None:
-    """Skip the test if the kernel has refused the backing file of the read-only `mount`."""
-    if "FUSE_DEV_IOC_BACKING_OPEN" in mount.read_log():
+    """Skip the test if the kernel has refused the backing file of the read-only `mount`. EPERM for
+    root means that the mount's reply to FUSE_INIT has not enabled passthrough."""
+    log = mount.read_log()
+    assert f"FUSE_DEV_IOC_BACKING_OPEN: {os.strerror(errno.EPERM)}" not in log, log
+    if "FUSE_DEV_IOC_BACKING_OPEN" in log:
         pytest.skip("needs FUSE passthrough")
 
 
@@ -42,20 +45,8 @@ def start_reader(cluster: Cluster, has_passthrough: bool = True, launcher: Seque
     if not has_passthrough:
         launcher = [*launcher, *map(str, WITHOUT_PASSTHROUGH)]
     path, mount = start_mount(cluster, "reader", "--read-only", launcher=launcher)
-<<<<<<< ours
     require_passthrough(mount)
-=======
-    skip_if_kernel_lacks_passthrough(mount)
->>>>>>> theirs
     return path, mount
-
-
-def skip_if_kernel_lacks_passthrough(mount: LoggedProcess) -> None:
-    """EPERM for root means that the mount's reply to FUSE_INIT has not enabled passthrough."""
-    log = mount.read_log()
-    assert f"FUSE_DEV_IOC_BACKING_OPEN: {os.strerror(errno.EPERM)}" not in log, log
-    if "FUSE_DEV_IOC_BACKING_OPEN" in log:
-        pytest.skip("needs FUSE passthrough")
 
 
 def get_watchdog_pid(mount: LoggedProcess) -> int:
