@@ -103,11 +103,16 @@ Task<> PeerProber::ProbeReachability(NodeState& node) {
 }
 
 Task<std::optional<bool>> PeerProber::ProbePair(const NodeState& node, const NodeState& witness) {
+  const uint64_t witness_boot_count = witness.record.boot_count();
   const auto inbound_call = CallNode(witness, node, 0);
   const auto outbound = co_await CallNode(node, witness, 0);
   const auto inbound = co_await inbound_call;
   const auto has_failed = [](const auto& answer) { return answer && !answer->is_reachable(); };
-  if (has_failed(inbound) || has_failed(outbound)) co_return false;
+  if (has_failed(inbound) || has_failed(outbound)) {
+    const bool has_witness_stopped = !witness.is_up || witness.session.stats.is_stopping() ||
+                                     witness.record.boot_count() != witness_boot_count;
+    co_return has_witness_stopped ? std::nullopt : std::optional(false);
+  }
   if (!inbound || !outbound) co_return std::nullopt;
   co_return true;
 }

@@ -238,7 +238,7 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     cluster.wait_until_healthy()
     cluster.kill_node(lagging)
     write_and_close({0: "new"})
-    if variant == "same-boot":
+    if variant in ("same-boot", "restarted"):
         time.sleep(5)  # The standbys learn of a position through etcd.
     cluster.kill_nodes([rolled_back, removed])
     if not IS_CONTROL:

@@ -64,6 +64,21 @@ TEST_F(PartialPartitionTest, BackupStartsThroughAPeerAndGetsNoGrant) {
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
+TEST_F(PartialPartitionTest, WitnessThatStopsDuringAProbeMakesNoNodeUnreachable) {
+  StartCluster(3, 3);
+  simulation_.RunFor(20s);
+  nodes_[0].machine->CrashProcesses();
+  nodes_[1].machine->CrashProcesses();
+  nodes_[2].process->Pause();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(300ms);
+  nodes_[2].machine->CrashProcesses();
+  for (int step = 0; step < 30; ++step) {
+    simulation_.RunFor(50ms);
+    ASSERT_THAT(GetClusterStatus().DebugString(), testing::Not(testing::HasSubstr("cannot reach")));
+  }
+}
+
 TEST_F(PartialPartitionTest, PeerCannotSendAHeartbeatForANode) {
   StartCluster(3, 3);
   TestCaller& peer = ConnectAs({.role = Role::kChunkserver, .name = "node0", .credential_id = 9});
