@@ -17,8 +17,9 @@ class DamageTest : public ScenarioTest {
   static constexpr size_t kGenerationOffset = 24;  // In a table sector.
   static constexpr size_t kStatesOffset = 64;
 
-  void StartWithWriter(ClusterOptions options = {}, size_t cell_count = kCellCount) {
-    StartCluster(std::move(options), cell_count, kCellBytes);
+  void StartWithWriter(ClusterOptions options = {}, size_t cell_count = kCellCount,
+                       uint64_t cell_bytes = kCellBytes) {
+    StartCluster(std::move(options), cell_count, cell_bytes);
     writer_ = &OpenClient(AccessMode::kWriter);
     primary_ = &FindPrimary();
     first_backup_ = FindBackups()[0];
@@ -266,6 +267,22 @@ TEST_F(DamageTest, OtherBlocksServeWhileOnlyAnAbsentMemberHasAStableRecord) {
   ASSERT_TRUE(IsOk(ReadCell(0, 15s)));
   ASSERT_TRUE(IsOk(WriteCell(0)));
   StartNodes({first_backup_});
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
+TEST_F(DamageTest, RecordsThatShareADamagedBlockStayLoggedWhileAMemberIsAbsent) {
+  StartWithWriter({}, kCellCount, kCellBytes + kSectorBytes);
+  second_backup_->machine.LosePower();
+  WriteCells();
+  // Starting an epoch stores `complete_seq`.
+  RestartNodes({primary_});
+  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+  CorruptRecord(*first_backup_, kDamagedCell);
+  CorruptRecord(*primary_, kDamagedCell - 1);
+  StartNodes({first_backup_, second_backup_});
+  simulation.RunFor(8s);
+  StartNodes({primary_});
   simulation.RunFor(30s);
   CheckContents();
 }
