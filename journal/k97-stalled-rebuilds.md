@@ -21,7 +21,7 @@ A hung image write did not show in the log's latency, so the node now reports a 
 
 **Second fix.** An independent test of this fix (model-run) found that a target whose links pass only small packets was never replaced. A list of causes is never complete,
 so progress now decides: a learner whose offset stands still for 60 s of service gives way to another target, and so does an overdue member. A learner in sync that does not save
-its record counts too. Without another target the copy stays, and keeps its blocks. A copy that only waits for its turn at a very low `copy_rate` looks the same, so the timeout doubles with
-each failure of the other target.
+its record counts too. Without another target the copy stays, and keeps its blocks. A very slow copy looks the same, so the timeout doubles with
+each failure of the other target. That was not enough for a low `copy_rate` ([K257](k257-paced-copies.md)).
 
 **Tests.** `StalledRepairTest`, `test_unusable_node_is_never_rebuilt`, `test_hung_rebuild_target_is_never_replaced`, `test_unavailable_chunks_hold_copy_slots`.

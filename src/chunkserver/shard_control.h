@@ -128,6 +128,7 @@ struct CopyReport {
   ChunkId chunk;
   CopyRounds rounds;
   uint64_t next_offset = 0;  // kChunkBytes between rounds.
+  bool is_rate_limited = false;
 };
 
 struct ShardReport {

@@ -28,6 +28,7 @@ bool UpdateProgress(const ChunkState& chunk, const NodeState& node, Instant now,
   for (const proto::CopyReport& copy : node.session.stats.copies()) {
     if (ChunkId{{copy.volume_id()}, copy.chunk_index()} != chunk.record.chunk) continue;
     has_advanced = std::exchange(progress.next_offset, copy.next_offset()) != copy.next_offset();
+    if (copy.is_rate_limited() && node.is_up) progress.blocked_at = now;
   }
   if (has_advanced) progress.advanced_at = now;
   // An earlier release, which has no summary, may not report its copies.

@@ -46,6 +46,7 @@ void EncodeCopy(const CopyReport& report, proto::CopyReport& message) {
   message.set_copied_bytes(report.rounds.GetCopiedBytes());
   message.set_next_offset(report.next_offset);
   message.set_is_diverging(report.rounds.IsDiverging());
+  message.set_is_rate_limited(report.is_rate_limited);
 }
 
 auto TieState(const PrimaryReport& report) {

@@ -11,11 +11,15 @@
 namespace cleat {
 namespace {
 
+// A shorter wait for `copy_rate` is usual in a rebuild, and must not hide a stalled copy.
+constexpr Duration kMinReportedCopyDelay = 1s;
+
 void AddCopyReport(Replica& replica, ShardReport& report) {
   const std::optional<CopyProgress>& copy = replica.GetState().copy;
   const CopyRounds& rounds = replica.GetCopyRounds();
   if (rounds.GetRoundCount() == 0 || (!copy && !rounds.IsDiverging())) return;
-  report.copies.push_back({replica.GetChunk(), rounds, copy ? copy->next_offset : kChunkBytes});
+  report.copies.push_back({replica.GetChunk(), rounds, copy ? copy->next_offset : kChunkBytes,
+                           replica.GetContext().copy_rate.IsDelayAbove(kMinReportedCopyDelay)});
 }
 
 }  // namespace

@@ -21,6 +21,11 @@ class RateLimiter {
     if (next_admission_time_ > now) co_await Sleep(clock_, next_admission_time_ - now);
   }
 
+  // Whether a call of Consume would wait for longer than `duration`.
+  bool IsDelayAbove(Duration duration) const {
+    return next_admission_time_ > clock_.Now() + duration;
+  }
+
  private:
   Clock& clock_;
   uint64_t bytes_per_second_;

@@ -155,6 +155,25 @@ TEST_F(StalledRepairTest, TargetThatGetsOnlySmallMessagesIsReplacedOnceAnotherEx
   EXPECT_TRUE(WaitUntil([&] { return ListReplicaNodes().contains("spare"); }, 10s));
 }
 
+TEST_F(StalledRepairTest, RateLimitedCopyKeepsItsTarget) {
+  shard_options_.copy_bytes_per_second = 16 * kKiB;
+  StartWithVolume(3, 3);
+  for (uint64_t offset = 0; offset < 5 * kMiB; offset += kMiB) {
+    const Buffer bytes = Buffer::CopyFrom(std::string(kMiB, 'x'));
+    ASSERT_TRUE(simulation_.RunUntilDone(volume_->Write(offset, bytes, 30s)).ok());
+  }
+  simulation_.RunFor(10s);
+  AddSpareNode("target");
+  GetBackup().machine->LosePower();
+  ASSERT_TRUE(WaitUntil([&] { return DescribeFirstChunk().learners_size() > 0; }));
+  AddSpareNode("spare");
+  const Duration start_time = simulation_.GetTime();
+  ASSERT_TRUE(WaitUntil(
+      [&] { return std::ranges::count(DescribeFirstChunk().learners(), "target") == 0; }, 400s));
+  EXPECT_GT(simulation_.GetTime() - start_time, 120s);
+  EXPECT_TRUE(ListReplicaNodes().contains("target"));
+}
+
 TEST_F(StalledRepairTest, TargetThatCannotSaveItsRecordsIsReplaced) {
   StartWithVolume(3, 3);
   AddSpareNode("stalled");

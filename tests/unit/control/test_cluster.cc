@@ -88,7 +88,8 @@ void ClusterTest::StartNode(TestNode& node) {
                .new_relay_key = fmt::format(
                    "{:032}", simulation_.GetEventCount() + ComputeNodeId(node.name).value),
                .location = node.location,
-               .store = {.log_bytes = 8 * kMiB}},
+               .store = {.log_bytes = 8 * kMiB},
+               .shard = shard_options_},
               {.on_fatal_error = [&node](const Status& status) { node.fatal_error = status; }}))
           .get();
 }

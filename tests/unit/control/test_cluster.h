@@ -97,6 +97,7 @@ class ClusterTest : public testing::Test {
   Simulation simulation_;
   std::deque<SimulatedEtcd> etcds_;  // The last is the current one.
   ControllerOptions options_;
+  ShardOptions shard_options_;
   bool has_controller_disks_ = false;  // Otherwise each start of a controller is on a new machine.
   std::vector<std::string> controller_addresses_;
   std::vector<TestController> controllers_;
