@@ -9,10 +9,12 @@
 
 static pthread_barrier_t barrier;
 
-static void* stat_repeatedly(void* descriptor) {
+static void* stat_repeatedly(void* path) {
+  const int descriptor = open(path, O_RDONLY);
+  if (descriptor < 0) _exit(2);
   pthread_barrier_wait(&barrier);
   struct stat attributes;
-  while (1) fstat((long)descriptor, &attributes);
+  while (1) fstat(descriptor, &attributes);
 }
 
 int main(int argument_count, char** arguments) {
@@ -23,9 +25,7 @@ int main(int argument_count, char** arguments) {
   pthread_barrier_init(&barrier, NULL, atoi(arguments[2]) + 1);
   for (int index = 0; index < atoi(arguments[2]); ++index) {
     pthread_t thread;
-    const long descriptor = open(arguments[1], O_RDONLY);
-    if (descriptor < 0 || pthread_create(&thread, NULL, stat_repeatedly, (void*)descriptor))
-      return 2;
+    if (pthread_create(&thread, NULL, stat_repeatedly, arguments[1])) return 2;
   }
   pthread_barrier_wait(&barrier);
   fputs("started\n", stderr);
