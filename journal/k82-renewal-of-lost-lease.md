@@ -16,8 +16,7 @@ would also stop counting it for the next quorum.
 **Cost.** After lost responses, a renewal takes one more round trip.
 
 **Later cases.** Leaders that each lasted under 1.8 s never probed. The cluster record now says whether a term has lasted 2.5 s, which costs one transaction, and the successor of a shorter one probes after 0.3 s
-(`ShortTermsDoNotExtendAnExpiredLease`). Probing that early in every term would end leases that resume after an outage of etcd. An independent test of recorded histories (model-run) found stalls of 22 to 26 s (K211):
-a primary that had been asked for a handover counted as having no grant, and was not probed (`RequestedHandoverDoesNotExtendAnInheritedLease`, `test_requested_handover_extends_inherited_lease`).
+(`ShortTermsDoNotExtendAnExpiredLease`). Probing that early in every term would end leases that resume after an outage of etcd. [K211](k211-handover-extends-inherited-lease.md) is another case.
 A review (model-run) found that a probe without any answer marked a node reachable; it now changes nothing (`UnansweredProbesDoNotMakeANodeReachable`).
 
 **Tests.** `PartialPartitionTest.PrimaryThatGetsNoHeartbeatResponseIsReplaced` and `.ChangesOfLeaderDoNotExtendAnExpiredLease`,
