@@ -1,5 +1,5 @@
 # Programs that the tests start.
-set(programs kill_during_page_fault kill_ring_submitter stat_in_threads
+set(programs kill_during_page_fault kill_ring_submitter stat_in_threads transfer_at_position
              exit_with_open_volume fork_beside_connect fork_beside_many_connects kill_during_write
              poll_file_size read_after_append read_after_truncation submit_pages_under_memory_limit
              close_at_exit compete_for_memory submit_under_memory_limit time_out_under_memory_limit)
@@ -16,6 +16,7 @@ target_link_libraries(fork_beside_many_connects PRIVATE cleat_shared)
 target_link_libraries(kill_during_page_fault PRIVATE PkgConfig::uring)
 target_link_libraries(kill_ring_submitter PRIVATE PkgConfig::uring)
 target_link_libraries(read_after_append PRIVATE PkgConfig::uring)
+target_link_libraries(transfer_at_position PRIVATE PkgConfig::uring)
 target_link_libraries(submit_pages_under_memory_limit PRIVATE cleat_shared)
 target_link_libraries(submit_under_memory_limit PRIVATE cleat_shared)
 target_link_libraries(compete_for_memory PRIVATE cleat_shared)

@@ -8,12 +8,11 @@ import mmap
 import os
 import select
 import signal
-import subprocess
 import time
 
 import pytest
 
-from harness.command import BUILD_DIRECTORY, CLEAT, run_program
+from harness.command import CLEAT, run_program
 from harness.files import sync_path
 from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.aio import AioContext
@@ -733,20 +732,6 @@ def test_passthrough_separates_callers_without_thread_ids():
         victim.kill()
     wrong_counts = [int(client.stdout.read().split()[1]) for client in clients]
     check_outcome(not any(wrong_counts), f"expected no other file's bytes, got {wrong_counts}")
-
-
-def test_io_uring_keeps_file_position():
-    """K199: io_uring reads twice at the file position, which has the offset -1. Control: explicit
-    offsets."""
-    cluster = start_cluster()
-    create_file_system(cluster)
-    path, _ = start_mount(cluster, "writer")
-    write_and_sync(path / "log", b"onetwo")
-    descriptor = os.open(path / "log", os.O_RDONLY)
-    command = [BUILD_DIRECTORY / "bin" / "read_asynchronously", "io_uring", str(descriptor)]
-    data = b"".join(subprocess.check_output([*command, offset, "3"], pass_fds=[descriptor])
-                    for offset in (["0", "3"] if IS_CONTROL else ["-1", "-1"]))
-    check_outcome(data == b"onetwo", f"expected b'onetwo', got {data}")
 
 
 def test_truncation_hangs_busy_reader():

@@ -9,6 +9,7 @@
 #include <bit>
 #include <csignal>
 #include <filesystem>
+#include <sstream>
 #include <vector>
 
 #include "base/units.h"
@@ -32,20 +33,14 @@ constexpr int kStackAddressField = 28;
 
 // Returns nothing for an append, whose offset only the kernel knows.
 std::optional<uint64_t> FindCallOffset(pid_t thread_id, const SystemCall& call) {
-  constexpr std::string_view kPositionLabel = "pos:";
-  constexpr std::string_view kFlagsLabel = "\nflags:";
-  const std::string text =
-      ReadThreadFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0])));
-  const size_t flags_index = text.find(kFlagsLabel);
-  if (!text.starts_with(kPositionLabel) || flags_index == std::string::npos) return std::nullopt;
-  const uint64_t flags = std::strtoull(&text[flags_index + kFlagsLabel.size()], nullptr, 8);
-  if ((flags & O_APPEND) != 0 ||
+  const auto status = ReadDescriptorStatus(thread_id, static_cast<int>(call.arguments[0]));
+  if (!status || (status->flags & O_APPEND) != 0 ||
       (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0)) {
     return std::nullopt;
   }
   if (call.number != SYS_writev && call.arguments[3] != UINT64_MAX) return call.arguments[3];
   // The kernel advances the position only at the end of the call.
-  return std::strtoull(&text[kPositionLabel.size()], nullptr, 10);
+  return status->position;
 }
 
 bool ReadThreadMemory(pid_t thread_id, const std::vector<iovec>& sources, iovec target) {
@@ -112,6 +107,14 @@ bool SystemCall::IsWriteOfLength(uint64_t length) const {
   return (number == SYS_write || number == SYS_pwrite64) && arguments[2] == length;
 }
 
+bool SystemCall::MayTransfer(bool is_write, uint64_t length) const {
+  if (number == SYS_read || number == SYS_pread64) return !is_write && arguments[2] >= length;
+  if (number == SYS_write || number == SYS_pwrite64) return is_write && arguments[2] >= length;
+  if (number == SYS_readv || number == SYS_preadv || number == SYS_preadv2) return !is_write;
+  if (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) return is_write;
+  return number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range;
+}
+
 bool SystemCall::IsExec() const { return number == SYS_execve || number == SYS_execveat; }
 
 bool SystemCall::HasManyBuffers() const {
@@ -131,6 +134,17 @@ pid_t ReadProcessId(pid_t thread_id) { return ParseProcessId(ReadThreadFile(thre
 
 uint64_t ReadStackAddress(pid_t thread_id) {
   return ParseStatField(ReadThreadFile(thread_id, MakeStatPath(thread_id)), kStackAddressField);
+}
+
+std::optional<DescriptorStatus> ReadDescriptorStatus(pid_t thread_id, int descriptor) {
+  std::istringstream fields(ReadThreadFile(thread_id, fmt::format("fdinfo/{}", descriptor)));
+  DescriptorStatus status;
+  std::string label;
+  uint64_t mount_id = 0;
+  fields >> label >> status.position >> label >> std::oct >> status.flags >> std::dec >> label >>
+      mount_id >> label >> status.inode_number;
+  if (!fields || label != "ino:") return std::nullopt;
+  return status;
 }
 
 Task<pid_t> ReadProcessId(ProcReader& reader, pid_t thread_id) {

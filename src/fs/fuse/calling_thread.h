@@ -21,6 +21,8 @@ struct SystemCall {
 
   // Whether this is write(2) or pwrite(2) of `length` bytes.
   bool IsWriteOfLength(uint64_t length) const;
+  // Whether this may be a synchronous read or write of at least `length` bytes.
+  bool MayTransfer(bool is_write, uint64_t length) const;
   // Whether this is a writev(2) whose buffers may not fit in one request, however short they are.
   bool HasManyBuffers() const;
   bool IsExec() const;
@@ -37,10 +39,17 @@ struct ThreadStatus {
   uint64_t start_tick = 0;  // As GetCurrentTick.
 };
 
-// These three are only for a thread that waits for a request which the mount has received.
+struct DescriptorStatus {
+  uint64_t position = 0;
+  uint64_t flags = 0;
+  uint64_t inode_number = 0;
+};
+
+// These four can block, as ReadThreadFile does.
 bool IsThreadKilled(pid_t thread_id);
 pid_t ReadProcessId(pid_t thread_id);
 uint64_t ReadStackAddress(pid_t thread_id);
+std::optional<DescriptorStatus> ReadDescriptorStatus(pid_t thread_id, int descriptor);
 
 bool HasThreadExited(pid_t thread_id);
 // Returns 0 if it is unknown.

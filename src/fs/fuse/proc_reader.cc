@@ -60,18 +60,21 @@ class ProcReader::Worker : public std::enable_shared_from_this<Worker> {
     return thread.ok();
   }
 
-  Task<std::string> ReadFile(const FileKey& key) {
+  Task<std::string> StartRead(Read read) {
     result_ = {};
     {
       const std::scoped_lock lock(state_->mutex);
-      state_->key = key;
+      state_->read = std::move(read);
     }
     state_->changed.notify_one();
     return result_.GetTask();
   }
 
+  // The files of an address space take the lock of execve(2) when they are opened.
   bool IsSleepingInRead() const {
-    return ReadThreadFile(state_->thread_id, "syscall").starts_with(fmt::format("{} ", SYS_read));
+    const std::string call = ReadThreadFile(state_->thread_id, "syscall");
+    return call.starts_with(fmt::format("{} ", SYS_read)) ||
+           call.starts_with(fmt::format("{} ", SYS_openat));
   }
 
  private:
@@ -79,7 +82,7 @@ class ProcReader::Worker : public std::enable_shared_from_this<Worker> {
     std::atomic<pid_t> thread_id = 0;
     std::mutex mutex;  // Guards the rest.
     std::condition_variable changed;
-    std::optional<FileKey> key;
+    Read read;
     bool is_stopped = false;
   };
 
@@ -88,13 +91,13 @@ class ProcReader::Worker : public std::enable_shared_from_this<Worker> {
     state.thread_id = gettid();
     std::unique_lock lock(state.mutex);
     while (!state.is_stopped) {
-      const std::optional<FileKey> key = std::exchange(state.key, {});
-      if (!key) {
+      const Read read = std::exchange(state.read, {});
+      if (!read) {
         state.changed.wait(lock);
         continue;
       }
       lock.unlock();
-      std::string text = ReadThreadFile(key->first, key->second);
+      std::string text = read();
       lock.lock();
       if (state.is_stopped) return;
       executor.Post([worker, text = std::move(text)] {
@@ -115,17 +118,25 @@ Task<std::optional<std::string>> ProcReader::ReadFile(pid_t thread_id, std::stri
   return result;
 }
 
+Task<std::optional<bool>> ProcReader::RunCheck(std::function<bool()> check) {
+  const Read read = [check] { return check() ? "true" : ""; };
+  const std::optional<std::string> text = co_await ReadOnWorker(read);
+  if (!text) co_return std::nullopt;
+  co_return !text->empty();
+}
+
 Task<> ProcReader::ServeCallers(FileKey key) {
+  const Read read = [key] { return ReadThreadFile(key.first, key.second); };
   for (std::optional<std::string> text = ""; !callers_[key].empty();) {
     const auto callers = std::exchange(callers_[key], {});
     // After a blocked read, the next would block too.
-    if (text) text = co_await ReadOnWorker(key);
+    if (text) text = co_await ReadOnWorker(read);
     for (const auto& caller : callers) caller.Set(text);
   }
   callers_.erase(key);
 }
 
-Task<std::optional<std::string>> ProcReader::ReadOnWorker(FileKey key) {
+Task<std::optional<std::string>> ProcReader::ReadOnWorker(Read function) {
   while (idle_workers_.empty()) {
     if (const auto worker = std::make_shared<Worker>(); worker->Start(executor_)) {
       idle_workers_.push_back(worker);
@@ -135,7 +146,7 @@ Task<std::optional<std::string>> ProcReader::ReadOnWorker(FileKey key) {
   }
   const std::shared_ptr<Worker> worker = std::move(idle_workers_.back());
   idle_workers_.pop_back();
-  Task<std::string> read = worker->ReadFile(key);
+  Task<std::string> read = worker->StartRead(std::move(function));
   for (int sleep_count = 0; !co_await WaitWithTimeout(clock_, read, kBlockedCheckInterval);) {
     if (worker->IsSleepingInRead() && ++sleep_count == kBlockedCheckCount) co_return std::nullopt;
   }

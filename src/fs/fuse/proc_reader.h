@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -24,14 +25,17 @@ class ProcReader {
 
   // Returns the result of a read that starts no earlier than this call, or nothing if it blocks.
   Task<std::optional<std::string>> ReadFile(pid_t thread_id, std::string name);
+  // As that, for a `check` that reads such files with read(2). It must own all that it uses.
+  Task<std::optional<bool>> RunCheck(std::function<bool()> check);
   Clock& GetClock() const { return clock_; }
 
  private:
   class Worker;
   using FileKey = std::pair<pid_t, std::string>;
+  using Read = std::function<std::string()>;
 
   Task<> ServeCallers(FileKey key);
-  Task<std::optional<std::string>> ReadOnWorker(FileKey key);
+  Task<std::optional<std::string>> ReadOnWorker(Read function);
 
   Executor& executor_;
   Clock& clock_;

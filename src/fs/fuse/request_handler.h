@@ -7,6 +7,7 @@
 
 #include "fs/fuse/backing_file.h"
 #include "fs/fuse/calling_thread.h"
+#include "fs/fuse/file_position_guard.h"
 #include "fs/fuse/page_invalidator.h"
 #include "fs/fuse/pending_writes.h"
 #include "fs/fuse/size_notifier.h"
@@ -217,6 +218,7 @@ class RequestHandler {
   TransferReplier replier_{notifier_, clock_};
   ProcReader proc_reader_{executor_, clock_};
   SubmitterTracker submitters_{proc_reader_, replier_};
+  FilePositionGuard position_guard_{proc_reader_, file_system_};
   PendingWrites pending_writes_;
   SizeNotifier size_notifier_;  // For a reader. The next five are for a writer.
   CacheLease lease_;

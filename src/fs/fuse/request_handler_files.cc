@@ -35,6 +35,7 @@ void RequestHandler::PrepareOpenFile(InodeNumber number, pid_t thread_id, fuse_f
 void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   open_flags_.erase(handle);
   submitters_.RecordRelease(handle);
+  position_guard_.RecordRelease(handle);
   replier_.RecordRelease(handle);
   if (backing_file_ != nullptr) backing_file_->RecordRelease(handle);
   size_notifier_.RecordRelease(number);
@@ -98,6 +99,9 @@ Task<ReadResult> RequestHandler::ReadData(fuse_req_t request, InodeNumber number
   const bool is_fill = file.lock_owner == 0;
   // A reader does not learn of overwrites, and the kernel splices cached pages without a request.
   if (is_fill && writer_ == nullptr) co_return {EINVAL};
+  const Task<Errno> check =
+      position_guard_.CheckTransfer({GetThreadId(request), number, range}, file);
+  if (const Errno error = co_await check) co_return {error};
   Task<ReadResult> read = is_fill ? page_invalidator_.ReadPages(number, range, GetThreadId(request))
                                   : ReadInOrder(number, range);
   ReadResult result = co_await CancelIfKilled(request, std::move(read));
@@ -192,6 +196,9 @@ Task<Errno> RequestHandler::WriteData(fuse_req_t request, InodeNumber number, ui
   Task<Semaphore::Permit> reservation = ReserveBuffer(data.size());
   const PendingWrites::Ticket ticket = pending_writes_.AddWrite(number, {offset, data.size()});
   absl::Cleanup remove_write = [&] { pending_writes_.RemoveWrite(ticket); };
+  const Task<Errno> check = position_guard_.CheckTransfer(
+      {GetThreadId(request), number, {offset, data.size()}, /*is_write=*/true}, file);
+  if (const Errno error = co_await check) co_return error;
   if (!cached_inodes_.contains(number) && MayBePagePrefix({offset, data.size()})) {
     if (const Errno error = co_await CompletePage(request, offset, data, file)) co_return error;
   }

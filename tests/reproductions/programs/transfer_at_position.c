@@ -1,0 +1,62 @@
+// Runs a series of reads or writes of LENGTH bytes on one descriptor. Prints a line for each: the
+// byte count or a negated errno, and the buffer's first byte. Write N fills its range with N.
+// Usage: transfer_at_position PATH OPEN_FLAGS read|write LENGTH METHOD..., where METHOD is:
+//   position, vectored, worker, registered: io_uring with the offset -1; also with an iovec,
+//     IOSQE_ASYNC, or IOSQE_FIXED_FILE
+//   explicit: io_uring with the offset that the position should have
+//   rewind, synchronous: io_uring, or pread(2) or pwrite(2), with the offset 0
+#include <fcntl.h>
+#include <liburing.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static struct io_uring ring;
+static int descriptor, is_write;
+
+static long run_transfer(const char* method, struct iovec buffer, long position) {
+  if (strcmp(method, "synchronous") == 0) {
+    return is_write ? pwrite(descriptor, buffer.iov_base, buffer.iov_len, 0)
+                    : pread(descriptor, buffer.iov_base, buffer.iov_len, 0);
+  }
+  long offset = strcmp(method, "explicit") == 0 ? position : -1;
+  if (strcmp(method, "rewind") == 0) offset = 0;
+  struct io_uring_sqe* entry = io_uring_get_sqe(&ring);
+  if (strcmp(method, "vectored") == 0) {
+    io_uring_prep_rw(is_write ? IORING_OP_WRITEV : IORING_OP_READV, entry, descriptor, &buffer, 1,
+                     offset);
+  } else {
+    io_uring_prep_rw(is_write ? IORING_OP_WRITE : IORING_OP_READ, entry, descriptor,
+                     buffer.iov_base, buffer.iov_len, offset);
+  }
+  if (strcmp(method, "worker") == 0) entry->flags = IOSQE_ASYNC;
+  if (strcmp(method, "registered") == 0) {
+    entry->flags = IOSQE_FIXED_FILE;
+    entry->fd = 0;
+  }
+  struct io_uring_cqe* completion;
+  if (io_uring_submit(&ring) != 1 || io_uring_wait_cqe(&ring, &completion) != 0) exit(2);
+  const long result = completion->res;
+  io_uring_cqe_seen(&ring, completion);
+  return result;
+}
+
+int main(int argument_count, char** arguments) {
+  if (argument_count < 6) return 2;
+  descriptor = open(arguments[1], atoi(arguments[2]), 0644);
+  is_write = strcmp(arguments[3], "write") == 0;
+  const long length = atol(arguments[4]);
+  if (descriptor < 0 || io_uring_queue_init(8, &ring, 0) != 0 ||
+      io_uring_register_files(&ring, &descriptor, 1) != 0) {
+    return 2;
+  }
+  char* data = aligned_alloc(4096, length);
+  for (int index = 0; index < argument_count - 5; ++index) {
+    memset(data, is_write ? index + 1 : 0, length);
+    const long result =
+        run_transfer(arguments[5 + index], (struct iovec){data, length}, index * length);
+    printf("%ld %d\n", result, data[0]);
+  }
+  free(data);
+}
