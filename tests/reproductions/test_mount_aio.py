@@ -33,16 +33,22 @@ def start_writer_with_table(*flags):
     return cluster, path, mount
 
 
-@contextlib.contextmanager
-def abort_connection_at_exit(cluster, path):
-    """Only an abort of the mount's own connection ends a deadlock once no mount point is left."""
+def open_connection_file(cluster, path, name):
+    """Open a control file of the FUSE connection at `path`."""
     connections = cluster.root / "connections"
     connections.mkdir()
     run_program("mount", "-t", "fusectl", "fusectl", connections)
     device = path.stat().st_dev
-    name = str(os.major(device) << 20 | os.minor(device))
-    with open(connections / name / "abort", "wb", buffering=0) as abort_file:
-        run_program("umount", "-l", connections)
+    directory = connections / str(os.major(device) << 20 | os.minor(device))
+    file = open(directory / name, "wb", buffering=0)
+    run_program("umount", "-l", connections)
+    return file
+
+
+@contextlib.contextmanager
+def abort_connection_at_exit(cluster, path):
+    """Only an abort of the mount's own connection ends a deadlock once no mount point is left."""
+    with open_connection_file(cluster, path, "abort") as abort_file:
         try:
             yield
         finally:
@@ -234,10 +240,7 @@ def start_aio_writes(cluster, path, depth, *options):
         "--rw=randwrite", "--bs=16k", f"--iodepth={depth}", *options)
 
 
-def test_deep_aio_queue_keeps_closed_lock():
-    """K240: a process closes a locked descriptor and locks another, while fio has up to 512 AIO
-    writes to another file in flight. Control: 64."""
-    cluster, path, _ = start_writer_with_table()
+def check_locks_beside_aio_writes(cluster, path):
     load = start_aio_writes(cluster, path / "table", 64 if IS_CONTROL else 512, "--time_based",
                             "--runtime=60")
     time.sleep(2)
@@ -255,6 +258,22 @@ def test_deep_aio_queue_keeps_closed_lock():
     assert load.poll() is None, load.read_log()
     check_outcome(refusal_count == 0, "expected flock to succeed after the holder's close, got"
                   f" EAGAIN in {refusal_count} of {attempt_count}")
+
+
+def test_deep_aio_queue_keeps_closed_lock():
+    """K240: a process closes a locked descriptor and locks another, while fio has up to 512 AIO
+    writes to another file in flight. Control: 64."""
+    cluster, path, _ = start_writer_with_table()
+    check_locks_beside_aio_writes(cluster, path)
+
+
+def test_full_background_queue_keeps_closed_lock():
+    """K240: as the previous test, with a limit of 256 background requests, as `max_user_bgreq` sets
+    it for a mount without root on a small machine."""
+    cluster, path, _ = start_writer_with_table()
+    with open_connection_file(cluster, path, "max_background") as limit_file:
+        limit_file.write(b"256")
+    check_locks_beside_aio_writes(cluster, path)
 
 
 MAP_FILE_SOURCE = """
@@ -276,10 +295,11 @@ def test_deep_aio_queue_starves_page_faults():
     assert load.poll() == 0, load.read_log()
 
 
-@pytest.mark.parametrize("variant", ["below-limit", "above-limit"])
+@pytest.mark.parametrize("variant", ["below-limit", "above-limit", "writes"])
 def test_waiting_aio_reads_block_healthy_chunk(variant):
     """K246: 300 AIO reads wait for an unavailable chunk, or 8,500 with `above-limit`, and a file of
-    a healthy one gets an AIO write. Control: 200 or 8,000 reads."""
+    a healthy one gets an AIO write. With `writes`, 10,000 writes wait too. Control: 200 or 8,000
+    requests."""
     stall_s, chunk_count = 20, 6
     cluster = start_cluster("--chunkservers", "6")
     create_file_system(cluster, f"{10 * chunk_count}GiB")
@@ -296,7 +316,7 @@ def test_waiting_aio_reads_block_healthy_chunk(variant):
         "--direct=1", "--rw=randread", "--bs=4k", f"--iodepth={200 if IS_CONTROL else 300}",
         "--time_based", "--runtime=60")
     time.sleep(2)
-    stalled_descriptor = os.open(path_by_chunk[stalled_index], os.O_RDONLY | os.O_DIRECT)
+    stalled_descriptor = os.open(path_by_chunk[stalled_index], os.O_RDWR | os.O_DIRECT)
     pids = [cluster.get_pid(name) for name in differences[stalled_index][:2]]
     pause_processes(pids)
     threading.Timer(stall_s, resume_processes, [pids]).start()
@@ -306,6 +326,12 @@ def test_waiting_aio_reads_block_healthy_chunk(variant):
         read_context = AioContext(added_read_count)
         for _ in range(added_read_count):
             read_context.submit_read(stalled_descriptor, 4096, 0)
+    if variant == "writes":
+        write_count = 7800 if IS_CONTROL else 10000
+        write_context = AioContext(write_count)
+        for index in range(write_count):
+            write_context.submit_writes(stalled_descriptor,
+                                        (os.urandom(PAGE_BYTES), index % 256 * PAGE_BYTES))
     context, start = AioContext(), time.monotonic()
     descriptor = os.open(path_by_chunk[0], os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
     context.submit_writes(descriptor, (os.urandom(PAGE_BYTES), 0))

@@ -40,8 +40,8 @@ class RequestHandler {
   void SetBackingFile(BackingFile* backing_file) { backing_file_ = backing_file; }
   // `request` is as the kernel sent it to `session`, which is the mount's or its backing file's.
   void StartRequest(fuse_session* session, const fuse_buf& request);
-  // Waits while reads and writes hold too much memory. They free it without further requests.
-  Task<> WaitForBufferSpace() { co_await buffer_limit_.Acquire(0); }
+  // Waits while writes hold too much memory. They free it without further requests.
+  Task<> WaitForBufferSpace() { co_await write_buffer_limit_.Acquire(0); }
   Task<> WaitUntilIdle();
   // Must run while a writer handles requests. Returns when the watchdog has ended.
   Task<> ReceiveWatchdogReplies(IoThread& thread) {
@@ -73,9 +73,9 @@ class RequestHandler {
   static constexpr Errno kReplied = -1;
   // The kernel reports only the first signal of a request.
   static constexpr Duration kKillCheckInterval = 100ms;
-  static constexpr uint64_t kMaxBufferBytes = 1 * kGiB;
-  // Limits the number of small reads and writes.
-  static constexpr uint64_t kMinBufferBytes = kMaxBufferBytes / 8192;
+  static constexpr uint64_t kMaxBufferBytes = 1 * kGiB;  // Of reads, and of writes.
+  // Limits the number of small writes, each of which searches the earlier ones.
+  static constexpr uint64_t kMinWriteBufferBytes = kMaxBufferBytes / 8192;
 
   struct ListedEntry {
     std::string name;
@@ -176,10 +176,6 @@ class RequestHandler {
   }
 
   Task<Errno> WaitUnlessKilled(fuse_req_t request, Task<> task);
-  // The bytes count for WaitForBufferSpace while the result exists.
-  Task<Semaphore::Permit> ReserveBuffer(uint64_t size_bytes) {
-    return buffer_limit_.Acquire(std::max(size_bytes, kMinBufferBytes));
-  }
 
   // Must precede every answer from the metadata in memory.
   Task<Errno> Refresh(fuse_req_t request);
@@ -226,7 +222,8 @@ class RequestHandler {
   LockTable locks_;
   std::list<FileLock> waiting_locks_;
   Condition locks_changed_;
-  Semaphore buffer_limit_{kMaxBufferBytes};
+  Semaphore read_buffer_limit_{kMaxBufferBytes};
+  Semaphore write_buffer_limit_{kMaxBufferBytes};
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

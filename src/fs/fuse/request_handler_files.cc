@@ -88,8 +88,8 @@ Task<Errno> RequestHandler::Read(fuse_req_t request, InodeNumber number, ByteRan
 }
 
 Task<ReadResult> RequestHandler::ReadInOrder(InodeNumber number, ByteRange range) {
-  const Task<Semaphore::Permit> reservation = ReserveBuffer(range.length);
   co_await pending_writes_.WaitForWrites(number, range);
+  const Semaphore::Permit permit = co_await read_buffer_limit_.Acquire(range.length);
   co_return co_await file_system_.Read(number, range);
 }
 
@@ -193,7 +193,9 @@ Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64
 
 Task<Errno> RequestHandler::WriteData(fuse_req_t request, InodeNumber number, uint64_t offset,
                                       Buffer data, fuse_file_info file) {
-  Task<Semaphore::Permit> reservation = ReserveBuffer(data.size());
+  // The buffer exists already, so only WaitForBufferSpace waits for this.
+  Task<Semaphore::Permit> reservation =
+      write_buffer_limit_.Acquire(std::max<uint64_t>(data.size(), kMinWriteBufferBytes));
   const PendingWrites::Ticket ticket = pending_writes_.AddWrite(number, {offset, data.size()});
   absl::Cleanup remove_write = [&] { pending_writes_.RemoveWrite(ticket); };
   const Task<Errno> check = position_guard_.CheckTransfer(
