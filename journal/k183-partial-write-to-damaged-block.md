@@ -7,19 +7,21 @@ and neither the block nor the 512 bytes could be read.
 
 **Cause.** A checkpoint cannot merge bytes into a damaged block, so it dropped them, and the block's expected checksum with them. The returning member then refused each copy.
 
-**Fix.** While a member is not available, a write or a discard that covers part of a block with known damage first repairs that block. It waits if the member is only absent, and fails with
-`corrupt data` if it is lost, as a read does. A write of the whole block always succeeds.
+**Fix.** A checkpoint keeps the intact bytes of a damaged block in the block's two slots, with a bit for each byte (V5). Reads return them, and a copy carries them.
+The member that has the rest merges the two, and then repairs the others. Nothing is checked before a write.
 
-**Unknown damage.** The first fix checked only damage that the primary knew of. With the block damaged on both running members, the write was still acknowledged and dropped, as a scenario
-then showed. While a backup is not in sync or gives no support, the primary now reads every partly covered block first. Known damage is checked with all members present too:
-such a write was acknowledged and dropped if no copy was good.
+The receiver must prove that its block has the missing bytes. The damaged block's checksum fails if the receiver has applied some of the partial writes, and the
+last-modified `seq` fails if a neighboring block has changed, so either counts. A merged block no longer has that checksum, so its table sector records the source's checkpoint:
+otherwise a repeated copy would replace the last good block as outdated.
 
-**Cost.** In a degraded chunk, an unaligned write waits for one read of 4 KiB at each unaligned end, unless that block was read for a write in the last second. See [K249](k249-partial-write-burst-stalls-degraded-chunk.md).
+**Cost.** A new block state, and a new run type in block transfers. A fragmented block takes 8 KiB and two reads.
 
-**Rejected.** Reading before every unaligned write, which puts a disk read into each commit of a healthy chunk.
+**Failed attempts.** Two checks at admission. The first repaired blocks with known damage before a partial write, and missed unknown damage. The second read every partly covered block
+while a backup was not in sync. An independent test (model-run) still lost a write within 0.5 s of the member's stop, and the reads caused
+[K249](k249-partial-write-burst-stalls-degraded-chunk.md) and [K253](k253-waiting-partial-write-blocks-chunk.md). Both checks are removed.
 
-**Still open.** Two copies of one block that are both damaged can still cost
-a write, if the third member stops before its checkpoint or within 450 ms before the write. An independent test (model-run) showed it.
-No check at admission closes that. A checkpoint that waits for the repair would fill the log of every chunk on both disks, and one that keeps the bytes needs a new image format. Neither was built.
+**Rejected.** Reading before every unaligned write puts a disk read into each commit. A checkpoint that waits for the repair fills the log that all chunks share.
+Fragments in the replica's snapshot would need a limit, beyond which writes are lost again.
 
-**Tests.** `test_partial_write_just_after_member_loss`, `DamageTest.PartialWriteToBlockWithUnknownDamageWaitsForTheAbsentMember`, `test_small_write_strands_last_good_copy`.
+**Tests.** `test_partial_write_just_after_member_loss`, `test_partial_write_without_good_copy`, `test_small_write_strands_last_good_copy`, `FragmentsTest` and
+`DamageTest.PartialWritesToDamagedBlockOutlastTheLogUntilTheAbsentMemberReturns`.

@@ -6,12 +6,9 @@
 
 **Cause.** K183's reads were all foreground work, so they bypassed the disk scheduler. A cancelled one also stayed counted as in progress.
 
-**Narrowed.** A chunk has at most eight such reads in progress for its backlog, and a result lasts for 1 s. A write that waits for one counts as queued, so its client requests no handover.
+**Fix.** The reads are removed: a checkpoint now [keeps the bytes](k183-partial-write-to-damaged-block.md) of such a write.
 
-**Failed attempts.** Reading as backlog work: the burst ran at 58 writes a second. One read at a time, so that log writes would not queue behind them: 790 writes completed in 35 s,
-and both disks were still marked as slow, with two handovers.
-
-**Still open.** The primary no longer releases its epoch. But log writes queue behind the reads in the device, so the controller marks the disk as slow and hands over twice.
-In one run, 1,912 writes completed in 35 s; before, all 2,500 took 26 s. Without the reads, [K183](k183-partial-write-to-damaged-block.md) loses writes. A checkpoint that kept the bytes beside the damaged block would need none, but a new image format.
+**Failed attempts.** Reading as backlog work: the burst ran at 58 writes a second. One read at a time: 790 writes completed in 35 s. Eight at a time: 1,912.
+With both limits, log writes queued behind the reads in the device, so the controller marked the disks as slow and handed over twice.
 
 **Test.** `test_partial_write_burst_stalls_degraded_chunk`.

@@ -97,8 +97,7 @@ void Sequencer::ExpireWaiting() {
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     if (std::exchange(entry->second.is_old, true)) {
       const std::optional<PrimaryWait> cause = entry->second.record.wait_cause;
-      const bool is_queued = cause == PrimaryWait::kLogSpace ||
-                             cause == PrimaryWait::kReplication || cause == PrimaryWait::kDisk;
+      const bool is_queued = cause == PrimaryWait::kLogSpace || cause == PrimaryWait::kReplication;
       entry->second.waiters.Finish(
           Status(is_queued ? StatusCode::kOverloaded : StatusCode::kUnavailable,
                  "the request waited too long"));

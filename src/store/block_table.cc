@@ -36,7 +36,9 @@ void TablePage::SalvageEntries(const Sector& damaged, Sector& sector) {
     const uint64_t bit = uint64_t{1} << index;
     const int hole_field_count = (damaged.states[index] == BlockState::kHole) +
                                  (damaged.crcs[index] == 0) + ((damaged.hashed_blocks & bit) == 0);
-    if (damaged.states[index] == BlockState::kDamaged && hole_field_count > 0) continue;
+    const bool has_no_slot = damaged.states[index] == BlockState::kDamaged ||
+                             damaged.states[index] == BlockState::kFragmented;
+    if (has_no_slot && hole_field_count > 0) continue;
     sector.crcs[index] = hole_field_count >= 2 ? 0 : damaged.crcs[index];
     sector.hashed_blocks |= bit;
   }
@@ -123,9 +125,21 @@ void TablePage::SetBlock(uint64_t offset, BlockState state, BlockChecksum checks
   sector.crcs[index] = checksum.value;
   const uint64_t bit = uint64_t{1} << index;
   sector.lost_entries &= ~bit;
+  sector.merged_blocks &= ~bit;
   sector.hashed_blocks = (sector.hashed_blocks & ~bit) | (checksum.has_hash ? bit : 0);
   Seq& last_modified = sector.seqs[index / kBlocksPerSeq];
   last_modified = std::max(last_modified, seq);
+}
+
+void TablePage::SetMergedSeq(uint64_t offset, Seq seq) {
+  Sector& sector = sectors_[GetSectorIndex(offset)];
+  if (std::exchange(sector.merged_seq, seq) != seq) sector.merged_blocks = 0;
+  sector.merged_blocks |= uint64_t{1} << GetIndex(offset);
+}
+
+Seq TablePage::GetMergedSeq(uint64_t offset) const {
+  const Sector& sector = GetSector(offset);
+  return (sector.merged_blocks >> GetIndex(offset) & 1) != 0 ? sector.merged_seq : 0;
 }
 
 uint64_t TablePage::CountAllocatedBlocks() const {

@@ -23,7 +23,13 @@ inline constexpr uint64_t kTablePageSpanBytes =
     kSectorsPerTablePage * kBlocksPerTableSector * kBlockBytes;
 inline constexpr uint64_t kTablePageCount = kChunkBytes / kTablePageSpanBytes;
 
-enum class BlockState : uint8_t { kHole = 0, kPrimarySlot = 1, kAlternateSlot = 2, kDamaged = 3 };
+enum class BlockState : uint8_t {
+  kHole = 0,
+  kPrimarySlot = 1,
+  kAlternateSlot = 2,
+  kDamaged = 3,
+  kFragmented = 4,  // The slots hold BlockFragments. The entry's checksum is their generation.
+};
 
 // Returns where the block at chunk `offset` is in the image file, if it is in `slot`.
 constexpr uint64_t GetFileOffset(uint64_t offset, BlockState slot) {
@@ -107,6 +113,11 @@ class TablePage {
   }
   // The block's seq only rises.
   void SetBlock(uint64_t offset, BlockState state, BlockChecksum checksum, Seq seq);
+  // Records that the block reflects every record through `seq`, until SetBlock. A sector does so
+  // for one seq at a time.
+  void SetMergedSeq(uint64_t offset, Seq seq);
+  // Returns zero if there is none.
+  Seq GetMergedSeq(uint64_t offset) const;
 
   // Blocks that are not holes.
   uint64_t CountAllocatedBlocks() const;
@@ -123,7 +134,8 @@ class TablePage {
     uint64_t generation = 0;
     uint64_t hashed_blocks = 0;  // A bit for each block: BlockChecksum::has_hash.
     uint64_t lost_entries = 0;   // A bit for each block: see HasLostEntry.
-    std::array<uint64_t, 2> reserved{};
+    uint64_t merged_blocks = 0;  // A bit for each block to which `merged_seq` applies.
+    Seq merged_seq = 0;
     std::array<BlockState, kBlocksPerTableSector> states{};
     std::array<Seq, kBlocksPerTableSector / kBlocksPerSeq> seqs{};
     std::array<uint32_t, kBlocksPerTableSector> crcs{};

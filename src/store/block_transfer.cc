@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
@@ -22,6 +23,7 @@ enum class RunType : uint32_t {
   kData = 1,
   kDamaged = 2,
   kDamagedWithChecksum = 3,  // One block. Its data is an ExpectedChecksum.
+  kFragments = 4,            // One damaged block. Its data is a BlockFragments.
 };
 
 // ImageBlocks::encoded is this, a TransferRun for each run, and then the runs' data.
@@ -34,6 +36,7 @@ struct TransferHeader {
 struct TransferRun {
   uint64_t GetDataBytes() const {
     if (type == RunType::kDamagedWithChecksum) return sizeof(ExpectedChecksum);
+    if (type == RunType::kFragments) return sizeof(BlockFragments);
     return type == RunType::kData ? range.length : 0;
   }
 
@@ -58,6 +61,26 @@ uint64_t MixBits(uint64_t value) {
   return value ^ value >> 31;
 }
 
+// Returns the offsets of the blocks in which a corrupt range starts or ends.
+std::set<uint64_t> ListPartlyDamagedBlocks(const VerifiedBytes& blocks) {
+  std::set<uint64_t> offsets;
+  for (const ByteRange range : blocks.corrupt_ranges) {
+    for (const uint64_t bound : {range.offset, range.end()}) {
+      if (bound % kBlockBytes != 0) offsets.insert(AlignDown(bound, kBlockBytes));
+    }
+  }
+  return offsets;
+}
+
+Task<Status> ApplyFragments(const ChunkView& view, ImageUpdate& update, uint64_t offset, Seq seq) {
+  const Result<BlockFragments> fragments = co_await view.ReadFragments(offset);
+  if (fragments.status().code() == StatusCode::kIoError) {
+    co_return update.FailOnReadError({offset, kBlockBytes});
+  }
+  CLEAT_CO_RETURN_IF_ERROR(fragments);
+  co_return co_await update.WriteFragments(*fragments, seq);
+}
+
 Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, OverlayRun run) {
   Result<VerifiedBytes> read = co_await view.Read(run.range);
   if (read.ok() ? read->has_read_error : read.status().code() == StatusCode::kIoError) {
@@ -69,7 +92,24 @@ Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, Overlay
   if (blocks.corrupt_ranges.empty() && run.has_discard && IsZero(blocks.bytes.view())) {
     co_return co_await update.DiscardBlocks(run.range, run.seq);
   }
-  co_return co_await update.WriteBlocks(run.range.offset, std::move(blocks), run.seq, mode);
+  std::set<uint64_t> fragmented_offsets = ListPartlyDamagedBlocks(blocks);
+  if (!run.is_covered) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const bool is_fragmented,
+                              co_await update.IsFragmented(run.range.offset));
+    if (is_fragmented) fragmented_offsets.insert(run.range.offset);
+  }
+  const auto write_blocks = [&](uint64_t begin, uint64_t end) {
+    const Buffer bytes = blocks.bytes.Slice(begin - run.range.offset, end - begin);
+    if (bytes.empty()) return MakeCompletedTask(Status());
+    return update.WriteBlocks(begin, {bytes, blocks.corrupt_ranges}, run.seq, mode);
+  };
+  uint64_t next_offset = run.range.offset;
+  for (const uint64_t offset : fragmented_offsets) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await write_blocks(next_offset, offset));
+    CLEAT_CO_RETURN_IF_ERROR(co_await ApplyFragments(view, update, offset, run.seq));
+    next_offset = offset + kBlockBytes;
+  }
+  co_return co_await write_blocks(next_offset, run.range.end());
 }
 
 Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, const OverlayRun& run) {
@@ -99,6 +139,7 @@ Task<Status> ExportRun(const ChunkView& view, TransferRun& run, char* output,
   for (const ByteRange corrupt : blocks.corrupt_ranges) {
     exported.damage.Insert(WidenToBlocks(corrupt));
   }
+  exported.partly_damaged_offsets.merge(ListPartlyDamagedBlocks(blocks));
   exported.has_read_error |= blocks.has_read_error;
   run.data_crc = ComputeCrc32c(blocks.bytes.view());
   std::ranges::copy(blocks.bytes.view(), output);
@@ -122,8 +163,8 @@ void EncodeRuns(ImageBlocks& blocks, const std::vector<TransferRun>& runs, uint3
 
 // Encodes `runs`, whose bytes are `data`, with the blocks of `exported.damage` as runs of their
 // own.
-Task<> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
-                        const std::vector<TransferRun>& runs, std::string_view data) {
+Task<Status> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
+                              const std::vector<TransferRun>& runs, std::string_view data) {
   std::map<uint64_t, Task<std::optional<ExpectedChecksum>>> checksums;  // By offset.
   for (const ByteRange range : exported.damage.GetRanges()) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
@@ -139,6 +180,17 @@ Task<> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
       const ByteRange block{run.range.offset + offset, kBlockBytes};
       const auto damaged = checksums.find(block.offset);
       const RunType type = damaged == checksums.end() ? RunType::kData : RunType::kDamaged;
+      if (exported.partly_damaged_offsets.contains(block.offset)) {
+        const auto fragments = co_await view.ReadFragments(block.offset);
+        if (fragments.ok()) {
+          const std::string_view bytes = ViewBytes(*fragments);
+          parts.push_back({block, run.seq, RunType::kFragments, ComputeCrc32c(bytes)});
+          intact_data += bytes;
+          continue;
+        }
+        if (fragments.status().code() != StatusCode::kIoError) co_return fragments.status();
+        exported.has_read_error = true;
+      }
       if (const auto checksum =
               type == RunType::kDamaged ? damaged->second.TakeResult() : std::nullopt) {
         parts.push_back(
@@ -158,13 +210,14 @@ Task<> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
   }
   std::ranges::copy(intact_data, AllocateTransfer(exported.blocks, parts).data());
   EncodeRuns(exported.blocks, parts, kDamageTransferVersion);
+  co_return Status();
 }
 
 bool IsValidRun(const TransferRun& run, uint64_t min_offset, const ImageBlocks& blocks) {
   return run.range.FitsWithin(kChunkBytes) && WidenToBlocks(run.range) == run.range &&
          !run.range.empty() && run.range.offset >= min_offset &&
-         run.range.end() <= blocks.range.end() && run.type <= RunType::kDamagedWithChecksum &&
-         (run.type != RunType::kDamagedWithChecksum || run.range.length == kBlockBytes) &&
+         run.range.end() <= blocks.range.end() && run.type <= RunType::kFragments &&
+         (run.type < RunType::kDamagedWithChecksum || run.range.length == kBlockBytes) &&
          (run.type == RunType::kHole || run.range.length <= kMaxRunBytes);
 }
 
@@ -297,7 +350,7 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
   if (exported.damage.IsEmpty()) {
     EncodeRuns(exported.blocks, runs, kTransferFormatVersion);
   } else if (policy == DamagePolicy::kMark) {
-    co_await EncodeWithDamage(view, exported, runs, data.view());
+    CLEAT_CO_RETURN_IF_ERROR(co_await EncodeWithDamage(view, exported, runs, data.view()));
   }
   co_return exported;
 }
@@ -314,6 +367,13 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
     if (ComputeCrc32c(run_data) != run.data_crc) co_return MakeMalformedError(blocks);
     if (run.type == RunType::kDamagedWithChecksum) {
       runs.back().expected_checksum = ConsumeStruct<ExpectedChecksum>(run_data);
+    } else if (run.type == RunType::kFragments) {
+      const auto fragments =
+          std::make_shared<BlockFragments>(*ConsumeStruct<BlockFragments>(run_data));
+      if (fragments->offset != run.range.offset) co_return MakeMalformedError(blocks);
+      runs.back().expected_checksum = fragments->base.FindChecksum();
+      runs.back().fragments = fragments;
+      runs.back().merged_seq = blocks.checkpoint_seq;
     }
     slice_bytes += data.size();
     if (slice_bytes < kMaxRunBytes) continue;
@@ -365,6 +425,10 @@ Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& upd
     if (writes.HasFailed()) break;
     co_await update.Schedule(writes, run.data.size(), [&] {
       if (!run.has_data) return update.DiscardBlocks(run.range, run.seq);
+      if (run.fragments) {
+        if (run.is_damaged) return update.WriteFragments(*run.fragments, run.seq);
+        return update.WriteMergedBlock(run.range.offset, run.data, run.seq, run.merged_seq);
+      }
       if (run.is_damaged) {
         BlockChecksum checksum;
         if (run.expected_checksum && run.expected_checksum->is_verified != 0) {

@@ -2,7 +2,9 @@
 
 // Moving blocks out of a view and into an image: checkpoints, block copies and digests.
 
+#include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "store/chunk_view.h"
@@ -22,8 +24,9 @@ Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
 
 struct ExportedBlocks {
   ImageBlocks blocks;
-  RangeSet damage;              // If there is any, `blocks` is valid only with kMark.
-  bool has_read_error = false;  // As in VerifiedBytes.
+  RangeSet damage;                            // If there is any, `blocks` is valid only with kMark.
+  bool has_read_error = false;                // As in VerifiedBytes.
+  std::set<uint64_t> partly_damaged_offsets;  // Of the blocks of `damage` that have intact bytes.
 };
 
 // See StoredReplica::ReadImage. `blocks` has the block-aligned range and the seq values.
@@ -37,6 +40,9 @@ struct ImportedRun : BlockRun {
   bool is_damaged = false;  // If so, `has_data` is set and `data` has no blocks.
   // Set only for a single damaged block. A local copy that matches it is good.
   std::optional<ExpectedChecksum> expected_checksum;
+  // The intact bytes of a single damaged block, if any. `expected_checksum` is that of their base.
+  std::shared_ptr<const BlockFragments> fragments;
+  Seq merged_seq = 0;  // If `data` is merged from them: the source's checkpoint.
 };
 
 // Validates what ExportBlocks returned on another machine.

@@ -130,6 +130,8 @@ Task<Result<VerifiedBytes>> ChunkView::ReadImageBytes(ByteRange range) const {
   if (needs_permit) task = scheduler.Track(std::move(permit), std::move(task));
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await task);
   read.bytes = read.bytes.Slice(range.offset - blocks.offset, range.length);
+  std::erase_if(read.corrupt_ranges,
+                [range](ByteRange corrupt) { return !corrupt.Overlaps(range); });
   co_return read;
 }
 
@@ -220,6 +222,26 @@ std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange rang
 Task<std::optional<ExpectedChecksum>> ChunkView::FindExpectedChecksum(uint64_t offset) const {
   if (!overlay_.FindAll({offset, kBlockBytes}).empty()) co_return std::nullopt;
   co_return co_await image_.FindExpectedChecksum(offset);
+}
+
+Task<Result<BlockFragments>> ChunkView::ReadFragments(uint64_t offset) const {
+  const ByteRange block{offset, kBlockBytes};
+  const std::vector<Extent> extents = overlay_.FindAll(block);
+  BlockFragments fragments{.offset = offset, .base = {.seq = 0}};
+  if (!FindGaps(block, extents).empty()) {
+    CLEAT_CO_ASSIGN_OR_RETURN(fragments, co_await image_.ReadFragments(offset));
+    fragments.base.seq = std::min(fragments.base.seq, image_seq_);
+  }
+  for (const Extent& extent : extents) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes read, co_await ReadExtent(extent));
+    if (read.corrupt_ranges.empty()) {
+      fragments.SetBytes(extent.range.offset, read.bytes.view());
+    } else {
+      fragments.MarkMissing(extent.range);
+      fragments.base = {.seq = std::max(fragments.base.seq, extent.GetSeq())};
+    }
+  }
+  co_return fragments;
 }
 
 Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(

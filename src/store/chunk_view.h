@@ -34,9 +34,9 @@ struct CheckpointOverlay {
 class ChunkView {
  public:
   // Reads of the image are scheduled in `flow`, unless it is the foreground, or a checkpoint, which
-  // holds a permit already.
-  ChunkView(Image& image, Log& log, const ExtentMap& overlay, DiskFlow flow)
-      : image_(image), log_(log), overlay_(overlay), flow_(flow) {}
+  // holds a permit already. Outside the overlay, the image holds no record after `image_seq`.
+  ChunkView(Image& image, Seq image_seq, Log& log, const ExtentMap& overlay, DiskFlow flow)
+      : image_(image), image_seq_(image_seq), log_(log), overlay_(overlay), flow_(flow) {}
 
   Clock& GetClock() const { return image_.GetClock(); }
 
@@ -55,6 +55,8 @@ class ChunkView {
 
   // As Image::FindExpectedChecksum. Returns nothing for a block that the overlay changes.
   Task<std::optional<ExpectedChecksum>> FindExpectedChecksum(uint64_t offset) const;
+  // As Image::ReadFragments, with the overlay.
+  Task<Result<BlockFragments>> ReadFragments(uint64_t offset) const;
 
   struct Scan {
     ByteRange range;  // What was examined.
@@ -78,6 +80,7 @@ class ChunkView {
   Task<Result<VerifiedBytes>> ComposeExtents(ByteRange range, std::vector<Extent> extents) const;
 
   Image& image_;
+  const Seq image_seq_;
   Log& log_;
   const ExtentMap& overlay_;
   const DiskFlow flow_;

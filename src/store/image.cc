@@ -277,7 +277,10 @@ Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
   ReadTasks reads;
   for (uint64_t offset = range.offset; offset < range.end();) {
     uint64_t end = offset + kBlockBytes;
-    while (end < range.end() && table.GetState(end) == table.GetState(offset)) end += kBlockBytes;
+    const BlockState state = table.GetState(offset);
+    while (end < range.end() && table.GetState(end) == state && state != BlockState::kFragmented) {
+      end += kBlockBytes;
+    }
     if (end - offset == range.length) co_return co_await ReadSlot(range, table);
     reads.push_back(ReadSlot(ByteRange::FromBounds(offset, end), table));
     offset = end;
@@ -285,9 +288,12 @@ Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
   co_return co_await Concatenate(std::move(reads), range.length);
 }
 
-// All blocks of `range` have one state.
+// All blocks of `range` have one state. If that is kFragmented, it is one block.
 Task<Result<VerifiedBytes>> Image::ReadSlot(ByteRange range, const TablePage& table) {
   const BlockState state = table.GetState(range.offset);
+  if (state == BlockState::kFragmented) {
+    return ReadFragmentedBlock(range.offset, table.GetChecksum(range.offset).value);
+  }
   if (state == BlockState::kHole || state == BlockState::kDamaged) {
     VerifiedBytes zeros{AllocateZeros(range.length)};
     if (state == BlockState::kDamaged) zeros.corrupt_ranges = {range};
@@ -325,9 +331,64 @@ Task<Result<VerifiedBytes>> Image::ReadAndVerify(ByteRange range, BlockState slo
   co_return result;
 }
 
+Task<Result<BlockFragments>> Image::LoadFragments(uint64_t offset, PageGeneration generation) {
+  std::string slots;
+  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                              co_await ReadFile({GetFileOffset(offset, slot), kBlockBytes}));
+    slots += bytes.view();
+  }
+  co_return BlockFragments::Decode(
+      slots, id_, offset, {generation, static_cast<PageGeneration>(summary_.update_count)});
+}
+
+Task<Result<VerifiedBytes>> Image::ReadFragmentedBlock(uint64_t offset, PageGeneration generation) {
+  const Result<BlockFragments> fragments = co_await LoadFragments(offset, generation);
+  if (fragments.status().code() == StatusCode::kIoError) {
+    co_return MakeUnreadableBytes({offset, kBlockBytes});
+  }
+  CLEAT_CO_RETURN_IF_ERROR(fragments);
+  co_return VerifiedBytes{Buffer::CopyFrom(fragments->ViewBlock()), fragments->ListMissingRanges()};
+}
+
+Task<Result<BlockFragments>> Image::ReadFragments(uint64_t offset) {
+  BlockFragments fragments{.offset = offset, .base = {.seq = 0}};
+  if (!IsMapped(offset / kTablePageSpanBytes)) {
+    fragments.SetBytes(offset, AllocateZeros(kBlockBytes).view());
+    co_return fragments;
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto page, co_await LoadPage(offset / kTablePageSpanBytes));
+  const TablePage& table = page->table;
+  if (table.GetState(offset) == BlockState::kFragmented) {
+    co_return co_await LoadFragments(offset, table.GetChecksum(offset).value);
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes block,
+                            co_await ReadSlot({offset, kBlockBytes}, table));
+  if (block.has_read_error) {
+    co_return Status(StatusCode::kIoError, "the block at offset {} is unreadable", offset);
+  }
+  if (block.corrupt_ranges.empty()) {
+    fragments.SetBytes(offset, block.bytes.view());
+    co_return fragments;
+  }
+  fragments.base.seq = table.GetSeq(offset);
+  const std::optional<ExpectedChecksum> checksum = co_await FindExpectedChecksum(offset);
+  if (checksum) fragments.base.checksum = *checksum;
+  co_return fragments;
+}
+
+Task<Seq> Image::FindMergedSeq(uint64_t offset) {
+  if (!IsMapped(offset / kTablePageSpanBytes)) co_return 0;
+  const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
+  co_return page.ok() ? (*page)->table.GetMergedSeq(offset) : 0;
+}
+
 Task<std::optional<ExpectedChecksum>> Image::FindExpectedChecksum(uint64_t offset) {
   if (!IsMapped(offset / kTablePageSpanBytes)) co_return std::nullopt;
   const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
+  if (page.ok() && (*page)->table.GetState(offset) == BlockState::kFragmented) {
+    co_return std::nullopt;
+  }
   if (page.ok() && !(*page)->table.HasLostEntry(offset)) {
     const BlockChecksum checksum = (*page)->table.GetChecksum(offset);
     if (!checksum.has_hash && !IsDistinctiveCrc((*page)->table, checksum.value))

@@ -14,6 +14,7 @@
 #include "base/crc32c.h"
 #include "base/synchronization.h"
 #include "io/clock.h"
+#include "store/block_fragments.h"
 #include "store/block_table.h"
 #include "store/disk_scheduler.h"
 #include "store/lru_cache.h"
@@ -127,6 +128,11 @@ class Image {
   Task<Result<BlockRun>> FindRun(ByteRange range, Seq changed_after);
   // For a block that Read reports as corrupt: returns what is known about a good copy.
   Task<std::optional<ExpectedChecksum>> FindExpectedChecksum(uint64_t offset);
+  // Returns what is intact of the block at `offset`, in any state. Fails with kIoError if it is
+  // unreadable.
+  Task<Result<BlockFragments>> ReadFragments(uint64_t offset);
+  // See TablePage::GetMergedSeq. Returns zero if the table page is unreadable.
+  Task<Seq> FindMergedSeq(uint64_t offset);
   // Reads from disk the table pages of the span `range`, except those that are pinned. All reads
   // are concurrent. The pages that could be read stay cached while the result exists.
   Task<TablePages> ReloadTablePages(ByteRange range);
@@ -163,6 +169,8 @@ class Image {
   Task<> ReadPages(uint64_t first_index, TablePages pages);
   Task<Result<VerifiedBytes>> ReadWithinPage(ByteRange range);
   Task<Result<VerifiedBytes>> ReadSlot(ByteRange range, const TablePage& table);
+  Task<Result<BlockFragments>> LoadFragments(uint64_t offset, PageGeneration generation);
+  Task<Result<VerifiedBytes>> ReadFragmentedBlock(uint64_t offset, PageGeneration generation);
   Task<Result<VerifiedBytes>> ReadAndVerify(ByteRange range, BlockState slot,
                                             BlockChecksums checksums);
 

@@ -13,6 +13,10 @@ namespace {
 // Rewriting this many unchanged table pages costs the disk less than one more operation does.
 constexpr uint64_t kMaxBridgedPages = kRequestOverheadCost / kBlockBytes;
 
+bool MayUseBothSlots(BlockState state) {
+  return state == BlockState::kDamaged || state == BlockState::kFragmented;
+}
+
 void AddBlock(std::vector<ByteRange>& ranges, uint64_t offset) {
   if (!ranges.empty() && ranges.back().end() == offset) {
     ranges.back().length += kBlockBytes;
@@ -157,9 +161,9 @@ void ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockState state,
   table.SetBlock(offset, state, checksum, seq);
   if (state == BlockState::kDamaged) damage_.Insert({offset, kBlockBytes});
   added_block_count_ += (state != BlockState::kHole) - (old_state != BlockState::kHole);
-  if (is_freed || state == BlockState::kDamaged) return;
+  if (is_freed || MayUseBothSlots(state)) return;
   const auto frees_slot = [&](BlockState slot) {
-    return state != slot && (old_state == slot || old_state == BlockState::kDamaged);
+    return state != slot && (old_state == slot || MayUseBothSlots(old_state));
   };
   if (frees_slot(BlockState::kPrimarySlot)) AddBlock(old_primary_slots_, offset);
   if (frees_slot(BlockState::kAlternateSlot)) AddBlock(old_alternate_slots_, offset);
@@ -217,6 +221,43 @@ Task<Status> ImageUpdate::WriteWithinPage(ByteRange range, VerifiedBytes blocks,
                seq, /*is_freed=*/false);
     }
   }
+  co_return Status();
+}
+
+Task<Status> ImageUpdate::WriteFragments(BlockFragments fragments, Seq seq) {
+  CLEAT_COVER("store_kept_fragments_of_damaged_block");
+  const uint64_t offset = fragments.offset;
+  CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
+                            co_await GetTable(offset / kTablePageSpanBytes));
+  const auto generation = static_cast<PageGeneration>(image_.summary_.update_count);
+  const Buffer slots = fragments.Encode(image_.id_, generation);
+  needs_data_before_table_ = true;
+  // The free slot is first, so that a full disk leaves the other one as it is.
+  const bool uses_alternate_slot = table->GetState(offset) == BlockState::kAlternateSlot;
+  for (const bool is_alternate : {!uses_alternate_slot, uses_alternate_slot}) {
+    const BlockState slot = is_alternate ? BlockState::kAlternateSlot : BlockState::kPrimarySlot;
+    const Buffer bytes = slots.Slice(is_alternate ? kBlockBytes : 0, kBlockBytes);
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await WriteFile(GetFileOffset(offset, slot), bytes, Durability::kUnsynced));
+  }
+  SetBlock(*table, offset, BlockState::kFragmented, {generation}, seq, /*is_freed=*/false);
+  if (!fragments.ListMissingRanges().empty()) damage_.Insert({offset, kBlockBytes});
+  co_return Status();
+}
+
+Task<Result<bool>> ImageUpdate::IsFragmented(uint64_t offset) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const TablePage* const table,
+                            co_await GetTable(offset / kTablePageSpanBytes));
+  co_return table->GetState(offset) == BlockState::kFragmented;
+}
+
+Task<Status> ImageUpdate::WriteMergedBlock(uint64_t offset, Buffer block, Seq seq, Seq merged_seq) {
+  CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
+                            co_await GetTable(offset / kTablePageSpanBytes));
+  VerifiedBytes bytes{std::move(block)};
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await WriteBlocks(offset, std::move(bytes), seq, UpdateMode::kAtomic));
+  table->SetMergedSeq(offset, merged_seq);
   co_return Status();
 }
 
@@ -294,7 +335,7 @@ Task<Status> ImageUpdate::FreeUnusedSlots(uint64_t page_index, Seq changed_after
   const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
   for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
     const BlockState state = table.GetState(offset);
-    if (table.GetSeq(offset) <= changed_after || state == BlockState::kDamaged) continue;
+    if (table.GetSeq(offset) <= changed_after || MayUseBothSlots(state)) continue;
     if (state != BlockState::kPrimarySlot) AddBlock(old_primary_slots_, offset);
     if (state != BlockState::kAlternateSlot) AddBlock(old_alternate_slots_, offset);
   }

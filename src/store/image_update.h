@@ -78,6 +78,13 @@ class ImageUpdate {
   // As WriteBlocks with kReplayable, within the span of one table page. It keeps the payload's
   // checksums, so a byte that was damaged in memory fails its checksum later.
   Task<Status> OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq);
+  // Overwrites both slots. If the block was fragmented before, a crash leaves each byte in its old
+  // or its new version. Otherwise it may leave the block damaged.
+  Task<Status> WriteFragments(BlockFragments fragments, Seq seq);
+  // Such a block has no free slot, so kAtomic does not hold for it.
+  Task<Result<bool>> IsFragmented(uint64_t offset);
+  // As WriteBlocks for one intact block, with TablePage::SetMergedSeq.
+  Task<Status> WriteMergedBlock(uint64_t offset, Buffer block, Seq seq, Seq merged_seq);
   // The table keeps `expected_checksum`, by which a later copy can recognize a good block.
   Task<Status> MarkDamaged(ByteRange range, BlockChecksum expected_checksum, Seq seq);
   // Commit frees the space. With `punches`, the change is replayable, needs no space, and frees it

@@ -164,6 +164,8 @@ class LocalReplica final : public StoredReplica,
   // A partial replica needs no checksum for a block that its records through `valid_at` cover (V4).
   Task<> RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at);
   Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);
+  // Completes `run.fragments` if the local block is their base, by its seq or its checksum (V5).
+  Task<Status> CompleteFragments(ImportedRun& run);
   // Fails with kAlreadyExists unless each block of `range` is damaged, or a hole within `scope`.
   Task<Status> CheckHasNoIntactData(ByteRange range, const ExtentMap& records, DamageScope scope);
   // Sets ReplicaState::is_damaged. The files and records stay as they are until the deletion.

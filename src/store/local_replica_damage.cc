@@ -10,6 +10,14 @@
 #include "store/local_replica.h"
 
 namespace cleat {
+namespace {
+
+void RestoreRun(ImportedRun& run, Buffer block) {
+  run.data = run.fragments ? run.fragments->MergeWith(block.view()) : std::move(block);
+  run.is_damaged = false;
+}
+
+}  // namespace
 
 void LocalReplica::ReplaceDamage(std::span<const ByteRange> examined,
                                  std::span<const ByteRange> damaged) {
@@ -88,8 +96,8 @@ Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
   });
   TaskWindow reads;
   for (ImportedRun& run : runs) {
-    if (!run.expected_checksum) continue;
-    reads.Add(RestoreDamagedRun(run, records));
+    if (!run.expected_checksum && !run.fragments) continue;
+    reads.Add(run.fragments ? CompleteFragments(run) : RestoreDamagedRun(run, records));
     co_await reads.WaitUntilBelow(kItemsPerSlice);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
@@ -127,14 +135,39 @@ Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap
   co_return Status();
 }
 
+Task<Status> LocalReplica::CompleteFragments(ImportedRun& run) {
+  const Seq base_seq = run.fragments->base.seq;
+  const Seq merged_seq = co_await image_.FindMergedSeq(run.range.offset);
+  const bool has_base = base_seq <= std::max(GetImageSeq(), merged_seq);
+  const Seq last_seq = has_base ? GetImageSeq() : base_seq;
+  ExtentMap records;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    const RecordHeader& header = record->header;
+    if (record->is_durable && header.seq > merged_seq && header.seq <= last_seq &&
+        header.range.Overlaps(run.range)) {
+      records.Insert({header.range, record});
+    }
+  });
+  if (has_base) {
+    const ChunkView view = MakeView(records, {WorkClass::kRepair});
+    const Result<VerifiedBytes> block = co_await view.Read(run.range);
+    const auto is_in_fragments = [&run](ByteRange range) { return run.fragments->Contains(range); };
+    if (block.ok() && std::ranges::all_of(block->corrupt_ranges, is_in_fragments)) {
+      RestoreRun(run, block->bytes);
+      co_return Status();
+    }
+  }
+  if (!run.expected_checksum) co_return Status();
+  co_return co_await RestoreDamagedRun(run, records);
+}
+
 // The checksum alone decides, so a record may be used even if a later epoch has voided it.
 Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& records) {
   const BlockChecksum checksum = run.expected_checksum->GetChecksum();
   const bool is_verified = run.expected_checksum->is_verified != 0;
   if (Buffer zeros = AllocateZeros(kBlockBytes);
       is_verified && checksum.Matches(zeros.view(), run.range.offset)) {
-    run.data = std::move(zeros);
-    run.is_damaged = false;
+    RestoreRun(run, std::move(zeros));
     co_return Status();
   }
   const ExtentMap no_records;
@@ -148,8 +181,7 @@ Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& 
     } else if (block->corrupt_ranges.empty() &&
                checksum.Matches(block->bytes.view(), run.range.offset)) {
       CLEAT_COVER("store_kept_good_copy_of_damaged_block");
-      run.data = block->bytes;
-      run.is_damaged = false;
+      RestoreRun(run, block->bytes);
       co_return Status();
     }
   }

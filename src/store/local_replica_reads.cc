@@ -40,7 +40,8 @@ void LocalReplica::PublishAll() {
 }
 
 ChunkView LocalReplica::MakeView(const ExtentMap& overlay, DiskFlow flow) {
-  return {image_, context_.log, overlay, flow};
+  return {image_, std::max(next_.checkpoint.seq, next_.image_valid_at), context_.log, overlay,
+          flow};
 }
 
 Task<Result<Buffer>> LocalReplica::Read(ByteRange range, WorkClass work_class) {

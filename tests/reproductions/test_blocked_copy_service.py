@@ -34,7 +34,7 @@ def test_write_on_blocked_replica_is_lost():
 
 
 def test_waiting_partial_write_blocks_chunk():
-    """K253: one write of 512 bytes waits for the damaged block, and 15,000 writes of other blocks
+    """K253: one write of 512 bytes goes into the damaged block, and 15,000 writes of other blocks
     follow. Control: no damage."""
     cluster, volume, _, _, _ = create_blocked_replica()
     queue, epoch, completed_count = Queue(), cluster.get_epoch(), 0

@@ -633,11 +633,8 @@ def test_small_write_strands_last_good_copy():
     fill_logs()
     assert poll_until(lambda: lagging in cluster.list_chunks()[0]["in_sync"], 60)
     offset, sector = BLOCK_SIZE if IS_CONTROL else 0, os.urandom(512)
-    write_status = volume.write_range(offset, sector)
-    if write_status == "ok":
-        expected[offset:offset + len(sector)] = sector
-    else:
-        assert not IS_CONTROL and "must cover that whole block" in write_status, write_status
+    volume.write_checked(offset, sector)
+    expected[offset:offset + len(sector)] = sector
     fill_logs()
     cluster.stop_node(unmounted)
     shutil.rmtree(directory)
@@ -645,7 +642,7 @@ def test_small_write_strands_last_good_copy():
     cluster.try_start_node(unmounted)
     poll_until(cluster.is_healthy, 60)
     status, data = volume.read_range(0, len(expected))
-    summary = f"expected each acknowledged write; got '{status[:90]}' after '{write_status[:40]}'"
+    summary = f"expected each acknowledged write; got '{status[:90]}'"
     check_outcome(status == "ok" and data == expected, summary)
 
 

@@ -1,10 +1,10 @@
-"""A write to part of a damaged block, before the primary has noticed that a member is missing."""
+"""Writes to parts of a damaged block (V5)."""
 
 import os
 import time
 
 from testbed.client import Volume, write_in_parallel
-from testbed.cluster import start_cluster
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.store_files import corrupt_block, wait_for_checkpoint
 from testbed.timing import poll_until
@@ -37,3 +37,30 @@ def test_partial_write_just_after_member_loss():
     status, data = volume.read_range(0, BLOCK_SIZE)
     check_outcome(data == block[:-len(sector)] + sector,
                   f"expected both writes; got '{status[:90]}'. {cluster.get_status_text()}")
+
+
+def test_partial_write_without_good_copy():
+    """K183: 512 bytes are written into a block that is damaged on all members. After a checkpoint
+    they are read, and exported with and without the log. Control: no damage."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "4MiB")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, block, sector = Volume(is_writer=True), os.urandom(BLOCK_SIZE), os.urandom(512)
+    volume.write_checked(0, block)
+    wait_for_checkpoint(cluster, 0, block)
+    primary = cluster.get_primary()
+    for name in [] if IS_CONTROL else CHUNKSERVERS:
+        corrupt_block(cluster, name, 0)
+    volume.write_range(1000, sector)
+    write_in_parallel(volume, range(GIB, GIB + 8 * MIB, 256 * KIB), 256 * KIB, thread_count=1)
+    copies = [volume.read_range(1000, len(sector))[1]]
+    cluster.stop_node(primary)
+    directory = cluster.get_data_directory(primary)
+    for output_directory in (cluster.root / "with-log", cluster.root / "without-log"):
+        cluster.run("inspect", directory, "--export", output_directory, "--range", "0+1MiB",
+                    check=False)
+        with next(output_directory.iterdir()).open("rb") as export:
+            copies.append(os.pread(export.fileno(), len(sector), 1000))
+        (directory / "shard-0.log").unlink(missing_ok=True)
+    matches = [copy == sector for copy in copies]
+    check_outcome(all(matches), f"expected the write in a read and both exports; got {matches}")

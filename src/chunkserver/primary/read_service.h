@@ -25,8 +25,6 @@ class ReadService {
   // The caller has checked the lease.
   void Read(ByteRange range, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
-  // Reads the local replica without a confirmation. Fails with kCorruptData or kUnavailable.
-  Task<Result<Buffer>> ReadWithRepair(ByteRange range, WorkClass work_class);
 
   ReadConfirmer& GetConfirmer() { return confirmer_; }
   // The error of a local read that another replica may be able to serve.
@@ -43,6 +41,8 @@ class ReadService {
 
   // Answers `reply` and returns null if the shard has no memory for the read.
   ByteBudget::Reservation ReserveMemory(uint64_t payload_bytes, ClientReply& reply);
+  // Reads the local replica without a confirmation. Fails with kCorruptData or kUnavailable.
+  Task<Result<Buffer>> ReadWithRepair(ByteRange range, WorkClass work_class);
   Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
   Task<> ServeLeadingRun(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
 

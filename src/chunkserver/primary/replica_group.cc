@@ -66,12 +66,6 @@ bool ReplicaGroup::HasAvailableVoter(Instant now) const {
                              [&](const Link& voter) { return voter->IsAvailable(now); });
 }
 
-bool ReplicaGroup::AreAllVotersAvailable(Instant now) const {
-  return CountSupportingVoters(now) == GetVoters().size() &&
-         std::ranges::all_of(GetVoters(),
-                             [&](const Link& voter) { return voter->IsAvailable(now); });
-}
-
 bool ReplicaGroup::HasMissingVoter(Instant now) const {
   return CountSupportingVoters(now) < GetVoters().size() ||
          std::ranges::any_of(

@@ -31,9 +31,8 @@ class ReplicaGroup {
   bool IsSupported(Instant now) const { return CountSupportingVoters(now) > 0; }
   size_t CountSupportingVoters(Instant now) const;
   bool HasResponsiveVoter(Instant now) const;
-  // See FollowerLink::IsAvailable. The second also requires their support.
+  // See FollowerLink::IsAvailable.
   bool HasAvailableVoter(Instant now) const;
-  bool AreAllVotersAvailable(Instant now) const;
   // Whether a voter is lost or does not answer.
   bool HasMissingVoter(Instant now) const;
   // Whether a quorum, counting this replica, has disk space for more writes.

@@ -29,8 +29,7 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
       health_(context_.Now()),
       next_expiry_time_(context_.Now() + kStallTimeout),
       scrubs_(verifier_.RunScrubs()),
-      reads_(replica, group, sequencer_, verifier_),
-      partial_blocks_(replica, group, reads_, [this] { sequencer_.RetryWaiting(); }) {
+      reads_(replica, group, sequencer_, verifier_) {
   replica_.GetStored().PublishAll();
   UpdateCheckpointLimits();
   verifier_.ScheduleRepairs();
@@ -103,7 +102,6 @@ void ServingPrimary::HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq 
 
 Status ServingPrimary::Poll(Instant now) {
   sequencer_.RetryWaiting();
-  partial_blocks_.ExpireResults(now);
   if (now >= next_expiry_time_) {
     sequencer_.ExpireWaiting();
     next_expiry_time_ = now + kStallTimeout;
@@ -184,10 +182,6 @@ Status ServingPrimary::CheckAdmission(Record& record) {
   if (header.type == RecordType::kWrite && !record.may_use_reserve) {
     CLEAT_RETURN_IF_ERROR(CheckSpace(header.chunk));
     CLEAT_RETURN_IF_ERROR(group_.CheckOutstandingBytes(header.GetPayloadBytes(), now));
-  }
-  if (Status status = partial_blocks_.CheckRange(header.range, record.work_class); !status.ok()) {
-    record.wait_cause = PrimaryWait::kDisk;
-    return status;
   }
   if (CLEAT_MUTATION("schedule_waits_for_slowest") && group_.GetRetainedSeq() + 64 < GetLastSeq()) {
     return Status(StatusCode::kUnavailable);

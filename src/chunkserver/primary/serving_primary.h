@@ -4,7 +4,6 @@
 
 #include "chunkserver/primary/client_reply.h"
 #include "chunkserver/primary/commit_timer.h"
-#include "chunkserver/primary/partial_block_checker.h"
 #include "chunkserver/primary/read_service.h"
 #include "chunkserver/scrub/verifier.h"
 #include "replication/primary_health.h"
@@ -84,7 +83,6 @@ class ServingPrimary final : private Sequencer::Host {
   Instant next_expiry_time_;
   Task<> scrubs_;
   ReadService reads_;
-  PartialBlockChecker partial_blocks_;
   TaskGroup tasks_;
 };
 

@@ -59,10 +59,10 @@ Status CreateExportDirectory(const InspectOptions& options) {
           options.export_directory.string()};
 }
 
-// Writes the bytes of `range` that are not zeros to `file`. Adds the blocks that are damaged or
+// Writes the bytes of `range` that are not zeros to `file`. Adds those that are damaged or
 // unreadable to `damage` instead.
-Task<Status> ExportRange(StoredReplica& replica, ByteRange range, std::ofstream& file,
-                         RangeSet& damage) {
+Task<Status> ExportRange(Runtime& runtime, StoredReplica& replica, ByteRange range,
+                         std::ofstream& file, RangeSet& damage) {
   static const std::string kZeros(kExportStepBytes, '\0');
   const Result<Buffer> data = co_await replica.Read(range);
   if (data.ok()) {
@@ -76,25 +76,32 @@ Task<Status> ExportRange(StoredReplica& replica, ByteRange range, std::ofstream&
   const uint64_t first_offset = AlignDown(range.offset, kBlockBytes);
   if (range.end() <= first_offset + kBlockBytes) {
     damage.Insert(range);
+    const BlockFragments fragments = co_await SalvageFragments(runtime, replica, first_offset);
+    for (const ByteRange intact : fragments.ListIntactRanges()) {
+      const ByteRange part = intact.Intersect(range);
+      if (part.empty() || part == range) continue;
+      damage.Erase(part);
+      CLEAT_CO_RETURN_IF_ERROR(co_await ExportRange(runtime, replica, part, file, damage));
+    }
     co_return Status();
   }
   for (uint64_t offset = first_offset; offset < range.end(); offset += kBlockBytes) {
-    CLEAT_CO_RETURN_IF_ERROR(
-        co_await ExportRange(replica, range.Intersect({offset, kBlockBytes}), file, damage));
+    CLEAT_CO_RETURN_IF_ERROR(co_await ExportRange(
+        runtime, replica, range.Intersect({offset, kBlockBytes}), file, damage));
   }
   co_return Status();
 }
 
 // Writes a sparse file that has each byte of `ranges` at its offset in the chunk, other than those
 // that it adds to `damage`.
-Task<Status> ExportReplica(StoredReplica& replica, std::vector<ByteRange> ranges, fs::path path,
-                           RangeSet& damage) {
+Task<Status> ExportReplica(Runtime& runtime, StoredReplica& replica, std::vector<ByteRange> ranges,
+                           fs::path path, RangeSet& damage) {
   replica.PublishAll();
   std::ofstream file(path, std::ios::binary);
   for (const ByteRange range : ranges) {
     for (uint64_t offset = range.offset; file && offset < range.end(); offset += kExportStepBytes) {
-      CLEAT_CO_RETURN_IF_ERROR(
-          co_await ExportRange(replica, range.Intersect({offset, kExportStepBytes}), file, damage));
+      CLEAT_CO_RETURN_IF_ERROR(co_await ExportRange(
+          runtime, replica, range.Intersect({offset, kExportStepBytes}), file, damage));
     }
   }
   file.close();
@@ -156,7 +163,7 @@ class Inspector {
       const bool is_incomplete = state.checkpoint_seq < state.image_valid_at || state.IsPartial();
       Task<Status> writing = is_incomplete
                                  ? SalvageReplica(runtime_, *replica, export_ranges_, path, damage)
-                                 : ExportReplica(*replica, export_ranges_, path, damage);
+                                 : ExportReplica(runtime_, *replica, export_ranges_, path, damage);
       const Status status = co_await writing;
       if (status.ok()) {
         AddExport(replicas_.back(), path, damage);

@@ -47,6 +47,14 @@ class SalvageFile {
     return WriteRange(range, {});
   }
 
+  Status WriteFragments(const BlockFragments& fragments) const {
+    CLEAT_RETURN_IF_ERROR(WriteRange({fragments.offset, kBlockBytes}, fragments.ViewBlock()));
+    for (const ByteRange range : fragments.ListMissingRanges()) {
+      CLEAT_RETURN_IF_ERROR(WriteDamage(range));
+    }
+    return {};
+  }
+
  private:
   Status CheckResult(bool has_succeeded) const {
     if (has_succeeded) return {};
@@ -63,6 +71,17 @@ bool ReadImageBlock(const UniqueFd& image, uint64_t offset, std::string& block) 
   block.resize(kBlockBytes);
   return std::cmp_equal(pread(image.get(), block.data(), kBlockBytes, static_cast<off_t>(offset)),
                         kBlockBytes);
+}
+
+BlockFragments ReadImageFragments(const UniqueFd& image, uint64_t image_id, uint64_t offset,
+                                  PageGeneration generation) {
+  std::string slots;
+  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
+    std::string block;
+    ReadImageBlock(image, GetFileOffset(offset, slot), block);  // Unread sectors fail their CRC.
+    slots += block;
+  }
+  return BlockFragments::Decode(slots, image_id, offset, {generation, generation + INT32_MAX});
 }
 
 }  // namespace
@@ -88,6 +107,11 @@ Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
     for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
       const BlockState state = table.GetState(offset);
       if (state == BlockState::kHole) continue;
+      if (state == BlockState::kFragmented) {
+        CLEAT_RETURN_IF_ERROR(file.WriteFragments(
+            ReadImageFragments(image, image_id, offset, table.GetChecksum(offset).value)));
+        continue;
+      }
       const bool is_intact = state != BlockState::kDamaged &&
                              ReadImageBlock(image, GetFileOffset(offset, state), block) &&
                              table.GetChecksum(offset).Matches(block, offset);
@@ -96,6 +120,16 @@ Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
     }
   }
   return {};
+}
+
+Task<BlockFragments> SalvageFragments(Runtime& runtime, StoredReplica& replica, uint64_t offset) {
+  const Result<ImageBlocks> blocks = co_await replica.ReadImage(
+      {offset, kBlockBytes}, std::nullopt, kSalvageStepBytes, DamagePolicy::kMark);
+  if (!blocks.ok()) co_return BlockFragments{offset};
+  DiskScheduler scheduler(runtime);
+  const auto runs = co_await DecodeBlocks(scheduler, *blocks);
+  if (!runs.ok() || runs->empty() || !runs->front().fragments) co_return BlockFragments{offset};
+  co_return *runs->front().fragments;
 }
 
 Task<Status> SalvageReplica(Runtime& runtime, StoredReplica& replica, std::vector<ByteRange> ranges,
@@ -111,7 +145,8 @@ Task<Status> SalvageReplica(Runtime& runtime, StoredReplica& replica, std::vecto
     if (blocks.status().code() == StatusCode::kCorruptData) {
       max_length = range.length > kBlockBytes ? kBlockBytes : kChunkBytes;
       if (range.length > kBlockBytes) continue;
-      CLEAT_CO_RETURN_IF_ERROR(file.WriteDamage(range));
+      const BlockFragments fragments = co_await SalvageFragments(runtime, replica, offset);
+      CLEAT_CO_RETURN_IF_ERROR(file.WriteFragments(fragments));
       offset = range.end();
       continue;
     }

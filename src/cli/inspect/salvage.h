@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/runtime.h"
+#include "store/block_fragments.h"
 #include "store/range_set.h"
 #include "store/stored_replica.h"
 
@@ -17,6 +18,9 @@ namespace cleat {
 Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
                     const std::vector<ByteRange>& ranges, const std::filesystem::path& path,
                     RangeSet& damage);
+
+// Returns the intact bytes of a damaged block of the replica's image.
+Task<BlockFragments> SalvageFragments(Runtime& runtime, StoredReplica& replica, uint64_t offset);
 
 // Writes the image of a replica whose block copy is unfinished, and then its logged records.
 Task<Status> SalvageReplica(Runtime& runtime, StoredReplica& replica, std::vector<ByteRange> ranges,

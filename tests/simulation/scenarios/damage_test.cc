@@ -519,7 +519,7 @@ TEST_F(DamageTest, LaggingMemberRefusesDamageThatItCannotCompareWithItsOwnBlocks
   EXPECT_EQ(std::ranges::count(states, static_cast<char>(BlockState::kDamaged)), 0);
 }
 
-TEST_F(DamageTest, PartialWriteToBlockWithUnknownDamageWaitsForTheAbsentMember) {
+TEST_F(DamageTest, PartialWriteToBlockWithUnknownDamageInDegradedChunkIsKept) {
   constexpr size_t kSectorCount = kBlockBytes / kSectorBytes;
   StartCluster(MakeSmallLogOptions(), 2 * kSectorCount, kSectorBytes);
   writer_ = &OpenClient(AccessMode::kWriter);
@@ -538,6 +538,30 @@ TEST_F(DamageTest, PartialWriteToBlockWithUnknownDamageWaitsForTheAbsentMember) 
   }
   StartNodes({absent});
   ASSERT_TRUE(IsOk(cluster->RunTask(writer_->ResolveWrites(60s))));
+  CheckContents();
+}
+
+TEST_F(DamageTest, PartialWritesToDamagedBlockOutlastTheLogUntilTheAbsentMemberReturns) {
+  constexpr size_t kSectorCount = kBlockBytes / kSectorBytes;
+  StartCluster(MakeSmallLogOptions(), 2 * kSectorCount, kSectorBytes);
+  writer_ = &OpenClient(AccessMode::kWriter);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, kSectorCount}))));
+  contents_ = cluster->RunTask(writer_->ReadAll())->front();
+  simulation.RunFor(1s);
+  Node* const absent = FindBackups()[0];
+  for (Node* node : FindMembers()) {
+    if (node != absent) CorruptBlock(*node, 0);
+  }
+  absent->machine.LosePower();
+  for (const size_t cell : {1, 3}) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({cell, cell + 1}, 1s))));
+    for (int count = 0; count < 800; ++count) {
+      ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({kSectorCount, 2 * kSectorCount}))));
+    }
+    EXPECT_TRUE(IsOk(cluster->RunTask(writer_->Read({cell, cell + 1}, 1s))));
+  }
+  StartNodes({absent});
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Read({0, kSectorCount}, 30s))));
   CheckContents();
 }
 

@@ -1,0 +1,168 @@
+// Writes to parts of a damaged block (V5).
+
+#include "store/block_table.h"
+#include "unit/store/test_store.h"
+
+namespace cleat {
+namespace {
+
+class FragmentsTest : public StoreFixture {
+ protected:
+  static constexpr std::string_view kCorruptData = "corrupt data";
+  static constexpr ByteRange kBlock{0, kBlockBytes};
+
+  FragmentsTest()
+      : peer_store_(simulation_, store_.GetOptions()), peer_(peer_store_.StartReplica(kChunk)) {
+    WriteToBoth(0, MakeBytes(1, kBlockBytes));
+    CheckpointPeer();
+    RunCheckpoint();
+  }
+
+  void WritePart(uint64_t offset, std::string_view bytes) {
+    Write(offset, bytes);
+    expected_.replace(offset, bytes.size(), bytes);
+  }
+
+  void WriteToBoth(uint64_t offset, std::string_view bytes) {
+    WritePart(offset, bytes);
+    EXPECT_OK(Await(peer_->Append(MakeWrite(last_seq_, offset, bytes))));
+  }
+
+  void CheckpointPeer() {
+    peer_->SetStableSeq(last_seq_);
+    EXPECT_OK(Await(peer_->CheckpointNow()));
+  }
+
+  void CorruptSlot(BlockState slot = BlockState::kPrimarySlot) {
+    store_.GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(300, slot));
+  }
+
+  // Leaves the copy unfinished.
+  Status CopyToPeer(DamageScope scope = DamageScope::kOutdatedOrHole) {
+    RunCheckpoint();
+    EXPECT_OK(Await(peer_->BeginCopy({last_seq_, RequestTable()})));
+    ImageBlocks blocks = *Await(replica_->ReadImage(kWholeChunk, 0, kGiB, DamagePolicy::kMark));
+    blocks.damage_scope = scope;
+    return Await(peer_->WriteImage(blocks));
+  }
+
+  void CompleteCopyToPeer() {
+    EXPECT_OK(CopyToPeer());
+    EXPECT_OK(Await(peer_->FinishCopy()));
+  }
+
+  std::string ReadPeer(ByteRange range) {
+    const Result<Buffer> data = Await(peer_->Read(range));
+    EXPECT_TRUE(data.ok() || data.status().code() == StatusCode::kCorruptData);
+    return std::string(data.ok() ? data->view() : kCorruptData);
+  }
+
+  TestStore peer_store_;
+  std::shared_ptr<StoredReplica> peer_;
+  std::string expected_ = std::string(kBlockBytes, '\0');
+};
+
+TEST_F(FragmentsTest, WrittenAndDiscardedBytesOutlastTheirRecords) {
+  CorruptSlot();
+  WritePart(250, "first write");
+  RunCheckpoint();
+  WritePart(256, "fragment");
+  Discard({4090, 6});
+  RunCheckpoint();
+  Restart();
+  EXPECT_EQ(Read({250, 14}), "first fragment");
+  EXPECT_EQ(Read({4090, 10}), std::string(10, '\0'));
+  EXPECT_EQ(Read({249, 2}), kCorruptData);
+  EXPECT_EQ(Read({263, 2}), kCorruptData);
+  EXPECT_EQ(replica_->GetState().damage.GetRanges(), std::vector<ByteRange>{kBlock});
+}
+
+TEST_F(FragmentsTest, BlockIsOverwrittenInPartsAcrossPowerLosses) {
+  constexpr uint64_t kStepBytes = 16;
+  CorruptSlot();
+  for (uint64_t end = 300; end < kBlockBytes + kStepBytes; end += kStepBytes) {
+    const uint64_t length = std::min(end, kBlockBytes);
+    WritePart(length - 300, MakeBytes(end, 300));
+    std::ignore = replica_->CheckpointNow();
+    simulation_.RunFor(end / kStepBytes % 50 * 20us);
+    Restart();
+    ASSERT_TRUE(Read({0, length}) == expected_.substr(0, length)) << end;
+  }
+  WritePart(7, "last");
+  RunCheckpoint();
+  EXPECT_TRUE(replica_->GetState().damage.IsEmpty());
+  CompleteCopyToPeer();
+  EXPECT_TRUE(ReadPeer(kBlock) == expected_);
+}
+
+TEST_F(FragmentsTest, PeerThatHasAppliedSomeOfTheWritesCompletesTheBlock) {
+  CorruptSlot();
+  WriteToBoth(10, "both");
+  CheckpointPeer();
+  WritePart(12, "source");
+  CompleteCopyToPeer();
+  EXPECT_TRUE(ReadPeer(kBlock) == expected_);
+}
+
+TEST_F(FragmentsTest, PeerWithTheBaseInItsLogCompletesTheBlockInARepeatedCopy) {
+  WriteToBoth(0, MakeBytes(2, kBlockBytes));
+  RunCheckpoint();
+  CorruptSlot();
+  WriteToBoth(10, "both");
+  WritePart(12, "source");
+  EXPECT_OK(CopyToPeer());
+  WritePart(14, "later");
+  CompleteCopyToPeer();
+  EXPECT_TRUE(ReadPeer(kBlock) == expected_);
+}
+
+TEST_F(FragmentsTest, MergedBlockIsRecognizedAfterARestart) {
+  Write(kBlockBytes, "raises the seq that four blocks share");
+  RunCheckpoint();
+  CorruptSlot();
+  WritePart(12, "source");
+  EXPECT_OK(CopyToPeer());
+  EXPECT_OK(peer_store_.Restart());
+  peer_ = peer_store_->FindReplica(kChunk);
+  WritePart(14, "later");
+  CompleteCopyToPeer();
+  EXPECT_TRUE(ReadPeer(kBlock) == expected_);
+}
+
+TEST_F(FragmentsTest, OutdatedPeerTakesOnlyTheFragments) {
+  WritePart(0, MakeBytes(2, kBlockBytes));
+  RunCheckpoint();
+  CorruptSlot();
+  WritePart(12, "source");
+  EXPECT_EQ(CopyToPeer(DamageScope::kNone).code(), StatusCode::kAlreadyExists);
+  CompleteCopyToPeer();
+  EXPECT_EQ(ReadPeer({12, 6}), "source");
+  EXPECT_EQ(ReadPeer({11, 1}), kCorruptData);
+}
+
+TEST_F(FragmentsTest, DamagedFragmentIsNotReplacedWithOlderBytes) {
+  CorruptSlot();
+  WritePart(12, "damaged");
+  WritePart(3000, "intact");
+  RunCheckpoint();
+  CorruptSlot();
+  EXPECT_EQ(Read({12, 1}), kCorruptData);
+  EXPECT_EQ(Read({3000, 6}), "intact");
+  EXPECT_EQ(CopyToPeer().code(), StatusCode::kAlreadyExists);
+}
+
+TEST_F(FragmentsTest, LostWriteOfFragmentsIsDamage) {
+  CorruptSlot();
+  WritePart(12, "old");
+  RunCheckpoint();
+  FileContents& image = *store_.GetDrive().FindFile(store_.GetImageFileName());
+  const uint64_t index = GetFileOffset(0, BlockState::kPrimarySlot) / kBlockBytes;
+  const FileBlock old_slot = image.GetBlock(index);
+  WritePart(12, "new");
+  RunCheckpoint();
+  image.SetBlock(index, old_slot, /*durable=*/true);
+  EXPECT_EQ(Read({12, 3}), kCorruptData);
+}
+
+}  // namespace
+}  // namespace cleat
