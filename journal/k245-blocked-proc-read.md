@@ -8,6 +8,7 @@
 run `exit_aio` under the lock of `execve`, which `stat` and `syscall` take. Both became possible with [K198](k198-io-uring-short-read.md).
 
 **Fix.** Worker threads read the files of any thread that may not be waiting for the mount. A worker that sleeps in its read for 1 s is abandoned, and the submitter counts as killed.
+Such a worker outlived `SIGKILL` and kept `/dev/fuse` open, so each now has a descriptor table of its own.
 
 | Rejected | Why |
 | --- | --- |
@@ -15,6 +16,5 @@ run `exit_aio` under the lock of `execve`, which `stat` and `syscall` take. Both
 | Reading on the loop for synchronous calls | The request does not say which kind it is |
 
 **Cost.** Two thread switches for each write that could start a page, which includes commits of 8 KiB. A busy machine's noise hid that: 239 to 387 µs a commit, and 366 to 474 µs before.
-A mount that is killed within that 1 s still needs `umount -f`.
 
-**Tests.** `test_blocked_proc_read_deadlocks_mount` injects the wait. `test_exec_with_pending_aio_deadlocks_mount` is for older kernels, and passes without the fix on Linux 7.3.
+**Tests.** `test_blocked_proc_read_deadlocks_mount` and `test_blocked_proc_read_outlives_killed_mount` inject the wait. `test_exec_with_pending_aio_deadlocks_mount` is for older kernels, and passes without the fix on Linux 7.3.

@@ -27,6 +27,9 @@ delays in a row still fail.
 parent directory, would keep a mount busy. So the caller then does the reload: the mount replies only if no notification has followed that thread's previous reply, and no other thread has
 a reply with other values. Otherwise it discards those replies and gives `ESTALE`, and the repeated call meets the condition. That costs an error where the earlier value was only possible.
 
+**A thread that does not run.** Both waits ended after 1 s, so a `SEEK_END` whose thread was throttled for 3 s returned 1,000 for a file of 10 or 20 bytes (`test_starved_thread_gets_stale_size`).
+They now also last until `/proc` shows that the thread sleeps or has used 2 ms of CPU time, and so does the wait for a lookup of a moved directory, which has no test. The reader's other updates wait meanwhile.
+
 **Open.** With [passthrough](k14-reader-end-of-file.md), no read depends on the size. With neither that nor a reload, a truncation between a direct read's two requests
 still gives `EINVAL`: no request follows whose reply could lower the size. The `renamed-parent-no-passthrough` variant of `test_reader_cannot_reload_attributes` is expected to fail.
 

@@ -4,8 +4,11 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import select
+import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -15,13 +18,14 @@ from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import create_file_system, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import (
-    get_thread_states, pause_processes, resume_processes, run_in_child, start_python,
+    get_program, get_thread_states, pause_processes, resume_processes, run_in_child, start_python,
     start_thread)
 from testbed.timing import poll_until
 from testbed.units import MIB
 
 PAGE_BYTES = 16384
 MNT_DETACH = 2
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_O_TRACECLONE = 17, 0x4206, 8
 PUNCH_HOLE_MODE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 
 
@@ -107,6 +111,41 @@ def test_close_during_aio_submission_deadlocks_unmount():
         check_exit(mount)
 
 
+def test_kill_during_last_aio_completion_hangs_mount():
+    """K237: in an outage and after a lazy unmount, a file is closed before its AIO write completes.
+    The mount is killed just after that reply. ptrace holds its loop from the start of the replying
+    thread. Control: no unmount."""
+    cluster, path, mount = start_writer_with_table()
+    pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
+
+    def list_threads():
+        return {int(entry.name) for entry in Path(f"/proc/{mount.pid}/task").iterdir()}
+
+    with abort_connection_at_exit(cluster, path):
+        descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
+        if not IS_CONTROL:
+            run_program("fusermount3", "-uz", path)
+        pause_processes(pids)
+        context = AioContext()
+        context.submit_writes(descriptor, (os.urandom(PAGE_BYTES), 0))
+        os.close(descriptor)
+
+        def kill_after_reply():
+            thread_ids = list_threads()
+            for thread_id in thread_ids:
+                assert LIBC.ptrace(PTRACE_SEIZE, thread_id, None, PTRACE_O_TRACECLONE) == 0
+            resume_processes(pids)
+            assert poll_until(lambda: any(LIBC.ptrace(PTRACE_DETACH, thread_id, None, None) == 0
+                                          for thread_id in list_threads() - thread_ids))
+            assert poll_until(lambda: "R" not in get_thread_states(mount.pid))
+            time.sleep(0.5)
+            mount.kill()
+
+        # The tracer's exit releases the killed threads.
+        start_thread(kill_after_reply).join()
+        check_exit(mount)
+
+
 @pytest.mark.parametrize("operation", ["write", "read", "truncate", "punch"])
 def test_later_call_passes_aio_write(operation):
     """K238: a thread submits a write of 8 KiB, and then uses the same range. Control: the write
@@ -137,11 +176,11 @@ def test_later_call_passes_aio_write(operation):
                   f"expected issue order, got the reverse in {reordered_count} of 200 attempts")
 
 
-@pytest.mark.parametrize("variant", ["no-child", "new-child"])
+@pytest.mark.parametrize("variant", ["no-child", "new-child", "inheriting-child"])
 def test_write_of_exited_thread_fails(variant):
     """K241: a thread submits the first write of a descriptor, and exits before the mount has
-    received it. With `new-child`, the process has started a child since the open. Control: the
-    write has 16 KiB."""
+    received it. With `new-child`, the process has started a child since the open, which with
+    `inheriting-child` has the descriptor. Control: the write has 16 KiB."""
     cluster, path, mount = start_writer_with_table()
     context = AioContext()
     for _ in range(20):
@@ -149,6 +188,8 @@ def test_write_of_exited_thread_fails(variant):
         descriptor = os.open(path / "table", os.O_RDWR | os.O_DIRECT)
         if variant == "new-child":
             cluster.spawn_process("sleep", 60)
+        elif variant == "inheriting-child":
+            subprocess.Popen(["sleep", "60"], pass_fds=[descriptor])
         # The kernel then has no other request to wait for in io_submit.
         os.pwrite(descriptor, bytes(PAGE_BYTES), 0)
         pause_processes([mount.pid])
@@ -180,6 +221,25 @@ def test_blocked_proc_read_deadlocks_mount():
             check_outcome(not sync.is_alive(), "expected an fsync within 20 s")
         finally:
             assert LIBC.umount2(stat_path.encode(), MNT_DETACH) == 0
+
+
+def test_blocked_proc_read_outlives_killed_mount():
+    """K245: the mount is killed while its read of a submitter's file in /proc waits, unkillably,
+    for that AIO write. The written file replaces the one in /proc. Control: no replacement."""
+    cluster, path, mount = start_writer_with_table()
+    descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT)
+    stat_path = f"/proc/{os.getpid()}/task/{os.getpid()}/stat"
+    with abort_connection_at_exit(cluster, path):
+        if not IS_CONTROL:
+            run_program("mount", "--bind", path / "table", stat_path)
+        try:
+            context = AioContext()
+            context.submit_writes(descriptor, (bytes(PAGE_BYTES // 2), 0))
+            time.sleep(0.5)  # Half of the time after which the mount abandons the read.
+            mount.kill()
+            check_exit(mount)
+        finally:
+            LIBC.umount2(stat_path.encode(), MNT_DETACH)
 
 
 def test_exec_with_pending_aio_deadlocks_mount():
@@ -229,6 +289,25 @@ def test_exec_hides_killed_submitter(exec_caller):
     run_in_child(submit_and_exec)
     assert poll_until(lambda: set(get_thread_states(mount.pid)) == {"T"}, 20)
     time.sleep(1)
+    resume_processes([mount.pid])
+    check_outcome(os.pread(descriptor, PAGE_BYTES, 0) == bytes(PAGE_BYTES),
+                  "expected an unchanged page, got the killed thread's data")
+
+
+def test_exec_hides_killed_ring_submitter():
+    """K241: as the previous test's `other-thread`, with io_uring, for which execve does not wait.
+    Control: the mount receives the write after the new program was killed."""
+    _, path, mount = start_writer_with_table()
+    descriptor = os.open(path / "table", os.O_RDWR | os.O_DIRECT)
+    # The kernel then has no other request to wait for in io_uring_enter.
+    select.select([], [descriptor], [])
+    os.pwrite(descriptor, bytes(PAGE_BYTES), 0)
+    pause_processes([mount.pid])
+    child = subprocess.Popen([get_program("exec_beside_ring_write"), str(descriptor)],
+                             pass_fds=[descriptor])
+    poll_until(lambda: Path(f"/proc/{child.pid}/comm").read_text() == "sleep\n", 10)
+    if IS_CONTROL:
+        child.kill()
     resume_processes([mount.pid])
     check_outcome(os.pread(descriptor, PAGE_BYTES, 0) == bytes(PAGE_BYTES),
                   "expected an unchanged page, got the killed thread's data")

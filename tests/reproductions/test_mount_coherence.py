@@ -8,6 +8,7 @@ import mmap
 import os
 import select
 import signal
+import struct
 import time
 
 import pytest
@@ -15,7 +16,7 @@ import pytest
 from harness.command import CLEAT, run_program
 from harness.files import sync_path
 from harness.mount import WITHOUT_PASSTHROUGH
-from testbed.aio import AioContext
+from testbed.aio import LIBC, AioContext
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import (
     create_file_system, get_watchdog_pid, require_passthrough, start_mount, start_reader,
@@ -25,6 +26,8 @@ from testbed.processes import (
     get_program, pause_processes, resume_processes, start_python, start_thread)
 from testbed.timing import poll_until
 from testbed.units import GIB
+
+SYS_SCHED_SETATTR, SCHED_DEADLINE = 314, 6
 
 
 @pytest.mark.parametrize("variant", ["passthrough", "no-passthrough", "copy-file-range"])
@@ -677,6 +680,38 @@ def test_unreachable_reader_discards_new_mode():
         resume_processes(pids)
         check.join()
     check_outcome(results == expected, f"expected {expected}, got {results}")
+
+
+def test_starved_thread_gets_stale_size():
+    """K73: on a reader whose mount point has moved, a thread does not run for 3 s after the reply
+    to its SEEK_END, while the truncated file grows. SCHED_DEADLINE defers a thread that wakes after
+    its deadline to its next period. Control: the default policy."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    write_and_sync(writer_path / "file", b"x" * 1000)
+    reader_path, reader = start_mount(cluster, "parent/reader", "--read-only")
+    descriptor = os.open(reader_path / "file", os.O_RDONLY)
+    assert os.lseek(descriptor, 0, os.SEEK_END) == 1000
+    reader_path.parent.rename(cluster.root / "renamed")
+    os.truncate(writer_path / "file", 10)
+    sync_path(writer_path / "file")
+    pause_processes([reader.pid])
+
+    def resume_and_append():
+        time.sleep(0.5)
+        resume_processes([reader.pid])
+        time.sleep(0.5)
+        write_and_sync(writer_path / "file", b"x" * 10, 10)
+
+    start_thread(resume_and_append)
+    # struct sched_attr: a runtime of 10 ms, a deadline of 100 ms, and a period of 4 s.
+    attributes = struct.pack("IIQiIQQQ", 48, SCHED_DEADLINE, 0, 0, 0, 10**7, 10**8, 4 * 10**9)
+    if not IS_CONTROL and LIBC.syscall(SYS_SCHED_SETATTR, 0, attributes, 0) != 0:
+        pytest.skip("needs SCHED_DEADLINE, and so an affinity to all CPUs")
+    size = os.lseek(descriptor, 0, os.SEEK_END)
+    os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+    check_outcome(size in (10, 20), f"expected a size of 10 or 20, got {size}")
 
 
 @pytest.mark.no_control

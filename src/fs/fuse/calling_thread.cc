@@ -70,9 +70,7 @@ bool HasFatalSignal(const std::string& text) {
          (ParseStatField(text, kStatFlagsField) & (kSignaledFlag | kCoreDumpFlag)) == kSignaledFlag;
 }
 
-// Returns nothing if the thread is runnable.
-std::optional<SystemCall> ParseSystemCall(const std::string& text) {
-  if (text.starts_with("running")) return std::nullopt;
+SystemCall ParseSystemCall(const std::string& text) {
   SystemCall call;
   if (text.empty()) return call;
   char* next = nullptr;
@@ -88,15 +86,41 @@ pid_t ParseProcessId(const std::string& text) {
   return static_cast<pid_t>(std::strtol(&text[index + kLabel.size()], nullptr, 10));
 }
 
-// The process may still be exiting after a timeout.
+// Returns the first text of the file `name` for which `is_runnable` is false, an empty one if the
+// thread keeps running, or nothing if a read blocks.
+Task<std::optional<std::string>> ReadOnceAsleep(ProcReader& reader, pid_t thread_id,
+                                                const char* name,
+                                                bool (*is_runnable)(const std::string&)) {
+  // The first sample can lack the time since the last tick, which may precede the request.
+  std::optional<Duration> first_time;
+  std::optional<Duration> start_time;
+  for (Duration interval = kMinCallerPollInterval;;) {
+    Task<std::optional<std::string>> read = reader.ReadFile(thread_id, name);
+    const std::optional<std::string> result = co_await read;
+    if (!result || !is_runnable(*result)) co_return result;
+    read = reader.ReadFile(thread_id, "schedstat");
+    const std::string text = (co_await read).value_or("");
+    const Duration cpu_time(std::strtoll(text.c_str(), nullptr, 10));
+    if (!first_time) first_time = cpu_time;
+    if (!start_time && cpu_time != first_time) start_time = cpu_time;
+    if (text.empty() || cpu_time - start_time.value_or(cpu_time) > kMaxCpuTimeBeforeWait) {
+      co_return "";
+    }
+    co_await Sleep(reader.GetClock(), interval);
+    interval = std::min(2 * interval, kMaxCallerPollInterval);
+  }
+}
+
+// A process in execve(2) counts as exiting. It may still be exiting after a timeout.
 Task<ThreadStatus> WaitWhileExiting(ProcReader& reader, pid_t process_id) {
   Clock& clock = reader.GetClock();
-  const Task<SystemCall> call = WaitForSystemCall(reader, process_id);
-  co_await WaitWithTimeout(clock, call, kProcessExitTimeout);
-  const Instant deadline = clock.Now() + kProcessExitTimeout;
-  while (true) {
-    const ThreadStatus status = co_await ReadThreadStatus(reader, process_id);
-    if (status.state != ThreadState::kExiting || clock.Now() > deadline) co_return status;
+  for (std::optional<Instant> deadline;;) {
+    Task<SystemCall> call = WaitForSystemCall(reader, process_id);
+    const bool has_call = co_await WaitWithTimeout(clock, call, kProcessExitTimeout);
+    if (!deadline) deadline = clock.Now() + kProcessExitTimeout;
+    ThreadStatus status = co_await ReadThreadStatus(reader, process_id);
+    if (has_call && call.TakeResult().IsExec()) status.state = ThreadState::kExiting;
+    if (status.state != ThreadState::kExiting || clock.Now() > *deadline) co_return status;
     co_await Sleep(clock, kMaxCallerPollInterval);
   }
 }
@@ -147,30 +171,36 @@ std::optional<DescriptorStatus> ReadDescriptorStatus(pid_t thread_id, int descri
   return status;
 }
 
+bool MayHaveDescriptor(pid_t process_id, uint64_t inode_number) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", process_id), error),
+       end;
+       entry != end; entry.increment(error)) {
+    const auto status = ReadDescriptorStatus(process_id, ParseEntryNumber(*entry));
+    if (!status || status->inode_number == inode_number) return true;
+  }
+  return error && error != std::errc::no_such_file_or_directory;
+}
+
 Task<pid_t> ReadProcessId(ProcReader& reader, pid_t thread_id) {
   const Task<std::optional<std::string>> read = reader.ReadFile(thread_id, "status");
   co_return ParseProcessId((co_await read).value_or(""));
 }
 
 Task<SystemCall> WaitForSystemCall(ProcReader& reader, pid_t thread_id) {
-  // The first sample can lack the time since the last tick, which may precede the request.
-  std::optional<Duration> first_time;
-  std::optional<Duration> start_time;
-  for (Duration interval = kMinCallerPollInterval;;) {
-    Task<std::optional<std::string>> read = reader.ReadFile(thread_id, "syscall");
-    std::string text = (co_await read).value_or("");
-    if (const std::optional<SystemCall> call = ParseSystemCall(text)) co_return *call;
-    read = reader.ReadFile(thread_id, "schedstat");
-    text = (co_await read).value_or("");
-    const Duration cpu_time(std::strtoll(text.c_str(), nullptr, 10));
-    if (!first_time) first_time = cpu_time;
-    if (!start_time && cpu_time != first_time) start_time = cpu_time;
-    if (text.empty() || cpu_time - start_time.value_or(cpu_time) > kMaxCpuTimeBeforeWait) {
-      co_return SystemCall();
-    }
-    co_await Sleep(reader.GetClock(), interval);
-    interval = std::min(2 * interval, kMaxCallerPollInterval);
-  }
+  const auto is_runnable = [](const std::string& text) { return text.starts_with("running"); };
+  const std::optional<std::string> text =
+      co_await ReadOnceAsleep(reader, thread_id, "syscall", is_runnable);
+  // Only the lock of that call blocks the read.
+  co_return text ? ParseSystemCall(*text) : SystemCall{.number = SYS_execve};
+}
+
+// Unlike `syscall`, this file needs no ptrace access.
+Task<> WaitUntilThreadHasRun(ProcReader& reader, pid_t thread_id) {
+  const auto is_runnable = [](const std::string& text) {
+    return text.find("\nState:\tR") != std::string::npos;
+  };
+  co_await ReadOnceAsleep(reader, thread_id, "status", is_runnable);
 }
 
 Task<ThreadStatus> ReadThreadStatus(ProcReader& reader, pid_t thread_id) {
@@ -184,9 +214,10 @@ Task<ThreadStatus> ReadThreadStatus(ProcReader& reader, pid_t thread_id) {
   ThreadStatus status = {.is_killed = HasFatalSignal(*text),
                          .stack_address = ParseStatField(*text, kStackAddressField),
                          .parent_id = static_cast<pid_t>(ParseStatField(*text, kParentField)),
+                         .thread_count = ParseStatField(*text, kThreadCountField),
                          .start_tick = ParseStatField(*text, kStartTimeField)};
-  if (text->empty() || (text->compare(text->rfind(')'), 3, ") Z") == 0 &&
-                        ParseStatField(*text, kThreadCountField) <= 1)) {
+  if (text->empty() ||
+      (text->compare(text->rfind(')'), 3, ") Z") == 0 && status.thread_count <= 1)) {
     status.state = ThreadState::kEnded;
   } else if (status.is_killed || (ParseStatField(*text, kStatFlagsField) & kExitingFlag) != 0) {
     status.state = ThreadState::kExiting;
@@ -201,24 +232,23 @@ uint64_t GetCurrentTick() {
          (Duration(1s) / sysconf(_SC_CLK_TCK));
 }
 
-Task<Status> WaitForProcessExits(ProcReader& reader, std::map<pid_t, uint64_t>& child_start_ticks) {
+Task<Status> WaitForProcessExits(ProcReader& reader, ChildStartTicks& child_start_ticks) {
   std::error_code error;
-  std::vector<Task<ThreadStatus>> waits;
+  std::map<pid_t, Task<ThreadStatus>> waits;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
        entry.increment(error)) {
-    const auto process_id =
-        static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
+    const pid_t process_id = ParseEntryNumber(*entry);
     if (process_id == 0) continue;
-    waits.push_back(WaitWhileExiting(reader, process_id));
+    waits[process_id] = WaitWhileExiting(reader, process_id);
     if (waits.size() % kProcessBatchSize == 0) {
-      co_await WaitWithTimeout(reader.GetClock(), waits.back(), kMaxCallerPollInterval);
+      co_await WaitWithTimeout(reader.GetClock(), waits[process_id], kMaxCallerPollInterval);
     }
   }
-  std::map<pid_t, uint64_t> start_ticks;
-  for (const Task<ThreadStatus>& wait : waits) {
+  ChildStartTicks start_ticks;
+  for (const auto& [process_id, wait] : waits) {
     const ThreadStatus status = co_await wait;
     if (status.state == ThreadState::kExiting) co_return Status(StatusCode::kTimeout);
-    start_ticks[status.parent_id] = std::max(start_ticks[status.parent_id], status.start_tick);
+    start_ticks[status.parent_id][process_id] = status.start_tick;
   }
   child_start_ticks = std::move(start_ticks);
   co_return error ? Status::FromErrno(error.value(), "cannot list /proc") : Status();

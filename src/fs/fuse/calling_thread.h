@@ -36,8 +36,12 @@ struct ThreadStatus {
   bool is_killed = false;      // It will end without returning from its system call.
   uint64_t stack_address = 0;  // Of its process. execve(2) changes it.
   pid_t parent_id = 0;
+  uint64_t thread_count = 0;
   uint64_t start_tick = 0;  // As GetCurrentTick.
 };
+
+// The start tick of each process, by its parent's ID and its own.
+using ChildStartTicks = std::map<pid_t, std::map<pid_t, uint64_t>>;
 
 struct DescriptorStatus {
   uint64_t position = 0;
@@ -45,22 +49,27 @@ struct DescriptorStatus {
   uint64_t inode_number = 0;
 };
 
-// These four can block, as ReadThreadFile does.
+// These five can block, as ReadThreadFile does.
 bool IsThreadKilled(pid_t thread_id);
 pid_t ReadProcessId(pid_t thread_id);
 uint64_t ReadStackAddress(pid_t thread_id);
 std::optional<DescriptorStatus> ReadDescriptorStatus(pid_t thread_id, int descriptor);
+// True if that is unknown. The inode may be of any file system.
+bool MayHaveDescriptor(pid_t process_id, uint64_t inode_number);
 
 bool HasThreadExited(pid_t thread_id);
 // Returns 0 if it is unknown.
 Task<pid_t> ReadProcessId(ProcReader& reader, pid_t thread_id);
 // Returns the call in which the thread waits, or an unknown one if it keeps running.
 Task<SystemCall> WaitForSystemCall(ProcReader& reader, pid_t thread_id);
+// Waits until a thread that has been woken sleeps again, or has used enough CPU time to return from
+// its system call.
+Task<> WaitUntilThreadHasRun(ProcReader& reader, pid_t thread_id);
 // A main thread kills the others before it starts to exit, so first use WaitForSystemCall on it.
 Task<ThreadStatus> ReadThreadStatus(ProcReader& reader, pid_t thread_id);
 // Waits until every process that was exiting at the call has ended, or fails after a timeout.
-// Sets `child_start_ticks` to the start of each remaining process's youngest child.
-Task<Status> WaitForProcessExits(ProcReader& reader, std::map<pid_t, uint64_t>& child_start_ticks);
+// Sets `child_start_ticks` for the remaining processes.
+Task<Status> WaitForProcessExits(ProcReader& reader, ChildStartTicks& child_start_ticks);
 // Counts from the boot.
 uint64_t GetCurrentTick();
 

@@ -27,7 +27,31 @@ bool IsProcOfOwnNamespace() {
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
 }
 
+// A blocked thread outlives a kill of its process. If it shared the descriptors, the kernel would
+// not fail the requests for which it waits. Executor::Post needs an eventfd.
+void DropSharedDescriptors() {
+#if __has_feature(thread_sanitizer)
+  return;  // ThreadSanitizer assumes one descriptor table.
+#endif
+  if (close_range(UINT_MAX, UINT_MAX, CLOSE_RANGE_UNSHARE) != 0) return;
+  std::vector<int> descriptors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/thread-self/fd", error), end; entry != end;
+       entry.increment(error)) {
+    if (std::filesystem::read_symlink(*entry, error) != "anon_inode:[eventfd]") {
+      descriptors.push_back(ParseEntryNumber(*entry));
+    }
+  }
+  for (const int descriptor : descriptors) {
+    if (descriptor > STDERR_FILENO) close(descriptor);
+  }
+}
+
 }  // namespace
+
+int ParseEntryNumber(const std::filesystem::path& path) {
+  return static_cast<int>(std::strtol(path.filename().c_str(), nullptr, 10));
+}
 
 // One read suffices, which matters on the path of a commit.
 std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
@@ -88,6 +112,7 @@ class ProcReader::Worker : public std::enable_shared_from_this<Worker> {
 
   static void ServeReads(SharedState& state, Executor& executor,
                          const std::weak_ptr<Worker>& worker) {
+    DropSharedDescriptors();
     state.thread_id = gettid();
     std::unique_lock lock(state.mutex);
     while (!state.is_stopped) {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <optional>
@@ -17,6 +18,9 @@ namespace cleat::cleatfs {
 // until the process's Linux AIO has completed if it exits or calls execve(2) meanwhile. So the loop
 // may use this only for a thread that waits for a request which the mount has received.
 std::string ReadThreadFile(pid_t thread_id, std::string_view name);
+
+// Returns the number that names an entry of /proc, or 0.
+int ParseEntryNumber(const std::filesystem::path& path);
 
 // Runs ReadThreadFile on worker threads. Loop thread only.
 class ProcReader {

@@ -54,7 +54,7 @@ RequestHandler::RequestHandler(fuse_session* session, IoThread& thread,
       file_system_(file_system),
       writer_(writer),
       notifier_(session, thread.GetRuntime().executor, watchdog),
-      size_notifier_(notifier_, thread, file_system, directory),
+      size_notifier_(notifier_, proc_reader_, thread, file_system, directory),
       lease_(file_system, thread.GetRuntime().clock),
       page_invalidator_(notifier_, watchdog, thread.GetRuntime().clock, file_system, lease_) {}
 

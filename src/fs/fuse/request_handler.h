@@ -151,7 +151,8 @@ class RequestHandler {
   void ReleaseHandle(InodeNumber number, FileHandle handle);
   // The kernel sends only a part of a page if the caller is killed meanwhile, or has many buffers.
   // Fails in the first case, and replaces `data` with the whole page in the second.
-  Task<Errno> CompletePage(fuse_req_t request, uint64_t offset, Buffer& data, fuse_file_info file);
+  Task<Errno> CompletePage(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer& data,
+                           fuse_file_info file);
   Task<Errno> SyncInode(InodeNumber number, bool includes_times);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 

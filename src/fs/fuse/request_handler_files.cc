@@ -163,12 +163,12 @@ Task<Errno> RequestHandler::ClearSetIdBits(InodeNumber number) {
   co_return error;
 }
 
-Task<Errno> RequestHandler::CompletePage(fuse_req_t request, uint64_t offset, Buffer& data,
-                                         fuse_file_info file) {
+Task<Errno> RequestHandler::CompletePage(fuse_req_t request, InodeNumber number, uint64_t offset,
+                                         Buffer& data, fuse_file_info file) {
   const pid_t thread_id = GetThreadId(request);
   const SystemCall call = co_await WaitForSystemCall(proc_reader_, thread_id);
   if (call.IsWriteOfLength(data.size())) co_return 0;
-  if (co_await submitters_.MayHaveBeenKilled(thread_id, file)) co_return EINTR;
+  if (co_await submitters_.MayHaveBeenKilled(thread_id, number, file)) co_return EINTR;
   if (!call.HasManyBuffers()) co_return 0;
   const auto page = std::make_shared<std::string>(data.view());
   Callback<> read_page = [thread_id, offset, page, call] {
@@ -202,7 +202,8 @@ Task<Errno> RequestHandler::WriteData(fuse_req_t request, InodeNumber number, ui
       {GetThreadId(request), number, {offset, data.size()}, /*is_write=*/true}, file);
   if (const Errno error = co_await check) co_return error;
   if (!cached_inodes_.contains(number) && MayBePagePrefix({offset, data.size()})) {
-    if (const Errno error = co_await CompletePage(request, offset, data, file)) co_return error;
+    if (const Errno error = co_await CompletePage(request, number, offset, data, file))
+      co_return error;
   }
   const ByteRange range = {offset, data.size()};
   if (fuse_req_ctx(request)->uid != 0) {

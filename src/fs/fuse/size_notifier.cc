@@ -2,13 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fs/fuse/calling_thread.h"
 #include "fs/fuse/child_process.h"
 
 namespace cleat::cleatfs {
 namespace {
 
 constexpr Duration kSizeRefreshInterval = 40ms;
-// For a thread to run after its reply, if it sends no further request.
+// For a thread to run after its reply, if it sends no further request. After that, /proc decides.
 constexpr Duration kReplyUseTimeout = 1s;
 constexpr Duration kBarrierPollInterval = 1ms;
 // The mount receives no request while too many are active, which may all wait for the reload.
@@ -20,6 +21,8 @@ constexpr size_t kReloadNameBytes = kMaxNameBytes + 1;
 constexpr size_t kMaxReplyCount = 64;
 // The key of an entry that represents all replies that were not kept.
 constexpr pid_t kOtherThreadsId = -1;
+// The lookups of exited threads are dropped whenever the count reaches a multiple of this.
+constexpr size_t kLookupCleanupCount = 256;
 
 }  // namespace
 
@@ -29,6 +32,11 @@ void SizeNotifier::RecordLookup(InodeNumber directory, const std::string& name, 
         .first->second.lookup_count;
   RecordAttributeReply(number, thread_id);
   if (!file_system_.GetMetadata().FindInode(number)->IsDirectory()) return;
+  directory_lookups_[thread_id] = number;
+  if (directory_lookups_.size() % kLookupCleanupCount == 0) {
+    std::erase_if(directory_lookups_,
+                  [](const auto& entry) { return HasThreadExited(entry.first); });
+  }
   known_inodes_[number].names[directory] = name;
   if (reload_.number == number) reload_.result.names[directory] = name;
 }
@@ -130,7 +138,7 @@ bool SizeNotifier::AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thr
   if (!size || std::max(size->size_bytes, known->max_size_bytes) > offset) return false;
   // Otherwise this is a later part of a large read, which the kernel does not repeat.
   if (known->was_reloaded) {
-    barriers_[thread_id] = {number, offset + 1, clock_.Now() + kReplyUseTimeout};
+    barriers_[thread_id] = {number, offset + 1, WaitForReplyUse(thread_id)};
   }
   return true;
 }
@@ -186,6 +194,7 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
 // the thread's previous reply, so only a later notification or another thread's reply can do so.
 Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size) {
   if (HasPendingMove(number)) co_await Sleep(clock_, kReplyUseTimeout);
+  co_await WaitForLookups(number);
   const Semaphore::Permit permit = co_await update_limit_.Acquire();
   co_await WaitForBarriers(number);
   if (thread_id == 0 || !NeedsReload(number) || HasPendingMove(number)) co_return ESTALE;
@@ -216,7 +225,7 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   known.access_state = current.access_state;
   known.was_reloaded = true;
   known.awaits_retry = false;
-  barriers_[thread_id] = {.number = number, .expiry_time = clock_.Now() + kReplyUseTimeout};
+  barriers_[thread_id] = {.number = number, .expiry = WaitForReplyUse(thread_id)};
   co_return 0;
 }
 
@@ -229,6 +238,19 @@ bool SizeNotifier::HasPendingMove(InodeNumber number) {
            return entry.second.access_state != GetAccessState(number) &&
                   entry.second.send_time + kReplyUseTimeout > clock_.Now();
          });
+}
+
+Task<> SizeNotifier::WaitForLookups(InodeNumber number) {
+  std::vector<Task<>> waits;
+  for (const auto& [thread_id, directory] : directory_lookups_) {
+    if (directory == number) waits.push_back(WaitUntilThreadHasRun(proc_reader_, thread_id));
+  }
+  for (const Task<>& wait : waits) co_await wait;
+}
+
+Task<> SizeNotifier::WaitForReplyUse(pid_t thread_id) {
+  co_await Sleep(clock_, kReplyUseTimeout);
+  co_await WaitUntilThreadHasRun(proc_reader_, thread_id);
 }
 
 bool SizeNotifier::HasStaleAccessState(InodeNumber number) const {
@@ -290,8 +312,7 @@ Task<> SizeNotifier::WaitForBarriers(InodeNumber number) {
            entry.second.min_size_bytes <= FindSize(number).value_or(SizeVersion()).size_bytes;
   };
   while (true) {
-    std::erase_if(barriers_,
-                  [this](const auto& entry) { return entry.second.expiry_time <= clock_.Now(); });
+    std::erase_if(barriers_, [](const auto& entry) { return entry.second.expiry.IsDone(); });
     if (std::ranges::none_of(barriers_, is_blocking)) co_return;
     co_await Sleep(clock_, kBarrierPollInterval);
   }

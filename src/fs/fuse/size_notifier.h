@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "fs/fuse/kernel_notifier.h"
+#include "fs/fuse/proc_reader.h"
 #include "io/clock.h"
 
 namespace cleat::cleatfs {
@@ -17,9 +18,10 @@ namespace cleat::cleatfs {
 class SizeNotifier {
  public:
   // `directory` is the mount point.
-  SizeNotifier(KernelNotifier& notifier, IoThread& thread, FileSystem& file_system,
-               std::filesystem::path directory)
+  SizeNotifier(KernelNotifier& notifier, ProcReader& proc_reader, IoThread& thread,
+               FileSystem& file_system, std::filesystem::path directory)
       : notifier_(notifier),
+        proc_reader_(proc_reader),
         thread_(thread),
         file_system_(file_system),
         directory_(std::move(directory)) {}
@@ -31,8 +33,11 @@ class SizeNotifier {
   void RecordRelease(InodeNumber number);
   // Call with each other reply that has the current attributes.
   void RecordAttributeReply(InodeNumber number, pid_t thread_id);
-  // The thread has finished its earlier reads.
-  void RecordRequest(pid_t thread_id) { barriers_.erase(thread_id); }
+  // The thread has finished its earlier requests.
+  void RecordRequest(pid_t thread_id) {
+    barriers_.erase(thread_id);
+    directory_lookups_.erase(thread_id);
+  }
   // Returns 0 unless this is the lookup of a reload, whose reply must name the returned inode.
   InodeNumber FindReloadedInode(pid_t thread_id, std::string_view name) const;
 
@@ -94,7 +99,7 @@ class SizeNotifier {
   struct UpdateBarrier {
     InodeNumber number = 0;
     uint64_t min_size_bytes = 0;  // Of the delayed updates.
-    Instant expiry_time;
+    Task<> expiry;
   };
 
   // Returns nothing if the inode has been deleted.
@@ -110,12 +115,17 @@ class SizeNotifier {
   Task<Errno> ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);
   // Whether a lookup in an earlier parent may still move the directory back.
   bool HasPendingMove(InodeNumber number);
+  // Waits until no such lookup of a thread in the mount's PID namespace is in progress.
+  Task<> WaitForLookups(InodeNumber number);
+  // For a thread that has just got a reply, and may send no further request.
+  Task<> WaitForReplyUse(pid_t thread_id);
   bool HasStaleAccessState(InodeNumber number) const;
   bool NeedsRaise(InodeNumber number);
   bool NeedsReload(InodeNumber number);
   Task<> FollowSizes();
 
   KernelNotifier& notifier_;
+  ProcReader& proc_reader_;
   IoThread& thread_;
   Clock& clock_ = thread_.GetRuntime().clock;
   FileSystem& file_system_;
@@ -123,7 +133,9 @@ class SizeNotifier {
   std::unordered_map<InodeNumber, KnownInode> known_inodes_;
   std::map<InodeNumber, size_t> handle_counts_;
   std::map<pid_t, UpdateBarrier> barriers_;  // By thread ID.
-  Semaphore update_limit_{1};                // Of raises and reloads.
+  // By the ID of each thread whose last request has looked up a directory.
+  std::map<pid_t, InodeNumber> directory_lookups_;
+  Semaphore update_limit_{1};  // Of raises and reloads.
   Reload reload_;
   bool has_reload_failed_ = false;
   Task<> size_follower_;

@@ -24,7 +24,26 @@ Task<bool> SubmitterTracker::MayHaveKilledThreads(Process process) {
       status.stack_address != process.stack_address;
 }
 
-Task<bool> SubmitterTracker::MayHaveBeenKilled(pid_t thread_id, fuse_file_info file) {
+Task<bool> SubmitterTracker::MayBeInherited(InodeNumber number, const OpenFile& state) {
+  std::vector<pid_t> child_ids;
+  for (const auto& [child_id, start_tick] : child_start_ticks_[state.opener.id]) {
+    if (start_tick < state.open_tick) continue;
+    if (!child_start_ticks_[child_id].empty()) co_return true;
+    child_ids.push_back(child_id);
+  }
+  if (child_ids.empty()) co_return false;
+  const Task<std::optional<bool>> search = reader_.RunCheck([child_ids, number] {
+    return std::ranges::any_of(child_ids,
+                               [number](pid_t id) { return MayHaveDescriptor(id, number); });
+  });
+  if ((co_await search).value_or(true)) co_return true;
+  // A child that has just closed it sends FUSE_FLUSH before it sleeps, for which this waits.
+  const Status status = co_await process_exits_.Call();
+  co_return !status.ok();
+}
+
+Task<bool> SubmitterTracker::MayHaveBeenKilled(pid_t thread_id, InodeNumber number,
+                                               fuse_file_info file) {
   const ThreadStatus thread = co_await ReadThreadStatus(reader_, thread_id);
   if (thread.is_killed) co_return true;
   OpenFile& state = files_[file.fh];  // The write keeps it from being released.
@@ -37,14 +56,20 @@ Task<bool> SubmitterTracker::MayHaveBeenKilled(pid_t thread_id, fuse_file_info f
     state.last_writer = {process_id, thread.stack_address};
     state.lock_owner = file.lock_owner;
   }
-  if (thread.state != ThreadState::kEnded || !HasThreadExited(thread_id)) co_return false;
+  if (thread.state != ThreadState::kEnded || !HasThreadExited(thread_id)) {
+    // Once execve(2) has killed all other threads, its caller takes over the main thread's ID.
+    if (thread.thread_count > 2) co_return false;
+    const SystemCall call = co_await WaitForSystemCall(reader_, thread_id);
+    co_return call.IsExec();
+  }
   if (is_process_known) co_return co_await MayHaveKilledThreads(process);
   // A process closes its descriptors before its exit completes. A direct descriptor of io_uring
   // has no close, and belongs to the opener.
   const Status status = co_await process_exits_.Call();
-  if (!status.ok() || replier_.HasStartedClose(file)) co_return true;
+  if (!status.ok()) co_return true;
   // A child that has inherited the descriptor keeps it when execve(2) kills its threads.
-  if (child_start_ticks_[state.opener.id] >= state.open_tick) co_return true;
+  const bool may_be_inherited = co_await MayBeInherited(number, state);
+  if (may_be_inherited || replier_.HasStartedClose(file)) co_return true;
   co_return co_await MayHaveKilledThreads(state.opener);
 }
 

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "fs/coalesced_call.h"
+#include "fs/fuse/calling_thread.h"
 #include "fs/fuse/transfer_replier.h"
 
 namespace cleat::cleatfs {
@@ -15,7 +16,7 @@ class SubmitterTracker {
 
   void RecordOpen(pid_t thread_id, const fuse_file_info& file);
   void RecordRelease(uint64_t handle) { files_.erase(handle); }
-  Task<bool> MayHaveBeenKilled(pid_t thread_id, fuse_file_info file);
+  Task<bool> MayHaveBeenKilled(pid_t thread_id, InodeNumber number, fuse_file_info file);
 
  private:
   struct Process {
@@ -32,11 +33,13 @@ class SubmitterTracker {
 
   // Whether an exit or execve(2) may have killed its threads.
   Task<bool> MayHaveKilledThreads(Process process);
+  // Whether a descendant of the opener may have inherited a descriptor, and has not closed it.
+  Task<bool> MayBeInherited(InodeNumber number, const OpenFile& state);
 
   ProcReader& reader_;
   const TransferReplier& replier_;
   std::unordered_map<uint64_t, OpenFile> files_;  // By handle.
-  std::map<pid_t, uint64_t> child_start_ticks_;   // Set by `process_exits_`.
+  ChildStartTicks child_start_ticks_;             // Set by `process_exits_`.
   CoalescedCall process_exits_;
 };
 
