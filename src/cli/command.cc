@@ -1,9 +1,11 @@
 #include "cli/command.h"
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <google/protobuf/stubs/common.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
@@ -73,6 +75,16 @@ auto MakeAssigner(T& target, Parser parse) {
 std::string AppendDefault(const std::string& description, const std::string& value) {
   if (value.empty() || value == "0") return description;
   return fmt::format("{} (default {})", description, value);
+}
+
+// Otherwise a data file or a socket would get a closed descriptor's number, and so the log or a
+// report. Writes to a closed stdout must still fail.
+bool ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    const int flags = descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY;
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", flags) != descriptor) return false;
+  }
+  return true;
 }
 
 void ConfigureLogging() {
@@ -190,6 +202,7 @@ CommandRegistration::CommandRegistration(void (*define)(Command)) noexcept {
 std::string_view GetProgramVersion() { return CLEAT_VERSION; }
 
 int RunCommandLine(int argument_count, char** arguments) {
+  if (!ReserveStandardDescriptors()) return kFailureExitStatus;
   std::signal(SIGPIPE, SIG_IGN);
   ConfigureLogging();
   Command::Program program;

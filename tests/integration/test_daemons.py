@@ -79,6 +79,21 @@ def test_chunkserver_waits_for_the_port_of_its_killed_predecessor(directory):
         process.wait()
 
 
+def test_chunkserver_does_not_reuse_closed_standard_descriptors(directory):
+    config = directory / "config.toml"
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        config.write_text(CHUNKSERVER_CONFIG.format(port=server.getsockname()[1]))
+    process = subprocess.Popen(
+        ["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", CLEAT, "chunkserver", "--config", config])
+    try:
+        wait_until((directory / "data" / "lock").exists, "the lock file")
+        paths = [os.readlink(f"/proc/{process.pid}/fd/{descriptor}") for descriptor in range(3)]
+        assert paths == ["/dev/null"] * 3
+    finally:
+        process.kill()
+        process.wait()
+
+
 @pytest.mark.parametrize("command", ["controller", "chunkserver", "status"])
 def test_unusable_config_file(directory, command):
     assert "CLEAT_CONFIG" in get_error(command)
