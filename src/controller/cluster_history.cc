@@ -43,6 +43,11 @@ uint64_t SkipVersions(proto::ClusterRecord& cluster, uint64_t last_version,
   return skipped.end() - 1;
 }
 
+uint64_t GetTerm(const proto::ClusterRecord& cluster, int later_term_count) {
+  const int index = cluster.skipped_versions_size() - 1 - later_term_count;
+  return index < 0 ? 0 : cluster.skipped_versions(index).end();
+}
+
 // Two terms that begin from the same metadata skip different numbers of the same versions.
 bool HasHistoryDiverged(
     const proto::ClusterRecord& cluster,

@@ -29,4 +29,7 @@ bool HasHistoryDiverged(const proto::ClusterRecord& cluster,
 // Whether `version`, which a node has seen, shows that the metadata has lost changes.
 bool IsVersionLost(const proto::ClusterRecord& cluster, uint64_t current_version, uint64_t version);
 
+// Returns the first version of the term that `later_term_count` others have followed, or zero.
+uint64_t GetTerm(const proto::ClusterRecord& cluster, int later_term_count);
+
 }  // namespace cleat

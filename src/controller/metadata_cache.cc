@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_state.h"
+#include "controller/cluster_history.h"
 #include "controller/metadata_keys.h"
 
 namespace cleat {
@@ -36,17 +37,19 @@ std::vector<std::string> ComputeChunkBoundaries(const MetadataSnapshot& entries)
   return boundaries;
 }
 
-// A new cluster, and each restore, begins another history of the store.
-bool IsSameHistory(const std::string& first_cluster_value,
-                   const std::string& second_cluster_value) {
+// Whether one write can turn the first cluster record into the second. A new cluster, and each
+// restore, begins another history of the store. So does the first term after a rollback of etcd.
+bool IsNextClusterRecord(const std::string& first_value, const std::string& second_value) {
   proto::ClusterRecord first;
   proto::ClusterRecord second;
-  if (!first.ParseFromString(first_cluster_value) ||
-      !second.ParseFromString(second_cluster_value)) {
-    return first_cluster_value == second_cluster_value;
+  if (!first.ParseFromString(first_value) || !second.ParseFromString(second_value)) {
+    return first_value == second_value;
   }
+  const uint64_t term = GetTerm(second, 0);
+  const bool begins_term = term != GetTerm(first, 0) && second.version() == term;
   return first.cluster_id() == second.cluster_id() &&
-         first.restore_floor() == second.restore_floor();
+         first.restore_floor() == second.restore_floor() &&
+         GetTerm(first, 0) == GetTerm(second, begins_term ? 1 : 0);
 }
 
 }  // namespace
@@ -88,8 +91,9 @@ Task<MetadataSnapshot> MetadataCache::TakeSnapshot(Revision revision) {
       continue;
     }
     co_await WaitForRevision(revision);
-    const Result<bool> is_current =
-        IsFromOtherHistory(cluster->value) ? false : co_await IsLatestChangeStored();
+    const StoredValue* cached = FindValue(kClusterKey);
+    const bool is_other_cluster = cached != nullptr && cached->value != cluster->value;
+    const Result<bool> is_current = is_other_cluster ? false : co_await IsLatestChangeStored();
     if (!is_current.ok()) {
       co_await Sleep(runtime_.clock, kWatchRetryDelay);
     } else if (*is_current && revision_ >= revision) {
@@ -100,11 +104,6 @@ Task<MetadataSnapshot> MetadataCache::TakeSnapshot(Revision revision) {
   }
   follower_ = {};
   co_return std::move(entries_);
-}
-
-bool MetadataCache::IsFromOtherHistory(const std::string& cluster_value) const {
-  const auto cached = entries_.find(std::string(kClusterKey));
-  return cached != entries_.end() && !IsSameHistory(cached->second.value, cluster_value);
 }
 
 Task<Result<bool>> MetadataCache::IsLatestChangeStored() {
@@ -191,7 +190,9 @@ Task<Status> MetadataCache::ApplyChanges() {
     CLEAT_CO_ASSIGN_OR_RETURN(std::vector<KeyChange> changes, co_await stream->ReadChanges());
     for (KeyChange& change : changes) {
       // A watch that resumed on a replaced store has missed the start of the new history.
-      if (change.key == kClusterKey && change.value && IsFromOtherHistory(*change.value)) {
+      const StoredValue* cluster = change.key == kClusterKey ? FindValue(kClusterKey) : nullptr;
+      if (cluster != nullptr && change.value &&
+          !IsNextClusterRecord(cluster->value, *change.value)) {
         co_return Status(StatusCode::kOutOfRange, "the metadata was restored or replaced");
       }
       if (change.key == kLeaderKey && !leader_changed_.IsSet()) leader_changed_.Set();

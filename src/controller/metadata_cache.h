@@ -40,8 +40,6 @@ class MetadataCache {
   Task<MetadataSnapshot> TakeSnapshot(Revision revision);
 
  private:
-  // `cluster_value` is the store's present value of kClusterKey.
-  bool IsFromOtherHistory(const std::string& cluster_value) const;
   // Whether the store still has the latest change in the copy, besides those of the leader key.
   Task<Result<bool>> IsLatestChangeStored();
   Task<> WaitForRevision(Revision revision);

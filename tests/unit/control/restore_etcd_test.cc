@@ -110,5 +110,45 @@ TEST_F(RestoreTest, RolledBackEtcdIsFrozenUntilARestore) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+TEST_F(RestoreTest, StandbyThatMissedARollbackOfEtcdReloads) {
+  StartWithVolume(3, 3);
+  simulation_.RunFor(5s);
+  SimulatedEtcd& etcd = etcds_.back();
+  const RevisionStore snapshot = etcd.GetContents();
+  std::vector<DriveSnapshot> disks;
+  disks.reserve(nodes_.size());
+  for (const TestNode& node : nodes_) disks.push_back(node.machine->GetDrive().TakeSnapshot());
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(CreateVolume(fmt::format("a{}", index), 1).ok());
+  }
+  const size_t standby_index = &GetLeader() == &controllers_[0] ? 1 : 0;
+  const Revision old_revision = etcd.GetContents().GetRevision();
+  etcd.SetReachable(controllers_[standby_index].machine->GetName(), false);
+  for (const size_t index : {1 - standby_index, size_t{2}})
+    controllers_[index].machine->CrashProcesses();
+  etcd.ReplaceContents(snapshot);
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    nodes_[index].machine->LosePower();
+    nodes_[index].machine->GetDrive().RestoreSnapshot(disks[index]);
+    StartNode(nodes_[index]);
+  }
+  StartController(2);
+  ASSERT_TRUE(WaitUntilHealthy());
+  for (int index = 0; etcd.GetContents().GetRevision() < old_revision + 10; ++index) {
+    ASSERT_TRUE(CreateVolume(fmt::format("b{}", index), 1).ok());
+  }
+  const auto list_volume_names = [&] {
+    const auto list = *Call(kListVolumes, {});
+    std::set<std::string> names;
+    for (const auto& volume : list.volumes()) names.insert(volume.name());
+    return names;
+  };
+  const std::set<std::string> expected = list_volume_names();
+  simulation_.RunFor(10s);
+  etcd.SetReachable(controllers_[standby_index].machine->GetName(), true);
+  controllers_[2].machine->CrashProcesses();
+  EXPECT_EQ(list_volume_names(), expected);
+}
+
 }  // namespace
 }  // namespace cleat
