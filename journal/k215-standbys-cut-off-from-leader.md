@@ -8,6 +8,9 @@
 
 **Rejected.** A standby that takes the leadership may reach no chunkserver, and would stall every volume for one client's sake.
 
-**Still open.** A standby lists no relays, so such a client hangs if it does not reach the primary either (`test_standby_relays.py`). Each of its polls also waits 2 s for the leader. No fix was tried.
+**Second fix.** Such a client still hung if it did not reach the primary either. The standby listed no relays, and the client restarted its timeout of the primary after each
+slow poll, since leases expire without a leader. While etcd shows a leader that nodes reach, a standby now answers for the current epoch too, lists both backups, and tells the client to keep its timeout.
 
-**Tests.** `PartialPartitionTest.StandbysThatDoNotReachTheLeaderNameANewPrimary`, `test_failed_links.py`.
+**Cost.** Each poll still waits 2 s for the leader, so each relay that is tried takes that long.
+
+**Tests.** `PartialPartitionTest.StandbysThatDoNotReachTheLeaderName*`, `test_failed_links.py`, `test_standby_relays.py`.

@@ -220,7 +220,8 @@ Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeo
   const Instant start_time = GetClock().Now();
   const auto routes = co_await cluster_.GetRouteSource().GetRoutes(std::move(request), timeout);
   // Without a controller, the primaries may have had no lease.
-  if (GetClock().Now() - start_time >= kUnusableServerTimeout / 2) {
+  if (GetClock().Now() - start_time >= kUnusableServerTimeout / 2 &&
+      !(routes.ok() && routes->is_leader_unreachable())) {
     for (const uint64_t index : active_chunks_) chunks_[index].RestartServerTimeout();
   }
   controller_error_ = routes.status();

@@ -173,7 +173,7 @@ class ElectedController final : public Controller {
         request.cluster_id() != DescribeServedCluster().cluster_id()) {
       return std::nullopt;
     }
-    return FindLaterRoutes(*standby_cache_, request, peer);
+    return FindCachedRoutes(*standby_cache_, request, peer);
   }
 
   void EndStandby() {

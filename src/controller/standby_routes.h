@@ -8,10 +8,11 @@
 
 namespace cleat {
 
-// Returns the routes of those of the request's `known_epochs` that have a later primary in a
-// standby's `cache`. Returns nothing if there is none, or if `peer` may not use the volume.
-std::optional<proto::VolumeRoutes> FindLaterRoutes(const MetadataCache& cache,
-                                                   const proto::GetRoutesRequest& request,
-                                                   const PeerIdentity& peer);
+// Returns the primaries and relays of the request's `known_epochs` from a standby's `cache`; while
+// no controller leads, only those of later epochs. Returns nothing if there is none, or if `peer`
+// may not use the volume.
+std::optional<proto::VolumeRoutes> FindCachedRoutes(const MetadataCache& cache,
+                                                    const proto::GetRoutesRequest& request,
+                                                    const PeerIdentity& peer);
 
 }  // namespace cleat

@@ -271,5 +271,15 @@ TEST_F(PartialPartitionTest, WriterUsesRelaysWhileHandoversAreQueued) {
   EXPECT_LT(MeasureWrite(), 6s);
 }
 
+TEST_F(PartialPartitionTest, StandbysThatDoNotReachTheLeaderNameRelays) {
+  StartWithVolume(3, 3);
+  const std::string leader = GetLeader().machine->GetName();
+  CutLink(GetPrimary().name, "client");
+  CutLink(GetBackup().name, "client");
+  Isolate(leader, /*from_controllers=*/true, /*from_nodes=*/false);
+  CutLink(leader, "client");
+  EXPECT_LT(MeasureLongestWrite(150s), 10s);
+}
+
 }  // namespace
 }  // namespace cleat
