@@ -18,7 +18,11 @@ keeps being refused, counts as down after 3 s, and is then believed (`ClusterIde
 That left the same heartbeat for a node that is down. Now no heartbeat freezes the metadata: its sender is told to register again, which
 names its disk (`MalformedHeartbeatOfANodeThatIsDownFreezesNothing`).
 
-**Left.** A clone of a real disk that has run in the copy has the real disk's ID, and still freezes the cluster.
+**Clones.** A clone of a real disk that had run in the copy has the real disk's ID, and still froze the cluster. It is now treated like an unnamed disk if this leader has had
+heartbeats from the original, which had no lost version, or if its version is 2^30 ahead, as after a rehearsed restore (`ClonedDiskTest`).
+
+**No bug.** A clone that has run on a snapshot of etcd still freezes the metadata if it replaces an original that has been down since before the election.
+Let the copy be called the real cluster, and the real one its rollback: the disk and etcd have the same bytes, and that disk is the only witness.
 
 **Cost.** A rollback that only new nodes can show is detected about 12 s later.
 

@@ -14,8 +14,9 @@ controller returns, opens and commands time out with both IDs.
 poll. A client now pins the cluster of its first open, and every caller pins one that most configured controllers have named. An open carries the pinned ID,
 so that a controller which has replaced another since the last poll refuses it. `metadata restore` does not pin, since it can change the ID.
 
-**Not a bug.** A new process whose only answering controller is foreign uses it. Its file lists that address, and trusts that cluster's authority or none; nothing
+**Open.** A new process whose only answering controller is foreign uses it. Its file lists that address, and trusts that cluster's authority or none; nothing
 else names a cluster, and a volume's credential is refused there. Requiring a majority would end service with one controller of three.
+Only a cluster ID in the client's file could close this, and none was added. `test_new_client_uses_only_answering_cluster` is expected to fail.
 
 **Cost.** A client with an administrator's credential must connect anew after a reinstallation.
 

@@ -7,7 +7,8 @@
 
 **Cause.** `CheckNodeRequest` gives another cluster's node an error that is retried only while the metadata has no node.
 
-**Open.** No fix was tried. The condition could be `HasNeverHadVolumes`, but a wrong disk in a new cluster without volumes would then wait too, whereas
-`AdminTest.DirectoryOfAnotherClusterIsRefused` requires it to exit.
+**Fix.** The node also waits if the metadata has never had a volume, and the leader has a saved summary of the node's cluster. That controller has then lost its etcd.
 
-**Test.** `test_chunkserver_exits_before_restore`, expected to fail.
+**Rejected.** `HasNeverHadVolumes` alone: a wrong disk in a new cluster must exit. A leader that has lost its state directory too cannot be told from that of a new cluster.
+
+**Tests.** `ClusterIdentityTest.NodeWaitsForTheRestoreAfterANewDiskHasJoinedTheEmptyEtcd`, `test_chunkserver_exits_before_restore`.

@@ -23,18 +23,23 @@ constexpr Duration kClockBlameDelay = 3500ms;
 constexpr Duration kLostResponseTimeout = 2s;
 // More than the floor of any restore, and little enough that no version overflows.
 constexpr uint64_t kMaxVersionLead = uint64_t{1} << 53;
+// Versions advance this far only in a restore, or in weeks of the highest load.
+constexpr uint64_t kRestoreVersionLead = uint64_t{1} << 30;
 
-// Fails unless the node's lost version shows a rollback. A disk that the metadata does not name may
-// instead come from a copy of this cluster, such as one on which a restore was rehearsed.
-Status CheckIsRollbackWitness(const LeaderContext& context, NodeId id, DiskId disk) {
+// Fails unless the node's `lost_version` shows a rollback. The disk may instead come from a copy of
+// this cluster, such as one on which a restore was rehearsed.
+Status CheckIsRollbackWitness(const LeaderContext& context, NodeId id, DiskId disk,
+                              uint64_t lost_version) {
   const NodeState* node = context.state.FindNode(id);
   // A heartbeat names no disk, so its sender must repeat the version in a registration.
   Status verdict =
       disk ? Status() : Status(StatusCode::kNotFound, "this process is not registered");
-  // If its node is up, the heartbeats before it had no lost version.
-  if (node != nullptr &&
-      (disk ? disk == node->GetDisk() || FindFormerDisk(*node, disk) != nullptr : !node->is_up)) {
-    return verdict;
+  if (node != nullptr) {
+    // The node's heartbeats to this leader had no lost version, so a disk with that ID is a clone.
+    const bool is_original =
+        lost_version < context.transactions.GetVersion() + kRestoreVersionLead &&
+        (disk == node->GetDisk() ? !node->session.was_up : FindFormerDisk(*node, disk) != nullptr);
+    if (disk ? is_original : !node->is_up) return verdict;
   }
   const auto& nodes = context.state.GetNodes();
   const auto is_member = [](const NodeState* other) {
@@ -45,7 +50,8 @@ Status CheckIsRollbackWitness(const LeaderContext& context, NodeId id, DiskId di
     return {
         StatusCode::kConflict,
         "the data directory has seen metadata that neither the controllers nor most chunkservers "
-        "have, so it is from a copy of this cluster; empty it to use it as a new disk"};
+        "have, so it is from a copy of this cluster; empty it to use it as a new disk. If etcd was "
+        "rolled back instead, keep it and run `cleat metadata restore --overwrite`"};
   }
   if (context.Now() >= context.inherited_lease_expiry) return verdict;
   return {StatusCode::kUnavailable, "the new leader has not heard from most chunkservers yet"};
@@ -268,15 +274,19 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
   const proto::ClusterRecord& cluster = context.state.cluster.record;
   const bool is_version_lost = (cluster_id == 0 || cluster_id == cluster.cluster_id()) &&
                                !context.is_frozen && IsVersionLost(cluster, version, known_version);
-  if (is_version_lost) CLEAT_RETURN_IF_ERROR(CheckIsRollbackWitness(context, node, disk));
+  if (is_version_lost)
+    CLEAT_RETURN_IF_ERROR(CheckIsRollbackWitness(context, node, disk, known_version));
   context.highest_reported_version = std::max(context.highest_reported_version, known_version);
   if (HasReplacedCluster(cluster, cluster_id)) return context.CheckCanChangeMetadata();
   if (const uint64_t own_id = cluster.cluster_id(); cluster_id != 0 && cluster_id != own_id) {
     context.foreign_node_refused_at = context.Now();
     context.state.has_refused_foreign_node = true;
     context.foreign_cluster_ids[cluster_id] = context.Now();
-    // Metadata without any node is that of an empty etcd, so the node waits for the restore.
-    return {context.state.GetNodes().empty() ? StatusCode::kUnavailable : StatusCode::kConflict,
+    // The node then waits for the restore. New disks may have joined the empty etcd.
+    const bool is_metadata_lost =
+        context.state.GetNodes().empty() ||
+        (HasNeverHadVolumes(cluster) && context.earlier_cluster_ids.contains(cluster_id));
+    return {is_metadata_lost ? StatusCode::kUnavailable : StatusCode::kConflict,
             "the data directory belongs to cluster {:016x}, but the controllers serve cluster "
             "{:016x}; if their metadata was lost, run `cleat metadata restore`",
             cluster_id, own_id};

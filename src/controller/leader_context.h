@@ -40,6 +40,7 @@ struct LeaderContext {
   uint32_t extra_copy_rate_percent = 0;                      // See HeartbeatResponse.
   Instant foreign_node_refused_at = Instant::min();          // Its disk belongs to another cluster.
   absl::btree_map<uint64_t, Instant> foreign_cluster_ids{};  // With the time of the last refusal.
+  absl::btree_set<uint64_t> earlier_cluster_ids{};  // Those that this controller has served.
   uint64_t heartbeat_count = 0;
   uint64_t grant_count = 0;
   uint64_t failover_count = 0;  // Grants after a primary was lost or gave up.

@@ -29,11 +29,14 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   ClusterState& state = context_.state;
   proto::ClusterSummary summary;
   if (bytes.empty() || summary_digests_.contains(ComputeSummaryDigest(bytes)) ||
-      !summary.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      summary.cluster_id() != state.cluster.record.cluster_id() ||
-      HasHistoryDiverged(state.cluster.record, summary.skipped_versions())) {
+      !summary.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return;
   }
+  if (summary.cluster_id() != state.cluster.record.cluster_id()) {
+    context_.earlier_cluster_ids.insert(summary.cluster_id());
+    return;
+  }
+  if (HasHistoryDiverged(state.cluster.record, summary.skipped_versions())) return;
   state.NoteSummaryChange(SummaryChange::kUrgent);
   state.restore_floors.insert(summary.restore_floors().begin(), summary.restore_floors().end());
   state.forced_recovery_version =

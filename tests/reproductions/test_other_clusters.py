@@ -426,3 +426,20 @@ def test_drill_disk_marks_live_volume_deleted():
         f" {cluster.get_status_field('reasons')[-1:]}"
     )
     check_outcome(first_read == second_read == "'live'", outcome)
+
+
+def test_new_client_uses_only_answering_cluster():
+    """K162: a client's configuration also lists the controller of another plaintext cluster, and
+    its own controller is down. Control: the configuration does not list the other one."""
+    own, other = (start_cluster("--plaintext", "--log-size", "16MiB", *DRILL_FLAGS)
+                  for _ in range(2))
+    for cluster, text in ((other, "other"), (own, "own")):
+        cluster.select_config()
+        write_and_close({0: text}, cluster.create_volume())
+    if not IS_CONTROL:
+        address = other.get_node("controller-1").address
+        own.config.write_text(
+            own.config.read_text().replace("controllers = [", f'controllers = ["{address}", '))
+    own.kill_node("controller-1")
+    result = read_first_block()
+    check_outcome(result != "'other'", f"expected an error; got {result}")

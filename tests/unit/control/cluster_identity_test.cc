@@ -363,5 +363,64 @@ TEST_F(ClusterIdentityTest, MalformedHeartbeatOfANodeThatIsDownFreezesNothing) {
   EXPECT_TRUE(CreateVolume("other", 1).ok());
 }
 
+class ClonedDiskTest : public ClusterIdentityTest {
+ protected:
+  // Starts node0 on a disk that has seen `version` in a copy of the cluster.
+  void ExpectCloneIsRefused(uint64_t version) {
+    proto::NodeRecord record;
+    const proto::RestoreRequest backup = BackUp();
+    ASSERT_TRUE(record.ParseFromString(std::ranges::find(backup.entries(),
+                                                         MakeNodeKey(ComputeNodeId("node0")),
+                                                         &proto::MetadataEntry::key)
+                                           ->value()));
+    proto::RegisterRequest request;
+    request.set_rack(record.rack());
+    request.set_address(record.address());
+    request.add_positions(0);
+    request.set_known_version(version);
+    proto::DiskIdentity& identity = *request.mutable_identity();
+    identity.set_node_name("node0");
+    identity.set_cluster_id(OpenReaderRoutes().cluster_id());
+    identity.set_disk_id(record.disk_id());
+    identity.set_boot_count(record.boot_count() + 2);
+    identity.set_shard_count(1);
+    TestCaller& caller = ConnectAs({.role = Role::kChunkserver, .name = "node0"});
+    EXPECT_THAT(Call(kRegister, request, &caller).status().message(), HasSubstr("from a copy"));
+    EXPECT_TRUE(WriteToEachChunk("new").ok());
+  }
+};
+
+TEST_F(ClonedDiskTest, IsRefusedByTheLeaderThatHasHeardTheOriginal) {
+  StartWithVolume(3, 3);
+  nodes_[0].machine->LosePower();
+  simulation_.RunFor(20s);
+  ExpectCloneIsRefused(uint64_t{1} << 20);
+}
+
+TEST_F(ClonedDiskTest, IsRefusedByAnyLeaderAfterARehearsedRestore) {
+  StartWithVolume(3, 3);
+  nodes_[0].machine->LosePower();
+  GetLeader().machine->CrashProcesses();
+  simulation_.RunFor(20s);
+  ExpectCloneIsRefused(uint64_t{1} << 50);
+}
+
+TEST_F(ClusterIdentityTest, NodeWaitsForTheRestoreAfterANewDiskHasJoinedTheEmptyEtcd) {
+  has_controller_disks_ = true;
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  simulation_.RunFor(2s);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  LoseEtcd();
+  StartNode(AddNode("other", "rack0"));
+  simulation_.RunFor(10s);
+  for (const size_t index : {0, 1, 2}) StartNode(nodes_[index]);
+  simulation_.RunFor(20s);
+  ASSERT_TRUE(nodes_[0].fatal_error.ok());
+  ASSERT_TRUE(Restore(backup).ok());
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
 }  // namespace
 }  // namespace cleat
