@@ -10,6 +10,8 @@
 
 **Rejected.** Reporting only the records that log recovery marked as damaged. That omits those which became unreadable since.
 
-**Limit.** A disk that cannot complete all those reads within 5 s at that depth still prevents the seal.
+**Second fix.** A disk that could not complete all those reads within 5 s at that depth still prevented the seal. A seal now waits for them for at most 250 ms.
+Each record remembers whether its last read failed, and one that is not read in time keeps that result. So an unread record stays in the merge, which is the safe side.
+If it is unreadable, the fetch fails, and the next seal reports it.
 
-**Test.** `test_serial_record_reads_prevent_seal`.
+**Tests.** `SealRulesTest.ReplyListsUnreadableRecordsWithoutWaitingForSlowReads`, `test_serial_record_reads_prevent_seal`.

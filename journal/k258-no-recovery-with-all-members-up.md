@@ -10,9 +10,15 @@ The member with the highest checkpoint released one epoch after another with "th
 | Image and log of member 1 | Checkpoint 5829, records to 5834 | Floor 5389, records to 5829 | Checkpoint 5389, records to 5393, `image_valid_at` 5829 from a blocked copy |
 | Different blocks of all images | Floor 5450, records to 5551 | Checkpoint 5493 | Checkpoint 5551 |
 
-**Cause.** Unknown. No fix was tried.
+It showed in 2 of 20 runs, and in 0 of 31 on later builds, for a reason that was not known.
 
-**Frequency.** 2 of 20 runs on an earlier build. On later builds, 0 of 31, of which 18 used those two seeds; timing decides, so a seed does not replay.
-The fix of grants that alternated between two members may have ended it, but nothing shows that.
+**Cause.** Both rows have a damaged member, a partial one and an outdated one. Only the outdated one can recover the chunk, by fetching the partial one's records.
+The partial one must copy an image, and both are damaged or in the middle of a copy. Nobody can copy from the damaged one.
+The controller preferred the damaged member, as the last one in sync, and after its release the first of the others. So the grants alternated, and never reached the outdated member.
 
-**Test.** None, for lack of a reproduction. A scenario that builds either state would settle whether it is fixed.
+**Fix.** After two members have released an epoch in turn, the third gets the grant. Commit 9dbf903 had added that rule for lossy links.
+
+**Evidence.** A temporary simulator scenario built these states with random writes, damage, disk latencies and restarts. Without the rule, 9 of 100 seeds ended with no service.
+The two that were traced repeated the reported message in every second epoch. With the rule, 0 of 500 failed, and all ended healthy.
+
+**Test.** `DamagedPrimaryTest.OutdatedMemberGetsAGrantAndRepairsAll` builds the second row, and fails without the rule.

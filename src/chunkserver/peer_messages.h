@@ -132,7 +132,7 @@ struct BeginCopyResponse {
 };
 
 // A payload that is not empty asks for the holes alone, after a checkpoint of the stable discards.
-// Earlier releases ignore it.
+// The trailer may be a CopyReceiverState. Earlier releases ignore both.
 struct ReadImageRequest {
   ReplicaAddress address;
   ByteRange range;
@@ -140,6 +140,11 @@ struct ReadImageRequest {
   Seq changed_after = 0;
   uint32_t includes_unchanged = 0;
   uint32_t max_read_bytes = 0;
+};
+
+struct CopyReceiverState {
+  Seq image_valid_at = 0;
+  uint64_t is_blocked_by_damage = 0;  // See ImageCopier::IsBlockedByDamage.
 };
 
 // The payload is ImageBlocks::encoded. If it has damaged blocks, the trailer is their DamageScope.

@@ -318,6 +318,7 @@ Task<Result<Record>> LocalReplica::ReadRecord(Epoch epoch, Seq seq) {
 Task<Result<Record>> LocalReplica::LoadRecord(std::shared_ptr<LoggedRecord> record) {
   Result<Buffer> payload =
       co_await record->ReadPayload(context_.log, {0, record->header.GetPayloadBytes()});
+  record->has_failed_read = !payload.ok();
   if (payload.status().code() == StatusCode::kCorruptData) AddDamage({&record->header.range, 1});
   CLEAT_CO_RETURN_IF_ERROR(payload);
   co_return Record{record->header, *std::move(payload)};

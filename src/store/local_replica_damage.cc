@@ -193,7 +193,7 @@ LogRuns LocalReplica::ListDamagedRecords() const {
   LogRuns runs;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     const RecordHeader& header = record->header;
-    if (record->is_durable && record->IsDamaged())
+    if (record->is_durable && (record->IsDamaged() || record->has_failed_read))
       AppendRun(runs, {header.seq, header.seq, header.epoch});
   });
   return runs;
@@ -222,6 +222,7 @@ Task<Status> LocalReplica::LogReplacement(Record record) {
   CLEAT_CO_RETURN_IF_ERROR(co_await appended.GetTask());
   CLEAT_COVER("store_replaced_damaged_record");
   if (records_.GetLive(header.seq) == logged) std::swap(logged->entry, entry);
+  logged->has_failed_read = false;
   context_.log.Release(*entry);
   co_return Status();
 }

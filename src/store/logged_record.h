@@ -38,6 +38,7 @@ struct LoggedRecord {
   std::shared_ptr<LogEntry> entry;
   bool is_durable = false;
   bool is_unstable = false;                         // Counted in RecordIndex's `unstable_bytes`.
+  bool has_failed_read = false;                     // In the last ReadRecord.
   absl::InlinedVector<Promise<Status>, 1> waiters;  // The callers of Append.
   std::shared_ptr<OverflowFile> overflow_file;
   uint64_t overflow_offset = 0;  // The file offset of the payload.

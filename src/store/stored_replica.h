@@ -151,7 +151,7 @@ class StoredReplica {
   virtual std::optional<RecordHeader> FindHeader(Epoch epoch, Seq seq) const = 0;
   // The live, durable records.
   virtual LogRuns ListRecords() const = 0;
-  // Those of them whose payload is known to be lost.
+  // Those of them whose payload is known to be lost, or failed its last ReadRecord.
   virtual LogRuns ListDamagedRecords() const = 0;
   // Payload bytes of live records above `contiguous_seq`, pending ones included.
   virtual uint64_t GetBytesPastPrefix() const = 0;

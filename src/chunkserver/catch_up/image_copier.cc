@@ -154,8 +154,9 @@ Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
                                                             ReadImageRequest request) {
   ShardContext& context = replica_.GetContext();
   Semaphore::Permit permit = co_await session_.GetBudget().copy_steps.Acquire();
-  Result<Packet<ImageHeader>> response =
-      co_await session_.CallSource(source, kReadImage, {request});
+  const CopyReceiverState state{replica_.GetState().image_valid_at, IsBlockedByDamage()};
+  Result<Packet<ImageHeader>> response = co_await session_.CallSource(
+      source, kReadImage, {.body = request, .trailer = Buffer::CopyFrom(ViewBytes(state))});
   CLEAT_CO_RETURN_IF_ERROR(response);
   context.metrics.copied_bytes += response->payload.size();
   replica_.GetCopyRounds().AddBytes(response->payload.size());

@@ -132,13 +132,22 @@ Response<Empty> Chunk::Fetch(Packet<ReplicaAddress> request) {
 }
 
 Response<ImageHeader> Chunk::ReadImage(Packet<ReadImageRequest> packet) {
-  const ReadImageRequest request = packet.body;
+  ReadImageRequest request = packet.body;
+  std::string_view trailer = packet.trailer.view();
+  const auto receiver = ConsumeStruct<CopyReceiverState>(trailer).value_or(CopyReceiverState());
   Result<Packet<ImageHeader>> response = co_await ServeReadImage(replica_, std::move(packet));
   if (response.status().code() != StatusCode::kCorruptData) co_return response;
-  if (FindDamageScope(request.address.epoch)) {
+  if (const auto initial_scope = FindDamageScope(request.address.epoch)) {
+    // Not before a refusal: a checkpoint can drop a checksum that the receiver's block matches.
+    if (initial_scope != DamageScope::kNone && receiver.is_blocked_by_damage != 0 &&
+        receiver.image_valid_at <= replica_.GetState().contiguous_seq) {
+      request.min_checkpoint_seq = std::max(request.min_checkpoint_seq, receiver.image_valid_at);
+    }
     auto marked = co_await ServeReadImageWithPolicy(replica_, request, DamagePolicy::kMark);
     // It may have found more damage, which no repair has tried yet.
-    if (const auto scope = FindDamageScope(request.address.epoch); marked.ok() && scope) {
+    if (auto scope = FindDamageScope(request.address.epoch); marked.ok() && scope) {
+      // A block that differs from the expected checksum may be newer, and the last good copy.
+      if (marked->body.valid_at < receiver.image_valid_at) scope = DamageScope::kNone;
       marked->trailer = Buffer::CopyFrom(ViewBytes(*scope));
       // A refused block may have been overwritten by a record that is retained.
       if (primary_->HasBlockedFollower()) primary_->CheckpointDamage();

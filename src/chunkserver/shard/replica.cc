@@ -7,6 +7,22 @@
 #include "base/check.h"
 
 namespace cleat {
+namespace {
+
+// Brings StoredReplica::ListDamagedRecords up to date for the records of `headers`.
+Task<> ReadRecords(StoredReplica& stored, const std::vector<RecordHeader>& headers) {
+  constexpr size_t kMaxConcurrentReads = 128;
+  std::deque<Task<Result<Record>>> reads;
+  for (auto unread = headers.begin(); unread != headers.end() || !reads.empty();
+       reads.pop_front()) {
+    for (; unread != headers.end() && reads.size() < kMaxConcurrentReads; ++unread) {
+      reads.push_back(stored.ReadRecord(unread->epoch, unread->seq));
+    }
+    co_await reads.front().WaitUntilDone();
+  }
+}
+
+}  // namespace
 
 Replica::Replica(ShardContext& context, ChunkId chunk, std::shared_ptr<StoredReplica> stored,
                  Callback<> on_sealed)
@@ -100,17 +116,14 @@ Task<LogRuns> Replica::ListDispensableRecords() const {
   std::erase_if(headers, [&](const RecordHeader& header) {
     return std::pair(header.writer_epoch, header.request_id) < completed_below;
   });
-  // Serial reads would exceed the timeout of the seal.
-  constexpr size_t kMaxConcurrentReads = 128;
-  std::deque<Task<Result<Record>>> reads;
-  auto unread = headers.begin();
+  // The seal must not time out. A record that is not read by then keeps its last result.
+  const Task<> reads = ReadRecords(*stored_, headers);
+  co_await WaitWithTimeout(context_.runtime.clock, reads, kStallTimeout / 4);
+  const LogRuns damaged = stored_->ListDamagedRecords();
   for (const RecordHeader& header : headers) {
-    for (; unread != headers.end() && reads.size() < kMaxConcurrentReads; ++unread) {
-      reads.push_back(stored_->ReadRecord(unread->epoch, unread->seq));
+    if (FindEpoch(damaged, header.seq) == header.epoch) {
+      AppendRun(runs, {header.seq, header.seq, header.epoch});
     }
-    const Result<Record> record = co_await reads.front();
-    reads.pop_front();
-    if (!record.ok()) AppendRun(runs, {header.seq, header.seq, header.epoch});
   }
   co_return runs;
 }

@@ -10,12 +10,15 @@ class CheckpointRulesTest : public ScriptedShardTest {
  protected:
   static constexpr ByteRange kFirstMiB = {0, kMiB};
 
-  Task<Result<Packet<ImageHeader>>> ReadImage(Epoch epoch, Seq min_checkpoint_seq = 0) {
+  Task<Result<Packet<ImageHeader>>> ReadImage(Epoch epoch, Seq min_checkpoint_seq = 0,
+                                              CopyReceiverState receiver = {}) {
     return second_peer.Call(kReadImage, {{.address = MakeAddress(epoch),
                                           .range = kFirstMiB,
                                           .min_checkpoint_seq = min_checkpoint_seq,
                                           .includes_unchanged = 1,
-                                          .max_read_bytes = kMiB}});
+                                          .max_read_bytes = kMiB},
+                                         Buffer(),
+                                         Buffer::CopyFrom(ViewBytes(receiver))});
   }
 
   Task<Result<Packet<DigestResponse>>> ComputeDigest(Epoch epoch, Seq seq) {
@@ -151,6 +154,31 @@ TEST_F(CheckpointRulesTest, SealEndsTheRequestsOfLowerEpochs) {
 TEST_F(CheckpointRulesTest, SourceBelowTheTargetOfACopySendsNoBlock) {
   StartBackupWithImage();
   EXPECT_EQ(PollCode(ReadImage(1, /*min_checkpoint_seq=*/2)), StatusCode::kConflict);
+}
+
+TEST_F(CheckpointRulesTest, DamageOfAnOlderImageReplacesNoBlockOfTheRequester) {
+  StartBackup();
+  Packet<AppendMessage> append = MakeAppend(1, 1, "marker");
+  append.body.limits.stable_seq = 1;
+  ASSERT_TRUE(IsAcknowledged(append));
+  ASSERT_EQ(ForceCheckpoint(1), 1);
+  ASSERT_TRUE(IsAcknowledged(MakeAppend(1, 2)));
+  CorruptStoredBytes("image", "marker");
+  second_peer.seal_response = MakeSealResponse(1);
+  AssignmentUpdate update = MakeUpdate({MakeAssignment(2)});
+  update.assigned[0].grant = MakeGrant();
+  update.lost_replicas = {first_peer.GetId()};
+  Apply(std::move(update));
+
+  // `second_peer` has copied blocks through seq 2 from the lost member.
+  const auto read_seq_and_scope = [this](bool is_blocked) {
+    const auto image = simulation.RunUntilDone(ReadImage(
+        2, /*min_checkpoint_seq=*/1, {.image_valid_at = 2, .is_blocked_by_damage = is_blocked}));
+    std::string_view trailer = image->trailer.view();
+    return std::pair(image->body.valid_at, *ConsumeStruct<DamageScope>(trailer));
+  };
+  EXPECT_THAT(read_seq_and_scope(false), testing::Pair(1, DamageScope::kNone));
+  EXPECT_THAT(read_seq_and_scope(true), testing::Pair(2, DamageScope::kOutdatedOrHole));
 }
 
 TEST_F(CheckpointRulesTest, BlocksThatFailTheirChecksumAreRefused) {

@@ -688,6 +688,58 @@ TEST_P(StaleSectorTest, OverwriteLetsTheLostMemberBeRebuilt) {
   CheckRepair();
 }
 
+// The primary serves beside a partial first backup (V4), and the second backup is stopped.
+class DamagedPrimaryTest : public DamageTest {
+ protected:
+  // The second backup has the only good copy of one block, and the first that of another.
+  void PrepareMembers(bool rolls_back_second_backup = false) {
+    StartWithWriter(MakeSmallLogOptions());
+    first_backup_->machine.LosePower();
+    WriteAndCorrupt(kDamagedCell);
+    SimulatedDrive& drive = second_backup_->machine.GetDrive();
+    const DriveSnapshot snapshot = drive.TakeSnapshot();
+    ASSERT_TRUE(IsOk(WriteCell(1)));
+    second_backup_->machine.LosePower();
+    if (rolls_back_second_backup) {
+      drive.RestoreSnapshot(snapshot);
+      cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(second_backup_->GetName()));
+    }
+    StartNodes({first_backup_});
+    WriteAndCorrupt(kDamagedCell + 1);
+  }
+
+  void WriteAndCorrupt(size_t cell) {
+    ASSERT_TRUE(IsOk(WriteCell(cell)));
+    FillLogs();
+    primary_->machine.GetDrive().CorruptByte(
+        FindImageName(*primary_), GetFileOffset(cell * kCellBytes, BlockState::kPrimarySlot));
+  }
+};
+
+// Only the second backup can recover the chunk. The controller would rather grant it to the others.
+TEST_F(DamagedPrimaryTest, OutdatedMemberGetsAGrantAndRepairsAll) {
+  PrepareMembers();
+  second_backup_->machine.GetDrive().CorruptByte(
+      FindImageName(*second_backup_),
+      GetFileOffset(kDamagedCell * kCellBytes + kBlockBytes, BlockState::kPrimarySlot));
+  RestartNodes({primary_, second_backup_, first_backup_});
+  ASSERT_TRUE(IsOk(ReadCell(0, 15s)));
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
+TEST_F(DamagedPrimaryTest, DISABLED_KeepsServingIfTheOutdatedMemberIsRolledBack) {
+  PrepareMembers(/*rolls_back_second_backup=*/true);
+  StartNodes({second_backup_});
+  for (int count = 0; count < 30; ++count) {
+    if (count == 10) RestartNodes({primary_});
+    if (count == 20) RestartNodes({primary_, first_backup_, second_backup_});
+    simulation.RunFor(1s);
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, 1}, 15s))));
+    ASSERT_TRUE(IsOk(ReadCell(1, 15s)));
+  }
+}
+
 TEST_F(DamageTest, UnacknowledgedDamagedRecordDoesNotStopChunkThatHasOtherDamage) {
   StartWithWriter();
   WriteCells();

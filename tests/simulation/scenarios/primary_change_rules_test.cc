@@ -21,6 +21,23 @@ TEST_F(SealRulesTest, ReplyWaitsUntilTheSealIsDurable) {
   EXPECT_EQ(PollCode(repeated_seal), StatusCode::kOk);
 }
 
+TEST_F(SealRulesTest, ReplyListsUnreadableRecordsWithoutWaitingForSlowReads) {
+  StartBackup();
+  const std::string padding(2 * kBlockBytes, 'p');
+  ASSERT_TRUE(IsAcknowledged(MakeAppend(1, 1, padding)));
+  ASSERT_TRUE(IsAcknowledged(MakeAppend(1, 2, padding + "marker")));
+  CorruptStoredBytes("log", "marker");
+  ASSERT_EQ(Fetch(1, {2, 2, 1}), StatusCode::kCorruptData);
+  machine.GetDrive().SetFilter(
+      [](const DiskOperation& operation) { return operation.type == DiskOperationType::kRead; });
+  auto seal = first_peer.Call(kSeal, {MakeAddress(2)});
+  simulation.RunFor(kStallTimeout);
+  ASSERT_TRUE(seal.IsDone());
+  const auto reply = seal.TakeResult();
+  EXPECT_EQ(DecodeRuns(reply->payload.view().substr(sizeof(LogTrust) + sizeof(SealFlags))),
+            (LogRuns{{2, 2, 1}}));
+}
+
 TEST_F(SealRulesTest, SealSurvivesPowerLoss) {
   StartBackup();
   ASSERT_EQ(Seal(2), StatusCode::kOk);

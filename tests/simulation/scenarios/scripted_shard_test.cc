@@ -38,6 +38,19 @@ void ScriptedShardTest::ReleaseDiskOperations() {
   RunUntilQuiet();
 }
 
+void ScriptedShardTest::CorruptStoredBytes(std::string_view name_part, std::string_view bytes) {
+  size_t match_count = 0;
+  for (const auto& [name, file] : machine.GetDrive().TakeSnapshot()) {
+    for (const uint64_t index : file.ListNonzeroBlocks()) {
+      const size_t offset = file.GetBlock(index).data.view().find(bytes);
+      if (name.find(name_part) == std::string::npos || offset == std::string::npos) continue;
+      machine.GetDrive().CorruptByte(name, index * kBlockBytes + offset);
+      ++match_count;
+    }
+  }
+  ASSERT_GT(match_count, 0);
+}
+
 ChunkAssignment ScriptedShardTest::MakeAssignment(Epoch epoch) {
   return {.chunk = kChunkId,
           .replica_id = kShardReplicaId,

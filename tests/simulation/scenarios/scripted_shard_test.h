@@ -38,6 +38,8 @@ class ScriptedShardTest : public testing::Test {
   void RestartAfterPowerLoss();
   void HoldDiskOperations();
   void ReleaseDiskOperations();
+  // Corrupts `bytes` in each block that holds them, in the files whose names have `name_part`.
+  void CorruptStoredBytes(std::string_view name_part, std::string_view bytes);
 
   // ---- As the controller
 
