@@ -1,8 +1,19 @@
-# K261: a read error was stored as damage (open)
+# K261: a read error was stored as damage
 
 **Found by** the simulator: seed 7021 on commit `eba125e`.
 
-**Symptom.** Reads failed briefly on all three drives, beside crashes and power losses. No byte was damaged, but a replica stored a block as damaged (`store_kept_block_marked_damaged`).
-Every answer was right, and the replicas were equal at the end.
+**Symptom.** Reads of one drive failed for 10 ms, and its process then crashed. No byte had been damaged, but the replica stored five blocks as damaged, until their repair.
 
-**Cause.** Not traced, and no fix was tried.
+**Cause.** The repair replaced an unreadable table page at once. Without the page it cannot know which slot of a block is free, so it overwrote the slots in use with newer
+blocks. The crash came before the new page. The old one was readable again, and its checksums no longer matched.
+
+**Fix.** An update fails at an unreadable page until such errors have lasted for 3 s. A whole disk that is unreadable for that long has failed anyway.
+
+**Failed attempt.** Waiting inside the update kept a read from failing over for those 3 s (`ReadFailsOverFromPrimaryWhoseReadsFail`).
+
+**Rejected.** Finding the free slot by its zeros: the slots may be unreadable too, and an interrupted update leaves data in both.
+
+**Cost.** The repair of an image's first bad table page takes 3 to 7 s. Further pages do not wait again.
+
+**Tests.** `CorruptionTest.CrashInRepairDuringBriefReadErrorsDamagesNothing`. `UnreadableTablePageIsDamageAndCanBeRepaired` had required the immediate replacement,
+and now requires a refusal and then the replacement.

@@ -18,6 +18,7 @@
 #include "store/block_table.h"
 #include "store/disk_scheduler.h"
 #include "store/lru_cache.h"
+#include "store/read_error_streak.h"
 
 namespace cleat {
 
@@ -178,6 +179,7 @@ class Image {
   uint64_t id_;
   std::string file_name_;
   ImageSummary summary_;
+  ReadErrorStreak table_errors_;  // Of updates.
   // The file may hold unsynced changes, which `summary_` does not count.
   bool was_interrupted_;
   bool is_directory_synced_ = true;

@@ -138,7 +138,9 @@ Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
       changed_pages_.emplace(page_index, *page);
     } else if (page.status().code() != StatusCode::kIoError) {
       co_return page.status();
-    } else if (!replaced_pages_[page_index]) {
+    } else if (!image_.table_errors_.AddError(image_.GetClock().Now(), kDiskFailureTimeout) ||
+               !replaced_pages_[page_index]) {
+      // A replacement cannot know the free slots, so a crash during it damages the blocks.
       co_return FailOnReadError({page_index * kTablePageSpanBytes, kTablePageSpanBytes});
     }
   }

@@ -52,7 +52,8 @@ class ImageUpdate {
   // Declares that Commit writes every mapped table page, so that they all have one generation.
   void MarkTableRewritten();
   // Declares that every block of `range` will get known contents. A table page that lies within it
-  // is replaced if it is unreadable. Any other unreadable one fails the update.
+  // is replaced once it has been unreadable for kDiskFailureTimeout. Any other unreadable one fails
+  // the update.
   void MarkReplaced(ByteRange range);
   // `range` will be discarded. Commit frees both of its slots, whatever the table has listed.
   void FreeAtCommit(ByteRange range) {

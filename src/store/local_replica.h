@@ -93,7 +93,8 @@ class LocalReplica final : public StoredReplica,
   Task<Result<RangeDigest>> ComputeDigest(ByteRange range, Seq seq,
                                           uint64_t max_read_bytes) override;
   Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
-                                      uint64_t max_read_bytes, DamagePolicy policy) override;
+                                      uint64_t max_read_bytes, DamagePolicy policy,
+                                      Seq min_seq) override;
   Task<Status> BeginCopy(Checkpoint target) override;
   void SetCopySourceBytes(uint64_t allocated_bytes) override;
   Task<Status> WriteImageBatch(std::vector<ImageBlocks> batch) override;
@@ -193,9 +194,11 @@ class LocalReplica final : public StoredReplica,
   const ExtentMap* FindApplyingExtents() const { return applying_ ? &applying_->extents : nullptr; }
   ChunkView MakeView(const ExtentMap& overlay, DiskFlow flow);
   Task<Result<Buffer>> ReadPublished(ByteRange range, WorkClass work_class);
+  // Adds the records through `seq` that overlap `range`. The caller holds a token of `reads_`.
+  Task<Status> CollectOverlay(ByteRange range, Seq seq, CheckpointOverlay& overlay);
   Task<Result<RangeDigest>> DigestAt(ByteRange range, Seq seq, uint64_t max_read_bytes);
   Task<Result<ImageBlocks>> ExportImage(ByteRange range, std::optional<Seq> changed_after,
-                                        uint64_t max_read_bytes, DamagePolicy policy);
+                                        uint64_t max_read_bytes, DamagePolicy policy, Seq min_seq);
 
   // In local_replica_updates.cc: checkpoints and copies, which exclude each other.
   Task<ImageLock> LockImage();

@@ -93,6 +93,20 @@ Task<Result<Buffer>> LocalReplica::ReadPublished(ByteRange range, WorkClass work
                    read.corrupt_ranges.front().offset);
 }
 
+Task<Status> LocalReplica::CollectOverlay(ByteRange range, Seq seq, CheckpointOverlay& overlay) {
+  const Epoch started_epoch = durable_.started_epoch;
+  for (Seq next_seq = durable_.checkpoint.seq + 1; next_seq <= seq; ++next_seq) {
+    const std::shared_ptr<LoggedRecord> record = records_.GetLive(next_seq);
+    if (!record || durable_.started_epoch != started_epoch) {
+      co_return Status(StatusCode::kConflict, "an epoch started during the scan");
+    }
+    if (record->header.range.Overlaps(range)) overlay.Insert(record);
+    if (next_seq % kItemsPerSlice == 0)
+      co_await image_.GetScheduler().WaitForSlice(WorkClass::kRepair);
+  }
+  co_return Status();
+}
+
 Task<Result<RangeDigest>> LocalReplica::ComputeDigest(ByteRange range, Seq seq,
                                                       uint64_t max_read_bytes) {
   return Detach(DigestAt(range, seq, max_read_bytes));
@@ -109,18 +123,9 @@ Task<Result<RangeDigest>> LocalReplica::DigestAt(ByteRange range, Seq seq,
                      seq, min_seq, records_.GetContiguousSeq());
   }
   const OperationBarrier::Token token = reads_.BeginOperation();
-  const Epoch started_epoch = durable_.started_epoch;
-  ExtentMap overlay;
-  for (Seq next_seq = durable_.checkpoint.seq + 1; next_seq <= seq; ++next_seq) {
-    const std::shared_ptr<LoggedRecord> record = records_.GetLive(next_seq);
-    if (!record || durable_.started_epoch != started_epoch) {
-      co_return Status(StatusCode::kConflict, "an epoch started during the digest");
-    }
-    overlay.Insert({record->header.range.Intersect(range), record});
-    if (next_seq % kItemsPerSlice == 0)
-      co_await image_.GetScheduler().WaitForSlice(WorkClass::kRepair);
-  }
-  const ChunkView view = MakeView(overlay, {WorkClass::kRepair});
+  CheckpointOverlay overlay;
+  CLEAT_CO_RETURN_IF_ERROR(co_await CollectOverlay(range, seq, overlay));
+  const ChunkView view = MakeView(overlay.extents, {WorkClass::kRepair});
   CLEAT_CO_ASSIGN_OR_RETURN(RangeDigest digest, co_await DigestBlocks(view, range, max_read_bytes));
   ReplaceDamage({&digest.range, 1}, digest.corrupt_ranges);
   digest.has_recent_read_error =
@@ -129,22 +134,33 @@ Task<Result<RangeDigest>> LocalReplica::DigestAt(ByteRange range, Seq seq,
 }
 
 Task<Result<ImageBlocks>> LocalReplica::ReadImage(ByteRange range, std::optional<Seq> changed_after,
-                                                  uint64_t max_read_bytes, DamagePolicy policy) {
-  return Detach(ExportImage(range, changed_after, max_read_bytes, policy));
+                                                  uint64_t max_read_bytes, DamagePolicy policy,
+                                                  Seq min_seq) {
+  return Detach(ExportImage(range, changed_after, max_read_bytes, policy, min_seq));
 }
 
 Task<Result<ImageBlocks>> LocalReplica::ExportImage(ByteRange range,
                                                     std::optional<Seq> changed_after,
-                                                    uint64_t max_read_bytes, DamagePolicy policy) {
+                                                    uint64_t max_read_bytes, DamagePolicy policy,
+                                                    Seq min_seq) {
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   CLEAT_CO_RETURN_IF_ERROR(ValidateRange(range));
   const OperationBarrier::Token token = reads_.BeginOperation();
-  const std::shared_ptr<const CheckpointOverlay> overlay =
-      applying_ ? applying_ : std::make_shared<CheckpointOverlay>();
-  const ChunkView view = MakeView(overlay->extents, {WorkClass::kRepair});
+  const Seq seq = std::max(GetImageSeq(), min_seq);
   const ImageBlocks blocks{.range = WidenToBlocks(range),
-                           .checkpoint_seq = GetImageSeq(),
-                           .valid_at = std::max(GetImageSeq(), next_.image_valid_at)};
+                           .checkpoint_seq = seq,
+                           .valid_at = std::max(seq, next_.image_valid_at)};
+  std::shared_ptr<const CheckpointOverlay> overlay =
+      applying_ ? applying_ : std::make_shared<CheckpointOverlay>();
+  if (seq > GetImageSeq()) {
+    if (seq > records_.GetFinalSeq() || next_.copy_target) {
+      co_return Status(StatusCode::kConflict, "seq {} cannot be checkpointed yet", seq);
+    }
+    const auto extended = std::make_shared<CheckpointOverlay>();
+    CLEAT_CO_RETURN_IF_ERROR(co_await CollectOverlay(blocks.range, seq, *extended));
+    overlay = extended;
+  }
+  const ChunkView view = MakeView(overlay->extents, {WorkClass::kRepair});
   CLEAT_CO_ASSIGN_OR_RETURN(
       ExportedBlocks exported,
       co_await ExportBlocks(view, *overlay, blocks, changed_after, max_read_bytes, policy));

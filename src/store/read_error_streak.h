@@ -11,11 +11,11 @@ class ReadErrorStreak {
  public:
   bool IsEmpty() const { return !first_time_; }
 
-  // Returns whether the errors have lasted for kReadErrorTimeout, with no long pause.
-  bool AddError(Instant now) {
+  // Returns whether the errors have lasted for `timeout`, with no long pause.
+  bool AddError(Instant now, Duration timeout = kReadErrorTimeout) {
     if (!first_time_ || now - last_time_ > kReadErrorTimeout / 2) first_time_ = now;
     last_time_ = now;
-    return now - *first_time_ >= kReadErrorTimeout;
+    return now - *first_time_ >= timeout;
   }
 
  private:

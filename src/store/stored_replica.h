@@ -210,11 +210,14 @@ class StoredReplica {
   // store's own granularity. An image that is not whole is served too, with a higher `valid_at`.
   // Unless `policy` marks a damaged block, it fails with kCorruptData, with that block's offset in
   // the message. An unreadable block is marked only after kReadErrorTimeout of such attempts.
+  // The records through `min_seq` count as checkpointed: fails with kConflict unless they may be.
   virtual Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
-                                              uint64_t max_read_bytes, DamagePolicy policy) = 0;
+                                              uint64_t max_read_bytes, DamagePolicy policy,
+                                              Seq min_seq) = 0;
   Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
-                                      uint64_t max_read_bytes) {
-    return ReadImage(range, changed_after, max_read_bytes, DamagePolicy::kFail);
+                                      uint64_t max_read_bytes,
+                                      DamagePolicy policy = DamagePolicy::kFail) {
+    return ReadImage(range, changed_after, max_read_bytes, policy, /*min_seq=*/0);
   }
   // Durably begins a copy towards `target`, replacing any other. Own checkpoints are suspended
   // until it ends. Fails with kConflict if the checkpoint has reached `target.seq`.

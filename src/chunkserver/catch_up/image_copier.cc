@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/catch_up/peer_service.h"
+#include "store/block_table.h"
 
 namespace cleat {
 namespace {
@@ -71,6 +72,7 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
                                  .min_checkpoint_seq = progress->target_seq,
                                  .changed_after = replica_.GetState().checkpoint_seq,
                                  .max_read_bytes = step_bytes};
+  std::ignore = co_await ReplaceTablePages(source, request);
   ImagePrefetcher prefetcher(progress->next_offset, step_bytes, [&](ByteRange range) {
     ReadImageRequest step_request = request;
     step_request.range = range;
@@ -109,6 +111,22 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
   co_return co_await replica_.ChangeImage(&StoredReplica::FinishCopy);
 }
 
+Task<Status> ImageCopier::ReplaceTablePages(SyncSource source, ReadImageRequest request) {
+  const ByteRange range = std::exchange(refused_range_, {});
+  request.includes_unchanged = 1;
+  request.max_read_bytes = 2 * kTablePageSpanBytes;
+  for (request.range = {AlignDown(range.offset, kTablePageSpanBytes), kTablePageSpanBytes};
+       request.range.offset < range.end(); request.range.offset += kTablePageSpanBytes) {
+    if (!replica_.GetState().damage.Contains(request.range)) continue;
+    CLEAT_CO_ASSIGN_OR_RETURN(const ImagePrefetcher::Step step,
+                              co_await ReadBlocks(source, request));
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
+        [&](StoredReplica& stored) { return stored.WriteImage(step.blocks); }));
+    session_.RecordStep();
+  }
+  co_return Status();
+}
+
 // An image update is seven or more disk round trips in series, whatever its size. It takes all the
 // steps that arrived during the previous one, so its size grows with the disk's latency.
 Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps, Status& refusal) {
@@ -127,6 +145,9 @@ Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps, S
     if (batch.size() > 1) CLEAT_COVER("copy_steps_batched");
     Status status = co_await replica_.ChangeImage(
         [&](StoredReplica& stored) { return stored.WriteImageBatch(batch); });
+    if (status.code() == StatusCode::kUnavailable) {
+      refused_range_ = EncloseRanges(batch.front().range, batch.back().range);
+    }
     if (status.code() == StatusCode::kAlreadyExists && !is_blocked_by_damage_) {
       CLEAT_COVER("copy_skipped_damage");
       refusal = status;

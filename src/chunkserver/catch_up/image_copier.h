@@ -27,6 +27,9 @@ class ImageCopier {
  private:
   Task<Status> BeginCopy(SyncSource source);
   Task<Status> CopyBlocks(SyncSource source);
+  // Copies the whole span of each table page in `refused_range_` that may be unreadable. No smaller
+  // update can replace such a page.
+  Task<Status> ReplaceTablePages(SyncSource source, ReadImageRequest request);
   // Writes `steps` in batches until none is left. The caller may add more meanwhile. Sets `refusal`
   // if it has skipped damaged blocks.
   Task<Status> WriteSteps(std::deque<ImagePrefetcher::Step>& steps, Status& refusal);
@@ -39,6 +42,7 @@ class ImageCopier {
   bool is_copying_ = false;
   bool is_blocked_by_damage_ = false;
   bool was_write_refused_ = false;  // The same blocks would probably be refused again.
+  ByteRange refused_range_;         // Of the last write that failed with kUnavailable.
   Seq copied_holes_seq_ = 0;        // CopyHoles has covered the discards through this seq.
   Instant next_hole_copy_time_ = Instant::min();
 };

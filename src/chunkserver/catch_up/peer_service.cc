@@ -136,17 +136,19 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
     CLEAT_CO_ASSIGN_OR_RETURN(
         const Checkpoint checkpoint,
         co_await replica.GetStored().CheckpointThrough(request.min_checkpoint_seq));
-    if (checkpoint.seq < request.min_checkpoint_seq) {
+    // A repair goes on without the checkpoint, which may itself be waiting for a repair.
+    if (checkpoint.seq < request.min_checkpoint_seq && request.includes_unchanged == 0) {
       co_return Status(StatusCode::kConflict, "the source's checkpoint {} is below {}",
                        checkpoint.seq, request.min_checkpoint_seq);
     }
   }
   const auto changed_after =
       request.includes_unchanged != 0 ? std::nullopt : std::optional(request.changed_after);
-  CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
-                            co_await replica.GetStored().ReadImage(
-                                request.range, changed_after,
-                                std::min(request.max_read_bytes, kMaxTransferBytes), policy));
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      ImageBlocks blocks,
+      co_await replica.GetStored().ReadImage(request.range, changed_after,
+                                             std::min(request.max_read_bytes, kMaxTransferBytes),
+                                             policy, request.min_checkpoint_seq));
   CLEAT_CHECK(replica.GetSealedEpoch() == request.address.epoch);  // C3
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   std::string trailer(ViewBytes(DamageScope()));

@@ -231,6 +231,40 @@ TEST_F(DamageTest, UnreadableTablePagesOfTwoReplicasAreReplacedFromTheThird) {
   EXPECT_EQ(FindImageName(*backups[0]), image_name) << "the replica was rebuilt";
 }
 
+TEST_F(DamageTest, ReplicasWhoseCheckpointsFailAtDifferentBlocksRepairEachOther) {
+  constexpr size_t kSectorCount = kBlockBytes / kSectorBytes;
+  StartWithWriter({}, kReplicaCount * kSectorCount, kSectorBytes);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, kReplicaCount * kSectorCount}))));
+  simulation.RunFor(1s);
+  const std::vector<Node*> members = FindMembers();
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    members[index]->machine.GetDrive().MakeBlockUnreadable(
+        FindImageName(*members[index]),
+        GetFileOffset(index * kBlockBytes, BlockState::kPrimarySlot));
+  }
+  for (size_t count = 0; count < 100; ++count) {
+    ASSERT_TRUE(IsOk(WriteCell(count % kReplicaCount * kSectorCount + count % 2)));
+    if (count >= kReplicaCount) simulation.RunFor(250ms);
+  }
+  CheckContents();
+}
+
+TEST_F(DamageTest, CopyReplacesUnreadableTablePageOfTheOnlyBackup) {
+  StartWithWriter(MakeSmallLogOptions());
+  WriteCells();
+  second_backup_->machine.LosePower();
+  FillLogs();
+  second_backup_->machine.GetDrive().MakeBlockUnreadable(FindImageName(*second_backup_), 0);
+  primary_->machine.LosePower();
+  StartNodes({second_backup_});
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(IsOk(WriteCell(1)));
+    simulation.RunFor(1s);
+  }
+  StartNodes({primary_});
+  CheckContents();
+}
+
 TEST_F(DamageTest, DifferentDamagedRecordsOfTwoReplicasAreRepairedFromEachOther) {
   StartWithWriter();
   second_backup_->machine.LosePower();

@@ -62,7 +62,9 @@ class CorruptionTest : public StoreFixture {
   }
 
   // Copies `range` from a peer whose chunk starts with `contents`.
-  void Repair(ByteRange range, std::string_view contents) {
+  void Repair(ByteRange range, std::string_view contents) { EXPECT_OK(TryRepair(range, contents)); }
+
+  Status TryRepair(ByteRange range, std::string_view contents) {
     TestStore peer(simulation_, store_.GetOptions());
     const std::shared_ptr<StoredReplica> source = peer.StartReplica(kChunk);
     for (Seq seq = 1; seq <= last_seq_; ++seq) {
@@ -70,7 +72,7 @@ class CorruptionTest : public StoreFixture {
     }
     source->SetStableSeq(last_seq_);
     EXPECT_OK(Await(source->CheckpointNow()));
-    EXPECT_OK(Await(replica_->WriteImage(*Await(source->ReadImage(range, std::nullopt, kGiB)))));
+    return Await(replica_->WriteImage(*Await(source->ReadImage(range, std::nullopt, kGiB))));
   }
 
   const std::string log_name_ = GetLogFileName(0);
@@ -138,10 +140,42 @@ TEST_F(CorruptionTest, UnreadableTablePageIsDamageAndCanBeRepaired) {
   GetDrive().GetOptions().read_error_probability = 1;
   ASSERT_EQ(Read({0, 1}), kCorrupt);
   EXPECT_EQ(FindCorruptRanges(), (std::vector<ByteRange>{{0, kTablePageSpanBytes}}));
+  EXPECT_EQ(TryRepair(kWholeChunk, contents_).code(), StatusCode::kUnavailable);
+  simulation_.RunFor(3s);
   Repair(kWholeChunk, contents_);
   GetDrive().GetOptions().read_error_probability = 0;
   Restart();
   EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
+}
+
+TEST_F(CorruptionTest, CrashInRepairDuringBriefReadErrorsDamagesNothing) {
+  WriteImageContents();
+  Restart();
+  TestStore peer(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> source = peer.StartReplica(kChunk);
+  EXPECT_OK(Await(source->Append(MakeWrite(1, 0, contents_))));
+  EXPECT_OK(Await(source->Append(MakeWrite(2, 0, MakeBytes(99, kBlockBytes)))));
+  source->SetStableSeq(2);
+  EXPECT_OK(Await(source->CheckpointNow()));
+
+  bool has_reached_table = false;
+  GetDrive().SetFilter([&](const DiskOperation& operation) {
+    has_reached_table |= operation.type == DiskOperationType::kWrite &&
+                         operation.file_name != log_name_ && operation.range.offset == 0;
+    GetDrive().GetOptions().write_error_probability = has_reached_table ? 1 : 0;
+    return false;
+  });
+  const ImageBlocks blocks = *Await(source->ReadImage(kWholeChunk, std::nullopt, kGiB));
+  for (const double read_error_probability : {1, 1, 1, 0}) {
+    GetDrive().GetOptions().read_error_probability = read_error_probability;
+    EXPECT_FALSE(Await(replica_->WriteImage(blocks)).ok());
+    simulation_.RunFor(1s);
+  }
+  ASSERT_TRUE(has_reached_table);
+  GetDrive().SetFilter(nullptr);
+  GetDrive().GetOptions().write_error_probability = 0;
+  Restart();
+  EXPECT_OK(Await(replica_->ReadImage(kWholeChunk, std::nullopt, kGiB)));
 }
 
 TEST_F(CorruptionTest, FailedReadOfTablePageIsNeitherCachedNorStored) {
