@@ -23,5 +23,5 @@ while a backup was not in sync. An independent test (model-run) still lost a wri
 **Rejected.** Reading before every unaligned write puts a disk read into each commit. A checkpoint that waits for the repair fills the log that all chunks share.
 Fragments in the replica's snapshot would need a limit, beyond which writes are lost again.
 
-**Tests.** `test_partial_write_just_after_member_loss`, `test_partial_write_without_good_copy`, `test_small_write_strands_last_good_copy`, `FragmentsTest` and
+**Tests.** `test_partial_write_just_after_member_loss`, `test_partial_write_without_good_copy`, `test_small_write_strands_last_good_copy`, `FragmentsTest`, `RandomPartialWriteTest` (4,000 seeds passed) and
 `DamageTest.PartialWritesToDamagedBlockOutlastTheLogUntilTheAbsentMemberReturns`.

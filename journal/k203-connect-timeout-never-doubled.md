@@ -10,4 +10,4 @@
 
 **Cost.** After a long partition, a connection can take up to 1 s instead of 0.5 s.
 
-**Test.** `NetworkTest.ConnectTimeoutDoubles`.
+**Test.** `NetworkTest.ConnectTimeoutDoubles` fails without the fix.

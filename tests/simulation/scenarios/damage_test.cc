@@ -1,6 +1,8 @@
 // Damaged and unreadable blocks and records (V1 to V3): no fault costs a write that some replica
 // still holds, and a block with no good copy affects nothing else.
 
+#include <random>
+
 #include "simulation/checks/drive_audit.h"
 #include "simulation/scenarios/scenario_test.h"
 #include "store/block_table.h"
@@ -598,6 +600,62 @@ TEST_F(DamageTest, PartialWritesToDamagedBlockOutlastTheLogUntilTheAbsentMemberR
   ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Read({0, kSectorCount}, 30s))));
   CheckContents();
 }
+
+// The parameter is a seed.
+class RandomPartialWriteTest : public DamageTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomPartialWriteTest, MemberWithTheOnlyGoodBlocksRepairsTheOthersDespitePowerLosses) {
+  constexpr size_t kDamagedCellCount = 64;
+  constexpr uint64_t kSmallCellBytes = 384;
+  std::mt19937 random(GetParam());
+  StartWithWriter(MakeSmallLogOptions(), 2 * kDamagedCellCount, kSmallCellBytes);
+  const std::vector<Node*> members = FindMembers();
+  Node* const intact = members[random() % kReplicaCount];
+  const auto restart_sometimes = [&](uint32_t period, const Node* excluded) {
+    for (Node* node : members) {
+      if (node == excluded || random() % period != 0) continue;
+      node->machine.LosePower();
+      StartNodes({node});
+    }
+  };
+  const auto write_cells = [&] {
+    const size_t cell = random() % kDamagedCellCount;
+    const size_t count = 1 + random() % (random() % 8 == 0 ? 24 : 2);
+    EXPECT_TRUE(IsOk(cluster->RunTask(writer_->Write({cell, cell + count}, 60s))));
+  };
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, 2 * kDamagedCellCount}))));
+  simulation.RunFor(1s);
+  for (size_t count = random() % 4; count > 0; --count) write_cells();
+  intact->machine.LosePower();
+  for (Node* node : members) {
+    for (uint64_t offset = 0; offset < kDamagedCellCount * kSmallCellBytes; offset += kBlockBytes) {
+      if (node == intact) continue;
+      node->machine.GetDrive().CorruptByte(FindImageName(*node),
+                                           GetFileOffset(offset, BlockState::kPrimarySlot));
+    }
+  }
+  for (int round = 0; round < 5; ++round) {
+    for (size_t count = random() % 12; count > 0; --count) write_cells();
+    for (size_t count = random() % 30; count > 0; --count) {
+      ASSERT_TRUE(
+          IsOk(cluster->RunTask(writer_->Write({kDamagedCellCount, 2 * kDamagedCellCount}, 60s))));
+      restart_sometimes(30, intact);
+    }
+  }
+  StartNodes({intact});
+  for (int step = 0; step < 10; ++step) {
+    simulation.RunFor(random() % (1 << random() % 18) * 1us);
+    restart_sometimes(6, nullptr);
+    if (random() % 2 == 0) write_cells();
+  }
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Read({0, kDamagedCellCount}, 60s))));
+  WaitUntilHealthy();
+  // It finds and repairs the damage that nothing has touched.
+  std::ignore = cluster->RunTask(GetAdministrator().VerifyChunk({volume->id, 0}));
+  CheckContents();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomPartialWriteTest, testing::Range(0, 24));
 
 class DamageBesideRollbackTest : public DamageTest {
  protected:
