@@ -19,10 +19,14 @@ writes that had timed out (`test_timed_out_writes_exhaust_memory_reserve`).
 **Beyond the reserve.** Other threads can take the reserve as it is released. A failed allocation is now repeated for 10 s, and so are OpenSSL's in a handshake or a
 key update, which had aborted at once.
 
-**Not fixed.** After those 10 s the process aborts (`test_exhausted_reserve_aborts_application[lasting]`). Waiting forever would hang an application that frees
+An unmapped block is of no use if the limit is below the process's size, or if another process takes it. So the reserve ends with 4 MiB of `malloc` blocks, which stay in the heap
+when they are freed (`test_exhausted_reserve_aborts_application[lasting]`, which aborted before). glibc lets a thread fall back only to the main thread's arena, so they may be
+out of reach if another thread connected first.
+
+**Not fixed.** Any reserve is finite. If the application takes all that is freed, the process aborts after those 10 s (`test_exhausted_reserve_aborts_application[competing]`). Waiting forever would hang an application that frees
 memory only after its call returns, since timeouts run on the waiting thread. A private heap would need private copies of libstdc++, Protocol Buffers and OpenSSL,
 which allocate and free the library's objects.
 
-**Cost.** 64 MiB of address space, which count towards `RLIMIT_AS` and `RLIMIT_DATA`, and a process-wide new-handler.
+**Cost.** 68 MiB of address space, which count towards `RLIMIT_AS` and `RLIMIT_DATA`, and a process-wide new-handler.
 
 **Tests.** `test_allocation_failure_aborts_application` and `test_small_writes_abort_under_memory_limit` fail without the fix.

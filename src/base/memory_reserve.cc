@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <cstdlib>
 #include <new>
 #include <thread>
 
@@ -13,13 +14,19 @@
 namespace cleat {
 namespace {
 
+constexpr size_t kMappedBlockCount = 64;
+constexpr size_t kHeapBlockCount = 64;
 constexpr size_t kReserveBlockBytes = kMiB;
+// Below the size that `malloc` maps separately.
+constexpr size_t kHeapBlockBytes = 64 * kKiB;
 constexpr Duration kExhaustionTimeout = 10s;
 constexpr Duration kAllocationRetryDelay = 1ms;
 // An exhaustion has ended once no allocation has failed for this long.
 constexpr Duration kMaxFailureInterval = 100ms;
 
-constinit std::array<std::atomic<void*>, 64> reserve_blocks{};
+// The mappings are first. Other processes can take those once they are released, whereas the heap
+// blocks after them stay in this one.
+constinit std::array<std::atomic<void*>, kMappedBlockCount + kHeapBlockCount> reserve_blocks{};
 constinit std::atomic<int> missing_block_count = 0;
 constinit std::atomic<bool> is_reserve_enabled = false;
 constinit std::atomic<std::new_handler> previous_new_handler = nullptr;
@@ -43,11 +50,23 @@ void* MapReserveBlock() {
               0);
 }
 
-bool ReleaseReserveBlock() {
-  for (std::atomic<void*>& slot : reserve_blocks) {
-    if (void* block = slot.exchange(nullptr)) {
+// Returns null on failure.
+void* AllocateReserveBlock(size_t index) {
+  if (index >= kMappedBlockCount) return std::malloc(kHeapBlockBytes);
+  void* block = MapReserveBlock();
+  return block == MAP_FAILED ? nullptr : block;
+}
+
+void FreeReserveBlock(size_t index, void* block) {
+  if (index >= kMappedBlockCount) return std::free(block);
+  munmap(block, kReserveBlockBytes);
+}
+
+bool ReleaseReserveBlock(size_t end_index = reserve_blocks.size()) {
+  for (size_t index = 0; index < end_index; ++index) {
+    if (void* block = reserve_blocks[index].exchange(nullptr)) {
       ++missing_block_count;
-      munmap(block, kReserveBlockBytes);
+      FreeReserveBlock(index, block);
       return true;
     }
   }
@@ -92,7 +111,7 @@ void MemoryReserve::EnsureHeadroom() {
   if (void* block = MapReserveBlock(); block != MAP_FAILED) {
     munmap(block, kReserveBlockBytes);
   } else {
-    ReleaseReserveBlock();
+    ReleaseReserveBlock(kMappedBlockCount);
   }
 }
 
@@ -106,12 +125,13 @@ void MemoryReserve::RetryAllocation(absl::FunctionRef<bool()> try_allocate) {
 
 Status MemoryReserve::Refill() {
   if (missing_block_count == 0) return {};
-  for (std::atomic<void*>& slot : reserve_blocks) {
+  for (size_t index = 0; index < reserve_blocks.size(); ++index) {
+    std::atomic<void*>& slot = reserve_blocks[index];
     if (slot != nullptr) continue;
-    void* block = MapReserveBlock();
-    if (block == MAP_FAILED) return {StatusCode::kIoError, "out of memory"};
+    void* block = AllocateReserveBlock(index);
+    if (block == nullptr) return {StatusCode::kIoError, "out of memory"};
     if (void* other = slot.exchange(block)) {
-      munmap(other, kReserveBlockBytes);
+      FreeReserveBlock(index, other);
     } else {
       --missing_block_count;
     }

@@ -6,7 +6,7 @@
 
 namespace cleat {
 
-// Untouched mappings, which are released when `operator new` fails within a Scope. A failed
+// Untouched memory, which is released when `operator new` fails within a Scope. A failed
 // allocation cannot be unwound in most steps of a request, so requests in progress finish on the
 // reserve, and new ones are refused. Once it is used up, the allocation waits for the application
 // to free memory, for a limited time. Thread-safe, and lock-free for the sake of `fork`.
@@ -25,7 +25,7 @@ class MemoryReserve {
 
   // Installs a new-handler, which otherwise acts as the previous one.
   static void Enable();
-  // Fails if a released part cannot be mapped again.
+  // Fails if a released part cannot be allocated again.
   static Status Refill();
   // Releases a part if memory is exhausted. Call before code that uses `malloc`, such as OpenSSL.
   static void EnsureHeadroom();

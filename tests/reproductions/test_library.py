@@ -341,16 +341,17 @@ def test_timed_out_writes_exhaust_memory_reserve():
     )
 
 
-@pytest.mark.parametrize("variant", ["brief", "lasting"])
+@pytest.mark.parametrize("variant", ["brief", "lasting", "competing"])
 def test_exhausted_reserve_aborts_application(variant):
-    """K76: a program opens a volume while no memory is left, even in the reserve, for 2 or 25 s.
-    Control: for an instant."""
+    """K76: a program opens a volume while no memory is left, for 2 or 25 s. In "competing", another
+    thread takes the reserve as it is released. Control: for an instant."""
     cluster = start_cluster()
     cluster.create_volume()
     cluster.wait_until_healthy()
     exhaustion_s = 0 if IS_CONTROL else 2 if variant == "brief" else 25
     result = run_program(
-        "timeout", 80, get_program("compete_for_memory"), exhaustion_s, check=False
+        "timeout", 80, get_program("compete_for_memory"), exhaustion_s,
+        *(["take-freed"] if variant == "competing" else []), check=False
     )
     assert result.returncode in (0, -signal.SIGABRT), result
     check_outcome(
