@@ -132,11 +132,12 @@ Task<Status> LocalReplica::RunSpills() {
   Clock& clock = context_.images.clock;
   co_await image_.GetScheduler().WaitForSlice(WorkClass::kCheckpoint);
   while (ShouldSpill()) {
+    const uint64_t discovery_count = state_.damage_discovery_count;
     const Result<Seq> seq = co_await SpillRecords(std::max(spilled_seq_, next_.GetBaseSeq()),
                                                   records_.GetStablePrefixSeq());
     if (seq.ok()) {
       spilled_seq_ = *seq;
-    } else {
+    } else if (state_.damage_discovery_count == discovery_count) {
       co_await Sleep(clock, kDiskRetryDelay);
     }
   }
@@ -186,6 +187,7 @@ Task<Result<Seq>> LocalReplica::SpillRecords(Seq last_seq, Seq limit_seq) {
       RecordIndex::RecordPointer record = records_.GetLive(++last_seq);
       // An overflow file cannot hold a lost payload.
       if (!record->entry || record->IsDamaged()) continue;
+      if (record->has_failed_read && state_.damage.Contains(record->header.range)) continue;
       charge += record->GetCharge(context_.log);
       records.push_back(std::move(record));
     }

@@ -14,9 +14,9 @@ class FloorTest : public StoreFixture {
   static std::string MakeContents(Seq seq) { return MakeBytes(seq, kRecordBytes); }
 
   // Appends three times what the log holds, and expects that it never refuses a record.
-  void AppendAboveFloor() {
+  void AppendAboveFloor(Seq first_seq = kFloor.seq + 1) {
     EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
-    for (Seq seq = kFloor.seq + 1; seq <= kLastSeq; ++seq) {
+    for (Seq seq = first_seq; seq <= kLastSeq; ++seq) {
       ASSERT_TRUE(store_->CheckCapacity(kRecordBytes, /*extends_prefix=*/true).ok()) << seq;
       Record record = MakeWrite(seq, seq * kRecordBytes, MakeContents(seq));
       record.header.chunk = kChunk;
@@ -95,6 +95,20 @@ TEST_F(FloorTest, RecordsMoveToOverflowFilesAndReachTheImageAfterTheCopy) {
   for (Seq seq = kFloor.seq + 1; seq <= kLastSeq; ++seq) {
     ASSERT_TRUE(Read({seq * kRecordBytes, kRecordBytes}) == MakeContents(seq)) << seq;
   }
+}
+
+TEST_F(FloorTest, RecordThatIsDamagedWhileRunningDoesNotKeepOthersInTheLog) {
+  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+  EXPECT_OK(Await(replica_->Append(MakeWrite(kFloor.seq + 1, 0, std::string(kRecordBytes, 'x')))));
+  const FileContents& log = *store_.GetDrive().FindFile(GetLogFileName(0));
+  for (const uint64_t index : log.ListNonzeroBlocks()) {
+    if (!log.GetBlock(index).data.view().ends_with("xxxx")) continue;
+    store_.GetDrive().CorruptByte(GetLogFileName(0), (index + 1) * kBlockBytes - 1);
+  }
+  ASSERT_NO_FATAL_FAILURE(AppendAboveFloor(kFloor.seq + 2));
+  Restart();
+  EXPECT_EQ(replica_->GetState().contiguous_seq, kLastSeq);
+  EXPECT_EQ(replica_->ListDamagedRecords(), (LogRuns{{kFloor.seq + 1, kFloor.seq + 1, 1}}));
 }
 
 TEST_F(FloorTest, RecoveryReadsOverflowFilesConcurrently) {
