@@ -40,10 +40,10 @@ the mount's inode. The backing file is the root of a second, unattached FUSE con
 
 **Open.** Passthrough needs `CAP_SYS_ADMIN` and a kernel that takes an `O_PATH` descriptor. It was read in the source of Linux 6.12.124, and tested on 7.3.
 `generic_copy_file_checks` always uses the mount's inode, and `vfs_copy_file_range` returns 0 before it calls the file system, so implementing `FUSE_COPY_FILE_RANGE` cannot help.
-A target that is not on FUSE gets `EXDEV` before that.
+A target that is not on FUSE gets `EXDEV` before that. An independent test of the mount (model-run) found that `FIONREAD` lags too: for a regular file, `do_vfs_ioctl` answers it from that inode.
 
 **Cost.** Two notifications at a file's first `open`, and at a `stat` of an open file that has grown. With passthrough, `open` and `close` each take one more request, without a volume read.
 Where `sendfile` gives `EINVAL`, it now does so at the end of a file too. By the source, a 32-bit `open` without `O_LARGEFILE` fails.
 
-**Tests.** `test_direct_read_misses_synced_data`, `test_reader_size_lags`, `test_reader_false_end_of_file` and `test_passthrough_*`. The `no-passthrough` and
+**Tests.** `test_direct_read_misses_synced_data`, `test_reader_size_lags`, `test_reader_false_end_of_file` and `test_passthrough_*`. The `no-passthrough`, `ioctl` and
 `copy-file-range` variants of the second and third are expected to fail.

@@ -9,6 +9,7 @@ import os
 import select
 import signal
 import struct
+import termios
 import time
 
 import pytest
@@ -30,16 +31,16 @@ from testbed.units import GIB
 SYS_SCHED_SETATTR, SCHED_DEADLINE = 314, 6
 
 
-@pytest.mark.parametrize("variant", ["passthrough", "no-passthrough", "copy-file-range"])
+@pytest.mark.parametrize("variant", ["passthrough", "no-passthrough", "copy-file-range", "ioctl"])
 def test_reader_size_lags(variant):
-    """K14: sendfile and splice, and copy_file_range in its variant, read what the writer has just
-    appended and synced, also during an outage. An error is a correct answer. Control: fstat comes
-    first."""
+    """K14: sendfile and splice, and copy_file_range or FIONREAD in its variant, read what the
+    writer has just appended and synced, also during an outage. An error is a correct answer.
+    Control: fstat comes first."""
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
     reader_path, _ = (start_mount(cluster, "reader", "--read-only") if variant == "copy-file-range"
-                      else start_reader(cluster, variant == "passthrough"))
+                      else start_reader(cluster, variant != "no-passthrough"))
     pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
     write_and_sync(writer_path / "log", b"x" * 100)
     reader, size = os.open(reader_path / "log", os.O_RDONLY), 100
@@ -51,6 +52,9 @@ def test_reader_size_lags(variant):
     }
     if variant == "copy-file-range":
         calls["copy_file_range"] = lambda offset: os.copy_file_range(reader, target, 100, offset, 0)
+    if variant == "ioctl":
+        calls["FIONREAD"] = lambda offset: max(
+            struct.unpack("i", fcntl.ioctl(reader, termios.FIONREAD, bytes(4)))[0] - offset, 0)
 
     def append_record():
         nonlocal size
@@ -767,6 +771,34 @@ def test_passthrough_separates_callers_without_thread_ids():
         victim.kill()
     wrong_counts = [int(client.stdout.read().split()[1]) for client in clients]
     check_outcome(not any(wrong_counts), f"expected no other file's bytes, got {wrong_counts}")
+
+
+def test_reader_keeps_forgotten_inodes():
+    """K274: a reader calls stat on 100 directories at a time. The writer then renames their parent,
+    so that the reader's kernel forgets them. Control: stat on the parent."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer", "--ignore-syncfs")
+    # Freed large buffers would otherwise stay in the heap and hide a leak, as would a new snapshot.
+    reader_path, reader = start_mount(cluster, "reader", "--read-only",
+                                      launcher=["env", "MALLOC_MMAP_THRESHOLD_=16384"])
+    names, sizes_kib = [f"{index:0255}" for index in range(100)], []
+    for parent in names[:60]:
+        for name in names:
+            (writer_path / parent / name).mkdir(parents=True)
+        sync_path(writer_path / parent)
+        reader_path.stat()
+    for index, parent in enumerate(names[:60]):
+        for name in names:
+            os.stat(reader_path / parent / ("" if IS_CONTROL else name))
+        (writer_path / parent).rename(writer_path / str(index))
+        sync_path(writer_path)
+        assert not (reader_path / parent).exists()
+        with open(f"/proc/{reader.pid}/status") as status:
+            sizes_kib.append(int(status.read().partition("RssAnon:")[2].split()[0]))
+    growth_kib = sizes_kib[-1] - sizes_kib[9]
+    check_outcome(growth_kib < 1000,
+                  f"expected under 1,000 KiB for 5,000 directories, got {growth_kib}")
 
 
 def test_truncation_hangs_busy_reader():

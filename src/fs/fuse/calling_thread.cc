@@ -17,9 +17,9 @@
 namespace cleat::cleatfs {
 namespace {
 
-constexpr uint64_t kMaxAtomicPageBytes = 16 * kKiB;
 // A request holds 256 parts of memory pages, and a short buffer takes one or two.
 constexpr uint64_t kMaxBuffersPerRequest = 128 - kMaxAtomicPageBytes / (4 * kKiB) / 2;
+constexpr uint64_t kMaxBuffersPerRead = (256 - 512 * kKiB / (4 * kKiB)) / 2;
 // A caller is about to wait, but the mount may have preempted it.
 constexpr Duration kMinCallerPollInterval = 10us;
 constexpr Duration kMaxCallerPollInterval = 1ms;
@@ -34,11 +34,12 @@ constexpr int kStackAddressField = 28;
 // Returns nothing for an append, whose offset only the kernel knows.
 std::optional<uint64_t> FindCallOffset(pid_t thread_id, const SystemCall& call) {
   const auto status = ReadDescriptorStatus(thread_id, static_cast<int>(call.arguments[0]));
-  if (!status || (status->flags & O_APPEND) != 0 ||
+  if (!status || ((status->flags & O_APPEND) != 0 && !call.HasManyReadBuffers()) ||
       (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0)) {
     return std::nullopt;
   }
-  if (call.number != SYS_writev && call.arguments[3] != UINT64_MAX) return call.arguments[3];
+  if (call.number != SYS_writev && call.number != SYS_readv && call.arguments[3] != UINT64_MAX)
+    return call.arguments[3];
   // The kernel advances the position only at the end of the call.
   return status->position;
 }
@@ -46,6 +47,17 @@ std::optional<uint64_t> FindCallOffset(pid_t thread_id, const SystemCall& call) 
 bool ReadThreadMemory(pid_t thread_id, const std::vector<iovec>& sources, iovec target) {
   return process_vm_readv(thread_id, &target, 1, sources.data(), sources.size(), 0) ==
          static_cast<ssize_t>(target.iov_len);
+}
+
+// Returns no buffers after an error.
+std::vector<iovec> ReadBufferList(pid_t thread_id, const SystemCall& call) {
+  std::vector<iovec> buffers(call.arguments[2]);
+  const size_t vector_bytes = buffers.size() * sizeof(iovec);
+  if (!ReadThreadMemory(thread_id, {{std::bit_cast<void*>(call.arguments[1]), vector_bytes}},
+                        {buffers.data(), vector_bytes})) {
+    return {};
+  }
+  return buffers;
 }
 
 // `field` counts from 1, as in proc_pid_stat(5). Returns 0 if `text` lacks it.
@@ -144,6 +156,11 @@ bool SystemCall::IsExec() const { return number == SYS_execve || number == SYS_e
 bool SystemCall::HasManyBuffers() const {
   return (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) &&
          arguments[2] > kMaxBuffersPerRequest && arguments[2] <= UIO_MAXIOV;
+}
+
+bool SystemCall::HasManyReadBuffers() const {
+  return (number == SYS_readv || number == SYS_preadv || number == SYS_preadv2) &&
+         arguments[2] > kMaxBuffersPerRead && arguments[2] <= UIO_MAXIOV;
 }
 
 bool IsThreadKilled(pid_t thread_id) {
@@ -254,6 +271,14 @@ Task<Status> WaitForProcessExits(ProcReader& reader, ChildStartTicks& child_star
   co_return error ? Status::FromErrno(error.value(), "cannot list /proc") : Status();
 }
 
+ByteRange FindVectoredRange(pid_t thread_id, const SystemCall& call) {
+  const std::optional<uint64_t> offset = FindCallOffset(thread_id, call);
+  if (!offset) return {};
+  ByteRange range = {*offset, 0};
+  for (const iovec& buffer : ReadBufferList(thread_id, call)) range.length += buffer.iov_len;
+  return range;
+}
+
 bool MayBePagePrefix(ByteRange range) {
   return !range.empty() && range.length < kMaxAtomicPageBytes &&
          range.offset % std::bit_ceil(range.length + 1) == 0;
@@ -262,12 +287,7 @@ bool MayBePagePrefix(ByteRange range) {
 std::string ReadVectoredPage(pid_t thread_id, const SystemCall& call, uint64_t offset,
                              std::string_view prefix) {
   if (FindCallOffset(thread_id, call) != offset) return {};
-  std::vector<iovec> buffers(call.arguments[2]);
-  const size_t vector_bytes = buffers.size() * sizeof(iovec);
-  if (!ReadThreadMemory(thread_id, {{std::bit_cast<void*>(call.arguments[1]), vector_bytes}},
-                        {buffers.data(), vector_bytes})) {
-    return {};
-  }
+  const std::vector<iovec> buffers = ReadBufferList(thread_id, call);
   uint64_t page_bytes = 0;
   for (const iovec& buffer : buffers)
     page_bytes += std::min(buffer.iov_len, kMaxAtomicPageBytes + 1);

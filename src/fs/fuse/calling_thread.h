@@ -11,9 +11,12 @@
 
 #include "base/byte_range.h"
 #include "base/status.h"
+#include "base/units.h"
 #include "fs/fuse/proc_reader.h"
 
 namespace cleat::cleatfs {
+
+inline constexpr uint64_t kMaxAtomicPageBytes = 16 * kKiB;
 
 struct SystemCall {
   int64_t number = -1;  // Negative if unknown, as without ptrace access to the thread.
@@ -25,6 +28,8 @@ struct SystemCall {
   bool MayTransfer(bool is_write, uint64_t length) const;
   // Whether this is a writev(2) whose buffers may not fit in one request, however short they are.
   bool HasManyBuffers() const;
+  // Whether this is a readv(2) that may not fit in one request even if it has at most 512 KiB.
+  bool HasManyReadBuffers() const;
   bool IsExec() const;
 };
 
@@ -73,6 +78,9 @@ Task<Status> WaitForProcessExits(ProcReader& reader, ChildStartTicks& child_star
 // Counts from the boot.
 uint64_t GetCurrentTick();
 
+// Returns an empty range if it is unknown. Requires call.HasManyReadBuffers(), and blocks during
+// page faults.
+ByteRange FindVectoredRange(pid_t thread_id, const SystemCall& call);
 // Whether a write request may be the first part of a page that must be written atomically.
 bool MayBePagePrefix(ByteRange range);
 // If `call` writes exactly one such page, which starts with `prefix` at `offset`, returns the page

@@ -195,6 +195,7 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
     known->second.lookup_count -= count;
     if (known->second.lookup_count == 0) known_directories_.erase(known);
   }
+  size_notifier_.RecordForget(number, count);
   if (writer_ == nullptr) return;
   writer_->DropReferences(number, count);
   if (GetMetadata().FindInode(number) == nullptr) cached_inodes_.erase(number);

@@ -11,6 +11,7 @@
 #include "fs/fuse/page_invalidator.h"
 #include "fs/fuse/pending_writes.h"
 #include "fs/fuse/size_notifier.h"
+#include "fs/fuse/split_read_tracker.h"
 #include "fs/fuse/submitter_tracker.h"
 #include "fs/fuse/transfer_replier.h"
 #include "fs/lock_table.h"
@@ -216,6 +217,7 @@ class RequestHandler {
   ProcReader proc_reader_{executor_, clock_};
   SubmitterTracker submitters_{proc_reader_, replier_};
   FilePositionGuard position_guard_{proc_reader_, file_system_};
+  SplitReadTracker split_reads_{proc_reader_};
   PendingWrites pending_writes_;
   SizeNotifier size_notifier_;  // For a reader. The next five are for a writer.
   CacheLease lease_;

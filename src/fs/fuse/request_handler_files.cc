@@ -36,6 +36,7 @@ void RequestHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   open_flags_.erase(handle);
   submitters_.RecordRelease(handle);
   position_guard_.RecordRelease(handle);
+  split_reads_.RecordRelease(handle);
   replier_.RecordRelease(handle);
   if (backing_file_ != nullptr) backing_file_->RecordRelease(handle);
   size_notifier_.RecordRelease(number);
@@ -102,13 +103,18 @@ Task<ReadResult> RequestHandler::ReadData(fuse_req_t request, InodeNumber number
   const Task<Errno> check =
       position_guard_.CheckTransfer({GetThreadId(request), number, range}, file);
   if (const Errno error = co_await check) co_return {error};
-  Task<ReadResult> read = is_fill ? page_invalidator_.ReadPages(number, range, GetThreadId(request))
-                                  : ReadInOrder(number, range);
+  const auto read_directly = [&] {
+    return split_reads_.ReadRange(
+        GetThreadId(request), file.fh, range,
+        [this, number](ByteRange part) { return ReadInOrder(number, part); });
+  };
+  Task<ReadResult> read =
+      is_fill ? page_invalidator_.ReadPages(number, range, GetThreadId(request)) : read_directly();
   ReadResult result = co_await CancelIfKilled(request, std::move(read));
   while (result.error == 0 && result.data.empty() && IsSizeCheckedByKernel(open_flags_[file.fh]) &&
          !size_notifier_.AdmitEmptyRead(number, range.offset, GetThreadId(request))) {
     if (co_await size_notifier_.ReloadIfStale(number) != 0) break;
-    result = co_await CancelIfKilled(request, ReadInOrder(number, range));
+    result = co_await CancelIfKilled(request, read_directly());
   }
   co_return result;
 }
@@ -209,9 +215,20 @@ Task<Errno> RequestHandler::WriteData(fuse_req_t request, InodeNumber number, ui
   if (fuse_req_ctx(request)->uid != 0) {
     if (const Errno error = co_await ClearSetIdBits(number)) co_return error;
   }
-  if (const Errno error =
-          co_await WaitUnlessKilled(request, pending_writes_.WaitForEarlierWrites(ticket, range))) {
+  const auto get_gap_offset = [&] {
+    const Inode* current = GetMetadata().FindInode(number);
+    return current == nullptr ? offset : std::min(offset, current->attributes.size_bytes);
+  };
+  // The parts of an asynchronous append arrive together. None may zero the range of an earlier one,
+  // which is pending, or has failed because its caller was killed.
+  const ByteRange changed_range = ByteRange::FromBounds(get_gap_offset(), range.end());
+  if (const Errno error = co_await WaitUnlessKilled(
+          request, pending_writes_.WaitForEarlierWrites(ticket, changed_range))) {
     co_return error;
+  }
+  if (get_gap_offset() < offset && !cached_inodes_.contains(number)) {
+    const ThreadStatus caller = co_await ReadThreadStatus(proc_reader_, GetThreadId(request));
+    if (caller.is_killed) co_return EINTR;
   }
   const Inode* inode = GetMetadata().FindInode(number);
   const bool extends_file = inode != nullptr && range.end() > inode->attributes.size_bytes;

@@ -1,0 +1,16 @@
+# K273: a long `readv` returned torn pages
+
+**Found by** an independent test of the mount (model-run).
+
+**Symptom.** Beside writes of whole pages, 218 of 300 calls of `preadv` with 512 or 1,024 buffers had a torn page.
+
+**Cause.** As for [K15](k15-vectored-writes.md), the kernel ends a request after 256 parts of memory pages. The mount read each request separately.
+
+**Fix.** If a request ends within a page, and `/proc` shows a vectored read that continues there, the mount reads to the end of the page and keeps the rest for that call's next request.
+A short reply at the page's start would be simpler, but ends the call, and programs take that for the end of the file.
+
+**Cost.** Up to 64 reads of `/proc` for an open file without such calls. Without that limit, every small read of a thread that polls would take two scheduler ticks longer.
+
+**Open**, as part of K15: calls that the mount cannot inspect, and a file's first such call after that limit.
+
+**Tests.** `test_vectored_read_returns_torn_page`, whose `unchecked` variant is expected to fail, and `test_vectored_read_keeps_nothing_for_next_call`.

@@ -1,0 +1,59 @@
+#include "fs/fuse/split_read_tracker.h"
+
+#include "fs/fuse/calling_thread.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+// Bounds the cost for an open file without split calls. A check can take two scheduler ticks.
+constexpr int kMaxCheckCount = 64;
+// A request that the kernel has ended early has this many parts of memory pages.
+constexpr uint64_t kMinSplitRequestBytes = 256;
+
+}  // namespace
+
+Task<ReadResult> SplitReadTracker::ReadRange(pid_t thread_id, uint64_t handle, ByteRange range,
+                                             ReadFunction read) {
+  OpenFile& state = files_[handle];  // The read keeps it from being released.
+  std::string data;
+  if (auto remainder = state.remainders.extract(thread_id);
+      remainder && remainder.mapped().offset == range.offset) {
+    if (co_await IsSplitAt(thread_id, range.offset)) data = std::move(remainder.mapped().data);
+  }
+  const uint64_t page_end = AlignUp(range.end(), kMaxAtomicPageBytes);
+  const bool may_split_page = range.end() < page_end && range.length >= kMinSplitRequestBytes;
+  ReadResult result;
+  if (data.empty()) {
+    result = co_await read(range);
+    if (!may_split_page || result.data.size() < range.length) co_return result;
+    if (!state.has_split_calls) {
+      if (state.check_count == kMaxCheckCount) co_return result;
+      ++state.check_count;
+    }
+  }
+  bool splits_page = false;
+  if (may_split_page) splits_page = co_await IsSplitAt(thread_id, range.end());
+  if (data.empty() && !splits_page) co_return result;
+  state.has_split_calls = true;
+  const ByteRange missing =
+      ByteRange::FromBounds(range.offset + data.size(), splits_page ? page_end : range.end());
+  result = co_await read(missing);
+  if (result.error != 0) co_return result;
+  data += result.data.view();
+  if (splits_page && data.size() > range.length) {
+    state.remainders[thread_id] = {range.end(), data.substr(range.length)};
+  }
+  co_return {.data = Buffer::CopyFrom(std::string_view(data).substr(0, range.length))};
+}
+
+Task<bool> SplitReadTracker::IsSplitAt(pid_t thread_id, uint64_t offset) {
+  const SystemCall call = co_await WaitForSystemCall(reader_, thread_id);
+  if (!call.HasManyReadBuffers()) co_return false;
+  const Task<std::optional<bool>> check = reader_.RunCheck([=] {
+    const ByteRange range = FindVectoredRange(thread_id, call);
+    return range.offset < offset && offset < range.end();
+  });
+  co_return (co_await check).value_or(false);
+}
+
+}  // namespace cleat::cleatfs

@@ -1,0 +1,111 @@
+"""Appends and reads that the kernel splits into several FUSE requests."""
+
+import ctypes
+import itertools
+import os
+import signal
+import struct
+import time
+
+import pytest
+
+from testbed.aio import LIBC, SYS_IO_GETEVENTS, SYS_IO_SETUP, SYS_IO_SUBMIT
+from testbed.cluster import start_cluster
+from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.processes import run_in_child
+from testbed.timing import poll_until
+
+IOCB_CMD_PWRITEV = 8
+PAGE_BYTES = 16384
+
+
+def append_records(path):
+    """Append 1,024 buffers of 32 bytes in each call, with AIO or in the control with pwritev."""
+    buffer_count, record = 1024, ctypes.create_string_buffer(b"x" * 32, 32)
+    vector = ctypes.create_string_buffer(
+        struct.pack("QQ", ctypes.addressof(record), len(record)) * buffer_count)
+    context, event = ctypes.c_ulong(), ctypes.create_string_buffer(32)
+    assert LIBC.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
+    descriptor = os.open(path, os.O_WRONLY)
+    for offset in itertools.count(0, buffer_count * len(record)):
+        if IS_CONTROL:
+            os.pwritev(descriptor, [record] * buffer_count, offset)
+            continue
+        request = struct.pack("QIIHhIQQqQII", 0, 0, 0, IOCB_CMD_PWRITEV, 0, descriptor,
+                              ctypes.addressof(vector), buffer_count, offset, 0, 0, 0)
+        assert LIBC.syscall(SYS_IO_SUBMIT, context, 1, (ctypes.c_char_p * 1)(request)) == 1
+        assert LIBC.syscall(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1
+
+
+def test_split_append_leaves_zeros():
+    """K272: a reader follows a file that grows by vectored AIO writes, whose process is then
+    killed. Control: pwritev."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    counts = {"during": 0, "after": 0}
+    for name in map(str, range(30)):
+        write_and_sync(path / name, b"")
+        descriptor = os.open(reader_path / name, os.O_RDONLY)
+        pid = run_in_child(append_records, path / name)
+        assert poll_until(lambda: os.fstat(descriptor).st_size >= PAGE_BYTES, interval_s=0.001)
+        deadline = time.monotonic() + 0.05
+        while time.monotonic() < deadline:
+            offset = os.fstat(descriptor).st_size - PAGE_BYTES
+            counts["during"] += 0 in os.pread(descriptor, PAGE_BYTES, offset)
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        counts["after"] += 0 in (path / name).read_bytes()
+    check_outcome(not any(counts.values()), f"expected no read with zeros, got {counts}")
+
+
+@pytest.mark.parametrize("variant", ["reader", "writer", "unchecked"])
+def test_vectored_read_returns_torn_page(variant):
+    """K273, K15: preadv fills many short buffers, beside writes of whole pages. With `unchecked`,
+    64 plain reads come first. Control: one buffer."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    versions = [os.urandom(16 * PAGE_BYTES) for _ in range(3)]
+    pages = [slice(index * PAGE_BYTES, (index + 1) * PAGE_BYTES) for index in range(16)]
+    write_and_sync(path / "table", versions[0])
+
+    def write_pages():
+        descriptor = os.open(path / "table", os.O_WRONLY)
+        for version in itertools.cycle(versions):
+            for page in pages:
+                os.pwrite(descriptor, version[page], page.start)
+
+    run_in_child(write_pages)
+    descriptor = os.open((path if variant == "writer" else reader_path) / "table", os.O_RDONLY)
+    for _ in range(64 if variant == "unchecked" else 0):
+        os.pread(descriptor, 4096, 0)
+    torn_count = 0
+    for count, length in [(512, 512), (1024, 16)] * 150:
+        buffers = ([bytearray(count * length)] if IS_CONTROL
+                   else [bytearray(length) for _ in range(count)])
+        assert os.preadv(descriptor, buffers, 0) == count * length
+        data = b"".join(buffers)
+        torn_count += any(data[page] not in [version[page] for version in versions]
+                          for page in pages[:len(data) // PAGE_BYTES])
+    check_outcome(torn_count == 0, f"expected no torn page, got one in {torn_count} of 300 reads")
+
+
+@pytest.mark.no_control
+def test_vectored_read_keeps_nothing_for_next_call():
+    """K273: consecutive readv calls end within pages, and the file changes between them."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    write_and_sync(path / "table", b"")
+    descriptor = os.open(reader_path / "table", os.O_RDONLY | os.O_APPEND)
+    buffers = [bytearray(7) for _ in range(1000)]
+    for offset in range(0, 60000, 7000):
+        expected = os.urandom(50000)
+        write_and_sync(path / "table", expected)
+        length = os.readv(descriptor, buffers)
+        assert b"".join(buffers)[:length] == expected[offset:offset + 7000]
