@@ -7,10 +7,13 @@
 **Cause.** Since [K138](k138-damage-without-checksum.md), a primary that lacks a voter checkpoints through `complete_seq`, so that the lagging member can copy around a damaged record.
 The shared block became damaged as a whole, and the only intact copy of the neighboring record left the log.
 
-**Fix.** The primary does not raise `stable_seq` for this if any live record starts or ends inside a block that is known to be damaged. All 12 concurrent runs then passed.
+**Fix.** A checkpoint keeps the intact bytes as [fragments](k183-partial-write-to-damaged-block.md). That alone still lost the block in 4 of 32 scenarios, where both holders ended with a part of it.
+So a repair that finds no whole copy merges the fragments of the members that are in sync, and a copy does not replace bytes that its source lacks.
 
-**Cost.** Such a chunk waits for the missing member, as it did before that change.
+**Failed attempt.** The primary did not checkpoint early if a record started or ended inside a damaged block. That missed a primary that already served, and made the chunk wait for the absent member. It is removed.
 
-**Not covered.** A primary that already serves still checkpoints a damaged record that no responsive voter has.
+**Rejected.** Keeping the records until a better copy is known: they would fill the shared log, and no lagging member can fetch past a damaged one.
 
-**Tests.** `DamageTest.RecordsThatShareADamagedBlockStayLoggedWhileAMemberIsAbsent`, `test_damaged_neighboring_records[late-start]`.
+**Cost.** Each attempt to repair a block with no good copy reads it twice more.
+
+**Tests.** `SharedBlockTest`, `DamageTest.RecordsThatShareADamagedBlockStayLoggedWhileAMemberIsAbsent`, `test_damaged_neighboring_records[late-start]`.

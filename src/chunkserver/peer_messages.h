@@ -138,7 +138,8 @@ struct ReadImageRequest {
   ByteRange range;
   Seq min_checkpoint_seq = 0;  // Stable.
   Seq changed_after = 0;
-  uint32_t includes_unchanged = 0;
+  uint16_t includes_unchanged = 0;
+  uint16_t includes_damage = 0;  // Only with the above. Earlier releases fail at damage regardless.
   uint32_t max_read_bytes = 0;
 };
 

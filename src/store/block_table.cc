@@ -31,18 +31,18 @@ uint32_t TablePage::ComputeSectorCrc(const Sector& sector) {
   return ComputeCrc32c(ViewBytes(sector).substr(sizeof(sector.crc)));
 }
 
-void TablePage::SalvageEntries(const Sector& damaged, Sector& sector) {
+void TablePage::SalvageEntries(const Sector& damaged, bool is_corrected, Sector& sector) {
   for (size_t index = 0; index < kBlocksPerTableSector; ++index) {
     const uint64_t bit = uint64_t{1} << index;
-    const int hole_field_count = (damaged.states[index] == BlockState::kHole) +
-                                 (damaged.crcs[index] == 0) + ((damaged.hashed_blocks & bit) == 0);
-    const bool has_no_slot = damaged.states[index] == BlockState::kDamaged ||
-                             damaged.states[index] == BlockState::kFragmented;
-    if (has_no_slot && hole_field_count > 0) continue;
-    sector.crcs[index] = hole_field_count >= 2 ? 0 : damaged.crcs[index];
+    const BlockState state = damaged.states[index];
+    // A destroyed entry looks like that of a hole.
+    if (damaged.crcs[index] == 0 && !(is_corrected && state == BlockState::kHole)) continue;
+    const bool has_no_slot = state == BlockState::kDamaged || state == BlockState::kFragmented;
+    if (has_no_slot && (damaged.hashed_blocks & bit) == 0) continue;
+    sector.crcs[index] = damaged.crcs[index];
     sector.hashed_blocks |= bit;
   }
-  sector.lost_entries = UINT64_MAX;
+  sector.lost_entries = is_corrected ? damaged.lost_entries | ~damaged.hashed_blocks : UINT64_MAX;
 }
 
 // At this length, CRC32C tells one flipped bit from up to four others.
@@ -89,12 +89,10 @@ Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t pag
         (damaged.image_id == GetImageFileId(image_id) ||
          (damaged.version == kStoreFormatVersion && damaged.sector_index == sector_index - 1));
     if (!is_garbled) continue;
-    if (!CorrectFlippedBit(damaged)) {
-      SalvageEntries(damaged, sector);
-    } else if (generations.Contains(damaged.generation)) {
-      SalvageEntries(damaged, sector);
-      sector.lost_entries = damaged.lost_entries | ~damaged.hashed_blocks;
-    }
+    const bool is_corrected = CorrectFlippedBit(damaged) &&
+                              damaged.sector_index == sector_index - 1 &&
+                              damaged.image_id == GetImageFileId(image_id);
+    if (generations.Contains(damaged.generation)) SalvageEntries(damaged, is_corrected, sector);
   }
   return {};
 }

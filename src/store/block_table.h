@@ -146,7 +146,7 @@ class TablePage {
   // Returns whether one flipped bit explains the wrong checksum. Otherwise it changes nothing.
   static bool CorrectFlippedBit(Sector& sector);
   // See HasLostEntry.
-  static void SalvageEntries(const Sector& damaged, Sector& sector);
+  static void SalvageEntries(const Sector& damaged, bool is_corrected, Sector& sector);
   static size_t GetIndex(uint64_t offset) { return offset / kBlockBytes % kBlocksPerTableSector; }
   static size_t GetSectorIndex(uint64_t offset) {
     return offset % kTablePageSpanBytes / (kBlocksPerTableSector * kBlockBytes);

@@ -387,10 +387,15 @@ Result<ImageBlocks> SelectBlocks(ImageBlocks blocks, const RangeSet& ranges) {
   CLEAT_ASSIGN_OR_RETURN(const std::vector<EncodedRun> runs, SplitRuns(blocks));
   std::vector<TransferRun> parts;
   std::string selected_data;
+  uint32_t version = kTransferFormatVersion;
   for (const auto& [run, data] : runs) {
-    if (run.type >= RunType::kDamaged || ComputeCrc32c(data.view()) != run.data_crc) {
-      return MakeMalformedError(blocks);
+    if (ComputeCrc32c(data.view()) != run.data_crc) return MakeMalformedError(blocks);
+    if (run.type == RunType::kFragments && ranges.Contains(run.range)) {
+      version = kDamageTransferVersion;
+      parts.push_back(run);
+      selected_data += data.view();
     }
+    if (run.type >= RunType::kDamaged) continue;
     for (const ByteRange range : ranges.GetRanges()) {
       if (!range.Overlaps(run.range)) continue;
       TransferRun& part = parts.emplace_back(range.Intersect(run.range), run.seq, run.type);
@@ -402,7 +407,7 @@ Result<ImageBlocks> SelectBlocks(ImageBlocks blocks, const RangeSet& ranges) {
     }
   }
   std::ranges::copy(selected_data, AllocateTransfer(blocks, parts).data());
-  EncodeRuns(blocks, parts, kTransferFormatVersion);
+  EncodeRuns(blocks, parts, version);
   return blocks;
 }
 

@@ -50,7 +50,7 @@ Task<Result<std::vector<ImportedRun>>> DecodeBlocks(DiskScheduler& scheduler,
                                                     const ImageBlocks& blocks);
 // Returns the ranges that `encoded`, from ExportBlocks, holds. Does not validate it.
 std::vector<ByteRange> ListExportedRanges(std::string_view encoded);
-// Returns what `blocks`, which has no damage, holds of `ranges`. Those are block-aligned.
+// Returns what `blocks` holds of the block-aligned `ranges`, without wholly damaged blocks.
 Result<ImageBlocks> SelectBlocks(ImageBlocks blocks, const RangeSet& ranges);
 Task<Status> ImportBlocks(const std::vector<ImportedRun>& runs, ImageUpdate& update,
                           UpdateMode mode);

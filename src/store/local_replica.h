@@ -167,8 +167,10 @@ class LocalReplica final : public StoredReplica,
   Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);
   // Completes `run.fragments` if the local block is their base, by its seq or its checksum (V5).
   Task<Status> CompleteFragments(ImportedRun& run);
-  // Fails with kAlreadyExists unless each block of `range` is damaged, or a hole within `scope`.
-  Task<Status> CheckHasNoIntactData(ByteRange range, const ExtentMap& records, DamageScope scope);
+  // Fails with kAlreadyExists unless each byte that `imported` lacks is damaged here too, or in a
+  // hole within `scope`.
+  Task<Status> CheckHasNoIntactData(const ImportedRun& imported, const ExtentMap& records,
+                                    DamageScope scope);
   // Sets ReplicaState::is_damaged. The files and records stay as they are until the deletion.
   void Retire(const Status& cause);
 
@@ -241,6 +243,9 @@ class LocalReplica final : public StoredReplica,
   uint64_t failed_checkpoint_count_ = 0;
   ReadErrorStreak update_errors_;
   ReadErrorStreak scan_errors_;  // Of digests and exports.
+  // Until `damage` is empty. A copy may take longer than a pause of `scan_errors_` to reach the
+  // next.
+  bool has_bad_sector_ = false;
   bool is_spilling_ = false;
   bool is_freeing_ = false;
   bool has_extended_log_ = false;  // `overflow_seq` was raised without a floor.

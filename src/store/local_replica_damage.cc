@@ -35,6 +35,7 @@ void LocalReplica::ReplaceDamage(std::span<const ByteRange> examined,
     spdlog::warn("the replica of chunk {} is damaged or unreadable at offset {}", durable_.chunk,
                  damage.GetRanges().front().offset);
   }
+  if (damage.IsEmpty()) has_bad_sector_ = false;
   next_.damage = state_.damage = std::move(damage);
   state_.damage_discovery_count += has_new_damage ? 1 : 0;
   if (!std::exchange(is_saving_damage_, true)) std::ignore = Detach(SaveDamage());
@@ -105,14 +106,15 @@ Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
   for (const ImportedRun& run : runs) {
     const bool is_outdated = run.expected_checksum && run.expected_checksum->is_verified != 0;
     if (!run.is_damaged || (is_outdated && scope != DamageScope::kNone)) continue;
-    reads.Add(CheckHasNoIntactData(run.range, records, *scope));
+    reads.Add(CheckHasNoIntactData(run, records, *scope));
     co_await reads.WaitUntilBelow(kItemsPerSlice);
   }
   co_return co_await reads.Drain();
 }
 
-Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap& records,
-                                                DamageScope scope) {
+Task<Status> LocalReplica::CheckHasNoIntactData(const ImportedRun& imported,
+                                                const ExtentMap& records, DamageScope scope) {
+  const ByteRange range = imported.range;
   const ChunkView view = MakeView(records, {WorkClass::kRepair});
   CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
                             co_await view.ScanRuns(range, std::nullopt, kMaxRequestBytes));
@@ -121,7 +123,10 @@ Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap
     const Result<VerifiedBytes> blocks = co_await view.Read(run.range);
     RangeSet damage;
     if (blocks.ok() && !blocks->has_read_error) {
-      for (const ByteRange corrupt : blocks->corrupt_ranges) damage.Insert(WidenToBlocks(corrupt));
+      for (const ByteRange corrupt : blocks->corrupt_ranges) damage.Insert(corrupt);
+    }
+    if (imported.fragments && !damage.IsEmpty()) {
+      for (const ByteRange intact : imported.fragments->ListIntactRanges()) damage.Insert(intact);
     }
     if (damage.Contains(run.range)) continue;
     CLEAT_COVER("store_refused_damage_over_data");
@@ -138,8 +143,9 @@ Task<Status> LocalReplica::CheckHasNoIntactData(ByteRange range, const ExtentMap
 Task<Status> LocalReplica::CompleteFragments(ImportedRun& run) {
   const Seq base_seq = run.fragments->base.seq;
   const Seq merged_seq = co_await image_.FindMergedSeq(run.range.offset);
-  const bool has_base = base_seq <= std::max(GetImageSeq(), merged_seq);
-  const Seq last_seq = has_base ? GetImageSeq() : base_seq;
+  const Seq final_seq = std::max(GetImageSeq(), std::min(records_.GetFinalSeq(), run.merged_seq));
+  const bool has_base = base_seq <= std::max(final_seq, merged_seq);
+  const Seq last_seq = has_base ? final_seq : base_seq;
   ExtentMap records;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     const RecordHeader& header = record->header;

@@ -166,8 +166,10 @@ Task<Result<ImageBlocks>> LocalReplica::ExportImage(ByteRange range,
       co_await ExportBlocks(view, *overlay, blocks, changed_after, max_read_bytes, policy));
   if (exported.damage.IsEmpty()) co_return std::move(exported.blocks);
   AddDamage(exported.damage.GetRanges());
-  if (policy == DamagePolicy::kMark &&
-      (!exported.has_read_error || scan_errors_.AddError(context_.images.clock.Now()))) {
+  if (policy == DamagePolicy::kMark && exported.has_read_error) {
+    has_bad_sector_ |= scan_errors_.AddError(context_.images.clock.Now());
+  }
+  if (policy == DamagePolicy::kMark && (!exported.has_read_error || has_bad_sector_)) {
     CLEAT_COVER("store_exported_damaged_blocks");
     co_return std::move(exported.blocks);
   }

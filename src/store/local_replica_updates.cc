@@ -330,6 +330,7 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, ImportFil
   co_await RestoreLoggedBlocks(runs, valid_at);
   CLEAT_CO_RETURN_IF_ERROR(co_await RestoreDamagedRuns(
       runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
+  if (filter == ImportFilter::kIntact && runs.empty()) co_return Status();
   next_.image_valid_at = std::max(next_.image_valid_at, valid_at);
   if (!runs.empty()) {
     const auto is_repair = [this](const ImportedRun& run) {

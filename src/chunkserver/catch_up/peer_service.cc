@@ -116,8 +116,10 @@ Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> 
       omits_data && stored.GetLastDiscardSeq() > request.body.changed_after) {
     CLEAT_CO_RETURN_IF_ERROR(co_await stored.CheckpointThrough(stored.GetLastDiscardSeq()));
   }
-  co_return co_await ServeReadImageWithPolicy(
-      replica, request.body, omits_data ? DamagePolicy::kOmitData : DamagePolicy::kFail);
+  const DamagePolicy policy =
+      request.body.includes_damage != 0 ? DamagePolicy::kMark : DamagePolicy::kFail;
+  co_return co_await ServeReadImageWithPolicy(replica, request.body,
+                                              omits_data ? DamagePolicy::kOmitData : policy);
 }
 
 Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageRequest request,
@@ -133,9 +135,10 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
       CLEAT_COVER("source_aborted_its_own_copy");
       CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::AbortCopy));
     }
-    CLEAT_CO_ASSIGN_OR_RETURN(
-        const Checkpoint checkpoint,
-        co_await replica.GetStored().CheckpointThrough(request.min_checkpoint_seq));
+    // A search for fragments usually finds none, and must leave an absent member its records.
+    const Seq target_seq = request.includes_damage != 0 ? 0 : request.min_checkpoint_seq;
+    CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
+                              co_await replica.GetStored().CheckpointThrough(target_seq));
     // A repair goes on without the checkpoint, which may itself be waiting for a repair.
     if (checkpoint.seq < request.min_checkpoint_seq && request.includes_unchanged == 0) {
       co_return Status(StatusCode::kConflict, "the source's checkpoint {} is below {}",
@@ -166,7 +169,7 @@ Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {
         stored.GetState().IsPartial()) {
       return MakeCompletedTask(Status(StatusCode::kConflict, "the replica is catching up"));
     }
-    return stored.WriteImage(std::move(blocks));
+    return stored.WriteIntactBlocks({std::move(blocks)});
   }));
   co_return Packet<Empty>{};
 }

@@ -12,20 +12,6 @@ namespace {
 
 constexpr Duration kIdlePollInterval = 2 * kIdlePeriod;
 
-// Whether a live record changes only a part of a block that is known to be damaged.
-bool HasPartialWriteInDamage(const StoredReplica& stored, const RangeSet& damage) {
-  const auto splits_damaged_block = [&damage](uint64_t offset) {
-    return offset % kBlockBytes != 0 && damage.Contains({offset, 1});
-  };
-  for (const LogRun& run : stored.ListRecords()) {
-    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      const ByteRange range = stored.FindHeader(run.epoch, seq).value_or(RecordHeader()).range;
-      if (splits_damaged_block(range.offset) || splits_damaged_block(range.end())) return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
@@ -163,10 +149,8 @@ void Primary::HandleDamagedImage(uint64_t offset) {
 
 void Primary::CheckpointDamage() {
   if (serving_) return serving_->GetVerifier().CheckpointDamage();
-  // No follower can fetch a damaged record, whereas a copy can skip its blocks. But a checkpoint
-  // drops the intact bytes of a damaged block, and the missing voter's copy of them may be damaged.
-  if (log_ && AllowsFloors() && group_.HasMissingVoter(context_.Now()) &&
-      !HasPartialWriteInDamage(replica_.GetStored(), replica_.GetState().damage)) {
+  // No follower can fetch a damaged record, whereas a copy can skip its blocks.
+  if (log_ && AllowsFloors() && group_.HasMissingVoter(context_.Now())) {
     replica_.RaiseStableSeq(FindFloor().seq);
   }
   std::ignore = replica_.GetStored().CheckpointNow();

@@ -89,6 +89,8 @@ class Verifier {
   // Removes what it has copied from `ranges`.
   Task<Status> CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
                                 bool is_target_unreadable);
+  // As CopyIntactBlocks, for blocks of which a source has the bytes that `target` lacks (V5).
+  Task<Status> MergeFragments(size_t target, RangeSet& ranges);
   // Copies the beginning of `request.range`, and returns what the target has written. With a
   // `selection`, it writes only those ranges.
   Task<Result<Packet<ImageHeader>>> CopyBlocks(size_t source, size_t target,

@@ -197,6 +197,7 @@ Task<Status> Verifier::RepairBlocks(size_t target, RangeDigest damage) {
       ++absent_count;
     }
   }
+  if (!ranges.IsEmpty() && failure.ok()) failure = co_await MergeFragments(target, ranges);
   if (ranges.IsEmpty()) {
     CLEAT_COVER("blocks_repaired");
     ++replica_.GetContext().metrics.repair_count;
@@ -252,6 +253,31 @@ Task<Status> Verifier::CopyIntactBlocks(size_t source, size_t target, RangeSet& 
     ranges.Erase(copied);
   }
   co_return failure;
+}
+
+Task<Status> Verifier::MergeFragments(size_t target, RangeSet& ranges) {
+  const Seq image_valid_at = replica_.GetState().image_valid_at;
+  for (size_t source = 0; source < kReplicaCount && !ranges.IsEmpty(); ++source) {
+    if (source == target || !IsAvailable(source)) continue;
+    for (ByteRange rest = GetBounds(ranges); !rest.empty();) {
+      const auto image = co_await CopyBlocks(source, target,
+                                             {.range = rest,
+                                              .includes_unchanged = 1,
+                                              .includes_damage = 1,
+                                              .max_read_bytes = kCopyStepBytes},
+                                             &ranges);
+      if (image.status().code() == StatusCode::kCorruptData) break;
+      CLEAT_CO_RETURN_IF_ERROR(image);
+      CLEAT_CO_ASSIGN_OR_RETURN(const Digest digest,
+                                co_await ComputeDigest(target, image->body.range, kCopyStepBytes));
+      ranges.Erase(digest.range);
+      for (const ByteRange corrupt : digest.corrupt_ranges) ranges.Insert(corrupt);
+      rest = ByteRange::FromBounds(digest.range.end(), rest.end());
+    }
+  }
+  if (ranges.IsEmpty() || replica_.GetState().image_valid_at == image_valid_at) co_return Status();
+  co_return Status(StatusCode::kUnavailable,
+                   "a damaged record may hide the merged bytes until its checkpoint");
 }
 
 // Two replicas may agree because one was copied from the other, which had lost a write. Where they

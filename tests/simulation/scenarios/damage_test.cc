@@ -61,16 +61,19 @@ class DamageTest : public ScenarioTest {
     ASSERT_EQ(CorruptImageBlocks(node.machine.GetDrive(), block), 1);
   }
 
-  void CorruptRecord(Node& node, size_t cell) {
+  void CorruptRecord(Node& node, size_t cell) { CorruptRecordAt(node, cell * kCellBytes + 10'000); }
+
+  // `chunk_offset` is in the record's range.
+  void CorruptRecordAt(Node& node, uint64_t chunk_offset) {
     SimulatedDrive& drive = node.machine.GetDrive();
     const FileContents& file = *drive.FindFile(GetLogFileName(0));
-    const std::string needle = contents_.substr(cell * kCellBytes + 10'000, 32);
+    const std::string needle = contents_.substr(chunk_offset, 32);
     for (const uint64_t index : file.ListNonzeroBlocks()) {
       const size_t offset = file.GetBlock(index).data.view().find(needle);
       if (offset == std::string_view::npos) continue;
       return drive.CorruptByte(GetLogFileName(0), index * kBlockBytes + offset);
     }
-    FAIL() << "the log does not hold cell " << cell;
+    FAIL() << "the log does not hold offset " << chunk_offset;
   }
 
   void StartNodes(const std::vector<Node*>& nodes) {
@@ -323,6 +326,82 @@ TEST_F(DamageTest, RecordsThatShareADamagedBlockStayLoggedWhileAMemberIsAbsent) 
   CheckContents();
 }
 
+// The records of cells 0 and 1 share a block. Each is damaged on one of the two members that have
+// it. The parameters are the size of a cell, the primary's damaged cell, and whether the logs fill.
+class SharedBlockTest : public DamageTest,
+                        public testing::WithParamInterface<std::tuple<uint64_t, size_t, bool>> {
+ protected:
+  void SetUp() override {
+    StartWithWriter({.store = {.log_bytes = kMiB, .cache_bytes = 0}}, kCellCount, cell_bytes_);
+    second_backup_->machine.LosePower();
+    WriteCells();
+  }
+
+  void CorruptRecords() {
+    const size_t cell = std::get<1>(GetParam());
+    const std::array offsets = {cell_bytes_ - 64, cell_bytes_ + 64};
+    CorruptRecordAt(*primary_, offsets[cell]);
+    CorruptRecordAt(*first_backup_, offsets[1 - cell]);
+  }
+
+  void WriteOtherCells() {
+    for (uint64_t count = std::get<2>(GetParam()) ? kMiB / cell_bytes_ : 1; count > 0; --count) {
+      ASSERT_TRUE(IsOk(WriteCell(kCellCount - 1)));
+    }
+    simulation.RunFor(5s);
+  }
+
+  const uint64_t cell_bytes_ = std::get<0>(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(, SharedBlockTest,
+                         testing::Combine(testing::Values(kKiB, 16 * kKiB + kSectorBytes),
+                                          testing::Values(0, 1), testing::Bool()));
+
+TEST_P(SharedBlockTest, ServingPrimaryLosesNothingWhileTheOtherHolderIsAbsent) {
+  first_backup_->machine.LosePower();
+  CorruptRecords();
+  StartNodes({second_backup_});
+  ASSERT_NO_FATAL_FAILURE(WriteOtherCells());
+  StartNodes({first_backup_});
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
+TEST_P(SharedBlockTest, RecoveringPrimaryLosesNothingWhileTheOtherHolderIsAbsent) {
+  RestartNodes({first_backup_, primary_});  // Starting an epoch stores `complete_seq`.
+  RestartNodes({&FindPrimary()});
+  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+  CorruptRecords();
+  StartNodes({primary_, second_backup_});
+  ASSERT_NO_FATAL_FAILURE(WriteOtherCells());
+  StartNodes({first_backup_});
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
+TEST_P(SharedBlockTest, HolderThatReturnsWhileThePartialReplicaIsAbsentLosesNothing) {
+  first_backup_->machine.LosePower();
+  CorruptRecords();
+  StartNodes({second_backup_});
+  ASSERT_NO_FATAL_FAILURE(WriteOtherCells());
+  second_backup_->machine.LosePower();
+  StartNodes({first_backup_});
+  simulation.RunFor(30s);
+  StartNodes({second_backup_});
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
+TEST_P(SharedBlockTest, HoldersThatAreInSyncRepairEachOther) {
+  CorruptRecords();
+  ASSERT_NO_FATAL_FAILURE(WriteOtherCells());
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer_->ReadAll()).status()));
+  StartNodes({second_backup_});
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
 TEST_F(DamageTest, DiskThatIsMountedLateRepairsDamagedRecord) {
   StartWithWriter();
   second_backup_->machine.LosePower();
@@ -510,6 +589,25 @@ TEST_F(GarbledSectorTest, LaggingMemberKeepsHoles) {
   PrepareMembers();
   StartNodes({primary_, first_backup_, second_backup_});
   for (size_t cell = 2; cell < kCellCount; ++cell) ASSERT_TRUE(IsOk(ReadCell(cell)));
+}
+
+TEST_F(DamageTest, ZeroedEntryAndSlotAreNotTakenForAHole) {
+  StartWithWriter(MakeSmallLogOptions(), kBlocksPerTableSector + 1, kBlockBytes);
+  second_backup_->machine.LosePower();
+  ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+  FillLogs(kBlocksPerTableSector);
+  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+  FileContents& image = *primary_->machine.GetDrive().FindFile(FindImageName(*primary_));
+  std::string page = ReadTablePage(*primary_);
+  std::fill(&page[kGenerationOffset + sizeof(uint64_t)], &page[kSectorBytes], '\0');
+  image.SetBlock(0, FileBlock::CopyFrom(page.data()), /*durable=*/true);
+  image.SetBlock(GetFileOffset(kDamagedCell * kBlockBytes, BlockState::kPrimarySlot) / kBlockBytes,
+                 {}, /*durable=*/true);
+  StartNodes({primary_, second_backup_});
+  EXPECT_EQ(ReadCell(kDamagedCell).code(), StatusCode::kTimeout);
+  StartNodes({first_backup_});
+  simulation.RunFor(30s);
+  CheckContents();
 }
 
 TEST_F(GarbledSectorTest, LaggingMemberRefusesDamageWhoseEntryAndSlotAreBothWrong) {

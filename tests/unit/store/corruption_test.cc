@@ -363,6 +363,22 @@ TEST_F(CorruptionTest, TablePageOfUnknownVersionIsRefusedAndKept) {
   EXPECT_EQ(store_.Restart().code(), StatusCode::kUnsupportedVersion);
 }
 
+TEST_F(CorruptionTest, SecondBadSectorIsExportedWithoutAnotherTimeout) {
+  WriteImageContents();
+  const auto export_block = [this](uint64_t offset) {
+    GetDrive().MakeBlockUnreadable(store_.GetImageFileName(),
+                                   GetFileOffset(offset, BlockState::kPrimarySlot));
+    return Await(replica_->ReadImage({offset, kBlockBytes}, 0, kGiB, DamagePolicy::kMark));
+  };
+  for (int second_count = 0; second_count < 10; ++second_count) {
+    EXPECT_FALSE(export_block(0).ok());
+    simulation_.RunFor(1s);
+  }
+  EXPECT_OK(export_block(0));
+  simulation_.RunFor(60s);
+  EXPECT_OK(export_block(kBlockBytes));
+}
+
 TEST_F(CorruptionTest, ZeroedBlockIsNotHole) {
   WriteImageContents();
   const uint64_t index = GetFileOffset(0, BlockState::kPrimarySlot) / kBlockBytes;
