@@ -8,6 +8,7 @@
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "store/log_file.h"
 #include "store/log_format.h"
 
 namespace cleat {
@@ -180,7 +181,34 @@ Task<Result<Buffer>> Image::ReadFile(ByteRange file_range) {
     if (!opened.ok()) co_return Status(StatusCode::kUnavailable, "{}", opened.status());
     file = *std::move(opened);
   }
-  co_return co_await file->Read(file_range);
+  Result<Buffer> bytes = co_await file->Read(file_range);
+  if (bytes.ok()) {
+    sector_errors_.erase(sector_errors_.lower_bound(file_range.offset),
+                         sector_errors_.lower_bound(file_range.end()));
+  } else if (bytes.status().code() == StatusCode::kIoError && file_range.length == kBlockBytes) {
+    if (co_await IsBadSector(file_range.offset)) co_return AllocateZeros(kBlockBytes);
+  }
+  co_return bytes;
+}
+
+bool Image::TrackBadSectors() {
+  const Instant now = context_.clock.Now();
+  if (now > std::exchange(tracking_end_time_, now + kReadErrorTimeout / 2)) sector_errors_.clear();
+  return now < pending_error_time_ + kDiskFailureTimeout;
+}
+
+Task<bool> Image::IsBadSector(uint64_t file_offset) {
+  if (context_.clock.Now() > tracking_end_time_) co_return false;
+  const auto log = co_await context_.disk.Open(GetLogFileName(0), OpenMode::kExisting);
+  if (!log.ok()) co_return false;
+  if (!(co_await (*log)->Read({0, kBlockBytes})).ok()) {
+    sector_errors_.clear();
+    co_return false;
+  }
+  const Instant now = context_.clock.Now();
+  const bool has_lasted = sector_errors_[file_offset].AddError(now);
+  if (!has_lasted) pending_error_time_ = now;
+  co_return has_lasted;
 }
 
 Task<Result<std::shared_ptr<CachedTablePage>>> Image::LoadPage(uint64_t page_index) {

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -144,6 +145,11 @@ class Image {
   // version, and with kCorruptData if it shows that the file was rolled back.
   Task<Status> CheckVersion();
 
+  // Call whenever a read error has failed an update that the log waits for. While such calls
+  // continue, a block of the file that stays unreadable for kReadErrorTimeout, on a disk that reads
+  // others, fails its checksum instead. Returns whether a block is within that timeout.
+  bool TrackBadSectors();
+
   // No read or update is in progress.
   Task<Status> RemoveFile();
 
@@ -161,6 +167,8 @@ class Image {
   Task<Result<std::shared_ptr<File>>> OpenFile(OpenMode mode);
   // Fails with kIoError if the bytes are unreadable or the file is missing.
   Task<Result<Buffer>> ReadFile(ByteRange file_range);
+  // For a block of the file whose read has just failed. See TrackBadSectors.
+  Task<bool> IsBadSector(uint64_t file_offset);
   // The page is mapped. A failure is not cached.
   Task<Result<std::shared_ptr<CachedTablePage>>> LoadPage(uint64_t page_index);
   // As LoadPage for each mapped page of the interval, with one read for neighboring pages. Each
@@ -179,7 +187,10 @@ class Image {
   uint64_t id_;
   std::string file_name_;
   ImageSummary summary_;
-  ReadErrorStreak table_errors_;  // Of updates.
+  ReadErrorStreak table_errors_;                       // Of updates.
+  std::map<uint64_t, ReadErrorStreak> sector_errors_;  // By file offset. See TrackBadSectors.
+  Instant tracking_end_time_ = Instant::min();
+  Instant pending_error_time_ = Instant::min();  // Of the last error that was within its timeout.
   // The file may hold unsynced changes, which `summary_` does not count.
   bool was_interrupted_;
   bool is_directory_synced_ = true;

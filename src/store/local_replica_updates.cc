@@ -198,9 +198,9 @@ Status LocalReplica::FinishUpdate(ImageUpdate& update, const Status& status,
   update.Abort();
   // No repair has helped, and the records would fill the log that all replicas share.
   const bool blocks_checkpoints = (applying_ || next_.copy_target) && !is_retired_;
-  if (update.HasReadError() && blocks_checkpoints &&
-      update_errors_.AddError(context_.images.clock.Now())) {
-    Retire(status);
+  if (update.HasReadError() && blocks_checkpoints) {
+    const bool may_be_bad_sector = image_.TrackBadSectors();
+    if (update_errors_.AddError(context_.images.clock.Now()) && !may_be_bad_sector) Retire(status);
   }
   if (!IsRetryable(status) && !is_deleted_) context_.log.Fail(status);
   CLEAT_RETURN_IF_ERROR(CheckUsable());

@@ -129,6 +129,30 @@ TEST_F(FragmentsTest, MergedBlockIsRecognizedAfterARestart) {
   EXPECT_TRUE(ReadPeer(kBlock) == expected_);
 }
 
+TEST_F(FragmentsTest, BadSectorsDelayTheCheckpointAndRetireNoReplica) {
+  for (const bool is_table_page : {false, true}) {
+    WriteToBoth(0, MakeBytes(2, kBlockBytes));
+    CheckpointPeer();
+    RunCheckpoint();
+    Restart();
+    store_.GetDrive().MakeBlockUnreadable(
+        store_.GetImageFileName(), is_table_page ? 0 : GetFileOffset(0, BlockState::kPrimarySlot));
+    WritePart(12, "source");
+    simulation_.RunFor(kReadErrorTimeout);
+    EXPECT_LT(replica_->GetState().checkpoint_seq, last_seq_);
+    simulation_.RunFor(2s);
+    ASSERT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+    EXPECT_FALSE(replica_->GetState().is_damaged);
+    EXPECT_EQ(Read({12, 6}), "source");
+    EXPECT_EQ(Read({11, 1}), kCorruptData);
+    ImageBlocks blocks = *Await(replica_->ReadImage(kBlock, 0, kGiB, DamagePolicy::kMark));
+    EXPECT_OK(Await(peer_->BeginCopy({last_seq_, RequestTable()})));
+    EXPECT_OK(Await(peer_->WriteImage(std::move(blocks))));
+    EXPECT_OK(Await(peer_->FinishCopy()));
+    EXPECT_TRUE(ReadPeer(kBlock) == expected_);
+  }
+}
+
 TEST_F(FragmentsTest, OutdatedPeerTakesOnlyTheFragments) {
   WritePart(0, MakeBytes(2, kBlockBytes));
   RunCheckpoint();
