@@ -8,7 +8,7 @@ from testbed.loads import create_serving_chunks, start_write_probe
 from testbed.network import Network, become_client
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.timing import poll_until
-from testbed.units import CHUNK_SIZE, MIB
+from testbed.units import CHUNK_SIZE, MIB, STALL_BOUND_S
 
 
 def test_two_failed_links_alternate_primaries():
@@ -33,6 +33,8 @@ def test_two_failed_links_alternate_primaries():
     first_epoch, first_count = cluster.list_chunks()[index]["epoch"], probe.success_count
     time.sleep(20)
     chunk = cluster.list_chunks()[index]
-    check_outcome(chunk["epoch"] - first_epoch < 5,
-                  f"expected a stable primary; got {chunk['epoch'] - first_epoch} epochs and"
-                  f" {probe.success_count - first_count} writes in 20 s; {chunk}")
+    epoch_count, write_count = chunk["epoch"] - first_epoch, probe.success_count - first_count
+    wait_s = probe.get_longest_wait_s()
+    check_outcome(epoch_count < 5 and write_count > 0 and wait_s <= STALL_BOUND_S,
+                  f"expected a stable primary that serves; got {epoch_count} epochs and"
+                  f" {write_count} writes in 20 s, and a wait of {wait_s:.1f} s; {chunk}")
