@@ -6,6 +6,13 @@
 
 **Cause.** The merge takes a floor for proof that both other members hold the log through it. The damaged primary passes on no damage while both answer.
 
-**Open.** No fix was tried. The primary would have to learn that the other two cannot rebuild the log, and go on serving beside the partial one.
+**Fix.** Beside a partial backup, the other one has held the log through `complete_seq`. If its status shows less, it was rolled back.
+The primary then keeps its epoch, lets the partial backup start with its floor, and passes on damage that replaces nothing, as for an absent member.
+It offers no floor, since that would give two members a gap. No merge rule changes.
 
-**Test.** `test_merge_excludes_only_holder_of_floor`.
+**Open.** If each backup lacks one of the damaged blocks, neither completes its copy, so neither becomes the source of a repair. Reads of those blocks wait, and the chunk stays degraded, until one is overwritten.
+
+**Rejected.** Letting the rolled-back member give up its outdated block would repair all. But if the partial member has logged only a part of that block, the outdated one has the last copy of the rest.
+Serving after some failed recoveries, without evidence, would also end those that need several epochs to succeed.
+
+**Tests.** `test_merge_excludes_only_holder_of_floor` and `DamagedPrimaryTest`, of which `RolledBackAndPartialMembersRepairAll` is expected to fail.

@@ -33,16 +33,20 @@ struct AppendMessage {
   Seq complete_seq : 63 = 0;  // P1, as of this epoch. Zero for a follower that knows no floors.
 };
 
-// The payload of kStart and kProbe. A primary that knows no floors sends none.
+// The payload of kStart and kProbe. Earlier releases send a prefix of it, or nothing.
 struct FloorTerms {
   Seq complete_seq = 0;       // As in AppendMessage.
   Floor offer;                // The write quorum waits for the recipient: it may take this floor.
   uint64_t allows_floor = 0;  // The recipient may start the epoch with a floor.
+  // As `offer`, unless a record of the recipient overlaps the primary's damage. Those ranges
+  // follow.
+  Floor offer_beside_damage;
 };
 
 inline FloorTerms DecodeFloorTerms(const Buffer& payload) {
-  std::string_view bytes = payload.view();
-  return ConsumeStruct<FloorTerms>(bytes).value_or(FloorTerms());
+  FloorTerms terms;
+  payload.view().copy(reinterpret_cast<char*>(&terms), sizeof(terms));
+  return terms;
 }
 
 // R3. The trailer is MergedLog::records.

@@ -16,6 +16,23 @@ uint8_t EncodeVote(const Replica& replica) {
   return replica.GetContext().options.supports_floors ? StatusMessage::kVoterWithFloors : 1;
 }
 
+// V4. A floor would release records, which may be good copies of the primary's damaged blocks.
+Floor SelectOffer(const Replica& replica, const Buffer& payload) {
+  const FloorTerms terms = DecodeFloorTerms(payload);
+  if (payload.size() <= sizeof(terms)) return terms.offer;
+  std::string_view bytes = payload.view().substr(sizeof(terms));
+  std::vector<ByteRange> damage;
+  while (const auto range = ConsumeStruct<ByteRange>(bytes)) damage.push_back(*range);
+  for (const LogRun& run : replica.GetStored().ListRecords()) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      const ByteRange written = replica.GetStored().FindHeader(run.epoch, seq)->range;
+      const auto overlaps = [written](ByteRange range) { return range.Overlaps(written); };
+      if (std::ranges::any_of(damage, overlaps)) return {};
+    }
+  }
+  return terms.offer_beside_damage;
+}
+
 }  // namespace
 
 StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
@@ -78,8 +95,8 @@ void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
   MergedLog log{epoch_,         start.merged_epoch,  start.checkpoint_seq,
                 start.last_seq, *std::move(records), start.stable_epoch};
   const FloorTerms terms = DecodeFloorTerms(message.payload);
-  if (log.IsValid() && !replica_.IsFollowing(epoch_) && !ConsiderFloor(terms.offer) &&
-      !sync_task_.IsRunning()) {
+  if (log.IsValid() && !replica_.IsFollowing(epoch_) &&
+      !ConsiderFloor(SelectOffer(replica_, message.payload)) && !sync_task_.IsRunning()) {
     sync_task_ = StartEpoch(std::move(log), terms.allows_floor != 0);
   }
   SendStatus(*channel, 0);
@@ -114,7 +131,7 @@ void Follower::HandleProbe(const std::shared_ptr<Channel>& channel,
       replica_.GetCopyRounds() = {};
     }
     const bool has_gap = received_seq < expected_seq_ && is_stuck && !is_in_backlog;
-    if (!ConsiderFloor(terms.offer)) {
+    if (!ConsiderFloor(SelectOffer(replica_, packet.payload))) {
       if (replica_.GetState().IsPartial()) sync_.CompleteImage();
       if ((has_gap || sync_.HasOpenCopy()) && !sync_task_.IsRunning()) sync_task_ = CatchUp();
     }

@@ -56,6 +56,7 @@ bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant no
   const StatusMessage& status = message.body;
   if (status.boot_count < status_.boot_count) return false;
   disk_latency_ = DecodeDiskLatency(message.trailer);
+  reported_seq_ = status.contiguous_seq;
   const StatusMessage previous = std::exchange(status_, status);
   if (status.boot_count == previous.boot_count) {
     // Messages of one process may be reordered.
@@ -148,11 +149,19 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   return true;
 }
 
+Buffer FollowerLink::EncodeFloorTerms(FloorTerms terms) const {
+  std::string bytes(ViewBytes(terms));
+  if (terms.offer_beside_damage.seq != 0) {
+    bytes += ViewArrayBytes<ByteRange>(primary_.GetState().damage.GetRanges());
+  }
+  return Buffer::CopyFrom(bytes);
+}
+
 void FollowerLink::SendProbe(CheckpointLimits limits, bool is_urgent, FloorTerms terms) {
   terms.complete_seq = sent_complete_seq_ = GetCompleteSeq();
   SendNotification(*GetChannel(Lane::kRepair), kProbe,
                    {{address_, primary_.GetId(), limits, expected_seq_, is_urgent},
-                    Buffer::CopyFrom(ViewBytes(terms)),
+                    EncodeFloorTerms(terms),
                     Buffer::CopyFrom(ViewBytes(rejoin_target_))});
   sent_rejoin_boot_count_ = rejoin_target_.boot_count;
   sent_retained_seq_ = limits.retained_seq;

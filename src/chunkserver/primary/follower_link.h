@@ -43,6 +43,8 @@ class FollowerLink {
   bool SupportsFloor() const;
   // The prefix that it has held without a floor in this epoch.
   Seq GetFloorlessSeq() const { return floorless_seq_; }
+  // The gap-free prefix in its latest status, whichever epoch it has started.
+  std::optional<Seq> GetReportedSeq() const { return reported_seq_; }
   bool IsPartial() const { return floorless_seq_ < status_.contiguous_seq; }
   // Whether `lane` has a long queue.
   bool IsCongested(Lane lane, Instant now);
@@ -79,6 +81,7 @@ class FollowerLink {
   // Call periodically with the primary's last seq. Returns whether a message is due: kStart if the
   // follower has not started, otherwise kProbe.
   bool Poll(Seq last_seq, CheckpointLimits limits, Instant now);
+  Buffer EncodeFloorTerms(FloorTerms terms) const;
   void SendProbe(CheckpointLimits limits, bool is_urgent, FloorTerms terms);
   // Whether polling can stop until the next write.
   bool IsSettled(Seq last_seq, CheckpointLimits limits) const;
@@ -111,6 +114,7 @@ class FollowerLink {
   uint64_t repair_step_count_ = 0;  // At the last Poll.
   Seq needed_seq_;
   Seq floorless_seq_ = 0;
+  std::optional<Seq> reported_seq_;
   int copy_round_count_ = 0;
   std::vector<OutstandingPayload> outstanding_;
   uint64_t outstanding_bytes_ = 0;

@@ -174,8 +174,9 @@ std::optional<DamageScope> Primary::FindDamageScope() const {
   if (is_forced_recovery_ || std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsLost)) {
     return DamageScope::kOutdatedOrHole;
   }
-  // If both voters answer, they hold the whole log between them.
-  return group_.HasMissingVoter(now) ? std::optional(DamageScope::kNone) : std::nullopt;
+  // If both voters answer, they hold the whole log between them, unless one is rolled back.
+  if (group_.HasMissingVoter(now) || group_.HasRolledBackVoter()) return DamageScope::kNone;
+  return std::nullopt;
 }
 
 bool Primary::HasBlockedFollower() const {
@@ -382,17 +383,24 @@ Floor Primary::FindFloor() const {
 }
 
 FloorTerms Primary::MakeFloorTerms(const FollowerLink& link, Floor offer) const {
+  if (!AllowsFloors()) return {};
   // A partial replica cannot complete its image from a damaged one, and a floor releases records
   // that may be good copies. So that is left for a chunk that has no other quorum (V4).
   const bool tolerates_damage =
       (link.GetStatus().IsBlockedByDamage() || link.GetStatus().is_partial != 0) &&
       group_.HasMissingVoter(context_.Now());
-  const bool allows_floor = AllowsFloors() && (!replica_.HasDamagedImage() || tolerates_damage);
   // A learner does not report its release. One that knows no floors ignores the offer.
   const bool is_upgraded = (context_.allows_floors || CLEAT_MUTATION("floor_before_upgrade")) &&
                            (link.SupportsFloor() || !link.IsVoter());
-  return {.offer = allows_floor && is_upgraded ? offer : Floor(),
-          .allows_floor = allows_floor && link.IsVoter()};
+  if (!is_upgraded) offer = {};
+  if (!replica_.HasDamagedImage() || tolerates_damage) {
+    return {.offer = offer, .allows_floor = link.IsVoter()};
+  }
+  if (group_.HasRolledBackVoter()) return {.allows_floor = link.IsVoter()};
+  // The absent voter holds the records that the floor releases.
+  const bool awaits_copy =
+      link.IsVoter() && link.GetStatus().is_copying != 0 && FindDamageScope() == DamageScope::kNone;
+  return {.offer_beside_damage = awaits_copy ? offer : Floor()};
 }
 
 void Primary::SendStart(const FollowerLink& link, FloorTerms terms, Instant now) {
@@ -400,7 +408,7 @@ void Primary::SendStart(const FollowerLink& link, FloorTerms terms, Instant now)
       *link.GetChannel(Lane::kRepair), kStart,
       {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch, log_->checkpoint_seq,
                 log_->last_seq, group_.IsUrgent(link, now), log_->stable_epoch},
-       .payload = Buffer::CopyFrom(ViewBytes(terms)),
+       .payload = link.EncodeFloorTerms(terms),
        .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log_->records))});
 }
 

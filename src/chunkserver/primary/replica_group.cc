@@ -171,8 +171,15 @@ Floor ReplicaGroup::FindCompletePrefix() const {
   return {seqs[kQuorumSize - 1], epoch_};
 }
 
+bool ReplicaGroup::HasRolledBackVoter() const {
+  const bool is_first_partial = links_[0]->GetStatus().is_partial != 0;
+  if (is_first_partial == (links_[1]->GetStatus().is_partial != 0)) return false;
+  const FollowerLink& holder = *links_[is_first_partial ? 1 : 0];
+  return holder.GetReportedSeq().value_or(kMaxSeq) < replica_.GetCompletePrefix().seq;
+}
+
 bool ReplicaGroup::CanRebuildLogFromVoters(Instant now) const {
-  return std::ranges::any_of(GetVoters(), &FollowerLink::IsPartial) &&
+  return !HasRolledBackVoter() && std::ranges::any_of(GetVoters(), &FollowerLink::IsPartial) &&
          std::ranges::all_of(GetVoters(), [&](const Link& voter) {
            return voter->IsResponsive(now) && !voter->IsInSync();
          });

@@ -60,6 +60,8 @@ class ReplicaGroup {
   // Whether no voter is in sync, but a partial one and the other could form the log without this
   // replica's image (P4).
   bool CanRebuildLogFromVoters(Instant now) const;
+  // Whether one voter is partial, and the other lacks records that it has held by P2.
+  bool HasRolledBackVoter() const;
   std::vector<InSyncReplica> ListInSync() const;
 
  private:

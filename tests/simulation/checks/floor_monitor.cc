@@ -34,7 +34,8 @@ void FloorMonitor::ObserveRelease(NodeId node, bool is_controller, bool supports
 }
 
 void FloorMonitor::CheckOffer(const ReplicaAddress& address, const Buffer& terms) {
-  const Seq floor_seq = DecodeFloorTerms(terms).offer.seq;
+  const FloorTerms decoded = DecodeFloorTerms(terms);
+  const Seq floor_seq = std::max(decoded.offer.seq, decoded.offer_beside_damage.seq);
   const ChunkHistory& chunk = chunks_[address.chunk];
   if (floor_seq > chunk.complete_seq) {
     verdict_.ReportViolation(

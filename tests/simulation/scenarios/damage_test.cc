@@ -3,7 +3,9 @@
 
 #include <random>
 
+#include "chunkserver/peer_messages.h"
 #include "simulation/checks/drive_audit.h"
+#include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
 #include "store/block_table.h"
 #include "store/log_file.h"
@@ -878,6 +880,48 @@ TEST_P(StaleSectorTest, OverwriteLetsTheLostMemberBeRebuilt) {
   CheckRepair();
 }
 
+// The second backup returns as the first one stops, and its copy never ends.
+class DamageBesideLongCopyTest : public DamageTest {
+ protected:
+  void ExchangeBackups() {
+    FillLogs();
+    CorruptBlock(*primary_);
+    first_backup_->machine.LosePower();
+    ASSERT_EQ(ReadCell(kDamagedCell, 1s).code(), StatusCode::kTimeout);
+    cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
+      return MatchMessage(message, kReadImage) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    StartNodes({second_backup_});
+  }
+};
+
+TEST_F(DamageBesideLongCopyTest, WriteDoesNotWaitForTheCopy) {
+  StartWithWriter(MakeSmallLogOptions());
+  second_backup_->machine.LosePower();
+  WriteCells();
+  ExchangeBackups();
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, 1}, 15s))));
+  cluster->SetMessageFilter(nullptr);
+  StartNodes({first_backup_});
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
+TEST_F(DamageBesideLongCopyTest, NoFloorReleasesTheRecordOfTheDamagedBlock) {
+  StartWithWriter(MakeSmallLogOptions());
+  ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+  simulation.RunFor(10ms);
+  second_backup_->machine.LosePower();
+  contents_ = cluster->RunTask(writer_->ReadAll())->front();
+  // In a later epoch, so that the lagging member cannot apply its own records.
+  RestartNodes({primary_, first_backup_});
+  if (&FindPrimary() != primary_) std::swap(primary_, first_backup_);
+  ExchangeBackups();
+  simulation.RunFor(15s);
+  cluster->SetMessageFilter(nullptr);
+  EXPECT_TRUE(IsOk(ReadCell(kDamagedCell, 60s)));
+}
+
 // The primary serves beside a partial first backup (V4), and the second backup is stopped.
 class DamagedPrimaryTest : public DamageTest {
  protected:
@@ -918,7 +962,7 @@ TEST_F(DamagedPrimaryTest, OutdatedMemberGetsAGrantAndRepairsAll) {
   CheckContents();
 }
 
-TEST_F(DamagedPrimaryTest, DISABLED_KeepsServingIfTheOutdatedMemberIsRolledBack) {
+TEST_F(DamagedPrimaryTest, KeepsServingIfTheOutdatedMemberIsRolledBack) {
   PrepareMembers(/*rolls_back_second_backup=*/true);
   StartNodes({second_backup_});
   for (int count = 0; count < 30; ++count) {
@@ -928,6 +972,22 @@ TEST_F(DamagedPrimaryTest, DISABLED_KeepsServingIfTheOutdatedMemberIsRolledBack)
     ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, 1}, 15s))));
     ASSERT_TRUE(IsOk(ReadCell(1, 15s)));
   }
+}
+
+TEST_F(DamagedPrimaryTest, OverwriteLetsTheRolledBackMemberRepairAll) {
+  PrepareMembers(/*rolls_back_second_backup=*/true);
+  StartNodes({second_backup_});
+  simulation.RunFor(5s);
+  ASSERT_TRUE(IsOk(WriteCell(kDamagedCell + 1)));
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
+// K251.
+TEST_F(DamagedPrimaryTest, DISABLED_RolledBackAndPartialMembersRepairAll) {
+  PrepareMembers(/*rolls_back_second_backup=*/true);
+  StartNodes({second_backup_});
+  EXPECT_TRUE(IsOk(ReadCell(kDamagedCell))) << "the damaged block was not repaired";
 }
 
 TEST_F(DamageTest, UnacknowledgedDamagedRecordDoesNotStopChunkThatHasOtherDamage) {
