@@ -12,7 +12,9 @@ a checkpoint rewrites its whole table, which leaves one generation.
 
 **Cost.** In that state, up to 20 MiB of writes for a checkpoint.
 
-**Still open.** Bursts whose IDs alternate at random between two chunks leave 3 KiB each. 40 to 60 idle chunks like that fill a log of 1 MiB, until their next write or writer.
-Refusing such a checkpoint would keep the record that shrinks the table out of the log. A fix needs a record that only advances `completed_below`, or snapshots outside the log.
+**The rest.** Bursts whose IDs alternate at random between two chunks still left 3 KiB each, and 40 idle chunks like that filled a log of 1 MiB. When the snapshots grow too large,
+a checkpoint now writes its table to an overflow file. That costs a file and two syncs, and a replica whose file is lost must be rebuilt.
 
-**Tests.** `SnapshotSizeTest`, `test_request_tables_fill_log` and `test_snapshots_exceed_small_logs`.
+**Rejected.** Refusing such a checkpoint would keep the record that shrinks the table out of the log. A record that only advances `completed_below` needs a writer that is still alive.
+
+**Tests.** `SnapshotSizeTest`, `RequestTableFileTest`, `test_request_tables_fill_log` and `test_snapshots_exceed_small_logs`.

@@ -11,6 +11,9 @@
 That was not enough for a disk that filled during the log's first lap: btrfs keeps a preallocated extent until all of it is replaced. So the data directory also gets `NOCOW`,
 which new files inherit. A log that was copied there or has a snapshot can still use up the reserve in its next lap.
 
+**Failed attempt.** A reserve for a whole lap of the log. It took so much of a small disk that no volume could be created there. In the open case, the reserve went in one burst of 16 MiB,
+and the retries before it wrote about 0.5 MiB a second, so refusing payloads earlier would only delay it.
+
 **Cost.** btrfs keeps no checksums of those files; the store has its own. After a full btrfs, data is written again only once about 4 MiB are free beside a complete reserve.
 
 **Tests.** `test_full_btrfs_backup_exhausts_its_reserve` and `test_full_btrfs_backup_blocks_failover`.

@@ -10,6 +10,8 @@
 
 **Rejected.** Applying the limit to those records too: the largest write would then wait for the same records.
 
-**Cost.** The other writes wait for 1 to 2 s. A disk with less free space than twice its log does not move them.
+At first that needed free space of twice the log, like the files of a partial replica. It now goes on until the disk is low on space, when the writes that need it are refused anyway.
 
-**Test.** `test_unavailable_chunks_hold_log`.
+**Cost.** The other writes wait for 1 to 2 s.
+
+**Tests.** `test_unavailable_chunks_hold_log` and `SpaceTest.StalledRecordsLeaveTheLogOfADiskThatIsAlmostLow`.

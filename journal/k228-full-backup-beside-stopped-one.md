@@ -12,6 +12,9 @@
 
 **Still open.** One of 23 variants that were rerun still fails. There another program fills the disk at the instant of the failure, with 10 MiB in flight to a log of 16 MiB. Those records may have been
 acknowledged, so they cannot be dropped, and their second copy has no space. The chunk waits for space or for the third member. Many chunks at their limit could add up to the same.
-With the disk filled at that instant, 6 of 16 timings of the writes blocked reads. Each recovered once space was freed.
 
-**Tests.** `FullBackupTest.WritesDuringTheFailureOfTheOtherBackupBlockNoDiscard`, and the expected failure `expected_failure_K228_full_backup`.
+Reads stopped too, because the primary released its epoch after 3 s, and the full backup could start no other. It now keeps the epoch. A discard still cannot become stable, and a failover still waits.
+
+**Rejected.** Limiting the writes in flight: one record can exceed the log's reserve, and all primaries share that reserve. Starting without the payloads would serve reads of writes that only one disk has.
+
+**Tests.** `FullBackupTest`, `FillingBackupTest.PrimaryKeepsServingReads`, and the expected failure `expected_failure_K228_full_backup`.

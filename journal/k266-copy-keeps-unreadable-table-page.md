@@ -8,6 +8,8 @@
 
 **Fix.** After a refused write, the copy first requests the whole span of each page there that is known to be damaged.
 
+A later test (model-run) found the same with the witness page, which every 32nd update rewrites. An update now skips it if it is unreadable, and leaves it to the repair.
+
 **Cost.** None.
 
-**Test.** `DamageTest.CopyReplacesUnreadableTablePageOfTheOnlyBackup`.
+**Tests.** `DamageTest.CopyReplacesUnreadableTablePageOfTheOnlyBackup` and `CorruptionTest.UnreadableWitnessPageStopsNoUpdateOfOtherPages`.

@@ -40,8 +40,9 @@ Status PrimaryHealth::CheckProgress(const Sample& sample, Instant now) {
   if (sample.has_stalled_read ||
       checkpoint_stall_.IsStalled(sample.awaits_checkpoint, sample.checkpoint_progress, now,
                                   min_timeout) ||
-      write_stall_.IsStalled(sample.has_uncommitted || sample.lacks_log_space,
-                             sample.commit_count + sample.backup_progress, now, min_timeout)) {
+      write_stall_.IsStalled(
+          (sample.has_uncommitted || sample.lacks_log_space) && !sample.awaits_full_backup,
+          sample.commit_count + sample.backup_progress, now, min_timeout)) {
     return {StatusCode::kUnavailable, "reads or writes make no progress"};
   }
   if (confirm_stall_.IsStalled(sample.has_unconfirmed_read, sample.confirmed_round, now)) {

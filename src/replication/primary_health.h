@@ -20,6 +20,7 @@ class PrimaryHealth {
     uint64_t commit_count = 0;
     bool has_responsive_backup = true;
     uint64_t backup_progress = 0;
+    bool awaits_full_backup = false;  // It might not start another epoch, so reads would stop too.
     Seq local_contiguous_seq = 0;
     Seq stable_seq = 0;
     bool awaits_checkpoint = false;

@@ -403,7 +403,14 @@ Task<Status> ImageUpdate::Commit() {
   if (changed_pages_.empty() && !needs_recount_) co_return co_await FreeOldSlots();
   if (const uint64_t witness = image_.summary_.witness_page_index; image_.IsMapped(witness)) {
     const auto [first, last] = image_.summary_.GetGenerations(witness);
-    if (last - first >= kWitnessInterval) CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(witness));
+    if (last - first >= kWitnessInterval) {
+      if (const auto page = co_await image_.LoadPage(witness);
+          page.status().code() == StatusCode::kIoError) {
+        damage_.Insert({witness * kTablePageSpanBytes, kTablePageSpanBytes});
+      } else {
+        CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(witness));
+      }
+    }
   }
   for (uint64_t index = 0; rewrites_table_ && index < kTablePageCount; ++index) {
     if (image_.IsMapped(index)) CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(index));

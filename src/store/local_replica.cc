@@ -40,6 +40,9 @@ Status LocalReplica::CheckRecoveredParts(bool has_image_file) const {
   if (image_.HasContents() && !has_image_file) {
     return {StatusCode::kCorruptData, "its image file {} is missing", image_.GetFileName()};
   }
+  if (durable_.has_request_table_file && !request_table_file_) {
+    return {StatusCode::kCorruptData, "the overflow file of its request table is missing"};
+  }
   if (records_.GetContiguousSeq() < std::max(durable_.started_last_seq, durable_.overflow_seq)) {
     return {StatusCode::kCorruptData, "record {} is missing", records_.GetContiguousSeq() + 1};
   }
@@ -77,7 +80,7 @@ Task<Status> LocalReplica::CheckImageVersion() {
 }
 
 Task<> LocalReplica::CheckImageFile() {
-  if (state_.is_damaged) co_return;
+  if (state_.is_damaged) co_return ScheduleSpill();
   const Status status = co_await image_.CheckFile();
   if (status.ok() || is_deleted_) co_return;
   spdlog::error("the image of chunk {} is unusable: {}", durable_.chunk, status);
@@ -193,6 +196,7 @@ Task<Status> LocalReplica::LogDeletion() {
   co_await reads_.WaitForEarlierOperations();
   records_.DropAll();
   applying_.reset();
+  if (request_table_file_) request_table_file_->Release();
   co_return co_await image_.RemoveFile();
 }
 

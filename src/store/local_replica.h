@@ -44,6 +44,8 @@ class LocalReplica final : public StoredReplica,
 
   // Takes a recovered record, or releases it if it is not needed. Those of the log come first.
   void RecoverRecord(LoggedRecord record);
+  // As RecoverRecord. The record may also hold a request table.
+  Task<> RecoverOverflowRecord(LoggedRecord record);
   // Call after the last RecoverRecord. Retires the replica if a needed record or file is missing.
   void FinishRecovery(bool has_image_file);
   // Fails with kUnsupportedVersion. Retires the replica if its image was rolled back.
@@ -176,10 +178,13 @@ class LocalReplica final : public StoredReplica,
 
   // In local_replica_overflow.cc.
   Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(std::vector<Record> records);
+  // Returns null if the table stays in the snapshot: the log has room for it, or the disk has none.
+  Task<std::shared_ptr<OverflowFile>> StoreRequestTable(const Checkpoint& checkpoint);
   Task<Status> StageInOverflowFile(std::vector<Record> records);
   bool CanExtendLog() const;
   Task<Status> AppendToOverflowFile(std::vector<Record> records);
   void AddOverflowRecords(const std::shared_ptr<OverflowFile>& file);
+  Seq GetSpillLimit() const;
   bool ShouldSpill() const;
   void ScheduleSpill();
   Task<Status> RunSpills();
@@ -212,7 +217,9 @@ class LocalReplica final : public StoredReplica,
   Task<Status> BeginUpdate(ImageUpdate& update, bool is_requested);
   Status FinishUpdate(ImageUpdate& update, const Status& status,
                       std::span<const ByteRange> written);
-  Task<Status> InstallCheckpoint(Checkpoint checkpoint, bool is_requested);
+  // `table_file` is the result of StoreRequestTable.
+  Task<Status> InstallCheckpoint(Checkpoint checkpoint, std::shared_ptr<OverflowFile> table_file,
+                                 bool is_requested);
   // Frees the space of ReplicaSnapshot::unfreed, in steps between which checkpoints run.
   void ScheduleFreeing();
   Task<Status> RunFreeing();
@@ -237,6 +244,10 @@ class LocalReplica final : public StoredReplica,
   Seq spilled_seq_ = 0;   // No record above the floor and through this seq takes log space.
   std::optional<Seq> polled_stable_seq_;  // At the last SpillIfStalled.
   uint64_t bytes_since_snapshot_ = 0;     // Of appended payloads.
+  // Parts of ReplicaSnapshot::unfreed: the rest of this pass, and what was deferred since it began.
+  ByteRange freeing_range_;
+  ByteRange next_freeing_range_;
+  std::shared_ptr<OverflowFile> request_table_file_;  // That of `next_`, if any.
   uint64_t snapshot_charge_ = 0;
   uint64_t copy_source_bytes_ = 0;
   uint64_t copy_growth_bytes_ = 0;

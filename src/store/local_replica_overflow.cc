@@ -29,6 +29,37 @@ Task<Result<std::shared_ptr<OverflowFile>>> LocalReplica::CreateOverflowFile(
   co_return file;
 }
 
+// The table is the payload of a record of epoch zero, which is never live.
+Task<std::shared_ptr<OverflowFile>> LocalReplica::StoreRequestTable(const Checkpoint& checkpoint) {
+  constexpr size_t kMaxSmallTableBytes = 64;
+  if (context_.snapshot_charge <= context_.log.GetLimits().GetMaxSnapshotCharge() / 4 ||
+      CountEncodedBytes(checkpoint.request_table) <= kMaxSmallTableBytes) {
+    co_return nullptr;
+  }
+  const Buffer payload = Buffer::CopyFrom(checkpoint.request_table.Encode());
+  const RecordHeader header{.chunk = durable_.chunk,
+                            .seq = checkpoint.seq,
+                            .range = {0, payload.size()},
+                            .request_id = GetImageId(),
+                            .type = RecordType::kWrite};
+  const auto file = co_await CreateOverflowFile(std::vector<Record>(1, {header, payload}));
+  co_return file.ok() ? *file : nullptr;
+}
+
+Task<> LocalReplica::RecoverOverflowRecord(LoggedRecord record) {
+  const RecordHeader& header = record.header;
+  if (header.epoch != 0) co_return RecoverRecord(std::move(record));
+  if (!durable_.has_request_table_file || request_table_file_ ||
+      header.seq != durable_.checkpoint.seq || header.request_id != GetImageId()) {
+    co_return record.Release(context_.log);
+  }
+  const Result<Buffer> payload = co_await record.ReadPayload(context_.log, header.range);
+  const auto table = payload.ok() ? RequestTable::Decode(payload->view()) : std::nullopt;
+  if (!table) co_return;
+  next_.checkpoint.request_table = durable_.checkpoint.request_table = *table;
+  request_table_file_ = record.overflow_file;
+}
+
 Task<Status> LocalReplica::StageOutsideLog(std::vector<Record> records) {
   return Detach(StageInOverflowFile(std::move(records)));
 }
@@ -113,13 +144,20 @@ Task<Status> LocalReplica::AppendToOverflowFile(std::vector<Record> records) {
   co_return CheckUsable();
 }
 
+// A retired replica neither checkpoints nor learns what is stable, and may wait long for its
+// deletion.
+Seq LocalReplica::GetSpillLimit() const {
+  return is_retired_ ? records_.GetContiguousSeq() : records_.GetStablePrefixSeq();
+}
+
 bool LocalReplica::ShouldSpill() const {
   // After the copy, the records in files are checkpointed first, and the log would fill meanwhile.
-  if (next_.floor.seq == 0 && (next_.overflow_seq == 0 || has_extended_log_)) return false;
-  return CheckUsable().ok() && !is_retired_ &&
+  if (!is_retired_ && next_.floor.seq == 0 && (next_.overflow_seq == 0 || has_extended_log_))
+    return false;
+  return CheckUsable().ok() &&
          context_.log.GetLiveBytes() > context_.log.GetLimits().gap_admission_limit_bytes / 2 &&
          context_.totals.overflow_charge < kMaxOverflowCharge &&
-         std::max(spilled_seq_, next_.GetBaseSeq()) < records_.GetStablePrefixSeq();
+         std::max(spilled_seq_, next_.GetBaseSeq()) < GetSpillLimit();
 }
 
 void LocalReplica::ScheduleSpill() {
@@ -133,8 +171,8 @@ Task<Status> LocalReplica::RunSpills() {
   co_await image_.GetScheduler().WaitForSlice(WorkClass::kCheckpoint);
   while (ShouldSpill()) {
     const uint64_t discovery_count = state_.damage_discovery_count;
-    const Result<Seq> seq = co_await SpillRecords(std::max(spilled_seq_, next_.GetBaseSeq()),
-                                                  records_.GetStablePrefixSeq());
+    const Result<Seq> seq =
+        co_await SpillRecords(std::max(spilled_seq_, next_.GetBaseSeq()), GetSpillLimit());
     if (seq.ok()) {
       spilled_seq_ = *seq;
     } else if (state_.damage_discovery_count == discovery_count) {
@@ -175,9 +213,10 @@ Task<Result<Seq>> LocalReplica::SpillRecords(Seq last_seq, Seq limit_seq) {
   const uint64_t capacity_bytes = context_.log.GetLimits().capacity_bytes;
   CLEAT_CO_ASSIGN_OR_RETURN(const DiskSpace space, context_.images.disk.GetSpace());
   // Only the end of the copy releases the files, so they must leave it and the checkpoints room.
-  if (space.available_bytes < 2 * capacity_bytes + context_.copy_growth_bytes) {
-    co_return Status(StatusCode::kNoSpace);
-  }
+  // Other records block other chunks, until the disk is low and their writes are refused anyway.
+  const uint64_t kept_bytes =
+      is_stable && !is_retired_ ? capacity_bytes + context_.copy_growth_bytes : 0;
+  if (space.available_bytes < capacity_bytes + kept_bytes) co_return Status(StatusCode::kNoSpace);
 
   const uint64_t file_charge = std::min(kUrgentBatchBytes, capacity_bytes / 16);
   std::vector<Task<Result<std::shared_ptr<OverflowFile>>>> writes;

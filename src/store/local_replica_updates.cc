@@ -98,12 +98,9 @@ Task<Result<Checkpoint>> LocalReplica::WaitForCheckpoint(Seq last_seq) {
   co_return durable_.checkpoint;
 }
 
-// Snapshots stay in the log, and must leave it room for the largest record.
 bool LocalReplica::ShouldMergeGenerations() const {
   constexpr size_t kMaxGenerationChanges = 32;
-  const LogLimits& limits = context_.log.GetLimits();
-  return context_.snapshot_charge >
-             (limits.admission_limit_bytes - limits.GetCharge(limits.max_payload_bytes)) / 2 &&
+  return context_.snapshot_charge > context_.log.GetLimits().GetMaxSnapshotCharge() / 2 &&
          image_.GetSummary().CountGenerationChanges() > kMaxGenerationChanges;
 }
 
@@ -138,9 +135,12 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge, bool is_retry) {
   }
   overlay.reset();  // Otherwise it would keep the records, and then free them all in one slice.
   if (status.ok()) {
+    auto table_file = co_await StoreRequestTable(checkpoint);
     if (next_.unfreed.range.empty()) next_.unfreed.changed_after = next_.checkpoint.seq;
     next_.unfreed.range = EncloseRanges(next_.unfreed.range, update.GetDeferredRange());
-    status = co_await InstallCheckpoint(std::move(checkpoint), /*is_requested=*/false);
+    next_freeing_range_ = EncloseRanges(next_freeing_range_, update.GetDeferredRange());
+    status = co_await InstallCheckpoint(std::move(checkpoint), std::move(table_file),
+                                        /*is_requested=*/false);
   }
   if (status.ok() || !CheckUsable().ok()) co_return Status();
   if (failed_checkpoint_count_++ == 0) {
@@ -207,12 +207,17 @@ Status LocalReplica::FinishUpdate(ImageUpdate& update, const Status& status,
   return status;
 }
 
-Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint, bool is_requested) {
+Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint,
+                                             std::shared_ptr<OverflowFile> table_file,
+                                             bool is_requested) {
   const Seq seq = checkpoint.seq;
   next_.checkpoint = std::move(checkpoint);
   if (seq >= next_.floor.seq || CLEAT_MUTATION("any_copy_clears_floor")) next_.floor = {};
   if (seq >= next_.overflow_seq) next_.overflow_seq = 0;
+  next_.has_request_table_file = table_file != nullptr;
+  const auto old_file = std::exchange(request_table_file_, std::move(table_file));
   CLEAT_CO_RETURN_IF_ERROR(co_await SaveSnapshot(is_requested));
+  if (old_file) old_file->Release();
   if (applying_) {
     // Only a copy's target can be below it.
     auto rest = std::make_shared<CheckpointOverlay>();
@@ -246,7 +251,11 @@ Task<Status> LocalReplica::FreeNextBlocks() {
   const ImageLock lock = co_await LockImage();
   ImageUpdate update(image_, reads_, WorkClass::kRepair);
   Status status = co_await BeginUpdate(update, /*is_requested=*/false);
-  ByteRange rest = next_.unfreed.range;
+  if (freeing_range_.empty()) {
+    freeing_range_ = next_.unfreed.range;
+    next_freeing_range_ = {};
+  }
+  ByteRange rest = freeing_range_;
   TaskWindow loads;
   for (uint64_t block_count = 0;
        status.ok() && !rest.empty() && block_count < kMaxBlocksPerPunch;) {
@@ -263,7 +272,8 @@ Task<Status> LocalReplica::FreeNextBlocks() {
   // Otherwise a power loss could undo punches that the snapshot no longer lists.
   if (status.ok()) status = co_await update.Sync();
   CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, {}));
-  next_.unfreed.range = rest;
+  freeing_range_ = rest;
+  next_.unfreed.range = EncloseRanges(rest, next_freeing_range_);
   co_return co_await SaveSnapshot(/*is_requested=*/false);
 }
 
@@ -379,9 +389,10 @@ Task<Status> LocalReplica::InstallCopyTarget() {
   const ImageLock lock = co_await LockImage();
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   if (!next_.copy_target) co_return Status(StatusCode::kConflict, "no copy is in progress");
+  auto table_file = co_await StoreRequestTable(*next_.copy_target);
   next_.copy_offset = 0;
   next_.stable_epoch = next_.sealed_epoch;
-  co_return co_await InstallCheckpoint(*std::exchange(next_.copy_target, {}),
+  co_return co_await InstallCheckpoint(*std::exchange(next_.copy_target, {}), std::move(table_file),
                                        /*is_requested=*/true);
 }
 

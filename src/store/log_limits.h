@@ -41,8 +41,14 @@ struct LogLimits {
   }
 
   // The replicas whose snapshots fit a quarter of the log. One takes about 200 bytes, without
-  // its request table and generations: see LocalReplica::ShouldMergeGenerations.
+  // its request table and generations: see LocalReplica::StoreRequestTable and
+  // ShouldMergeGenerations.
   uint64_t GetMaxReplicaCount() const { return capacity_bytes / 4 / GetCharge(512); }
+
+  // Snapshots stay in the log. Beyond this charge they leave no room for the largest record.
+  uint64_t GetMaxSnapshotCharge() const {
+    return admission_limit_bytes - GetCharge(max_payload_bytes);
+  }
 
   Status CheckPayloadBytes(uint64_t payload_bytes) const {
     if (payload_bytes <= max_payload_bytes) return {};

@@ -25,6 +25,7 @@ constexpr uint32_t kHasGenerationRuns = 32;      // Otherwise each generation ha
 constexpr uint32_t kHasHints = 64;               // They precede the runs.
 constexpr uint32_t kHasUnfreedBlocks = 1 << 16;  // They follow the hints.
 constexpr uint32_t kHasCompactRequestTables = 1 << 17;
+constexpr uint32_t kHasRequestTableFile = 1 << 18;
 
 // Far more than a primary admits.
 constexpr uint64_t kMaxRequestTableWords = 1 << 20;
@@ -240,6 +241,7 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
                            .started_epoch = header->started_epoch,
                            .started_last_seq = header->started_last_seq,
                            .checkpoint = {header->checkpoint_seq, RequestTable()},
+                           .has_request_table_file = (header->flags & kHasRequestTableFile) != 0,
                            .applying_seq = header->applying_seq,
                            .image_valid_at = header->image_valid_at,
                            .is_updating_image = (header->flags & kIsUpdatingImage) != 0,
@@ -325,12 +327,16 @@ bool ReplicaSnapshot::IsLive(Epoch epoch, Seq seq) const {
   return seq <= started_last_seq ? FindEpoch(started_runs, seq) == epoch : epoch == started_epoch;
 }
 
+size_t CountEncodedBytes(const RequestTable& table) { return EncodeRequestTable(table).size(); }
+
 std::string EncodeDescriptor(const RecordDescriptor& record) {
   return EncodeStruct(DescriptorType::kRecord, record);
 }
 
 std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
-  const std::string table = EncodeRequestTable(snapshot.checkpoint.request_table);
+  const std::string table = snapshot.has_request_table_file
+                                ? EncodeRequestTable(RequestTable())
+                                : EncodeRequestTable(snapshot.checkpoint.request_table);
   const bool has_floor_fields = snapshot.floor.seq != 0 || snapshot.overflow_seq != 0;
   const bool has_damage_fields = !snapshot.damage.IsEmpty();
   const bool has_image_fields =
@@ -354,7 +360,8 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
           (has_hints ? kHasHints : 0) | (snapshot.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
           (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
           (has_floor_fields ? kHasFloorFields : 0) | (has_damage_fields ? kHasDamageFields : 0) |
-          (has_image_fields ? kHasImageFields : 0),
+          (has_image_fields ? kHasImageFields : 0) |
+          (snapshot.has_request_table_file ? kHasRequestTableFile : 0),
       .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};

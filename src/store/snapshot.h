@@ -25,7 +25,8 @@ struct ReplicaSnapshot {
   LogRuns started_runs;  // The log through `started_last_seq`.
   Seq started_last_seq = 0;
   Checkpoint checkpoint;
-  Epoch stable_epoch = 0;  // See ReplicaState.
+  bool has_request_table_file = false;  // The checkpoint's table is then not encoded.
+  Epoch stable_epoch = 0;               // See ReplicaState.
   // A checkpoint through this seq has begun. Until it ends, blocks that it rewrites may be torn.
   Seq applying_seq = 0;
   Seq image_valid_at = 0;
@@ -69,6 +70,9 @@ struct PositionOffsetsDescriptor {
 
 using Descriptor = std::variant<RecordDescriptor, ReplicaSnapshot, DeletionDescriptor,
                                 AssignmentDescriptor, PositionOffsetsDescriptor>;
+
+// What `table` takes in a snapshot.
+size_t CountEncodedBytes(const RequestTable& table);
 
 std::string EncodeDescriptor(const RecordDescriptor& record);
 std::string EncodeDescriptor(const ReplicaSnapshot& snapshot);

@@ -190,7 +190,7 @@ Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
   if (file->GetEntries().empty()) unusable_files_.push_back(std::move(name));
   for (LoggedRecord& record : ListOverflowRecords(file)) {
     if (const auto found = replicas_.find(record.header.chunk); found != replicas_.end()) {
-      found->second->RecoverRecord(std::move(record));
+      co_await found->second->RecoverOverflowRecord(std::move(record));
     } else {
       record.Release(log_);
     }

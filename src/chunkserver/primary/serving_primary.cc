@@ -133,6 +133,7 @@ PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
       .commit_count = commit_count_,
       .has_responsive_backup = group_.HasResponsiveVoter(now),
       .backup_progress = backup_progress + queue_step_count + store_progress_,
+      .awaits_full_backup = !group_.HasSpace(now) && !context_.store.IsLowOnSpace(),
       .local_contiguous_seq = replica_.GetState().contiguous_seq,
       .stable_seq = sequencer_.GetStableSeq(),
       .awaits_checkpoint = awaits_checkpoint,

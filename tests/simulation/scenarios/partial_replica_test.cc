@@ -290,26 +290,47 @@ TEST_F(FullBackupTest, WritesDuringTheFailureOfTheOtherBackupBlockNoDiscard) {
   EXPECT_TRUE(IsOk(cluster->RunTask(writer.Discard({0, 100}, 15s))));
 }
 
-// K228, which ../open_bugs.txt runs as an expected failure.
-TEST_F(FullBackupTest, DISABLED_DiskThatFillsAsTheOtherBackupFailsBlocksNoRead) {
-  constexpr size_t kCellCount = 140;
-  StartCluster({.store = {.log_bytes = 16 * kMiB, .cache_bytes = kMiB}}, kCellCount, 256 * kKiB);
-  volume->may_run_out_of_space = true;
-  RecordedClient& writer = OpenClient(AccessMode::kWriter);
-  const std::vector<Node*> backups = FindBackups();
-  for (size_t cell = 0; cell < 40; ++cell) {
-    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 1}))));
+// One backup's disk fills up as the other backup fails, with more writes in flight than its log
+// holds.
+class FillingBackupTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    constexpr size_t kCellCount = 140;
+    StartCluster({.store = {.log_bytes = 16 * kMiB, .cache_bytes = kMiB}}, kCellCount, 256 * kKiB);
+    volume->may_run_out_of_space = true;
+    writer_ = &OpenClient(AccessMode::kWriter);
+    const std::vector<Node*> backups = FindBackups();
+    for (size_t cell = 0; cell < 40; ++cell) {
+      ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({cell, cell + 1}))));
+    }
+    for (size_t cell = 100; cell < kCellCount; ++cell)
+      std::ignore = writer_->Write({cell, cell + 1});
+    drive_ = &backups[0]->machine.GetDrive();
+    drive_->GetOptions().capacity_bytes = drive_->GetUsedBytes();
+    backups[1]->machine.LosePower();
+    simulation.RunFor(20s);
   }
-  for (size_t cell = 100; cell < kCellCount; ++cell) std::ignore = writer.Write({cell, cell + 1});
-  SimulatedDrive& drive = backups[0]->machine.GetDrive();
-  drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
-  backups[1]->machine.LosePower();
-  simulation.RunFor(20s);
-  const Status status = cluster->RunTask(writer.Read({0, 1}, 15s));
 
-  drive.GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
-  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Read({0, 1}, 60s))));
-  EXPECT_TRUE(IsOk(status)) << "the read waited for free space";
+  void CheckReadNeedsNoSpace() {
+    const Status status = cluster->RunTask(writer_->Read({0, 1}, 15s));
+    drive_->GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Read({0, 1}, 60s))));
+    EXPECT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, 1}, 60s))));
+    EXPECT_TRUE(IsOk(status)) << "the read waited for free space";
+  }
+
+  RecordedClient* writer_ = nullptr;
+  SimulatedDrive* drive_ = nullptr;
+};
+
+TEST_F(FillingBackupTest, PrimaryKeepsServingReads) { CheckReadNeedsNoSpace(); }
+
+// K228, which ../open_bugs.txt runs as an expected failure.
+TEST_F(FillingBackupTest, DISABLED_RestartedPrimaryServesReads) {
+  Node& primary = FindPrimary();
+  primary.machine.CrashProcesses();
+  cluster->StartNode(primary);
+  CheckReadNeedsNoSpace();
 }
 
 // The parameter is the kind of the server that is upgraded last: a member, or a standby.

@@ -379,6 +379,40 @@ TEST_F(CorruptionTest, SecondBadSectorIsExportedWithoutAnotherTimeout) {
   EXPECT_OK(export_block(kBlockBytes));
 }
 
+TEST_F(CorruptionTest, UnreadableWitnessPageStopsNoUpdateOfOtherPages) {
+  WriteImageContents();
+  GetDrive().MakeBlockUnreadable(store_.GetImageFileName(), 0);
+  Restart();
+  for (PageGeneration count = 0; count < 2 * kWitnessInterval; ++count) {
+    Write(kGiB, "x");
+    ASSERT_EQ(Await(replica_->CheckpointNow())->seq, last_seq_);
+  }
+  EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{0, kTablePageSpanBytes}}));
+}
+
+TEST_F(CorruptionTest, RetiredReplicaKeepsItsRecordsOutsideAFullLog) {
+  WriteImageContents();
+  while (store_->CheckCapacity(kMiB / 4, /*extends_prefix=*/true).ok()) {
+    Record record = MakeWrite(++last_seq_, kMiB, contents_);
+    record.header.chunk = kChunk;
+    EXPECT_OK(Await(replica_->Append(record)));
+  }
+  store_.Crash(/*loses_power=*/true);
+  DriveSnapshot files = GetDrive().TakeSnapshot();
+  auto image = files.extract(store_.GetImageFileName());
+  GetDrive().RestoreSnapshot(files);
+  Restart();
+  RunUntilIdle();
+  EXPECT_OK(store_->CheckCapacity(kMiB / 4, /*extends_prefix=*/true));
+  store_.Crash(/*loses_power=*/true);
+  files = GetDrive().TakeSnapshot();
+  files.insert(std::move(image));
+  GetDrive().RestoreSnapshot(files);
+  Restart();
+  EXPECT_FALSE(replica_->GetState().is_damaged);
+  EXPECT_EQ(replica_->GetState().contiguous_seq, last_seq_);
+}
+
 TEST_F(CorruptionTest, ZeroedBlockIsNotHole) {
   WriteImageContents();
   const uint64_t index = GetFileOffset(0, BlockState::kPrimarySlot) / kBlockBytes;

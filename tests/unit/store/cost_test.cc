@@ -157,5 +157,35 @@ TEST_F(CostTest, SlowPunchesKeepNoLogSpaceAndContinueAfterPowerLoss) {
               zeros + contents);
 }
 
+TEST_F(CostTest, RepeatedDiscardsDoNotStarveTheFreeingOfAnEarlierOne) {
+  constexpr uint64_t kDataBytes = 128 * kMiB;
+  const std::string zeros(kMiB, '\0');
+  // Records that stay in the log make every checkpoint defer its punches.
+  const std::shared_ptr<StoredReplica> other = store_.StartReplica(kOtherChunk);
+  for (Seq seq = 1; seq <= 48; ++seq) EXPECT_OK(Await(other->Append(MakeWrite(seq, 0, zeros))));
+  for (uint64_t offset = 0; offset < kGiB; offset += kTablePageSpanBytes) Write(offset, "x");
+  for (uint64_t offset = 0; offset < 20 * kMaxRequestBytes; offset += kMiB) {
+    Write(offset, zeros);
+    if (offset % kMaxRequestBytes == 0) RunCheckpoint();
+  }
+  for (uint64_t offset = 0; offset < kDataBytes; offset += kMiB) Write(kGiB + offset, zeros);
+  RunCheckpoint();
+  bool has_freed_last_block = false;
+  store_.GetDrive().SetFilter([&](const DiskOperation& operation) {
+    const ByteRange last_byte{GetFileOffset(kGiB + kDataBytes - 1, BlockState::kPrimarySlot), 1};
+    has_freed_last_block |=
+        operation.type == DiskOperationType::kPunchHole && operation.range.Overlaps(last_byte);
+    return false;
+  });
+  Discard({kGiB, kDataBytes});
+  RunCheckpoint();
+  for (uint64_t index = 20; index-- > 0;) {
+    Discard(ByteRange::FromBounds(index * kMaxRequestBytes, kGiB));
+    RunCheckpoint();
+  }
+  store_.GetDrive().SetFilter(nullptr);
+  EXPECT_TRUE(has_freed_last_block);
+}
+
 }  // namespace
 }  // namespace cleat

@@ -106,6 +106,73 @@ TEST(StalledReplicaTest, RecordsLeaveTheLogAndCanStillBeVoided) {
   EXPECT_EQ(replica->ListRecords(), (LogRuns{{1, 2, 1}}));
 }
 
+TEST_F(SpaceTest, StalledRecordsLeaveTheLogOfADiskThatIsAlmostLow) {
+  SimulatedDrive& drive = store_.GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes() + 6 * kMiB;
+  for (Seq seq = 1; seq <= 3; ++seq) {
+    EXPECT_OK(Await(replica_->Append(MakeWrite(seq, 0, MakeBytes(1, kMiB / 2)))));
+  }
+  for (int check_count = 0; check_count < 2; ++check_count) {
+    EXPECT_OK(Await(store_->CheckFiles()));
+    simulation_.RunFor(1s);
+  }
+  ASSERT_FALSE(store_->IsLowOnSpace());
+  EXPECT_TRUE(RequestCapacity(kMiB));
+}
+
+class RequestTableFileTest : public StoreFixture {
+ protected:
+  RequestTableFileTest() : StoreFixture({.log_bytes = kMiB}) {
+    RecordHeader header{.type = RecordType::kWrite};
+    for (int count = 0; count < 4000; ++count) {
+      header.request_id += 1 + count % 2;
+      table_.Apply(header);
+    }
+    for (uint64_t index = 1; index <= kLastChunk.index; ++index) {
+      const std::shared_ptr<StoredReplica> replica = store_.StartReplica({kChunk.volume, index});
+      EXPECT_OK(Await(replica->BeginCopy({1, table_})));
+      EXPECT_OK(Await(replica->FinishCopy()));
+    }
+  }
+
+  RequestTable CheckpointLastChunk() {
+    return Await(store_->FindReplica(kLastChunk)->CheckpointNow())->request_table;
+  }
+
+  static constexpr ChunkId kLastChunk{kChunk.volume, 60};
+  RequestTable table_;
+};
+
+TEST_F(RequestTableFileTest, IdleChunksLeaveRoomForTheLargestRecord) {
+  Restart();
+  EXPECT_OK(store_->CheckCapacity(kMiB / 4, /*extends_prefix=*/true));
+  EXPECT_EQ(CheckpointLastChunk(), table_);
+}
+
+TEST_F(RequestTableFileTest, CheckpointReplacesTheFileAndDeletionRemovesIt) {
+  const size_t file_count = store_.GetDrive().ListFileNames().size();
+  EXPECT_OK(Await(store_->FindReplica(kLastChunk)->Append({{.epoch = 1, .seq = 2}})));
+  store_->FindReplica(kLastChunk)->SetStableSeq(2);
+  RunUntilIdle();
+  EXPECT_EQ(store_.GetDrive().ListFileNames().size(), file_count);
+  Restart();
+  EXPECT_EQ(store_->FindReplica(kLastChunk)->GetState().checkpoint_seq, 2);
+  EXPECT_EQ(CheckpointLastChunk(), table_);
+  EXPECT_OK(Await(store_->DeleteReplica(kLastChunk)));
+  RunUntilIdle();
+  EXPECT_EQ(store_.GetDrive().ListFileNames().size(), file_count - 1);
+}
+
+TEST_F(RequestTableFileTest, MissingFileRetiresItsReplica) {
+  store_.Crash(/*loses_power=*/true);
+  DriveSnapshot files = store_.GetDrive().TakeSnapshot();
+  std::erase_if(files, [](const auto& file) { return file.first.ends_with(".overflow"); });
+  store_.GetDrive().RestoreSnapshot(files);
+  Restart();
+  EXPECT_TRUE(store_->FindReplica(kLastChunk)->GetState().is_damaged);
+  EXPECT_FALSE(replica_->GetState().is_damaged);
+}
+
 TEST(SnapshotSizeTest, ScatteredWritesDoNotGrowSnapshotsThatAreShortOfSpace) {
   constexpr uint64_t kPageCount = 1000;
   Simulation simulation;
