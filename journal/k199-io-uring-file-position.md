@@ -20,6 +20,9 @@ With `O_DIRECT`, ext4 on 7.3 also repeated three reads and overwrote three write
 So if a request starts within its open file's last series of transfers, and its thread is in no synchronous read or write, the mount reads the queues through `/proc`. It answers `EINVAL` if an entry with the offset -1
 matches the request's direction, length, inode and position, and none with an explicit offset matches. The first call is right, and succeeds.
 
+An independent test (model-run) of the first version found that a pipe's old entry failed AIO writes once the file had its descriptor number. A process with an AIO context is now never refused.
+The later requests of a long refused write were also applied (`test_refused_long_write_changes_nothing`).
+
 **Cost.** Up to 64 such checks for each open file. A program that calls `lseek` between such calls, to repeat a range on purpose, gets `EINVAL` too.
 
 **Open.** docs/filesystem.md lists where the mount does not find the entry. One with a registered file names no inode, so a socket's would fail a valid call. An entry that was reused is gone, so no complete fix is possible.

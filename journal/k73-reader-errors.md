@@ -30,8 +30,9 @@ a reply with other values. Otherwise it discards those replies and gives `ESTALE
 **A thread that does not run.** Both waits ended after 1 s, so a `SEEK_END` whose thread was throttled for 3 s returned 1,000 for a file of 10 or 20 bytes (`test_starved_thread_gets_stale_size`).
 They now also last until `/proc` shows that the thread sleeps or has used 2 ms of CPU time, and so does the wait for a lookup of a moved directory, which has no test. The reader's other updates wait meanwhile.
 
-**Open.** With [passthrough](k14-reader-end-of-file.md), no read depends on the size. With neither that nor a reload, a truncation between a direct read's two requests
-still gives `EINVAL`: no request follows whose reply could lower the size. The `renamed-parent-no-passthrough` variant of `test_reader_cannot_reload_attributes` is expected to fail.
+**Open.** With [passthrough](k14-reader-end-of-file.md), no read depends on the size. Without it, the child now reloads through the reading thread's descriptor in `/proc`, which fixed the `renamed-parent-no-passthrough` variant.
+If the mount cannot inspect the call either, a truncation between a direct read's two requests still gives `EINVAL`: no request follows whose reply could lower the size. The `private-root-no-ptrace` variant of
+`test_reader_cannot_reload_attributes` is expected to fail.
 
 **Tests.** That test, `test_direct_read_fails_beside_truncation`, `test_replaced_name_gives_estale`, `test_truncation_is_seen_beside_other_attribute_requests` and
 `test_unreachable_reader_*`, of which only `discards_new_mode` fails reliably without the fix.

@@ -579,6 +579,8 @@ def test_truncate_and_unlink_crashes_reader():
 
 LAUNCHERS = {"private-root": ["setpriv", "--bounding-set=-all,+sys_admin"],
              "ignored-sigchld": ["env", "--ignore-signal=CHLD", *WITHOUT_PASSTHROUGH],
+             "private-root-no-ptrace": ["setpriv", "--bounding-set=-all,+sys_admin",
+                                        *WITHOUT_PASSTHROUGH],
              "renamed-parent-no-passthrough": WITHOUT_PASSTHROUGH}
 
 

@@ -59,13 +59,23 @@ def test_io_uring_keeps_file_position(variant):
 
 
 @pytest.mark.no_control
+def test_refused_long_write_changes_nothing():
+    """K199: of a write at the file position, only the first request overlaps the previous write."""
+    path, _ = start_writer_and_reader()
+    write_and_sync(path / "table", b"x" * (4 * MIB))
+    results = run_transfers(path / "table", os.O_WRONLY, "write", 3 * MIB, ["short", "position"])
+    data = (path / "table").read_bytes()
+    assert (data.count(1), data.count(2)) == (4096, max(results[1][0], 0)), results
+
+
+@pytest.mark.no_control
 def test_position_entry_refuses_no_other_call():
     """K199: an earlier entry with the offset -1 fails neither a call that repeats its range on
     purpose, nor an append."""
     path, _ = start_writer_and_reader()
     for flags in (os.O_RDWR | os.O_CREAT, os.O_RDWR | os.O_DIRECT):
         for operation in ("write", "read"):
-            for method in ("rewind", "synchronous"):
+            for method in ("rewind", "aio", "synchronous"):
                 methods = ["position", *[method] * 20]
                 results = run_transfers(path / "table", flags, operation, 4096, methods)
                 assert {result for result, _ in results} == {4096}, (operation, method, results)

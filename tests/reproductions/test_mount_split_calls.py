@@ -2,6 +2,7 @@
 
 import ctypes
 import itertools
+import mmap
 import os
 import signal
 import struct
@@ -11,9 +12,9 @@ import pytest
 
 from testbed.aio import LIBC, SYS_IO_GETEVENTS, SYS_IO_SETUP, SYS_IO_SUBMIT
 from testbed.cluster import start_cluster
-from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.mounts import create_file_system, start_mount, start_reader, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.processes import run_in_child
+from testbed.processes import run_in_child, start_thread
 from testbed.timing import poll_until
 
 IOCB_CMD_PWRITEV = 8
@@ -92,6 +93,36 @@ def test_vectored_read_returns_torn_page(variant):
         torn_count += any(data[page] not in [version[page] for version in versions]
                           for page in pages[:len(data) // PAGE_BYTES])
     check_outcome(torn_count == 0, f"expected no torn page, got one in {torn_count} of 300 reads")
+
+
+def test_concurrent_parts_of_direct_read():
+    """K273: on a reader without passthrough, the requests of a preadv with O_DIRECT arrive
+    together. It follows a synced overwrite, and then runs beside writes. Control: no O_DIRECT."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_reader(cluster, has_passthrough=False)
+    write_and_sync(path / "table", b"a" * 32 * PAGE_BYTES)
+    descriptor = os.open(reader_path / "table", 0 if IS_CONTROL else os.O_DIRECT)
+
+    def read_sectors(count, offset):
+        buffers = [mmap.mmap(-1, 512) for _ in range(count)]
+        assert os.preadv(descriptor, buffers, offset) == 512 * count
+        return b"".join(buffers)
+
+    def write_pages():
+        for value in itertools.cycle(range(1, 256)):
+            write_and_sync(path / "table", bytes([value]) * PAGE_BYTES, 8 * PAGE_BYTES)
+
+    read_sectors(280, 4096)
+    write_and_sync(path / "table", b"b" * 32 * PAGE_BYTES)
+    for offset in (30 * PAGE_BYTES, 4096):
+        start_thread(read_sectors, 1, offset).join()
+    stale_count = read_sectors(280, 4096).count(b"a")
+    check_outcome(stale_count == 0, f"expected no stale byte, got {stale_count}")
+    run_in_child(write_pages)
+    torn_count = sum(len(set(read_sectors(280, 4096)[-PAGE_BYTES:])) > 1 for _ in range(100))
+    check_outcome(torn_count == 0, f"expected no torn page, got one in {torn_count} of 100 reads")
 
 
 @pytest.mark.no_control

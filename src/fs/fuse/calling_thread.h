@@ -63,6 +63,13 @@ std::optional<DescriptorStatus> ReadDescriptorStatus(pid_t thread_id, int descri
 bool MayHaveDescriptor(pid_t process_id, uint64_t inode_number);
 
 bool HasThreadExited(pid_t thread_id);
+// Call for each insertion into a map by thread ID. Only few calls search it.
+template <typename T>
+void DropExitedThreads(std::map<pid_t, T>& values) {
+  constexpr size_t kSearchInterval = 256;
+  if (values.size() % kSearchInterval != 0) return;
+  std::erase_if(values, [](const auto& entry) { return HasThreadExited(entry.first); });
+}
 // Returns 0 if it is unknown.
 Task<pid_t> ReadProcessId(ProcReader& reader, pid_t thread_id);
 // Returns the call in which the thread waits, or an unknown one if it keeps running.

@@ -33,11 +33,13 @@ bool IsPositionAdvanced(int open_flags) {
   return kIsEarlierKernel && (open_flags & O_DIRECT) == 0;
 }
 
-// An entry stays in its queue after its completion, until the process reuses it.
-void VisitQueueEntries(pid_t thread_id, const std::function<void(const io_uring_sqe&)>& visit) {
+// An entry stays in its queue after its completion, until the process reuses it. Returns false if
+// the process has a Linux AIO context, whose calls have no entries.
+bool VisitQueueEntries(pid_t thread_id, const std::function<void(const io_uring_sqe&)>& visit) {
   std::ifstream mappings(fmt::format("/proc/{}/maps", thread_id));
   const UniqueFd memory(open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   for (std::string line; memory && std::getline(mappings, line);) {
+    if (line.ends_with(" /[aio] (deleted)")) return false;
     if (!line.ends_with(" anon_inode:[io_uring]") || line.find('/') != std::string::npos) continue;
     uint64_t begin = 0;
     uint64_t end = 0;
@@ -53,6 +55,7 @@ void VisitQueueEntries(pid_t thread_id, const std::function<void(const io_uring_
       std::ranges::for_each(entries, visit);
     }
   }
+  return true;
 }
 
 // Whether `entry` would cause `transfer`, if it started at `call_offset` of that file.
@@ -77,7 +80,7 @@ bool HasOnlyPositionEntry(const FilePositionGuard::Transfer& transfer, uint64_t 
   };
   bool has_position_entry = false;
   bool has_explicit_entry = false;
-  VisitQueueEntries(transfer.thread_id, [&](const io_uring_sqe& entry) {
+  const bool is_complete = VisitQueueEntries(transfer.thread_id, [&](const io_uring_sqe& entry) {
     if (entry.off != UINT64_MAX) {
       has_explicit_entry |= matches(entry, entry.off);
     } else if (!has_position_entry && (entry.flags & IOSQE_FIXED_FILE) == 0 &&
@@ -87,7 +90,7 @@ bool HasOnlyPositionEntry(const FilePositionGuard::Transfer& transfer, uint64_t 
           status && status->inode_number == transfer.number && matches(entry, status->position);
     }
   });
-  return has_position_entry && !has_explicit_entry;
+  return is_complete && has_position_entry && !has_explicit_entry;
 }
 
 }  // namespace
@@ -107,9 +110,9 @@ Task<Errno> FilePositionGuard::CheckTransfer(Transfer transfer, fuse_file_info f
   state.recent_range = offset >= recent.offset && offset <= recent.end()
                            ? ByteRange::FromBounds(recent.offset, std::max(recent.end(), end))
                            : ByteRange::FromBounds(offset, end);
-  if (!recent.Overlaps({offset, 1}) || (transfer.is_write && (file.flags & O_APPEND) != 0)) {
-    co_return 0;
-  }
+  const bool needs_check = recent.Overlaps({offset, 1}) || state.next_part_offset == offset;
+  if (!needs_check || (transfer.is_write && (file.flags & O_APPEND) != 0)) co_return 0;
+  if (transfer.range.length > kMaxUnsplitCallBytes) state.next_part_offset = transfer.range.end();
   const Semaphore::Permit permit = co_await state.check_limit.Acquire();
   if (state.passed_check_count == kMaxPassedCheckCount || transfer.thread_id == 0) co_return 0;
   const std::optional<bool> uses_position = co_await UsesFilePosition(transfer, recent.offset);

@@ -33,6 +33,7 @@ class FilePositionGuard {
  private:
   struct OpenFile {
     ByteRange recent_range;  // Of the last series of adjacent or overlapping transfers.
+    std::optional<uint64_t> next_part_offset;  // Of the last long call that was checked.
     int passed_check_count = 0;
     bool has_warned = false;
     Semaphore check_limit{1};

@@ -102,7 +102,6 @@ Task<ReadResult> RequestHandler::ReadData(fuse_req_t request, InodeNumber number
   if (is_fill && writer_ == nullptr) co_return {EINVAL};
   const Task<Errno> check =
       position_guard_.CheckTransfer({GetThreadId(request), number, range}, file);
-  if (const Errno error = co_await check) co_return {error};
   const auto read_directly = [&] {
     return split_reads_.ReadRange(
         GetThreadId(request), file.fh, range,
@@ -111,9 +110,10 @@ Task<ReadResult> RequestHandler::ReadData(fuse_req_t request, InodeNumber number
   Task<ReadResult> read =
       is_fill ? page_invalidator_.ReadPages(number, range, GetThreadId(request)) : read_directly();
   ReadResult result = co_await CancelIfKilled(request, std::move(read));
+  if (const Errno error = co_await check) co_return {error};
   while (result.error == 0 && result.data.empty() && IsSizeCheckedByKernel(open_flags_[file.fh]) &&
          !size_notifier_.AdmitEmptyRead(number, range.offset, GetThreadId(request))) {
-    if (co_await size_notifier_.ReloadIfStale(number) != 0) break;
+    if (co_await size_notifier_.ReloadIfStale(number, GetThreadId(request)) != 0) break;
     result = co_await CancelIfKilled(request, read_directly());
   }
   co_return result;

@@ -21,8 +21,6 @@ constexpr size_t kReloadNameBytes = kMaxNameBytes + 1;
 constexpr size_t kMaxReplyCount = 64;
 // The key of an entry that represents all replies that were not kept.
 constexpr pid_t kOtherThreadsId = -1;
-// The lookups of exited threads are dropped whenever the count reaches a multiple of this.
-constexpr size_t kLookupCleanupCount = 256;
 
 }  // namespace
 
@@ -33,10 +31,7 @@ void SizeNotifier::RecordLookup(InodeNumber directory, const std::string& name, 
   RecordAttributeReply(number, thread_id);
   if (!file_system_.GetMetadata().FindInode(number)->IsDirectory()) return;
   directory_lookups_[thread_id] = number;
-  if (directory_lookups_.size() % kLookupCleanupCount == 0) {
-    std::erase_if(directory_lookups_,
-                  [](const auto& entry) { return HasThreadExited(entry.first); });
-  }
+  DropExitedThreads(directory_lookups_);
   known_inodes_[number].names[directory] = name;
   if (reload_.number == number) reload_.result.names[directory] = name;
 }
@@ -118,7 +113,7 @@ Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread
     if (!NeedsReload(number)) known_inodes_[number].awaits_retry = false;
     // A retry must be fast, because each size notification during it causes another.
     bool needs_caller = thread_id != 0 && known_inodes_[number].awaits_retry;
-    if (!needs_caller) needs_caller = co_await ReloadIfStale(number) != 0;
+    if (!needs_caller) needs_caller = co_await ReloadIfStale(number, thread_id) != 0;
     if (needs_caller) {
       const Errno error = co_await ReloadThroughCaller(number, thread_id, uses_size);
       if (error == 0 || (uses_size ? NeedsReload(number) : HasStaleAccessState(number))) {
@@ -143,7 +138,7 @@ bool SizeNotifier::AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thr
   return true;
 }
 
-Task<Errno> SizeNotifier::ReloadIfStale(InodeNumber number) {
+Task<Errno> SizeNotifier::ReloadIfStale(InodeNumber number, pid_t thread_id) {
   if (!NeedsReload(number)) co_return 0;
   const Semaphore::Permit permit = co_await update_limit_.Acquire();
   // A directory may be renamed meanwhile.
@@ -152,6 +147,7 @@ Task<Errno> SizeNotifier::ReloadIfStale(InodeNumber number) {
     if (notifier_.IsStopped()) co_return EIO;
     if (co_await RunReload(number, path)) break;
     if (std::exchange(failed_path, path) != path) continue;
+    if (co_await ReloadThroughDescriptor(number, thread_id)) break;
     if (!std::exchange(has_reload_failed_, true)) {
       spdlog::warn("cannot reload the attributes of inode {} with {} through {}", number,
                    kReloadProgram, directory_.string());
@@ -173,6 +169,8 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
       continue;
     words.insert(words.end(), {"-h", BuildReloadPath(parent) / name, "-o"});
   }
+  // A descriptor's path needs no lookup, so a second stat(2) replaces that request.
+  if (path.native().starts_with("/proc/")) words.insert(words.end(), {"-e", path, "-o"});
   words.insert(words.end(), {"-e", path});
   const Result<ChildProcess> child = StartChildProcess(thread_, std::move(words));
   if (!child.ok()) co_return false;
@@ -188,6 +186,21 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
     known->second.was_reloaded = true;
   }
   co_return true;
+}
+
+Task<bool> SizeNotifier::ReloadThroughDescriptor(InodeNumber number, pid_t thread_id) {
+  const SystemCall call = co_await WaitForSystemCall(proc_reader_, thread_id);
+  if (!call.MayTransfer(/*is_write=*/false, 0)) co_return false;
+  const auto descriptor = static_cast<int>(call.arguments[0]);
+  const Task<std::optional<bool>> check = proc_reader_.RunCheck([=] {
+    const std::optional<DescriptorStatus> status = ReadDescriptorStatus(thread_id, descriptor);
+    return status && status->inode_number == number;
+  });
+  const bool is_same_inode = (co_await check).value_or(false);
+  if (!NeedsReload(number)) co_return true;
+  if (!is_same_inode) co_return false;
+  const std::filesystem::path path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
+  co_return co_await RunReload(number, path);
 }
 
 // The kernel discards a reply if it has applied an update since the request began. That was after

@@ -55,7 +55,7 @@ class SizeNotifier {
   Task<> WaitForBarriers(InodeNumber number);
   // Only a reply can lower the size, change the permissions or move a directory. If the kernel may
   // need that, has a child process look the inode up while no notification is sent.
-  Task<Errno> ReloadIfStale(InodeNumber number);
+  Task<Errno> ReloadIfStale(InodeNumber number, pid_t thread_id);
   // Waits for the reloads in progress, which need replies.
   Task<> WaitForUpdates();
 
@@ -110,6 +110,8 @@ class SizeNotifier {
   AccessState GetAccessState(InodeNumber number) const;
   std::filesystem::path BuildReloadPath(InodeNumber number) const;
   Task<bool> RunReload(InodeNumber number, const std::filesystem::path& path);
+  // Needs no mount point, but that the thread is in a read of the file, and ptrace access to it.
+  Task<bool> ReloadThroughDescriptor(InodeNumber number, pid_t thread_id);
   // Succeeds if the kernel will apply the next reply to this thread, or an equal one. Otherwise
   // fails with ESTALE, and prepares for a retry, which the kernel itself makes for a path.
   Task<Errno> ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);

@@ -1,5 +1,7 @@
 #include "fs/fuse/split_read_tracker.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "fs/fuse/calling_thread.h"
 
 namespace cleat::cleatfs {
@@ -15,21 +17,32 @@ constexpr uint64_t kMinSplitRequestBytes = 256;
 Task<ReadResult> SplitReadTracker::ReadRange(pid_t thread_id, uint64_t handle, ByteRange range,
                                              ReadFunction read) {
   OpenFile& state = files_[handle];  // The read keeps it from being released.
-  std::string data;
-  if (auto remainder = state.remainders.extract(thread_id);
-      remainder && remainder.mapped().offset == range.offset) {
-    if (co_await IsSplitAt(thread_id, range.offset)) data = std::move(remainder.mapped().data);
-  }
   const uint64_t page_end = AlignUp(range.end(), kMaxAtomicPageBytes);
-  const bool may_split_page = range.end() < page_end && range.length >= kMinSplitRequestBytes;
+  const bool may_split_page = range.end() < page_end && range.length >= kMinSplitRequestBytes &&
+                              thread_id != 0 &&
+                              (state.has_split_calls || state.check_count < kMaxCheckCount);
+  const auto previous = state.remainders.extract(thread_id);
+  Promise<std::string> remainder;
+  if (may_split_page) {
+    DropExitedThreads(state.remainders);
+    state.remainders[thread_id] = {range.end(), remainder.GetTask()};
+  }
+  const absl::Cleanup finish = [&] {
+    if (!remainder.IsSet()) remainder.Set(std::string());
+  };
+  std::string data;
+  if (previous && previous.mapped().offset == range.offset) {
+    data = co_await previous.mapped().data;
+    // A bad buffer may have ended that call.
+    if (!data.empty()) {
+      if (!co_await IsSplitAt(thread_id, range.offset)) data.clear();
+    }
+  }
   ReadResult result;
   if (data.empty()) {
     result = co_await read(range);
     if (!may_split_page || result.data.size() < range.length) co_return result;
-    if (!state.has_split_calls) {
-      if (state.check_count == kMaxCheckCount) co_return result;
-      ++state.check_count;
-    }
+    state.check_count = std::min(state.check_count + 1, kMaxCheckCount);
   }
   bool splits_page = false;
   if (may_split_page) splits_page = co_await IsSplitAt(thread_id, range.end());
@@ -40,9 +53,7 @@ Task<ReadResult> SplitReadTracker::ReadRange(pid_t thread_id, uint64_t handle, B
   result = co_await read(missing);
   if (result.error != 0) co_return result;
   data += result.data.view();
-  if (splits_page && data.size() > range.length) {
-    state.remainders[thread_id] = {range.end(), data.substr(range.length)};
-  }
+  if (splits_page && data.size() > range.length) remainder.Set(data.substr(range.length));
   co_return {.data = Buffer::CopyFrom(std::string_view(data).substr(0, range.length))};
 }
 

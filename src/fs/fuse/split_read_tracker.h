@@ -15,17 +15,18 @@ class SplitReadTracker {
 
   explicit SplitReadTracker(ProcReader& reader) : reader_(reader) {}
 
+  // Call in the order of arrival. With O_DIRECT, the requests of one call can arrive together.
   Task<ReadResult> ReadRange(pid_t thread_id, uint64_t handle, ByteRange range, ReadFunction read);
   void RecordRelease(uint64_t handle) { files_.erase(handle); }
 
  private:
   struct Remainder {
     uint64_t offset = 0;
-    std::string data;
+    Task<std::string> data;  // Empty unless the call continues.
   };
 
   struct OpenFile {
-    std::map<pid_t, Remainder> remainders;  // By thread ID.
+    std::map<pid_t, Remainder> remainders;  // Of each thread's last request.
     int check_count = 0;
     bool has_split_calls = false;
   };

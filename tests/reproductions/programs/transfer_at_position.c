@@ -3,19 +3,42 @@
 // Usage: transfer_at_position PATH OPEN_FLAGS read|write LENGTH METHOD..., where METHOD is:
 //   position, vectored, worker, registered: io_uring with the offset -1; also with an iovec,
 //     IOSQE_ASYNC, or IOSQE_FIXED_FILE
+//   short: as position, with 4 KiB
 //   explicit: io_uring with the offset that the position should have
-//   rewind, synchronous: io_uring, or pread(2) or pwrite(2), with the offset 0
+//   rewind, aio, synchronous: io_uring, Linux AIO, or pread(2) or pwrite(2), with the offset 0
 #include <fcntl.h>
 #include <liburing.h>
+#include <linux/aio_abi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 static struct io_uring ring;
 static int descriptor, is_write;
 
+static long run_aio_transfer(struct iovec buffer) {
+  static aio_context_t context;
+  struct iocb request = {.aio_lio_opcode = is_write ? IOCB_CMD_PWRITE : IOCB_CMD_PREAD,
+                         .aio_fildes = descriptor,
+                         .aio_buf = (long)buffer.iov_base,
+                         .aio_nbytes = buffer.iov_len};
+  struct iocb* requests = &request;
+  struct io_event event;
+  if ((context == 0 && syscall(SYS_io_setup, 1, &context) != 0) ||
+      syscall(SYS_io_submit, context, 1, &requests) != 1) {
+    exit(2);
+  }
+  while (syscall(SYS_io_getevents, context, 1, 1, &event, NULL) != 1) {
+    if (errno != EINTR) exit(2);
+  }
+  return event.res;
+}
+
 static long run_transfer(const char* method, struct iovec buffer, long position) {
+  if (strcmp(method, "aio") == 0) return run_aio_transfer(buffer);
+  if (strcmp(method, "short") == 0) buffer.iov_len = 4096;
   if (strcmp(method, "synchronous") == 0) {
     return is_write ? pwrite(descriptor, buffer.iov_base, buffer.iov_len, 0)
                     : pread(descriptor, buffer.iov_base, buffer.iov_len, 0);
