@@ -82,6 +82,9 @@ bool HasFatalSignal(const std::string& text) {
          (ParseStatField(text, kStatFlagsField) & (kSignaledFlag | kCoreDumpFlag)) == kSignaledFlag;
 }
 
+// These two take the text of /proc/THREAD_ID/syscall.
+bool ShowsRunnableThread(const std::string& text) { return text.starts_with("running"); }
+
 SystemCall ParseSystemCall(const std::string& text) {
   SystemCall call;
   if (text.empty()) return call;
@@ -205,11 +208,15 @@ Task<pid_t> ReadProcessId(ProcReader& reader, pid_t thread_id) {
 }
 
 Task<SystemCall> WaitForSystemCall(ProcReader& reader, pid_t thread_id) {
-  const auto is_runnable = [](const std::string& text) { return text.starts_with("running"); };
   const std::optional<std::string> text =
-      co_await ReadOnceAsleep(reader, thread_id, "syscall", is_runnable);
+      co_await ReadOnceAsleep(reader, thread_id, "syscall", ShowsRunnableThread);
   // Only the lock of that call blocks the read.
   co_return text ? ParseSystemCall(*text) : SystemCall{.number = SYS_execve};
+}
+
+Task<bool> IsThreadRunnable(ProcReader& reader, pid_t thread_id) {
+  const Task<std::optional<std::string>> read = reader.ReadFile(thread_id, "syscall");
+  co_return ShowsRunnableThread((co_await read).value_or(""));
 }
 
 // Unlike `syscall`, this file needs no ptrace access.

@@ -74,6 +74,8 @@ void DropExitedThreads(std::map<pid_t, T>& values) {
 Task<pid_t> ReadProcessId(ProcReader& reader, pid_t thread_id);
 // Returns the call in which the thread waits, or an unknown one if it keeps running.
 Task<SystemCall> WaitForSystemCall(ProcReader& reader, pid_t thread_id);
+// False without ptrace access.
+Task<bool> IsThreadRunnable(ProcReader& reader, pid_t thread_id);
 // Waits until a thread that has been woken sleeps again, or has used enough CPU time to return from
 // its system call.
 Task<> WaitUntilThreadHasRun(ProcReader& reader, pid_t thread_id);

@@ -78,19 +78,20 @@ bool HasOnlyPositionEntry(const FilePositionGuard::Transfer& transfer, uint64_t 
   const auto matches = [&](const io_uring_sqe& entry, uint64_t call_offset) {
     return call_offset >= min_call_offset && MatchesEntry(transfer, entry, call_offset);
   };
-  bool has_position_entry = false;
+  std::vector<io_uring_sqe> position_entries;
   bool has_explicit_entry = false;
   const bool is_complete = VisitQueueEntries(transfer.thread_id, [&](const io_uring_sqe& entry) {
     if (entry.off != UINT64_MAX) {
       has_explicit_entry |= matches(entry, entry.off);
-    } else if (!has_position_entry && (entry.flags & IOSQE_FIXED_FILE) == 0 &&
-               matches(entry, transfer.range.offset)) {
-      const auto status = ReadDescriptorStatus(transfer.thread_id, entry.fd);
-      has_position_entry =
-          status && status->inode_number == transfer.number && matches(entry, status->position);
+    } else if ((entry.flags & IOSQE_FIXED_FILE) == 0 && matches(entry, transfer.range.offset)) {
+      position_entries.push_back(entry);
     }
   });
-  return is_complete && has_position_entry && !has_explicit_entry;
+  if (!is_complete || has_explicit_entry) return false;
+  return std::ranges::any_of(position_entries, [&](const io_uring_sqe& entry) {
+    const auto status = ReadDescriptorStatus(transfer.thread_id, entry.fd);
+    return status && status->inode_number == transfer.number && matches(entry, status->position);
+  });
 }
 
 }  // namespace

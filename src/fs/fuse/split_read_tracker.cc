@@ -43,6 +43,10 @@ Task<ReadResult> SplitReadTracker::ReadRange(pid_t thread_id, uint64_t handle, B
     result = co_await read(range);
     if (!may_split_page || result.data.size() < range.length) co_return result;
     state.check_count = std::min(state.check_count + 1, kMaxCheckCount);
+    // A synchronous caller has had the time of that read to fall asleep.
+    if (!state.has_split_calls && polling_threads_.contains(thread_id)) {
+      if (co_await IsThreadRunnable(reader_, thread_id)) co_return result;
+    }
   }
   bool splits_page = false;
   if (may_split_page) splits_page = co_await IsSplitAt(thread_id, range.end());
@@ -59,6 +63,8 @@ Task<ReadResult> SplitReadTracker::ReadRange(pid_t thread_id, uint64_t handle, B
 
 Task<bool> SplitReadTracker::IsSplitAt(pid_t thread_id, uint64_t offset) {
   const SystemCall call = co_await WaitForSystemCall(reader_, thread_id);
+  if (call.number < 0 && polling_threads_.try_emplace(thread_id).second)
+    DropExitedThreads(polling_threads_);
   if (!call.HasManyReadBuffers()) co_return false;
   const Task<std::optional<bool>> check = reader_.RunCheck([=] {
     const ByteRange range = FindVectoredRange(thread_id, call);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <variant>
 
 #include "fs/file_system.h"
 #include "fs/fuse/proc_reader.h"
@@ -35,7 +36,8 @@ class SplitReadTracker {
   Task<bool> IsSplitAt(pid_t thread_id, uint64_t offset);
 
   ProcReader& reader_;
-  std::unordered_map<uint64_t, OpenFile> files_;  // By handle.
+  std::unordered_map<uint64_t, OpenFile> files_;     // By handle.
+  std::map<pid_t, std::monostate> polling_threads_;  // Those that kept running during a check.
 };
 
 }  // namespace cleat::cleatfs
