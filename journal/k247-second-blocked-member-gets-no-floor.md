@@ -6,6 +6,12 @@
 
 **Cause.** The returning member is a holder of the floor, so it may take none (P2). It needs the copy, and refuses the damage.
 
-**Open.** No fix was tried. Taking the damage would destroy the last good copy, and two floors would break the merge, as in [K20](k19-restart-forgets-floor.md).
+**Open.** The returning member can acknowledge writes in three ways, and each is unsafe. None was built.
+
+| It would | Why not |
+| --- | --- |
+| Take a floor at `stable_seq` | Both backups then have a gap, and no merge can serve once the primary is lost. The model's `FLOOR_AT_STABLE` violates `two_members_hold_commit` |
+| Take the damage | That destroys a good copy, which may be the last |
+| Keep its own block | Without a checksum, only the stopped member's log shows whether the block has changed, so a read could be stale |
 
 **Test.** `test_second_blocked_member_gets_no_floor`.

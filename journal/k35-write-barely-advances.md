@@ -9,8 +9,12 @@
 **Fix.** A writer reports its primary once the connection needs over 4 s for 256 KiB, plus 0.5 s for each MiB of the write. As for a held write, the timeout doubles
 until there is an answer, so a write on a slow link still completes.
 
-**Not fixed.** Most writes now wait about 4 s. In one of eight runs the epochs then alternated between the lossy node and another for 20 s, because each recovery needed its records.
+**Alternating epochs.** Most writes now wait about 4 s. In one of eight runs the epochs then alternated between the lossy node and another for 20 s, because each recovery needed its records.
+That was [K227](k227-lossy-former-primary.md). With its fix removed, 3 of 32 runs waited for 20 to 25 s and reached epochs 5 to 8. With it, none of 224 runs exceeded 15 s.
+
+**Not fixed.** At a loss of 25 to 30%, the client's transfer and the primary's can each be slow without reaching their timeouts, and nothing bounds the sum. The longest wait in
+those runs was 13.7 s, and one of 13.0 s had no handover. No shorter timeout was tried: it would cause handovers on links that are merely slow.
 
 **Cost.** A writer whose connection has under 64 KiB/s causes two handovers of a chunk in 5 minutes, and repeats some transfers.
 
-**Tests.** `ProgressTest.WriteThatBarelyAdvancesIsReportedAndContinues`; `test_node_that_loses_large_packets_stalls_chunks` is expected to fail sometimes.
+**Tests.** `ProgressTest.WriteThatBarelyAdvancesIsReportedAndContinues`; `test_node_that_loses_large_packets_stalls_chunks` may fail at 25 and 30%.
