@@ -8,6 +8,8 @@
 
 **Fix.** The caches of a process get an eighth of the limit. A cache returns to its size each second, and closes all unused files after a failed open.
 
-**Cost.** Below 4,096 descriptors for each disk, images are opened more often.
+With a limit of 128 and 55 ms disks, 64 concurrent checkpoints still took the rest: 300 chunks had 216 failovers in 40 s. Checkpoints now get a quarter of the limit, and the same run had none.
 
-**Test.** `test_descriptors_exhausted`.
+**Cost.** Below 4,096 descriptors for each disk, images are opened more often. Below 256, fewer checkpoints run at once.
+
+**Tests.** `test_descriptors_exhausted` and `DescriptorLimitTest`.

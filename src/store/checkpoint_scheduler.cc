@@ -20,12 +20,13 @@ constexpr Duration kRetryDelay = 500ms;
 }  // namespace
 
 CheckpointScheduler::CheckpointScheduler(Clock& clock, DiskScheduler& disk, Log& log,
-                                         uint64_t cache_bytes)
+                                         uint64_t cache_bytes, size_t max_open_image_count)
     : clock_(clock),
       disk_(disk),
       log_(log),
       interval_bytes_(std::max(kMinIntervalBytes,
                                std::min(cache_bytes / 2, log.GetLimits().capacity_bytes / 8))),
+      max_running_count_(std::min(kMaxConcurrentCheckpoints, 2 * max_open_image_count)),
       idle_appended_bytes_(UINT64_MAX),
       timer_(clock) {}
 
@@ -60,7 +61,7 @@ void CheckpointScheduler::Poll() {
   UpdatePace();
   if (!log_.GetFailure().ok() || std::exchange(is_polling_, true)) return;
   if (log_.GetAppendedBytes() >= next_retention_check_bytes_) LimitRetention();
-  while (running_.size() < kMaxConcurrentCheckpoints && StartNext()) {
+  while (running_.size() < max_running_count_ && StartNext()) {
   }
   const bool is_active = log_.GetAppendedBytes() != idle_appended_bytes_;
   if (!waiting_.empty() || (is_active && !(running_.empty() && retained_.empty()))) StartTimer();

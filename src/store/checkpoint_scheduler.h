@@ -54,7 +54,8 @@ class CheckpointScheduler {
  public:
   using Urgency = std::shared_ptr<void>;
 
-  CheckpointScheduler(Clock& clock, DiskScheduler& disk, Log& log, uint64_t cache_bytes);
+  CheckpointScheduler(Clock& clock, DiskScheduler& disk, Log& log, uint64_t cache_bytes,
+                      size_t max_open_image_count);
 
   // Call whenever the source's need may have risen, or has ended for good.
   void Update(const std::shared_ptr<CheckpointSource>& source);
@@ -96,6 +97,7 @@ class CheckpointScheduler {
   DiskScheduler& disk_;
   Log& log_;
   const uint64_t interval_bytes_;
+  const size_t max_running_count_;  // Each checkpoint holds a descriptor.
   std::deque<Candidate> waiting_;
   std::deque<std::shared_ptr<CheckpointSource>> urgent_;
   absl::btree_map<uint64_t, std::shared_ptr<CheckpointSource>> retained_;  // By image ID.

@@ -48,7 +48,8 @@ class LocalStore final : public Store {
              entries, [this] { HandleFailure(); }),
         images_(runtime.clock, disk, disk_scheduler_, options.cache_bytes,
                 options.max_open_image_count),
-        scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes),
+        scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes,
+                   options.max_open_image_count),
         context_{log_, images_, scheduler_, tasks_, GetFilePrefix(options.shard_index)},
         last_image_id_(log_.GetGeneration() << 32),
         failure_timer_(runtime.clock) {}

@@ -81,6 +81,21 @@ TEST_F(SpaceTest, RecordsOutsideLogSurviveRestartUntilStartVoidsThem) {
   EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 2, 1}}));
 }
 
+TEST(DescriptorLimitTest, CheckpointsHoldAtMostTwiceTheCachedImages) {
+  Simulation simulation;
+  TestStore store(simulation, {.log_bytes = 4 * kMiB, .max_open_image_count = 4});
+  store.GetDrive().SetFilter(
+      [](const DiskOperation& operation) { return operation.type == DiskOperationType::kSync; });
+  for (uint64_t index = 0; index < 20; ++index) {
+    const std::shared_ptr<StoredReplica> replica = store.StartReplica({kChunk.volume, index});
+    replica->SetStableSeq(1);
+    EXPECT_OK(simulation.RunUntilDone(replica->Append(MakeWrite(1, 0, "x"))));
+  }
+  simulation.RunFor(1s);
+  const auto is_image = [](const std::string& name) { return name.ends_with(".image"); };
+  EXPECT_EQ(std::ranges::count_if(store.GetDrive().ListFileNames(), is_image), 8);
+}
+
 TEST(StalledReplicaTest, RecordsLeaveTheLogAndCanStillBeVoided) {
   Simulation simulation;
   TestStore store(simulation, {.log_bytes = kMiB});
