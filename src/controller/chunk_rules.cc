@@ -275,7 +275,12 @@ bool MayMemberReturn(const ChunkState& chunk, uint8_t index) {
 }
 
 bool MustKeepMember(const ChunkState& chunk, uint8_t index) {
-  return chunk.has_unrepairable_data && MayMemberReturn(chunk, index);
+  if (!chunk.has_unrepairable_data) return false;
+  const NodeState& node = *chunk.nodes[index];
+  // Only a member that is in sync is asked for its copy (V1).
+  return MayMemberReturn(chunk, index) ||
+         (node.IsActive() && !node.HasFailedDisk() && IsReplicaOnline(chunk, index) &&
+          !IsReplicaInSync(chunk, index));
 }
 
 std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t index) {

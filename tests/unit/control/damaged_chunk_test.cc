@@ -72,5 +72,25 @@ TEST_F(DamagedChunkTest, RebuildOfAMemberThatMayReturnKeepsItsProgress) {
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
+TEST_F(DamagedChunkTest, FullMemberWithTheLastGoodCopyIsNotReplaced) {
+  StartWithVolume(3, 3);
+  WriteAndCheckpointBlock();
+  SimulatedDrive& full_drive = nodes_[2].machine->GetDrive();
+  full_drive.GetOptions().capacity_bytes = full_drive.GetUsedBytes();
+  simulation_.RunFor(3s);
+  for (uint64_t offset = 2 * kMiB; offset < 32 * kMiB; offset += 256 * kKiB) {
+    const Buffer bytes = Buffer::CopyFrom(std::string(256 * kKiB, 'y'));
+    ASSERT_TRUE(simulation_.RunUntilDone(volume_->Write(offset, bytes, 30s)).ok());
+  }
+  simulation_.RunFor(5s);
+  for (const size_t index : {0, 1}) RestartWithDamagedBlock(nodes_[index]);
+  ASSERT_EQ(ReadByte(0), StatusCode::kTimeout);
+  StartNode(AddNode("spare", nodes_[2].rack));
+  simulation_.RunFor(60s);
+  full_drive.GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
+  EXPECT_EQ(ReadByte(0), StatusCode::kOk);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 }  // namespace
 }  // namespace cleat
