@@ -82,7 +82,7 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
                        progress.remaining_replica_count(),
                        FormatApproximateSize(progress.remaining_bytes()));
   };
-  if constexpr (std::is_same_v<Request, proto::DrainNodeRequest>) request.set_is_poll(true);
+  request.set_is_poll(true);
   ProgressPrinter printer;
   while (!progress.done() && !options.no_wait && !options.cancel) {
     printer.Update(describe_progress());

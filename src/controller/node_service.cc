@@ -182,7 +182,8 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
                                              proto::RemoveNodeRequest request) {
   CLEAT_CO_ASSIGN_OR_RETURN(NodeState* const node, FindNodeByName(context.state, request.name()));
   const bool is_retry =
-      request.request_token() != 0 && node->record.removal_token() == request.request_token();
+      request.is_poll() ||
+      (request.request_token() != 0 && node->record.removal_token() == request.request_token());
   if (!is_retry && !node->IsRemoved()) {
     CLEAT_CO_RETURN_IF_ERROR(co_await ChangeState(context, *node, proto::NodeRecord::REMOVING,
                                                   request.group_names(), request.request_token()));

@@ -180,5 +180,22 @@ TEST_F(AdminTest, DirectoryOfAnotherClusterIsRefused) {
   EXPECT_THAT(nodes_[0].fatal_error.message(), HasSubstr("belongs to cluster"));
 }
 
+TEST_F(AdminTest, PollOfASecondRemovalDoesNotUndoACancellation) {
+  StartWithVolume(4, 4);
+  proto::RemoveNodeRequest removal;
+  removal.set_name(GetBackup().name);
+  for (TestNode& node : nodes_) node.machine->LosePower();  // So that the removal cannot finish.
+  for (const uint64_t token : {1, 2}) {
+    removal.set_request_token(token);
+    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  }
+  proto::DrainNodeRequest cancellation;
+  cancellation.set_name(removal.name());
+  cancellation.set_cancel(true);
+  ASSERT_TRUE(Call(kDrainNode, cancellation).ok());
+  removal.set_is_poll(true);
+  EXPECT_EQ(Call(kRemoveNode, removal).status().code(), StatusCode::kCancelled);
+}
+
 }  // namespace
 }  // namespace cleat
