@@ -18,6 +18,6 @@ A registration now ends a node's series (`test_node_restarts_depose_leader`).
 
 **Cost.** One or two more etcd writes in each term. A leader that needs over 4 s to begin can be replaced; each successor gets twice as long.
 
-**Left.** Only heartbeats count, so a new cluster without a registered node does not replace an isolated first leader.
+**Second fix.** Only heartbeats counted, so a new cluster kept an isolated first leader. Registrations now count too while the metadata has no node (`FirstLeaderTest`).
 
 **Tests.** `LeaderFailureTest.Leader*`, `test_isolated_leader_stops_cluster`, `test_leader_crash_loop`.

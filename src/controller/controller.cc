@@ -66,9 +66,8 @@ class ElectedController final : public Controller {
     own_record_.set_process_token(runtime.random());
     ServeControllerMethods(
         runtime.clock, rpc_, leader_,
-        [this](const auto& heartbeat) {
-          if (monitor_)
-            monitor_->RecordRefusedHeartbeat({heartbeat.node_id()}, heartbeat.cluster_id());
+        [this](NodeId node, uint64_t cluster_id) {
+          if (monitor_) monitor_->RecordRefusedHeartbeat(node, cluster_id);
         },
         std::bind_front(&ElectedController::FindStandbyRoutes, this));
     ServeRevocations(rpc_, kGetRevocations, [this] { return DescribeServedCluster(); });

@@ -21,6 +21,7 @@ constexpr Duration kStableTenure = 5min;
 // A longer gap between reads of the key is an outage of etcd, which is not the leader's fault.
 constexpr Duration kMaxReadInterval = 3s;
 constexpr Duration kCrashLoopInterval = 1min;
+constexpr size_t kMaxNewNodeCount = 4096;
 
 static_assert(kTermStartTimeout * (1U << kMaxPreemptionCount) < kStableTenure);
 
@@ -29,7 +30,11 @@ static_assert(kTermStartTimeout * (1U << kMaxPreemptionCount) < kStableTenure);
 void LeaderMonitor::RecordRefusedHeartbeat(NodeId node, uint64_t cluster_id) {
   const StoredValue* stored = cache_.FindValue(MakeNodeKey(node));
   proto::NodeRecord record;
-  if (stored == nullptr || !record.ParseFromString(stored->value)) return;
+  const bool is_counted =
+      cluster_id == 0 ? cache_.ListValues(kNodeKeyPrefix).empty() &&
+                            (refusals_.size() < kMaxNewNodeCount || refusals_.contains(node))
+                      : stored != nullptr && record.ParseFromString(stored->value);
+  if (!is_counted) return;
   const Instant now = clock_.Now();
   Refusals& refusals = refusals_[node];
   refusals.cluster_id = cluster_id;
@@ -58,8 +63,7 @@ Status LeaderMonitor::CheckHolder(const proto::ClusterRecord& cluster) const {
     return {StatusCode::kUnavailable, "it has restarted twice within {}s", kCrashLoopInterval / 1s};
   }
   // Without current metadata, no leader serves the nodes.
-  const size_t unserved_count =
-      cluster.needs_restore() ? 0 : CountUnservedNodes(cluster.cluster_id());
+  const size_t unserved_count = cluster.needs_restore() ? 0 : CountUnservedNodes(cluster);
   if (unserved_count == 0) return {};
   size_t node_count = 0;
   for (const auto& [key, stored] : cache_.ListValues(kNodeKeyPrefix)) {
@@ -80,14 +84,21 @@ uint32_t LeaderMonitor::GetNextPreemptionCount() const {
   return clock_.Now() - tenure_started_at_ >= kStableTenure ? 1 : holder_.preemption_count() + 1;
 }
 
-size_t LeaderMonitor::CountUnservedNodes(uint64_t cluster_id) const {
+size_t LeaderMonitor::CountUnservedNodes(const proto::ClusterRecord& cluster) const {
+  // The holder has then begun its term, and has stored that it hears no node.
+  const bool is_isolated = holder_.preemption_count() == 0 && cluster.has_minority_node_count() &&
+                           cluster.minority_node_count() == 0 &&
+                           clock_.Now() >= tenure_started_at_ + kTermStartTimeout;
   const Instant term_start_deadline =
-      tenure_started_at_ +
-      kTermStartTimeout * (1U << std::min(holder_.preemption_count(), kMaxPreemptionCount));
+      is_isolated ? tenure_started_at_
+                  : tenure_started_at_ +
+                        kTermStartTimeout *
+                            (1U << std::min(holder_.preemption_count(), kMaxPreemptionCount));
   const Instant earliest = std::max(term_start_deadline, clock_.Now() - kMaxRefusalInterval);
   return std::ranges::count_if(refusals_, [&](const auto& entry) {
     const Refusals& refusals = entry.second;
-    return refusals.cluster_id == cluster_id && refusals.last_at >= earliest &&
+    return (refusals.cluster_id == cluster.cluster_id() || refusals.cluster_id == 0) &&
+           refusals.last_at >= earliest &&
            refusals.last_at - refusals.first_at >= kMinUnservedDuration;
   });
 }

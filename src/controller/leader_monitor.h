@@ -15,7 +15,8 @@ class LeaderMonitor {
  public:
   LeaderMonitor(Clock& clock, const MetadataCache& cache) : clock_(clock), cache_(cache) {}
 
-  // A node turns to a standby only after the leader has failed to answer it.
+  // A node turns to a standby only after the leader has failed to answer it. A zero `cluster_id`
+  // stands for the registration of a new disk, which counts while the cluster has no node.
   void RecordRefusedHeartbeat(NodeId node, uint64_t cluster_id);
   // Call after each read of the leader key. `holder` is empty if the key is absent.
   void RecordHolder(const proto::LeaderRecord& holder, uint64_t restore_floor);
@@ -32,7 +33,7 @@ class LeaderMonitor {
     Instant last_at = Instant::min();
   };
 
-  size_t CountUnservedNodes(uint64_t cluster_id) const;
+  size_t CountUnservedNodes(const proto::ClusterRecord& cluster) const;
 
   Clock& clock_;
   const MetadataCache& cache_;

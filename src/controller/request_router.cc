@@ -72,20 +72,28 @@ Task<Result<proto::VolumeRoutes>> AddClusterIdWhenDone(const LeaderContext& cont
 class Router {
  public:
   Router(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader,
-         StandbyRouteFinder find_standby_routes)
+         NodeRequestObserver on_node_request, StandbyRouteFinder find_standby_routes)
       : rpc_(rpc),
         leader_(leader),
+        on_node_request_(std::move(on_node_request)),
         find_standby_routes_(std::move(find_standby_routes)),
         queries_(std::make_shared<SlicedQueue>(clock, kQueriesPerSlice, kMaxWaitingQueries)) {}
 
   // `handler` has the signature void(Leader&, Request, const Responder&).
   template <typename Request, typename Response, typename Handler>
   void ServeOnLeader(Method<Request, Response> method, const Handler& handler) {
-    rpc_.Serve(method,
-               [&leader = leader_, handler](Packet<Request>&& request, const Responder& responder) {
-                 if (CheckLeadership(leader.get(), request.body, responder))
-                   handler(*leader, std::move(request.body), responder);
-               });
+    rpc_.Serve(method, [&leader = leader_, handler, on_node_request = on_node_request_](
+                           Packet<Request>&& request, const Responder& responder) {
+      if constexpr (std::is_same_v<Request, proto::RegisterRequest>) {
+        const proto::DiskIdentity& identity = request.body.identity();
+        const NodeId node = ComputeNodeId(identity.node_name());
+        // Any other disk has begun with a heartbeat.
+        if (identity.cluster_id() == 0 && CanActAsNode(responder.GetPeer(), node))
+          on_node_request(node, 0);
+      }
+      if (CheckLeadership(leader.get(), request.body, responder))
+        handler(*leader, std::move(request.body), responder);
+    });
   }
 
   // `handler` has the signature Result<Response>(LeaderContext&, const Request&, PeerIdentity).
@@ -150,12 +158,12 @@ class Router {
     });
   }
 
-  void ServeHeartbeats(const HeartbeatObserver& on_heartbeat) {
+  void ServeHeartbeats() {
     rpc_.Serve(kHeartbeat,
-               [&leader = leader_, on_heartbeat](Packet<proto::HeartbeatRequest>&& request,
-                                                 const Responder& responder) {
+               [&leader = leader_, on_node_request = on_node_request_](
+                   Packet<proto::HeartbeatRequest>&& request, const Responder& responder) {
                  if (CanActAsNode(responder.GetPeer(), {request.body.node_id()}))
-                   on_heartbeat(request.body);
+                   on_node_request({request.body.node_id()}, request.body.cluster_id());
                  if (CheckLeadership(leader.get(), request.body, responder))
                    leader->ServeHeartbeat(std::move(request.body), responder);
                });
@@ -183,6 +191,7 @@ class Router {
  private:
   Rpc& rpc_;
   const std::unique_ptr<Leader>& leader_;
+  NodeRequestObserver on_node_request_;
   StandbyRouteFinder find_standby_routes_;
   std::shared_ptr<SlicedQueue> queries_;
   std::shared_ptr<int> pending_slot_ = std::make_shared<int>();
@@ -262,10 +271,10 @@ void ServeClusterMethods(Router& router) {
 }  // namespace
 
 void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader,
-                            const HeartbeatObserver& on_heartbeat,
+                            NodeRequestObserver on_node_request,
                             StandbyRouteFinder find_standby_routes) {
-  Router router(clock, rpc, leader, std::move(find_standby_routes));
-  router.ServeHeartbeats(on_heartbeat);
+  Router router(clock, rpc, leader, std::move(on_node_request), std::move(find_standby_routes));
+  router.ServeHeartbeats();
   ServeNodeMethods(router);
   ServeVolumeMethods(router);
   ServeClusterMethods(router);

@@ -126,5 +126,17 @@ TEST_F(LeaderFailureTest, RelayedRequestHasTheRightsOfItsSender) {
   EXPECT_EQ(Call(kOpenVolume, request, &reader).status().code(), StatusCode::kPermissionDenied);
 }
 
+using FirstLeaderTest = ClusterTest;
+
+TEST_F(FirstLeaderTest, IsReplacedIfNoNodeCanRegisterWithIt) {
+  StartControllers();
+  simulation_.RunFor(5s);
+  for (const char* name : {"node0", "node1", "node2"}) AddNode(name, name);
+  Isolate(GetLeader().machine->GetName(), /*from_controllers=*/true, /*from_nodes=*/true);
+  for (TestNode& node : nodes_) StartNode(node);
+  simulation_.RunFor(30s);
+  EXPECT_EQ(GetClusterStatus().live_node_count(), 3);
+}
+
 }  // namespace
 }  // namespace cleat
