@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| The status advised to delete a live volume, which a rehearsal on that controller had deleted | The file outlived the rehearsal's configuration | The file names its etcd prefix and members, and is ignored under others. A saved summary from after another restore of the backup deletes nothing |
+| The status advised to delete a live volume, which a rehearsal on that controller had deleted | The file outlived the rehearsal's configuration | The file names its etcd prefix and members, and is ignored under others |
 | A failed resize took effect, and a removed node was awaited | The last summary of each earlier process was kept, although the next had continued its history | It is dropped once the controller sees its cluster's metadata without a later restore. A summary that is no newer than the backup adds only boots and positions |
 | After etcd and all disks had returned to copies, a later restore took all three members for rolled back | The abandoned history had higher boot counts and positions | The same. A summary is also ignored if its terms skipped other versions than those of the backup |
 | A controller that was killed while its state directory hung kept its port | A blocked io_uring worker shared its descriptors | One thread with a descriptor table of its own replaces the file atomically |

@@ -47,7 +47,8 @@ class Router final : private PrimaryCaller::Listener {
   Task<> DetectFence(uint64_t chunk_index, WriterEpoch writer_epoch);
   // See Volume::IsChunkFull.
   Task<bool> IsChunkFull(uint64_t chunk_index);
-  Task<Status> RefreshSize(Duration timeout, uint64_t required_size_bytes = 0);
+  // After a restore, waits while the size is below `required_size_bytes` and may be outdated.
+  Task<Status> RefreshSize(Duration timeout, uint64_t required_size_bytes = kMaxVolumeBytes);
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
   Task<Status> RefreshSizeAndCheck(ByteRange range, Duration timeout);
 

@@ -52,8 +52,6 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
     summary.clear_volumes();
     summary.set_next_volume_id(1);
   }
-  // That process may have been configured for a rehearsal.
-  if (summary.is_from_earlier_process()) disk_version = summary.version();
   for (const std::string& name : summary.node_names()) {
     if (ValidateNodeName(name).ok() && state.FindNode(ComputeNodeId(name)) == nullptr) {
       state.unlisted_node_names.insert(name);
@@ -254,8 +252,12 @@ Status RestoreVerifier::CheckCanAddChunks(const VolumeState& volume) {
   }
   // A volume that has grown since the restore has passed this check before.
   if (volume.chunks.size() > volume.record.recovered_chunk_count()) return {};
-  if (HaveAllNodesReported({volume.GetId(), volume.chunks.size()}, NodeScope::kAllNodes)) {
+  if (HaveAllNodesReported({volume.GetId(), volume.chunks.size()}, NodeScope::kUnreconciledNodes)) {
     return CheckSizeIsKnown(volume);
+  }
+  if (IsDeclaredLost(*awaited_node_)) {
+    return {StatusCode::kUnavailable, "waiting for the lease of removed node {} to expire",
+            awaited_node_->record.name()};
   }
   return {StatusCode::kConflict,
           "volume {} was restored from a backup, and node {} may hold chunks that were added after "
@@ -416,6 +418,7 @@ bool RestoreVerifier::HaveAllNodesReported(ChunkId chunk, NodeScope scope) {
   return std::ranges::none_of(context_.state.GetNodes(), [&](const NodeState* node) {
     const bool is_named = node->record.boot_count() != 0 || named_nodes_.contains(node->id);
     if (scope == NodeScope::kNamedNodes && !is_named) return false;
+    if (scope == NodeScope::kUnreconciledNodes && context_.state.IsReconciled(*node)) return false;
     return CheckReport(chunk, {.node = node->id}) == ReplicaReport::kAwaited;
   });
 }

@@ -63,7 +63,7 @@ class RestoreVerifier {
  private:
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kNeverCreated, kHeld };
   // kNamedNodes leaves out the nodes that have not registered, and that no chunk's record names.
-  enum class NodeScope : uint8_t { kNamedNodes, kAllNodes };
+  enum class NodeScope : uint8_t { kNamedNodes, kUnreconciledNodes, kAllNodes };
   enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kFinal };
 
   // `record` is empty if the node has none.

@@ -178,7 +178,7 @@ Status CheckCanResize(LeaderContext& context, RestoreVerifier& verifier, const V
     CLEAT_RETURN_IF_ERROR(CheckCapacity(context, count));
     CLEAT_RETURN_IF_ERROR(CheckReachableRacks(context.state));
   }
-  return {};
+  return verifier.CheckSizeIsKnown(volume);
 }
 
 // Nothing shows whether the open of an earlier release's client has failed or is still fencing.

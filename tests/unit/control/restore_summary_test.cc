@@ -419,5 +419,59 @@ TEST_F(WitnessedForkRestoreTest, StandbyRevealsItToALeaderOnANewMachine) {
   EXPECT_EQ(&GetLeader(), controllers_.data());
 }
 
+TEST_F(SummaryRestoreTest, ResizeAfterACompleteRestoreNeedsNoNodeThatIsDown) {
+  StartWithVolume(4, 4);
+  RestoreAfterPowerLoss(BackUp());
+  StartNodes({0, 1, 2, 3});
+  ASSERT_TRUE(WaitUntilHealthy());
+  simulation_.RunFor(2s);
+  nodes_[3].machine->LosePower();
+  GetLeader().machine->CrashProcesses();
+  simulation_.RunFor(20s);
+  EXPECT_EQ(Resize(2 * kChunkBytes).message(), "ok");
+}
+
+TEST_F(SummaryRestoreTest, ResizeJustAfterAnElectionNeedsNoRemovedNode) {
+  StartWithVolume(4, 4);
+  RestoreAfterPowerLoss(BackUp());
+  StartNodes({0, 1, 2});
+  RemoveNode("node3");
+  ASSERT_TRUE(WaitUntilHealthy());
+  GetLeader().machine->CrashProcesses();
+  EXPECT_EQ(Resize(2 * kChunkBytes).message(), "ok");
+}
+
+TEST_F(SummaryRestoreTest, SavedSummaryKeepsADeletionAcrossASecondRestoreOfOneBackup) {
+  has_controller_disks_ = true;
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  RestoreAfterPowerLoss(backup);
+  StartNodes({0, 1, 2});
+  ASSERT_TRUE(WaitUntilHealthy());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_volume_id(volume_->GetId().value);
+  deletion.set_force(true);
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  simulation_.RunFor(2s);
+  RestoreAfterPowerLoss(backup);
+  StartNodes({0, 1, 2});
+  simulation_.RunFor(30s);
+  EXPECT_THAT(GetStatusText(), HasSubstr("deleted after the backup"));
+}
+
+TEST_F(SummaryRestoreTest, SizeQueriesWaitForTheNodes) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  ASSERT_TRUE(Resize(2 * kChunkBytes).ok());
+  RestoreAfterPowerLoss(backup);
+  EXPECT_EQ(simulation_.RunUntilDone(volume_->RefreshSize(5s)).code(), StatusCode::kTimeout);
+  EXPECT_FALSE(Resize(kChunkBytes).ok());
+  StartNodes({0, 1, 2});
+  EXPECT_TRUE(simulation_.RunUntilDone(volume_->RefreshSize(30s)).ok());
+  EXPECT_EQ(volume_->GetSizeBytes(), 2 * kChunkBytes);
+}
+
 }  // namespace
 }  // namespace cleat
