@@ -17,7 +17,8 @@ struct FragmentSector {
   uint64_t offset = 0;  // Of `bytes` in the chunk.
   BlockBase base;
   std::array<uint8_t, kFragmentBytesPerSector / 8> intact_bits{};
-  std::array<char, 184> reserved{};
+  ExpectedChecksum checksum{0, 0, 0};  // Of the fragments of all sectors.
+  std::array<char, 176> reserved{};
   std::array<char, kFragmentBytesPerSector> bytes{};
 };
 static_assert(sizeof(FragmentSector) == kSectorBytes);
@@ -51,11 +52,16 @@ std::optional<ExpectedChecksum> BlockBase::FindChecksum() const {
 BlockFragments BlockFragments::Decode(std::string_view slots, uint64_t image_id, uint64_t offset,
                                       GenerationRange generations) {
   BlockFragments fragments{offset};
+  bool has_damaged_sector = false;
+  BlockBase undamaged;
   for (size_t index = 0; index < kBlockBytes; index += kFragmentBytesPerSector) {
     FragmentSector sector = ConsumeStruct<FragmentSector>(slots).value_or(FragmentSector());
     if (sector.crc != ComputeFragmentCrc(sector) || sector.image_id != GetImageFileId(image_id) ||
         sector.offset != offset + index || !generations.Contains(sector.generation)) {
       sector = {};
+      has_damaged_sector = true;
+    } else {
+      undamaged.checksum = sector.checksum;
     }
     std::ranges::copy(sector.intact_bits, &fragments.intact_bits[index / 8]);
     std::ranges::copy(sector.bytes, &fragments.bytes[index]);
@@ -64,20 +70,30 @@ BlockFragments BlockFragments::Decode(std::string_view slots, uint64_t image_id,
       fragments.base = {.seq = std::max(fragments.base.seq, sector.base.seq)};
     }
   }
+  if (has_damaged_sector) fragments.base = undamaged;
   return fragments;
 }
 
 Buffer BlockFragments::Encode(uint64_t image_id, PageGeneration generation) const {
   Buffer slots = Buffer::AllocateAligned(2 * kBlockBytes);
   char* output = slots.data();
+  const ExpectedChecksum checksum = ComputeChecksum();
   for (size_t index = 0; index < kBlockBytes; index += kFragmentBytesPerSector) {
     FragmentSector sector{0, generation, GetImageFileId(image_id), offset + index, base};
     std::copy_n(&intact_bits[index / 8], sector.intact_bits.size(), sector.intact_bits.begin());
     std::copy_n(&bytes[index], sector.bytes.size(), sector.bytes.begin());
+    sector.checksum = checksum;
     sector.crc = ComputeFragmentCrc(sector);
     output = std::ranges::copy(ViewBytes(sector), output).out;
   }
   return slots;
+}
+
+ExpectedChecksum BlockFragments::ComputeChecksum() const {
+  const uint32_t value =
+      BlockChecksum::Compute(ViewBlock(), ComputeCrc32c(ViewBlock()), offset).value;
+  if (Contains({offset, kBlockBytes})) return {value};
+  return {.value = ComputeCrc32c(ViewBytes(intact_bits), value), .is_verified = 0};
 }
 
 void BlockFragments::SetBytes(uint64_t first_offset, std::string_view data) {

@@ -23,13 +23,15 @@ struct BlockBase {
 // Ranges are in the chunk, and within the block.
 struct BlockFragments {
   // `slots` is the result of Encode. The bytes of a sector that is damaged, or outside
-  // `generations`, are missing, and the base is then unknown.
+  // `generations`, are missing, and the base is then the undamaged fragments.
   static BlockFragments Decode(std::string_view slots, uint64_t image_id, uint64_t offset,
                                GenerationRange generations);
   // Returns the primary slot and then the alternate one. Each sector is valid by itself, so a torn
   // overwrite leaves every byte in its old or its new version.
   Buffer Encode(uint64_t image_id, PageGeneration generation) const;
 
+  // Covers the bytes and which are intact. If all are, it is that of the block, and verified.
+  ExpectedChecksum ComputeChecksum() const;
   void SetBytes(uint64_t first_offset, std::string_view data);
   void MarkMissing(ByteRange range);
   bool Contains(ByteRange range) const;

@@ -415,7 +415,10 @@ Task<std::optional<ExpectedChecksum>> Image::FindExpectedChecksum(uint64_t offse
   if (!IsMapped(offset / kTablePageSpanBytes)) co_return std::nullopt;
   const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
   if (page.ok() && (*page)->table.GetState(offset) == BlockState::kFragmented) {
-    co_return std::nullopt;
+    const auto fragments = co_await LoadFragments(offset, (*page)->table.GetChecksum(offset).value);
+    // Otherwise the base lacks the intact bytes.
+    if (!fragments.ok() || !fragments->ListIntactRanges().empty()) co_return std::nullopt;
+    co_return fragments->base.FindChecksum();
   }
   if (page.ok() && !(*page)->table.HasLostEntry(offset)) {
     const BlockChecksum checksum = (*page)->table.GetChecksum(offset);

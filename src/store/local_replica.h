@@ -162,13 +162,15 @@ class LocalReplica final : public StoredReplica,
   Task<Status> LogReplacement(Record record);
   // Gives a damaged run its data if the image or the log has the contents that the source expects.
   // Fails with kAlreadyExists if another one would replace a block outside `scope`. Without a
-  // `scope`, the other ones are removed.
+  // `scope`, the other ones are removed, unless they extend the local fragments.
   Task<Status> RestoreDamagedRuns(std::vector<ImportedRun>& runs, std::optional<DamageScope> scope);
   // A partial replica needs no checksum for a block that its records through `valid_at` cover (V4).
   Task<> RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at);
   Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);
   // Completes `run.fragments` if the local block is their base, by its seq or its checksum (V5).
   Task<Status> CompleteFragments(ImportedRun& run);
+  // Whether `run.fragments` has every byte that is intact here, and more.
+  Task<bool> ExtendsFragments(const ImportedRun& run, const ExtentMap& records);
   // Fails with kAlreadyExists unless each byte that `imported` lacks is damaged here too, or in a
   // hole within `scope`.
   Task<Status> CheckHasNoIntactData(const ImportedRun& imported, const ExtentMap& records,

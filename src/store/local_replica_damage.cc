@@ -17,6 +17,20 @@ void RestoreRun(ImportedRun& run, Buffer block) {
   run.is_damaged = false;
 }
 
+// `base` is what the source had before its fragments were damaged. The run stays damaged.
+void RestoreFragments(ImportedRun& run, const BlockFragments& base) {
+  auto merged = std::make_shared<BlockFragments>(base);
+  merged->base = {};
+  if (run.fragments) {
+    merged->base = run.fragments->base;
+    for (const ByteRange range : run.fragments->ListIntactRanges()) {
+      merged->SetBytes(range.offset,
+                       run.fragments->ViewBlock().substr(range.offset - base.offset, range.length));
+    }
+  }
+  run.fragments = std::move(merged);
+}
+
 }  // namespace
 
 void LocalReplica::ReplaceDamage(std::span<const ByteRange> examined,
@@ -102,7 +116,15 @@ Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
     co_await reads.WaitUntilBelow(kItemsPerSlice);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
-  if (!scope) std::erase_if(runs, [](const ImportedRun& run) { return run.is_damaged; });
+  if (!scope) {
+    const std::vector<ImportedRun> candidates = std::exchange(runs, {});
+    for (const ImportedRun& run : candidates) {
+      bool is_useful = !run.is_damaged;
+      if (run.is_damaged && run.fragments) is_useful = co_await ExtendsFragments(run, records);
+      if (is_useful) runs.push_back(run);
+    }
+    co_return Status();
+  }
   for (const ImportedRun& run : runs) {
     const bool is_outdated = run.expected_checksum && run.expected_checksum->is_verified != 0;
     if (!run.is_damaged || (is_outdated && scope != DamageScope::kNone)) continue;
@@ -138,6 +160,14 @@ Task<Status> LocalReplica::CheckHasNoIntactData(const ImportedRun& imported,
     co_return refusal;
   }
   co_return Status();
+}
+
+Task<bool> LocalReplica::ExtendsFragments(const ImportedRun& run, const ExtentMap& records) {
+  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+  const Result<BlockFragments> local = co_await view.ReadFragments(run.range.offset);
+  const auto is_in_fragments = [&run](ByteRange range) { return run.fragments->Contains(range); };
+  co_return local.ok() && local->intact_bits != run.fragments->intact_bits&& std::ranges::all_of(
+                                                    local->ListIntactRanges(), is_in_fragments);
 }
 
 Task<Status> LocalReplica::CompleteFragments(ImportedRun& run) {
@@ -191,7 +221,12 @@ Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& 
       co_return Status();
     }
   }
-  if (!is_verified) co_return Status();
+  if (!is_verified) {
+    const Result<BlockFragments> local = co_await image_.ReadFragments(run.range.offset);
+    if (local.ok() && local->ComputeChecksum().value == checksum.value)
+      RestoreFragments(run, *local);
+    co_return Status();
+  }
   co_return failure.ok() || scan_errors_.AddError(context_.images.clock.Now()) ? Status() : failure;
 }
 

@@ -6,9 +6,10 @@ import time
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.store_files import corrupt_block, wait_for_checkpoint
+from testbed.store_files import (
+    TABLE_SIZE, corrupt_block, find_image, wait_for_checkpoint, write_file_range)
 from testbed.timing import poll_until
-from testbed.units import BLOCK_SIZE, GIB, KIB, MIB
+from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB
 
 
 def test_partial_write_just_after_member_loss():
@@ -64,3 +65,37 @@ def test_partial_write_without_good_copy():
         (directory / "shard-0.log").unlink(missing_ok=True)
     matches = [copy == sector for copy in copies]
     check_outcome(all(matches), f"expected the write in a read and both exports; got {matches}")
+
+
+def test_last_fragments_block_catch_up():
+    """K289: a returning backup has the only bytes that are left of a block. The others have lost
+    both of its slots, and have written the next block. Control: they have lost one slot."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "4MiB")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, block = Volume(is_writer=True), os.urandom(BLOCK_SIZE)
+    primary, (backup, lagging) = cluster.get_primary(), cluster.get_backups()
+
+    def write_and_checkpoint(offset, data, names):
+        volume.write_checked(offset, data)
+        filler = write_in_parallel(volume, range(GIB, GIB + 8 * MIB, 256 * KIB), 256 * KIB, 1)
+        wait_for_checkpoint(cluster, GIB + 2 * MIB, filler, names)
+
+    def is_in_sync():
+        return lagging in cluster.list_chunks()[0]["in_sync"]
+
+    write_and_checkpoint(0, block, CHUNKSERVERS)
+    for name in CHUNKSERVERS:
+        corrupt_block(cluster, name, 0)
+    write_and_checkpoint(0, os.urandom(512), CHUNKSERVERS)
+    cluster.kill_node(lagging)
+    for name in (primary, backup):
+        for slot_offset in [0] if IS_CONTROL else [0, CHUNK_SIZE]:
+            write_file_range(find_image(cluster, name), TABLE_SIZE + slot_offset, block)
+    write_and_checkpoint(BLOCK_SIZE, block, [primary, backup])
+    assert poll_until(lambda: not is_in_sync())
+    cluster.start_child_node(lagging)
+    has_rejoined = poll_until(is_in_sync, 12)
+    volume.write_checked(0, block)
+    assert poll_until(is_in_sync), "an overwrite of the block did not end the copy"
+    check_outcome(has_rejoined, f"expected {lagging} in sync before the block was overwritten")

@@ -108,6 +108,7 @@ Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,
 }
 
 Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work_class) {
+  bool has_failed_repair = false;
   // Each repair covers the first damaged step, so a large range may need several.
   for (uint64_t attempts_left = kMaxFailedAttempts + range.length / kRepairStepBytes;;
        --attempts_left) {
@@ -128,6 +129,10 @@ Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work
       CLEAT_COVER("read_found_damage");
       status = co_await verifier_.RepairLocal(range);
       if (status.ok()) continue;
+      // The block stays damaged, but the repair may have brought these bytes as fragments (V5).
+      if (status.code() == StatusCode::kCorruptData && attempts_left > 1 &&
+          !std::exchange(has_failed_repair, true))
+        continue;
       if (status.code() == StatusCode::kCorruptData) co_return status;
       // No other primary could serve it before a member returns.
       if (status.code() == StatusCode::kNotFound) {

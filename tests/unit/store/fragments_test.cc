@@ -175,6 +175,38 @@ TEST_F(FragmentsTest, DamagedFragmentIsNotReplacedWithOlderBytes) {
   EXPECT_EQ(CopyToPeer().code(), StatusCode::kAlreadyExists);
 }
 
+// Both replicas have the same fragments, and a sector of the local ones is damaged.
+class DamagedFragmentsTest : public FragmentsTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  DamagedFragmentsTest() {
+    CorruptSlot();
+    peer_store_.GetDrive().CorruptByte(peer_store_.GetImageFileName(),
+                                       GetFileOffset(0, BlockState::kPrimarySlot));
+    for (const uint64_t offset : {uint64_t{0}, written_.length / 2}) {
+      WriteToBoth(offset, MakeBytes(offset, written_.length / 2));
+      CheckpointPeer();
+      RunCheckpoint();
+    }
+    CorruptSlot();
+  }
+
+  const ByteRange written_{0, GetParam()};
+};
+
+TEST_P(DamagedFragmentsTest, CopyAfterAWriteToTheNextBlockKeepsThoseOfThePeer) {
+  Write(kBlockBytes, "next");
+  CompleteCopyToPeer();
+  EXPECT_TRUE(ReadPeer(written_) == expected_.substr(0, written_.length));
+}
+
+TEST_P(DamagedFragmentsTest, RepairTakesThoseOfThePeer) {
+  const auto blocks = Await(peer_->ReadImage(kBlock, std::nullopt, kGiB, DamagePolicy::kMark));
+  EXPECT_OK(Await(replica_->WriteIntactBlocks({*blocks})));
+  EXPECT_TRUE(Read(written_) == expected_.substr(0, written_.length));
+}
+
+INSTANTIATE_TEST_SUITE_P(Lengths, DamagedFragmentsTest, testing::Values(200, 1024, kBlockBytes));
+
 TEST_F(FragmentsTest, LostWriteOfFragmentsIsDamage) {
   CorruptSlot();
   WritePart(12, "old");

@@ -1,0 +1,15 @@
+# K289: The last fragments of a block keep their member from rejoining (open)
+
+**Found by** an independent test of failovers and copies (model-run).
+
+**Symptom.** A block was damaged on all members, and 512 bytes were written into it. While one member was down, the others lost both slots of that block, and wrote the next one.
+The returning member's copy repeated until the block was overwritten.
+
+**Cause.** The receiver has the last copy of those bytes, so it does not give them up (V3). Nor can it prove that they are current: four blocks share a `seq`, and the checksum was in the slots.
+
+**Narrowed.** Since [K287](k287-damaged-fragments.md), one intact sector of either slot is enough.
+
+**Rejected, without being built.** Giving the bytes up loses an acknowledged write. Keeping them unproven can serve stale data. The table entry has no room for a checksum beside the generation,
+without which a lost write cannot be told from an interrupted one.
+
+**Test.** `test_last_fragments_block_catch_up` is expected to fail.
