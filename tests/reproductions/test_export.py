@@ -8,8 +8,9 @@ from testbed.cluster import start_cluster
 from testbed.disks import roll_back_disk, save_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output
+from testbed.store_files import corrupt_block, wait_for_checkpoint
 from testbed.timing import poll_until
-from testbed.units import GIB, MIB, PAGE_SIZE
+from testbed.units import BLOCK_SIZE, GIB, MIB, PAGE_SIZE
 
 
 def check_export_after_refusal(cluster, name):
@@ -79,3 +80,26 @@ def test_export_omits_images_of_damaged_store():
         os.truncate(path, MIB)
     cluster.try_start_nodes([damaged, wiped, lagging])
     check_export_after_refusal(cluster, damaged)
+
+
+def test_export_omits_logged_partial_write():
+    """K286: 512 bytes are written into a damaged block while a member is down, so the record stays
+    in the log. The primary is killed and exported. Control: no damage."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "4MiB", "--balance-interval", "1h")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, block, sector = Volume(is_writer=True), os.urandom(BLOCK_SIZE), os.urandom(512)
+    volume.write_checked(0, block)
+    wait_for_checkpoint(cluster, 0, block)
+    primary = cluster.get_primary()
+    cluster.kill_node(cluster.get_backups()[0])
+    if not IS_CONTROL:
+        corrupt_block(cluster, primary, 0)
+    volume.write_checked(1024, sector)
+    cluster.kill_node(primary)
+    output_directory = cluster.root / "export"
+    result = cluster.run("inspect", cluster.get_data_directory(primary), "--export",
+                         output_directory, "--range", "0+1MiB", check=False)
+    with next(output_directory.iterdir()).open("rb") as export:
+        check_outcome(os.pread(export.fileno(), len(sector), 1024) == sector,
+                      f"expected the write in the export; got {get_output(result)}")

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <regex>
+#include <set>
 
 #include "base/files.h"
 #include "base/parse.h"
@@ -60,9 +61,10 @@ Status CreateExportDirectory(const InspectOptions& options) {
 }
 
 // Writes the bytes of `range` that are not zeros to `file`. Adds those that are damaged or
-// unreadable to `damage` instead.
+// unreadable to `damage` instead. Records begin and end at `record_bounds`.
 Task<Status> ExportRange(Runtime& runtime, StoredReplica& replica, ByteRange range,
-                         std::ofstream& file, RangeSet& damage) {
+                         const std::set<uint64_t>& record_bounds, std::ofstream& file,
+                         RangeSet& damage) {
   static const std::string kZeros(kExportStepBytes, '\0');
   const Result<Buffer> data = co_await replica.Read(range);
   if (data.ok()) {
@@ -75,19 +77,29 @@ Task<Status> ExportRange(Runtime& runtime, StoredReplica& replica, ByteRange ran
   if (code != StatusCode::kCorruptData && code != StatusCode::kIoError) co_return data.status();
   const uint64_t first_offset = AlignDown(range.offset, kBlockBytes);
   if (range.end() <= first_offset + kBlockBytes) {
-    damage.Insert(range);
+    std::set<uint64_t> part_ends(record_bounds.upper_bound(range.offset),
+                                 record_bounds.lower_bound(range.end()));
+    part_ends.insert(range.end());
     const BlockFragments fragments = co_await SalvageFragments(runtime, replica, first_offset);
     for (const ByteRange intact : fragments.ListIntactRanges()) {
-      const ByteRange part = intact.Intersect(range);
-      if (part.empty() || part == range) continue;
-      damage.Erase(part);
-      CLEAT_CO_RETURN_IF_ERROR(co_await ExportRange(runtime, replica, part, file, damage));
+      if (const ByteRange part = intact.Intersect(range); !part.empty())
+        part_ends.insert({part.offset, part.end()});
+    }
+    part_ends.erase(range.offset);
+    if (part_ends.size() == 1) {
+      damage.Insert(range);
+      co_return Status();
+    }
+    for (uint64_t offset = range.offset; const uint64_t end : part_ends) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await ExportRange(runtime, replica, {offset, end - offset},
+                                                    record_bounds, file, damage));
+      offset = end;
     }
     co_return Status();
   }
   for (uint64_t offset = first_offset; offset < range.end(); offset += kBlockBytes) {
     CLEAT_CO_RETURN_IF_ERROR(co_await ExportRange(
-        runtime, replica, range.Intersect({offset, kBlockBytes}), file, damage));
+        runtime, replica, range.Intersect({offset, kBlockBytes}), record_bounds, file, damage));
   }
   co_return Status();
 }
@@ -97,11 +109,19 @@ Task<Status> ExportRange(Runtime& runtime, StoredReplica& replica, ByteRange ran
 Task<Status> ExportReplica(Runtime& runtime, StoredReplica& replica, std::vector<ByteRange> ranges,
                            fs::path path, RangeSet& damage) {
   replica.PublishAll();
+  std::set<uint64_t> record_bounds;
+  for (const LogRun& run : replica.ListRecords()) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      if (const auto header = replica.FindHeader(run.epoch, seq))
+        record_bounds.insert({header->range.offset, header->range.end()});
+    }
+  }
   std::ofstream file(path, std::ios::binary);
   for (const ByteRange range : ranges) {
     for (uint64_t offset = range.offset; file && offset < range.end(); offset += kExportStepBytes) {
-      CLEAT_CO_RETURN_IF_ERROR(co_await ExportRange(
-          runtime, replica, range.Intersect({offset, kExportStepBytes}), file, damage));
+      CLEAT_CO_RETURN_IF_ERROR(co_await ExportRange(runtime, replica,
+                                                    range.Intersect({offset, kExportStepBytes}),
+                                                    record_bounds, file, damage));
     }
   }
   file.close();
