@@ -16,6 +16,7 @@ constexpr uint32_t kBackupFormatVersion = 1;
 constexpr uint64_t kMaxBackupBytes = 2 * kGiB - 1;  // The limit of a protocol buffer.
 constexpr int kMaxSymbolicLinkCount = 40;           // As in Linux.
 constexpr size_t kRestorePageBytes = kMiB;
+constexpr int kMaxRestoreUploadCount = 3;
 constexpr Duration kRestoreTimeout = 10min;
 constexpr Duration kRestoreAttemptTimeout = 10s;
 
@@ -164,14 +165,23 @@ Status RestoreMetadata(const GlobalOptions& global, const MetadataOptions& optio
   request.set_unix_time_seconds(std::chrono::system_clock::now().time_since_epoch() / 1s);
   request.set_overwrite(options.overwrite);
   ProgressPrinter progress;
-  for (int index = 0; index < backup.entries_size();) {
+  for (int index = 0, upload_count = 1; index < backup.entries_size();) {
     request.clear_entries();
     for (size_t bytes = 0; bytes < kRestorePageBytes && index < backup.entries_size(); ++index) {
       bytes += (*request.add_entries() = backup.entries(index)).ByteSizeLong();
     }
     request.set_is_last_page(index == backup.entries_size());
-    CLEAT_RETURN_IF_ERROR(
-        session->Call(kRestoreMetadata, request, kRestoreTimeout, kRestoreAttemptTimeout));
+    const Status status =
+        session->Call(kRestoreMetadata, request, kRestoreTimeout, kRestoreAttemptTimeout).status();
+    // A new leader lacks the earlier pages.
+    if (status.code() == StatusCode::kConflict && request.page_index() > 0 &&
+        upload_count < kMaxRestoreUploadCount) {
+      ++upload_count;
+      index = 0;
+      request.set_page_index(0);
+      continue;
+    }
+    CLEAT_RETURN_IF_ERROR(status);
     request.set_page_index(request.page_index() + 1);
     progress.Update(fmt::format("sent {} of {} entries", index, backup.entries_size()));
   }
