@@ -22,6 +22,14 @@ controllers: each try would delay every node's search for a new leader.
 
 **Cost.** Ten heartbeats a second from a relayed node. Without a leader, each node asks its peers about three times a second.
 
-**Still open.** In the last three, the leader is lost too, and its successor reaches at most one chunkserver. The search for a path, a preemption and two handovers then add up to over 15 s.
+**Second fix.** In the last three, the leader was lost too, and its successor reached at most one chunkserver. A preemption and the client's search for a relay then added up to over 15 s.
+
+| Step | Failing of 6,000 | `test_isolated_standby_wins_election` |
+| --- | --- | --- |
+| Before | 4 | 15.3 to 16.5 s in four runs; a fifth passed |
+| If a new leader has stored that it hears no node, the heartbeats that a standby refused in its first 4 s count too | 2 | 12.5 to 13.7 s in nine runs |
+| A client tries the previous primary last among the relays | 0 | |
+
+The bound is sampled, not proved, and the margin in these cases is 1 to 2 s.
 
 **Tests.** `PartitionTest`, `test_relayed_heartbeats.py`, and the outside check's `hold_random_faults`.

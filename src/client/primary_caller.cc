@@ -90,14 +90,18 @@ void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> pr
   // An expired lease may resume in the same epoch (L3), so the known primary is kept.
   if (epoch < epoch_ || (epoch == epoch_ && (!primary || primary == primary_))) return;
   epoch_ = epoch;
+  if (primary_) previous_primary_address_ = primary_->GetEndpoint().address;
   primary_ = std::move(primary);
   next_relay_index_ = 0;
   SetServer(primary_);
 }
 
-void PrimaryCaller::SwitchServer(const std::vector<std::shared_ptr<ShardConnection>>& relays) {
+void PrimaryCaller::SwitchServer(std::vector<std::shared_ptr<ShardConnection>> relays) {
   if (!IsServerUnusable(clock_.Now())) return;
   CLEAT_COVER("client_switched_server");
+  // The previous primary comes last: it may have been replaced because this client cannot reach it.
+  if (!relays.empty() && relays.front()->GetEndpoint().address == previous_primary_address_)
+    std::swap(relays.front(), relays.back());
   // After a relay has expired, the same one is tried first.
   if (server_ != primary_) ++next_relay_index_;
   if (next_relay_index_ < relays.size()) {

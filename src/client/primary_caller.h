@@ -45,7 +45,7 @@ class PrimaryCaller {
   // `primary` is null if the chunk has none. Ignores a route that is older than the current one.
   void UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> primary);
   // If IsServerUnusable, continues with the next of `relays`, and after the last with the primary.
-  void SwitchServer(const std::vector<std::shared_ptr<ShardConnection>>& relays);
+  void SwitchServer(std::vector<std::shared_ptr<ShardConnection>> relays);
   // The server is not at fault for the wait so far.
   void RestartServerTimeout();
   // The server is not at fault for `pause`, during which this thread did not run.
@@ -100,6 +100,7 @@ class PrimaryCaller {
   Listener& listener_;
   Epoch epoch_ = 0;
   std::shared_ptr<ShardConnection> primary_;
+  std::string previous_primary_address_;
   std::shared_ptr<ShardConnection> server_;  // `primary_`, or a relay to it.
   size_t next_relay_index_ = 0;
   Instant relay_expiry_;
