@@ -48,12 +48,17 @@ before it gives up retained replicas.
 
 **Must the rest cost a byte, or the quorum?** No byte: nothing is deleted or served, the status names both nodes, and either newer directory brings back every write
 (`OutdatedDirectoriesThatReturnTogetherDestroyNothing`). Writes are lost only if both newer directories are deleted and the third member lagged. The quorum is a real cost: in that test, no attached
-disk has the last write, so serving would be a wrong answer. Three ways around it were considered, and none was built.
+disk has the last write, so serving would be a wrong answer.
 
-| Option | Why not |
+**No complete fix exists.** A move to another file system is a copy and a deletion. Until the copy returns, every process sees what it would see after the deletion alone, and must rebuild.
+Once both nodes are rebuilt, they may acknowledge a write without the third member. Replacing both directories then removes both copies of that write.
+
+Three ways to cover a part of the cases were rejected. The first two were built as prototypes, and run against the 41 tests of `DiskHistory*` and `Repair*`.
+
+| Option | Result |
 | --- | --- |
-| Recover from the third member if it was the last primary | It covers a third of the chunks, and makes an automatic forced recovery of what may be two late mounts |
-| Refuse the second rebuild if the directory was replaced, not emptied | `rm -r` looks the same as `mv`, so ordinary repairs would stay on two copies |
-| Tell the two apart, by a hard link or a file handle | The first writes outside the data directory, and the second needs `CAP_DAC_READ_SEARCH`. Neither sees a move to another file system |
+| Force the recovery automatically if the third member is the last primary, and its process still runs | It also acts on two late mounts, which today cost only a wait, and fences their writer (`WriteOnTwoReturningDisksNeedsNoForcedRecovery`) |
+| Refuse the second rebuild if the directory was replaced, not emptied | Four tests fail. `rm -r` looks the same as `mv`, so a cluster whose directories are replaced in turn stays degraded |
+| Tell the two apart, by a hard link or a file handle | Not built. It only selects when to apply the second option, and the runbook itself has an operator save a directory before its rebuild |
 
 Seed 71065 of commit 2ccb142 looked like this case. There the simulated operator had removed a node that ran on an empty directory, which declares that its disk is gone, and later mounted that disk. The simulator no longer combines the two with new chunks.

@@ -26,6 +26,9 @@ B's disk, C and etcd are the same in both, bit for bit, because an acknowledgmen
 must serve without A, so they also serve in the first. Only a third durable witness of each write before its acknowledgment, or waiting for A after
 every double crash, would close this. The first gives up the quorum of two; the second makes a power loss that destroys one machine an outage.
 
+A writer that survives does know of its acknowledgment. It could report the loss afterwards, which was not built. It cannot prevent it: a merge
+that waits for the writer never ends if the writer has stopped too. The same holds for [K9](k9-restore-rollback-removal.md).
+
 **Rejected.** Positions in the peers' own files: the one peer that has seen them is A. A longer wait for a member that is down: it
 only moves the limit, and spends the whole stall bound.
 

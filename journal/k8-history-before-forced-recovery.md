@@ -23,6 +23,7 @@ The summaries have the log positions, so this covers the same case of [K9](k9-re
 **What no process can know.** Let every node that ran during or after the recovery be stopped or rolled back, and let every controller that saw it be stopped too, or have lost its directory with etcd. Then the backup and
 each running disk have the same bytes as if all machines had stopped before the recovery, where serving is right. The
 new members then [retain](k53-late-replicas-deleted.md) their replicas, and the status warns.
+A deletion is also missed if its only witness is a disk that joined after an earlier restore of the same backup, since a disk from a rehearsal has the same contents.
 
 **Cost.** After such a forced recovery, one lost node holds back every restored chunk until it is removed.
 
