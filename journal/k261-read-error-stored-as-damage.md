@@ -13,7 +13,8 @@ blocks. The crash came before the new page. The old one was readable again, and 
 
 **Rejected.** Finding the free slot by its zeros: the slots may be unreadable too, and an interrupted update leaves data in both.
 
-**Cost.** The repair of an image's first bad table page takes 3 to 7 s. Further pages do not wait again.
+**Cost.** The repair of an image's first bad table page takes 3 to 7 s. Further pages do not wait again. A `volume verify` that finds it reports a failed repair.
+An independent test (model-run) showed that a backup whose log fills meanwhile gets no repair, and was retired. Since [K282](k282-partial-write-into-unreadable-block.md), its checkpoint goes on after 10 s.
 
 **Tests.** `CorruptionTest.CrashInRepairDuringBriefReadErrorsDamagesNothing`. `UnreadableTablePageIsDamageAndCanBeRepaired` had required the immediate replacement,
 and now requires a refusal and then the replacement.

@@ -1,8 +1,8 @@
 #pragma once
 
-// An image ID is the log's generation times 2^32, plus a counter. A merged log (log_migration.h)
-// keeps the IDs of its shards apart by the shard index in their top byte. The image file's name and
-// table have the ID without it.
+// An image ID is the log's generation times 2^32, plus a counter with a pseudorandom start. A
+// merged log (log_migration.h) keeps the IDs of its shards apart by the shard index in their top
+// byte. The image file's name and table have the ID without it.
 
 #include <cstdint>
 

@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "store/capacity_claims.h"
@@ -273,6 +274,9 @@ Task<Status> LocalStore::CreateReplica(ChunkId chunk, ReplicaId replica_id, Epoc
                                       "a log of {} bytes holds at most {} replicas",
                                       limits.capacity_bytes + kSuperblockBytes, max_replica_count));
     }
+    // Generations repeat after a wipe and on other disks, and replica IDs do not.
+    if (static_cast<uint32_t>(last_image_id_) == 0)
+      last_image_id_ += ComputeCrc32c(ViewBytes(replica_id)) / 2;
     replicas_[chunk] = MakeReplica({.image_id = ++last_image_id_,
                                     .chunk = chunk,
                                     .checkpoint = {0, RequestTable(writer_epoch)}},

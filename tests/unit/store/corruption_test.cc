@@ -413,6 +413,37 @@ TEST_F(CorruptionTest, RetiredReplicaKeepsItsRecordsOutsideAFullLog) {
   EXPECT_EQ(replica_->GetState().contiguous_seq, last_seq_);
 }
 
+TEST_F(CorruptionTest, ImageFromBeforeAWipeIsNotServed) {
+  WriteImageContents();
+  TestStore rebuilt(simulation_, store_.GetOptions());
+  const ReplicaId next_id{replica_->GetState().replica_id.value + 1};
+  EXPECT_OK(Await(rebuilt->CreateReplica(kChunk, next_id, 1, 0)));
+  EXPECT_OK(Await(rebuilt->FindReplica(kChunk)->Start(1, {}, 0)));
+  EXPECT_OK(Await(rebuilt->FindReplica(kChunk)->Append(MakeWrite(1, 0, "new"))));
+  rebuilt->FindReplica(kChunk)->SetStableSeq(1);
+  RunUntilIdle();
+  rebuilt.Crash(/*loses_power=*/true);
+  DriveSnapshot files = rebuilt.GetDrive().TakeSnapshot();
+  files[rebuilt.GetImageFileName()] = GetDrive().TakeSnapshot().at(store_.GetImageFileName());
+  rebuilt.GetDrive().RestoreSnapshot(files);
+  ASSERT_TRUE(rebuilt.Restart().ok());
+  EXPECT_EQ(Await(rebuilt->FindReplica(kChunk)->Read({0, 3})).status().code(),
+            StatusCode::kCorruptData);
+}
+
+TEST_F(CorruptionTest, RetriedCheckpointReachesTheRecordThatOverwritesItsBadSector) {
+  WriteImageContents();
+  GetDrive().MakeBlockUnreadable(store_.GetImageFileName(),
+                                 GetFileOffset(0, BlockState::kPrimarySlot));
+  Write(1, "x");
+  for (int count = 0; count < 2; ++count) Write(kMiB, MakeBytes(2, 128 * kKiB));
+  Write(0, contents_);
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(FindCorruptRanges().empty());
+  simulation_.RunFor(1s);
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+}
+
 TEST_F(CorruptionTest, ZeroedBlockIsNotHole) {
   WriteImageContents();
   const uint64_t index = GetFileOffset(0, BlockState::kPrimarySlot) / kBlockBytes;
