@@ -8,7 +8,8 @@
 After a kill, only the earlier part failed.
 
 **Fix.** A write also waits for the earlier writes to the gap that it would zero. If a gap remains and its caller has been killed, it fails too.
+A second independent test (model-run) got zeros after `ENOSPC` for the first part. So a write that continues a failed append of its thread also gets that error, unless its call is synchronous, or the kernel has truncated the file since.
 
-**Cost.** One read of `/proc` for each write that starts past the end of its file.
+**Cost.** One read of `/proc` for each write that starts past the end of its file. Without ptrace access, a synchronous write at the end of a failed one can repeat its error for 1 s.
 
-**Test.** `test_split_append_leaves_zeros`.
+**Tests.** `test_split_append_leaves_zeros` and `test_failed_append_leaves_zeros`.

@@ -1,21 +1,24 @@
 """Appends and reads that the kernel splits into several FUSE requests."""
 
 import ctypes
+import errno
 import itertools
 import mmap
 import os
 import signal
 import struct
+import threading
 import time
 
 import pytest
 
-from testbed.aio import LIBC, SYS_IO_GETEVENTS, SYS_IO_SETUP, SYS_IO_SUBMIT
+from testbed.aio import LIBC, SYS_IO_GETEVENTS, SYS_IO_SETUP, SYS_IO_SUBMIT, AioContext
 from testbed.cluster import start_cluster
 from testbed.mounts import create_file_system, start_mount, start_reader, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import run_in_child, start_thread
 from testbed.timing import poll_until
+from testbed.units import MIB
 
 IOCB_CMD_PWRITEV = 8
 PAGE_BYTES = 16384
@@ -60,6 +63,45 @@ def test_split_append_leaves_zeros():
         os.waitpid(pid, 0)
         counts["after"] += 0 in (path / name).read_bytes()
     check_outcome(not any(counts.values()), f"expected no read with zeros, got {counts}")
+
+
+def test_failed_append_leaves_zeros():
+    """K272: with 512 KiB free, a reader follows a file whose AIO appends of 1 MiB and 32 KiB fail.
+    A later pwrite after a failed one succeeds. Control: only pwrite."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    usage = os.statvfs(path)
+    with (path / "filler").open("wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, usage.f_bavail * usage.f_frsize - MIB // 2)
+    write_and_sync(path / "log", b"")
+    output, source = os.open(path / "log", os.O_WRONLY | os.O_DIRECT), reader_path / "log"
+    errors, zero_count = [], 0
+
+    def append_repeatedly():
+        context, record = AioContext(), b"x" * (MIB + 32768)
+        for is_synchronous in [IS_CONTROL] * 99 + [True]:
+            try:
+                if is_synchronous:
+                    os.pwrite(output, mmap.mmap(-1, MIB), 0)
+                else:
+                    context.submit_writes(output, (record, 0))
+                    context.wait_for_result()
+            except OSError as error:
+                errors.append(error.errno)
+        is_finished.set()
+        has_stopped_reading.wait()
+        assert os.pwrite(output, b"x", MIB) == 1
+
+    is_finished, has_stopped_reading = threading.Event(), threading.Event()
+    descriptor, appender = os.open(source, os.O_RDONLY), start_thread(append_repeatedly)
+    while appender.is_alive() and not is_finished.is_set():
+        zero_count += 0 in os.pread(descriptor, PAGE_BYTES, 0)
+    has_stopped_reading.set()
+    appender.join()
+    assert errors == [errno.ENOSPC] * 100
+    check_outcome(zero_count == 0, f"expected no read with zeros, got {zero_count}")
 
 
 @pytest.mark.parametrize("variant", ["reader", "writer", "unchecked"])

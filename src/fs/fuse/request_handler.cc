@@ -198,7 +198,9 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
   size_notifier_.RecordForget(number, count);
   if (writer_ == nullptr) return;
   writer_->DropReferences(number, count);
-  if (GetMetadata().FindInode(number) == nullptr) cached_inodes_.erase(number);
+  if (GetMetadata().FindInode(number) != nullptr) return;
+  cached_inodes_.erase(number);
+  failed_appends_.erase(number);
 }
 
 // The request has a handle for SEEK_END and for a read, but not for fstat(2).
@@ -319,6 +321,7 @@ Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber num
           request, pending_writes_.WaitForWrites(number, {0, kMaxFileBytes}))) {
     co_return error;
   }
+  failed_appends_.erase(number);
   if (const Errno error = co_await FinishChange(
           number, CancelIfKilled(request, writer_->ChangeAttributes(number, changes)))) {
     co_return error;

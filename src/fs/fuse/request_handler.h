@@ -90,6 +90,14 @@ class RequestHandler {
     uint64_t lookup_count = 0;
   };
 
+  // The kernel truncates the file at the end of a failed asynchronous append.
+  struct FailedAppend {
+    pid_t thread_id = 0;
+    uint64_t end_offset = 0;  // Of the last part so far.
+    Errno error = 0;
+    Instant time;
+  };
+
   enum class Access : uint8_t { kRead, kWrite };
 
   // Runs the handler `Method`. Its parameters copy what libfuse lends only for the callback.
@@ -154,6 +162,9 @@ class RequestHandler {
   // Fails in the first case, and replaces `data` with the whole page in the second.
   Task<Errno> CompletePage(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer& data,
                            fuse_file_info file);
+  // For a write that starts past the end of its file. Fails if the gap may be the range of an
+  // earlier part of the same call.
+  Task<Errno> CheckGap(pid_t thread_id, InodeNumber number, ByteRange range);
   Task<Errno> SyncInode(InodeNumber number, bool includes_times);
   Task<Errno> ClearSetIdBits(InodeNumber number);
 
@@ -211,6 +222,7 @@ class RequestHandler {
   std::unordered_map<FileHandle, int> open_flags_;  // As of open(2).
   std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
   std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
+  std::unordered_map<InodeNumber, FailedAppend> failed_appends_;
   FileHandle next_handle_ = 1;
   KernelNotifier notifier_;
   TransferReplier replier_{notifier_, clock_};

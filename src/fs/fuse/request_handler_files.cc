@@ -11,6 +11,8 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
+// Between the parts of a call that the mount cannot inspect.
+constexpr Duration kMaxPartDelay = 1s;
 
 }  // namespace
 
@@ -185,6 +187,24 @@ Task<Errno> RequestHandler::CompletePage(fuse_req_t request, InodeNumber number,
   co_return 0;
 }
 
+Task<Errno> RequestHandler::CheckGap(pid_t thread_id, InodeNumber number, ByteRange range) {
+  const ThreadStatus caller = co_await ReadThreadStatus(proc_reader_, thread_id);
+  if (caller.is_killed) co_return EINTR;
+  const auto entry = failed_appends_.extract(number);
+  if (!entry) co_return 0;
+  FailedAppend failure = entry.mapped();
+  if (failure.thread_id != thread_id || failure.end_offset != range.offset) co_return 0;
+  // A synchronous call ends at its first error.
+  const SystemCall call = co_await WaitForSystemCall(proc_reader_, thread_id);
+  if (call.MayTransfer(/*is_write=*/true, range.length) ||
+      (call.number < 0 && clock_.Now() > failure.time + kMaxPartDelay)) {
+    co_return 0;
+  }
+  failure.end_offset = range.end();
+  failed_appends_[number] = failure;
+  co_return failure.error;
+}
+
 Task<Errno> RequestHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
                                   Buffer data, fuse_file_info file) {
   TransferReplier::Transfer transfer = replier_.StartTransfer(request, file);
@@ -220,15 +240,14 @@ Task<Errno> RequestHandler::WriteData(fuse_req_t request, InodeNumber number, ui
     return current == nullptr ? offset : std::min(offset, current->attributes.size_bytes);
   };
   // The parts of an asynchronous append arrive together. None may zero the range of an earlier one,
-  // which is pending, or has failed because its caller was killed.
+  // which is pending, or has failed.
   const ByteRange changed_range = ByteRange::FromBounds(get_gap_offset(), range.end());
   if (const Errno error = co_await WaitUnlessKilled(
           request, pending_writes_.WaitForEarlierWrites(ticket, changed_range))) {
     co_return error;
   }
   if (get_gap_offset() < offset && !cached_inodes_.contains(number)) {
-    const ThreadStatus caller = co_await ReadThreadStatus(proc_reader_, GetThreadId(request));
-    if (caller.is_killed) co_return EINTR;
+    if (const Errno error = co_await CheckGap(GetThreadId(request), number, range)) co_return error;
   }
   const Inode* inode = GetMetadata().FindInode(number);
   const bool extends_file = inode != nullptr && range.end() > inode->attributes.size_bytes;
@@ -240,7 +259,11 @@ Task<Errno> RequestHandler::WriteData(fuse_req_t request, InodeNumber number, ui
   const Task<Errno> write =
       is_write_back ? writer_->WriteBack(number, offset, std::move(data))
                     : CancelIfKilled(request, writer_->Write(number, offset, std::move(data)));
-  if (const Errno error = co_await write) co_return error;
+  if (const Errno error = co_await write) {
+    if (extends_file)
+      failed_appends_[number] = {GetThreadId(request), range.end(), error, clock_.Now()};
+    co_return error;
+  }
   std::move(remove_write).Invoke();
   reservation = {};
   if (is_write_back || write_mode_ != WriteMode::kBehindUntilClose) {
