@@ -12,7 +12,7 @@ The member that has the rest merges the two, and then repairs the others. Nothin
 
 The receiver must prove that its block has the missing bytes. The damaged block's checksum fails if the receiver has applied some of the partial writes, and the
 last-modified `seq` fails if a neighboring block has changed, so either counts. A merged block no longer has that checksum, so its table sector records the source's checkpoint:
-otherwise a repeated copy would replace the last good block as outdated.
+otherwise a repeated copy would replace the last good block as outdated. A later merge in that sector keeps the recorded value if it suffices, since a new one voids the others (found by a model-run review).
 
 **Cost.** A new block state, and a new run type in block transfers. A fragmented block takes 8 KiB and two reads.
 

@@ -135,9 +135,10 @@ void TablePage::SetMergedSeq(uint64_t offset, Seq seq) {
   sector.merged_blocks |= uint64_t{1} << GetIndex(offset);
 }
 
-Seq TablePage::GetMergedSeq(uint64_t offset) const {
+MergedSeqs TablePage::GetMergedSeqs(uint64_t offset) const {
   const Sector& sector = GetSector(offset);
-  return (sector.merged_blocks >> GetIndex(offset) & 1) != 0 ? sector.merged_seq : 0;
+  return {(sector.merged_blocks >> GetIndex(offset) & 1) != 0 ? sector.merged_seq : 0,
+          sector.merged_seq};
 }
 
 uint64_t TablePage::CountAllocatedBlocks() const {

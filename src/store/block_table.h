@@ -84,6 +84,12 @@ struct ExpectedChecksum {
   uint16_t is_verified = 1;
 };
 
+// See TablePage::SetMergedSeq. Each is zero if there is none.
+struct MergedSeqs {
+  Seq block_seq = 0;
+  Seq sector_seq = 0;
+};
+
 // One page of the table. Each sector has its own checksum, so a torn write leaves every block's
 // entry wholly old or wholly new. Methods take offsets in the chunk, within the page's span.
 class TablePage {
@@ -116,8 +122,7 @@ class TablePage {
   // Records that the block reflects every record through `seq`, until SetBlock. A sector does so
   // for one seq at a time.
   void SetMergedSeq(uint64_t offset, Seq seq);
-  // Returns zero if there is none.
-  Seq GetMergedSeq(uint64_t offset) const;
+  MergedSeqs GetMergedSeqs(uint64_t offset) const;
 
   // Blocks that are not holes.
   uint64_t CountAllocatedBlocks() const;

@@ -405,10 +405,10 @@ Task<Result<BlockFragments>> Image::ReadFragments(uint64_t offset) {
   co_return fragments;
 }
 
-Task<Seq> Image::FindMergedSeq(uint64_t offset) {
-  if (!IsMapped(offset / kTablePageSpanBytes)) co_return 0;
+Task<MergedSeqs> Image::FindMergedSeqs(uint64_t offset) {
+  if (!IsMapped(offset / kTablePageSpanBytes)) co_return MergedSeqs();
   const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
-  co_return page.ok() ? (*page)->table.GetMergedSeq(offset) : 0;
+  co_return page.ok() ? (*page)->table.GetMergedSeqs(offset) : MergedSeqs();
 }
 
 Task<std::optional<ExpectedChecksum>> Image::FindExpectedChecksum(uint64_t offset) {

@@ -133,8 +133,8 @@ class Image {
   // Returns what is intact of the block at `offset`, in any state. Fails with kIoError if it is
   // unreadable.
   Task<Result<BlockFragments>> ReadFragments(uint64_t offset);
-  // See TablePage::GetMergedSeq. Returns zero if the table page is unreadable.
-  Task<Seq> FindMergedSeq(uint64_t offset);
+  // See TablePage::GetMergedSeqs. Returns zeros if the table page is unreadable.
+  Task<MergedSeqs> FindMergedSeqs(uint64_t offset);
   // Reads from disk the table pages of the span `range`, except those that are pinned. All reads
   // are concurrent. The pages that could be read stay cached while the result exists.
   Task<TablePages> ReloadTablePages(ByteRange range);

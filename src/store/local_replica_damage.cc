@@ -172,10 +172,16 @@ Task<bool> LocalReplica::ExtendsFragments(const ImportedRun& run, const ExtentMa
 
 Task<Status> LocalReplica::CompleteFragments(ImportedRun& run) {
   const Seq base_seq = run.fragments->base.seq;
-  const Seq merged_seq = co_await image_.FindMergedSeq(run.range.offset);
+  const MergedSeqs seqs = co_await image_.FindMergedSeqs(run.range.offset);
+  const Seq merged_seq = seqs.block_seq;
+  const Seq sector_seq = seqs.sector_seq;
   const Seq final_seq = std::max(GetImageSeq(), std::min(records_.GetFinalSeq(), run.merged_seq));
   const bool has_base = base_seq <= std::max(final_seq, merged_seq);
   const Seq last_seq = has_base ? final_seq : base_seq;
+  // A table sector has one merged seq, so a new one would void the proof of its other blocks.
+  if (sector_seq > GetImageSeq() && sector_seq >= base_seq) {
+    run.merged_seq = std::min(run.merged_seq, sector_seq);
+  }
   ExtentMap records;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     const RecordHeader& header = record->header;

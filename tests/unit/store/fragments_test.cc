@@ -129,6 +129,27 @@ TEST_F(FragmentsTest, MergedBlockIsRecognizedAfterARestart) {
   EXPECT_TRUE(ReadPeer(kBlock) == expected_);
 }
 
+TEST_F(FragmentsTest, MergedBlocksOfOneTableSectorAreRecognizedInSeparateSteps) {
+  constexpr ByteRange kSecondBlock{kBlockBytes, kBlockBytes};
+  WriteToBoth(kBlockBytes, MakeBytes(2, kBlockBytes));
+  CheckpointPeer();
+  Write(2 * kBlockBytes, "raises the seq that four blocks share");
+  RunCheckpoint();
+  CorruptSlot();
+  store_.GetDrive().CorruptByte(store_.GetImageFileName(),
+                                GetFileOffset(kBlockBytes, BlockState::kPrimarySlot));
+  WritePart(kBlockBytes - 2, "both");
+  EXPECT_OK(CopyToPeer());
+  WritePart(12, "later");
+  RunCheckpoint();
+  for (const ByteRange range : {kBlock, kSecondBlock}) {
+    const auto blocks = Await(replica_->ReadImage(range, 0, kGiB, DamagePolicy::kMark));
+    EXPECT_OK(Await(peer_->WriteImage(*blocks)));
+  }
+  CompleteCopyToPeer();
+  EXPECT_TRUE(ReadPeer({0, 2 * kBlockBytes}) == expected_);
+}
+
 TEST_F(FragmentsTest, BadSectorsDelayTheCheckpointAndRetireNoReplica) {
   for (const bool is_table_page : {false, true}) {
     WriteToBoth(0, MakeBytes(2, kBlockBytes));
