@@ -11,6 +11,7 @@ A short reply at the page's start would be simpler, but ends the call, and progr
 
 The first version assumed that a call's requests are serial. With `O_DIRECT` and no passthrough they are not, and an independent test (model-run) got an earlier call's bytes.
 A request now waits for the one that it may continue, whose rest no later request can take (`test_concurrent_parts_of_direct_read`).
+It also hung plain reads while the mount could not start a thread. The check is now skipped then (`test_small_read_needs_new_thread`).
 
 **Cost.** Up to 64 reads of `/proc` for an open file without such calls. A thread that polls first paid two scheduler ticks for each, and so 5 to 7 ms a read. It now pays them once.
 

@@ -5,6 +5,7 @@ import errno
 import itertools
 import mmap
 import os
+import resource
 import signal
 import struct
 import threading
@@ -165,6 +166,22 @@ def test_concurrent_parts_of_direct_read():
     run_in_child(write_pages)
     torn_count = sum(len(set(read_sectors(280, 4096)[-PAGE_BYTES:])) > 1 for _ in range(100))
     check_outcome(torn_count == 0, f"expected no torn page, got one in {torn_count} of 100 reads")
+
+
+def test_small_read_needs_new_thread():
+    """K273: a reader's mount has no address space for another thread, and a program reads 8 KiB.
+    Control: 16 KiB."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    write_and_sync(path / "table", os.urandom(MIB))
+    reader_path, mount = start_mount(cluster, "reader", "--read-only")
+    with open(f"/proc/{mount.pid}/statm") as usage:
+        limit_bytes = int(usage.read().split()[0]) * mmap.PAGESIZE + 4 * MIB
+    resource.prlimit(mount.pid, resource.RLIMIT_AS, (limit_bytes, resource.RLIM_INFINITY))
+    probe = cluster.spawn_process("dd", f"if={reader_path / 'table'}", "of=/dev/null", "count=1",
+                                  "bs=16k" if IS_CONTROL else "bs=8k")
+    check_outcome(poll_until(lambda: probe.poll() == 0, 20), "expected a read within 20 s")
 
 
 @pytest.mark.no_control

@@ -115,7 +115,9 @@ Task<Errno> FilePositionGuard::CheckTransfer(Transfer transfer, fuse_file_info f
   if (!needs_check || (transfer.is_write && (file.flags & O_APPEND) != 0)) co_return 0;
   if (transfer.range.length > kMaxUnsplitCallBytes) state.next_part_offset = transfer.range.end();
   const Semaphore::Permit permit = co_await state.check_limit.Acquire();
-  if (state.passed_check_count == kMaxPassedCheckCount || transfer.thread_id == 0) co_return 0;
+  if (state.passed_check_count == kMaxPassedCheckCount || transfer.thread_id == 0 ||
+      !reader_.PrepareWorker())
+    co_return 0;
   const std::optional<bool> uses_position = co_await UsesFilePosition(transfer, recent.offset);
   if (uses_position != true) {
     // After a blocked read, the next would block too.

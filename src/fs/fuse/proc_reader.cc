@@ -150,6 +150,13 @@ Task<std::optional<bool>> ProcReader::RunCheck(std::function<bool()> check) {
   co_return !text->empty();
 }
 
+bool ProcReader::PrepareWorker() {
+  if (!idle_workers_.empty()) return true;
+  const auto worker = std::make_shared<Worker>();
+  if (worker->Start(executor_)) idle_workers_.push_back(worker);
+  return !idle_workers_.empty();
+}
+
 Task<> ProcReader::ServeCallers(FileKey key) {
   const Read read = [key] { return ReadThreadFile(key.first, key.second); };
   for (std::optional<std::string> text = ""; !callers_[key].empty();) {
@@ -162,13 +169,7 @@ Task<> ProcReader::ServeCallers(FileKey key) {
 }
 
 Task<std::optional<std::string>> ProcReader::ReadOnWorker(Read function) {
-  while (idle_workers_.empty()) {
-    if (const auto worker = std::make_shared<Worker>(); worker->Start(executor_)) {
-      idle_workers_.push_back(worker);
-    } else {
-      co_await Sleep(clock_, kBlockedCheckInterval);
-    }
-  }
+  while (!PrepareWorker()) co_await Sleep(clock_, kBlockedCheckInterval);
   const std::shared_ptr<Worker> worker = std::move(idle_workers_.back());
   idle_workers_.pop_back();
   Task<std::string> read = worker->StartRead(std::move(function));

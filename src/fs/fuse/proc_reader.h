@@ -31,6 +31,8 @@ class ProcReader {
   Task<std::optional<std::string>> ReadFile(pid_t thread_id, std::string name);
   // As that, for a `check` that reads such files with read(2). It must own all that it uses.
   Task<std::optional<bool>> RunCheck(std::function<bool()> check);
+  // Returns false if those two would have to wait for a thread, as at a resource limit.
+  bool PrepareWorker();
   Clock& GetClock() const { return clock_; }
 
  private:

@@ -41,7 +41,8 @@ Task<ReadResult> SplitReadTracker::ReadRange(pid_t thread_id, uint64_t handle, B
   ReadResult result;
   if (data.empty()) {
     result = co_await read(range);
-    if (!may_split_page || result.data.size() < range.length) co_return result;
+    if (!may_split_page || result.data.size() < range.length || !reader_.PrepareWorker())
+      co_return result;
     state.check_count = std::min(state.check_count + 1, kMaxCheckCount);
     // A synchronous caller has had the time of that read to fall asleep.
     if (!state.has_split_calls && polling_threads_.contains(thread_id)) {
