@@ -30,6 +30,6 @@ controllers: each try would delay every node's search for a new leader.
 | If a new leader has stored that it hears no node, the heartbeats that a standby refused in its first 4 s count too | 2 | 12.5 to 13.7 s in nine runs |
 | A client tries the previous primary last among the relays | 0 | |
 
-The bound is sampled, not proved, and the margin in these cases is 1 to 2 s.
+**Still open.** With both steps, 46 runs of that test on a busy machine took 12.9 to 14.7 s. None failed, but the spread exceeds the margin, so the test stays marked `sometimes`.
 
 **Tests.** `PartitionTest`, `test_relayed_heartbeats.py`, and the outside check's `hold_random_faults`.
