@@ -3,7 +3,7 @@
 JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 # Each integration test runs a whole cluster, but waits most of the time.
-PYTEST := $(PYTHON) -m pytest --numprocesses $(shell echo $$(( $(JOBS) / 4 + 2 ))) tests/integration
+PYTEST := $(PYTHON) -m pytest --numprocesses $(shell echo $$(( $(JOBS) / 3 + 2 ))) tests/integration
 CONFIGURE := cmake -DCLEAT_UNITY_BUILD=ON --preset
 TEST_PRESETS := release simulation asan tsan fuzz
 
@@ -50,7 +50,7 @@ test-fault: build
 
 test-reproductions: build
 	cmake --build build --parallel $(JOBS) --target reproduction_programs
-	$(PYTHON) -m pytest tests/reproductions -rfEx --jobs=$(shell echo $$(( $(JOBS) * 3 / 4 + 1 )))
+	$(PYTHON) -m pytest tests/reproductions -rfEx --jobs=$(JOBS)
 
 # The other tests with hooks run under the asan preset.
 test-simulation: packages
