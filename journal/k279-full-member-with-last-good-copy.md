@@ -11,3 +11,5 @@
 **Cost.** Reads of the block wait (V1), and the chunk has two current copies, until space is freed, the block is overwritten, or the node is drained.
 
 **Test.** `DamagedChunkTest.FullMemberWithTheLastGoodCopyIsNotReplaced`.
+
+**Still open.** The wait of the reads has the expected failure `test_read_waits_for_full_member_with_last_good_copy`.

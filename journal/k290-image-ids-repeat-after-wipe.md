@@ -11,3 +11,5 @@
 **Cost.** None. Existing images keep their IDs.
 
 **Test.** `CorruptionTest.ImageFromBeforeAWipeIsNotServed`.
+
+**Also tried.** Another member's outdated image, copied over a stopped member's, was detected and repaired (one run). Images that were created before the fix can still share an ID, and that case is untested.

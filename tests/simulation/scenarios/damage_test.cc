@@ -893,6 +893,18 @@ class DamageBesideLongCopyTest : public DamageTest {
     });
     StartNodes({second_backup_});
   }
+
+  void StartCopyWithOverlappingRecord() {
+    StartWithWriter(MakeSmallLogOptions());
+    ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+    simulation.RunFor(10ms);
+    second_backup_->machine.LosePower();
+    contents_ = cluster->RunTask(writer_->ReadAll())->front();
+    // In a later epoch, so that the lagging member cannot apply its own records.
+    RestartNodes({primary_, first_backup_});
+    if (&FindPrimary() != primary_) std::swap(primary_, first_backup_);
+    ExchangeBackups();
+  }
 };
 
 TEST_F(DamageBesideLongCopyTest, WriteDoesNotWaitForTheCopy) {
@@ -907,16 +919,15 @@ TEST_F(DamageBesideLongCopyTest, WriteDoesNotWaitForTheCopy) {
   CheckContents();
 }
 
+// K267.
+TEST_F(DamageBesideLongCopyTest, DISABLED_OverlappingRecordDelaysNoWrite) {
+  ASSERT_NO_FATAL_FAILURE(StartCopyWithOverlappingRecord());
+  EXPECT_NE(cluster->RunTask(writer_->Write({0, 1}, 15s)).code(), StatusCode::kTimeout)
+      << "the write waited for the copy";
+}
+
 TEST_F(DamageBesideLongCopyTest, NoFloorReleasesTheRecordOfTheDamagedBlock) {
-  StartWithWriter(MakeSmallLogOptions());
-  ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
-  simulation.RunFor(10ms);
-  second_backup_->machine.LosePower();
-  contents_ = cluster->RunTask(writer_->ReadAll())->front();
-  // In a later epoch, so that the lagging member cannot apply its own records.
-  RestartNodes({primary_, first_backup_});
-  if (&FindPrimary() != primary_) std::swap(primary_, first_backup_);
-  ExchangeBackups();
+  ASSERT_NO_FATAL_FAILURE(StartCopyWithOverlappingRecord());
   simulation.RunFor(15s);
   cluster->SetMessageFilter(nullptr);
   EXPECT_TRUE(IsOk(ReadCell(kDamagedCell, 60s)));
