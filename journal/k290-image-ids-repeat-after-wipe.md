@@ -12,4 +12,4 @@
 
 **Test.** `CorruptionTest.ImageFromBeforeAWipeIsNotServed`.
 
-**Also tried.** Another member's outdated image, copied over a stopped member's, was detected and repaired (one run). Images that were created before the fix can still share an ID, and that case is untested.
+**Also tried.** Another member's outdated image, copied over a stopped member's, was detected and repaired (one run). Images that were created before the fix can still share an ID: see K292.

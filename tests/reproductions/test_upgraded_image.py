@@ -84,3 +84,54 @@ def test_upgrade_forgets_known_damage():
         volume.read_range(0, PAGE_SIZE)
     check_outcome(poll_until(lambda: "1 damaged" in cluster.get_status_text(), 30),
                   f"expected the status to report the damage; got {cluster.get_status_text()}")
+
+
+@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs CLEAT_OLD_BUILD")
+def test_image_of_other_member_serves_stale_data():
+    """K292: images of release 0.1.0 share an ID. A member that caught up in one checkpoint gets an
+    outdated image of another member. Control: it keeps its own image."""
+    offsets = range(0, 32 * MIB, 2 * MIB)
+    cluster = start_old_cluster()
+    run_program(get_old_program(), "volume", "create", "db", "--size", "10GiB")
+    cluster.wait_until_healthy()
+    writer = Volume(is_writer=True, timeout_s=60)
+
+    def write_and_checkpoint(label, written_offsets):
+        write_pages(writer, dict.fromkeys(written_offsets, label))
+        for offset in written_offsets:
+            wait_for_checkpoint(cluster, offset, make_page(label))
+
+    write_and_checkpoint("first", offsets)
+    for name in CHUNKSERVERS:
+        cluster.set_node_option(name, "allow_volatile_storage", True)
+        cluster.set_node_option(name, "log_size", "32MiB")
+    for name in (*CHUNKSERVERS, "controller-1"):
+        cluster.restart_as_children([name])
+    cluster.wait_until_healthy()
+    target, *other_members = CHUNKSERVERS
+    cluster.stop_node(target)
+    saved_image = cluster.root / "saved-image"
+    for label in ("old", "new"):
+        write_pages(writer, dict.fromkeys(offsets, label))
+        for _ in range(64):  # Forces a checkpoint despite the absent member.
+            writer.write_checked(GIB, b"y" * MIB)
+        for offset in offsets:
+            wait_for_checkpoint(cluster, offset, make_page(label), other_members)
+        if label == "old":
+            run_program("cp", "--sparse=always", find_image(cluster, other_members[0]), saved_image)
+    cluster.start_child_node(target)
+    for offset in offsets:
+        wait_for_checkpoint(cluster, offset, make_page("new"))
+    cluster.wait_until_healthy()
+    cluster.stop_node(target)
+    if not IS_CONTROL:
+        run_program("cp", "--sparse=always", saved_image, find_image(cluster, target))
+    cluster.start_child_node(target)
+    for name in other_members * 5:
+        cluster.wait_until_healthy()
+        if cluster.get_primary() != target:
+            cluster.restart_as_children([name])
+    reads = [writer.read_range(offset, PAGE_SIZE) for offset in offsets]
+    stale_count = reads.count(("ok", make_page("old")))
+    check_outcome(stale_count == 0, f"expected no stale page; got {stale_count} of {len(reads)}")
+    assert reads.count(("ok", make_page("new"))) == len(reads)
