@@ -13,4 +13,6 @@ ever created. With at most one restore, each is a violation as before.
 
 **Rejected.** Carrying the first restore's evidence in the summaries: a wrong "never created" makes an empty replica vote, whereas a needless rebuild only copies a new chunk.
 
-**Test.** Seed 8612 in `failed_seeds.txt`.
+**Open.** The rebuild is not always harmless. In seed 28031, another member of such a chunk ran on a copy of its directory, and so could vote only with both others. The chunk stayed unavailable.
+
+**Tests.** Seed 8612 in `failed_seeds.txt`, and `expected_failure_K262_uncreated_replica`.

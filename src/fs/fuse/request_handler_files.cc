@@ -260,8 +260,11 @@ Task<Errno> RequestHandler::WriteData(fuse_req_t request, InodeNumber number, ui
       is_write_back ? writer_->WriteBack(number, offset, std::move(data))
                     : CancelIfKilled(request, writer_->Write(number, offset, std::move(data)));
   if (const Errno error = co_await write) {
-    if (extends_file)
+    if (!extends_file || is_write_back) co_return error;
+    const SystemCall call = co_await WaitForSystemCall(proc_reader_, GetThreadId(request));
+    if (!call.MayTransfer(/*is_write=*/true, range.length)) {
       failed_appends_[number] = {GetThreadId(request), range.end(), error, clock_.Now()};
+    }
     co_return error;
   }
   std::move(remove_write).Invoke();

@@ -1,0 +1,11 @@
+# K295: damage during a format ends the chunkserver (open)
+
+**Found by** the simulator: seed 31056.
+
+**Symptom.** A node exited with `a store is damaged just after it was formatted`. The disk held no data.
+
+**Cause.** Bit rot hit both superblocks of the new log between the format and the open in `ResetDisk`, which does not format twice.
+
+**Open.** No fix was tried.
+
+**Test.** `expected_failure_K295_damage_during_format`.

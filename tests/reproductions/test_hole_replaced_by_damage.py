@@ -1,0 +1,42 @@
+"""A copy replaces the only good copy of acknowledged zeros."""
+
+import os
+import time
+
+from testbed.client import Volume, write_in_parallel
+from testbed.cluster import start_cluster
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.store_files import find_image, wait_for_checkpoint, write_file_range
+from testbed.timing import poll_until
+from testbed.units import BLOCK_SIZE, GIB, KIB, MIB, PAGE_SIZE
+
+
+def test_copy_replaces_intact_hole_with_damage():
+    """K293: A page has a discarded block. While one member is stopped and lags, four bytes of
+    another block's entry in that table sector are garbled on the other two members.
+    Control: the stopped member does not fall behind."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "4MiB")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, page = Volume(is_writer=True), bytearray(os.urandom(PAGE_SIZE))
+    volume.write_checked(0, bytes(page))
+    assert volume.discard_range(BLOCK_SIZE, BLOCK_SIZE) == "ok"
+    page[BLOCK_SIZE:2 * BLOCK_SIZE] = bytes(BLOCK_SIZE)
+    wait_for_checkpoint(cluster, 0, bytes(page))
+    time.sleep(1)
+    primary, (backup, intact_member) = cluster.get_primary(), cluster.get_backups()
+    cluster.stop_node(intact_member)
+    if not IS_CONTROL:
+        write_in_parallel(volume, range(GIB, GIB + 8 * MIB, 256 * KIB), 256 * KIB, 1)
+    time.sleep(1)
+    cluster.stop_nodes([primary, backup])
+    for name in (primary, backup):
+        write_file_range(find_image(cluster, name), 100, b"bad!")
+    cluster.try_start_nodes([primary, backup])
+    volume.write_checked(GIB, bytes(page))
+    cluster.start_node(intact_member)
+    poll_until(lambda: len(cluster.list_chunks()[0]["in_sync"]) == 3, 20)
+    verification = cluster.try_verify()
+    status, data = volume.read_range(0, PAGE_SIZE)
+    check_outcome(status == "ok" and data == page,
+                  f"expected the page that {intact_member} had; got '{status}', {verification}")
