@@ -220,17 +220,19 @@ def test_restore_serves_history_before_forced_recovery(variant):
     )
 
 
-@pytest.mark.parametrize("variant", ["copy", "in-place", "same-boot", "restarted", "no-witness"])
+@pytest.mark.parametrize("variant", ["copy", "in-place", "same-boot", "restarted",
+                                     "restarted-immediately", "no-witness"])
 def test_restore_with_rollback_and_removal_loses_write(variant):
     """K9: of the two members that have a write, one is rolled back, and one is removed after the
-    restore. The last three variants roll back in place, to no earlier boot; in the last two, the
-    controllers restart too, with and without their state. Control: no rollback."""
+    restore. The last four variants roll back in place, to no earlier boot. In the last three, the
+    controllers restart too: 5 s after the write, immediately, or without their state. Control: no
+    rollback."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
     backup_path = back_up_metadata(cluster)
     rolled_back, removed, lagging = cluster.list_chunks()[0]["replicas"]
-    if variant in ("same-boot", "restarted", "no-witness"):
+    if variant in ("same-boot", "restarted", "restarted-immediately", "no-witness"):
         copy_path = cluster.root / "snapshot"
         run_program("cp", "-a", cluster.get_data_directory(rolled_back), copy_path)
     else:
@@ -244,7 +246,7 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     if not IS_CONTROL:
         roll_back_disk(cluster, rolled_back, copy_path, variant != "copy")
     replace_etcd(cluster)
-    if variant in ("restarted", "no-witness"):
+    if variant in ("restarted", "restarted-immediately", "no-witness"):
         restart_controllers(cluster, loses_state=variant == "no-witness")
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([rolled_back, lagging])

@@ -28,10 +28,8 @@ def write_bursts(volume, chunk_indexes, other_index=None, overlap_count=1000):
             offset = (other_index if is_other else index) * CHUNK_SIZE + sector * SECTOR_SIZE
             assert volume.submit_write(queue, offset, data) == "ok"
         statuses = queue.collect_completions(len(sectors), 120)
-        if statuses != ["ok"] * len(sectors):
-            check_outcome(other_index is not None,
-                          f"expected {len(sectors)} writes to chunk {index}; got {set(statuses)}")
-            break
+        check_outcome(statuses == ["ok"] * len(sectors),
+                      f"expected {len(sectors)} writes to chunk {index}; got {set(statuses)}")
         if IS_CONTROL:
             volume.write_checked(index * CHUNK_SIZE, data)
     volume.close_volume()
@@ -41,13 +39,12 @@ def write_bursts(volume, chunk_indexes, other_index=None, overlap_count=1000):
 def test_request_tables_fill_log(variant):
     """K219: each chunk of one volume gets a burst, with consecutive request IDs or not. Another
     volume then gets the largest write. Control: one more write follows each burst."""
-    chunk_count = 5 if variant == "consecutive" else 38
+    chunk_count = 5 if variant == "consecutive" else 64
     cluster = start_small_log_cluster()
     cluster.create_volume("bursts", "50GiB" if variant == "consecutive" else "3900GiB")
     cluster.create_volume()
     cluster.wait_until_healthy()
-    timeout_s = 120 if variant == "consecutive" else STALL_BOUND_S
-    write_bursts(Volume("bursts", is_writer=True, timeout_s=timeout_s), range(chunk_count),
+    write_bursts(Volume("bursts", is_writer=True, timeout_s=120), range(chunk_count),
                  None if variant == "consecutive" else chunk_count)
     status = Volume(is_writer=True, timeout_s=STALL_BOUND_S).write_range(0, bytes(256 * KIB))
     check_outcome(status == "ok", f"expected a write on an idle cluster; got '{status[:70]}'")
