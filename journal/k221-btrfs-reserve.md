@@ -4,7 +4,7 @@
 
 **Symptom.** No discard or deletion freed the disk, its node could not restart, and a failover to it never ended.
 
-**Cause.** Each failed log write freed a part of [the reserve](k94-overwrite-lacks-space.md). The node's own retries of checkpoints and copies took that space, until the log could not be written.
+**Cause.** Each failed log write freed a part of [the reserve](k94-copy-on-write-disk.md). The node's own retries of checkpoints and copies took that space, until the log could not be written.
 
 **Fix.** While the reserve is in use, the disk refuses all writes but those of the log and of block tables. A discard needs the latter, so they may use half of the reserve.
 

@@ -23,4 +23,5 @@ positions that would show it were lost with etcd. When C was down from before th
 and in that run the removal must let B and C serve.
 
 **Tests.** `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`. Its variant `no-witness` shows what remains, and is expected to fail.
+So is `restarted-immediately`, in which etcd is lost right after the write. It gave a stale read in one of five runs, although every controller kept its state directory.
 The simulator still keeps a removal and a rollback on one machine around a restore.
