@@ -13,3 +13,6 @@ The returning member's copy repeated until the block was overwritten.
 without which a lost write cannot be told from an interrupted one.
 
 **Test.** `test_last_fragments_block_catch_up` is expected to fail.
+
+**A wider case.** An independent test with random damage (model-run) showed the same wait for an undamaged member, in two of three runs: the block had been
+damaged twice on both others, with a partial write between. It was not traced, and has no test of its own.

@@ -417,3 +417,9 @@ A further short form stalled one chunk in the same way, with epochs that ended a
 
 So those two commits are not the only cause. No seed shows the fault, which points to what the simulator lacks: network threads and the event loop's slices. The last
 row fits the former, but twelve passes also occur by chance about one time in six.
+
+## On an overloaded machine
+
+On commit `ea68f3d`, the long form, the power-loss form and 20 short checks ran beside the test suite, at a load average of about 170 on 32 cores.
+No answer was wrong. The first two, and 2 of the 10 short checks under `nice -n 10`, exceeded the stall bound, with waits of up to 27 s. The 10 without `nice` passed.
+Writes waited for 5 s even between the faults, so the lack of CPU time is the likely cause. The stalls were not traced.
