@@ -33,7 +33,7 @@ The ranges overlap, so these runs resolve no cost. Each commit had one run with 
 
 ## With disk I/O on worker threads
 
-The fix for [K28](k28-loop-blocks-in-journal.md) sends every disk operation to an io_uring worker.
+The fix for [K28](bugs/k28-loop-blocks-in-journal.md) sends every disk operation to an io_uring worker.
 
 | Measure | `282ee11` | `7f6536e` |
 | --- | --- | --- |

@@ -55,7 +55,7 @@ falls to one request: 9 of 200 writes/s in seed 59.
 | The disk's target is four times its idle latency while they are late | The steady volume never recovers, and seed 53 had two failovers |
 
 None was kept. The cure is probably to put foreground writes into the disk's fair queue once they saturate it.
-[K24](k24-light-volume-starves.md) later confirmed that.
+[K24](bugs/k24-light-volume-starves.md) later confirmed that.
 
 Seed 152 confirms the weakness that [scheduler.md](scheduler.md) predicts. After a burst, 709 pages/s share a link's backlog connection
 with a flood. At its 50 ms they have 35 pages in progress, and never return to the foreground. The other limits are

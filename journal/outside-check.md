@@ -144,7 +144,7 @@ the two had taken a floor a second earlier, and was acknowledging writes.
 | --- | --- |
 | Count a replica that cannot be exported as a copy | Accepts a partial replica that acknowledges without logging |
 | Skip the chunk in that snapshot | The same |
-| **Export its image blocks and logged records with a test program, and compare every byte** | Chosen; [now part of](k216-export-before-forced-recovery.md) `cleat inspect` |
+| **Export its image blocks and logged records with a test program, and compare every byte** | Chosen; [now part of](bugs/k216-export-before-forced-recovery.md) `cleat inspect` |
 
 The disks of that run were gone, so its snapshot could not be checked again. `cut_power_beside_partial_replica` provokes a partial
 replica instead: five faults gave 12 incomplete replicas, 8 of them with a floor. The history passes with their bytes, and has 2,627 such
@@ -396,7 +396,7 @@ reproduced. A daemon now retries `bind` for one second.
 
 ## Stalls that are not explained
 
-The cause was found later: [a failed send that repeated itself](k17-failed-send-livelock.md).
+The cause was found later: [a failed send that repeated itself](bugs/k17-failed-send-livelock.md).
 
 Commit dab259f passed 100,000 seeds and a 4-minute power-loss form. On a machine with a load average of 40 to 100, it failed three other runs, none of them with a wrong answer:
 

@@ -115,7 +115,7 @@ objection to waiting for every node always. Keeping deleted replicas' records wo
 be freed, and a wiped B has none.
 
 What no design can cover: if A is rolled back and both other current members are stopped and unknown to the backup, nothing
-that runs knows of them. The manual therefore says to start the chunkservers first. [Later](k8-history-before-forced-recovery.md), any other node or a
+that runs knows of them. The manual therefore says to start the chunkservers first. [Later](bugs/k8-history-before-forced-recovery.md), any other node or a
 running controller came to know of them.
 
 `PromotionRestoreTest` has one test for each rule. The test for the full disk also found that a full member with no

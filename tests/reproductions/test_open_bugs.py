@@ -1,4 +1,4 @@
-"""open_bugs.txt agrees with the README and with the tests."""
+"""open_bugs.txt agrees with the known issues and with the tests."""
 
 import re
 
@@ -7,16 +7,28 @@ from testbed.open_bugs import SUITE_DIRECTORY, read_open_bugs
 
 # K40 is a rate on 600 machines, which one machine cannot measure.
 UNTESTED_IDS = {"K40"}
+README = "README.md"
+README_EFFECTS = {"Lost data", "Wrong answer"}
+KNOWN_ISSUES = "docs/known-issues.md"
+
+
+def read_listed_effects(page):
+    """The `Effect` cell of each known-issues row of `page`, by bug ID."""
+    rows = re.findall(r"^\| (K\d[^|]*)\| ([^|]+) \|", (REPOSITORY / page).read_text(), re.MULTILINE)
+    return {bug_id: effect for ids, effect in rows for bug_id in re.findall(r"K\d+", ids)}
+
+
+def test_only_readme_lists_losses_and_wrong_answers():
+    assert set(read_listed_effects(README).values()) <= README_EFFECTS
+    assert not set(read_listed_effects(KNOWN_ISSUES).values()) & README_EFFECTS
 
 
 def test_known_issues_are_the_marked_bugs():
-    section = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2]
-    first_cells = re.findall(r"^\| (K[^|]+)\|", section.partition("\n## ")[0], re.MULTILINE)
-    listed_ids = set(re.findall(r"K\d+", " ".join(first_cells)))
+    listed_ids = set(read_listed_effects(README)) | set(read_listed_effects(KNOWN_ISSUES))
     marked_ids = {bug.bug_id for bug in read_open_bugs().values()} | UNTESTED_IDS
     simulated_bugs = (REPOSITORY / "tests/simulation/open_bugs.txt").read_text()
     marked_ids.update(re.findall(r"^K\d+", simulated_bugs, re.MULTILINE))
-    assert listed_ids == marked_ids, (f"only in README.md: {listed_ids - marked_ids}; "
+    assert listed_ids == marked_ids, (f"only in the known issues: {listed_ids - marked_ids}; "
                                       f"only in open_bugs.txt: {marked_ids - listed_ids}")
 
 

@@ -13,7 +13,7 @@ namespace cleat::cleatfs {
 
 // The kernel does not advance the file position after an io_uring call with the offset -1, so the
 // next one would repeat or overwrite its data. This refuses that call, if it finds its entry in the
-// caller's submission queues. Loop thread only. See journal/k199-io-uring-file-position.md.
+// caller's submission queues. Loop thread only. See journal/bugs/k199-io-uring-file-position.md.
 class FilePositionGuard {
  public:
   struct Transfer {

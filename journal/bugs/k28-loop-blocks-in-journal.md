@@ -13,7 +13,7 @@
 | `fstat`, `statx` of an open file, `fstatfs` | Unchanged: they need no I/O |
 | Listing and creating the directory | Unchanged: only before the node serves |
 
-**Cost.** A worker's wake-up for each operation: [20 to 60 us](disk-submission.md) on an idle machine. With a load average of 150 on 32 cores, the commit p50 of the database mix on a disk
+**Cost.** A worker's wake-up for each operation: [20 to 60 us](../disk-submission.md) on an idle machine. With a load average of 150 on 32 cores, the commit p50 of the database mix on a disk
 was 6.0, 2.0 and 1.4 ms, against 4.6, 1.0 and 1.2 before. On tmpfs it was 0.33, 0.39 and 0.66 ms, against 0.59, 0.43 and 0.63.
 
 **Still open.** The original stalls have not recurred, so nothing shows that this was their cause. A disk that holds a quorum of replicas still stalls commits for as long as it stalls.

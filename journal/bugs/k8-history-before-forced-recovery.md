@@ -1,6 +1,6 @@
 # After a restore, a chunk served its history from before a forced recovery
 
-**Found by** the project's journal ([rollback-and-restore.md](rollback-and-restore.md)), which called it impossible to cover. An independent test of the operator's tools (model-run) showed it.
+**Found by** the project's journal ([rollback-and-restore.md](../rollback-and-restore.md)), which called it impossible to cover. An independent test of the operator's tools (model-run) showed it.
 
 **Symptom.** A forced recovery replaced two members. Its survivor was then rolled back, and the new members were stopped during a restore. The three old
 members agreed with the backup, and served old data. The same happened without a rollback or a forced recovery if two members were replaced while down and the third was drained.

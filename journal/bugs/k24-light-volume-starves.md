@@ -1,6 +1,6 @@
 # K24: a light volume starved on a saturated disk
 
-**Found by** the project's [load sweep](load-sweep.md), which lists four earlier attempts.
+**Found by** the project's [load sweep](../load-sweep.md), which lists four earlier attempts.
 
 **How it showed.** With 8 MiB logs and 25 ms disks, a volume got 2 to 5 of its 60 writes/s, and six busy ones about 85 each. It now gets 60, and they get about 68.
 

@@ -5,7 +5,7 @@
 **Symptom.** A client wrote over TCP while its packets were dropped, and was killed or paused. Its successor wrote the same block. The old
 kernel then retransmitted, and the old bytes won.
 
-**Cause.** The server [probed](nbd-hangup.md) a client only if heuristics had made it suspect: a new connection, input that waited for 50 ms, or the
+**Cause.** The server [probed](../nbd-hangup.md) a client only if heuristics had made it suspect: a new connection, input that waited for 50 ms, or the
 memory limit. A delay in the network triggers none of them. And a paused client passes the probe.
 
 **Fix.** The heuristics are gone.

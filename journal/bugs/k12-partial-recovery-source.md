@@ -11,7 +11,7 @@ and proposes the complete one as the source.
 
 **Not fixed.** If the operator accepts a source that was copying blocks, a lost write may be present in part. The copy has overwritten the older bytes, and no other replica
 has the rest, so no state without a torn write exists to recover. The runbook says so. Merging the complete replica with the partial one's records would lose nothing, but
-[a forced recovery assumes one log](forced-recovery.md#the-source).
+[a forced recovery assumes one log](../forced-recovery.md#the-source).
 
 **Cost.** One more refusal that needs the operator's decision. A chunkserver of `282ee11` reports no floor.
 

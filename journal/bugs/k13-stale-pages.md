@@ -9,7 +9,7 @@ frozen or killed.
 
 **Fix.** The watchdog drops all pages whenever 64 MiB have been loaded.
 
-**Open.** With both processes stopped, [nothing makes the kernel ask](filesystem-lease.md): a load from a mapped page does not enter the kernel at all.
+**Open.** With both processes stopped, [nothing makes the kernel ask](../filesystem-lease.md): a load from a mapped page does not enter the kernel at all.
 So either no page is mapped, or something outlives both processes.
 
 | Attempt | Result |

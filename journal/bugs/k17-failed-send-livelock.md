@@ -1,6 +1,6 @@
 # K17, K18: a failed send starved its thread
 
-**Found by** the outside check, as [stalls without an explanation](outside-check.md#stalls-that-are-not-explained). An independent
+**Found by** the outside check, as [stalls without an explanation](../outside-check.md#stalls-that-are-not-explained). An independent
 test of the transport (model-run) found the cause.
 
 **Symptom.** After one member was killed or cut off under bulk writes, the other two could not start an epoch, a replica never caught

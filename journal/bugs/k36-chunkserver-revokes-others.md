@@ -1,6 +1,6 @@
 # One chunkserver's credential could revoke any other
 
-**Found by** the project's own journal, as the cost of keeping [revocations](revocation.md) on the nodes.
+**Found by** the project's own journal, as the cost of keeping [revocations](../revocation.md) on the nodes.
 
 **Symptom.** A node that started with another cluster's `revoked-credentials` revoked those IDs for good, even if it was itself refused.
 

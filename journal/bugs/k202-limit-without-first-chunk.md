@@ -4,7 +4,7 @@
 
 **Symptom.** Each handle that had not been waiting for the limit applied all of it, so three handles could get three times the limit.
 
-**Cause.** Only the primary of chunk 0 kept the [shared buckets](volume-limits.md).
+**Cause.** Only the primary of chunk 0 kept the [shared buckets](../volume-limits.md).
 
 **Fix.** A charge that is unanswered for 100 ms is repeated at the next chunk, and later charges skip the chunks that still owe an answer. All handles so meet at the
 first chunk that serves. Each chunk has its own buckets, or a shard with two of them would count a slow charge twice.

@@ -11,7 +11,7 @@ With `O_DIRECT`, ext4 on 7.3 also repeated three reads and overwrote three write
 | Attempt | Result |
 | --- | --- |
 | `FUSE_ASYNC_DIO` on, and off | The position stayed 0 with both |
-| No `FOPEN_DIRECT_IO` | [Tears pages](filesystem-kernel-cache.md), and a reader would cache them |
+| No `FOPEN_DIRECT_IO` | [Tears pages](../filesystem-kernel-cache.md), and a reader would cache them |
 | Setting the caller's position through `pidfd_getfd` | Not built: for a write that extends the file, `kiocb_done` stores the old value after the reply |
 | Passthrough | A reader has it, and repeated its reads: the backing file takes the same path |
 | Refusing each asynchronous call at the position, or each from an io_uring worker | Not built: it refuses explicit offsets too, such as a second write of a header |

@@ -10,7 +10,7 @@
 written behind: `close` and every other change wait until they are durable. An unmount needs all files closed, so nothing is left to sync. An asynchronous write that
 completes after its file's last `close` is the exception.
 
-**Cost.** Without a device, creating, renaming, deleting and closing take as long as in [write-through mode](filesystem-syncfs.md). Writes to a database's open files do not change.
+**Cost.** Without a device, creating, renaming, deleting and closing take as long as in [write-through mode](../filesystem-syncfs.md). Writes to a database's open files do not change.
 With a device, `sync` now waits for the mount, as it does without the option.
 
 **A failed test.** With a device, the new test failed once on a shared machine, and passed five times in a mount namespace of its own. Other programs were creating namespaces,

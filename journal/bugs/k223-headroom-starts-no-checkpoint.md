@@ -1,6 +1,6 @@
 # K223: a backlog waited for a checkpoint that nothing started
 
-**Found by** the project's [load sweep](load-sweep.md), seed 76.
+**Found by** the project's [load sweep](../load-sweep.md), seed 76.
 
 **Symptom.** Beside a slow backup, a volume's bulk writes stopped for 3 s while the primary's disk was idle.
 
