@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures a failover beside a lagging replica of one chunk, or the time that it needs to catch up.
 
-See docs/benchmarking.md.
+See bench/README.md.
 """
 
 import argparse

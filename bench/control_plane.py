@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures real controllers and etcd against stub chunkservers, and prints the results as JSON.
 
-Needs the build target cleat_fleet. See docs/scale.md.
+Needs the build target cleat_fleet. See bench/README.md.
 """
 
 import argparse

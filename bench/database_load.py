@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures PostgreSQL and MariaDB on a Cleat mount, on the local disk and on Ceph RBD.
 
-Each storage runs alone, on a copy of the same database. Ceph needs root. See docs/filesystem.md.
+Each storage runs alone, on a copy of the same database. Ceph needs root. See bench/README.md.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs one machine's part of the fleet benchmark on separate machines. See docs/scale.md.
+"""Runs one machine's part of the fleet benchmark on separate machines. See bench/README.md.
 
 Run `prepare` once and copy its directory to every machine. Then run each other command on all
 machines at the same time; a machine that has no part in a command does nothing.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the time to full redundancy after one of 12 chunkservers is lost under load.
 
-Reports it against the copy budget, with the foreground latency. See docs/benchmarking.md.
+Reports it against the copy budget, with the foreground latency. See bench/README.md.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the longest write stall of a rolling restart under load.
 
-The controller leader and then each chunkserver get SIGTERM. See docs/benchmarking.md.
+The controller leader and then each chunkserver get SIGTERM. See bench/README.md.
 """
 
 import argparse

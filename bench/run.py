@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures Cleat's performance targets beside its baseline, the hardware floor and peers.
 
-Writes table.md, latency.png, results.json and reports.jsonl. See docs/benchmarking.md.
+Writes table.md, latency.png, results.json and reports.jsonl. See bench/README.md.
 """
 
 import argparse

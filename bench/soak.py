@@ -2,7 +2,7 @@
 """Checks that descriptors, memory and disk use level off while clients and volumes come and go.
 
 Exits with status 1 if a load fails, or if a resource's peak in the last third of the run exceeds
-its peak before that by more than the tolerance. See docs/benchmarking.md.
+its peak before that by more than the tolerance. See bench/README.md.
 """
 
 import argparse

@@ -3,7 +3,7 @@
 verified load. Prints one line of figures for each stage. Exits with status 1 if a request fails or
 returns wrong data, or if the loss of a leader costs a lease or an epoch, or stalls a request.
 
-Needs root, and the build target cleat_fleet. See docs/scale.md.
+Needs root, and the build target cleat_fleet. See bench/README.md.
 """
 
 import argparse

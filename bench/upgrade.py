@@ -2,7 +2,7 @@
 """Upgrades a cluster of the release in bench/BASELINE node by node, under verified load.
 
 It checks that no replica takes a floor before the last node is upgraded, that one does afterwards,
-and that the release then refuses its files. See docs/testing.md.
+and that the release then refuses its files. See bench/README.md.
 """
 
 import argparse

@@ -71,7 +71,7 @@ absent replicas look like lost ones. No data exists there, but no writer can ope
 Seed 13908 then failed in the simulator itself: ten writers that an outage had held in their opens fenced the final
 writer more than the three times allowed. The bound is now the number of earlier writers.
 
-[Testing](../docs/testing.md#faults) lists what remains.
+[Testing](../tests/simulation/README.md#faults) lists what remains.
 
 ## A fork that the members hide
 

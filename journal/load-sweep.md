@@ -59,7 +59,7 @@ None was kept. The cure is probably to put foreground writes into the disk's fai
 
 Seed 152 confirms the weakness that [scheduler.md](scheduler.md) predicts. After a burst, 709 pages/s share a link's backlog connection
 with a flood. At its 50 ms they have 35 pages in progress, and never return to the foreground. The other limits are
-in [isolation.md](../docs/isolation.md#scheduling). That of reads has a simple cause: their reported disk latency includes their own queue.
+in [src/scheduling/README.md](../src/scheduling/README.md). That of reads has a simple cause: their reported disk latency includes their own queue.
 
 ## Wrong guesses
 

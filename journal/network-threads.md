@@ -19,7 +19,7 @@ One shard for each disk has the lowest commit latency ([log-writer.md](log-write
 The shard still handles every message, so the protocol, the store and the simulator stay single-threaded. Messages cross in one batch for
 each loop iteration. A receive window of 512 KiB for each connection carries the shard's backpressure to the socket, and delivery uses
 the same classes and slices as a local connection. The network thread computes a payload's block checksums while it is in that core's cache.
-[docs/transport.md](../docs/transport.md#network-threads) has the thresholds, which were not tuned by measurement.
+[docs/internals/architecture.md](../docs/internals/architecture.md#threads) has the thresholds, which were not tuned by measurement.
 
 ## Measurements
 

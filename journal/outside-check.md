@@ -191,7 +191,7 @@ fenced mount, and a failure while the shard is known to be saturated: the busy n
 
 ### Overload on separate machines
 
-The six storage machines of run 6 then ran `bench/machines.py load` on new data. [The main figures](../docs/scale.md#overload) are from runs of 30 s;
+The six storage machines of run 6 then ran `bench/machines.py load` on new data. [The main figures](figures-of-0.2.0.md#overload) are from runs of 30 s;
 those of the release came four minutes later. The peak was taken from three runs of 8 s, which completed 2,001, 2,262 and 1,978
 writes/s a machine when offered 2,000, 3,000 and 4,000. The last had 19 new epochs: mostly, one machine's disk made no progress. That machine
 also released 7 epochs under the release. Its replicas may still have been catching up in the run at 2,300.

@@ -41,7 +41,7 @@ a queue passed each fixed timeout, that timeout added load:
 | Priority for pings | Not built. The queue is in the network, which may ignore it |
 | A smaller fixed window | Tried earlier: from 32 to 8 MiB raised the throughput under overload from 59% to 71% of the peak (f4b512a, together with the first volume window). No size suits both one client and hundreds |
 | Wait for the slowest replica | Not built. One slow machine would slow the whole cluster |
-| **A window for each chunk that follows latency; barriers before fetches; no appends to a congested third replica** | Chosen (cf11e49). [docs/isolation.md](../docs/isolation.md#overload) has the rules |
+| **A window for each chunk that follows latency; barriers before fetches; no appends to a congested third replica** | Chosen (cf11e49). [src/scheduling/README.md](../src/scheduling/README.md#overload) has the rules |
 
 The window is for each chunk and not each connection, so that a chunk without a quorum cannot hold a small window against the others.
 No failure detector changed.

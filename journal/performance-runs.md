@@ -86,7 +86,7 @@ bench/run.py --targets T2 T3 T6 T11 T17 T18 T19 --profiles disk reference emulat
 | A bulk writer beside a light volume, % of its rate alone | reference | 70 | 99 (98) | 13 (12) |
 | Time until the usual p99 after a burst; a killed primary, s | reference | 1 | 0.6 (1.1); 0.9 | 0.6 (1.1); 0.9 |
 
-The reference and emulated profiles use an [emulated disk](../docs/benchmarking.md#the-emulated-disk), not the production I/O path.
+The reference and emulated profiles use an [emulated disk](../bench/README.md#the-emulated-disk), not the production I/O path.
 On the disk, twelve shards flush one device, with 2.9 write requests for each replica write. At 6,000 writes/s a commit takes about
 as long as the interval between the busiest volume's commits, so that p99 is queueing. The single high runs beside a flood, a slow disk
 and a rebuild are unexplained.

@@ -1,6 +1,6 @@
 # The fleet on separate machines
 
-The method is in [docs/scale.md](../docs/scale.md#separate-machines), and the results are [below](#all-runs). This is what the machines found that one
+The method is in [bench/README.md](../bench/README.md#separate-machines), and the results are [below](#all-runs). This is what the machines found that one
 machine had not. Every figure is from one run, with three cores a machine unless stated.
 
 ## A floor that can be compared

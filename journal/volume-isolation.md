@@ -86,7 +86,7 @@ volumes at 1,500 writes/s, and a flood on three chunks. One run each; alone, the
 | A token bucket for every volume that has a neighbor | Not built. T4's busiest volume needs several times the rate that T11 tolerates |
 | Strict priority in the event loop | Not built. A write visits a loop five times, and would wait for a slice at each; connections and logs would need priorities too |
 | A rate that follows the neighbors' latency | Not built. Their log latency is above any usable threshold even without a flood, so it would stay at its minimum |
-| **A fixed rate for a queue that does not drain** | Chosen (4bb3ec8, 109d10c). [docs/isolation.md](../docs/isolation.md#scheduling) has the rules |
+| **A fixed rate for a queue that does not drain** | Chosen (4bb3ec8, 109d10c). [src/scheduling/README.md](../src/scheduling/README.md) has the rules |
 
 ### Result
 

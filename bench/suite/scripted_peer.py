@@ -1,4 +1,4 @@
-"""Another storage system, which a script starts. docs/benchmarking.md describes its interface."""
+"""Another storage system, which a script starts. bench/README.md describes its interface."""
 
 import shlex
 from collections.abc import Iterator, Sequence

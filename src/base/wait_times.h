@@ -1,6 +1,6 @@
 #pragma once
 
-// Where the requests of a volume spend their time. docs/monitoring.md describes each cause.
+// Where the requests of a volume spend their time. docs/operations/monitoring.md has the causes.
 
 #include <algorithm>
 #include <array>

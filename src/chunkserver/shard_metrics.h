@@ -1,6 +1,6 @@
 #pragma once
 
-// What a chunkserver measures about itself. docs/monitoring.md describes the exported names.
+// What a chunkserver measures about itself. docs/reference/metrics.md has the exported names.
 
 #include <vector>
 

@@ -9,7 +9,7 @@
 
 namespace cleat {
 
-// How a client reaches a cluster. docs/configuration.md describes the file.
+// How a client reaches a cluster. docs/reference/configuration.md describes the file.
 struct ClientConfig {
   std::vector<std::string> controllers;  // HOST:PORT. Not empty.
   IoOptions io;

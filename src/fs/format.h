@@ -1,7 +1,7 @@
 #pragma once
 
 // The layout of a volume that holds a file system: a superblock, two journal regions, then file
-// data. docs/filesystem.md describes it.
+// data. src/fs/README.md describes it.
 
 #include <array>
 #include <string>

@@ -1,7 +1,7 @@
 #pragma once
 
 // A connection belongs to a home loop, which handles its messages. While it is offloaded, a network
-// thread does its system calls, encryption and checksums. See docs/transport.md.
+// thread does its system calls, encryption and checksums. See offload_policy.h.
 
 #include <atomic>
 #include <deque>

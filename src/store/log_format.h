@@ -1,6 +1,6 @@
 #pragma once
 
-// The stored format of the log (docs/storage.md).
+// The stored format of the log (docs/internals/storage.md).
 
 #include <array>
 #include <cstdint>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The descriptors of log entries (docs/storage.md).
+// The descriptors of log entries (docs/internals/storage.md).
 
 #include <algorithm>
 #include <optional>

@@ -1,4 +1,4 @@
-"""Installs Cleat outside the checkout, and follows docs/deployment.md on loopback."""
+"""Installs Cleat outside the checkout, and follows docs/operations/deployment.md on loopback."""
 
 import contextlib
 import os

@@ -48,7 +48,8 @@ def test_exposition_is_valid_and_has_every_documented_and_alerted_metric(shared_
         text = get_page(address, "/metrics")[1]
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
         exported |= set(re.findall(r"# TYPE (\w+)", text))
-    manual = (REPOSITORY / "docs/monitoring.md").read_text().split("## Metrics of a volume")[0]
+    metrics_page = REPOSITORY / "docs/reference/metrics.md"
+    manual = metrics_page.read_text().split("## Metrics of a volume")[0]
     assert set(re.findall(r"`(cleat_\w+)", manual)) == exported
     rules = (MONITORING_DIRECTORY / "alerts.yml").read_text().replace("_bucket", "")
     assert set(re.findall(r"cleat_\w+", rules)) <= exported

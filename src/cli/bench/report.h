@@ -7,7 +7,7 @@
 
 namespace cleat::bench {
 
-// docs/benchmarking.md describes the fields.
+// src/cli/bench/README.md describes the fields.
 nlohmann::ordered_json MakeReport(const BenchmarkOptions& options, const Measurement& measurement,
                                   bool include_histograms);
 

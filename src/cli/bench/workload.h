@@ -1,6 +1,6 @@
 #pragma once
 
-// A workload file in memory. docs/benchmarking.md describes each key.
+// A workload file in memory. docs/reference/benchmarking.md describes each key.
 
 #include <cstdint>
 #include <string>

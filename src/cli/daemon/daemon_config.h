@@ -1,6 +1,6 @@
 #pragma once
 
-// The daemons' configuration files. docs/configuration.md describes them.
+// The daemons' configuration files. docs/reference/configuration.md describes them.
 
 #include <filesystem>
 #include <string>

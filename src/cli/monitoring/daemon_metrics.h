@@ -1,6 +1,6 @@
 #pragma once
 
-// The names and meanings of the daemons' metrics. docs/monitoring.md lists them.
+// The names and meanings of the daemons' metrics. docs/reference/metrics.md lists them.
 
 #include "chunkserver/node/chunkserver.h"
 #include "controller/controller.h"

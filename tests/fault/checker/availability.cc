@@ -7,7 +7,7 @@
 namespace cleat::fault {
 namespace {
 
-// From docs/filesystem.md.
+// From docs/reference/filesystem.md.
 constexpr Time kMountLeaseUs = 250'000;
 
 class WaitChecker {

@@ -10,7 +10,7 @@ from outside.load import READER_COUNT, VolumeLoad, get_time_us
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
-# From docs/isolation.md.
+# From src/scheduling/README.md.
 LIMIT_PROPAGATION_S = 2  # Twice the documented time.
 BURST_S = 0.1 + 0.02 * (1 + READER_COUNT)
 
