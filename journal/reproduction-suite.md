@@ -12,7 +12,7 @@ exited with the same status as the bug, several scripts could leave mounts and l
 | What counts as the bug | Only `BugReproduced`, from `check_outcome` | A failed set-up step or a timeout must not pass for an open bug |
 | Isolation | Mount, network and PID namespaces, whose first process forks the test | That process can clean up after a test that is blocked in the kernel, and the namespaces own every mount and file |
 | Parallelism | A pool in `conftest.py`, longest test first | Each test is a process anyway. pytest-xdist hands each worker consecutive tests, so one worker would get the longest ones |
-| Release 0.1.0 | Stored directories (K50, K51) | They need no second build. K111 needs the old program running, and is skipped without `CLEAT_OLD_BUILD` |
+| Release 0.1.0 | Stored directories (K50, K51, K161, K201, K292) | They need no second build. Seven tests once needed one, so CI skipped them. Three now start from a stored cluster. The four of K111, K158, K165 and K194 tested only a cluster with programs of 0.1.0, and went with the support for those |
 | etcd 3.4.16 (K83) | A proxy that returns the error which that version was seen to return | Debian 12 has 3.4.23 |
 
 With 24 tests at once on 32 cores, beside other work at a load average of 100, 223 tests took 372 s.

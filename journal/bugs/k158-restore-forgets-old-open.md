@@ -15,4 +15,4 @@ needs no message, but is wrong after a million failovers.
 
 **Cost.** An earlier release's open that spans a restore fails with "fenced", and must be repeated.
 
-**Tests.** `ResizeWriterEpochTest.OpenOfAnEarlierReleaseCannotFinishAfterARestore`, and `test_restore_forgets_open_of_old_client`, which needs `CLEAT_OLD_BUILD`.
+**Tests.** `ResizeWriterEpochTest.OpenOfAnEarlierReleaseCannotFinishAfterARestore`. A test with a client of 0.1.0 went with the support for that client.

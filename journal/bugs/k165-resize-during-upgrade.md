@@ -8,4 +8,4 @@
 
 **Fix.** It counts as an unknown epoch, so the new chunks start at the volume's, as in that release.
 
-**Test.** `test_resize_fails_during_upgrade`, which needs `CLEAT_OLD_BUILD`.
+**Test.** None is left: chunkservers of 0.1.0 can no longer join a cluster.

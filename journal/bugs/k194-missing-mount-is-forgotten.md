@@ -8,4 +8,4 @@
 
 **Fix.** The check comes first. A complete report has the location too, and the leader stores it if it has none. That costs one write for each upgraded node.
 
-**Test.** The variants `restore` and `upgrade` of `test_chunk_is_rebuilt_onto_missing_mounts`. The second needs `CLEAT_OLD_BUILD`.
+**Test.** The variant `restore` of `test_chunk_is_rebuilt_onto_missing_mounts`.

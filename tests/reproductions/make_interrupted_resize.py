@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Writes the archives in fixtures/, with release 0.1.0 (commit 9f2d265). Never regenerate them.
+"""Writes fixtures/*-resize.tar.xz, with release 0.1.0 (commit 9f2d265). Never regenerate them.
 
 Usage: CLEAT_BUILD_DIRECTORY=BUILD_OF_RELEASE PYTHONPATH=tests/integration SCRIPT [--completed]
 """
@@ -8,12 +8,12 @@ import shutil
 import signal
 import sys
 import time
-from pathlib import Path
 
 from harness.command import CLEAT
 from harness.stored_cluster import save_archive
 from testbed.client import write_and_close
 from testbed.cluster import CHUNKSERVERS, Cluster, start_cluster
+from testbed.fixtures import get_fixture_path
 from testbed.processes import signal_processes
 from testbed.timing import poll_until
 
@@ -51,8 +51,8 @@ def main() -> None:
             cluster.kill_nodes(CHUNKSERVERS)
         contents = cluster.root / "contents"
         contents.mkdir()
-        name = f"{'completed' if is_completed else 'interrupted'}-resize.tar.xz"
-        save_archive(cluster, contents, Path(__file__).parent / "fixtures" / name)
+        name = "completed-resize" if is_completed else "interrupted-resize"
+        save_archive(cluster, contents, get_fixture_path(name))
     finally:
         cluster.stop()
         shutil.rmtree(cluster.root)

@@ -14,9 +14,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.command import CLEAT, run_program
-from testbed.client import OpenError, Volume, try_open_writer, write_and_close
-from testbed.cluster import CHUNKSERVERS, get_old_program, start_cluster, start_old_cluster
+from harness.command import run_program
+from testbed.client import OpenError, Volume, try_open_writer
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.metadata import back_up_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output, run_in_child
@@ -347,44 +347,6 @@ def test_reader_takes_all_connections():
     writer, status = try_open_writer()
     status = writer.write_range(0, b"data") if writer else status
     check_outcome(status == "ok", f"expected the administrator's write; got {status[:150]}")
-
-
-@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs a build of release 0.1.0")
-@pytest.mark.parametrize("variant", ["controller", "chunkserver"])
-def test_half_upgraded_restore_loses_revocation(variant):
-    """K111: only the daemons of the role `variant` are upgraded from release 0.1.0. A credential is
-    revoked after the last backup, and etcd is lost. Control: all are upgraded."""
-    cluster, old_program = start_old_cluster(), get_old_program()
-    cluster.create_volume()
-    write_and_close({0: "original"})
-    if IS_CONTROL or variant == "controller":
-        cluster.restart_as_children(["controller-1"])
-    for name in CHUNKSERVERS if IS_CONTROL or variant == "chunkserver" else []:
-        cluster.restart_as_children([name], {"allow_volatile_storage": True})
-    bundle = cluster.root / "writer"
-    cluster.run("credentials", "issue", "--role", "writer", "--volume", "db", "--output", bundle)
-    backup_path = back_up_metadata(cluster)
-    cluster.run("credentials", "revoke", bundle)
-    assert poll_until(lambda: "revoked" in try_write("db", bundle / "client.toml"))
-    time.sleep(3)
-    members = cluster.list_names("etcd")
-    cluster.kill_nodes([*members, "controller-1"])
-    for name in members:
-        shutil.rmtree(cluster.get_data_directory(name))
-    cluster.try_start_nodes(members)
-    cluster.start_child_node(
-        "controller-1", program=CLEAT if IS_CONTROL or variant == "controller" else old_program
-    )
-    cluster.get_leader()
-    cluster.run("metadata", "restore", backup_path)
-    cluster.wait_until_healthy()
-    time.sleep(6)
-    revoked_ids = cluster.wait_for_field("credential_ids", "credentials", "list-revoked")
-    status = try_write("db", bundle / "client.toml")
-    check_outcome(
-        revoked_ids and status != "ok",
-        f"expected 1 revoked ID and a refused write; got {revoked_ids} and '{status}'",
-    )
 
 
 def test_revocation_on_one_chunkserver_is_lost():

@@ -1,7 +1,6 @@
 """Disks that fail, hang, or hold what this node must not change."""
 
 import contextlib
-import json
 import os
 import re
 import signal
@@ -12,11 +11,11 @@ from pathlib import Path
 import pytest
 
 from harness.command import run_program
-from harness.stored_cluster import (
-    extract_archive, get_archive, replace_stored_state, write_metadata)
+from harness.stored_cluster import extract_archive, get_archive
 from testbed.client import Volume, make_page, try_open_writer, write_and_close, write_in_parallel
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import FaultyDisk, mount_loop_device, move_to_disk, restart_on_disk
+from testbed.fixtures import load_fixture
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import pause_processes, resume_processes
 from testbed.store_files import (
@@ -313,12 +312,8 @@ def test_log_merge_loses_interrupted_replicas():
     """K50: all chunkservers of release 0.1.0 were killed during a resize, and start as this
     release. Control: they had started once more as 0.1.0. make_interrupted_resize.py wrote both
     archives."""
-    cluster = start_cluster("--plaintext", "--controllers", "1", "--log-size", "4MiB")
-    contents = cluster.root / "contents"
-    contents.mkdir()
-    archive = f"{'completed' if IS_CONTROL else 'interrupted'}-resize.tar.xz"
-    replace_stored_state(cluster, Path(__file__).parent / "fixtures" / archive, contents)
-    write_metadata(cluster, json.loads((contents / "etcd.json").read_text()))
+    cluster = load_fixture("completed-resize" if IS_CONTROL else "interrupted-resize",
+                           "--log-size", "4MiB")
     for name in ("controller-1", *CHUNKSERVERS):
         cluster.start_node(name)
     is_healthy = poll_until(cluster.is_healthy, 30, 0.5)

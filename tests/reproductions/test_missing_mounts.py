@@ -6,7 +6,7 @@ import pytest
 
 from harness.command import run_program
 from testbed.client import Volume
-from testbed.cluster import CHUNKSERVERS, start_cluster, start_old_cluster
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.timing import poll_until
@@ -31,23 +31,17 @@ def restart_on_mount(cluster, name, has_sandbox):
     cluster.wait_until_healthy()
 
 
-@pytest.mark.parametrize("variant", ["plain", "sandbox", "restore", "renamed", pytest.param(
-    "upgrade", marks=pytest.mark.skipif(
-        "CLEAT_OLD_BUILD" not in os.environ, reason="needs a build of release 0.1.0"))])
+@pytest.mark.parametrize("variant", ["plain", "sandbox", "restore", "renamed"])
 def test_chunk_is_rebuilt_onto_missing_mounts(variant):
     """K1, K194: two nodes restart in turn without their mounts, and both disks are mounted later.
     A sandbox binds the data directory onto itself, as systemd does. The restore is between the two
-    restarts. The upgrade begins with the chunkservers. A renamed directory was no mount before.
-    Control: the disks stay in place."""
-    cluster = start_old_cluster() if variant == "upgrade" else start_cluster(
-        "--controllers", "1", "--log-size", "16MiB", "--lease-duration", "3s")
+    restarts. A renamed directory was no mount before. Control: the disks stay in place."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "16MiB", "--lease-duration", "3s")
     names = CHUNKSERVERS[:2]
     cluster.create_volume()
     for name in CHUNKSERVERS:
         if variant != "renamed" or IS_CONTROL:
             restart_on_mount(cluster, name, variant == "sandbox")
-    if variant == "upgrade":
-        cluster.restart_nodes(["controller-1"])
     backup_path = back_up_metadata(cluster)
     for name in names:
         cluster.stop_node(name)

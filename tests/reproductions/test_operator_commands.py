@@ -10,7 +10,7 @@ import pytest
 from harness.command import CLEAT
 from testbed.client import (
     OpenError, Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
-from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster, start_old_cluster
+from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
 from testbed.disks import roll_back_disk, save_disk
 from testbed.loads import start_verified_load
 from testbed.metadata import back_up_metadata, replace_etcd
@@ -507,19 +507,6 @@ def test_voided_fence_fences_only_writer():
         f" chunk gave {statuses}"
     )
     check_outcome(statuses == ["ok"] * 3, summary)
-
-
-@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs a build of release 0.1.0")
-def test_resize_fails_during_upgrade():
-    """K165: a volume grows when only the controller is upgraded from release 0.1.0. Control: the
-    controller is not upgraded either."""
-    cluster = start_old_cluster()
-    cluster.create_volume()
-    if not IS_CONTROL:
-        cluster.restart_as_children(["controller-1"])
-    result = cluster.run("volume", "resize", "db", "--size", "20GiB", check=False)
-    check_outcome(result.returncode == 0, f"expected the resize to succeed; got {result.stderr}")
-    write_and_close({CHUNK_SIZE: "new"})
 
 
 def test_slow_links_count_as_unreachable():

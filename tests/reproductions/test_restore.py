@@ -1,20 +1,15 @@
 """`metadata backup` and `metadata restore`."""
 
-import os
 import shutil
-import subprocess
-import sys
 import time
-from pathlib import Path
 
 import pytest
 
 from harness.command import CLEAT
 from testbed.client import (
     Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
-from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.metadata import back_up_metadata, replace_etcd
-from testbed.network import add_packet_filter, match_ports, remove_packet_filter
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_output
 from testbed.store_files import list_stored_chunks
@@ -406,68 +401,3 @@ def test_failed_resize_disables_restored_volume():
         f" {cluster.get_status_field('reasons')[-1:]}"
     )
     check_outcome(writer, outcome)
-
-
-CLEAT_FENCED = 6
-SUCCESSOR_SOURCE = """
-import ctypes, os, sys
-library, client, volume = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p(), ctypes.c_void_p()
-assert library.cleat_connect(os.environ["CLEAT_CONFIG"].encode(), ctypes.byref(client)) == 0
-timeout_us = ctypes.c_int64(100_000_000)
-print(library.cleat_open(client, b"db", 1, timeout_us, ctypes.byref(volume)), flush=True)
-for line in sys.stdin:
-    offset = ctypes.c_uint64(int(line))
-    print(library.cleat_write(volume, offset, b"new", ctypes.c_size_t(3), None), flush=True)
-"""
-
-
-@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs a build of release 0.1.0")
-def test_restore_forgets_open_of_old_client():
-    """K158: a client of an earlier release gets a writer epoch after the backup, and completes its
-    open after a restore and a resize. Control: the partition ends before the restore."""
-    cluster = start_cluster("--controllers", "1")
-    cluster.create_volume()
-    first_writer = Volume(is_writer=True)
-    write_pages(first_writer, {0: "first"})
-    backup_path = back_up_metadata(cluster)
-    add_packet_filter(
-        "partition", f"meta skgid {get_group_id('writer')} {match_ports(cluster, 'chunkserver')}"
-    )
-    successor = subprocess.Popen(
-        [
-            sys.executable, "-c", SUCCESSOR_SOURCE,
-            Path(os.environ["CLEAT_OLD_BUILD"]).resolve() / "lib/libcleat.so",
-        ],
-        group=get_group_id("writer"), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
-        bufsize=1,
-    )
-    assert poll_until(
-        lambda: cluster.query_json("volume", "info", "db")["writer_epoch"] == 2
-    ), "no second writer epoch"
-    if IS_CONTROL:
-        remove_packet_filter("partition")
-        open_status = int(successor.stdout.readline())
-    replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
-    cluster.wait_until_healthy()
-    assert poll_until(
-        lambda: cluster.run("volume", "resize", "db", "--size", "20GiB", check=False).returncode
-        == 0,
-        interval_s=1,
-    ), "the resize failed"
-    if not IS_CONTROL:
-        remove_packet_filter("partition")
-        open_status = int(successor.stdout.readline())
-    if open_status == CLEAT_FENCED:
-        statuses = [first_writer.write_range(offset, b"old") for offset in (0, CHUNK_SIZE)]
-        check_outcome(statuses == ["ok"] * 2, f"expected the only writer to continue: {statuses}")
-        return
-    assert open_status == 0, f"the successor's open gave status {open_status}"
-    print(0, file=successor.stdin)
-    assert successor.stdout.readline().strip() == "0", "the successor's write to chunk 0 failed"
-    status = first_writer.write_range(CHUNK_SIZE, b"old")
-    summary = (
-        "expected 'fenced' after the successor's open and write; the first writer's write to chunk"
-        f" 1 gave '{status}', and a reader gets {Volume().read_range(CHUNK_SIZE, 3)[1]}"
-    )
-    check_outcome(status.startswith("fenced"), summary)

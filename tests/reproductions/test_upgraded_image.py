@@ -1,37 +1,36 @@
 """Images that an earlier release wrote."""
 
-import os
 import time
-
-import pytest
 
 from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_pages
-from testbed.cluster import CHUNKSERVERS, get_old_program, start_old_cluster
+from testbed.cluster import CHUNKSERVERS
+from testbed.fixtures import load_fixture
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.store_files import corrupt_block, find_image, wait_for_checkpoint
 from testbed.timing import poll_until
 from testbed.units import GIB, MIB, PAGE_SIZE
 
 
-@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs CLEAT_OLD_BUILD")
+def load_old_cluster():
+    """make_checkpointed_pages.py describes the contents."""
+    return load_fixture("checkpointed-pages", "--log-size", "16MiB", "--lease-duration", "3s")
+
+
+def start_upgraded_nodes(cluster):
+    for name in ("controller-1", *CHUNKSERVERS):
+        cluster.start_child_node(name)
+
+
 def test_image_from_before_upgrade_serves_stale_data():
     """K161: one image is restored from before the upgrade. The first write after the upgrade
     maps a new table page, which becomes the witness. Control: that write is an overwrite."""
     offsets = [index * 128 * MIB for index in range(20)]
-    cluster = start_old_cluster()
-    run_program(get_old_program(), "volume", "create", "db", "--size", "10GiB")
-    cluster.wait_until_healthy()
-    writer = Volume(is_writer=True)
-    write_pages(writer, dict.fromkeys(offsets, "old"))
-    wait_for_checkpoint(cluster, offsets[-1], make_page("old"))
-    time.sleep(1)
-    writer.close_volume()
+    cluster = load_old_cluster()
     for name in CHUNKSERVERS:
         run_program("cp", "--sparse=always", find_image(cluster, name), cluster.root / name)
-        cluster.set_node_option(name, "allow_volatile_storage", True)
-    for name in (*CHUNKSERVERS, "controller-1"):
-        cluster.restart_as_children([name])
+    start_upgraded_nodes(cluster)
+    cluster.wait_until_healthy()
     writer = Volume(is_writer=True)
     write_pages(writer, {PAGE_SIZE if IS_CONTROL else 5 * GIB: "first"})
     expected = {}
@@ -60,54 +59,30 @@ def test_image_from_before_upgrade_serves_stale_data():
     check_outcome(not stale_pages, f"expected no stale page; got these by label: {stale_pages}")
 
 
-@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs CLEAT_OLD_BUILD")
 def test_upgrade_forgets_known_damage():
-    """K201: release 0.1.0 has found a block that is damaged on all replicas, and is then upgraded.
-    Control: the block is read again after the upgrade."""
-    cluster = start_old_cluster()
-    run_program(get_old_program(), "volume", "create", "db", "--size", "10GiB")
-    cluster.wait_until_healthy()
-    volume = Volume(is_writer=True, timeout_s=10)
-    write_pages(volume, {0: "old"})
-    wait_for_checkpoint(cluster, 0, make_page("old"))
-    time.sleep(1)
+    """K201: a block is damaged on all replicas of release 0.1.0, which stores no list of the damage
+    that it has found. Control: the block is read after the upgrade."""
+    cluster = load_old_cluster()
     for name in CHUNKSERVERS:
         corrupt_block(cluster, name, 0)
-        cluster.set_node_option(name, "allow_volatile_storage", True)
-    assert run_program(get_old_program(), "volume", "verify", "db", check=False).returncode != 0
-    assert poll_until(lambda: "1 damaged" in cluster.get_status_text())
-    for name in (*CHUNKSERVERS, "controller-1"):
-        cluster.stop_node(name)
-        cluster.start_child_node(name)
-        assert poll_until(lambda: cluster.read_log(name).count(" ready\n") == 2)
+    start_upgraded_nodes(cluster)
+    cluster.wait_for_second_boot()
     if IS_CONTROL:
-        volume.read_range(0, PAGE_SIZE)
+        Volume(timeout_s=10).read_range(0, PAGE_SIZE)
     check_outcome(poll_until(lambda: "1 damaged" in cluster.get_status_text(), 30),
                   f"expected the status to report the damage; got {cluster.get_status_text()}")
 
 
-@pytest.mark.skipif("CLEAT_OLD_BUILD" not in os.environ, reason="needs CLEAT_OLD_BUILD")
 def test_image_of_other_member_serves_stale_data():
     """K292: images of release 0.1.0 share an ID. A member that caught up in one checkpoint gets an
     outdated image of another member. Control: it keeps its own image."""
     offsets = range(0, 32 * MIB, 2 * MIB)
-    cluster = start_old_cluster()
-    run_program(get_old_program(), "volume", "create", "db", "--size", "10GiB")
+    cluster = load_old_cluster()
+    for name in CHUNKSERVERS:
+        cluster.set_node_option(name, "log_size", "32MiB")
+    start_upgraded_nodes(cluster)
     cluster.wait_until_healthy()
     writer = Volume(is_writer=True, timeout_s=60)
-
-    def write_and_checkpoint(label, written_offsets):
-        write_pages(writer, dict.fromkeys(written_offsets, label))
-        for offset in written_offsets:
-            wait_for_checkpoint(cluster, offset, make_page(label))
-
-    write_and_checkpoint("first", offsets)
-    for name in CHUNKSERVERS:
-        cluster.set_node_option(name, "allow_volatile_storage", True)
-        cluster.set_node_option(name, "log_size", "32MiB")
-    for name in (*CHUNKSERVERS, "controller-1"):
-        cluster.restart_as_children([name])
-    cluster.wait_until_healthy()
     target, *other_members = CHUNKSERVERS
     cluster.stop_node(target)
     saved_image = cluster.root / "saved-image"

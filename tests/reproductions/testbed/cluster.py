@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, Collection, Iterable, Sequence
 
 import harness.cluster
-from harness.command import CLEAT, Argument, run_cleat, wait_until, run_program
+from harness.command import CLEAT, Argument, run_cleat, wait_until
 from testbed.processes import LoggedProcess, get_output, signal_processes
 from testbed.timing import poll_until
 
@@ -160,13 +160,12 @@ class Cluster(harness.cluster.Cluster):
             self.try_start_node(name)
             self.wait_until_healthy()
 
-    def start_child_node(self, name: str, launcher: Sequence[Argument] = (),
-                         program: Argument = CLEAT) -> None:
+    def start_child_node(self, name: str, launcher: Sequence[Argument] = ()) -> None:
         """Start a node in the group `get_group_id(name)`, and do not wait for it."""
         role, directory = name.partition("-")[0], self.directory / name
         command: list[Argument] = (
             ["etcd", "--config-file", directory / "config.yaml"] if role == "etcd"
-            else [program, role, "--config", directory / "config.toml"])
+            else [CLEAT, role, "--config", directory / "config.toml"])
         self.child_nodes[name] = LoggedProcess([*launcher, *command], directory / "log",
                                                cwd=directory, group=get_group_id(name))
 
@@ -221,20 +220,4 @@ def start_cluster(*flags: Argument) -> Cluster:
     cluster.select_config()
     cluster.start(*flags)
     cluster.config.write_text(cluster.config.read_text() + "polling = false\n")
-    return cluster
-
-
-def get_old_program() -> Path:
-    return Path(os.environ["CLEAT_OLD_BUILD"]).resolve() / "bin" / "cleat"
-
-
-def start_old_cluster() -> Cluster:
-    """Start a cluster of release 0.1.0, from CLEAT_OLD_BUILD."""
-    old_program = get_old_program()
-    cluster = Cluster()
-    cluster.select_config()
-    run_program(
-        old_program, "dev", "up", "--dir", cluster.directory, "--polling=false", "--controllers", 1,
-        "--log-size", "16MiB", "--shards", 1, "--lease-duration", "3s",
-    )
     return cluster
