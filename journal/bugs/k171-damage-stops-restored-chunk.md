@@ -18,4 +18,4 @@ It gives up only unreadable ones that nothing shows to be committed: neither `co
 
 **Cost.** A seal reads the unstable records that lie in known damage.
 
-**Tests.** `DamageBesideRollbackTest`, `DamageTest.UnacknowledgedDamagedRecordDoesNotStopRestoredChunk`, `test_restore_hangs_on_damaged_unacknowledged_record`.
+**Tests.** `DamageBesideRollbackTest`, `RestoredDamageTest`, `test_restore_hangs_on_damaged_unacknowledged_record`.

@@ -625,9 +625,20 @@ TEST_F(GarbledSectorTest, LaggingMemberRefusesDamageWhoseEntryAndSlotAreBothWron
             static_cast<char>(BlockState::kDamaged));
 }
 
-TEST_F(DamageTest, UnacknowledgedDamagedRecordDoesNotStopRestoredChunk) {
+// The parameter is whether the second backup has missed the whole epoch of the damaged record.
+class RestoredDamageTest : public DamageTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, RestoredDamageTest, testing::Bool());
+
+TEST_P(RestoredDamageTest, UnacknowledgedDamagedRecordDoesNotStopRestoredChunk) {
   StartWithWriter();
   WriteCells();
+  if (GetParam()) {
+    std::swap(primary_, second_backup_);
+    second_backup_->machine.LosePower();
+    WriteCells();
+    if (&FindPrimary() != primary_) std::swap(primary_, first_backup_);
+  }
   const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
   ASSERT_TRUE(IsOk(backup.status()));
   const Task<Status> write = StartWriteAndDamageItsOnlyRecord();
@@ -839,6 +850,21 @@ class StaleSectorTest : public DamageTest, public testing::WithParamInterface<bo
     EXPECT_EQ(ReadCell(kDamagedCell, 15s).code(), damaged_read_code);
   }
 
+  // The outdated member returns as the partial one fails.
+  void CheckWriteAfterExchange(bool wipes_partial_member) {
+    LoseTableWrite();
+    StartNodes({primary_, second_backup_});
+    ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kTimeout));
+    second_backup_->machine.LosePower();
+    if (wipes_partial_member) {
+      WipeNode(*second_backup_);
+      StartNodes({second_backup_});
+    }
+    StartNodes({first_backup_});
+    EXPECT_TRUE(IsOk(cluster->RunTask(writer_->Write({kIntactCell, kIntactCell + 1}, 20s))))
+        << "the write waited for the partial member";
+  }
+
   void CheckRepair() {
     simulation.RunFor(30s);
     volume->may_have_bit_rot = false;
@@ -880,10 +906,20 @@ TEST_P(StaleSectorTest, OverwriteLetsTheLostMemberBeRebuilt) {
   CheckRepair();
 }
 
+// K247.
+TEST_P(StaleSectorTest, DISABLED_OutdatedMemberReplacesStoppedOne) {
+  CheckWriteAfterExchange(/*wipes_partial_member=*/false);
+}
+
+// K247.
+TEST_P(StaleSectorTest, DISABLED_OutdatedMemberReplacesWipedOne) {
+  CheckWriteAfterExchange(/*wipes_partial_member=*/true);
+}
+
 // The second backup returns as the first one stops, and its copy never ends.
 class DamageBesideLongCopyTest : public DamageTest {
  protected:
-  void ExchangeBackups() {
+  void ExchangeBackups(bool wipes_first_backup = false) {
     FillLogs();
     CorruptBlock(*primary_);
     first_backup_->machine.LosePower();
@@ -891,6 +927,10 @@ class DamageBesideLongCopyTest : public DamageTest {
     cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
       return MatchMessage(message, kReadImage) ? FilterAction::kDrop : FilterAction::kDeliver;
     });
+    if (wipes_first_backup) {
+      WipeNode(*first_backup_);
+      StartNodes({first_backup_});
+    }
     StartNodes({second_backup_});
   }
 
@@ -922,6 +962,16 @@ TEST_F(DamageBesideLongCopyTest, WriteDoesNotWaitForTheCopy) {
 // K267.
 TEST_F(DamageBesideLongCopyTest, DISABLED_OverlappingRecordDelaysNoWrite) {
   ASSERT_NO_FATAL_FAILURE(StartCopyWithOverlappingRecord());
+  EXPECT_NE(cluster->RunTask(writer_->Write({0, 1}, 15s)).code(), StatusCode::kTimeout)
+      << "the write waited for the copy";
+}
+
+// K267.
+TEST_F(DamageBesideLongCopyTest, DISABLED_LostDiskDelaysNoWrite) {
+  StartWithWriter(MakeSmallLogOptions());
+  second_backup_->machine.LosePower();
+  WriteCells();
+  ASSERT_NO_FATAL_FAILURE(ExchangeBackups(/*wipes_first_backup=*/true));
   EXPECT_NE(cluster->RunTask(writer_->Write({0, 1}, 15s)).code(), StatusCode::kTimeout)
       << "the write waited for the copy";
 }
@@ -992,6 +1042,21 @@ TEST_F(DamagedPrimaryTest, OverwriteLetsTheRolledBackMemberRepairAll) {
   ASSERT_TRUE(IsOk(WriteCell(kDamagedCell + 1)));
   simulation.RunFor(30s);
   CheckContents();
+}
+
+// K279.
+TEST_F(DamageTest, DISABLED_FullMemberWithTheLastGoodCopyServesARead) {
+  constexpr size_t kLargeCellCount = 512;
+  StartWithWriter(MakeSmallLogOptions(), kLargeCellCount);
+  WriteCells();
+  SimulatedDrive& drive = second_backup_->machine.GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+  for (size_t cell = kCellCount; cell < kLargeCellCount; ++cell) ASSERT_TRUE(IsOk(WriteCell(cell)));
+  for (Node* node : {primary_, first_backup_}) CorruptBlock(*node);
+  const Status status = ReadCell(kDamagedCell, 15s);
+  drive.GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
+  ASSERT_TRUE(IsOk(ReadCell(kDamagedCell, 60s)));
+  EXPECT_TRUE(IsOk(status)) << "the read waited for free space";
 }
 
 // K251.

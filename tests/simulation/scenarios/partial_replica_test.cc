@@ -204,6 +204,18 @@ TEST_F(PartialReplicaTest, OutdatedMemberRecoversWithPartialReplica) {
   RepairAndCheck();
 }
 
+// K20.
+TEST_F(PartialReplicaTest, DISABLED_OutdatedAndPartialMembersServeDuringTheCopy) {
+  ASSERT_NO_FATAL_FAILURE(WriteWithoutCurrentBackup());
+  simulation.GetNetwork().GetOptions().transfer_time_per_kib = 2ms;  // 33 s for all cells.
+  primary->machine.LosePower();
+  cluster->StartNode(*current);
+  is_copy_blocked = false;
+  const Status status = cluster->RunTask(writer->Write({0, 1}, 15s));
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer->ResolveWrites(300s))));
+  EXPECT_TRUE(IsOk(status)) << "the write waited for the copy";
+}
+
 TEST_F(PartialReplicaTest, PartialReplicaThatAloneReachesControllerCopiesAndServes) {
   WriteWithoutCurrentBackup();
   FailOverToPartialReplica();

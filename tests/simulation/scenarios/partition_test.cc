@@ -131,5 +131,66 @@ TEST_P(PartitionTest, RequestsCompleteWithinTheStallBound) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PartitionTest, testing::Range<uint64_t>(0, 400));
 
+// The leader is lost, and the standby that succeeds it reaches no chunkserver. The other
+// standby reaches only one backup, and the clients only the other backup.
+class IsolatedSuccessorTest : public PartitionTest {
+ protected:
+  void CheckFailover(Duration max_stall) {
+    simulation.RunFor(5s + random() % 5000 * 1ms);
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
+    Node* const primary = &FindPrimary();
+    NodeSet backups = FindBackups();
+    if (random() % 2 == 0) std::ranges::reverse(backups);
+    std::ranges::partition(controllers,
+                           [](const Node* node) { return node->controller->IsLeader(); });
+    if (random() % 2 == 0) std::swap(controllers[1], controllers[2]);
+    Node& successor = *controllers[1];
+    Node& standby = *controllers[2];
+    for (const Node* node : {primary, backups[0]}) cluster->Isolate(*node, clients);
+    cluster->Isolate(successor, members);
+    cluster->Isolate(standby, {primary, backups[1]});
+    standby.process->Pause();
+    controllers[0]->machine.CrashProcesses();
+    Task<Status> write = writer->Write({0, 1}, max_stall);
+    ASSERT_TRUE(cluster->RunUntil([&] { return successor.controller->IsLeader(); }, kStallBound));
+    simulation.RunFor(random() % 100 * 1ms);
+    standby.process->Resume();
+    EXPECT_TRUE(IsOk(cluster->RunTask(std::move(write)))) << "the failover exceeded max_stall";
+  }
+};
+
+TEST_P(IsolatedSuccessorTest, FailoverTakesAtMostOneMoreSecond) { CheckFailover(kStallBound + 1s); }
+
+// K222. About one seed in 15 fails.
+TEST_P(IsolatedSuccessorTest, DISABLED_FailoverKeepsTheStallBound) { CheckFailover(kStallBound); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, IsolatedSuccessorTest, testing::Range<uint64_t>(0, 150));
+
+// The parameters are the milliseconds for each KiB that the primary receives, and that it sends.
+class LossyPrimaryTest : public ScenarioTest,
+                         public testing::WithParamInterface<std::tuple<int, int>> {};
+
+// K35. Near 16 ms, the client's transfer just avoids kSlowTransferTimeout.
+TEST_P(LossyPrimaryTest, WritesCompleteWithinTheStallBound) {
+  simulation.LimitCapacity({}, NetworkOptions().transfer_time_per_kib);
+  StartCluster({}, 1, 256 * kKiB);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  auto& links = simulation.GetNetwork().GetLinks(FindPrimary().GetName());
+  links.ingress.SetRetransmissionTimePerKib(std::get<0>(GetParam()) * 1ms);
+  links.egress.SetRetransmissionTimePerKib(std::get<1>(GetParam()) * 1ms);
+  Duration stall{};
+  for (int write_count = 0; write_count < 5; ++write_count) {
+    const Duration start_time = simulation.GetTime();
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}, 20 * kStallBound))));
+    stall = std::max(stall, simulation.GetTime() - start_time);
+  }
+  RecordProperty("simulated_stall_ms", fmt::to_string(stall / 1ms));
+  EXPECT_LE(stall / 1ms, kStallBound / 1ms) << "a write exceeded the stall bound";
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, LossyPrimaryTest,
+                         testing::Combine(testing::Values(2, 8, 14, 16, 18, 80),
+                                          testing::Values(2, 8, 12, 80)));
+
 }  // namespace
 }  // namespace cleat
