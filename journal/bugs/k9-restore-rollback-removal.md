@@ -17,11 +17,23 @@ records the last boot that its disk knew of. If a summary has a later one, verif
 The first design made the node exit and register again, which leaves it down wherever nothing restarts it. The fix costs 30 bytes of summary for each node,
 and a new summary at each restart.
 
-**What remains, and why.** B may be rolled back in place without passing a restart that a surviving node has seen, and the
-controller may have lost [the positions in its memory](k179-restore-rollback-late-mount.md). The write has then lost both its copies, and the
-positions that would show it were lost with etcd. When C was down from before the write, nothing that survives differs from a run in which the write never happened,
-and in that run the removal must let B and C serve.
+**What remained.** B may be rolled back in place without passing a restart that a surviving node has seen, and the
+controller may have lost [the positions in its memory](k179-restore-rollback-late-mount.md). Nothing that survives then differs from a run in which the write never happened.
+This file concluded that the removal must let B and C serve. That was the wrong guess: the chunk can wait in both runs.
 
-**Tests.** `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`. Its variant `no-witness` shows what remains, and is expected to fail.
-So is `restarted-immediately`, in which etcd is lost right after the write. It gave a stale read in one of five runs, although every controller kept its state directory.
-The simulator still keeps a removal and a rollback on one machine around a restore.
+**Third fix.** The first merge after a restore needs all three members. A lost member stays required until `cleat volume force-recover`, which the status gives.
+The exception is a pair of members whose processes are those of the backup, or their disks' first: a rollback takes a restart.
+
+| Option | Result |
+| --- | --- |
+| The primary counts only members that have caught up since their start | Rejected. A restore activates every replica again, so any process that has ever restarted would count as unconfirmed. A replica that was rolled back to before its first epoch would count as confirmed. The controller could not tell which chunks wait |
+| The controller keeps the lost member in the required mask | Chosen. It needs no change to chunkservers, and the status is exact |
+| The decision is the existing forced recovery from one survivor | Rejected. Writes are acknowledged out of order, so each remaining log can have writes that the other lacks. It also needs a third rack |
+| The decision keeps both members, and merges their logs | Chosen. It loses nothing unless a disk was rolled back. It fences the writer, and the abandoned replica never votes again |
+
+**Cost.** After a restore in which a member is lost and another has restarted since the backup, each affected volume needs one command, and its writer must reopen.
+A member whose rollback was detected counts as lost, so it needs the command too.
+
+The boot counts in the summaries stay: only they reveal that two members were rolled back.
+
+**Tests.** `RollbackRestoreTest.RemovalOfTheThirdMemberNeedsAForcedRecovery`, `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`.

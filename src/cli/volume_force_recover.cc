@@ -16,11 +16,17 @@ struct ForceRecoverOptions {
   std::vector<std::string> discarded_nodes;
 };
 
+std::string DescribeSources(const proto::ForcedRecoveryPlan::Chunk& chunk) {
+  if (chunk.source().empty()) return "none: the chunk becomes empty";
+  if (chunk.second_source().empty()) return chunk.source();
+  return fmt::format("{} and {}", chunk.source(), chunk.second_source());
+}
+
 void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& plan, bool is_forced) {
   ReportRows rows = {{"CHUNK", "FIRST BYTE", "SOURCE"}};
   for (const proto::ForcedRecoveryPlan::Chunk& chunk : plan.chunks()) {
     rows.push_back({fmt::to_string(chunk.index()), fmt::to_string(chunk.index() * kChunkBytes),
-                    chunk.source().empty() ? "none: the chunk becomes empty" : chunk.source()});
+                    DescribeSources(chunk)});
   }
   if (is_forced) rows.push_back({"These chunks are being rebuilt from their most recent replicas"});
   ReportJson report = ConvertToJson(plan);

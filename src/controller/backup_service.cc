@@ -39,9 +39,25 @@ Result<uint64_t> GetRestoreTime(const ControllerOptions& options, uint64_t comma
                 options.name);
 }
 
+// How far the previous restore, if any, had come when a backup was taken.
+enum class RestorePhase : uint8_t { kVerifying, kMerging, kComplete };
+
+RestorePhase GetRestorePhase(const ClusterState& backup) {
+  bool is_complete = std::ranges::all_of(backup.GetNodes(), [&](const NodeState* node) {
+    return node->IsRemoved() || backup.IsReconciled(*node);
+  });
+  for (const auto& [name, volume] : backup.GetVolumesByName()) {
+    for (const ChunkState& chunk : volume->chunks) {
+      if (chunk.record.is_unverified) return RestorePhase::kVerifying;
+      is_complete &= chunk.record.required_member_mask == 0;
+    }
+  }
+  return is_complete ? RestorePhase::kComplete : RestorePhase::kMerging;
+}
+
 // Returns a value as it is restored. It has been validated.
 std::string ConvertValue(std::string_view key, std::string value, uint64_t floor,
-                         bool is_verified) {
+                         RestorePhase phase) {
   if (key.starts_with(kChunkKeyPrefix)) {
     // It keeps its version, which is compared with those of the nodes' records.
     ChunkRecord record = DecodeChunkRecords(value)->front();
@@ -54,7 +70,8 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t floor
     proto::NodeRecord node;
     CLEAT_CHECK(node.ParseFromString(value));
     node.clear_superseded_replica_ids();  // One that was still a member may have served since.
-    if (is_verified) node.set_backup_disk_id(node.disk_id());
+    if (phase != RestorePhase::kVerifying) node.set_backup_disk_id(node.disk_id());
+    if (phase == RestorePhase::kComplete) node.set_backup_process_token(node.process_token());
     return node.SerializeAsString();
   }
   if (!key.starts_with(kVolumeKeyPrefix)) return value;
@@ -261,19 +278,15 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
   MergeRevocations(context_.rpc.GetRevocations(), revocations);
   revocations.set_version(floor);
   entries[std::string(kRevocationKey)].value = revocations.SerializeAsString();
-  // A backup from during a verification knows no more of the disks than the one before it.
-  const bool is_verified = std::ranges::none_of(backup.GetVolumesByName(), [](const auto& entry) {
-    return std::ranges::any_of(entry.second->chunks,
-                               [](const ChunkState& chunk) { return chunk.record.is_unverified; });
-  });
+  const RestorePhase phase = GetRestorePhase(backup);
   for (auto& [key, stored] : entries) {
-    std::ignore =
-        WriteEntry(key, 0, ConvertValue(key, std::move(stored.value), floor, is_verified));
+    std::ignore = WriteEntry(key, 0, ConvertValue(key, std::move(stored.value), floor, phase));
     if (transactions.GetWaitingCount() >= kMaxWaitingWrites) co_await transactions.WaitForCommit();
   }
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
   proto::ClusterRecord cluster = ConvertCluster(backup.cluster.record, floor, token);
-  if (is_verified) cluster.set_backup_version(backup_version);
+  // A backup from during a verification knows no more of the disks than the one before it.
+  if (phase != RestorePhase::kVerifying) cluster.set_backup_version(backup_version);
   if (marker.cluster_id() == cluster.cluster_id()) {
     *cluster.mutable_replaced_cluster_ids() = marker.replaced_cluster_ids();
   } else if (HasNeverHadVolumes(marker)) {

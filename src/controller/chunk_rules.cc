@@ -86,6 +86,20 @@ bool IsMemberUnusable(const ChunkState& chunk, uint8_t index) {
           chunk.lag->member_progress.idle_duration >= kStalledCopyTimeout);
 }
 
+// A rollback takes a restart, and a restore discards the log positions that would show one.
+bool MayBeRolledBackSinceBackup(const NodeState& node) {
+  return node.record.boot_count() > 1 &&
+         node.record.process_token() != node.record.backup_process_token();
+}
+
+// Whether the two other members are known to have every acknowledged write between them.
+bool CanMergeWithout(const ChunkState& chunk, uint8_t lost_index) {
+  return CountMembers([&](uint8_t index) {
+           return index != lost_index && IsReplicaOnline(chunk, index) &&
+                  !MayBeRolledBackSinceBackup(*chunk.nodes[index]);
+         }) == kQuorumSize;
+}
+
 }  // namespace
 
 bool IsReplicaIntact(const ChunkState& chunk, uint8_t index) {
@@ -127,11 +141,25 @@ uint8_t GetRequiredMemberMask(const ChunkState& chunk) {
   }
   if (record.required_member_mask == mask) return mask;  // No restore requires further members.
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
-    const bool is_unmounted = chunk.nodes[index]->record.disk_state() == proto::DISK_LACKS_MOUNT &&
-                              MayMemberReturn(chunk, index);
-    if (!IsMemberLost(chunk, index) || is_unmounted) mask |= 1U << index;
+    if (!IsMemberLost(chunk, index) ||
+        (record.IsRequiredMember(index) && !CanMergeWithout(chunk, index))) {
+      mask |= 1U << index;
+    }
   }
   return mask;
+}
+
+std::optional<uint8_t> FindLostRequiredMember(const ChunkState& chunk) {
+  if (chunk.record.is_unverified || ComputeHealth(chunk) != ChunkHealth::kUnverified ||
+      GetGrantStatus(chunk) == GrantStatus::kHeld ||
+      CountMembers([&](uint8_t index) { return IsReplicaOnline(chunk, index); }) < kQuorumSize) {
+    return std::nullopt;
+  }
+  const uint8_t mask = GetRequiredMemberMask(chunk);
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if ((mask >> index & 1) != 0 && IsMemberLost(chunk, index)) return index;
+  }
+  return std::nullopt;
 }
 
 const NodeState* FindAwaitedMember(const ChunkState& chunk) {

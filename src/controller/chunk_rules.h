@@ -36,8 +36,11 @@ bool IsDeclaredLost(const NodeState& node);
 // The member's replica or store is destroyed, or its node is declared lost.
 bool IsMemberLost(const ChunkState& chunk, uint8_t index);
 // Returns the next grant's ChunkRecord::required_member_mask. If the chunk has not served since a
-// restore, it has every member that is not known to be lost.
+// restore, it has every member. A lost one is left out only after a forced recovery, or if neither
+// of the others has restarted since the backup.
 uint8_t GetRequiredMemberMask(const ChunkState& chunk);
+// Returns the lost member of a restored chunk that waits for nothing else.
+std::optional<uint8_t> FindLostRequiredMember(const ChunkState& chunk);
 // Returns an offline member that the next recovery needs, or null.
 const NodeState* FindAwaitedMember(const ChunkState& chunk);
 

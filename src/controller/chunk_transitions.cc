@@ -39,6 +39,14 @@ WriterEpoch GetNextWriterEpoch(const LeaderContext& context, const ChunkState& c
   return context.state.FindVolume(chunk.record.chunk.volume)->record.writer_epoch() + 1;
 }
 
+// The fence takes effect with the next epoch, so the primary is asked to release its grant.
+ChunkRecord MakeFencingRecord(const LeaderContext& context, const ChunkState& chunk) {
+  ChunkRecord record = chunk.record;
+  record.initial_writer_epoch = GetNextWriterEpoch(context, chunk);
+  if (record.successor_index == kNoIndex) record.successor_index = record.primary_index;
+  return record;
+}
+
 void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const NodeState& node) {
   ++record.epoch;
   record.primary_index = index;
@@ -138,11 +146,16 @@ void EndForcedRecovery(LeaderContext& context, ChunkState& chunk) {
   context.writer.WriteChunk(chunk, record);
 }
 
-void FenceWriters(LeaderContext& context, ChunkState& chunk) {
-  ChunkRecord record = chunk.record;
-  record.initial_writer_epoch = GetNextWriterEpoch(context, chunk);
-  if (record.successor_index == kNoIndex) record.successor_index = record.primary_index;
+void AbandonMember(LeaderContext& context, ChunkState& chunk, uint8_t index) {
+  CLEAT_COVER("forced_recovery_abandoned_member");
+  ChunkRecord record = MakeFencingRecord(context, chunk);
+  record.required_member_mask &= ~(1U << index);
+  record.replicas[index].disk = {};  // The others may reuse the seq values of its writes.
   context.writer.WriteChunk(chunk, record);
+}
+
+void FenceWriters(LeaderContext& context, ChunkState& chunk) {
+  context.writer.WriteChunk(chunk, MakeFencingRecord(context, chunk));
 }
 
 void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk) {

@@ -22,6 +22,8 @@ void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId sou
 void EndForcedRecovery(LeaderContext& context, ChunkState& chunk);
 // For a chunk that serves: two members have now started from a merge of the required logs.
 void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk);
+// A restored chunk no longer waits for its lost member `index`, which never counts again.
+void AbandonMember(LeaderContext& context, ChunkState& chunk, uint8_t index);
 // Fences every writer epoch allocated so far, through the start of a new epoch.
 void FenceWriters(LeaderContext& context, ChunkState& chunk);
 // Asks the primary to release its grant. `successor_index` may be the primary's own.

@@ -83,7 +83,7 @@ bool MayHaveOnlyRolledBackReplicas(const ChunkState& chunk) {
 }
 
 bool IsRecoverable(RestoreVerifier& verifier, const ChunkState& chunk) {
-  return FindSoleSurvivor(chunk) || HasLostSurvivor(chunk) ||
+  return FindSoleSurvivor(chunk) || HasLostSurvivor(chunk) || FindLostRequiredMember(chunk) ||
          MayHaveOnlyRolledBackReplicas(chunk) || verifier.LacksReplicas(chunk);
 }
 
@@ -118,10 +118,12 @@ struct Recovery {
   ChunkState* chunk = nullptr;
   RecoverySource source;
   std::optional<Copyset> copyset;  // Absent if the chunk keeps its members.
+  std::optional<uint8_t> abandoned_index;
 };
 
 void RecoverChunk(LeaderContext& context, const Recovery& recovery) {
   ChunkState& chunk = *recovery.chunk;
+  if (recovery.abandoned_index) return AbandonMember(context, chunk, *recovery.abandoned_index);
   if (!recovery.copyset) return EndForcedRecovery(context, chunk);
   // A new selection counts the replicas that the earlier recoveries have placed.
   const Result<Copyset> balanced = CheckRecovery(context, chunk, recovery.source);
@@ -150,6 +152,14 @@ void FenceOtherChunks(LeaderContext& context, VolumeState& volume,
   std::ignore = context.writer.WriteVolume(std::move(record));
 }
 
+proto::ForcedRecoveryPlan::Chunk PlanMergeWithout(const ChunkState& chunk, uint8_t lost_index) {
+  proto::ForcedRecoveryPlan::Chunk entry;
+  entry.set_index(chunk.record.chunk.index);
+  entry.set_source(chunk.nodes[(lost_index + 1) % kReplicaCount]->record.name());
+  entry.set_second_source(chunk.nodes[(lost_index + 2) % kReplicaCount]->record.name());
+  return entry;
+}
+
 // With no `chunk_indexes`, only lists the chunks.
 Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreVerifier& verifier,
                                                 VolumeState& volume,
@@ -164,6 +174,12 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
   absl::btree_map<uint64_t, Recovery> recoveries;
   for (ChunkState& chunk : volume.chunks) {
     if (!IsRecoverable(verifier, chunk)) continue;
+    if (const auto lost = FindLostRequiredMember(chunk); lost && !FindSoleSurvivor(chunk)) {
+      *plan.add_chunks() = PlanMergeWithout(chunk, *lost);
+      const uint64_t index = chunk.record.chunk.index;
+      if (accepted.contains(index)) recoveries[index] = {.chunk = &chunk, .abandoned_index = lost};
+      continue;
+    }
     CLEAT_ASSIGN_OR_RETURN(const RecoverySource source,
                            survey.SelectSource(chunk, FindSoleSurvivor(chunk), discarded_nodes));
     if (source.node == nullptr && !chunk.record.is_unverified) continue;

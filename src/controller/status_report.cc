@@ -51,7 +51,7 @@ HealthSummary SummarizeHealth(const ClusterState& state, ChunkHealth health) {
 std::string DescribeVerification(const RestoreVerifier& verifier) {
   std::string text = "were restored from a backup and wait for their replicas to be reported";
   if (const NodeState* node = verifier.GetAwaitedNode();
-      node != nullptr && !node->is_up && !IsDeclaredLost(*node)) {
+      node != nullptr && !node->is_up && !IsDeclaredLost(*node) && !node->has_damaged_store) {
     return fmt::format("{0}; start node {1}, or run `cleat node remove {1}` if it is lost", text,
                        node->record.name());
   }
@@ -81,6 +81,22 @@ void AddMissingReplicas(ClusterState& state, const ChunkState& chunk,
       node == nullptr ? "" : ", such as " + node->record.name()));
 }
 
+void AddLostRequiredMember(const VolumeState& volume, proto::ClusterStatus& status) {
+  if (volume.health_counts[static_cast<size_t>(ChunkHealth::kUnverified)] == 0) return;
+  for (const ChunkState& chunk : volume.chunks) {
+    const std::optional<uint8_t> index = FindLostRequiredMember(chunk);
+    if (!index) continue;
+    return AddMessage(
+        *status.mutable_reasons(),
+        fmt::format("restored chunk {0} of {1} has lost its replica on node {2}, without which a "
+                    "rollback of another member would go unnoticed; start that node on its disk, "
+                    "or run `cleat volume force-recover {1} --accept-data-loss`, which loses "
+                    "writes only if such a disk was rolled back",
+                    chunk.record.chunk.index, volume.record.name(),
+                    chunk.nodes[*index]->record.name()));
+  }
+}
+
 void AddRestoredVolumes(ClusterState& state, proto::ClusterStatus& status) {
   if (state.cluster.record.restore_floor() == 0) return;
   const NodeState* node = FindUnreportedNode(state);
@@ -91,6 +107,7 @@ void AddRestoredVolumes(ClusterState& state, proto::ClusterStatus& status) {
           fmt::format("volume {} was deleted after the backup, and is not served; delete it again",
                       name));
     }
+    AddLostRequiredMember(*volume, status);
     const uint64_t size_bytes = state.GetReportedSize(volume->GetId());
     if (node == nullptr || size_bytes <= volume->record.size_bytes()) continue;
     AddMessage(*status.mutable_warnings(),

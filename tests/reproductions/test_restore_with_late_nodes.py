@@ -9,7 +9,8 @@ from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_and_close, write_pages
 from testbed.cluster import start_cluster
 from testbed.disks import roll_back_disk, save_disk
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import (FORCED_RECOVERY_COMMAND, abandon_lost_member, back_up_metadata,
+                              replace_etcd)
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output
 from testbed.store_files import list_stored_chunks
@@ -109,6 +110,7 @@ def test_late_replica_deleted_after_members_replaced():
     ), f"the chunk does not wait for its new members: {cluster.get_status_text()}"
     for name in new_names:
         cluster.run("node", "remove", name)
+    abandon_lost_member(cluster)
     cluster.wait_until_healthy()
     cluster.try_start_nodes(new_names)
     assert poll_until(
@@ -209,7 +211,10 @@ def test_restore_serves_history_before_forced_recovery(variant):
         restart_controllers(cluster, loses_state=variant == "no-witness")
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])
-    status, data = Volume(timeout_s=40).read_range(0, PAGE_SIZE)
+    # The two other members reveal the rollback, so the survivor counts as lost in either history.
+    if poll_until(lambda: FORCED_RECOVERY_COMMAND in cluster.get_status_text(), timeout_s=20):
+        abandon_lost_member(cluster)
+    status, data = Volume(timeout_s=20).read_range(0, PAGE_SIZE)
     outcome = (
         f"the read gave {status[:40]} and {describe_page(data)}, with warnings"
         f" {cluster.get_status_field('warnings')}"
@@ -226,7 +231,7 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     """K9: of the two members that have a write, one is rolled back, and one is removed after the
     restore. The last four variants roll back in place, to no earlier boot. In the last three, the
     controllers restart too: 5 s after the write, immediately, or without their state. Control: no
-    rollback."""
+    rollback, so the forced recovery that the status asks for loses nothing."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
@@ -251,6 +256,8 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     cluster.run("metadata", "restore", backup_path)
     cluster.try_start_nodes([rolled_back, lagging])
     cluster.run("node", "remove", removed, "--no-wait")
+    if IS_CONTROL:
+        abandon_lost_member(cluster)
     status, data = Volume(timeout_s=40).read_range(0, PAGE_SIZE)
     outcome = f"the read gave {status[:40]} and {describe_page(data)}"
     check_outcome(

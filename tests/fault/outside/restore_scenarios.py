@@ -32,6 +32,21 @@ def restore_metadata(nemesis: Nemesis, backup: Path) -> None:
                                                    check=False).returncode == 0, "the restore")
 
 
+def abandon_lost_members(nemesis: Nemesis) -> None:
+    """Force the recoveries that the status asks for. The checker accepts no loss of a write."""
+    def follow_status() -> bool:
+        status = nemesis.cluster.get_status()
+        for load in nemesis.loads:
+            command = f"volume force-recover {load.volume} --accept-data-loss"
+            if command in str(status):
+                nemesis.count_fault("abandon_lost_member", load.volume)
+                load.record_outside_fence()
+                nemesis.cluster.run_command(*command.split(), check=False)
+        return bool(status) and not status["unavailable_chunk_count"]
+
+    wait_until(follow_status, "the restored chunks to serve")
+
+
 @register_scenario(min_chunkserver_count=4)
 def restore_stale_metadata(nemesis: Nemesis) -> None:
     """Members, epochs and writers have changed since the backup."""
@@ -60,14 +75,16 @@ def restore_after_promotion_and_rollback(nemesis: Nemesis) -> None:
     cluster.run_command("node", "drain", replaced, "--no-wait")
     nemesis.sleep_between(0, 4)
     others = [name for name in cluster.list_names(CHUNKSERVER) if name != lagging]
-    with contextlib.ExitStack() as outage, nemesis.stop_nodes(lagging):
-        nemesis.sleep_between(0, 1.5)
-        outage.enter_context(nemesis.excuse_stalls("no_metadata"))
-        with nemesis.stop_nodes(*others):
-            with nemesis.stop_nodes(*cluster.list_names(ETCD), *cluster.list_names(CONTROLLER)):
-                erase_etcd(nemesis)
-            reset_disk(nemesis, forgetful, snapshot)
-            restore_metadata(nemesis, backup)
-        nemesis.sleep_between(0, 2)
+    with contextlib.ExitStack() as outage:
+        with nemesis.stop_nodes(lagging):
+            nemesis.sleep_between(0, 1.5)
+            outage.enter_context(nemesis.excuse_stalls("no_metadata"))
+            with nemesis.stop_nodes(*others):
+                with nemesis.stop_nodes(*cluster.list_names(ETCD), *cluster.list_names(CONTROLLER)):
+                    erase_etcd(nemesis)
+                reset_disk(nemesis, forgetful, snapshot)
+                restore_metadata(nemesis, backup)
+            nemesis.sleep_between(0, 2)
+        abandon_lost_members(nemesis)
     reopen_writers(nemesis)
     cluster.deployment.wait_for_all_chunkservers()

@@ -6,12 +6,22 @@ from pathlib import Path
 
 from harness.command import Argument, run_program
 from testbed.cluster import Cluster
+from testbed.timing import poll_until
+
+FORCED_RECOVERY_COMMAND = "volume force-recover db --accept-data-loss"
 
 
 def back_up_metadata(cluster: Cluster, file_name: str = "metadata.backup") -> Path:
     path = cluster.root / file_name
     cluster.run("metadata", "backup", path, "--overwrite")
     return path
+
+
+def abandon_lost_member(cluster: Cluster) -> None:
+    """Force the recovery of the restored volume "db" once the status gives that command."""
+    assert poll_until(lambda: FORCED_RECOVERY_COMMAND in cluster.get_status_text()), (
+        cluster.get_status_text())
+    cluster.run(*FORCED_RECOVERY_COMMAND.split())
 
 
 def replace_etcd(cluster: Cluster) -> None:

@@ -135,5 +135,8 @@ Task<> FailBesideLaggingReplica(FaultContext& context);
 Task<> LoseTwoNodes(FaultContext& context);
 // Forces the recovery of each chunk that has one replica left. Never completes.
 Task<> ForceRecoveries(FaultContext& context);
+// Forces the recovery of the restored chunks that have lost only one member. The checks accept no
+// loss of a write to it.
+Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name);
 
 }  // namespace cleat

@@ -214,6 +214,19 @@ Task<> LoseTwoNodes(FaultContext& context) {
   if (sequel == 2) context.StartFault(RestoreOldMembers(context, *backup));
 }
 
+Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name) {
+  Administrator& administrator = context.cluster.GetAdministrator();
+  proto::ForceRecoveryRequest request;
+  request.set_name(volume_name);
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto plan, co_await administrator.Call(kForceRecovery, request));
+  request.set_volume_id(plan.volume_id());
+  for (const auto& chunk : plan.chunks()) {
+    if (!chunk.second_source().empty()) request.add_chunk_indexes(chunk.index());
+  }
+  if (volume_name == context.volume.name) ++context.volume.writer_count;  // It fences like one.
+  co_return (co_await administrator.Call(kForceRecovery, request)).status();
+}
+
 Task<> ForceRecoveries(FaultContext& context) {
   Administrator& administrator = context.cluster.GetAdministrator();
   std::set<std::string> discarded_nodes;  // Those that refusals have named since the last success.
@@ -226,10 +239,12 @@ Task<> ForceRecoveries(FaultContext& context) {
     if (!plan.ok() || plan->chunks().empty()) continue;
     request.set_volume_id(plan->volume_id());
     for (const auto& chunk : plan->chunks()) {
+      if (!chunk.second_source().empty()) continue;  // See AbandonLostMembers.
       request.add_chunk_indexes(chunk.index());
       context.recovery_sources.insert(chunk.source());
       if (!chunk.blocking_node().empty()) discarded_nodes.insert(chunk.blocking_node());
     }
+    if (request.chunk_indexes().empty()) continue;
     const Status status = (co_await administrator.Call(kForceRecovery, request)).status();
     spdlog::info("forcing the recovery of {} chunks: {}", plan->chunks_size(), status);
     if (!status.ok()) continue;

@@ -277,6 +277,7 @@ class SeedRun {
   // runs on its real disk by now. The checks accept no loss of a write to the forced recovery.
   Status FollowRestoreAdvice() {
     const std::regex advice("may have later writes: ([a-z0-9/]+)");
+    const std::regex recovery_advice("force-recover ([a-z0-9-]+) --accept-data-loss");
     const std::regex deletion_advice(
         "((temporary|recovered)-[0-9a-f]+)( was deleted| has fewer|[^()]*[)] have lost)");
     const Duration deadline = simulation_.GetTime() + kVerificationTimeout;
@@ -292,6 +293,8 @@ class SeedRun {
         request.set_name(match[1]);
         request.set_force(true);
         std::ignore = cluster_.RunTask(administrator_.Call(kDeleteVolume, request));
+      } else if (std::regex_search(text, match, recovery_advice)) {
+        std::ignore = cluster_.RunTask(AbandonLostMembers(*faults_, match[1]));
       } else if (std::regex_search(text, match, advice)) {
         CLEAT_COVER("operator_excused_replaced_disk");
         faults_->has_removed_node = true;

@@ -61,14 +61,15 @@ class LaggingSurvivorTest : public ScenarioTest {
     StartChunkservers();
   }
 
-  void ForceRecovery() {
+  proto::ForcedRecoveryPlan::Chunk ForceRecovery() {
     proto::ForceRecoveryRequest request;
     request.set_name(volume->name);
     request.set_volume_id(volume->id.value);
     request.add_chunk_indexes(0);
     const auto plan = cluster->RunTask(GetAdministrator().Call(kForceRecovery, request));
-    ASSERT_TRUE(IsOk(plan.status()));
-    ASSERT_EQ(plan->chunks_size(), 1);
+    EXPECT_TRUE(IsOk(plan.status()));
+    CLEAT_CHECK(plan->chunks_size() == 1);
+    return plan->chunks(0);
   }
 
   bool IsServing() {
@@ -241,6 +242,8 @@ TEST_F(ForcedRecoveryRestoreTest, FinishedRecoveryNoLongerNeedsItsSurvivor) {
   simulation.RunFor(3s);
   for (Node* node : lost_nodes_) node->machine.LosePower();  // Only saved records remain.
   WipeSurvivorAndRestore();
+  EXPECT_FALSE(IsServing());
+  EXPECT_NE(ForceRecovery().second_source(), "");  // As after the loss of any other member.
   CheckContents();
 }
 

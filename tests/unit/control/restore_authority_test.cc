@@ -152,8 +152,8 @@ TEST_F(LaterVolumeRestoreTest, DamagedNodeIsErasedOnlyOnceTheOtherReplicasServe)
   EXPECT_TRUE(HasImage(nodes_[0]));
 
   for (const size_t index : {1, 2}) StartNode(nodes_[index]);
+  AbandonLostMember(volume_name_);
   ASSERT_TRUE(WaitUntilHealthy());
-  OpenWriter(volume_name_);
   EXPECT_TRUE(EachChunkContains("old"));
 }
 

@@ -30,15 +30,25 @@ class RestoreTest : public ClusterTest {
     ASSERT_TRUE(Call(kRemoveNode, removal).ok());
   }
 
-  // Recovers every chunk of volume "v" that the plan lists, and returns the plan.
-  proto::ForcedRecoveryPlan ForceRecovery() {
+  // Recovers every chunk of the volume that the plan lists, and returns the plan.
+  proto::ForcedRecoveryPlan ForceRecovery(const std::string& volume_name = "v") {
     proto::ForceRecoveryRequest request;
-    request.set_name("v");
+    request.set_name(volume_name);
     proto::ForcedRecoveryPlan plan = *Call(kForceRecovery, request);
     request.set_volume_id(plan.volume_id());
     for (const auto& chunk : plan.chunks()) request.add_chunk_indexes(chunk.index());
     EXPECT_TRUE(Call(kForceRecovery, request).ok());
     return plan;
+  }
+
+  // Forces the recovery once the status asks for the decision, and opens a new writer.
+  void AbandonLostMember(const std::string& volume_name = "v") {
+    const std::string command = fmt::format("force-recover {} --accept-data-loss", volume_name);
+    ASSERT_TRUE(WaitUntil([&] { return GetStatusText().find(command) != std::string::npos; }))
+        << GetStatusText();
+    const proto::ForcedRecoveryPlan plan = ForceRecovery(volume_name);
+    for (const auto& chunk : plan.chunks()) EXPECT_NE(chunk.second_source(), "");
+    OpenWriter(volume_name);
   }
 
   // Removes node0 and node1, which keep their disks. Forces the recovery from node2 to two new

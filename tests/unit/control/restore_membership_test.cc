@@ -197,7 +197,7 @@ TEST_F(EmptyDirectoryRestoreTest, EachNodeMustBeExcused) {
   RemoveNode(primary_->name);
   ExpectUnverified("node1-next");
   RemoveNode("node1-next");
-  OpenWriter();
+  AbandonLostMember();
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
@@ -263,6 +263,7 @@ TEST_F(RestoreTest, OneEmptyDirectoryAndLaterNodesDelayNoVerification) {
   LoseEtcd();
   ASSERT_TRUE(Restore(backup).ok());
   for (TestNode& node : nodes_) StartNode(node);
+  AbandonLostMember();
   EXPECT_TRUE(WaitUntilHealthy());
 }
 

@@ -65,11 +65,52 @@ TEST_F(RollbackRestoreTest, RemovedMemberThatReturnsReplacesNoOther) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
-TEST_F(RollbackRestoreTest, MemberThatStopsAfterVerificationCanBeRemoved) {
+TEST_F(RollbackRestoreTest, RemovalOfTheThirdMemberNeedsAForcedRecovery) {
   for (TestNode& node : nodes_) StartNode(node);
   simulation_.RunFor(30s);
   RemoveNode("node2");
+  EXPECT_FALSE(simulation_.RunUntilDone(volume_->Read({0, 3}, 60s)).ok());
+  EXPECT_THAT(GetStatusText(), HasSubstr("`cleat volume force-recover v --accept-data-loss`"));
+
+  ASSERT_EQ(ForceRecovery().chunks_size(), 1);
   EXPECT_TRUE(WaitUntil([&] { return GetClusterStatus().degraded_chunk_count() == 1; }));
+  EXPECT_EQ(WriteToEachChunk("bad").code(), StatusCode::kFenced);
+
+  // The abandoned replica has a write that the new history lacks, so it must not vote again.
+  OpenWriter();
+  nodes_[0].machine->LosePower();
+  StartNode(nodes_[2]);
+  EXPECT_FALSE(simulation_.RunUntilDone(volume_->Write(3, Buffer::CopyFrom("x"), 30s)).ok());
+  StartNode(nodes_[0]);
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
+TEST_F(RestoreTest, ForcedRecoveryAfterTheLossOfOneMemberMergesBothOtherLogs) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  nodes_[1].machine->LosePower();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  RemoveNode("node0");
+  for (const size_t index : {1, 2}) StartNode(nodes_[index]);
+  AbandonLostMember();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(RestoreTest, MembersThatHaveNotRestartedSinceTheBackupNeedNoThirdLog) {
+  StartWithVolume(3, 3);
+  nodes_[1].machine->LosePower();
+  StartNode(nodes_[1]);
+  simulation_.RunFor(5s);
+  const proto::RestoreRequest backup = BackUp();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  nodes_[0].machine->LosePower();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  RemoveNode("node0");
+  EXPECT_TRUE(EachChunkContains("new"));
 }
 
 // Only the two new members know of the forced recovery. The other three agree with the backup.

@@ -354,7 +354,7 @@ class WitnessedForkRestoreTest : public SummaryRestoreTest {
     EXPECT_EQ(DescribeFirstChunk().primary(), "");
     EXPECT_THAT(GetStatusText(), testing::ContainsRegex("start node node.-next"));
     for (const char* name : {"node0-next", "node1-next"}) StartNode(GetNode(name));
-    OpenWriter();
+    AbandonLostMember();  // The rolled-back survivor.
     EXPECT_TRUE(EachChunkContains("new"));
   }
 
@@ -436,6 +436,7 @@ TEST_F(SummaryRestoreTest, ResizeJustAfterAnElectionNeedsNoRemovedNode) {
   RestoreAfterPowerLoss(BackUp());
   StartNodes({0, 1, 2});
   RemoveNode("node3");
+  AbandonLostMember();
   ASSERT_TRUE(WaitUntilHealthy());
   GetLeader().machine->CrashProcesses();
   EXPECT_EQ(Resize(2 * kChunkBytes).message(), "ok");

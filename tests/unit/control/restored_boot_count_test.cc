@@ -42,6 +42,7 @@ TEST_F(RestoredBootCountTest, RolledBackDiskDoesNotVoteAfterTheRemovalOfAnotherM
 
 TEST_F(RestoredBootCountTest, RolledBackDiskIsRebuiltFromTheOtherMembers) {
   StartNode(nodes_[1]);
+  AbandonLostMember();
   EXPECT_TRUE(EachChunkContains("new"));
   EXPECT_TRUE(WaitUntilHealthy());
 }
@@ -67,6 +68,7 @@ TEST_F(RestoredPositionTest, ControllerRevealsRollbackWithinABoot) {
   nodes_[1].machine->LosePower();
   nodes_[1].machine->GetDrive().RestoreSnapshot(unmounted);
   StartNode(nodes_[1]);
+  AbandonLostMember();
   EXPECT_TRUE(EachChunkContains("new"));
   EXPECT_TRUE(WaitUntilHealthy());
 }
