@@ -129,12 +129,12 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
     Poll();
     while (!status.ok()) {
       CLEAT_COVER("store_retried_checkpoint");
-      const size_t increment = source->HasReadErrors() ? 1 : 0;
-      unreadable_count_ += increment;
+      const size_t increment = status.code() == StatusCode::kNoSpace ? 1 : 0;
+      no_space_count_ += increment;
       co_await Sleep(clock_, kRetryDelay);
       source->RequireDiscards();
       status = co_await source->RunCheckpoint(max_charge, /*is_retry=*/true);
-      unreadable_count_ -= increment;
+      no_space_count_ -= increment;
     }
     --stalled_count_;
   }

@@ -31,8 +31,6 @@ class CheckpointSource {
   // Checkpoints records of about `max_charge`. An error means that it should be retried later. A
   // retry also covers every discard, which may free the space that it lacks.
   virtual Task<Status> RunCheckpoint(uint64_t max_charge, bool is_retry) = 0;
-  // Whether the last update of its image failed because of a read error.
-  virtual bool HasReadErrors() const = 0;
 
  private:
   friend class CheckpointScheduler;
@@ -70,8 +68,8 @@ class CheckpointScheduler {
 
   // Whether a checkpoint has failed and is being retried.
   bool IsStalled() const { return stalled_count_ > 0; }
-  // Whether one of those lacks a resource, rather than a read that succeeds.
-  bool LacksSpace() const { return stalled_count_ > unreadable_count_; }
+  // Whether one of those last failed with kNoSpace, which a quota or a lack of inodes causes too.
+  bool LacksSpace() const { return no_space_count_ > 0; }
   // No checkpoint is paced while the result exists. It may outlive the scheduler.
   Urgency SuspendPacing();
   // Paced checkpoints begin and end in rounds, so that their snapshots share log writes.
@@ -103,7 +101,7 @@ class CheckpointScheduler {
   absl::btree_map<uint64_t, std::shared_ptr<CheckpointSource>> retained_;  // By image ID.
   std::list<uint64_t> running_;  // Each one's Candidate::appended_bytes.
   size_t stalled_count_ = 0;
-  size_t unreadable_count_ = 0;       // Those of `stalled_count_` that wait for a read.
+  size_t no_space_count_ = 0;         // See LacksSpace.
   uint64_t idle_appended_bytes_ = 0;  // The log is idle while its count is this.
   uint64_t due_appended_bytes_ = 0;   // A candidate with a lower count is due, whatever its age.
   uint64_t next_retention_check_bytes_ = 0;

@@ -113,7 +113,6 @@ class LocalReplica final : public StoredReplica,
   void OverrideRetention() override;
   void RequireDiscards() override;
   Task<Status> RunCheckpoint(uint64_t max_charge, bool is_retry) override;
-  bool HasReadErrors() const override { return !update_errors_.IsEmpty(); }
 
  private:
   using ImageLock = std::shared_ptr<void>;

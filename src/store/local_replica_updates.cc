@@ -117,7 +117,7 @@ Task<Status> LocalReplica::RunCheckpoint(uint64_t max_charge, bool is_retry) {
   // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
   const Seq min_seq = std::max(next_.applying_seq, is_retry ? GetLastDiscardSeq() : 0);
   // A digest has cleared the damage, so a later record may overwrite the unreadable block.
-  if (HasReadErrors() && state_.damage.IsEmpty()) max_charge = UINT64_MAX;
+  if (!update_errors_.IsEmpty() && state_.damage.IsEmpty()) max_charge = UINT64_MAX;
   Checkpoint checkpoint = co_await CollectRecords(max_charge, min_seq, *overlay, update);
   // A floor that was raised meanwhile releases the other records.
   if (next_.floor.seq != 0 && checkpoint.seq > next_.applying_seq) co_return Status();

@@ -372,7 +372,7 @@ Status LocalStore::CheckCapacityBeside(uint64_t claimed_bytes, uint64_t payload_
       payload_bytes == 0 ? (IsLowOnSpace() ? 3 : 1) * (limits.capacity_bytes / 32) : 0;
   if (log_.GetLiveBytes() + charge > limits.admission_limit_bytes + extra_bytes) {
     CLEAT_COVER("store_log_full");
-    if (scheduler_.LacksSpace()) return {StatusCode::kNoSpace, "the disk is full"};
+    if (IsOutOfSpace()) return {StatusCode::kNoSpace, "the disk is full"};
     return {StatusCode::kUnavailable, "the log is full"};
   }
   // With no checkpoint to wait for, a small record may be what lets others be checkpointed.
@@ -415,8 +415,8 @@ bool LocalStore::IsLowOnSpace() const {
     if (space.ok()) {
       low_space_bytes_ =
           std::max(capacity_bytes, std::min(kMinLowSpaceBytes, space->total_bytes / 6));
+      is_low_on_space_ = space->available_bytes < low_space_bytes_;
     }
-    is_low_on_space_ = !space.ok() || space->available_bytes < low_space_bytes_;
     space_sample_written_bytes_ = images_.written_bytes;
     space_sample_time_ = now;
   }

@@ -94,7 +94,8 @@ class Store {
   virtual bool HasReserveFor(uint64_t payload_bytes) const = 0;
   // Whether the disk has too little free space to checkpoint a full log. Cheap.
   virtual bool IsLowOnSpace() const = 0;
-  // Whether a checkpoint has failed there too. Another payload could then stay in the log for good.
+  // Whether a checkpoint has lacked space there too. Another payload could then stay in the log for
+  // good.
   virtual bool IsOutOfSpace() const = 0;
   virtual StoreStats GetStats() const = 0;
   // Empty unless the log is merged. StoreStats::position plus an offset, modulo 2^64, continues the

@@ -224,5 +224,39 @@ TEST(SnapshotSizeTest, RequestTableKeepsEveryId) {
             snapshot.checkpoint.request_table);
 }
 
+class FullLogTest : public SpaceTest {
+ protected:
+  // Returns the refusal of a record, after the checkpoint has been retried.
+  StatusCode FillLog() {
+    const std::string bytes = MakeBytes(1, 64 * kKiB);
+    while (RequestCapacity(bytes.size())) Write(last_seq_ * bytes.size(), bytes);
+    simulation_.RunFor(2s);
+    return store_->CheckCapacity(bytes.size(), /*extends_prefix=*/true).code();
+  }
+
+  void TearDown() override {
+    options_ = {};
+    RunUntilIdle();
+    EXPECT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+  }
+
+  DriveOptions& options_ = store_.GetDrive().GetOptions();
+};
+
+TEST_F(FullLogTest, FullDiskIsReported) {
+  options_.capacity_bytes = store_.GetDrive().GetUsedBytes();
+  EXPECT_EQ(FillLog(), StatusCode::kNoSpace);
+}
+
+TEST_F(FullLogTest, FailedOpenIsNotAFullDisk) {
+  options_.open_error_probability = 1;
+  EXPECT_EQ(FillLog(), StatusCode::kUnavailable);
+}
+
+TEST_F(FullLogTest, LackOfInodesIsNotAFullDisk) {
+  options_.max_file_count = 0;
+  EXPECT_EQ(FillLog(), StatusCode::kUnavailable);
+}
+
 }  // namespace
 }  // namespace cleat
