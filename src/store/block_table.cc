@@ -6,11 +6,10 @@
 #include <limits>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
-#include "store/image_id.h"
-#include "store/log_format.h"
 
 namespace cleat {
 
@@ -61,50 +60,69 @@ void TablePage::MarkAllDamaged() {
   for (Sector& sector : sectors_) sector.states.fill(BlockState::kDamaged);
 }
 
-Status TablePage::Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index,
+std::optional<uint64_t> TablePage::FindTableId(std::string_view bytes) {
+  while (const std::optional<Sector> sector = ConsumeStruct<Sector>(bytes)) {
+    if (sector->version == kImageVersion && sector->crc == ComputeSectorCrc(*sector))
+      return sector->id;
+  }
+  return std::nullopt;
+}
+
+Status TablePage::Decode(std::string_view bytes, const TableIds& ids, uint64_t page_index,
                          GenerationRange generations) {
+  constexpr Seq kUnknownSeq = std::numeric_limits<Seq>::max();
   uint64_t sector_index = page_index * kSectorsPerTablePage;
+  std::optional<Seq> page_seq;
+  std::vector<Sector*> damaged_sectors;
+  is_foreign_ = true;
   for (Sector& sector : sectors_) {
     sector = *ConsumeStruct<Sector>(bytes);
-    const bool is_own =
-        sector.image_id == GetImageFileId(image_id) && sector.crc == ComputeSectorCrc(sector);
-    if (is_own && sector.version != kStoreFormatVersion) {
+    const bool has_valid_crc = sector.crc == ComputeSectorCrc(sector);
+    const bool is_own = has_valid_crc && sector.HasId(ids);
+    is_foreign_ &= has_valid_crc && !is_own;
+    if (is_own && !sector.HasKnownVersion()) {
       return {StatusCode::kUnsupportedVersion,
-              "image format version {} is not supported; this program reads version {}",
-              sector.version, kStoreFormatVersion};
+              "image format version {} is not supported; this program reads versions 1 to {}",
+              sector.version, kImageVersion};
     }
-    if (is_own) generation_ = std::max<PageGeneration>(generation_.value_or(0), sector.generation);
-    const bool is_intact =
-        is_own && generations.Contains(sector.generation) && sector.sector_index == sector_index;
-    ++sector_index;
-    if (is_intact) continue;
+    if (is_own) generation_ = std::max(generation_.value_or(0), sector.generation);
+    const bool has_own_index = sector.sector_index == sector_index++;
+    if (is_own && has_own_index && generations.Contains(sector.generation)) {
+      const Seq seq = Seq{sector.page_seq_high} << 32 | sector.page_seq_low;
+      page_seq = std::max(page_seq.value_or(0), sector.version == 1 ? kUnknownSeq : seq);
+      continue;
+    }
     CLEAT_COVER("store_found_damaged_table_sector");
     had_damaged_sector_ = true;
     Sector damaged = std::exchange(sector, {});
     sector.states.fill(BlockState::kDamaged);
-    sector.seqs.fill(std::numeric_limits<Seq>::max());
+    damaged_sectors.push_back(&sector);
     // Beside a sector that has missed a write, the slots may have missed it too.
     const bool is_garbled =
-        damaged.crc != ComputeSectorCrc(damaged) &&
-        (damaged.image_id == GetImageFileId(image_id) ||
-         (damaged.version == kStoreFormatVersion && damaged.sector_index == sector_index - 1));
+        !has_valid_crc && (damaged.HasId(ids) || (damaged.HasKnownVersion() && has_own_index));
     if (!is_garbled) continue;
     const bool is_corrected = CorrectFlippedBit(damaged) &&
-                              damaged.sector_index == sector_index - 1 &&
-                              damaged.image_id == GetImageFileId(image_id);
+                              damaged.sector_index == sector_index - 1 && damaged.HasId(ids);
     if (generations.Contains(damaged.generation)) SalvageEntries(damaged, is_corrected, sector);
   }
+  for (Sector* sector : damaged_sectors) sector->seqs.fill(page_seq.value_or(kUnknownSeq));
   return {};
 }
 
-void TablePage::Encode(uint64_t image_id, uint64_t page_index, PageGeneration generation,
+void TablePage::Encode(uint64_t table_id, uint64_t page_index, PageGeneration generation,
                        char* output) const {
-  uint64_t sector_index = page_index * kSectorsPerTablePage;
+  CLEAT_CHECK(table_id != 0);
+  Seq page_seq = 0;
+  for (const Sector& sector : sectors_)
+    page_seq = std::max(page_seq, std::ranges::max(sector.seqs));
+  auto sector_index = static_cast<uint32_t>(page_index * kSectorsPerTablePage);
   for (Sector sector : sectors_) {
-    sector.version = kStoreFormatVersion;
-    sector.image_id = GetImageFileId(image_id);
+    sector.version = kImageVersion;
+    sector.id = table_id;
     sector.sector_index = sector_index++;
     sector.generation = generation;
+    sector.page_seq_high = static_cast<uint32_t>(page_seq >> 32);
+    sector.page_seq_low = static_cast<uint32_t>(page_seq);
     sector.crc = ComputeSectorCrc(sector);
     output = std::ranges::copy(ViewBytes(sector), output).out;
   }

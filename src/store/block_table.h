@@ -15,6 +15,9 @@
 
 namespace cleat {
 
+// Of table sectors. Those of version 1 have the image's ID instead of a table ID, and no page seq.
+inline constexpr uint32_t kImageVersion = 2;
+
 inline constexpr uint64_t kBlocksPerTableSector = 64;
 inline constexpr uint64_t kBlocksPerSeq = 4;
 inline constexpr uint64_t kSectorsPerTablePage = kBlockBytes / kSectorBytes;
@@ -61,6 +64,12 @@ struct GenerationRange {
   PageGeneration last = 0;
 };
 
+// Identifies the sectors of one image's table.
+struct TableIds {
+  uint64_t table_id = 0;
+  std::optional<uint64_t> version1_id;  // Absent if no sector has version 1.
+};
+
 // A hash that is no CRC. All blocks that end with their own CRC32C have the same CRC32C.
 uint64_t HashBlock(std::string_view block, uint64_t offset);
 
@@ -94,15 +103,18 @@ struct MergedSeqs {
 // entry wholly old or wholly new. Methods take offsets in the chunk, within the page's span.
 class TablePage {
  public:
-  // `image_id` and `page_index` are part of the checksums. The blocks of a sector that fails its
-  // checksum are kDamaged, and count as modified after every seq. So are those of a sector that has
-  // missed a write, as its generation shows. Fails with kUnsupportedVersion.
-  Status Decode(std::string_view bytes, uint64_t image_id, uint64_t page_index,
+  // Returns the table ID in the first intact sector of kImageVersion.
+  static std::optional<uint64_t> FindTableId(std::string_view bytes);
+
+  // A sector is damaged if it fails its checksum, has another ID or index, or has missed a write,
+  // as its generation shows. Its blocks are kDamaged. They get the page's highest seq from the
+  // other sectors, or else count as modified after every seq. Fails with kUnsupportedVersion.
+  Status Decode(std::string_view bytes, const TableIds& ids, uint64_t page_index,
                 GenerationRange generations);
   // For a new page that replaces an unreadable one: no block is a hole until SetBlock says so.
   void MarkAllDamaged();
   // Writes kBlockBytes to `output`.
-  void Encode(uint64_t image_id, uint64_t page_index, PageGeneration generation,
+  void Encode(uint64_t table_id, uint64_t page_index, PageGeneration generation,
               char* output) const;
 
   BlockState GetState(uint64_t offset) const { return GetSector(offset).states[GetIndex(offset)]; }
@@ -129,14 +141,23 @@ class TablePage {
   // The highest of the sectors that passed their checksums in Decode.
   std::optional<PageGeneration> GetGeneration() const { return generation_; }
   bool HadDamagedSector() const { return had_damaged_sector_; }
+  // Whether every sector passed its checksum in Decode, and had another ID.
+  bool IsForeign() const { return is_foreign_; }
 
  private:
   struct Sector {
+    bool HasId(const TableIds& ids) const {
+      return id != 0 && (id == ids.table_id || id == ids.version1_id);
+    }
+    bool HasKnownVersion() const { return version == 1 || version == kImageVersion; }
+
     uint32_t crc = 0;  // Covers the rest of the sector.
     uint32_t version = 0;
-    uint64_t image_id = 0;
-    uint64_t sector_index = 0;
-    uint64_t generation = 0;
+    uint64_t id = 0;
+    uint32_t sector_index = 0;
+    uint32_t page_seq_high = 0;  // The highest seq in the page, in two halves.
+    PageGeneration generation = 0;
+    uint32_t page_seq_low = 0;
     uint64_t hashed_blocks = 0;  // A bit for each block: BlockChecksum::has_hash.
     uint64_t lost_entries = 0;   // A bit for each block: see HasLostEntry.
     uint64_t merged_blocks = 0;  // A bit for each block to which `merged_seq` applies.
@@ -160,6 +181,7 @@ class TablePage {
 
   std::array<Sector, kSectorsPerTablePage> sectors_{};
   bool had_damaged_sector_ = false;
+  bool is_foreign_ = false;
   std::optional<PageGeneration> generation_;
 };
 

@@ -8,6 +8,7 @@
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "store/image_id.h"
 #include "store/log_file.h"
 #include "store/log_format.h"
 
@@ -70,6 +71,13 @@ size_t ImageSummary::CountGenerationChanges() const {
   return change_count;
 }
 
+uint64_t ImageSummary::FindMappedPage(uint64_t first_index) const {
+  for (uint64_t index = first_index; index < mapped_pages.size() * 64; ++index) {
+    if (IsMapped(index)) return index;
+  }
+  return kTablePageCount;
+}
+
 size_t ImageSummary::CountMappedPages(uint64_t end_index) const {
   size_t page_count = 0;
   for (size_t index = 0; index < mapped_pages.size() && index * 64 < end_index; ++index) {
@@ -79,9 +87,10 @@ size_t ImageSummary::CountMappedPages(uint64_t end_index) const {
   return page_count;
 }
 
-ImageContext::ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes,
-                           size_t max_file_count)
-    : clock(clock),
+ImageContext::ImageContext(Runtime& runtime, Disk& disk, DiskScheduler& scheduler,
+                           uint64_t cache_bytes, size_t max_file_count)
+    : clock(runtime.clock),
+      random(runtime.random),
       disk(disk),
       scheduler(scheduler),
       files(max_file_count),
@@ -95,6 +104,16 @@ Image::Image(ImageContext& context, uint64_t id, std::string file_name, ImageSum
       file_name_(std::move(file_name)),
       summary_(std::move(summary)),
       was_interrupted_(was_interrupted) {}
+
+void Image::CountUpdate() {
+  ++summary_.update_count;
+  if (summary_.table_id == 0) summary_.table_id = MakeTableId(id_, context_.random());
+}
+
+TableIds Image::GetTableIds() const {
+  return {summary_.table_id,
+          summary_.has_version1_pages ? std::optional(GetImageFileId(id_)) : std::nullopt};
+}
 
 void Image::RecordOpenResult(const Status& status) {
   // A lack of space or descriptors is no damage, and DiskMonitor handles a deleted file.
@@ -143,8 +162,7 @@ Task<Status> Image::CheckFile() {
 }
 
 Task<Status> Image::CheckVersion() {
-  uint64_t page_index = summary_.witness_page_index;
-  while (HasContents() && page_index < kTablePageCount && !IsMapped(page_index)) ++page_index;
+  const uint64_t page_index = summary_.FindMappedPage(summary_.witness_page_index);
   if (!IsMapped(page_index)) co_return Status();
   const auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
   if (!file.ok()) co_return Status();
@@ -153,7 +171,12 @@ Task<Status> Image::CheckVersion() {
   TablePage page;
   const GenerationRange expected = summary_.GetGenerations(page_index);
   CLEAT_CO_RETURN_IF_ERROR(
-      page.Decode(bytes->view(), id_, page_index, expected).WithContext(file_name_));
+      page.Decode(bytes->view(), GetTableIds(), page_index, expected).WithContext(file_name_));
+  if (page.IsForeign()) {
+    co_return Status(StatusCode::kCorruptData,
+                     "{} belongs to another replica, or is a copy from before its upgrade",
+                     file_name_);
+  }
   const PageGeneration generation = page.GetGeneration().value_or(expected.first);
   if (static_cast<int32_t>(expected.first - generation) < kMaxWitnessLag) co_return Status();
   CLEAT_COVER("store_found_rolled_back_image");
@@ -264,7 +287,7 @@ Task<> Image::ReadPages(uint64_t first_index, TablePages pages) {
     }
     page->load_status =
         bytes.ok() ? page->table.Decode(bytes->view().substr(position * kBlockBytes, kBlockBytes),
-                                        id_, index, summary_.GetGenerations(index))
+                                        GetTableIds(), index, summary_.GetGenerations(index))
                    : bytes.status();
     // An update may have replaced the page meanwhile.
     if (!page->load_status->ok() && context_.pages.Find({id_, index}) == page) {

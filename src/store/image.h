@@ -14,7 +14,7 @@
 
 #include "base/crc32c.h"
 #include "base/synchronization.h"
-#include "io/clock.h"
+#include "io/runtime.h"
 #include "store/block_fragments.h"
 #include "store/block_table.h"
 #include "store/disk_scheduler.h"
@@ -38,7 +38,9 @@ struct ImageSummary {
   void RecordPageWrite(uint64_t page_index);
   // Counts the mapped pages whose generation differs from that of the previous one.
   size_t CountGenerationChanges() const;
-  // Counts those below `end_index`.
+  // Returns the first mapped page from `first_index` on, or kTablePageCount if there is none.
+  uint64_t FindMappedPage(uint64_t first_index) const;
+  // Counts the mapped pages below `end_index`.
   size_t CountMappedPages(uint64_t end_index) const;
 
   uint64_t allocated_bytes = 0;
@@ -52,6 +54,8 @@ struct ImageSummary {
   // A page that always has a recent generation, so that one read shows whether the whole file is an
   // old copy. It need not be mapped before the first committed update.
   uint64_t witness_page_index = 0;
+  uint64_t table_id = 0;  // See MakeTableId. Zero until the first update of kImageVersion begins.
+  bool has_version1_pages = false;
 };
 
 // Blocks whose unused slots may still have space: those in `range` that changed after the seq.
@@ -92,10 +96,11 @@ using TablePages = std::vector<std::shared_ptr<CachedTablePage>>;
 
 // What the images of one shard share.
 struct ImageContext {
-  ImageContext(Clock& clock, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes,
+  ImageContext(Runtime& runtime, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes,
                size_t max_file_count);
 
   Clock& clock;
+  std::mt19937_64& random;
   Disk& disk;
   DiskScheduler& scheduler;
   LruCache<uint64_t, File> files;                                  // By image ID.
@@ -113,7 +118,7 @@ class Image {
 
   const ImageSummary& GetSummary() const { return summary_; }
   // Call before each ImageUpdate, and make the summary durable.
-  void CountUpdate() { ++summary_.update_count; }
+  void CountUpdate();
   DiskScheduler& GetScheduler() const { return context_.scheduler; }
   Clock& GetClock() const { return context_.clock; }
   const std::string& GetFileName() const { return file_name_; }
@@ -142,7 +147,8 @@ class Image {
   // Task may be dropped.
   Task<Status> CheckFile();
   // Reads one table page, and caches nothing. Fails with kUnsupportedVersion if it has another
-  // version, and with kCorruptData if it shows that the file was rolled back.
+  // version, and with kCorruptData if it shows that the file was rolled back or is another
+  // replica's.
   Task<Status> CheckVersion();
 
   // Call whenever a read error has failed an update that the log waits for. While such calls
@@ -161,6 +167,7 @@ class Image {
     Instant since;
   };
 
+  TableIds GetTableIds() const;
   void RecordOpenResult(const Status& status);
   // Fails if every attempt to open or create the file has failed for some seconds.
   Status CheckOpenFailure() const;
@@ -193,6 +200,7 @@ class Image {
   Instant pending_error_time_ = Instant::min();  // Of the last error that was within its timeout.
   // The file may hold unsynced changes, which `summary_` does not count.
   bool was_interrupted_;
+  uint64_t upgraded_page_count_ = 0;  // No page below this index has version 1.
   bool is_directory_synced_ = true;
   std::optional<OpenFailure> open_failure_;  // The first since the last successful open.
 };

@@ -2,7 +2,7 @@
 
 // An image ID is the log's generation times 2^32, plus a counter with a pseudorandom start. A
 // merged log (log_migration.h) keeps the IDs of its shards apart by the shard index in their top
-// byte. The image file's name and table have the ID without it.
+// byte. The image file's name has the ID without it.
 
 #include <cstdint>
 
@@ -19,6 +19,12 @@ constexpr uint64_t GetImageShardIndex(uint64_t image_id) { return image_id >> kI
 
 constexpr uint64_t GetImageFileId(uint64_t image_id) {
   return image_id & ((uint64_t{1} << kImageShardShift) - 1);
+}
+
+// Image IDs can repeat on other disks, so a table has an ID whose high half is random. It is not
+// zero.
+constexpr uint64_t MakeTableId(uint64_t image_id, uint64_t random_bits) {
+  return (random_bits >> 32 | 1) << 32 | (image_id & UINT32_MAX);
 }
 
 }  // namespace cleat

@@ -13,6 +13,9 @@ namespace {
 // Rewriting this many unchanged table pages costs the disk less than one more operation does.
 constexpr uint64_t kMaxBridgedPages = kRequestOverheadCost / kBlockBytes;
 
+// The replica's checkpoints wait for one step of its upgrade.
+constexpr uint64_t kPagesPerUpgradeStep = kMiB / kBlockBytes;
+
 bool MayUseBothSlots(BlockState state) {
   return state == BlockState::kDamaged || state == BlockState::kFragmented;
 }
@@ -44,6 +47,11 @@ Task<Status> FreeSlot(File& file, ByteRange range) {
 }
 
 Task<Status> WaitForTable(Task<Result<TablePage*>> table) { co_return (co_await table).status(); }
+
+Task<Status> PinPages(Task<TablePages> load, TablePages& pinned_pages) {
+  std::ranges::copy(co_await load, std::back_inserter(pinned_pages));
+  co_return Status();
+}
 
 Task<Status> CountBlocks(Task<TablePages> load, uint64_t& block_count) {
   for (const TablePages pages = co_await load; const auto& page : pages) {
@@ -344,6 +352,27 @@ Task<Status> ImageUpdate::FreeUnusedSlots(uint64_t page_index, Seq changed_after
   co_return Status();
 }
 
+Task<Status> ImageUpdate::UpgradeNextPages() {
+  CLEAT_CHECK(image_.summary_.has_version1_pages && changed_pages_.empty());
+  const uint64_t first_index = image_.summary_.FindMappedPage(image_.upgraded_page_count_);
+  const uint64_t end_index = std::min(first_index + kPagesPerUpgradeStep, kTablePageCount);
+  TablePages pinned_pages;
+  TaskWindow loads;
+  for (uint64_t index = first_index; index < end_index;
+       index = image_.summary_.FindMappedPage(index + kItemsPerSlice)) {
+    co_await Schedule(loads, kItemsPerSlice * kBlockBytes, [&] {
+      return PinPages(image_.LoadPages(index, std::min(index + kItemsPerSlice, end_index)),
+                      pinned_pages);
+    });
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await loads.Drain());
+  for (uint64_t index = first_index; index < end_index; ++index) {
+    if (image_.IsMapped(index)) CLEAT_CO_RETURN_IF_ERROR(co_await GetTable(index));
+  }
+  upgrade_end_index_ = image_.summary_.FindMappedPage(end_index);
+  co_return Status();
+}
+
 Task<> ImageUpdate::PunchSlots(ByteRange range, TaskWindow& punches) {
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
     const ByteRange file_range{GetFileOffset(range.offset, slot), range.length};
@@ -381,10 +410,13 @@ Task<Status> ImageUpdate::WritePages(uint64_t first_index, const Pages& pages) {
   Buffer bytes = Buffer::AllocateAligned(pages.size() * kBlockBytes);
   for (size_t index = 0; index < pages.size(); ++index) {
     const uint64_t page_index = first_index + index;
-    pages[index]->table.Encode(image_.id_, page_index, image_.summary_.update_count,
+    pages[index]->table.Encode(image_.summary_.table_id, page_index, image_.summary_.update_count,
                                bytes.data() + index * kBlockBytes);
   }
-  return WriteFile(first_index * kBlockBytes, std::move(bytes), Durability::kUnsyncedMetadata);
+  // An upgrade frees nothing, so it leaves the reserve of a full disk to the discards.
+  return WriteFile(
+      first_index * kBlockBytes, std::move(bytes),
+      upgrade_end_index_ ? Durability::kUnsyncedOverwrite : Durability::kUnsyncedMetadata);
 }
 
 Task<Status> ImageUpdate::WriteTable() {
@@ -423,6 +455,10 @@ Task<Status> ImageUpdate::Commit() {
     image_.is_directory_synced_ = true;
   }
   InstallPages();
+  if (upgrade_end_index_) {
+    image_.upgraded_page_count_ = *upgrade_end_index_;
+    image_.summary_.has_version1_pages = *upgrade_end_index_ < kTablePageCount;
+  }
   image_.summary_.allocated_bytes += added_block_count_ * kBlockBytes;
   if (needs_recount_) CLEAT_CO_RETURN_IF_ERROR(co_await RecountBlocks());
   image_.was_interrupted_ = false;
@@ -432,8 +468,7 @@ Task<Status> ImageUpdate::Commit() {
 void ImageUpdate::InstallPages() {
   if (!changed_pages_.empty() && !image_.IsMapped(image_.summary_.witness_page_index)) {
     // An image from an earlier release has pages already, which its earlier copies have too.
-    uint64_t index = 0;
-    while (index < kTablePageCount && !image_.IsMapped(index)) ++index;
+    const uint64_t index = image_.summary_.FindMappedPage(0);
     image_.summary_.witness_page_index =
         index < kTablePageCount ? index : changed_pages_.begin()->first;
   }

@@ -91,6 +91,9 @@ class ImageUpdate {
   // Commit frees the space. With `punches`, the change is replayable, needs no space, and frees it
   // at once, in tasks of that window.
   Task<Status> DiscardBlocks(ByteRange range, Seq seq, TaskWindow* punches = nullptr);
+  // Rewrites the next table pages with kImageVersion, as the update's only change. The Commit of
+  // the last ones clears ImageSummary::has_version1_pages.
+  Task<Status> UpgradeNextPages();
   // Makes the changes durable and updates the image's summary.
   Task<Status> Commit();
   // After Commit, makes its punches durable.
@@ -142,6 +145,7 @@ class ImageUpdate {
   uint64_t unpunched_block_count_ = 0;  // Discarded since the last wait for the punches.
   Callback<bool()> should_defer_;
   ByteRange deferred_range_;
+  std::optional<uint64_t> upgrade_end_index_;
   bool is_deferring_ = false;
   bool rewrites_table_ = false;
   bool has_read_error_ = false;

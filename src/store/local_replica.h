@@ -59,6 +59,11 @@ class LocalReplica final : public StoredReplica,
   Task<> CheckImageFile();
   // Moves records that are not stable to overflow files, if none became stable since the last call.
   void SpillIfStalled();
+  bool NeedsImageUpgrade() const {
+    return next_.image.has_version1_pages && !state_.is_damaged && CheckUsable().ok();
+  }
+  // See ImageUpdate::UpgradeNextPages.
+  Task<Status> UpgradeNextPages();
   void WakeWaiters() { changed_.NotifyAll(); }
 
   // ---- StoredReplica

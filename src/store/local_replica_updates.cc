@@ -279,6 +279,17 @@ Task<Status> LocalReplica::FreeNextBlocks() {
   co_return co_await SaveSnapshot(/*is_requested=*/false);
 }
 
+Task<Status> LocalReplica::UpgradeNextPages() {
+  const ImageLock lock = co_await LockImage();
+  if (!NeedsImageUpgrade()) co_return Status();
+  ImageUpdate update(image_, reads_, WorkClass::kRepair);
+  Status status = co_await BeginUpdate(update, /*is_requested=*/false);
+  if (status.ok()) status = co_await update.UpgradeNextPages();
+  if (status.ok()) status = co_await update.Commit();
+  CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, {}));
+  co_return co_await SaveSnapshot(/*is_requested=*/false);
+}
+
 Task<Status> LocalReplica::BeginCopy(Checkpoint target) {
   return Detach(SetCopyTarget(std::move(target)));
 }

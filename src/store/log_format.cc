@@ -29,6 +29,7 @@ uint32_t ComputeSuperblockCrc(const char* copy) {
 }
 
 uint32_t GetLogVersion(const Superblock& superblock) {
+  if (superblock.allows_table_ids != 0) return kLogVersion;
   if (superblock.has_sector_crcs != 0) return kSectorCrcLogVersion;
   if (superblock.merged_log_count != 0) return kMergedLogVersion;
   return superblock.allows_floors != 0 ? kFloorLogVersion : kStoreFormatVersion;
@@ -70,11 +71,11 @@ Result<Superblock> DecodeSuperblock(std::string_view bytes) {
     const uint32_t crc = ComputeSuperblockCrc(copy.data());
     const SuperblockPrefix prefix = *ConsumeStruct<SuperblockPrefix>(copy);
     if (prefix.magic != kSuperblockMagic || prefix.crc != crc) continue;
-    if (prefix.version < kStoreFormatVersion || prefix.version > kSectorCrcLogVersion) {
+    if (prefix.version < kStoreFormatVersion || prefix.version > kLogVersion) {
       return Status(
           StatusCode::kUnsupportedVersion,
           "store format version {} is not supported; this program reads versions {} to {}",
-          prefix.version, kStoreFormatVersion, kSectorCrcLogVersion);
+          prefix.version, kStoreFormatVersion, kLogVersion);
     }
     const Superblock superblock = *ConsumeStruct<Superblock>(copy);
     if (!newest || superblock.write_count > newest->write_count) newest = superblock;

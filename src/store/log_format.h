@@ -17,15 +17,17 @@
 
 namespace cleat {
 
-// Covers the log, its entries and the images.
+// The first version of the log, and that of overflow files.
 inline constexpr uint32_t kStoreFormatVersion = 1;
 // The version in the superblock of a log whose snapshots may have a floor. A program that knows no
 // floors would take such a replica for damaged, and must refuse the store instead.
 inline constexpr uint32_t kFloorLogVersion = 2;
 // The version of a log that has replaced those of several shards (log_migration.h).
 inline constexpr uint32_t kMergedLogVersion = 3;
-// The version of a log whose newer blocks have SectorCrcs. Every log that a store opens gets it.
+// The version of a log whose newer blocks have SectorCrcs.
 inline constexpr uint32_t kSectorCrcLogVersion = 4;
+// The version of a log whose images may have table IDs. Every log that a store opens gets it.
+inline constexpr uint32_t kLogVersion = 5;
 
 // Aligned for direct I/O.
 Buffer AllocateZeros(size_t size);
@@ -43,8 +45,9 @@ struct Superblock {
   uint64_t guard_bytes = 0;
   uint64_t allows_floors = 0;        // Selects kFloorLogVersion. Later versions ignore it.
   uint64_t merged_log_count = 0;     // If not zero, selects kMergedLogVersion.
-  uint64_t has_sector_crcs = 0;      // Selects kSectorCrcLogVersion, whatever the other fields say.
+  uint64_t has_sector_crcs = 0;      // Selects kSectorCrcLogVersion, whatever the above say.
   uint64_t sector_crc_position = 0;  // Blocks below it were written by an earlier version.
+  uint64_t allows_table_ids = 0;     // Selects kLogVersion, whatever the above say.
 
   // Returns the offset of the batch's data in the block at `position`.
   uint64_t GetBlockDataOffset(uint64_t position) const;

@@ -305,6 +305,7 @@ Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file, bool keeps_v
     superblock.has_sector_crcs = 1;
     superblock.sector_crc_position = head_position;
   }
+  if (!keeps_version) superblock.allows_table_ids = 1;
   CLEAT_CO_RETURN_IF_ERROR(co_await file.WriteSuperblock(superblock));
   co_return batches;
 }

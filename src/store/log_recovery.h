@@ -29,7 +29,7 @@ struct RecoveredBatch {
 // otherwise recovery fails with kCorruptData and changes nothing. A block that is unreadable, or
 // that no torn write explains, is damage wherever an acknowledged batch may be.
 //
-// The log then has kSectorCrcLogVersion, unless `keeps_version`, which allows no appends.
+// The log then has kLogVersion, unless `keeps_version`, which allows no appends.
 Task<Result<std::vector<RecoveredBatch>>> RecoverLog(LogFile& file, bool keeps_version = false);
 
 }  // namespace cleat

@@ -26,6 +26,8 @@ constexpr uint32_t kHasHints = 64;               // They precede the runs.
 constexpr uint32_t kHasUnfreedBlocks = 1 << 16;  // They follow the hints.
 constexpr uint32_t kHasCompactRequestTables = 1 << 17;
 constexpr uint32_t kHasRequestTableFile = 1 << 18;
+constexpr uint32_t kHasTableId = 1 << 19;  // From log version 5 on. It follows the unfreed blocks.
+constexpr uint32_t kHasNoVersion1Pages = 1 << 20;
 
 // Far more than a primary admits.
 constexpr uint64_t kMaxRequestTableWords = 1 << 20;
@@ -267,6 +269,12 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
     if (!unfreed || !unfreed->range.FitsWithin(kChunkBytes)) return std::nullopt;
     snapshot.unfreed = *unfreed;
   }
+  if ((header->flags & kHasTableId) != 0) {
+    snapshot.image.table_id = ConsumeStruct<uint64_t>(bytes).value_or(0);
+    if (snapshot.image.table_id == 0) return std::nullopt;
+  }
+  snapshot.image.has_version1_pages =
+      header->bitmap_word_count != 0 && (header->flags & kHasNoVersion1Pages) == 0;
   if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
       !((header->flags & kHasImageFields) != 0
             ? ConsumeImageFields(bytes, header->bitmap_word_count, snapshot.image)
@@ -361,6 +369,8 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
           (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
           (has_floor_fields ? kHasFloorFields : 0) | (has_damage_fields ? kHasDamageFields : 0) |
           (has_image_fields ? kHasImageFields : 0) |
+          (snapshot.image.table_id != 0 ? kHasTableId : 0) |
+          (snapshot.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
           (snapshot.has_request_table_file ? kHasRequestTableFile : 0),
       .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
@@ -370,6 +380,7 @@ std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
   if (has_floor_fields) bytes += ViewBytes(FloorFields{snapshot.floor, snapshot.overflow_seq});
   if (has_hints) bytes += ViewBytes(snapshot.hints);
   if (!snapshot.unfreed.range.empty()) bytes += ViewBytes(snapshot.unfreed);
+  if (snapshot.image.table_id != 0) bytes += ViewBytes(snapshot.image.table_id);
   bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
   if (has_image_fields) AppendImageFields(snapshot.image, bytes);
   AppendGenerationRuns(snapshot.image, bytes);

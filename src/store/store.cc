@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <utility>
 
 #include "base/crc32c.h"
@@ -38,6 +39,23 @@ struct RecoveredState {
   std::shared_ptr<LogEntry> position_offsets_entry;
 };
 
+// Upgrades one image at a time. One that fails is tried again after the others.
+Task<> UpgradeImages(Clock& clock, const Log& log,
+                     std::deque<std::shared_ptr<LocalReplica>> replicas) {
+  spdlog::info("upgrading {} images to format version {}", replicas.size(), kImageVersion);
+  for (; !replicas.empty(); replicas.pop_front()) {
+    Status status;
+    while (status.ok() && replicas.front()->NeedsImageUpgrade()) {
+      status = co_await replicas.front()->UpgradeNextPages();
+    }
+    if (status.ok()) continue;
+    spdlog::warn("the upgrade of {} will be retried: {}", replicas.front()->GetFileName(), status);
+    replicas.push_back(replicas.front());
+    co_await Sleep(clock, kReadErrorTimeout);
+  }
+  if (log.GetFailure().ok()) spdlog::info("the images are upgraded");
+}
+
 class LocalStore final : public Store {
  public:
   LocalStore(Runtime& runtime, Disk& disk, StoreOptions options, LogFile file,
@@ -47,8 +65,7 @@ class LocalStore final : public Store {
         disk_scheduler_(runtime_),
         log_(runtime_, disk_scheduler_, std::move(file), options.cache_bytes, std::move(batches),
              entries, [this] { HandleFailure(); }),
-        images_(runtime.clock, disk, disk_scheduler_, options.cache_bytes,
-                options.max_open_image_count),
+        images_(runtime_, disk, disk_scheduler_, options.cache_bytes, options.max_open_image_count),
         scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes,
                    options.max_open_image_count),
         context_{log_, images_, scheduler_, tasks_, GetFilePrefix(options.shard_index)},
@@ -239,6 +256,11 @@ Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
   for (const std::string& name : files) {
     if (IsOwnFile(name, kImageSuffix)) co_await RemoveUnneededFile(name);
   }
+  std::deque<std::shared_ptr<LocalReplica>> outdated;
+  for (const auto& [chunk, replica] : replicas_) {
+    if (options_.upgrades_images && replica->NeedsImageUpgrade()) outdated.push_back(replica);
+  }
+  if (!outdated.empty()) tasks_.Add(UpgradeImages(runtime_.clock, log_, std::move(outdated)));
   co_return log_.GetFailure();
 }
 

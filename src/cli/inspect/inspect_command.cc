@@ -162,7 +162,7 @@ class Inspector {
  private:
   Task<Status> InspectShard(Disk& disk, const std::vector<std::string>& files,
                             uint32_t shard_index) {
-    StoreOptions store_options{.shard_index = shard_index};
+    StoreOptions store_options{.shard_index = shard_index, .upgrades_images = false};
     if (const Result<LogFile> log = co_await LogFile::Open(disk, shard_index); log.ok()) {
       store_options.log_bytes = log->GetSuperblock().log_bytes;
     }

@@ -8,6 +8,7 @@
 #include "io/unique_fd.h"
 #include "store/block_table.h"
 #include "store/block_transfer.h"
+#include "store/image_id.h"
 
 namespace cleat {
 namespace {
@@ -94,13 +95,19 @@ Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
   SalvageFile file(path, ranges, damage);
   CLEAT_RETURN_IF_ERROR(file.CreateFile());
   constexpr GenerationRange kAnyGeneration{0, std::numeric_limits<PageGeneration>::max()};
+  TableIds ids{.version1_id = image_id};
   std::string block;
   for (uint64_t page_index = 0; page_index < kTablePageCount; ++page_index) {
     const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
     const bool is_read = ReadImageBlock(image, page_index * kBlockBytes, block);
     if (is_read && block.find_first_not_of('\0') == std::string::npos) continue;
+    // Only the log has the random half of the table ID.
+    if (const auto id = TablePage::FindTableId(block);
+        id && ids.table_id == 0 && *id == MakeTableId(image_id, *id)) {
+      ids.table_id = *id;
+    }
     TablePage table;
-    if (!is_read || !table.Decode(block, image_id, page_index, kAnyGeneration).ok()) {
+    if (!is_read || !table.Decode(block, ids, page_index, kAnyGeneration).ok()) {
       CLEAT_RETURN_IF_ERROR(file.WriteDamage(span));
       continue;
     }

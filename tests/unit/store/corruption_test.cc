@@ -348,7 +348,7 @@ TEST_F(CorruptionTest, TablePageOfUnknownVersionIsRefusedAndKept) {
   const std::string name = store_.GetImageFileName();
   const auto raise_version = [&](uint64_t page_index) {
     std::string page(GetDrive().FindFile(name)->GetBlock(page_index).data.view());
-    page[4] = kStoreFormatVersion + 1;
+    page[4] = kImageVersion + 1;
     const uint32_t crc = ComputeCrc32c(std::string_view(page).substr(4, kSectorBytes - 4));
     std::ranges::copy(ViewBytes(crc), page.begin());
     GetDrive().FindFile(name)->SetBlock(page_index, FileBlock::CopyFrom(page.data()), true);
@@ -653,7 +653,7 @@ TEST_F(CorruptionTest, StaleSuperblockFailsRecovery) {
 
 TEST_F(CorruptionTest, UnknownVersionIsRefused) {
   std::string block(GetLog().GetBlock(0).data.view());
-  block[12] = kSectorCrcLogVersion + 1;
+  block[12] = kLogVersion + 1;
   const uint32_t crc = ComputeCrc32c(std::string_view(block).substr(12, 496));
   std::ranges::copy(ViewBytes(crc), block.begin() + 8);
   GetLog().SetBlock(0, FileBlock::CopyFrom(block.data()), /*durable=*/true);

@@ -55,7 +55,7 @@ TEST_F(FloorTest, LogVersionExcludesProgramsWithoutFloors) {
   Restart();
   EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
   Restart();
-  EXPECT_EQ(ReadLogVersion(), kSectorCrcLogVersion);
+  EXPECT_EQ(ReadLogVersion(), kLogVersion);
   EXPECT_EQ(replica_->GetState().floor, kFloor);
 }
 
