@@ -31,7 +31,8 @@ class RunningChunkserver final : public Chunkserver {
                      ChunkserverEvents events)
       : events_(std::move(events)),
         disk_monitor_(control.runtime->clock, *control.disk),
-        context_(control, {shard.runtime, &disk_monitor_.TrackDisk(*shard.disk)},
+        context_(control,
+                 {shard.runtime, &disk_monitor_.TrackDisk(shard.runtime->clock, *shard.disk)},
                  std::move(options),
                  {[this] { heartbeats_->RequestHeartbeat(); },
                   [this](const Status& status) { HandleDiskFault(status); }}) {

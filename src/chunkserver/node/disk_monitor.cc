@@ -30,9 +30,9 @@ Task<bool> IsFileAbsent(Disk& disk, std::string name) {
 
 class DiskMonitor::TrackedFile final : public File {
  public:
-  TrackedFile(Disk& disk, FileRegistry& registry, std::string name, std::shared_ptr<File> file,
-              uint64_t size_bytes)
-      : link_(std::make_shared<Link>(disk, registry, std::move(name), size_bytes)),
+  TrackedFile(Clock& clock, Disk& disk, FileRegistry& registry, std::string name,
+              std::shared_ptr<File> file, uint64_t size_bytes)
+      : link_(std::make_shared<Link>(clock, disk, registry, std::move(name), size_bytes)),
         file_(std::move(file)) {}
 
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override {
@@ -44,23 +44,38 @@ class DiskMonitor::TrackedFile final : public File {
   // A truncated image costs only its replica, so the store looks for that itself.
   Task<Status> Sync() override { return VerifyAfter(file_->Sync(), link_, /*checks_size=*/false); }
 
-  Task<Result<Buffer>> Read(ByteRange range) override { return file_->Read(range); }
+  Task<Result<Buffer>> Read(ByteRange range) override {
+    return link_->registry.IsUnreadable() ? ReadWhenReadable(file_, range, link_)
+                                          : file_->Read(range);
+  }
   Task<Status> Allocate(ByteRange range) override { return file_->Allocate(range); }
   Task<Status> PunchHole(ByteRange range) override { return file_->PunchHole(range); }
   Task<Result<uint64_t>> GetSize() override { return file_->GetSize(); }
 
  private:
   struct Link {
+    Clock& clock;
     Disk& disk;
     FileRegistry& registry;
     std::string name;
     uint64_t size_bytes = 0;  // At the open.
   };
 
+  static Task<> WaitUntilReadable(const Link& link) {
+    while (link.registry.IsUnreadable()) co_await Sleep(link.clock, kDiskCheckInterval);
+  }
+
+  static Task<Result<Buffer>> ReadWhenReadable(std::shared_ptr<File> file, ByteRange range,
+                                               std::shared_ptr<const Link> link) {
+    co_await WaitUntilReadable(*link);
+    co_return co_await file->Read(range);
+  }
+
   // Afterwards, so that a success shows that the next process would have found the data.
   static Task<Status> VerifyAfter(Task<Status> operation, std::shared_ptr<const Link> link,
                                   bool checks_size) {
     CLEAT_CO_RETURN_IF_ERROR(co_await operation);
+    if (link->registry.IsUnreadable()) co_await WaitUntilReadable(*link);
     CLEAT_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> size_bytes,
                               link->registry.VerifyFile(link->disk, link->name));
     if (!checks_size || !size_bytes || *size_bytes >= link->size_bytes) co_return Status();
@@ -75,7 +90,8 @@ class DiskMonitor::TrackedFile final : public File {
 
 class DiskMonitor::TrackedDisk final : public Disk {
  public:
-  TrackedDisk(Disk& disk, FileRegistry& registry) : disk_(disk), registry_(registry) {}
+  TrackedDisk(Clock& clock, Disk& disk, FileRegistry& registry)
+      : clock_(clock), disk_(disk), registry_(registry) {}
 
   Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) override {
     // Creating a deleted file again would hide the deletion.
@@ -85,8 +101,8 @@ class DiskMonitor::TrackedDisk final : public Disk {
     CLEAT_CO_ASSIGN_OR_RETURN(std::shared_ptr<File> file, co_await opening);
     CLEAT_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> size_bytes,
                               registry_.VerifyFile(disk_, name));
-    co_return std::make_shared<TrackedFile>(disk_, registry_, std::move(name), std::move(file),
-                                            size_bytes.value_or(0));
+    co_return std::make_shared<TrackedFile>(clock_, disk_, registry_, std::move(name),
+                                            std::move(file), size_bytes.value_or(0));
   }
 
   Task<Status> Remove(std::string name) override {
@@ -126,6 +142,7 @@ class DiskMonitor::TrackedDisk final : public Disk {
     co_return file;
   }
 
+  Clock& clock_;
   Disk& disk_;
   FileRegistry& registry_;
 };
@@ -187,8 +204,8 @@ DiskMonitor::DiskMonitor(Clock& clock, Disk& disk) : clock_(clock), disk_(disk) 
 
 DiskMonitor::~DiskMonitor() = default;
 
-Disk& DiskMonitor::TrackDisk(Disk& disk) {
-  return *tracked_disks_.emplace_back(std::make_unique<TrackedDisk>(disk, registry_));
+Disk& DiskMonitor::TrackDisk(Clock& clock, Disk& disk) {
+  return *tracked_disks_.emplace_back(std::make_unique<TrackedDisk>(clock, disk, registry_));
 }
 
 Task<Status> DiskMonitor::TrackExistingFiles() {
@@ -221,7 +238,7 @@ Task<Status> DiskMonitor::WaitForCheck(Task<Status> check) {
   on_hang_changed_(
       Status(StatusCode::kTimeout, "it has not answered for {} s", kDiskHangTimeout / 1s));
   const Status status = co_await check;
-  on_hang_changed_(Status());
+  if (!registry_.IsUnreadable()) on_hang_changed_(Status());
   co_return status;
 }
 
@@ -236,11 +253,13 @@ Task<Status> DiskMonitor::CheckIdentityFile() {
     co_return MakeTruncationError(kIdentityFileName, *size);
   }
   const Result<Buffer> block = co_await identity_file_->Read({0, kBlockBytes});
-  read_failure_count_ = block.ok() ? 0 : read_failure_count_ + 1;
-  if (read_failure_count_ < kMaxReadFailures) co_return Status();
-  CLEAT_COVER("disk_found_unreadable");
-  co_return Status(StatusCode::kIoError, "{} consecutive reads failed: {}", kMaxReadFailures,
-                   block.status());
+  read_failure_count_ = block.ok() ? 0 : std::min(read_failure_count_ + 1, kMaxReadFailures);
+  const bool is_unreadable = read_failure_count_ == kMaxReadFailures;
+  if (registry_.SetUnreadable(is_unreadable) == is_unreadable) co_return Status();
+  if (is_unreadable) CLEAT_COVER("disk_found_unreadable");
+  on_hang_changed_(
+      block.status().WithContext(fmt::format("{} consecutive reads failed", kMaxReadFailures)));
+  co_return Status();
 }
 
 Task<Status> DiskMonitor::CheckStoreFile(std::string name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -26,15 +27,18 @@ class DiskMonitor {
   DiskMonitor(Clock& clock, Disk& disk);
   ~DiskMonitor();
 
-  // Returns a view of `disk`, for the thread of `disk`. The stores must create and remove files
-  // only through such a view. It is valid for the lifetime of the monitor. Its durable writes and
-  // syncs fail if the file has lost its name, and durable writes also if the file has shrunk.
-  Disk& TrackDisk(Disk& disk);
+  // Returns a view of `disk`, for the thread of `clock` and `disk`. The stores must create and
+  // remove files only through such a view. It is valid for the lifetime of the monitor. Its durable
+  // writes and syncs fail if the file has lost its name, and durable writes also if the file has
+  // shrunk. While the disk is unreadable, the view's reads, durable writes and syncs wait as on a
+  // hung disk. So no write is acknowledged, and no block is taken for a bad sector.
+  Disk& TrackDisk(Clock& clock, Disk& disk);
   // Call once, before any store is opened.
   Task<Status> TrackExistingFiles();
   // Call after the identity file is written. Completes with kNotFound if a file was deleted or
-  // replaced, with kCorruptData if one was truncated, and with kIoError if the disk is unreadable.
-  // `on_hang_changed` gets an error when the disk has hung, and success when it answers again.
+  // replaced, and with kCorruptData if one was truncated.
+  // `on_hang_changed` gets an error when the disk has hung or is unreadable, and success when it
+  // answers again.
   Task<Status> WaitForFailure(Callback<void(const Status&)> on_hang_changed);
 
  private:
@@ -55,11 +59,15 @@ class DiskMonitor {
     // Keeps the first.
     void SetFailure(const Status& failure);
     Status GetFailure() const;
+    bool IsUnreadable() const { return is_unreadable_; }
+    // Returns the previous value.
+    bool SetUnreadable(bool is_unreadable) { return is_unreadable_.exchange(is_unreadable); }
 
    private:
     mutable std::mutex mutex_;
     std::map<std::string, uint64_t> file_ids_;  // Zero until VerifyFile.
     Status failure_;
+    std::atomic<bool> is_unreadable_ = false;
     std::string last_selected_name_;
   };
 

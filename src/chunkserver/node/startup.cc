@@ -273,10 +273,14 @@ class Startup {
     CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
     if (!is_damaged_) co_return Status();
     CLEAT_COVER("damaged_store_erased");
-    CLEAT_CO_RETURN_IF_ERROR(co_await FormatStore());
-    CLEAT_CO_RETURN_IF_ERROR(co_await OpenStore());
-    if (!is_damaged_) co_return Status();
-    co_return Status(StatusCode::kIoError, "a store is damaged just after it was formatted");
+    for (int attempt_count = 0; attempt_count < kMaxFailedAttempts; ++attempt_count) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await FormatStore());
+      CLEAT_CO_RETURN_IF_ERROR(co_await OpenStore());
+      if (!is_damaged_) co_return Status();
+    }
+    co_return Status(StatusCode::kIoError,
+                     "the log was damaged after each of {} formats: replace the disk",
+                     kMaxFailedAttempts);
   }
 
   NodeContext& context_;

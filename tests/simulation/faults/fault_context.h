@@ -86,8 +86,7 @@ class FaultContext {
   bool has_failed_drive = false;
   bool has_failed_reads = false;  // By FailReadsBriefly.
   bool is_failing_reads = false;
-  // The machines on whose fast clocks those errors lasted for long enough to fail the disk.
-  std::set<std::string> unreadable_machines;
+  bool has_fast_clock = false;
   bool has_removed_node = false;
   bool creates_chunks = false;  // The seed creates or grows a volume during the faults.
   bool combines_removal_rollback_and_restore = false;

@@ -21,19 +21,13 @@ Task<> FailReadsBriefly(FaultContext& context) {
   });
   context.has_failed_reads = true;
   const double probability = random.DrawChoice({0.05, 0.5, 1.0});
-  std::map<std::string, Instant> start_times;
   for (Node* node : nodes) {
-    start_times[node->GetName()] = node->machine.GetClock().Now();
     spdlog::info("fault: reads of {} fail with probability {}", node->GetName(), probability);
     node->machine.GetDrive().GetOptions().read_error_probability = probability;
   }
   context.workload.StartBurst();
   co_await context.simulation.Sleep(random.DrawDuration({10ms, 1500ms}));
   for (Node* node : nodes) {
-    if (node->machine.GetClock().Now() - start_times.at(node->GetName()) >=
-        kDiskFailureTimeout - kDiskCheckInterval) {
-      context.unreadable_machines.insert(node->GetName());
-    }
     node->machine.GetDrive().GetOptions().read_error_probability = 0;
     // A process that starts meanwhile cannot read its identity file, and exits.
     if (node->fatal_error.code() == StatusCode::kIoError) context.RestartNode(*node);

@@ -52,11 +52,6 @@ class SeedRun {
     if (plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(BeginForcedRecovery());
     CLEAT_RETURN_IF_ERROR(plan_.checks_failover_bound ? RunSingleFaults() : RunFaults());
     faults_->RepairAll();
-    if (GetTestHooks().coverage_counts.contains("disk_found_unreadable")) {
-      for (const std::string& name : faults_->unreadable_machines) {
-        cluster_.FindNode(name)->machine.CrashProcesses();
-      }
-    }
     workload_->Stop();
     if (plan_.has_unlimited_damage) return CheckRemainingData();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
@@ -457,7 +452,7 @@ class SeedRun {
                                  "store_found_truncated_image", "store_could_not_open_image",
                                  "store_found_damaged_tail", "copied_directory_detected"});
     }
-    if (faults_->damage_count == 0 && faults_->unreadable_machines.empty()) {
+    if (faults_->damage_count == 0 && !(faults_->has_failed_reads && faults_->has_fast_clock)) {
       paths.emplace_back("disk_found_unreadable");
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_reads) {
