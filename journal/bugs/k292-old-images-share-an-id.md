@@ -6,6 +6,24 @@
 
 **Cause.** Images from before K290's fix keep their IDs, which are equal on all members. A foreign table page then passes if its generation fits.
 
-**Open.** No fix was attempted.
+**Fix.** Each table gets an ID with 31 random bits, which the log stores before any page has it. After a store opens, it rewrites the tables of
+version 1 in place, 256 pages in each update. Both versions are accepted until an image's last update is durable. A start that finds another ID
+in the witness page reports the replica as lost, and leaves the file as it is.
 
-**Test.** `test_image_of_other_member_serves_stale_data`, an expected failure. It shows the bug only if that member becomes primary.
+| Option | Result |
+| --- | --- |
+| Rewrite before the store opens | A disk with 400 full chunks has 8 GiB of tables, and a full btrfs could not start |
+| Write a new file and rename it | Needs free space, and copies the data too |
+| Add a random amount to the generation | No new format. But the accepted range grows with a page's age: after 10 million updates it is 0.2% of all values |
+| Rewrite in the background (chosen) | Needs no space where overwrites need none. An image stays exposed until its turn |
+
+Only the last was built.
+
+**Cost.** One read and one write of 4 KiB for each written 2 MiB, once, and 8 bytes in a replica's state entry. The log gets version 5, since 0.2.0 would
+take the new entries for damage and erase the disk. Fragments keep the image ID: only the table leads to them.
+
+**Failure.** The first version never finished an image with data in its last 512 MiB. The unit test's fixture has none there; `cluster-format-3` showed it.
+
+**Not detected.** A file that was replaced before its upgrade.
+
+**Tests.** `ImageUpgradeTest`, on a store that 0.2.0 wrote, with a crash at every event. `test_image_of_other_member_serves_stale_data`.

@@ -1,4 +1,4 @@
-# K293: a copy replaces an intact hole with damage (open)
+# K293: a copy replaces an intact hole with damage
 
 **Found by** an independent test of recorded histories (model-run).
 
@@ -7,7 +7,12 @@ By the code, one garbled sector and a lost third member do the same.
 
 **Cause.** Since the fix of [K278](k278-garbled-entry-taken-for-hole.md), a hole in such a sector is damage without a checksum, and V3 lets that replace a receiver's hole.
 
-**Open.** No fix was tried. K278's fix stays: without it, one damaged disk gave wrong bytes, whereas this needs two and gives an error.
-A receiver could keep a hole that it can prove to be current.
+**Fix.** A damaged sector counted as changed after every `seq`, so every catch-up sent it. Each sector now has the highest `seq` of its page, in eight
+bytes that were always zero. A damaged sector takes it from the intact ones. That adds no I/O. The upgrade of [K292](k292-old-images-share-an-id.md) adds it to older pages.
+After a torn write the bound can be that of the previous version, which is safe: the interrupted update is repeated.
 
-**Test.** `test_copy_replaces_intact_hole_with_damage`.
+A prototype stored a 32-bit float, to keep the format version. K292 raises it anyway, and a float is inexact above 16.8 million records.
+
+**Limit.** If the page changed while the member lagged, or all eight sectors are damaged, nothing proves that the hole is current. The block then gives an error.
+
+**Tests.** `test_copy_replaces_intact_hole_with_damage`, `ImageUpgradeTest.CatchUpOmitsDamagedSectorOnlyIfItsPageIsUnchanged`.

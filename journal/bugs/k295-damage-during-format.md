@@ -1,4 +1,4 @@
-# K295: damage during a format ends the chunkserver (open)
+# K295: damage during a format ends the chunkserver
 
 **Found by** the simulator: seed 31056.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Bit rot hit both superblocks of the new log between the format and the open in `ResetDisk`, which does not format twice.
 
-**Open.** No fix was tried.
+**Fix.** It formats up to three times. A disk that damages every log still ends the start, with advice to replace it.
 
-**Test.** `expected_failure_K295_damage_during_format`.
+**Test.** `DamagedFormatTest`.
