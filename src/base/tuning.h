@@ -321,6 +321,9 @@ inline constexpr Duration kPollingDuration = 100ms;
 inline constexpr Duration kConnectTimeout = 500ms;
 inline constexpr Duration kMaxConnectTimeout = 2s;
 inline constexpr Duration kHandshakeTimeout = 5s;
+// Ends a connection whose data stays unacknowledged, or whose peer's window stays closed. TCP
+// retransmits after 0.2, 0.6 and 1.4 s, so it never backs off for more than 0.8 s.
+inline constexpr Duration kSendTimeout = 2s;
 // The oldest handshake is aborted after this long if another connection needs its slot.
 inline constexpr Duration kContendedHandshakeTimeout = 1s;
 inline constexpr Duration kHandshakeSlotPollInterval = 10ms;

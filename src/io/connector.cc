@@ -65,7 +65,7 @@ Task<Result<EstablishedSocket>> Connector::EstablishWithVersion(const Endpoint& 
   if (!addresses.ok()) co_return Status(StatusCode::kUnavailable, "{}", addresses.status());
   Status status;
   for (const SocketAddress& address : *addresses) {
-    Result<UniqueFd> fd = CreateTcpSocket(address);
+    Result<UniqueFd> fd = CreateTcpSocket(address, limits_.send_timeout);
     status = fd.status();
     if (!status.ok()) continue;
     AsyncSocket socket(*loop_, *std::move(fd));

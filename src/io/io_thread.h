@@ -25,6 +25,7 @@ struct TransportLimits {
   size_t max_inbound_connections = kMaxInboundConnections;
   size_t max_pending_handshakes = kMaxPendingHandshakes;
   Duration handshake_timeout = kHandshakeTimeout;
+  Duration send_timeout = kSendTimeout;
   uint64_t max_channel_queue_bytes = kMaxChannelQueueBytes;      // For each channel.
   uint64_t max_inbound_queue_bytes = 2 * kMaxChannelQueueBytes;  // For all inbound channels.
   uint64_t max_receive_bytes = kMaxChannelQueueBytes;            // For partly received bulk frames.

@@ -154,6 +154,7 @@ Result<std::unique_ptr<Listener>> Listener::Start(const std::string& address,
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateListeningSocket(address));
   std::vector<UringThread*> targets;
   for (IoThread* thread : threads) targets.push_back(&dynamic_cast<UringThread&>(*thread));
+  SetSendTimeout(fd.get(), targets.front()->GetLimits().send_timeout);
   std::vector<std::unique_ptr<EventLoop>> loops;
   while (loops.size() < std::clamp(CountUsableCores() / 2, 1U, kMaxListenerThreadCount)) {
     CLEAT_ASSIGN_OR_RETURN(auto loop, EventLoop::Start("cleat-listen", /*poll_time=*/0ns));

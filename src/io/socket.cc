@@ -22,9 +22,6 @@ struct SocketOption {
 
 constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {IPPROTO_TCP, TCP_NODELAY, 1},
-    // Ends a connection whose data stays unacknowledged, or whose peer's window stays closed. TCP
-    // retransmits after 0.2, 0.6 and 1.4 s, so it never backs off for more than 0.8 s.
-    {IPPROTO_TCP, TCP_USER_TIMEOUT, 2000},
     {SOL_SOCKET, SO_KEEPALIVE, 1},
     {IPPROTO_TCP, TCP_KEEPIDLE, 10},
     {IPPROTO_TCP, TCP_KEEPINTVL, 2},
@@ -88,7 +85,7 @@ std::string FormatAddress(const SocketAddress& address) {
   return fmt::format("{}:{}", host.data(), port.data());
 }
 
-Result<UniqueFd> CreateTcpSocket(const SocketAddress& address) {
+Result<UniqueFd> CreateTcpSocket(const SocketAddress& address, Duration send_timeout) {
   UniqueFd fd(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd) return MakeSocketError(errno, "socket");
   for (const auto& [level, name, value] : kSocketOptions) {
@@ -96,6 +93,7 @@ Result<UniqueFd> CreateTcpSocket(const SocketAddress& address) {
       return MakeSocketError(errno, fmt::format("set socket option {} of level {}", name, level));
     }
   }
+  SetSendTimeout(fd.get(), send_timeout);
   CLEAT_RETURN_IF_ERROR(ReplaceBbr(fd.get()));
   return fd;
 }

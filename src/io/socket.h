@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/synchronization.h"
+#include "base/tuning.h"
 #include "io/fd_watcher.h"
 #include "io/network.h"
 
@@ -32,7 +33,8 @@ std::string FormatAddress(const SocketAddress& address);
 
 // Returns a non-blocking socket with the options of every Cleat connection. Accepted sockets
 // inherit them from the listening one.
-Result<UniqueFd> CreateTcpSocket(const SocketAddress& address);
+Result<UniqueFd> CreateTcpSocket(const SocketAddress& address,
+                                 Duration send_timeout = kSendTimeout);
 // Sets TCP_USER_TIMEOUT. After an error, the previous value stays.
 void SetSendTimeout(int fd, Duration timeout);
 // Returns zeros on an error.

@@ -18,7 +18,11 @@ class TestNode final : private MessageReceiver {
   };
   using Handler = Callback<void(Channel&, const Message&)>;
 
-  explicit TestNode(const IoOptions& options) : thread_(StartThread(options)) {
+  // A channel may lose messages, but these tests repeat none. With kSendTimeout, a receiver that
+  // lacks CPU time would end the connection.
+  explicit TestNode(IoOptions options, Duration send_timeout = kTestTimeout) {
+    options.limits.send_timeout = send_timeout;
+    thread_ = StartThread(options);
     thread_->RunAndWait([this] { thread_->GetRuntime().network.SetReceiver(this); });
   }
   ~TestNode() override {
@@ -71,9 +75,11 @@ class TestNode final : private MessageReceiver {
   template <typename T>
   T WaitForFront(std::deque<T>& queue) {
     const bool arrived_before_timeout = WaitUntil(*thread_, [&] { return !queue.empty(); });
-    CLEAT_CHECK(arrived_before_timeout);
     T front;
     thread_->RunAndWait([&] {
+      for (const Status& reason : disconnect_reasons_)
+        EXPECT_TRUE(arrived_before_timeout) << "a connection has ended: " << reason.message();
+      CLEAT_CHECK(arrived_before_timeout);
       front = std::move(queue.front());
       queue.pop_front();
     });

@@ -146,7 +146,7 @@ TEST(TransportLimitsTest, StalledBulkFrameIsEvictedFromTheReceiveBudget) {
 }
 
 TEST(TransportLimitsTest, PeerThatStopsReadingIsNotReadAndIsEventuallyClosed) {
-  TestNode server({});
+  TestNode server({}, TransportLimits().send_timeout);
   const Message response = MakeMessage("response", kMaxRequestBytes);
   server.SetHandler([&](Channel& channel, const Message&) { channel.Send(response); });
   const RawClient client(server.Listen());
@@ -154,7 +154,7 @@ TEST(TransportLimitsTest, PeerThatStopsReadingIsNotReadAndIsEventuallyClosed) {
   client.Send(ViewBytes(FramePrefix()));
   server.WaitForMessage();
   client.Send(ViewBytes(FramePrefix()));
-  EXPECT_EQ(server.WaitForDisconnect().code(), StatusCode::kUnavailable);
+  EXPECT_THAT(server.WaitForDisconnect(), HasError(StatusCode::kUnavailable, "timed out"));
   EXPECT_EQ(server.CountPendingMessages(), 0);
 }
 
