@@ -218,18 +218,25 @@ def test_full_disks_refuse_writes_until_space_returns(cluster):
 
     with serve_nbd(cluster.config, "v") as server:
         handle = server.connect()
-        offsets = range(4 * MIB, 132 * MIB, MIB)  # Twice the log's size.
+        offsets = list(range(4 * MIB, 132 * MIB, MIB))  # Twice the log's size.
+
+        def write_remaining_blocks():
+            while offsets:
+                handle.pwrite(generate_block(0, offsets[0]), offsets[0])
+                del offsets[0]
+
         with concurrent.futures.ThreadPoolExecutor(1) as executor:
             try:
-                writes = executor.submit(
-                    lambda: [handle.pwrite(generate_block(0, at), at) for at in offsets])
+                with pytest.raises(nbd.Error, match="ENOSPC"):
+                    executor.submit(write_remaining_blocks).result(COMMAND_TIMEOUT_S)
                 wait_until(lambda: "full" in cluster.run("status").stdout, "a full disk in status")
-                assert_pattern(cluster.config, "v")
-                assert not writes.done()
+                assert_pattern(cluster.config, "v", mib_per_chunk=offsets[0] // MIB)
             finally:
                 for filler in fillers:
                     filler.unlink()
-            writes.result()
+        wait_until(lambda: handle.pread(MIB, offsets[0]) == generate_block(0, offsets[0]),
+                   "the client's own retry of the refused write")
+        write_remaining_blocks()
     assert_replicas_have_pattern(cluster, "v", mib_per_chunk=132)
 
 

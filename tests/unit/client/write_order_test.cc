@@ -118,6 +118,15 @@ TEST_F(WriteOrderTest, NoSpaceIsReportedWhileRetriesContinue) {
   EXPECT_THAT(TakeReceivedIds(), ElementsAre(1, 2));
 }
 
+TEST_F(WriteOrderTest, WriteSucceedsIfSpaceReturnsWithinFiveSeconds) {
+  const Duration release_time = simulation.GetTime() + 4900ms;
+  on_write = [&](const ReceivedWrite& write) {
+    const bool is_full = simulation.GetTime() < release_time;
+    write.responder.SendStatus(is_full ? Status(StatusCode::kNoSpace) : Status());
+  };
+  EXPECT_EQ(WaitForCode(Write({0, 10})), StatusCode::kOk);
+}
+
 class FullDiskTest : public WriteOrderTest {
  protected:
   FullDiskTest() {
