@@ -72,12 +72,9 @@ def test_overflow_files_stop_writes():
     for _ in range(2 if IS_CONTROL else 40):
         for index, payload in enumerate(payloads):
             assert volume.submit_write(queue, index * MIB, payload) == "ok"
-        if set(queue.collect_completions(len(payloads), 40)) != {"ok"}:
-            break
-    remove_bandwidth_limits()
-    poll_until(lambda: volume.write_range(200 * MIB, bytes(BLOCK_SIZE)) == "ok", 60)
-    status = volume.write_range(200 * MIB, bytes(BLOCK_SIZE))
-    overflow_paths = cluster.get_data_directory(lagging).glob("*.overflow")
-    check_outcome(status == "ok",
-                  f"expected a write within 60 s of the load's end; got '{status[:8]}', with"
-                  f" {list_free_mib(disks)} MiB free and {len(list(overflow_paths))} files")
+        statuses = queue.collect_completions(len(payloads), 40)
+        overflow_paths = cluster.get_data_directory(lagging).glob("*.overflow")
+        check_outcome(statuses == ["ok"] * len(payloads),
+                      f"expected {len(payloads)} writes within 40 s; got {statuses.count('ok')},"
+                      f" with {list_free_mib(disks)} MiB free and"
+                      f" {len(list(overflow_paths))} files")
