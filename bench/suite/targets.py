@@ -98,6 +98,8 @@ def list_disk_mix_metrics() -> list[Metric]:
             Metric("T3", f"database mix at {rate:,}/s, disk {name} per replica write", load,
                    divide_by_replica_writes(f"disk_{name}_per_second"))
             for name in ("writes", "flushes")]
+        metrics.append(Metric("T3", f"database mix at {rate:,}/s, slowest commit, ms", load,
+                              select_field("commit", "max_ms"), target="3,000"))
     return metrics + [
         Metric("T17", f"cores of three servers, database mix at {rate:,}/s",
                make_mix_load(DISK, rate), get_server_cores, target=target)

@@ -27,3 +27,4 @@ At first, only a shard with a chunk's only current replica asked for that relay.
 | Overflow files are exhausted | The second copy of a new write has no space |
 
 **Tests.** `test_restart_after_new_epoch_forgets_floor`, `PartialStallTest.IsBoundedIfOnlyTheLaggingMemberReachesAController`, `PartialReplicaTest.RestartedPrimaryOffersAFloor*`, `test_second_failure_waits_for_copy`.
+`PartialReplicaTest.DISABLED_OutdatedAndPartialMembersServeDuringTheCopy` is the expected failure of K20.

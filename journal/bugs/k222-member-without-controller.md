@@ -30,6 +30,8 @@ controllers: each try would delay every node's search for a new leader.
 | If a new leader has stored that it hears no node, the heartbeats that a standby refused in its first 4 s count too | 2 | 12.5 to 13.7 s in nine runs |
 | A client tries the previous primary last among the relays | 0 | |
 
-**Still open.** With both steps, 46 runs of that test on a busy machine took 12.9 to 14.7 s. None failed, but the spread exceeds the margin, so the test stays marked `sometimes`.
+**Still open.** With both steps, 46 runs of that test on a busy machine took 12.9 to 14.7 s. None failed, so it was marked as failing only sometimes, and checked nothing.
+`IsolatedSuccessorTest` replaced it with the same faults in the simulator, at 1,000 phases of the timers: the median is 12.4 s, and 65 exceed the bound, by at most 0.65 s.
+CI expects one of 150 phases to exceed it, and requires each to stay within 16 s.
 
 **Tests.** `PartitionTest`, `test_relayed_heartbeats.py`, and the outside check's `hold_random_faults`.

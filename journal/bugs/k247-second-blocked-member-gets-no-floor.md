@@ -14,4 +14,4 @@
 | Take the damage | That destroys a good copy, which may be the last |
 | Keep its own block | Without a checksum, only the stopped member's log shows whether the block has changed, so a read could be stale |
 
-**Test.** `test_second_blocked_member_gets_no_floor`.
+**Test.** `StaleSectorTest.DISABLED_OutdatedMemberReplaces*`.

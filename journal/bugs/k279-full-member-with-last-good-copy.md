@@ -12,4 +12,4 @@
 
 **Test.** `DamagedChunkTest.FullMemberWithTheLastGoodCopyIsNotReplaced`.
 
-**Still open.** The wait of the reads has the expected failure `test_read_waits_for_full_member_with_last_good_copy`.
+**Still open.** The wait of the reads has the expected failure `DamageTest.DISABLED_FullMemberWithTheLastGoodCopyServesARead`.

@@ -18,4 +18,4 @@ was 6.0, 2.0 and 1.4 ms, against 4.6, 1.0 and 1.2 before. On tmpfs it was 0.33, 
 
 **Still open.** The original stalls have not recurred, so nothing shows that this was their cause. A disk that holds a quorum of replicas still stalls commits for as long as it stalls.
 
-**Tests.** `test_held_journal_blocks_event_loop`. `test_commits_stall_without_fault` looks for the original stalls.
+**Tests.** `test_held_journal_blocks_event_loop`. The benchmark suite's "slowest commit" of T3 looks for the original stalls.

@@ -29,7 +29,6 @@ def pytest_addoption(parser):
 def pytest_configure(config):
     if config.getoption("numprocesses", None):
         raise pytest.UsageError("use --jobs instead of --numprocesses")
-    config.addinivalue_line("markers", "alone: measures latency, so no other test runs beside it")
     config.addinivalue_line("markers", "no_control: has no trigger that --control could leave out")
 
 
@@ -69,14 +68,11 @@ def pytest_runtestloop(session):
         max(1, min(options.jobs, memory_size // MEMORY_PER_JOB)))
     stopping = threading.Event()
     try:
-        for item in sorted(items, key=lambda item: (not item.get_closest_marker("alone"),
-                                                    -durations.get(item.name, 60))):
+        for item in sorted(items, key=lambda item: -durations.get(item.name, 60)):
             arguments = item.callspec.params if hasattr(item, "callspec") else {}
             item.stash[RESULT_KEY] = pool.submit(run_in_sandbox, item.module.__name__,
                                                  item.originalname, arguments, options.control,
                                                  stopping)
-            if item.get_closest_marker("alone"):
-                concurrent.futures.wait([item.stash[RESULT_KEY]])
         yield
     finally:
         stopping.set()

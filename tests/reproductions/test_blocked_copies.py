@@ -3,8 +3,6 @@
 import os
 import time
 
-import pytest
-
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import start_cluster
 from testbed.outcome import IS_CONTROL, check_outcome
@@ -39,23 +37,6 @@ def create_blocked_replica():
     cluster.start_child_node(partial)
     write_past_log(volume, 2 * GIB)
     return cluster, volume, expected, partial, outdated
-
-
-@pytest.mark.parametrize("variant", ["stopped", "wiped"])
-def test_second_blocked_member_gets_no_floor(variant):
-    """K247: the partial member stops or loses its disk, and the outdated one returns. Control: no
-    damage."""
-    cluster, volume, _, partial, outdated = create_blocked_replica()
-    cluster.stop_node(partial)
-    if variant == "wiped":
-        cluster.wipe_node(partial)
-        cluster.start_child_node(partial)
-    cluster.start_child_node(outdated)
-    volume.set_timeout(20)
-    status = volume.write_range(3 * GIB, bytes(BLOCK_SIZE))
-    assert cluster.child_nodes[outdated].poll() is None, f"{outdated} has exited"
-    check_outcome(status == "ok", f"expected a write of other blocks with two members running;"
-                                  f" got '{status[:90]}'. {cluster.get_status_text()}")
 
 
 def test_blocked_members_give_false_corruption():

@@ -1,6 +1,7 @@
 """The reserve of a full btrfs disk."""
 
 import os
+import re
 import time
 
 import pytest
@@ -14,6 +15,12 @@ from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, MIB
 
 SMALL_NODE = CHUNKSERVERS[2]
+
+
+def count_reserve_parts(cluster):
+    """Each part of the reserve is an unnamed file in the data directory."""
+    links = run_program("ls", "-l", f"/proc/{cluster.get_pid(SMALL_NODE)}/fd", check=False).stdout
+    return len(re.findall(r"/data/#\d+ \(deleted\)", links))
 
 
 def fill_small_disk(is_first_lap=False, is_copied=False):
@@ -34,11 +41,15 @@ def fill_small_disk(is_first_lap=False, is_copied=False):
     cluster.wait_until_healthy()
     if is_first_lap:
         run_program("fallocate", "-l", f"{list_free_mib([disk])[0] - 60}M", disk / "filler")
+    assert IS_CONTROL or poll_until(lambda: count_reserve_parts(cluster) == 16)
     volume, data = Volume(is_writer=True), os.urandom(MIB)
     for number in range(400):
         volume.write_checked(number % 4 * CHUNK_SIZE + number * MIB, data)
         time.sleep(0.01)
-    time.sleep(30)
+    if is_copied and not IS_CONTROL:
+        poll_until(lambda: count_reserve_parts(cluster) == 0)
+    else:
+        time.sleep(30)  # The node's own retries must not use up the reserve.
     return cluster, disk, volume
 
 

@@ -5,8 +5,8 @@ import re
 from harness.command import REPOSITORY
 from testbed.open_bugs import SUITE_DIRECTORY, read_open_bugs
 
-# K40 is a rate on 600 machines, which one machine cannot measure.
-UNTESTED_IDS = {"K40"}
+# Latencies and rates, which bench/ measures.
+BENCHMARKED_IDS = {"K28", "K39", "K40"}
 README = "README.md"
 README_EFFECTS = {"Lost data", "Wrong answer"}
 KNOWN_ISSUES = "docs/known-issues.md"
@@ -25,7 +25,7 @@ def test_only_readme_lists_losses_and_wrong_answers():
 
 def test_known_issues_are_the_marked_bugs():
     listed_ids = set(read_listed_effects(README)) | set(read_listed_effects(KNOWN_ISSUES))
-    marked_ids = {bug.bug_id for bug in read_open_bugs().values()} | UNTESTED_IDS
+    marked_ids = {bug.bug_id for bug in read_open_bugs().values()} | BENCHMARKED_IDS
     simulated_bugs = (REPOSITORY / "tests/simulation/open_bugs.txt").read_text()
     marked_ids.update(re.findall(r"^K\d+", simulated_bugs, re.MULTILINE))
     assert listed_ids == marked_ids, (f"only in the known issues: {listed_ids - marked_ids}; "

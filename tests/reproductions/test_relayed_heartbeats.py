@@ -2,9 +2,7 @@
 
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor
 
-from harness.command import wait_until
 from testbed.client import Volume
 from testbed.cluster import start_cluster
 from testbed.network import CLIENT_NAMES, Network, become_client
@@ -53,26 +51,3 @@ def test_withdrawal_reaches_no_controller():
     for name in lost_names:
         os.kill(cluster.get_pid(name), signal.SIGSTOP)
     check_write_stall(writer)
-
-
-def test_isolated_standby_wins_election():
-    """K222: the primary is cut off from the writer, and the leading controller is killed. The
-    standby that wins reaches no chunkserver, and the other only one backup, which the writer does
-    not reach either. Control: both standbys reach every chunkserver."""
-    cluster, network, writer = start_with_writer()
-    leader, primary, backups = cluster.get_leader(), cluster.get_primary(), cluster.get_backups()
-    winner, other = sorted(set(cluster.list_names("controller")) - {leader})
-    for name in (primary, backups[0]):
-        network.cut_links(name, CLIENT_NAMES)
-    if not IS_CONTROL:
-        network.cut_links(winner, [primary, *backups])
-        network.cut_links(other, [primary, backups[1]])
-    term_count = cluster.read_log(winner).count("leading cluster")
-    with ThreadPoolExecutor() as executor:
-        os.kill(cluster.get_pid(other), signal.SIGSTOP)
-        cluster.kill_node(leader)
-        outcome = executor.submit(check_write_stall, writer)
-        wait_until(lambda: cluster.read_log(winner).count("leading cluster") > term_count,
-                   f"{winner} to lead")
-        os.kill(cluster.get_pid(other), signal.SIGCONT)
-        outcome.result()

@@ -175,13 +175,10 @@ def test_catch_up_never_converges():
     )
 
 
-@pytest.mark.parametrize(
-    "variant", ["primary-restarts", "only-lagging-reaches-controller", "both-survivors-lag"]
-)
+@pytest.mark.parametrize("variant", ["primary-restarts", "only-lagging-reaches-controller"])
 def test_second_failure_waits_for_copy(variant):
     """K19, K20: one backup copies 320 MiB at 100 Mbit/s, and the other is killed. The primary
-    restarts, is cut off from the controllers, or takes 56 MiB more and is killed as that backup
-    returns. Control: a copy of 4 MiB."""
+    restarts, or is cut off from the controllers. Control: a copy of 4 MiB."""
     cluster = start_cluster()
     network = Network(cluster)
     cluster.create_volume()
@@ -194,21 +191,11 @@ def test_second_failure_waits_for_copy(variant):
     time.sleep(1)
     if cluster.get_primary() == backup:
         primary, backup = backup, primary
-    if variant == "both-survivors-lag":
-        network.limit_bandwidth(100, [primary])
-    else:
-        network.limit_bandwidth(100)
+    network.limit_bandwidth(100)
     cluster.start_child_node(lagging_backup)
     time.sleep(1.5)
-    if variant == "both-survivors-lag":
-        cluster.kill_node(backup)
-        fill_range(volume, 56 * MIB)
-        network.limit_bandwidth(20, [lagging_backup])
     probe = Probe(lambda: volume.write_range(GIB, os.urandom(16 * KIB)))
-    if variant == "both-survivors-lag":
-        cluster.kill_node(primary)
-        cluster.start_child_node(backup)
-    elif variant == "only-lagging-reaches-controller":
+    if variant == "only-lagging-reaches-controller":
         cluster.kill_node(backup)
         network.cut_links(primary, cluster.list_names("controller"))
         time.sleep(11)
@@ -217,9 +204,6 @@ def test_second_failure_waits_for_copy(variant):
         cluster.kill_node(backup)
         cluster.start_child_node(primary)
     probe.wait_for_successes(20, 80)
-    if variant == "both-survivors-lag":
-        for name in (backup, lagging_backup):
-            assert cluster.child_nodes[name].poll() is None, f"{name} has exited"
     stall_s = probe.get_longest_wait_s()
     check_outcome(
         stall_s <= 15, f"expected no write to wait over 15 s; got a wait of {stall_s:.1f} s"

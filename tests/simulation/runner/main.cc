@@ -54,6 +54,10 @@ void DeclareOptions(CLI::App& app, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--max-failures", arguments.pool.max_failures, "Stop after this many failures")
       ->check(CLI::PositiveNumber);
+  app.add_option_function<std::string>(
+      "--violation",
+      [&arguments](const std::string& pattern) { arguments.pool.violation_pattern = pattern; },
+      "Count only the failures that match this regular expression");
   app.add_flag("--coverage", arguments.prints_coverage, "Print the counts of rare paths");
 }
 

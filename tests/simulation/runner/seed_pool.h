@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <regex>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,8 @@ namespace cleat {
 struct PoolOptions {
   std::function<SeedResult(uint64_t seed)> run_seed;
   size_t job_count = 1;
-  size_t max_failures = 20;  // No further seed starts after this many.
+  size_t max_failures = 20;          // No further seed starts after this many.
+  std::regex violation_pattern{""};  // Only a violation with a match counts as a failure.
   // Every seed that is a multiple of this runs twice, and must give the same trace hash.
   uint64_t determinism_interval = 32;
 };
