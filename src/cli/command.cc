@@ -122,9 +122,7 @@ Option Option::SetValueName(const std::string& name) const {
 bool Option::IsPresent() const { return option_->count() > 0; }
 
 Command Command::AddSubcommand(const std::string& name, const std::string& description) const {
-  CLI::App* subcommand = app_->add_subcommand(name, description);
-  if (description.empty()) subcommand->group("");
-  return {*program_, subcommand};
+  return {*program_, app_->add_subcommand(name, description)};
 }
 
 void Command::SetAction(Action action) const {

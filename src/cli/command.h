@@ -62,7 +62,6 @@ class Command {
 
   Command(Program& program, CLI::App* app) : program_(&program), app_(app) {}
 
-  // --help omits a subcommand whose `description` is empty.
   Command AddSubcommand(const std::string& name, const std::string& description) const;
   void SetAction(Action action) const;
   // Adds a subcommand whose action receives `options`.

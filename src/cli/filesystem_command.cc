@@ -144,8 +144,6 @@ void DefineFileSystemCommands(Command cleat) {
       "mount", "Mount a volume's file system, in the foreground", options, RunMount);
   const Command fsck =
       cleat.AddSubcommand("fsck", "Check a volume's file system, mounted or not", options, RunFsck);
-  cleat.AddSubcommand(std::string(cleatfs::kPageWatchdogCommand), "")
-      .SetAction([](const GlobalOptions&) { return cleatfs::RunPageWatchdog(); });
   for (const Command& command : {mkfs, mount, fsck}) {
     command.AddOption("NAME", options.volume_name, "Volume name").Require();
   }
@@ -157,7 +155,7 @@ void DefineFileSystemCommands(Command cleat) {
   mount.AddOption("--allow-other", options.mount.allow_other,
                   "Admit other users, subject to file modes (always on for root)");
   mount.AddOption("--ignore-syncfs", options.mount.ignore_syncfs,
-                  "Always write behind; sync and syncfs may then sync nothing, but fsync does");
+                  "Always write behind; sync and syncfs may then skip open files");
 }
 
 const CommandRegistration kFileSystemRegistration(DefineFileSystemCommands);

@@ -65,9 +65,6 @@ class Writer final : public FileSystem {
   // lasts for the earlier writes and for the journal, which frees space. `data` holds at most
   // kMaxRequestBytes.
   Task<Errno> Write(InodeNumber number, uint64_t offset, Buffer data);
-  // For bytes of which the caller discards its only other copy, whatever the result. It uses the
-  // reserve of a full cluster. If the volume lacks space, every later operation fails.
-  Task<Errno> WriteBack(InodeNumber number, uint64_t offset, Buffer data);
   Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size);
   // Zeroes the range and returns its space to the cluster, and soon to the file system.
   Task<Errno> PunchHole(InodeNumber number, ByteRange range);

@@ -138,17 +138,6 @@ Task<Errno> Writer::Write(InodeNumber number, uint64_t offset, Buffer data) {
                                          {offset, data.size()});
 }
 
-Task<Errno> Writer::WriteBack(InodeNumber number, uint64_t offset, Buffer data) {
-  const Errno error =
-      co_await RunAllocatingChange(number, [&] { return StartWrite(number, offset, data); });
-  if (error == ENOSPC) {
-    queue_.RecordFailure(Status::FromErrno(
-        error,
-        fmt::format("cannot store the mapped page at offset {} of inode {}", offset, number)));
-  }
-  co_return error;
-}
-
 Task<bool> Writer::LacksClusterSpace(InodeNumber number, ByteRange range) {
   if (CheckFileRange(number, range) != 0) co_return false;
   const ExtentMap& extents = GetInode(number).extents;

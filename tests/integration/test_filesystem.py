@@ -73,12 +73,29 @@ def test_owners_and_modes_are_enforced(writer: Mount) -> None:
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changes the user")
-def test_unprivileged_write_clears_set_id_bits(writer: Mount) -> None:
-    path = writer.path / "file"
-    path.touch()
-    path.chmod(0o6777)
-    run_program(*RUN_AS_NOBODY, "sh", "-c", 'echo text >> "$0"', path)
-    assert run_program("stat", "--format=%a", path).stdout == "777\n"
+def test_unprivileged_change_clears_set_id_bits(writer: Mount) -> None:
+    path, group_id = writer.path / "file", 1234
+    scripts = ['echo text >> "$0"', ': > "$0"', 'truncate --size=1 "$0"', 'fallocate -l 1M "$0"',
+               'fallocate --punch-hole -l 4K "$0"',
+               'dd if=/dev/urandom of="$0" bs=4K count=1 conv=notrunc oflag=direct',
+               '/usr/bin/python3 -c "import os; os.copy_file_range(3, 3, 1, 0, 1)" 3<> "$0"']
+    as_member = (*RUN_AS_NOBODY[:-1], f"--groups={group_id}")
+    cases = [(RUN_AS_NOBODY, 0o6777, 0o777), (RUN_AS_NOBODY, 0o2666, 0o666),
+             (RUN_AS_NOBODY, 0o6666, 0o666), (as_member, 0o6666, 0o2666),
+             (as_member, 0o2676, 0o676), (("env",), 0o6777, 0o6777),
+             (("setpriv", "--bounding-set=-fsetid"), 0o6666, 0o666)]
+
+    def run_change(launcher: tuple[str, ...], script: str, mode: int) -> int:
+        path.write_bytes(bytes(PAGE_BYTES))
+        os.chown(path, 65534, group_id)
+        path.chmod(mode)
+        run_program(*launcher, "sh", "-c", script, path)
+        return stat.S_IMODE(path.stat().st_mode)
+
+    for launcher, mode, expected_mode in cases:
+        for script in scripts:
+            assert run_change(launcher, script, mode) == expected_mode, (launcher, script, mode)
+    assert run_change(RUN_AS_NOBODY, 'chgrp 65534 "$0"', 0o2666) == 0o666
 
 
 def test_seek_finds_data_and_holes(writer: Mount, reader: Mount) -> None:
@@ -154,11 +171,20 @@ def test_reader_sees_synced_changes_at_once(writer: Mount, reader: Mount) -> Non
     assert get_errno((reader.path / "new").touch) == errno.EROFS
 
 
-def test_program_runs_only_from_writer(writer: Mount, reader: Mount) -> None:
-    run_program("cp", "--archive", "/bin/echo", writer.path)
-    sync_path(writer.path / "echo")
-    assert run_program(writer.path / "echo", "text").stdout == "text\n"
-    assert run_program("env", reader.path / "echo", check=False).returncode != 0
+@pytest.mark.parametrize("open_flags", [os.O_DIRECT, 0], ids=["open", "fcntl"])
+def test_reader_sees_direct_write_at_once(shared_cluster: Cluster, volume: str, writer: Mount,
+                                          reader: Mount, open_flags: int) -> None:
+    write_durably(writer.path / "file", bytes(MIB))
+    shared_cluster.run("volume", "limit", volume, "--bandwidth", "32MiB")
+    with open_descriptor(writer.path / "file", os.O_WRONLY | open_flags) as output, \
+            open_descriptor(reader.path / "file", os.O_RDONLY) as follower:
+        fcntl.fcntl(output, fcntl.F_SETFL, os.O_DIRECT)
+        for size in range(MIB, 16 * MIB, MIB):
+            for offset in (0, size):
+                data = os.urandom(MIB)
+                os.pwrite(output, data, offset)
+                assert os.pread(follower, 16, offset) == data[:16]
+            assert os.fstat(follower).st_size == size + MIB
 
 
 def test_reader_does_not_see_reused_space(shared_cluster: Cluster, volume: str, writer: Mount,
@@ -232,8 +258,11 @@ def test_fenced_writer_cannot_sync(shared_cluster: Cluster, volume: str, writer:
     write_durably(writer.path / "file", b"old")
     with open_descriptor(writer.path / "file") as descriptor, \
             mount_volume(shared_cluster.config, volume) as successor:
-        with contextlib.suppress(OSError):  # Fails if a renewal has found the fence.
-            os.write(descriptor, b"new")
+        try:
+            assert os.write(descriptor, b"new") == 3
+        except OSError as error:  # A renewal of the lease has found the fence.
+            assert error.errno == errno.EIO
+            wait_until(lambda: "fenced" in writer.log.read_text(), "the fence to be logged")
         assert get_errno(os.fsync, descriptor) == errno.EIO
         assert (successor.path / "file").read_bytes() == b"old"
     assert writer.terminate() == 1
@@ -250,7 +279,9 @@ def test_external_unmount_syncs_and_exits(writer: Mount, reader: Mount) -> None:
 @pytest.mark.parametrize("journal_mode", ["delete", "wal"])
 def test_sqlite_keeps_commits_after_kill(shared_cluster: Cluster, volume: str, writer: Mount,
                                          journal_mode: str) -> None:
+    set_locking_mode = f"PRAGMA locking_mode={'EXCLUSIVE' if journal_mode == 'wal' else 'NORMAL'}"
     with contextlib.closing(sqlite3.connect(writer.path / "db", isolation_level=None)) as database:
+        database.execute(set_locking_mode)
         assert database.execute(f"PRAGMA journal_mode={journal_mode}").fetchone() == (journal_mode,)
         database.executescript("PRAGMA synchronous=EXTRA; CREATE TABLE items(data)")
         for _ in range(100):
@@ -258,8 +289,16 @@ def test_sqlite_keeps_commits_after_kill(shared_cluster: Cluster, volume: str, w
         writer.kill()
     with mount_volume(shared_cluster.config, volume) as mount, \
             contextlib.closing(sqlite3.connect(mount.path / "db")) as database:
+        database.execute(set_locking_mode)
         assert database.execute("SELECT count(*) FROM items").fetchone() == (100,)
         assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def test_sqlite_shared_memory_is_refused(writer: Mount) -> None:
+    with contextlib.closing(sqlite3.connect(writer.path / "db")) as database, \
+            pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        database.executescript("PRAGMA journal_mode=wal; CREATE TABLE items(data)")
+    wait_until(lambda: "locking_mode=EXCLUSIVE" in writer.log.read_text(), "the advice in the log")
 
 
 def test_stress_ng_verifies_supported_operations(writer: Mount) -> None:

@@ -1,5 +1,6 @@
 """Calls whose answer depends on what the mount finds out about the calling thread."""
 
+import errno
 import os
 import signal
 import subprocess
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster
-from harness.command import COMMAND_TIMEOUT_S, pause_processes, run_program
+from harness.command import COMMAND_TIMEOUT_S, pause_processes, run_program, wait_until
 from harness.files import open_descriptor, write_durably
 from harness.mount import CAN_MOUNT, Mount, mount_volume
 
@@ -38,8 +39,16 @@ def test_vectored_write_changes_only_its_range(writer: Mount) -> None:
                     os.ftruncate(descriptor, 0)
                     os.ftruncate(descriptor, os.lseek(descriptor, offset, os.SEEK_SET))
                     buffers = [os.urandom(32)] * buffer_count
-                    assert os.pwritev(descriptor, buffers, call_offset, flags) == 32 * buffer_count
-                    assert (writer.path / "file").read_bytes() == bytes(offset) + b"".join(buffers)
+                    data = b"".join(buffers)
+                    try:
+                        length = os.pwritev(descriptor, buffers, call_offset, flags)
+                    except OSError as error:
+                        assert error.errno == errno.EINVAL
+                        length = 0
+                    # Only a part that may start a split page is refused.
+                    assert length == len(data) or (len(data) == PAGE_BYTES
+                                                   and (offset + length) % PAGE_BYTES == 0)
+                    assert (writer.path / "file").read_bytes() == bytes(offset) + data[:length]
 
 
 @pytest.mark.sanitizers
@@ -56,8 +65,7 @@ def test_only_a_fatal_signal_ends_a_waiting_call(cluster: Cluster) -> None:
                  (writer, os.O_RDONLY, "os.stat(path).st_size"),
                  (writer, os.O_WRONLY, write), (writer, os.O_WRONLY | os.O_DSYNC, write),
                  (writer, os.O_WRONLY, f"min({write}, libc.fsync(descriptor))"),
-                 (writer, os.O_RDWR, "os.copy_file_range(descriptor, descriptor, 1, 0, 1)"),
-                 (writer, os.O_WRONLY, "libc.ftruncate(descriptor, 0)")]
+                 (writer, os.O_RDWR, "os.copy_file_range(descriptor, descriptor, 1, 0, 1)")]
         callers = []
         try:
             for index, (mount, flags, call) in enumerate(calls):
@@ -68,20 +76,25 @@ def test_only_a_fatal_signal_ends_a_waiting_call(cluster: Cluster) -> None:
                 callers.append(caller)
                 assert caller.stdout is not None and caller.stdout.readline()
             pause_processes(*pids)
-            for caller in callers:
+            for caller, (_, flags, _) in zip(callers, calls):
                 assert caller.stdin is not None and caller.stdin.write(b"\n")
                 for signal_number in (signal.SIGUSR1, signal.SIGKILL):
                     with pytest.raises(subprocess.TimeoutExpired):
                         caller.wait(0.25)
                     caller.send_signal(signal_number)
-                caller.communicate(timeout=COMMAND_TIMEOUT_S)
-                assert caller.returncode == -signal.SIGKILL
+                if flags == os.O_WRONLY:  # Its exit closes the file, which waits for its writes.
+                    wait_until(lambda: not Path(f"/proc/{caller.pid}/cmdline").read_bytes(),
+                               "the caller to leave its call and start to exit")
+                else:
+                    caller.wait(COMMAND_TIMEOUT_S)
         finally:
             for caller in callers:
                 caller.kill()
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
-        for index in range(len(calls)):
+        for index, caller in enumerate(callers):
+            caller.communicate(timeout=COMMAND_TIMEOUT_S)
+            assert caller.returncode == -signal.SIGKILL
             write_durably(writer.path / str(index), b"n" * PAGE_BYTES)
             assert (reader.path / str(index)).read_bytes() == b"n" * PAGE_BYTES
 

@@ -3,13 +3,13 @@
 import concurrent.futures
 import contextlib
 import errno
+import fcntl
 import mmap
 import os
 import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -19,7 +19,8 @@ from harness.cluster import Cluster
 from harness.command import (BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Argument, pause_processes,
                              run_program, wait_until)
 from harness.files import get_errno, open_descriptor, sync_path, write_durably
-from harness.mount import CAN_MOUNT, WITHOUT_DEVICE, WITHOUT_PASSTHROUGH, Mount, mount_volume
+from harness.mount import (CAN_MOUNT, WITHOUT_DEVICE, WITHOUT_IO_URING_SUPPORT, WITHOUT_PASSTHROUGH,
+                           Mount, mount_volume)
 from harness.nbd_server import serve_nbd
 from harness.page_transfers import PAGE_BYTES, Transfer, read_through_pipe, send_page
 
@@ -37,14 +38,35 @@ def reader(request: pytest.FixtureRequest, shared_cluster: Cluster, volume: str)
         yield mount
 
 
+@pytest.fixture(params=[(), WITHOUT_IO_URING_SUPPORT], ids=["default", "without_io_uring_support"])
+def any_writer(request: pytest.FixtureRequest, shared_cluster: Cluster,
+               volume: str) -> Iterator[Mount]:
+    with mount_volume(shared_cluster.config, volume, launcher=request.param) as mount:
+        yield mount
+
+
 def splice_page(source: int, target: int) -> int:
     return os.splice(source, target, PAGE_BYTES, offset_src=0)
 
 
-def read_asynchronously(method: str, descriptor: int, offset: int) -> bytes:
+def read_asynchronously(method: str, descriptor: int, offset: int) -> bytes | int:
+    """Return the bytes, or errno."""
     command = [str(word) for word in (BUILD_DIRECTORY / "bin" / "read_asynchronously", method,
                                       descriptor, offset, MIB)]
-    return subprocess.check_output(command, pass_fds=[descriptor], timeout=COMMAND_TIMEOUT_S)
+    result = subprocess.run(command, pass_fds=[descriptor], stdout=subprocess.PIPE,
+                            timeout=COMMAND_TIMEOUT_S, check=False)
+    return result.returncode or result.stdout
+
+
+def has_passthrough(reader: Mount) -> bool:
+    return "passthrough is unavailable" not in reader.log.read_text()
+
+
+def assert_mapping_gets_sigbus(descriptor: int) -> None:
+    script = "import mmap, sys; print(mmap.mmap(int(sys.argv[1]), 0, access=mmap.ACCESS_COPY)[-1])"
+    mapper = subprocess.run([sys.executable, "-c", script, str(descriptor)], pass_fds=[descriptor],
+                            timeout=COMMAND_TIMEOUT_S, check=False)
+    assert mapper.returncode == -signal.SIGBUS
 
 
 @pytest.mark.parametrize("transfer", [send_page, splice_page])
@@ -91,6 +113,20 @@ def test_copy_from_reader_has_no_overwritten_bytes(writer: Mount, reader: Mount)
                     assert os.pread(target, PAGE_BYTES, 0) == page
 
 
+def test_direct_copy_ends_with_partial_block(any_writer: Mount, reader: Mount,
+                                             directory: Path) -> None:
+    """dd clears O_DIRECT for that block."""
+    for length in (MIB + 5, MIB + PAGE_BYTES, 3 * MIB + 300_001):
+        data = os.urandom(length)
+        (directory / "file").write_bytes(data)
+        run_program("dd", f"if={directory}/file", f"of={any_writer.path}/file", "bs=1M",
+                    "oflag=direct")
+        for mount in (any_writer, reader):
+            run_program("dd", f"if={mount.path}/file", f"of={directory}/copy", "bs=1M",
+                        "iflag=direct")
+            assert (directory / "copy").read_bytes() == data
+
+
 def test_writer_copies_range(writer: Mount, reader: Mount) -> None:
     data = os.urandom(3 * MIB)
     (writer.path / "file").write_bytes(data)
@@ -116,24 +152,36 @@ def test_copy_programs_work_on_both_mounts(writer: Mount, reader: Mount, directo
 
 @pytest.mark.sanitizers
 @pytest.mark.parametrize("method, flags", [
-    ("io_uring", 0), ("io_uring_worker", 0), ("io_uring", os.O_DIRECT), ("aio", os.O_DIRECT)])
-def test_asynchronous_read_sees_appends(writer: Mount, reader: Mount, method: str,
+    ("io_uring", 0), ("io_uring_worker", 0), ("io_uring", os.O_DIRECT),
+    ("io_uring_worker", os.O_DIRECT), ("aio", os.O_DIRECT)])
+def test_asynchronous_read_sees_appends(any_writer: Mount, reader: Mount, method: str,
                                         flags: int) -> None:
-    write_durably(writer.path / "file", b"")
-    with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS | os.O_APPEND) as output, \
+    def check_read(descriptor: int, offset: int, data: bytes) -> None:
+        log = (reader if descriptor == follower else any_writer).log.read_text()
+        if flags == os.O_DIRECT:
+            is_refused = (descriptor == follower and has_passthrough(reader)
+                          and "with O_DIRECT: false" in log and method != "aio")
+        else:
+            is_refused = "without O_DIRECT: false" in log
+        expected = errno.EINVAL if is_refused else data
+        result = read_asynchronously(method, descriptor, offset)
+        assert result == expected or result == data == b""
+
+    write_durably(any_writer.path / "file", b"")
+    with open_descriptor(any_writer.path / "file", DURABLE_WRITE_FLAGS | os.O_APPEND) as output, \
             open_descriptor(reader.path / "file", os.O_RDONLY | flags) as follower, \
-            open_descriptor(writer.path / "file", os.O_RDONLY | flags) as local_follower:
+            open_descriptor(any_writer.path / "file", os.O_RDONLY | flags) as local_follower:
         for _ in range(2):
             offset = 0
             for length in (1, 100, PAGE_BYTES - 100, 300_000):
                 data = os.urandom(length)
                 os.write(output, data)
                 for descriptor in (follower, local_follower):
-                    assert read_asynchronously(method, descriptor, offset) == data
+                    check_read(descriptor, offset, data)
                 offset += length
             os.ftruncate(output, 0)
             os.fsync(output)
-            assert read_asynchronously(method, follower, 0) == b""
+            check_read(follower, 0, b"")
 
 
 def test_cached_size_follows_appends(writer: Mount, reader: Mount) -> None:
@@ -204,8 +252,6 @@ def test_open_file_is_renamed_and_truncated(writer: Mount, reader: Mount) -> Non
 @pytest.mark.parametrize("size", [1, PAGE_BYTES + 1, MIB])
 def test_reader_caches_no_pages(writer: Mount, reader: Mount, size: int) -> None:
     """Neither a mapping nor a size notification may leave a page for sendfile."""
-    script = ("import mmap, sys; "
-              "print(mmap.mmap(int(sys.argv[1]), 0, access=mmap.ACCESS_COPY)[-1])")
     write_durably(writer.path / "file", b"")
     with open_descriptor(writer.path / "file", DURABLE_WRITE_FLAGS) as output, \
             open_descriptor(reader.path / "file", os.O_RDONLY) as follower:
@@ -214,31 +260,39 @@ def test_reader_caches_no_pages(writer: Mount, reader: Mount, size: int) -> None
         os.pwrite(output, b"n", size - 1)
         assert read_through_pipe(lambda source, target: os.sendfile(target, source, size - 1, 1),
                                  follower) in (b"n", errno.EINVAL)
-        mapper = subprocess.run([sys.executable, "-c", script, str(follower)], pass_fds=[follower],
-                                timeout=COMMAND_TIMEOUT_S, check=False)
-        assert mapper.returncode == -signal.SIGBUS
+        assert_mapping_gets_sigbus(follower)
 
 
 def test_writer_transfers_no_overwritten_bytes(writer: Mount) -> None:
-    with open_descriptor(writer.path / "file") as descriptor:
+    with open_descriptor(writer.path / "file") as descriptor, \
+            open_descriptor(writer.path / "file", os.O_RDONLY | os.O_DIRECT) as direct:
         for _ in range(3):
             page = os.urandom(PAGE_BYTES)
             os.pwrite(descriptor, page, 0)
-            assert read_through_pipe(send_page, descriptor) == page
+            assert read_through_pipe(send_page, descriptor) in (page, errno.EINVAL)
+            assert read_through_pipe(send_page, direct) == page
 
 
 @pytest.mark.sanitizers
 @pytest.mark.parametrize("name", ["file", "file-shm"])
-def test_fenced_writer_keeps_no_pages(shared_cluster: Cluster, volume: str, writer: Mount,
-                                      name: str) -> None:
-    write_durably(writer.path / name, b"o" * MIB)
-    with open_descriptor(writer.path / name) as descriptor, \
-            mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as mapping:
-        assert mapping[:1] == b"o"
-        with mount_volume(shared_cluster.config, volume):
-            assert read_through_pipe(send_page, descriptor) == errno.EIO
-            assert get_errno(os.pread, descriptor, 1, 0) == errno.EIO
-    assert writer.terminate() == 1
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT], ids=["buffered", "cleared_direct"])
+def test_writer_caches_no_pages(any_writer: Mount, name: str, open_flags: int) -> None:
+    with open_descriptor(any_writer.path / name,
+                         os.O_RDWR | os.O_CREAT | open_flags) as descriptor:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+        assert os.write(descriptor, b"o" * MIB) == MIB
+        assert_mapping_gets_sigbus(descriptor)
+    wait_until(lambda: "has no page cache" in any_writer.log.read_text(), "the advice in the log")
+
+
+def test_only_scripts_run_from_a_mount(writer: Mount, reader: Mount) -> None:
+    run_program("cp", "--archive", "/bin/echo", writer.path)
+    (writer.path / "script").write_text("#!/bin/sh\necho text\n")
+    (writer.path / "script").chmod(0o755)
+    for mount in (writer, reader):
+        assert run_program(mount.path / "script").stdout == "text\n"
+        assert run_program("env", mount.path / "echo", check=False).returncode != 0
+        wait_until(lambda: "running a program" in mount.log.read_text(), "the advice in the log")
 
 
 @pytest.mark.parametrize("successor", ["mount", "nbd"])
@@ -295,15 +349,6 @@ def test_direct_read_sees_truncation(writer: Mount, reader: Mount) -> None:
             assert os.pread(descriptor, PAGE_BYTES // 2, offset) == data[offset:size]
 
 
-def test_private_mapping_starts_with_current_bytes(writer: Mount) -> None:
-    write_durably(writer.path / "file", b"")
-    with open_descriptor(writer.path / "file", os.O_RDWR | os.O_DSYNC) as output:
-        for data in (os.urandom(MIB), os.urandom(MIB), os.urandom(2 * MIB)):
-            os.pwrite(output, data, 0)
-            with mmap.mmap(output, 0, access=mmap.ACCESS_COPY) as mapping:
-                assert mapping[:] == data
-
-
 def test_shared_mapping_is_refused(writer: Mount, reader: Mount) -> None:
     write_durably(writer.path / "file", b"data")
     for mount in (writer, reader):
@@ -313,7 +358,7 @@ def test_shared_mapping_is_refused(writer: Mount, reader: Mount) -> None:
     script = ("import mmap, os, sys; descriptor = os.open(sys.argv[1], os.O_DIRECT); "
               "print(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)[0])")
     result = run_program(sys.executable, "-c", script, reader.path / "file", check=False)
-    if "passthrough is unavailable" in reader.log.read_text():
+    if not has_passthrough(reader):
         assert result.returncode == -signal.SIGBUS
     else:
         assert os.strerror(errno.ENODEV) in result.stderr
@@ -359,39 +404,11 @@ def test_syncfs_waits_for_changes(cluster: Cluster, launcher: tuple[Argument, ..
 
 def test_ignore_syncfs_writes_behind(cluster: Cluster) -> None:
     cluster.run("mkfs", cluster.create_volume("data"))
-    pids = [node.pid for node in cluster.list_nodes("chunkserver")]
-
-    def make_directory_while_paused() -> bool:
-        """The lookup before mkdir needs the lease, which may expire first on a loaded machine."""
-        os.statvfs(mount.path)
-        pause_processes(*pids)
-        creation = executor.submit(tempfile.mkdtemp, dir=mount.path)
-        finished, _ = concurrent.futures.wait([creation], timeout=0.3)
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
-        assert os.path.isdir(creation.result(COMMAND_TIMEOUT_S))
-        return bool(finished)
-
     with concurrent.futures.ThreadPoolExecutor() as executor, \
-            mount_volume(cluster.config, "data", "--ignore-syncfs") as mount:
-        wait_until(make_directory_while_paused, "mkdir to return before it is durable")
-        with open_descriptor(mount.path / "file") as descriptor:
-            cluster.kill_all_nodes()
-            executor.submit(os.write, descriptor, b"data").result(COMMAND_TIMEOUT_S)
+            mount_volume(cluster.config, "data", "--ignore-syncfs",
+                         launcher=WITHOUT_DEVICE) as mount:
+        descriptor = os.open(mount.path / "file", os.O_WRONLY | os.O_CREAT)
+        cluster.kill_all_nodes()
+        assert executor.submit(os.write, descriptor, b"data").result(COMMAND_TIMEOUT_S) == 4
         mount.kill()
-
-
-def test_mapped_page_that_cannot_be_stored_fails_the_mount(shared_cluster: Cluster,
-                                                           volume: str) -> None:
-    script = ("import mmap, os, sys; mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); "
-              "mapping[0] = 1; mapping.close()")
-    with mount_volume(shared_cluster.config, volume) as mount:
-        write_durably(mount.path / "file", b"data")
-        (mount.path / "index-shm").touch()
-        os.truncate(mount.path / "index-shm", MIB)
-        with open_descriptor(mount.path / "filler") as descriptor:
-            usage = os.statvfs(mount.path)
-            os.posix_fallocate(descriptor, 0, usage.f_bavail * usage.f_frsize)
-        run_program(sys.executable, "-c", script, mount.path / "index-shm")
-        assert get_errno((mount.path / "file").read_bytes) == errno.EIO
-        assert mount.terminate() == 1
+        assert get_errno(os.close, descriptor) in (errno.ENOTCONN, errno.ECONNABORTED)

@@ -6,22 +6,27 @@ import subprocess
 import pytest
 
 from harness.cluster import Cluster
-from harness.command import CLEAT, COMMAND_TIMEOUT_S, run_program, wait_until
+from harness.command import CLEAT, COMMAND_TIMEOUT_S, Argument, run_program, wait_until
 from harness.files import open_descriptor
 from harness.mount import CAN_MOUNT, WITHOUT_DEVICE, Mount, mount_volume
 
 pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse")
 
 
-def test_unmount_syncs_without_a_device(shared_cluster: Cluster, volume: str) -> None:
+@pytest.mark.parametrize("launcher", [(), WITHOUT_DEVICE], ids=["default", "without_device"])
+@pytest.mark.parametrize("last_call", ["close", "rename"])
+def test_closed_files_and_names_need_no_unmount(shared_cluster: Cluster, volume: str,
+                                                launcher: tuple[Argument, ...],
+                                                last_call: str) -> None:
+    """An unmount does not reach a mount without a device, or with a copy in another namespace."""
     shared_cluster.run("volume", "limit", volume, "--bandwidth", "4MiB")
     contents = {f"file{index}": os.urandom(1 << 20) for index in range(6)}
-    with mount_volume(shared_cluster.config, volume, "--ignore-syncfs",
-                      launcher=WITHOUT_DEVICE) as mount:
+    flags = ["--ignore-syncfs"] if launcher else []
+    with mount_volume(shared_cluster.config, volume, *flags, launcher=launcher) as mount:
         for name, data in contents.items():
-            (mount.path / "new").write_bytes(data)
-            (mount.path / "new").rename(mount.path / name)
-        run_program("fusermount3", "-u", mount.path)
+            path = mount.path / ("new" if last_call == "rename" else name)
+            path.write_bytes(data)
+            path.rename(mount.path / name)
         mount.kill()
     shared_cluster.run("volume", "limit", volume, "--bandwidth", "0")
     with mount_volume(shared_cluster.config, volume, "--read-only") as mount:
@@ -61,3 +66,11 @@ def test_volume_is_mounted_inside_a_mount(shared_cluster: Cluster, volume: str,
     assert not os.listdir(inner.path)
     with mount_volume(shared_cluster.config, inner_volume) as mount:
         assert (mount.path / "file").read_bytes() == b"data"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="umount -f needs root")
+def test_forced_unmount_of_busy_mount_is_a_failure(writer: Mount) -> None:
+    with open_descriptor(writer.path, os.O_RDONLY):
+        assert "busy" in run_program("umount", "-f", writer.path, check=False).stderr
+        assert writer.process.wait(COMMAND_TIMEOUT_S) == 1
+    assert "aborted while in use" in writer.log.read_text()

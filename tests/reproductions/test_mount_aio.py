@@ -1,4 +1,4 @@
-"""Linux AIO on a writer's mount, whose requests the kernel sends in the background."""
+"""Linux AIO on a writer's mount. io_submit waits for each request."""
 
 import contextlib
 import ctypes
@@ -15,17 +15,15 @@ import pytest
 from harness.command import run_program
 from testbed.aio import LIBC, AioContext
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.mounts import (
+    create_file_system, start_mount, wait_until_blocked_on_mount, write_and_sync)
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import (
-    get_program, get_thread_states, pause_processes, resume_processes, run_in_child, start_python,
-    start_thread)
+    get_program, get_thread_states, pause_processes, resume_processes, run_in_child, start_thread)
 from testbed.timing import poll_until
 from testbed.units import MIB
 
 PAGE_BYTES = 16384
-MNT_DETACH = 2
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_O_TRACECLONE = 17, 0x4206, 8
 PUNCH_HOLE_MODE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 
 
@@ -111,39 +109,20 @@ def test_close_during_aio_submission_deadlocks_unmount():
         check_exit(mount)
 
 
-def test_kill_during_last_aio_completion_hangs_mount():
-    """K237: in an outage and after a lazy unmount, a file is closed before its AIO write completes.
-    The mount is killed just after that reply. ptrace holds its loop from the start of the replying
-    thread. Control: no unmount."""
-    cluster, path, mount = start_writer_with_table()
+@pytest.mark.no_control
+def test_submitter_waits_for_aio_write():
+    """K237, K245: during an outage, io_submit must not return before its write is complete. A reply
+    could otherwise drop the last reference to the file or the process, and block the mount."""
+    cluster, path, _ = start_writer_with_table()
     pids = [cluster.get_pid(name) for name in CHUNKSERVERS]
-
-    def list_threads():
-        return {int(entry.name) for entry in Path(f"/proc/{mount.pid}/task").iterdir()}
-
-    with abort_connection_at_exit(cluster, path):
-        descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
-        if not IS_CONTROL:
-            run_program("fusermount3", "-uz", path)
-        pause_processes(pids)
-        context = AioContext()
-        context.submit_writes(descriptor, (os.urandom(PAGE_BYTES), 0))
-        os.close(descriptor)
-
-        def kill_after_reply():
-            thread_ids = list_threads()
-            for thread_id in thread_ids:
-                assert LIBC.ptrace(PTRACE_SEIZE, thread_id, None, PTRACE_O_TRACECLONE) == 0
-            resume_processes(pids)
-            assert poll_until(lambda: any(LIBC.ptrace(PTRACE_DETACH, thread_id, None, None) == 0
-                                          for thread_id in list_threads() - thread_ids))
-            assert poll_until(lambda: "R" not in get_thread_states(mount.pid))
-            time.sleep(0.5)
-            mount.kill()
-
-        # The tracer's exit releases the killed threads.
-        start_thread(kill_after_reply).join()
-        check_exit(mount)
+    descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
+    pause_processes(pids)
+    context = AioContext()
+    submitter = start_thread(context.submit_writes, descriptor, (os.urandom(PAGE_BYTES), 0))
+    submitter.join(1)
+    check_outcome(submitter.is_alive(), "expected io_submit to wait, but it has returned")
+    resume_processes(pids)
+    assert context.wait_for_result() == PAGE_BYTES
 
 
 @pytest.mark.parametrize("operation", ["write", "read", "truncate", "punch"])
@@ -178,8 +157,8 @@ def test_later_call_passes_aio_write(operation):
 
 @pytest.mark.parametrize("variant", ["no-child", "new-child", "inheriting-child"])
 def test_write_of_exited_thread_fails(variant):
-    """K241: a thread submits the first write of a descriptor, and exits before the mount has
-    received it. With `new-child`, the process has started a child since the open, which with
+    """K241: a thread submits the first write of a descriptor, while the mount is paused, and
+    exits. With `new-child`, the process has started a child since the open, which with
     `inheriting-child` has the descriptor. Control: the write has 16 KiB."""
     cluster, path, mount = start_writer_with_table()
     context = AioContext()
@@ -193,7 +172,7 @@ def test_write_of_exited_thread_fails(variant):
         # The kernel then has no other request to wait for in io_submit.
         os.pwrite(descriptor, bytes(PAGE_BYTES), 0)
         pause_processes([mount.pid])
-        start_thread(context.submit_writes, descriptor, (data, 0)).join(1)
+        start_thread(context.submit_writes, descriptor, (data, 0)).join(0.1)
         time.sleep(0.01)
         resume_processes([mount.pid])
         try:
@@ -201,45 +180,6 @@ def test_write_of_exited_thread_fails(variant):
         except InterruptedError:
             check_outcome(False, "expected the write to succeed, got EINTR")
         assert os.pread(descriptor, len(data), 0) == data
-
-
-def test_blocked_proc_read_deadlocks_mount():
-    """K245: a read of a submitter's file in /proc blocks until its AIO has completed, as if it had
-    exited during that read. A FIFO replaces the file. Control: the write has 16 KiB."""
-    cluster, path, _ = start_writer_with_table()
-    descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT)
-    os.mkfifo(cluster.root / "fifo")
-    stat_path = f"/proc/{os.getpid()}/task/{os.getpid()}/stat"
-    context = AioContext()
-    with open(cluster.root / "fifo", "r+b", buffering=0):
-        run_program("mount", "--bind", cluster.root / "fifo", stat_path)
-        try:
-            data = bytes(PAGE_BYTES if IS_CONTROL else PAGE_BYTES // 2)
-            context.submit_writes(descriptor, (data, 0))
-            sync = start_thread(os.fsync, descriptor)
-            sync.join(20)
-            check_outcome(not sync.is_alive(), "expected an fsync within 20 s")
-        finally:
-            assert LIBC.umount2(stat_path.encode(), MNT_DETACH) == 0
-
-
-def test_blocked_proc_read_outlives_killed_mount():
-    """K245: the mount is killed while its read of a submitter's file in /proc waits, unkillably,
-    for that AIO write. The written file replaces the one in /proc. Control: no replacement."""
-    cluster, path, mount = start_writer_with_table()
-    descriptor = os.open(path / "table", os.O_WRONLY | os.O_DIRECT)
-    stat_path = f"/proc/{os.getpid()}/task/{os.getpid()}/stat"
-    with abort_connection_at_exit(cluster, path):
-        if not IS_CONTROL:
-            run_program("mount", "--bind", path / "table", stat_path)
-        try:
-            context = AioContext()
-            context.submit_writes(descriptor, (bytes(PAGE_BYTES // 2), 0))
-            time.sleep(0.5)  # Half of the time after which the mount abandons the read.
-            mount.kill()
-            check_exit(mount)
-        finally:
-            LIBC.umount2(stat_path.encode(), MNT_DETACH)
 
 
 def test_exec_with_pending_aio_deadlocks_mount():
@@ -259,7 +199,7 @@ def test_exec_with_pending_aio_deadlocks_mount():
 
     child_pid = run_in_child(submit_and_exec)
     assert poll_until(lambda: set(get_thread_states(mount.pid)) == {"T"}, 20)
-    time.sleep(1)
+    wait_until_blocked_on_mount(child_pid)
     resume_processes([mount.pid])
     check_outcome(poll_until(lambda: get_thread_states(child_pid) == ["Z"], 20),
                   "expected the new program to exit within 20 s")
@@ -280,15 +220,14 @@ def test_exec_hides_killed_submitter(exec_caller):
         pause_processes([mount.pid])
         writes = [] if IS_CONTROL else [(b"x" * 4096, 0)]
         if exec_caller == "other-thread":
+            threading.Timer(0.2, os.execv, ["/bin/sleep", ["sleep", "60"]]).start()
             context.submit_writes(descriptor, *writes)
-            start_thread(os.execv, "/bin/sleep", ["sleep", "60"]).join()
-            return
+            time.sleep(60)
         start_thread(lambda: (context.submit_writes(descriptor, *writes), time.sleep(60))).join(0.2)
         os.execv("/bin/sleep", ["sleep", "60"])
 
-    run_in_child(submit_and_exec)
-    assert poll_until(lambda: set(get_thread_states(mount.pid)) == {"T"}, 20)
-    time.sleep(1)
+    child_pid = run_in_child(submit_and_exec)
+    assert poll_until(lambda: Path(f"/proc/{child_pid}/comm").read_text() == "sleep\n", 20)
     resume_processes([mount.pid])
     check_outcome(os.pread(descriptor, PAGE_BYTES, 0) == bytes(PAGE_BYTES),
                   "expected an unchanged page, got the killed thread's data")
@@ -355,25 +294,6 @@ def test_full_background_queue_keeps_closed_lock():
     check_locks_beside_aio_writes(cluster, path)
 
 
-MAP_FILE_SOURCE = """
-import mmap, os, sys
-descriptor = os.open(sys.argv[1], os.O_RDONLY)
-mapping = mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
-while True:
-    mapping[::4096]
-"""
-
-
-def test_deep_aio_queue_starves_page_faults():
-    """K240: 2,048 AIO writes wait to drop pages that a page fault has locked. Control: 64."""
-    cluster, path, _ = start_writer_with_table()
-    start_python(MAP_FILE_SOURCE, path / "table")
-    load = start_aio_writes(cluster, path / "table", 64 if IS_CONTROL else 2048, "--norandommap",
-                            "--io_size=64m")
-    check_outcome(poll_until(lambda: load.poll() is not None, 120), "expected fio to finish")
-    assert load.poll() == 0, load.read_log()
-
-
 @pytest.mark.parametrize("variant", ["below-limit", "above-limit", "writes"])
 def test_waiting_aio_reads_block_healthy_chunk(variant):
     """K246: 300 AIO reads wait for an unavailable chunk, or 8,500 with `above-limit`, and a file of
@@ -401,16 +321,14 @@ def test_waiting_aio_reads_block_healthy_chunk(variant):
     threading.Timer(stall_s, resume_processes, [pids]).start()
     time.sleep(2)
     if variant == "above-limit":
-        added_read_count = 7800 if IS_CONTROL else 8200
-        read_context = AioContext(added_read_count)
-        for _ in range(added_read_count):
-            read_context.submit_read(stalled_descriptor, 4096, 0)
+        read_context = AioContext(8200)
+        start_thread(lambda: [read_context.submit_read(stalled_descriptor, 4096, 0)
+                              for _ in range(7800 if IS_CONTROL else 8200)]).join(3)
     if variant == "writes":
-        write_count = 7800 if IS_CONTROL else 10000
-        write_context = AioContext(write_count)
-        for index in range(write_count):
-            write_context.submit_writes(stalled_descriptor,
-                                        (os.urandom(PAGE_BYTES), index % 256 * PAGE_BYTES))
+        write_context = AioContext(10000)
+        writes = [(os.urandom(PAGE_BYTES), index % 256 * PAGE_BYTES)
+                  for index in range(7800 if IS_CONTROL else 10000)]
+        start_thread(write_context.submit_writes, stalled_descriptor, *writes).join(3)
     context, start = AioContext(), time.monotonic()
     descriptor = os.open(path_by_chunk[0], os.O_WRONLY | os.O_DIRECT | os.O_DSYNC)
     context.submit_writes(descriptor, (os.urandom(PAGE_BYTES), 0))

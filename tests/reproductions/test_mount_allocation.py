@@ -11,9 +11,9 @@ import pytest
 from harness.command import run_program
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import restart_on_disk
-from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.mounts import create_file_system, start_mount, write_and_sync, write_fragments
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.processes import pause_processes, resume_processes, start_python
+from testbed.processes import pause_processes, resume_processes, start_python, start_thread
 from testbed.timing import poll_until
 from testbed.units import GIB, KIB, MIB
 
@@ -31,19 +31,13 @@ input()
 def test_full_cluster_punch_spins_mount():
     """K75: a hole is punched over 20,000 extents while writes near the end of their 5 s wait for
     space. Control: 1,000 extents."""
-    extent_count, extent_size = 20_000, 64 * KIB
+    extent_count, extent_spacing = 20_000, 128 * KIB
     cluster = start_cluster()
     disks = [restart_on_disk(cluster, name, 330) for name in CHUNKSERVERS]
     create_file_system(cluster)
     path, mount = start_mount(cluster, "data")
     write_and_sync(path / "table", os.urandom(MIB))
-    descriptors = [os.open(path / name, os.O_WRONLY | os.O_CREAT) for name in ("first", "second")]
-    for index in range(extent_count):
-        for descriptor in descriptors:
-            os.posix_fallocate(descriptor, index * extent_size, extent_size)
-    for descriptor in descriptors:
-        os.fsync(descriptor)
-        os.close(descriptor)
+    write_fragments([path / "first", path / "second"], extent_count)
     for disk in disks:
         run_program(
             "fallocate", "--length", shutil.disk_usage(disk).free - 50 * MIB, disk / "filler"
@@ -53,7 +47,7 @@ def test_full_cluster_punch_spins_mount():
     writer = start_python(PACED_WRITE_SOURCE, path / "table")
     writer.stdout.readline()
     time.sleep(4.7)
-    length = (1000 if IS_CONTROL else extent_count) * extent_size
+    length = (1000 if IS_CONTROL else extent_count) * extent_spacing
     punch = cluster.spawn_process("fallocate", "--punch-hole", "--length", length, path / "first")
     poll_until(lambda: punch.poll() is not None, 30)
     for disk in disks:
@@ -89,10 +83,8 @@ def test_fallocate_stalls_mount():
     create_file_system(cluster)
     path, _ = start_mount(cluster, "data")
     write_and_sync(path / "log", b"x" * 8192)
-    for index in range(2 * fragment_count):
-        (path / f"file{index}").write_bytes(b"x")
-    for index in range(fragment_count):
-        (path / f"file{index if IS_CONTROL else 2 * index}").unlink()
+    write_fragments([path / "deleted", path / "kept"], fragment_count, not IS_CONTROL)
+    (path / "deleted").unlink()
     run_program("sync", "-f", path)
     time.sleep(2)
     committer = start_python(COMMIT_SOURCE, path / "log")
@@ -232,7 +224,12 @@ def test_killed_mount_leaks_cluster_space():
     os.stat(path / "table")  # Renews the lease, so that the truncation needs no chunkserver.
     pause_processes(pids)
     threading.Timer(0.3, resume_processes, [pids]).start()
-    os.truncate(path / "table", 0)
+
+    def truncate_table():
+        with contextlib.suppress(ConnectionAbortedError):
+            os.truncate(path / "table", 0)
+
+    start_thread(truncate_table)
     time.sleep(1.3 if IS_CONTROL else 0.05)
     mount.kill()
     time.sleep(1)
@@ -314,10 +311,8 @@ def test_fragmented_space_delays_commits(variant):
     cluster = start_cluster()
     create_file_system(cluster)
     path, mount = start_mount(cluster, "first")
-    for index in range(2 * fragment_count):
-        (path / f"file{index}").write_bytes(b"x")
-    for index in range(fragment_count):
-        (path / f"file{index if IS_CONTROL else 2 * index}").unlink()
+    write_fragments([path / "deleted", path / "kept"], fragment_count, not IS_CONTROL)
+    (path / "deleted").unlink()
     run_program("sync", "-f", path)
     time.sleep(3)
     cluster.run("volume", "limit", "db", "--iops", "1000")

@@ -20,13 +20,11 @@ from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.aio import LIBC, AioContext
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import (
-    create_file_system, get_watchdog_pid, require_passthrough, start_mount, start_reader,
-    write_and_sync)
+    create_file_system, require_passthrough, start_mount, start_reader, write_and_sync)
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import (
     get_program, pause_processes, resume_processes, start_python, start_thread)
 from testbed.timing import poll_until
-from testbed.units import GIB
 
 SYS_SCHED_SETATTR, SCHED_DEADLINE = 314, 6
 
@@ -126,32 +124,38 @@ def test_direct_read_misses_synced_data(variant):
     check_outcome(short_count == 0, summary)
 
 
+# The kernel accesses the mapping, and so reports EFAULT instead of SIGBUS.
 CACHED_READ_SOURCE = """
 import mmap, os, sys
 descriptor, method = os.open(sys.argv[1], os.O_RDONLY), sys.argv[2]
 pipe_output, pipe_input = os.pipe()
-if method != "sendfile":
-    flags = mmap.MAP_SHARED if method == "shm" else mmap.MAP_PRIVATE
-    mapping = mmap.mmap(descriptor, 4096, flags, mmap.PROT_READ)
+mapping, flags = None, mmap.MAP_SHARED if method == "shm" else mmap.MAP_PRIVATE
 for _ in sys.stdin:
-    if method == "sendfile":
-        print(os.read(pipe_output, os.sendfile(pipe_input, descriptor, 0, 3)).decode())
-    else:
-        print(mapping[:3].decode())
+    try:
+        if method == "sendfile":
+            length = os.sendfile(pipe_input, descriptor, 0, 3)
+        else:
+            mapping = mapping or memoryview(mmap.mmap(descriptor, 4096, flags, mmap.PROT_READ))
+            length = os.write(pipe_input, mapping[:3])
+        print(os.read(pipe_output, length).decode() or "end")
+    except OSError:
+        print("fails")
 """
 
 
-def read_through_client(client):
+def read_through_client(client, timeout_s=2):
     print(file=client.stdin)
-    if not select.select([client.stdout], [], [], 2)[0]:
+    if not select.select([client.stdout], [], [], timeout_s)[0]:
         return "waits"
     line = client.stdout.readline().strip()
-    return line if line in ("old", "new") else "fails"
+    assert line in ("old", "new", "end", "fails"), line
+    return line
 
 
+@pytest.mark.no_control
 def test_frozen_mount_serves_stale_pages():
-    """K13: a mount and its watchdog are both paused or both killed, and a new writer overwrites
-    their cached pages. Control: only the mount."""
+    """K13: a mount and any children are paused or killed, and a new writer overwrites pages that
+    programs have tried to load into the kernel's cache."""
     file_names = {"mmap": "mapped", "sendfile": "sent", "shm": "db-shm"}
     cluster = start_cluster()
     create_file_system(cluster)
@@ -164,8 +168,10 @@ def test_frozen_mount_serves_stale_pages():
             method: start_python(CACHED_READ_SOURCE, path / name, method)
             for method, name in file_names.items()
         }
-        assert all(read_through_client(client) == "old" for client in [*clients.values()] * 2)
-        pids = [mount.pid] if IS_CONTROL else [get_watchdog_pid(mount), mount.pid]
+        for client in clients.values():
+            assert read_through_client(client, timeout_s=60) in ("old", "fails")
+        with open(f"/proc/{mount.pid}/task/{mount.pid}/children") as children:
+            pids = [*map(int, children.read().split()), mount.pid]
         pause_processes(pids)
         try:
             for pid in pids if fault == "killed" else []:
@@ -190,8 +196,7 @@ def test_forced_unmount_serves_stale_pages():
     path, mount = start_mount(cluster, "old")
     write_and_sync(path / "table", b"old".ljust(4096))
     client = start_python(CACHED_READ_SOURCE, path / "table", "mmap")
-    print(file=client.stdin)
-    assert client.stdout.readline() == "old\n"
+    assert read_through_client(client, timeout_s=60) in ("old", "fails")
     if IS_CONTROL:
         mount.kill()
     else:
@@ -200,65 +205,6 @@ def test_forced_unmount_serves_stale_pages():
     write_and_sync(start_mount(cluster, "new")[0] / "table", b"new")
     result = read_through_client(client)
     check_outcome(result != "old", f"expected new bytes or a failure, got {result}")
-
-
-LARGE_CACHE_SOURCE = """
-import os, sys, time
-descriptor = os.open(sys.argv[1], os.O_RDONLY)
-cached_bytes, *offsets = map(int, sys.argv[2:])
-pipe_output, pipe_input = os.pipe()
-null, position = os.open("/dev/null", os.O_WRONLY), 0
-while position < cached_bytes:
-    position += os.sendfile(null, descriptor, position, 1 << 24)
-
-def count_old_pages():
-    count = 0
-    for offset in offsets:
-        try:
-            count += os.read(pipe_output, os.sendfile(pipe_input, descriptor, offset, 3)) == b"old"
-        except OSError:
-            pass
-    return count
-
-print(count_old_pages())
-input()
-start, stale_count = time.monotonic(), count_old_pages()
-while count_old_pages() and time.monotonic() < start + 30:
-    time.sleep(0.005)
-print(stale_count, time.monotonic() - start)
-"""
-
-
-def test_large_cache_outlasts_lease():
-    """K13: a mount with 2 GiB of cached pages is fenced, and the new writer overwrites some.
-    Control: only those are cached."""
-    file_size = 2 * GIB
-    probe_offsets = [file_size // 32 * (index + 1) - 4096 for index in range(32)]
-    cluster = start_cluster()
-    create_file_system(cluster)
-    path, _ = start_mount(cluster, "mount0")
-
-    def write_probes(data):
-        descriptor = os.open(path / "table", os.O_WRONLY | os.O_CREAT)
-        for offset in probe_offsets:
-            os.pwrite(descriptor, data.ljust(4096), offset)
-        os.fsync(descriptor)
-        os.close(descriptor)
-
-    for fence_number in range(1, 6):
-        write_probes(b"old")
-        client = start_python(
-            LARGE_CACHE_SOURCE, path / "table", 0 if IS_CONTROL else file_size, *probe_offsets
-        )
-        assert int(client.stdout.readline()) == len(probe_offsets)
-        path, _ = start_mount(cluster, f"mount{fence_number}")
-        write_probes(b"new")
-        stale_count, duration_s = map(float, client.communicate("\n", timeout=60)[0].split())
-        check_outcome(
-            stale_count == 0,
-            f"expected no stale page after fence {fence_number}, got {stale_count:.0f} of"
-            f" {len(probe_offsets)}, for {duration_s:.2f} s after the new writer's fsync",
-        )
 
 
 def test_reader_resolves_old_parent():
@@ -365,11 +311,15 @@ def test_reader_resolves_old_parent_beside_lookup():
 
 
 VECTORED_WRITE_SOURCE = """
-import os, sys
+import errno, os, sys
 descriptor, buffer_count = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC), int(sys.argv[2])
 print("started")
 for version in range(1_000_000):
-    os.pwritev(descriptor, [bytes([version % 255 + 1]) * (16384 // buffer_count)] * buffer_count, 0)
+    buffers = [bytes([version % 255 + 1]) * (16384 // buffer_count)] * buffer_count
+    try:
+        assert os.pwritev(descriptor, buffers, 0) == 16384
+    except OSError as error:
+        assert error.errno == errno.EINVAL and buffer_count > 128
 """
 
 
@@ -381,8 +331,8 @@ def try_lock(path):
 
 
 def test_vectored_write_tears_page():
-    """K15: pwritev writes one page from 512 buffers while a reader reads it. Control: 128
-    buffers."""
+    """K15: pwritev writes one page from 512 buffers while a reader reads it. The call may fail
+    with EINVAL. Control: 128 buffers."""
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
@@ -394,6 +344,23 @@ def test_vectored_write_tears_page():
     torn_count = sum(len(set(os.pread(reader, 16384, 0))) > 1 for _ in range(2000))
     assert writer.poll() is None, "pwritev failed"
     check_outcome(torn_count == 0, f"expected 0 torn pages in 2000 reads, got {torn_count}")
+
+
+@pytest.mark.parametrize("fault", ["paused", "killed"])
+def test_stopped_mount_reports_end_of_file(fault):
+    """K13: a new mount appends to a log, and sendfile starts at its old end on a paused or killed
+    mount. Control: the old mount keeps running."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "old")
+    write_and_sync(path / "log", b"")
+    client = start_python(CACHED_READ_SOURCE, path / "log", "sendfile")
+    assert read_through_client(client, timeout_s=60) == "end"
+    if not IS_CONTROL:
+        mount.send_signal(signal.SIGSTOP if fault == "paused" else signal.SIGKILL)
+    write_and_sync(start_mount(cluster, "new")[0] / "log", b"new")
+    check_outcome(poll_until(lambda: read_through_client(client) != "end", 2),
+                  "expected new bytes, a wait or a failure, got the end of the file")
 
 
 def test_directory_lock_is_local():

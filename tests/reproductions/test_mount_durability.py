@@ -31,8 +31,8 @@ for line in sys.stdin:
 
 
 def test_sqlite_wal_index_rolls_back():
-    """K67: SQLite commits in WAL mode, and the mount's lease lapses once while the cluster is full,
-    so the kernel drops the dirty pages of the -shm mapping. Control: the cluster is not full."""
+    """K67: SQLite commits in WAL mode, and the mount's lease lapses once while the cluster is full.
+    Control: the cluster is not full."""
     cluster = start_cluster()
     for name in CHUNKSERVERS:
         restart_on_disk(cluster, name, 330)
@@ -57,14 +57,11 @@ def test_sqlite_wal_index_rolls_back():
             run_sql(f"INSERT INTO entries VALUES ({value})")
 
     for statement in (
-        "PRAGMA journal_mode = WAL", "PRAGMA synchronous = FULL", "CREATE TABLE entries(value)",
+        "PRAGMA locking_mode = EXCLUSIVE", "PRAGMA journal_mode = WAL", "PRAGMA synchronous = FULL",
+        "CREATE TABLE entries(value)",
     ):
         run_sql(statement)
-    commit_rows(range(50))
-    run_program(
-        "sync", "-f", path
-    )  # Writes the -shm file back, as the kernel does after vm.dirty_expire_centisecs.
-    commit_rows(range(50, 100))
+    commit_rows(range(100))
     if not IS_CONTROL:
         result = run_program(
             "dd", "if=/dev/urandom", f"of={path / 'export'}", "bs=1M", "count=600", check=False
@@ -81,7 +78,9 @@ def test_sqlite_wal_index_rolls_back():
     client.stdin.close()
     client.wait(20)
     row_count = int(
-        run_program("sqlite3", path / "ledger.db", "SELECT count(*) FROM entries").stdout
+        run_program("sqlite3", path / "ledger.db",
+                    "PRAGMA locking_mode = EXCLUSIVE; SELECT count(*) FROM entries"
+                    ).stdout.split()[-1]
     )
     summary = f"expected 110 committed rows, got {row_count}; no SQLite call failed"
     check_outcome(row_count == 110, summary)
@@ -130,13 +129,18 @@ def test_stopped_mount_unmounts_successor():
     )
 
 
-def test_unmount_returns_before_sync():
-    """K70: with --ignore-syncfs and writes in progress, the volume is mounted again as soon as
-    `fusermount3 -u` returns. Control: without that flag."""
+@pytest.mark.parametrize("variant", ["ignore-syncfs", "mount-namespace"])
+def test_unmount_returns_before_sync(variant):
+    """K70, K301: the volume is mounted again as soon as `fusermount3 -u` returns. The old mount has
+    --ignore-syncfs, or a copy in another mount namespace. Control: neither."""
     cluster = start_cluster()
     create_file_system(cluster)
     cluster.run("volume", "limit", "db", "--bandwidth", "20MiB")
-    path, old_mount = start_mount(cluster, "old", *([] if IS_CONTROL else ["--ignore-syncfs"]))
+    flags = ["--ignore-syncfs"] if variant == "ignore-syncfs" and not IS_CONTROL else []
+    path, _ = start_mount(cluster, "old", *flags)
+    if variant == "mount-namespace" and not IS_CONTROL:
+        holder = cluster.spawn_process("unshare", "--mount", "sh", "-c", "echo started; sleep 120")
+        holder.wait_until_ready(lambda: "started" in holder.read_log())
     contents = {f"file{index}": os.urandom(2 * MIB) for index in range(12)}
     for name, data in contents.items():
         (path / name).write_bytes(data)
@@ -148,10 +152,7 @@ def test_unmount_returns_before_sync():
         (path / name).exists() and (path / name).read_bytes() == data
         for name, data in contents.items()
     )
-    state = (
-        f"fusermount3 -u exited with 0 after {unmount_s:.2f} s; the old process later exited with"
-        f" {old_mount.wait(40)}"
-    )
+    state = f"fusermount3 -u exited with 0 after {unmount_s:.2f} s"
     check_outcome(
         intact_count == len(contents),
         f"expected {len(contents)} intact files, got {intact_count} ({state})",

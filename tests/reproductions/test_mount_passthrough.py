@@ -1,16 +1,20 @@
 """Opens on a read-only mount by callers outside its PID namespace, as beside a container."""
 
+import errno
 import os
 import signal
 import time
 
+import pytest
+
+from harness.command import run_program
 from testbed.cluster import start_cluster
-from testbed.mounts import create_file_system, start_mount, start_reader, write_and_sync
+from testbed.mounts import (
+    OWN_PID_NAMESPACE, create_file_system, start_mount, start_reader, write_and_sync)
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import start_python
 from testbed.timing import measure_call, poll_until
 
-OWN_PID_NAMESPACE = ["unshare", "--pid", "--kill-child"]
 CONCURRENT_OPENS_SOURCE = """
 import os, sys, threading
 path, thread_count, open_count = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
@@ -59,3 +63,29 @@ def test_waiting_open_delays_reader_exit():
         durations_s.append(round(measure_call(launcher.wait, 60)[1], 1))
         client.kill()
     check_outcome(max(durations_s) < 10, f"expected exits within 10 s, got {durations_s}")
+
+
+# Exits with the errno of open("file", O_RDONLY), or with 0.
+OPEN_32_BIT_SOURCE = """
+void _start(void) {
+  int result;
+  __asm__ volatile("int $0x80" : "=a"(result) : "a"(5), "b"("file"), "c"(0));
+  __asm__ volatile("int $0x80" : : "a"(1), "b"(result < 0 ? -result : 0));
+}
+"""
+
+
+def test_reader_refuses_32_bit_open():
+    """K309: a 32-bit program opens a reader's file without O_LARGEFILE. Control: the writer's."""
+    cluster = start_cluster()
+    source, program = cluster.root / "open_file.c", cluster.root / "open_file"
+    source.write_text(OPEN_32_BIT_SOURCE)
+    run_program("clang-19", "-m32", "-static", "-nostdlib", "-fno-pie", "-o", program, source)
+    if run_program("env", "-C", cluster.root, program, check=False).returncode != errno.ENOENT:
+        pytest.skip("needs IA-32 emulation")
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    write_and_sync(writer_path / "file", b"row")
+    path = writer_path if IS_CONTROL else start_reader(cluster)[0]
+    error = run_program("env", "-C", path, program, check=False).returncode
+    check_outcome(error == 0, f"expected open to succeed, got errno {error}")

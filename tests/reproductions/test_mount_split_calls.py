@@ -10,6 +10,7 @@ import signal
 import struct
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -25,22 +26,42 @@ IOCB_CMD_PWRITEV = 8
 PAGE_BYTES = 16384
 
 
-def append_records(path):
-    """Append 1,024 buffers of 32 bytes in each call, with AIO or in the control with pwritev."""
-    buffer_count, record = 1024, ctypes.create_string_buffer(b"x" * 32, 32)
+def write_records(path, open_flags, record_count, offsets):
+    """Write `record_count` buffers of 32 bytes at each offset, with AIO or in the control with
+    pwritev. Each call has another byte value."""
+    record = ctypes.create_string_buffer(32)
     vector = ctypes.create_string_buffer(
-        struct.pack("QQ", ctypes.addressof(record), len(record)) * buffer_count)
+        struct.pack("QQ", ctypes.addressof(record), len(record)) * record_count)
     context, event = ctypes.c_ulong(), ctypes.create_string_buffer(32)
     assert LIBC.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
-    descriptor = os.open(path, os.O_WRONLY)
-    for offset in itertools.count(0, buffer_count * len(record)):
+    descriptor = os.open(path, os.O_WRONLY | open_flags)
+    for index, offset in enumerate(offsets):
+        record.raw = bytes([index % 255 + 1]) * len(record)
         if IS_CONTROL:
-            os.pwritev(descriptor, [record] * buffer_count, offset)
+            LIBC.pwritev(descriptor, vector, record_count, ctypes.c_long(offset))
             continue
         request = struct.pack("QIIHhIQQqQII", 0, 0, 0, IOCB_CMD_PWRITEV, 0, descriptor,
-                              ctypes.addressof(vector), buffer_count, offset, 0, 0, 0)
+                              ctypes.addressof(vector), record_count, offset, 0, 0, 0)
         assert LIBC.syscall(SYS_IO_SUBMIT, context, 1, (ctypes.c_char_p * 1)(request)) == 1
         assert LIBC.syscall(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1
+
+
+def test_vectored_aio_write_tears_page():
+    """K15: with the default fs.fuse.max_pages_limit, AIO writes one page from 512 buffers while a
+    reader reads it. Control: pwritev."""
+    limit_path = Path("/proc/sys/fs/fuse/max_pages_limit")
+    if limit_path.exists() and int(limit_path.read_text()) > 256:
+        pytest.skip("needs the default fs.fuse.max_pages_limit")
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    reader_path, _ = start_mount(cluster, "reader", "--read-only")
+    write_and_sync(path / "page", bytes(PAGE_BYTES))
+    run_in_child(write_records, path / "page", os.O_DSYNC, 512, itertools.repeat(0))
+    reader = os.open(reader_path / "page", os.O_RDONLY)
+    assert IS_CONTROL or poll_until(lambda: any(os.pread(reader, 1, 0)))
+    torn_count = sum(len(set(os.pread(reader, PAGE_BYTES, 0))) > 1 for _ in range(2000))
+    check_outcome(torn_count == 0, f"expected 0 torn pages in 2000 reads, got {torn_count}")
 
 
 def test_split_append_leaves_zeros():
@@ -54,7 +75,7 @@ def test_split_append_leaves_zeros():
     for name in map(str, range(30)):
         write_and_sync(path / name, b"")
         descriptor = os.open(reader_path / name, os.O_RDONLY)
-        pid = run_in_child(append_records, path / name)
+        pid = run_in_child(write_records, path / name, 0, 1024, itertools.count(0, 32 * 1024))
         assert poll_until(lambda: os.fstat(descriptor).st_size >= PAGE_BYTES, interval_s=0.001)
         deadline = time.monotonic() + 0.05
         while time.monotonic() < deadline:
@@ -105,6 +126,17 @@ def test_failed_append_leaves_zeros():
     check_outcome(zero_count == 0, f"expected no read with zeros, got {zero_count}")
 
 
+def read_into_buffers(descriptor, buffers, offset):
+    """Use one buffer if the mount refuses the call, as it must if the kernel splits a page."""
+    length = sum(map(len, buffers))
+    try:
+        assert os.preadv(descriptor, buffers, offset) == length
+        return b"".join(buffers)
+    except OSError as error:
+        assert error.errno == errno.EINVAL and len(buffers) > 64
+        return os.pread(descriptor, length, offset)
+
+
 @pytest.mark.parametrize("variant", ["reader", "writer", "unchecked"])
 def test_vectored_read_returns_torn_page(variant):
     """K273, K15: preadv fills many short buffers, beside writes of whole pages. With `unchecked`,
@@ -131,16 +163,15 @@ def test_vectored_read_returns_torn_page(variant):
     for count, length in [(512, 512), (1024, 16)] * 150:
         buffers = ([bytearray(count * length)] if IS_CONTROL
                    else [bytearray(length) for _ in range(count)])
-        assert os.preadv(descriptor, buffers, 0) == count * length
-        data = b"".join(buffers)
+        data = read_into_buffers(descriptor, buffers, 0)
         torn_count += any(data[page] not in [version[page] for version in versions]
                           for page in pages[:len(data) // PAGE_BYTES])
     check_outcome(torn_count == 0, f"expected no torn page, got one in {torn_count} of 300 reads")
 
 
 def test_concurrent_parts_of_direct_read():
-    """K273: on a reader without passthrough, the requests of a preadv with O_DIRECT arrive
-    together. It follows a synced overwrite, and then runs beside writes. Control: no O_DIRECT."""
+    """K273: on a reader without passthrough, a preadv with O_DIRECT and many buffers follows a
+    synced overwrite, and then runs beside writes. Control: no O_DIRECT."""
     cluster = start_cluster()
     create_file_system(cluster)
     path, _ = start_mount(cluster, "writer")
@@ -149,9 +180,7 @@ def test_concurrent_parts_of_direct_read():
     descriptor = os.open(reader_path / "table", 0 if IS_CONTROL else os.O_DIRECT)
 
     def read_sectors(count, offset):
-        buffers = [mmap.mmap(-1, 512) for _ in range(count)]
-        assert os.preadv(descriptor, buffers, offset) == 512 * count
-        return b"".join(buffers)
+        return read_into_buffers(descriptor, [mmap.mmap(-1, 512) for _ in range(count)], offset)
 
     def write_pages():
         for value in itertools.cycle(range(1, 256)):
@@ -182,20 +211,3 @@ def test_small_read_needs_new_thread():
     probe = cluster.spawn_process("dd", f"if={reader_path / 'table'}", "of=/dev/null", "count=1",
                                   "bs=16k" if IS_CONTROL else "bs=8k")
     check_outcome(poll_until(lambda: probe.poll() == 0, 20), "expected a read within 20 s")
-
-
-@pytest.mark.no_control
-def test_vectored_read_keeps_nothing_for_next_call():
-    """K273: consecutive readv calls end within pages, and the file changes between them."""
-    cluster = start_cluster()
-    create_file_system(cluster)
-    path, _ = start_mount(cluster, "writer")
-    reader_path, _ = start_mount(cluster, "reader", "--read-only")
-    write_and_sync(path / "table", b"")
-    descriptor = os.open(reader_path / "table", os.O_RDONLY | os.O_APPEND)
-    buffers = [bytearray(7) for _ in range(1000)]
-    for offset in range(0, 60000, 7000):
-        expected = os.urandom(50000)
-        write_and_sync(path / "table", expected)
-        length = os.readv(descriptor, buffers)
-        assert b"".join(buffers)[:length] == expected[offset:offset + 7000]

@@ -2,9 +2,12 @@
 
 import contextlib
 import ctypes
+import fcntl
 import os
 import signal
+import struct
 import subprocess
+import termios
 import time
 
 import pytest
@@ -13,20 +16,26 @@ from harness.command import CLEAT, run_program
 from testbed.client import Volume
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import (
-    create_file_system, get_watchdog_pid, start_mount, start_reader, write_and_sync)
+    create_file_system, start_mount, start_reader, wait_until_blocked_on_mount, write_and_sync,
+    write_fragments)
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_program, get_thread_states, pause_processes, start_python
 from testbed.timing import poll_until
 from testbed.units import MIB
 
 MNT_FORCE = 1
+# The kernel accesses the mapping, and so reports EFAULT instead of SIGBUS.
 PAGE_READ_SOURCE = """
-import mmap, os, sys, time
-descriptor = os.open(sys.argv[1], os.O_RDONLY)
+import errno, mmap, os, sys, time
+descriptor, output = os.open(sys.argv[1], os.O_RDONLY), os.memfd_create("output")
 mapping = sys.argv[2] == "mmap" and mmap.mmap(descriptor, 8192, mmap.MAP_PRIVATE, mmap.PROT_READ)
 print("started")
 for _ in range(100_000):
-    mapping[0] if mapping else os.pread(descriptor, 8192, 0)
+    try:
+        assert not mapping or os.pwrite(output, mapping, 0) == 0
+    except OSError as error:
+        assert error.errno == errno.EFAULT
+    os.pread(descriptor, 8192, 0)
     time.sleep(0.0001)
 """
 
@@ -71,43 +80,27 @@ def test_killed_mount_never_exits():
 PAGE_FAULT_SOURCE = """
 import mmap, os, sys
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
-print(mapping[-1])
-input()
+input("mapped\\n")
 print(mapping[0])
 """
 
 
+@pytest.mark.no_control
 @pytest.mark.parametrize("file_name", ["table", "db-shm"])
-def test_killed_watchdog_hangs_mount(file_name):
-    """K33: a page fault waits for a paused mount, and the watchdog and the mount are killed. The
-    hang needs a kernel whose notifications cannot be killed. Control: only the mount is killed."""
+def test_page_fault_ends_with_killed_mount(file_name):
+    """K33: a page fault waits for a paused mount, which is then killed."""
     cluster = start_cluster()
     create_file_system(cluster)
     path, mount = start_mount(cluster, "data")
     write_and_sync(path / file_name, os.urandom(4 * MIB))
     client = start_python(PAGE_FAULT_SOURCE, path / file_name)
     client.stdout.readline()
-    watchdog_pid = get_watchdog_pid(mount)
     pause_processes([mount.pid])
     print(file=client.stdin)
-    time.sleep(1)
-    if file_name == "table" and not IS_CONTROL:
-        check_outcome(
-            poll_until(lambda: "D" not in get_thread_states(watchdog_pid), 15),
-            "expected no thread of the watchdog to wait for a page that was never loaded",
-        )
-    if not IS_CONTROL:
-        os.kill(watchdog_pid, signal.SIGKILL)
-        time.sleep(0.2)
+    wait_until_blocked_on_mount(client.pid)
     mount.kill()
-    has_ended = poll_until(lambda: client.poll() is not None, 15)
-    state = (
-        f"caller ended: {has_ended}, thread states of the watchdog:"
-        f" {sorted(set(get_thread_states(watchdog_pid)))}"
-    )
-    check_outcome(
-        has_ended, f"expected the caller to end within 15 s of SIGKILL to the mount, got {state}"
-    )
+    check_outcome(poll_until(lambda: client.poll() is not None, 15),
+                  "expected the caller to end within 15 s of SIGKILL to the mount")
 
 
 @pytest.mark.no_control
@@ -141,36 +134,20 @@ os.fsync(descriptor)
 """
 
 
-MAPPED_READ_SOURCE = """
-import mmap, os, sys
-mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
-mapping[:]
-print("open")
-for _ in range(10**10):
-    mapping[0]
-"""
-
-
-@pytest.mark.parametrize("variant", ["unmapped", "mapped"])
-def test_mount_exceeds_termination_timeout(variant):
-    """K33: a mount gets SIGTERM while an fsync waits for an outage. With `mapped`, another process
-    reads that page through a mapping. Control: nothing is written."""
+def test_mount_exceeds_termination_timeout():
+    """K33: a mount gets SIGTERM while an fsync waits for an outage. Control: nothing is written."""
     cluster = start_cluster("--controllers", "1")
     create_file_system(cluster)
     path, mount = start_mount(cluster, "mount")
     write_and_sync(path / "file", b"a" * MIB)
-    programs = [
-        start_python(source, path / "file")
-        for source in [MAPPED_READ_SOURCE] * (variant == "mapped") + [WRITE_AND_SYNC_SOURCE]
-    ]
-    for program in programs:
-        assert program.stdout.readline() == "open\n"
+    program = start_python(WRITE_AND_SYNC_SOURCE, path / "file")
+    assert program.stdout.readline() == "open\n"
     names = ["chunkserver-1", "chunkserver-2"]
     for pid in [cluster.get_pid(name) for name in names]:
         os.kill(pid, signal.SIGKILL)
     if not IS_CONTROL:
         time.sleep(0.01)
-        programs[-1].stdin.write("\n")
+        program.stdin.write("\n")
     time.sleep(2)
     mount.terminate()
     has_exited = poll_until(lambda: mount.poll() is not None, 35)
@@ -187,10 +164,8 @@ def test_clean_unmount_fails_during_trim():
     cluster = start_cluster()
     create_file_system(cluster)
     path, mount = start_mount(cluster, "first")
-    for index in range(20000):
-        (path / str(index)).write_bytes(b"x" * 512)
-    for index in range(0, 20000, 2):
-        (path / str(index)).unlink()
+    write_fragments([path / "deleted", path / "kept"], 10_000)
+    (path / "deleted").unlink()
     run_program("umount", path)
     assert mount.wait(40) == 0
     exit_statuses, last_error = [], ""
@@ -209,8 +184,8 @@ def test_clean_unmount_fails_during_trim():
 
 @pytest.mark.parametrize("variant", ["terminate", "kill"])
 def test_ending_mount_reports_huge_file_size(variant):
-    """K149: processes ask for the size of an open file in a loop while the mount is terminated or
-    killed. Control: they end first."""
+    """K149, K302: processes ask for the size of an open file in a loop while the mount is
+    terminated or killed. Control: they end first."""
     round_count = 20
     cluster = start_cluster()
     create_file_system(cluster)
@@ -230,10 +205,14 @@ def test_ending_mount_reports_huge_file_size(variant):
             client.stdout.readline()
             if IS_CONTROL:
                 client.wait()
+        descriptor = os.open(path / "table", os.O_RDONLY)
         time.sleep(0.1)
         mount.send_signal(signal.SIGKILL if variant == "kill" else signal.SIGTERM)
         wrong_answers += filter(None, [client.stdout.read() for client in clients])
         mount.wait(40)
+        # This is the size that a call returns if it was delayed after its check of the attributes.
+        (cached_size,) = struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))
+        wrong_answers += [f"FIONREAD {cached_size}"] * (cached_size != 8192 and not IS_CONTROL)
     summary = (
         f"expected 8192 or an error, got {len(wrong_answers)} wrong sizes in {round_count} stops:"
         f" {sorted(set(wrong_answers))}"

@@ -1,7 +1,6 @@
 """Requests that wait for unrelated work."""
 
 import os
-import re
 import shutil
 import threading
 import time
@@ -19,7 +18,7 @@ from testbed.nbd_client import connect_nbd, export_volume
 from testbed.network import Network
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import start_thread
-from testbed.timing import measure_call, poll_until
+from testbed.timing import measure_call
 from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 
 
@@ -283,40 +282,6 @@ def test_large_discard_stalls_chunk():
         f" {cluster.get_epoch() - first_epoch} new epochs"
     )
     check_outcome(max(stalls_s.values()) < 1, summary)
-
-
-@pytest.mark.parametrize("variant", ["limit", "network-latency"])
-def test_mapped_program_livelocks_under_volume_limit(variant):
-    """K107: a program runs from a mount whose lease renewals are slow, behind writes under a
-    bandwidth limit or from network latency. Control: the program is only read."""
-    has_latency = variant == "network-latency"
-    timeout_s = 120
-    cluster = start_cluster()
-    create_file_system(cluster)
-    path, _ = start_mount(cluster, "data")
-    shutil.copy("/bin/bash", path)
-    run_program("sync", "-f", path)
-    if has_latency:
-        config = cluster.directory / "slow.toml"
-        config.write_text(
-            re.sub(r"(?m)^injection.*$", "", cluster.config.read_text())
-            + 'injection.network_latency = "200ms"\n'
-        )
-        path, _ = start_mount(cluster, "slow", "--config", config)
-    else:
-        cluster.run("volume", "limit", "db", "--bandwidth", "125MiB")
-        cluster.spawn_process(
-            "fio", "--name=load", "--thread", f"--filename={path / 'table'}", "--size=64M",
-            "--rw=write", "--bs=1M", "--time_based", "--runtime=150",
-        )
-        time.sleep(3)
-    command = ["cksum", path / "bash"] if IS_CONTROL else ["env", path / "bash", "-c", "true"]
-    program = cluster.spawn_process(*command)
-    has_ended = poll_until(lambda: program.poll() is not None, timeout_s)
-    check_outcome(
-        has_ended, f"expected the program to end within {timeout_s} s; got has_ended={has_ended}"
-    )
-    assert program.returncode == 0, program.read_log()
 
 
 def test_dependent_writes_block_unrelated_writes():

@@ -10,9 +10,17 @@
 namespace cleat::cleatfs {
 namespace {
 
-Task<> WaitForExit(IoThread& thread, pid_t process_id, UniqueFd process) {
+Task<std::optional<int>> WaitForExit(IoThread& thread, pid_t process_id, UniqueFd process) {
   co_await thread.WaitForDescriptor(process.get(), POLLIN);
-  waitpid(process_id, nullptr, 0);
+  int status = 0;
+  if (waitpid(process_id, &status, 0) < 0 || !WIFEXITED(status)) co_return std::nullopt;
+  co_return WEXITSTATUS(status);
+}
+
+Result<ChildProcess> WatchChildProcess(IoThread& thread, pid_t child) {
+  UniqueFd process(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
+  if (!process) return Status::FromErrno(errno, "pidfd_open");
+  return ChildProcess{child, WaitForExit(thread, child, std::move(process))};
 }
 
 }  // namespace
@@ -25,9 +33,15 @@ Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string
           posix_spawn(&child, arguments[0], nullptr, nullptr, arguments.data(), environ)) {
     return Status::FromErrno(error, "cannot run " + words[0]);
   }
-  UniqueFd process(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
-  if (!process) return Status::FromErrno(errno, "pidfd_open");
-  return ChildProcess{child, WaitForExit(thread, child, std::move(process))};
+  return WatchChildProcess(thread, child);
+}
+
+Result<ChildProcess> ForkChildProcess(IoThread& thread, const std::function<int()>& run) {
+  const pid_t child = fork();
+  if (child < 0) return Status::FromErrno(errno, "fork");
+  // A copy of /dev/fuse would keep the child's requests waiting after a kill of the mount.
+  if (child == 0) _exit(close_range(0, UINT_MAX, 0) == 0 ? run() : 1);
+  return WatchChildProcess(thread, child);
 }
 
 }  // namespace cleat::cleatfs

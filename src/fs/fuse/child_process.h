@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,10 +13,13 @@ namespace cleat::cleatfs {
 // the reply.
 struct ChildProcess {
   pid_t process_id = 0;
-  Task<> exit;
+  Task<std::optional<int>> exit;  // Has the exit status, unless a signal has ended the process.
 };
 
 // Loop thread only. `words` starts with the program's path.
 Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string> words);
+// Loop thread only. `run` must be async-signal-safe, and returns the exit status. That is 1 if it
+// was not called.
+Result<ChildProcess> ForkChildProcess(IoThread& thread, const std::function<int()>& run);
 
 }  // namespace cleat::cleatfs

@@ -3,8 +3,6 @@
 #include "fs/fuse/kernel_notifier.h"
 
 #include <linux/fuse.h>
-#include <poll.h>
-#include <sys/socket.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -24,38 +22,18 @@ void SendSizeNotification(int device_fd, InodeNumber number, uint64_t size_bytes
 }
 
 Task<Errno> KernelNotifier::RaiseSize(InodeNumber number, uint64_t size_bytes) {
-  // They could lower the size again. The notification discards them only if it changes the size.
-  DiscardReplies(number);
+  // An earlier reply could lower the size again. The notification discards it only if it changes
+  // the size.
+  InvalidateAttributes(number);
   return RunInThread(
       [=, this] { SendSizeNotification(fuse_session_fd(session_), number, size_bytes); });
 }
 
-// A thread that waits for a locked page cannot be killed, and keeps its process's descriptors open.
-// In this process, that would keep the kernel from failing the read that holds the lock.
 Task<Errno> KernelNotifier::DropPages(InodeNumber number, ByteRange range) {
-  if (watchdog_ != nullptr) {
-    const Semaphore::Permit permit = co_await thread_limit_.Acquire();
-    if (is_stopped_) co_return EIO;
-    if (watchdog_ != nullptr && watchdog_->Send({WatchdogMessage::Kind::kDrop, number, range})) {
-      co_await watchdog_replied_.Wait();
-      if (watchdog_ != nullptr) co_return 0;
-    }
-  }
-  co_return co_await RunInThread([=, this] {
+  return RunInThread([=, this] {
     fuse_lowlevel_notify_inval_inode(session_, number, static_cast<off_t>(range.offset),
                                      static_cast<off_t>(range.length));
   });
-}
-
-Task<> KernelNotifier::ReceiveWatchdogReplies(IoThread& thread) {
-  while (watchdog_ != nullptr) {
-    co_await thread.WaitForDescriptor(watchdog_->GetSocket(), POLLIN);
-    char byte = 0;
-    const ssize_t result = recv(watchdog_->GetSocket(), &byte, 1, MSG_DONTWAIT);
-    if (result < 0 && errno == EAGAIN) continue;
-    if (result != 1) watchdog_ = nullptr;
-    watchdog_replied_.NotifyAll();
-  }
 }
 
 Task<> KernelNotifier::StopNotifications() {

@@ -6,9 +6,7 @@
 
 #include "base/synchronization.h"
 #include "fs/file_system.h"
-#include "fs/fuse/watchdog_process.h"
 #include "io/executor.h"
-#include "io/io_thread.h"
 
 namespace cleat::cleatfs {
 
@@ -16,27 +14,23 @@ namespace cleat::cleatfs {
 void SendSizeNotification(int device_fd, InodeNumber number, uint64_t size_bytes);
 
 // Changes what the kernel has cached of a file. The kernel locks the pages concerned, whose holder
-// may be waiting for a reply from the loop, so another thread or the watchdog makes the calls. Loop
-// thread only.
+// may be waiting for a reply from the loop, so another thread makes the calls. Loop thread only.
 class KernelNotifier {
  public:
-  // `watchdog` is null on a read-only mount.
-  KernelNotifier(fuse_session* session, Executor& executor, const WatchdogProcess* watchdog)
-      : session_(session), executor_(executor), watchdog_(watchdog) {}
+  KernelNotifier(fuse_session* session, Executor& executor)
+      : session_(session), executor_(executor) {}
   KernelNotifier(const KernelNotifier&) = delete;
   ~KernelNotifier() {
     if (thread_.joinable()) thread_.join();
   }
 
-  // Makes the kernel discard the attribute replies that their callers have not yet applied.
-  void DiscardReplies(InodeNumber number) {
+  // Also makes the kernel discard the attribute replies that their callers have not yet applied.
+  void InvalidateAttributes(InodeNumber number) {
     fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);
   }
   // Does not lower the size.
   Task<Errno> RaiseSize(InodeNumber number, uint64_t size_bytes);
   Task<Errno> DropPages(InodeNumber number, ByteRange range);
-  // Must run for DropPages to complete. Returns when the watchdog has ended.
-  Task<> ReceiveWatchdogReplies(IoThread& thread);
   // Waits for the notification in progress, which may need replies. Later ones fail with EIO.
   Task<> StopNotifications();
   bool IsStopped() const { return is_stopped_; }
@@ -46,8 +40,6 @@ class KernelNotifier {
  private:
   fuse_session* const session_;
   Executor& executor_;
-  const WatchdogProcess* watchdog_;  // Null once it has ended.
-  Condition watchdog_replied_;
   bool is_stopped_ = false;
   Semaphore thread_limit_{1};
   std::thread thread_;  // Of the last notification.

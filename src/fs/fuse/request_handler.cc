@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kKernelTimeoutMargin = 50ms;
 // A reply may be sent this long after its timeout was computed.
 constexpr Duration kMaxReplyDelay = 10ms;
-constexpr std::string_view kSharedMemorySuffix = "-shm";
 
 double ConvertToFuseTimeout(Duration timeout) {
   return std::chrono::duration<double>(timeout).count();
@@ -47,39 +46,44 @@ struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
 
 RequestHandler::RequestHandler(fuse_session* session, IoThread& thread,
                                const std::filesystem::path& directory, FileSystem& file_system,
-                               Writer* writer, const WatchdogProcess* watchdog)
+                               Writer* writer)
     : session_(session),
       executor_(thread.GetRuntime().executor),
       clock_(thread.GetRuntime().clock),
       file_system_(file_system),
       writer_(writer),
-      notifier_(session, thread.GetRuntime().executor, watchdog),
-      size_notifier_(notifier_, proc_reader_, thread, file_system, directory),
-      lease_(file_system, thread.GetRuntime().clock),
-      page_invalidator_(notifier_, watchdog, thread.GetRuntime().clock, file_system, lease_) {}
+      notifier_(session, thread.GetRuntime().executor),
+      size_notifier_(notifier_, thread, file_system, directory),
+      lease_(file_system, thread.GetRuntime().clock) {}
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
 void RequestHandler::StartRequest(fuse_session* session, const fuse_buf& request) {
   const auto& header = *static_cast<const fuse_in_header*>(request.mem);
+  if (const auto reply = AnswerProbeRequest({static_cast<const char*>(request.mem), header.len})) {
+    SendRawReply(header.unique, /*error=*/0, *reply);
+    return;
+  }
   size_notifier_.RecordRequest(static_cast<pid_t>(header.pid));
   if (writer_ == nullptr || (header.opcode != FUSE_SYNCFS && header.opcode != FUSE_DESTROY)) {
     fuse_session_process_buf(session, &request);
     return;
   }
-  if (header.opcode == FUSE_SYNCFS) SetWriteMode(WriteMode::kBehind);
-  requests_.Add(CountAsActive(SyncFileSystem(header.unique, header.opcode == FUSE_DESTROY)));
+  if (header.opcode == FUSE_SYNCFS) EnableWriteBehind();
+  requests_.Add(CountAsActive(SyncFileSystem(header.unique)));
 }
 
-Task<> RequestHandler::SyncFileSystem(uint64_t request_id, bool is_unmount) {
-  // A thread of this process must not wait for the cluster. The session syncs before it ends.
-  bool is_own_unmount = false;
-  if (is_unmount) is_own_unmount = co_await replier_.IsReplyBlocked(proc_reader_);
-  Status status;
-  if (!is_own_unmount) status = co_await writer_->SyncAll();
-  const fuse_out_header reply = {
-      .len = sizeof(reply), .error = status.ok() ? 0 : -EIO, .unique = request_id};
+Task<> RequestHandler::SyncFileSystem(uint64_t request_id) {
+  const Status status = co_await writer_->SyncAll();
+  SendRawReply(request_id, status.ok() ? 0 : EIO);
+}
+
+void RequestHandler::SendRawReply(uint64_t request_id, Errno error, std::string_view body) {
+  const fuse_out_header header = {.len = static_cast<uint32_t>(sizeof(header) + body.size()),
+                                  .error = -error,
+                                  .unique = request_id};
+  const std::string reply = std::string(ViewBytes(header)).append(body);
   // Fails only if the connection has ended.
-  std::ignore = write(fuse_session_fd(session_), &reply, sizeof(reply));
+  std::ignore = write(fuse_session_fd(session_), reply.data(), reply.size());
 }
 
 Task<> RequestHandler::StopNotifications() {
@@ -89,14 +93,6 @@ Task<> RequestHandler::StopNotifications() {
 
 Task<> RequestHandler::WaitUntilIdle() {
   while (active_count_ > 0) co_await request_finished_.Wait();
-}
-
-Task<Errno> RequestHandler::WaitUnlessKilled(fuse_req_t request, Task<> task) {
-  const auto wait = [](Task<> awaited) -> Task<Errno> {
-    co_await awaited;
-    co_return 0;
-  };
-  return CancelIfKilled(request, wait(std::move(task)));
 }
 
 Task<> RequestHandler::CountAsActive(Task<> request) {
@@ -117,7 +113,7 @@ Duration RequestHandler::GetCacheTimeout() const {
 
 void RequestHandler::RevokeIfLate(InodeNumber number, Duration timeout) {
   if (timeout == Duration() || timeout + kKernelTimeoutMargin <= lease_.GetRemainingTime()) return;
-  fuse_lowlevel_notify_inval_inode(session_, number, /*off=*/-1, 0);  // Only the attributes.
+  notifier_.InvalidateAttributes(number);
 }
 
 Task<Errno> RequestHandler::Refresh(fuse_req_t request) {
@@ -137,11 +133,8 @@ Task<Errno> RequestHandler::RefreshInode(fuse_req_t request, InodeNumber number)
 }
 
 Task<Errno> RequestHandler::FinishChange(InodeNumber number, Task<Errno> change) {
-  const Errno error = co_await change;
-  if (error != 0 || write_mode_ == WriteMode::kBehind) co_return error;
-  // No syncfs(2) arrives that would save the times.
-  if (write_mode_ == WriteMode::kThrough) co_return co_await writer_->SyncWithTimes(number);
-  co_return co_await writer_->Sync(number);
+  if (const Errno error = co_await change) co_return error;
+  co_return co_await writer_->SyncWithTimes(number);
 }
 
 InodeNumber RequestHandler::FindEntry(fuse_req_t request, const EntryName& entry) const {
@@ -160,13 +153,11 @@ Errno RequestHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                                .attr = MakeStat(GetMetadata(), number),
                                .attr_timeout = ConvertToFuseTimeout(timeout),
                                .entry_timeout = ConvertToFuseTimeout(timeout)};
-  if (writer_ != nullptr && entry.name.ends_with(kSharedMemorySuffix)) {
-    cached_inodes_.insert(number);
-  }
   const pid_t thread_id = GetThreadId(request);
-  if (file) PrepareOpenFile(number, thread_id, *file);
-  const int result =
-      file ? fuse_reply_create(request, &reply, &*file) : fuse_reply_entry(request, &reply);
+  checker_.RecordLookup(thread_id, number, entry.name);
+  if (file) PrepareOpenFile(number, *file);
+  const int result = file ? SendOpenReply(request, &reply, *file, ChooseOpenExtensions(*file))
+                          : fuse_reply_entry(request, &reply);
   RevokeIfLate(entry.directory, timeout);
   RevokeIfLate(number, timeout);
   if (result != 0 && file) ReleaseHandle(number, file->fh);
@@ -196,11 +187,7 @@ void RequestHandler::Forget(InodeNumber number, uint64_t count) {
     if (known->second.lookup_count == 0) known_directories_.erase(known);
   }
   size_notifier_.RecordForget(number, count);
-  if (writer_ == nullptr) return;
-  writer_->DropReferences(number, count);
-  if (GetMetadata().FindInode(number) != nullptr) return;
-  cached_inodes_.erase(number);
-  failed_appends_.erase(number);
+  if (writer_ != nullptr) writer_->DropReferences(number, count);
 }
 
 // The request has a handle for SEEK_END and for a read, but not for fstat(2).
@@ -297,7 +284,7 @@ Task<Errno> RequestHandler::Create(fuse_req_t request, EntryName entry, uint32_t
 }
 
 Task<Errno> RequestHandler::Link(fuse_req_t request, EntryName entry, InodeNumber number) {
-  if (const Errno error = co_await FinishChange(number, writer_->Link(entry, number))) {
+  if (const Errno error = co_await FinishChange(entry.directory, writer_->Link(entry, number))) {
     co_return error;
   }
   co_return ReplyWithEntry(request, entry);
@@ -317,11 +304,12 @@ Task<Errno> RequestHandler::Rename(fuse_req_t /*request*/, const EntryName& sour
 
 Task<Errno> RequestHandler::ChangeAttributes(fuse_req_t request, InodeNumber number,
                                              AttributeChanges changes) {
-  if (const Errno error = co_await WaitUnlessKilled(
-          request, pending_writes_.WaitForWrites(number, {0, kMaxFileBytes}))) {
-    co_return error;
+  if (changes.size_bytes || changes.uid || changes.gid) {
+    if (const uint32_t bits = FindRevokedModeBits(request, number)) {
+      const uint32_t mode = GetMetadata().FindInode(number)->attributes.mode;
+      changes.permissions = changes.permissions.value_or(mode) & ~bits;
+    }
   }
-  failed_appends_.erase(number);
   if (const Errno error = co_await FinishChange(
           number, CancelIfKilled(request, writer_->ChangeAttributes(number, changes)))) {
     co_return error;

@@ -60,14 +60,15 @@ Task<Errno> RequestHandler::WaitForLock(fuse_req_t request, FileLock lock) {
 Task<Errno> RequestHandler::Flush(fuse_req_t request, InodeNumber number, FileHandle handle,
                                   uint64_t lock_owner) {
   if (writer_ == nullptr) co_return ENOSYS;  // The kernel stops asking.
-  co_await replier_.PrepareClose(handle, lock_owner, GetThreadId(request));
-  const bool needs_sync =
-      write_mode_ == WriteMode::kBehindUntilClose && (open_flags_[handle] & O_ACCMODE) != O_RDONLY;
   const Errno error = co_await SetLock(
       request, {.inode = number, .range = kWholeFileLockRange, .owner = lock_owner},
       /*may_wait=*/false);
-  if (error != 0 || !needs_sync) co_return error;
-  co_return co_await writer_->SyncWithTimes(number);
+  std::map<uint64_t, uint64_t>& writes = open_files_.at(handle).unsynced_writes;
+  if (error != 0 || !(writes.contains(lock_owner) || writes.contains(0))) co_return error;
+  const uint64_t write_count = write_count_;
+  if (const Errno sync_error = co_await writer_->SyncWithTimes(number)) co_return sync_error;
+  std::erase_if(writes, [write_count](const auto& entry) { return entry.second <= write_count; });
+  co_return kReplyWithSuccess;
 }
 
 }  // namespace cleat::cleatfs

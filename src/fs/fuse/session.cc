@@ -10,6 +10,7 @@
 #include <sys/vfs.h>
 
 #include "base/parse.h"
+#include "fs/fuse/protocol_extensions.h"
 #include "fs/fuse/request_handler.h"
 #include "fs/fuse/syncfs_support.h"
 #include "fs/reader.h"
@@ -95,8 +96,6 @@ FuseSession::FuseSession(MountOptions options) : options_(std::move(options)) {}
 
 FuseSession::~FuseSession() {
   if (session_ == nullptr) return;
-  // The watchdog keeps the connection open, and an unmount may wait for a reply.
-  if (watchdog_) watchdog_->Disconnect();
   backing_file_.reset();
   // After a lazy unmount, the directory may hold a successor.
   if (GetDeviceNumber(options_.directory) == device_number_ || CloseConnection(session_)) {
@@ -116,9 +115,6 @@ Result<std::unique_ptr<FuseSession>> FuseSession::Mount(MountOptions options) {
   auto session = std::make_unique<FuseSession>(std::move(options));
   if (needs_device) session->device_status_ = session->MountOnPlaceholderDevice();
   if (session->session_ == nullptr) CLEAT_RETURN_IF_ERROR(session->MountOnDevice(""));
-  if (session->options_.read_only) return session;
-  CLEAT_ASSIGN_OR_RETURN(session->watchdog_,
-                         WatchdogProcess::Start(fuse_session_fd(session->session_)));
   return session;
 }
 
@@ -129,13 +125,15 @@ Status FuseSession::CheckNotAborted() const {
   if (struct statfs usage = {};
       statfs(options_.directory.c_str(), &usage) == 0 || errno != ENOTCONN)
     return {};
-  return {StatusCode::kIoError,
-          "the mount on {} was aborted while in use, as by `umount -f`; end the processes that map "
-          "its files, whose pages are neither written nor dropped",
+  return {StatusCode::kIoError, "the mount on {} was aborted while in use, as by `umount -f`",
           options_.directory.string()};
 }
 
 Status FuseSession::MountOnPlaceholderDevice() {
+  // The end of a mount namespace unmounts, which with a device waits for replies. A killed process
+  // leaves its namespace before it closes /dev/fuse, so this reference must delay that end.
+  mount_namespace_ = UniqueFd(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
+  if (!mount_namespace_) return Status::FromErrno(errno, "cannot open /proc/self/ns/mnt");
   CLEAT_ASSIGN_OR_RETURN(const PlaceholderDevice device,
                          CreatePlaceholderDevice("cleat-" + options_.source_name));
   return MountOnDevice(device.path).WithContext("type fuseblk");
@@ -190,24 +188,18 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
 
 Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
                                           Callback<> report_ready, Promise<Status> stop) {
-  RequestHandler handler(session_, thread, options_.directory, file_system, writer,
-                         watchdog_.get());
+  RequestHandler handler(session_, thread, options_.directory, file_system, writer);
   handler_ = &handler;
   const absl::Cleanup detach = [this] { handler_ = nullptr; };
+  CLEAT_CO_RETURN_IF_ERROR(
+      ProcessInitRequest(session_, /*enables_passthrough=*/options_.read_only));
   Task<> backing_receiver = ServeBackingFile(thread, stop);
   Task<> receiver = ReceiveRequests(thread, session_, stop);
-  Task<> startup = ChooseWriteMode(thread, std::move(report_ready));
-  const Task<> supervisor = SuperviseWatchdog(thread, stop);
-  Status status = co_await stop.GetTask();
-  startup = {};
+  Task<> startup = ProbeKernel(thread, std::move(report_ready));
+  const Status status = co_await stop.GetTask();
+  if (std::exchange(startup, {}).IsRunning()) handler.SetIoUringSupport({});
   Clock& clock = thread.GetRuntime().clock;
   unmount_deadline_ = clock.Now() + kUnmountTimeout;
-  // Makes the kernel write the changed pages of mappings.
-  const Task<> write_back = handler.DropAllPages();
-  if (!co_await WaitWithTimeout(clock, write_back, GetRemainingUnmountTime(clock)) && status.ok()) {
-    status = Status(StatusCode::kTimeout, "mapped pages were not written after {}",
-                    FormatDuration(kUnmountTimeout));
-  }
   const Task<> notifications = handler.StopNotifications();
   co_await WaitWithTimeout(clock, notifications, GetRemainingUnmountTime(clock));
   receiver = {};
@@ -243,7 +235,6 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, fuse_session* session, Pro
   ReceiveBuffer buffer;
   int result = 0;  // A request's size, 0 after an unmount, or a negated errno.
   do {
-    co_await handler_->WaitForBufferSpace();
     co_await thread.WaitForDescriptor(fuse_session_fd(session), POLLIN);
     for (int index = 0; index < kMaxRequestBatch; ++index) {
       result = fuse_session_receive_buf(session, &buffer.value);
@@ -256,22 +247,21 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, fuse_session* session, Pro
   stop.Set(result == 0 ? Status() : Status::FromErrno(-result, "cannot receive a FUSE request"));
 }
 
-Task<> FuseSession::SuperviseWatchdog(IoThread& thread, Promise<Status> stop) {
-  if (!watchdog_) co_return;
-  co_await handler_->ReceiveWatchdogReplies(thread);
-  co_await handler_->DropAllPages();
-  if (stop.IsSet()) co_return;
-  stop.Set(Status(StatusCode::kIoError, "the mount's watchdog process has ended"));
-}
-
-Task<> FuseSession::ChooseWriteMode(IoThread& thread, Callback<> report_ready) {
-  using enum RequestHandler::WriteMode;
+Task<> FuseSession::ProbeKernel(IoThread& thread, Callback<> report_ready) {
+  const IoUringSupport support = co_await ProbeIoUring(thread, options_.directory);
+  handler_->SetIoUringSupport(support);
+  if (!support.without_direct_flag || !support.with_direct_flag) {
+    spdlog::info(
+        "some io_uring calls will be refused; the kernel advances their offset without O_DIRECT: "
+        "{}, with O_DIRECT: {}",
+        support.without_direct_flag, support.with_direct_flag);
+  }
   if (options_.ignore_syncfs) {
-    handler_->SetWriteMode(device_status_.ok() ? kBehind : kBehindUntilClose);
+    handler_->EnableWriteBehind();
   } else if (!options_.read_only) {
     Status status = device_status_;
     if (status.ok()) status = co_await RunSyncfs(thread, options_.directory);
-    if (handler_->GetWriteMode() == kThrough) {
+    if (!handler_->IsWriteBehind()) {
       spdlog::warn(
           "syncfs(2) does not reach this mount ({}), so every change waits until it is durable; "
           "--ignore-syncfs is faster if every program uses fsync",

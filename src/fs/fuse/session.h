@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "fs/fuse/watchdog_process.h"
 #include "fs/writer.h"
 #include "io/io_thread.h"
+#include "io/unique_fd.h"
 
 struct fuse_session;
 
@@ -56,19 +56,17 @@ class FuseSession {
   Task<> ReceiveRequests(IoThread& thread, fuse_session* session, Promise<Status> stop);
   // For a reader. Call before the mount's first request is received.
   Task<> ServeBackingFile(IoThread& thread, Promise<Status> stop);
-  // Sets `stop` if a writer's watchdog ends.
-  Task<> SuperviseWatchdog(IoThread& thread, Promise<Status> stop);
-  // Finds out whether the kernel passes on syncfs(2), and then calls `report_ready`.
-  Task<> ChooseWriteMode(IoThread& thread, Callback<> report_ready);
+  // Finds out how the kernel treats io_uring and syncfs(2), and then calls `report_ready`.
+  Task<> ProbeKernel(IoThread& thread, Callback<> report_ready);
 
   const MountOptions options_;
   Status device_status_;               // Why a writer's mount has no block device, if so.
   RequestHandler* handler_ = nullptr;  // While ServeFileSystem runs.
   fuse_session* session_ = nullptr;
+  UniqueFd mount_namespace_;
   dev_t device_number_ = 0;
   Instant unmount_deadline_;                   // Of all waits after a stop.
   bool is_unmounted_ = false;                  // By another program.
-  std::unique_ptr<WatchdogProcess> watchdog_;  // Null for a read-only mount.
   std::unique_ptr<BackingFile> backing_file_;  // Null without passthrough, as for a writer.
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "fs/fuse/calling_thread.h"
 #include "fs/fuse/child_process.h"
 
@@ -21,6 +23,15 @@ constexpr size_t kReloadNameBytes = kMaxNameBytes + 1;
 constexpr size_t kMaxReplyCount = 64;
 // The key of an entry that represents all replies that were not kept.
 constexpr pid_t kOtherThreadsId = -1;
+
+// Call for each insertion into `values`, whose keys are thread IDs. Only few calls search it.
+void DropExitedThreads(std::map<pid_t, InodeNumber>& values) {
+  constexpr size_t kSearchInterval = 256;
+  if (values.size() % kSearchInterval != 0) return;
+  std::erase_if(values, [](const auto& entry) {
+    return entry.first != 0 && kill(entry.first, 0) != 0 && errno == ESRCH;
+  });
+}
 
 }  // namespace
 
@@ -189,16 +200,11 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
 }
 
 Task<bool> SizeNotifier::ReloadThroughDescriptor(InodeNumber number, pid_t thread_id) {
-  const SystemCall call = co_await WaitForSystemCall(proc_reader_, thread_id);
-  if (!call.MayTransfer(/*is_write=*/false, 0)) co_return false;
-  const auto descriptor = static_cast<int>(call.arguments[0]);
-  const Task<std::optional<bool>> check = proc_reader_.RunCheck([=] {
-    const std::optional<DescriptorStatus> status = ReadDescriptorStatus(thread_id, descriptor);
-    return status && status->inode_number == number;
-  });
-  const bool is_same_inode = (co_await check).value_or(false);
+  const std::optional<SystemCall> call = co_await ReadSystemCall(clock_, thread_id);
+  if (!call || !call->IsTransfer()) co_return false;
   if (!NeedsReload(number)) co_return true;
-  if (!is_same_inode) co_return false;
+  const auto descriptor = static_cast<int>(call->arguments[0]);
+  if (ReadInodeNumber(thread_id, descriptor) != number) co_return false;
   const std::filesystem::path path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
   co_return co_await RunReload(number, path);
 }
@@ -220,7 +226,7 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
            (uses_size && reply.size_bytes < current.size_bytes);
   });
   if (has_conflict) {
-    notifier_.DiscardReplies(number);
+    notifier_.InvalidateAttributes(number);
     known.last_replies.clear();
   }
   const InodeNumber parent = file_system_.GetMetadata().FindInode(number)->parent;
@@ -256,14 +262,14 @@ bool SizeNotifier::HasPendingMove(InodeNumber number) {
 Task<> SizeNotifier::WaitForLookups(InodeNumber number) {
   std::vector<Task<>> waits;
   for (const auto& [thread_id, directory] : directory_lookups_) {
-    if (directory == number) waits.push_back(WaitUntilThreadHasRun(proc_reader_, thread_id));
+    if (directory == number) waits.push_back(WaitUntilThreadHasRun(clock_, thread_id));
   }
   for (const Task<>& wait : waits) co_await wait;
 }
 
 Task<> SizeNotifier::WaitForReplyUse(pid_t thread_id) {
   co_await Sleep(clock_, kReplyUseTimeout);
-  co_await WaitUntilThreadHasRun(proc_reader_, thread_id);
+  co_await WaitUntilThreadHasRun(clock_, thread_id);
 }
 
 bool SizeNotifier::HasStaleAccessState(InodeNumber number) const {

@@ -6,8 +6,7 @@
 #include <unordered_map>
 
 #include "fs/fuse/kernel_notifier.h"
-#include "fs/fuse/proc_reader.h"
-#include "io/clock.h"
+#include "io/io_thread.h"
 
 namespace cleat::cleatfs {
 
@@ -18,10 +17,9 @@ namespace cleat::cleatfs {
 class SizeNotifier {
  public:
   // `directory` is the mount point.
-  SizeNotifier(KernelNotifier& notifier, ProcReader& proc_reader, IoThread& thread,
-               FileSystem& file_system, std::filesystem::path directory)
+  SizeNotifier(KernelNotifier& notifier, IoThread& thread, FileSystem& file_system,
+               std::filesystem::path directory)
       : notifier_(notifier),
-        proc_reader_(proc_reader),
         thread_(thread),
         file_system_(file_system),
         directory_(std::move(directory)) {}
@@ -127,7 +125,6 @@ class SizeNotifier {
   Task<> FollowSizes();
 
   KernelNotifier& notifier_;
-  ProcReader& proc_reader_;
   IoThread& thread_;
   Clock& clock_ = thread_.GetRuntime().clock;
   FileSystem& file_system_;

@@ -7,12 +7,14 @@ On SIGUSR1, an NBD writer starts a second client of its server, which is killed 
 and then overwrites the same pages. The history has both as one writer, so that a late write of the
 killed client violates the issue order.
 
-On SIGUSR1, a mount's writer stops writing, and two more threads read through the kernel's page
-cache. On SIGUSR2 it kills its mount, after which every error counts as a timeout."""
+On SIGUSR1, a mount's writer stops writing, and further threads read with `sendfile` and through a
+mapping. A call that the mount refuses is not recorded, but any bytes that it returns are.
+On SIGUSR2 the writer kills its mount, after which every error counts as a timeout."""
 
 import argparse
 import contextlib
 import errno
+import functools
 import mmap
 import os
 import random
@@ -58,6 +60,11 @@ def decode_page(offset: int, page: bytes) -> str:
     client_id, write_index, _, _ = PAGE_HEADER.unpack_from(page.ljust(PAGE_BYTES))
     is_valid = page == encode_page(client_id, write_index, offset)
     return f"{client_id}.{write_index}" if is_valid else "corrupt"
+
+
+def close_file(descriptor: int) -> None:
+    with contextlib.suppress(OSError):  # The mount may be fenced or killed.
+        os.close(descriptor)
 
 
 class NbdFrontEnd:
@@ -120,8 +127,7 @@ class NbdFrontEnd:
 class MountFrontEnd:
     """The pages are in one file, so the first write of each is an append."""
 
-    STATUS_BY_ERRNO = {errno.EIO: STATUS_FENCED, errno.EFAULT: STATUS_FENCED,
-                       errno.ENOSPC: STATUS_NO_SPACE}
+    STATUS_BY_ERRNO = {errno.EIO: STATUS_FENCED, errno.ENOSPC: STATUS_NO_SPACE}
 
     def __init__(self, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         flags = [] if arguments.writer else ["--read-only"]
@@ -129,15 +135,22 @@ class MountFrontEnd:
         stack.callback(mount.kill)  # A fenced mount exits with an error on SIGTERM.
         self.process = mount.process
         self._path = mount.path / "pages"
-        self._descriptor = os.open(self._path, os.O_RDWR if arguments.writer else os.O_RDONLY)
-        stack.callback(self._close_file)
+        access_mode = os.O_RDWR if arguments.writer else os.O_RDONLY
+        self._descriptor = os.open(self._path, access_mode)
+        stack.callback(close_file, self._descriptor)
+        self._direct_descriptor = os.open(self._path, access_mode | os.O_DIRECT)
+        stack.callback(close_file, self._direct_descriptor)
 
     def get_offset(self, page_index: int) -> int:
         return page_index * PAGE_BYTES
 
     def write_page(self, offset: int, page: bytes) -> None:
-        assert os.pwrite(self._descriptor, page, offset) == len(page), f"short write at {offset}"
-        os.fdatasync(self._descriptor)
+        """A write with O_DIRECT needs no sync."""
+        is_direct = offset // PAGE_BYTES % 2 == 1
+        descriptor = self._direct_descriptor if is_direct else self._descriptor
+        assert os.pwrite(descriptor, page, offset) == len(page), f"short write at {offset}"
+        if not is_direct:
+            os.fdatasync(descriptor)
 
     def read_run(self, offset: int) -> tuple[int, str]:
         """A page after the end of the file counts as zeros."""
@@ -147,17 +160,21 @@ class MountFrontEnd:
     def get_file_size(self) -> int:
         return self._path.stat().st_size
 
-    def list_page_cache_transfers(self) -> list[Callable[[int, int], int]]:
-        """Each copies the kernel page at an offset to a pipe. The kernel does the access to the
-        mapping, and so reports EFAULT instead of SIGBUS."""
+    def list_page_cache_transfers(self) -> list[tuple[Callable[[int, int], int], int | None]]:
+        """Each copies the kernel page at an offset to a pipe, and is paired with the errno of its
+        refusal. The kernel accesses the mapping, and so reports EFAULT instead of SIGBUS."""
         mapping = memoryview(
             mmap.mmap(self._descriptor, HOT_PAGE_COUNT * PAGE_BYTES, access=mmap.ACCESS_COPY))
-        return [lambda pipe, offset: os.sendfile(pipe, self._descriptor, offset, KERNEL_PAGE_BYTES),
-                lambda pipe, offset: os.write(pipe, mapping[offset:offset + KERNEL_PAGE_BYTES])]
 
-    def _close_file(self) -> None:
-        with contextlib.suppress(OSError):  # EIO if the mount is fenced.
-            os.close(self._descriptor)
+        def send_page(descriptor: int, pipe: int, offset: int) -> int:
+            return os.sendfile(pipe, descriptor, offset, KERNEL_PAGE_BYTES)
+
+        def write_mapped_page(pipe: int, offset: int) -> int:
+            return os.write(pipe, mapping[offset:offset + KERNEL_PAGE_BYTES])
+
+        return [(functools.partial(send_page, self._direct_descriptor), None),
+                (functools.partial(send_page, self._descriptor), errno.EINVAL),
+                (write_mapped_page, errno.EFAULT)]
 
 
 FrontEnd = NbdFrontEnd | MountFrontEnd
@@ -241,13 +258,13 @@ class Workload:
 
     def _start_page_cache_readers(self, front_end: MountFrontEnd,
                                   stopping: threading.Event) -> None:
-        for transfer in front_end.list_page_cache_transfers():
-            thread = threading.Thread(target=self._read_page_cache, args=(transfer, stopping),
-                                      daemon=True)
+        for transfer, refusal_errno in front_end.list_page_cache_transfers():
+            thread = threading.Thread(target=self._read_page_cache,
+                                      args=(transfer, refusal_errno, stopping), daemon=True)
             self._page_cache_readers.append(thread)
             thread.start()
 
-    def _read_page_cache(self, transfer: Callable[[int, int], int],
+    def _read_page_cache(self, transfer: Callable[[int, int], int], refusal_errno: int | None,
                          stopping: threading.Event) -> None:
         read_end, write_end = os.pipe()
         while not stopping.wait(0.005):
@@ -258,6 +275,8 @@ class Workload:
                 # Both halves of a page are equal.
                 result = f"{STATUS_OK} {KERNEL_PAGE_BYTES}:{decode_page(offset, data * 2)}"
             except OSError as error:
+                if error.errno == refusal_errno:
+                    continue
                 result = str(self._handle_error(error))
             self._record_event("leased_read", start_us, get_time_us(), offset, KERNEL_PAGE_BYTES,
                                result)

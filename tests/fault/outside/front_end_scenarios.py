@@ -55,8 +55,7 @@ def start_page_cache_readers(nemesis: Nemesis, load: VolumeLoad) -> Client:
 
 @register_scenario(needs_namespaces=True)
 def fence_mount_with_cached_pages(nemesis: Nemesis) -> None:
-    """An application uses `sendfile` and a mapping, on a running, a paused and a killed mount.
-    The mount's watchdog keeps running, as the lease requires."""
+    """An application uses `sendfile` and a mapping, on a running, a paused and a killed mount."""
     for load in list_loads(nemesis, MOUNT):
         start_page_cache_readers(nemesis, load)
         nemesis.replace_writer(load)

@@ -16,6 +16,8 @@ CAN_MOUNT = os.access("/dev/fuse", os.R_OK | os.W_OK)
 WITHOUT_DEVICE = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "memfd_create")
 # A launcher with which a read-only mount has no FUSE passthrough, as without root or Linux 6.12.
 WITHOUT_PASSTHROUGH = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "fsopen")
+# A launcher with which a mount's probe fails, as if its kernel lost the offsets of io_uring calls.
+WITHOUT_IO_URING_SUPPORT = (BUILD_DIRECTORY / "bin" / "run_without_system_call", "close_range")
 
 
 @dataclasses.dataclass(frozen=True)

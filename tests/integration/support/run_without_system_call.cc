@@ -1,4 +1,4 @@
-// Usage: run_without_system_call fsopen|io_uring_setup|memfd_create PROGRAM ARGUMENT...
+// Usage: run_without_system_call fsopen|close_range|io_uring_setup|memfd_create PROGRAM ARGUMENT...
 // Runs a program for which that system call fails, as it may under a container's seccomp profile.
 
 #include <linux/filter.h>
@@ -16,6 +16,7 @@
 
 int main(int /*argument_count*/, char** arguments) {
   const std::map<std::string_view, uint32_t> numbers = {{"fsopen", SYS_fsopen},
+                                                        {"close_range", SYS_close_range},
                                                         {"io_uring_setup", SYS_io_uring_setup},
                                                         {"memfd_create", SYS_memfd_create}};
   const uint32_t number = numbers.at(arguments[1]);

@@ -1,5 +1,6 @@
 """Runs `cleat mount`, and leaves it in whatever state the test produces."""
 
+import contextlib
 import errno
 import os
 from pathlib import Path
@@ -12,6 +13,10 @@ from harness.files import open_descriptor
 from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.cluster import Cluster
 from testbed.processes import LoggedProcess
+from testbed.timing import poll_until
+from testbed.units import KIB
+
+OWN_PID_NAMESPACE = ["unshare", "--pid", "--kill-child"]
 
 
 def create_file_system(cluster: Cluster, size: str = "10GiB") -> None:
@@ -49,11 +54,21 @@ def start_reader(cluster: Cluster, has_passthrough: bool = True, launcher: Seque
     return path, mount
 
 
-def get_watchdog_pid(mount: LoggedProcess) -> int:
-    pids = [pid for path in Path(f"/proc/{mount.pid}/task").glob("*/children")
-            for pid in path.read_text().split()]
-    return next(int(pid) for pid in pids
-                if Path(f"/proc/{pid}/comm").read_text() == "cleat-watchdog\n")
+def write_fragments(paths: Sequence[Path], fragment_count: int,
+                    is_interleaved: bool = True) -> None:
+    """Give each file `fragment_count` extents of 64 KiB, with holes of that size between them."""
+    with contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(open_descriptor(path)) for path in paths]
+        writes = [(descriptor, index) for index in range(fragment_count)
+                  for descriptor in descriptors]
+        for descriptor, index in writes if is_interleaved else sorted(writes):
+            os.pwrite(descriptor, b"x", index * 128 * KIB)
+
+
+def wait_until_blocked_on_mount(pid: int) -> None:
+    """Wait until a thread of the process waits for a FUSE reply."""
+    assert poll_until(lambda: any(path.read_text() == "request_wait_answer"
+                                  for path in Path(f"/proc/{pid}/task").glob("*/wchan")))
 
 
 def write_and_sync(path: Path, data: bytes, offset: int = 0) -> None:

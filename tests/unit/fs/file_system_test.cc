@@ -201,19 +201,6 @@ TEST(FileSystemTest, NewWriteFailsOnlyWhileClusterIsFull) {
   EXPECT_EQ(system.ReadFile(*system.writer, file), "newer");
 }
 
-TEST(FileSystemTest, WriteBackUsesTheReserveOfAFullCluster) {
-  TestFileSystem system;
-  const InodeNumber file = system.CreateFile("file", "old");
-  system.storage.full_range = {0, system.storage.bytes.size()};
-  system.storage.reports_full = true;
-  ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom("one"))), 0);
-  system.scheduler.RunFor(1s);
-  system.storage.full_range = {};  // As if the write had used the reserve.
-  ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom("two"))), ENOSPC);
-  EXPECT_EQ(system.Run(system.writer->WriteBack(file, 0, Buffer::CopyFrom("new"))), 0);
-  EXPECT_EQ(system.ReadFile(*system.writer, file), "new");
-}
-
 TEST(FileSystemTest, FullQueueDelaysNeitherOtherFileNorNames) {
   TestFileSystem system;
   const InodeNumber table = system.CreateFile("table", "old");

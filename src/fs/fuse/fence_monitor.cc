@@ -1,0 +1,34 @@
+#include "fs/fuse/fence_monitor.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+constexpr Duration kLeaseCheckInterval = 10ms;
+// Lets the calls that have already checked an inode's attributes read its size.
+constexpr Duration kSizeRaiseDelay = 50ms;
+
+}  // namespace
+
+void FenceMonitor::RecordOpen(InodeNumber number) {
+  open_inodes_.insert(number);
+  if (!watcher_.IsRunning()) watcher_ = WatchForFence();
+}
+
+void FenceMonitor::RecordRelease(InodeNumber number) { open_inodes_.extract(number); }
+
+Task<> FenceMonitor::WatchForFence() {
+  while (co_await file_system_.Refresh() == 0) {
+    if (open_inodes_.empty()) co_return;
+    lease_.RenewIfDue();
+    co_await Sleep(clock_, kLeaseCheckInterval);
+  }
+  const std::set<InodeNumber> numbers(open_inodes_.begin(), open_inodes_.end());
+  for (const InodeNumber number : numbers) notifier_.InvalidateAttributes(number);
+  co_await Sleep(clock_, kSizeRaiseDelay);
+  for (const InodeNumber number : numbers) {
+    const Inode* inode = file_system_.GetMetadata().FindInode(number);
+    if (inode != nullptr) co_await notifier_.RaiseSize(number, inode->attributes.size_bytes + 1);
+  }
+}
+
+}  // namespace cleat::cleatfs

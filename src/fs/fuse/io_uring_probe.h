@@ -1,0 +1,26 @@
+#pragma once
+
+// Some kernels do not advance the offset of an io_uring call on a file with FOPEN_DIRECT_IO. They
+// then repeat the bytes of a short read, and keep the file position. A mount tests its kernel on a
+// file that exists only for that. See journal/filesystem-strict-mount.md.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "io/io_thread.h"
+
+namespace cleat::cleatfs {
+
+// The calls whose offset the kernel advances.
+struct IoUringSupport {
+  bool without_direct_flag = false;
+  bool with_direct_flag = false;
+};
+
+// Loop thread only. Reads the file in a child process, and reports no support if that fails.
+Task<IoUringSupport> ProbeIoUring(IoThread& thread, std::filesystem::path mount_point);
+// Returns the body of the reply, if the FUSE `request` is for that file and needs one.
+std::optional<std::string> AnswerProbeRequest(std::string_view request);
+
+}  // namespace cleat::cleatfs

@@ -1,0 +1,178 @@
+#include "fs/fuse/transfer_checker.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "fs/fuse/calling_thread.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+constexpr uint64_t kMaxAtomicPageBytes = 16 * kKiB;
+constexpr uint64_t kMaxAtomicReadBytes = 512 * kKiB;
+// By default, a request holds this many parts of memory pages. A short buffer takes one or two.
+constexpr uint64_t kMinRequestPageCount = 256;
+constexpr uint64_t kMaxUnsplitBufferCount =
+    (kMinRequestPageCount - kMaxAtomicReadBytes / (4 * kKiB)) / 2;
+// Far below the time in which the kernel can reuse a thread ID.
+constexpr Duration kThreadIdLifetime = 50ms;
+constexpr size_t kMaxContinuationCount = 256;
+constexpr Duration kLogInterval = 1min;
+
+constexpr std::string_view kPageCacheReason =
+    "a mount has no page cache, which mmap, running a program, readahead, and sendfile or splice "
+    "without O_DIRECT need; use read, or a local file system on `cleat nbd`";
+constexpr std::string_view kSharedMemoryReason =
+    "a mount cannot map an -shm file; SQLite's WAL mode needs `PRAGMA locking_mode=EXCLUSIVE` "
+    "before the first access";
+constexpr std::string_view kIoUringReason =
+    "on this kernel, io_uring needs O_DIRECT in the call of open, and the writer's mount; use "
+    "that, pread and "
+    "pwrite, or Linux AIO (for MariaDB, innodb_use_native_aio=0)";
+constexpr std::string_view kSplitPageReason =
+    "the kernel has split the call within a page, which could tear it; pass at most 64 buffers, or "
+    "run `sysctl fs.fuse.max_pages_limit=2304` and mount again";
+
+bool IsAtomicPage(ByteRange range) {
+  return range.length <= kMaxAtomicPageBytes && std::has_single_bit(range.length) &&
+         range.offset % range.length == 0;
+}
+
+// Whether the call's next request could have the rest of a page that must be atomic.
+bool MayEndWithinPage(const Transfer& transfer) {
+  const ByteRange range = transfer.range;
+  if (transfer.is_write) return IsAtomicPage({range.offset, std::bit_ceil(range.length + 1)});
+  return range.length >= kMinRequestPageCount && range.length < kMaxAtomicReadBytes &&
+         range.end() % kMaxAtomicPageBytes != 0;
+}
+
+}  // namespace
+
+void TransferChecker::SetIoUringSupport(IoUringSupport support) {
+  io_uring_support_ = support;
+  probed_.NotifyAll();
+}
+
+bool TransferChecker::SupportsIoUring(int open_flags) const {
+  const IoUringSupport support = io_uring_support_.value_or(IoUringSupport());
+  return (open_flags & O_DIRECT) != 0 ? support.with_direct_flag : support.without_direct_flag;
+}
+
+// poll(2), select(2) and epoll(7) always add further events.
+void TransferChecker::RecordPoll(pid_t thread_id, const fuse_file_info& file) {
+  const auto entry = direct_io_files_.find(file.fh);
+  if (entry == direct_io_files_.end()) return;
+  if (file.poll_events == POLLIN || file.poll_events == POLLOUT) {
+    entry->second.io_uring_polls.emplace(thread_id, file.poll_events == POLLOUT);
+  }
+}
+
+void TransferChecker::RecordReadResult(const Transfer& read, uint64_t result_bytes) {
+  if (result_bytes == 0 || result_bytes == read.range.length) return;
+  const auto entry = direct_io_files_.find(read.file.fh);
+  if (entry == direct_io_files_.end()) return;
+  std::deque<ByteRange>& continuations = entry->second.continuations;
+  if (continuations.size() == kMaxContinuationCount) continuations.pop_front();
+  continuations.push_back({read.range.offset, read.range.length - result_bytes});
+}
+
+void TransferChecker::RecordLookup(pid_t thread_id, InodeNumber number, std::string_view name) {
+  if (name.ends_with("-shm")) LogRefusal(thread_id, number, kSharedMemoryReason);
+}
+
+Task<Errno> TransferChecker::CheckTransfer(Transfer transfer) {
+  if (transfer.is_write ? transfer.file.writepage != 0 : transfer.UsesPageCache()) {
+    LogRefusal(transfer.thread_id, transfer.number, kPageCacheReason);
+    // The kernel also repeats an empty read with O_DIRECT through its page cache, if it overlaps a
+    // change of the size. The caller's next attempt is direct again.
+    co_return (transfer.file.flags & O_DIRECT) != 0 ? EINTR : EINVAL;
+  }
+  // The transfer keeps the file from being released.
+  if (const auto entry = direct_io_files_.find(transfer.file.fh); entry != direct_io_files_.end()) {
+    if (const Errno error = co_await CheckNotIoUring(transfer, entry->second)) co_return error;
+  }
+  if (!MayEndWithinPage(transfer)) co_return 0;
+  co_return co_await CheckNoPageIsSplit(transfer);
+}
+
+// io_uring transfers in a worker thread, or in the submitter after a poll, which O_NONBLOCK omits.
+Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& file) {
+  if (!io_uring_support_) co_await probed_.Wait();
+  const std::pair poll = {transfer.thread_id, transfer.is_write};
+  if (SupportsIoUring(transfer.file.flags)) {
+    file.io_uring_polls.erase(poll);
+    co_return 0;
+  }
+  const bool may_be_in_submitter = !transfer.is_write || (transfer.file.flags & O_DIRECT) != 0;
+  bool is_caller_known = transfer.thread_id != 0;
+  // Any unknown caller may be the one that has polled.
+  bool is_io_uring = is_caller_known
+                         ? (file.io_uring_polls.erase(poll) > 0 && may_be_in_submitter) ||
+                               IsFromIoUringWorker(transfer)
+                         : file.io_uring_polls.contains(poll);
+  if (!is_io_uring && (transfer.file.flags & O_NONBLOCK) != 0) {
+    const std::optional<SystemCall> call = co_await ReadSystemCall(clock_, transfer.thread_id);
+    is_caller_known = call.has_value();
+    is_io_uring = call && !call->IsTransfer();
+  }
+  if (is_io_uring) {
+    LogRefusal(transfer.thread_id, transfer.number, kIoUringReason);
+    co_return EINVAL;
+  }
+  if (is_caller_known || transfer.is_write) co_return 0;
+  const auto continuation = std::ranges::find(file.continuations, transfer.range);
+  if (continuation == file.continuations.end()) co_return 0;
+  // io_uring then returns the bytes that it has, and any other caller repeats its call.
+  file.continuations.erase(continuation);
+  co_return EINTR;
+}
+
+bool TransferChecker::IsFromIoUringWorker(const Transfer& transfer) {
+  if (clock_.Now() >= user_thread_ids_expiry_time_) {
+    user_thread_ids_.clear();
+    user_thread_ids_expiry_time_ = clock_.Now() + kThreadIdLifetime;
+  }
+  if (user_thread_ids_.contains(transfer.thread_id)) return false;
+  if (IsIoUringWorker(transfer.thread_id)) return true;
+  user_thread_ids_.insert(transfer.thread_id);
+  return false;
+}
+
+// The kernel ends a request early if it is full of short buffers, or if the caller is killed during
+// a page fault. The request does not show that.
+Task<Errno> TransferChecker::CheckNoPageIsSplit(Transfer transfer) {
+  const pid_t thread_id = transfer.thread_id;
+  const std::optional<SystemCall> call = co_await ReadSystemCall(clock_, thread_id);
+  uint64_t call_bytes = call && call->HasOneBuffer() ? call->arguments[2] : 0;
+  if (call_bytes == transfer.range.length) co_return 0;
+  if (transfer.is_write && IsThreadKilled(thread_id)) co_return EINTR;
+  // A write through the page cache can also end at any page fault.
+  if (!call || !(transfer.UsesPageCache() ||
+                 (call->HasBufferList() && call->arguments[2] > kMaxUnsplitBufferCount))) {
+    co_return 0;
+  }
+  if (call->HasBufferList()) {
+    const auto length = std::make_shared<uint64_t>();
+    Callback<> read_length = [=, call = *call] { *length = ReadTotalLength(thread_id, call); };
+    if (const Errno error = co_await notifier_.RunInThread(std::move(read_length))) co_return error;
+    call_bytes = *length;
+  }
+  const bool must_be_atomic = transfer.is_write ? IsAtomicPage({transfer.range.offset, call_bytes})
+                                                : call_bytes <= kMaxAtomicReadBytes;
+  if (call_bytes <= transfer.range.length || !must_be_atomic) co_return 0;
+  LogRefusal(thread_id, transfer.number, kSplitPageReason);
+  co_return EINVAL;
+}
+
+void TransferChecker::LogRefusal(pid_t thread_id, InodeNumber number, std::string_view reason) {
+  const auto entry = next_log_times_.try_emplace(reason, clock_.Now()).first;
+  if (clock_.Now() < entry->second) return;
+  entry->second = clock_.Now() + kLogInterval;
+  spdlog::warn("unsupported use of inode {} by thread {}: {}; see CHANGELOG.md", number, thread_id,
+               reason);
+}
+
+}  // namespace cleat::cleatfs

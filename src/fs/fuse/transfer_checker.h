@@ -1,0 +1,74 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <deque>
+#include <map>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "fs/fuse/io_uring_probe.h"
+#include "fs/fuse/kernel_notifier.h"
+#include "io/clock.h"
+
+namespace cleat::cleatfs {
+
+// A FUSE_READ or FUSE_WRITE.
+struct Transfer {
+  pid_t thread_id = 0;
+  InodeNumber number = 0;
+  ByteRange range;
+  fuse_file_info file = {};
+  bool is_write = false;
+
+  // Only a transfer between the mount and the caller's buffers has a lock owner.
+  bool UsesPageCache() const { return file.lock_owner == 0; }
+};
+
+// Refuses the transfers that the kernel would turn into stale, misplaced or torn data, and logs
+// what to use instead. Loop thread only. See journal/filesystem-strict-mount.md.
+class TransferChecker {
+ public:
+  TransferChecker(KernelNotifier& notifier, Clock& clock) : notifier_(notifier), clock_(clock) {}
+
+  // Transfers wait for this.
+  void SetIoUringSupport(IoUringSupport support);
+  // False while that is unknown.
+  bool SupportsIoUring(int open_flags) const;
+
+  // For an open file whose transfers use FOPEN_DIRECT_IO.
+  void RecordDirectIoOpen(uint64_t handle) { direct_io_files_.try_emplace(handle); }
+  void RecordRelease(uint64_t handle) { direct_io_files_.erase(handle); }
+  void RecordPoll(pid_t thread_id, const fuse_file_info& file);
+  void RecordReadResult(const Transfer& read, uint64_t result_bytes);
+  // The kernel refuses a shared mapping without a request, so only the name shows SQLite's.
+  void RecordLookup(pid_t thread_id, InodeNumber number, std::string_view name);
+
+  // Returns the error with which to refuse `transfer`, or 0.
+  Task<Errno> CheckTransfer(Transfer transfer);
+
+ private:
+  struct DirectIoFile {
+    // The thread ID and `is_write` of each transfer that io_uring has announced with a poll.
+    std::set<std::pair<pid_t, bool>> io_uring_polls;
+    // The ranges with which io_uring would continue the last short reads.
+    std::deque<ByteRange> continuations;
+  };
+
+  Task<Errno> CheckNotIoUring(Transfer transfer, DirectIoFile& file);
+  bool IsFromIoUringWorker(const Transfer& transfer);
+  Task<Errno> CheckNoPageIsSplit(Transfer transfer);
+  void LogRefusal(pid_t thread_id, InodeNumber number, std::string_view reason);
+
+  KernelNotifier& notifier_;
+  Clock& clock_;
+  std::optional<IoUringSupport> io_uring_support_;
+  Condition probed_;
+  std::unordered_map<uint64_t, DirectIoFile> direct_io_files_;  // By handle.
+  std::unordered_set<pid_t> user_thread_ids_;                   // A cache of those of no worker.
+  Instant user_thread_ids_expiry_time_;
+  std::map<std::string_view, Instant> next_log_times_;  // By reason.
+};
+
+}  // namespace cleat::cleatfs
