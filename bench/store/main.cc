@@ -8,10 +8,10 @@
 #include <filesystem>
 #include <random>
 
+#include "base/concurrency.h"
 #include "base/product_limits.h"
 #include "common/program.h"
 #include "io/run_task.h"
-#include "store/concurrency.h"
 #include "store/store.h"
 
 namespace cleat {

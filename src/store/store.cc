@@ -10,9 +10,9 @@
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
-#include "store/capacity_claims.h"
-#include "store/image_id.h"
-#include "store/local_replica.h"
+#include "store/image/image_id.h"
+#include "store/replica/capacity_claims.h"
+#include "store/replica/local_replica.h"
 
 namespace cleat {
 namespace {

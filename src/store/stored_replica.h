@@ -4,12 +4,12 @@
 #include <optional>
 #include <vector>
 
+#include "base/range_set.h"
 #include "base/task.h"
 #include "replication/floor.h"
 #include "replication/log_runs.h"
 #include "replication/record.h"
 #include "replication/request_table.h"
-#include "store/range_set.h"
 
 namespace cleat {
 

@@ -4,7 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/catch_up/peer_service.h"
-#include "store/block_table.h"
+#include "store/image/block_table.h"
 
 namespace cleat {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "rpc/disk_latency.h"
-#include "store/log_format.h"
+#include "store/log/log_format.h"
 
 namespace cleat {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/product_limits.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
-#include "store/log_file.h"
+#include "store/store_files.h"
 
 namespace cleat {
 namespace {

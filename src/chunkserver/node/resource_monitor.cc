@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/tuning.h"
-#include "store/block_table.h"
+#include "store/store_files.h"
 
 namespace cleat {
 
@@ -14,7 +14,7 @@ void ResourceMonitor::StartProbe() {
 }
 
 Task<> ResourceMonitor::RunProbe() {
-  std::string resource = co_await disk_.FindExhaustedResource(kImageFileBytes);
+  std::string resource = co_await disk_.FindExhaustedResource(GetImageFileBytes());
   failure_count_ = resource.empty() ? 0 : std::min(failure_count_ + 1, kMaxFailedAttempts);
   // A report starts moving replicas, which a momentary lack does not justify.
   if (failure_count_ < kMaxFailedAttempts) resource.clear();

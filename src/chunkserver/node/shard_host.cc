@@ -2,7 +2,7 @@
 
 #include "base/task_group.h"
 #include "replication/peer_support.h"
-#include "store/log_migration.h"
+#include "store/migration/log_migration.h"
 #include "store/retrying_disk.h"
 #include "store/stall_detecting_disk.h"
 

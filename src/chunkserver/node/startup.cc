@@ -11,7 +11,7 @@
 #include "chunkserver/node/version_archive.h"
 #include "replication/peer_support.h"
 #include "rpc/heartbeat_methods.h"
-#include "store/log_file.h"
+#include "store/store_files.h"
 
 namespace cleat {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/scrub/verifier.h"
-#include "store/block_transfer.h"
+#include "store/transfer/block_encoding.h"
 
 namespace cleat {
 namespace {

@@ -15,7 +15,7 @@
 #include "cli/inspect/salvage.h"
 #include "cli/report.h"
 #include "io/run_task.h"
-#include "store/log_file.h"
+#include "store/log/log_file.h"
 #include "store/store.h"
 
 namespace cleat {

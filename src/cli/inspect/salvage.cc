@@ -6,9 +6,9 @@
 #include <limits>
 
 #include "io/unique_fd.h"
-#include "store/block_table.h"
-#include "store/block_transfer.h"
-#include "store/image_id.h"
+#include "store/image/block_table.h"
+#include "store/image/image_id.h"
+#include "store/transfer/block_encoding.h"
 
 namespace cleat {
 namespace {

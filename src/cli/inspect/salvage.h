@@ -7,9 +7,9 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/range_set.h"
 #include "io/runtime.h"
-#include "store/block_fragments.h"
-#include "store/range_set.h"
+#include "store/image/block_fragments.h"
 #include "store/stored_replica.h"
 
 namespace cleat {

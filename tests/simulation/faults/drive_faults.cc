@@ -3,7 +3,7 @@
 
 #include "chunkserver/peer_messages.h"
 #include "simulation/faults/faults.h"
-#include "store/log_file.h"
+#include "store/log/log_file.h"
 
 namespace cleat {
 namespace {

@@ -7,8 +7,8 @@
 #include "simulation/checks/drive_audit.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
-#include "store/block_table.h"
-#include "store/log_file.h"
+#include "store/image/block_table.h"
+#include "store/store_files.h"
 
 namespace cleat {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "rpc/heartbeat.pb.h"
 #include "simulation/scenarios/scenario_test.h"
-#include "store/log_file.h"
+#include "store/store_files.h"
 
 namespace cleat {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/metadata_keys.h"
-#include "store/log_file.h"
+#include "store/store_files.h"
 #include "unit/control/restore_fixture.h"
 
 namespace cleat {

@@ -1,8 +1,8 @@
 #include <algorithm>
 
 #include "base/crc32c.h"
-#include "store/block_table.h"
-#include "store/log_file.h"
+#include "store/image/block_table.h"
+#include "store/log/log_file.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

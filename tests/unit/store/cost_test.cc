@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "store/block_table.h"
+#include "store/image/block_table.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "store/block_table.h"
-#include "store/log_file.h"
+#include "store/image/block_table.h"
+#include "store/store_files.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

@@ -1,7 +1,7 @@
 // Recovery tells damage to the last batch, which may have been acknowledged, from a torn write
 // (M4).
 
-#include "store/log_file.h"
+#include "store/log/log_file.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

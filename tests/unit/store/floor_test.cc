@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "store/log_file.h"
-#include "store/overflow_file.h"
+#include "store/log/log_file.h"
+#include "store/log/overflow_file.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

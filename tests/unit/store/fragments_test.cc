@@ -1,6 +1,6 @@
 // Writes to parts of a damaged block (V5).
 
-#include "store/block_table.h"
+#include "store/image/block_table.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

@@ -5,7 +5,7 @@
 #include <array>
 #include <fstream>
 
-#include "store/log_file.h"
+#include "store/store_files.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

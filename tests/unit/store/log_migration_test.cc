@@ -1,4 +1,4 @@
-#include "store/log_migration.h"
+#include "store/migration/log_migration.h"
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
@@ -7,7 +7,7 @@
 #include <map>
 
 #include "base/crc32c.h"
-#include "store/log_file.h"
+#include "store/log/log_file.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

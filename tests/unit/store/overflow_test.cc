@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "store/overflow_file.h"
+#include "store/log/overflow_file.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

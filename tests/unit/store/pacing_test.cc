@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/tuning.h"
-#include "store/block_table.h"
+#include "store/image/block_table.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

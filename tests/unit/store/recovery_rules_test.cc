@@ -1,7 +1,7 @@
 // Guards of the rules D1, C2, R1, R3, M2 and M4 in a store that starts an epoch or recovers.
 
-#include "store/log_file.h"
-#include "store/overflow_file.h"
+#include "store/log/log_file.h"
+#include "store/log/overflow_file.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

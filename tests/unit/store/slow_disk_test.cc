@@ -1,6 +1,6 @@
 // Checkpoints of a chunk that has data under every table page, on a disk with a high latency.
 
-#include "store/block_table.h"
+#include "store/image/block_table.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

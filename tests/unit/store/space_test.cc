@@ -1,6 +1,6 @@
 // A store that lacks log space or disk space.
 
-#include "store/snapshot.h"
+#include "store/replica/descriptors.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {

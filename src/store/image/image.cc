@@ -1,0 +1,501 @@
+#include "store/image/image.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <limits>
+
+#include "base/crc32c.h"
+#include "base/test_hooks.h"
+#include "base/tuning.h"
+#include "store/image/image_id.h"
+#include "store/log/log_file.h"
+#include "store/log/log_format.h"
+
+namespace cleat {
+namespace {
+
+constexpr size_t kMinCachedPages = kBackgroundDepth;
+constexpr size_t kMaxPinnedPages = 2 * kTablePageCount;
+
+using ReadTasks = std::vector<Task<Result<VerifiedBytes>>>;
+
+Task<Result<VerifiedBytes>> Concatenate(ReadTasks reads, uint64_t total_bytes) {
+  for (const auto& read : reads) co_await read.WaitUntilDone();
+  if (reads.size() == 1) co_return reads.front().TakeResult();
+  VerifiedBytes whole{Buffer::AllocateAligned(total_bytes)};
+  char* output = whole.bytes.data();
+  for (auto& read : reads) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes part, read.TakeResult());
+    output = std::ranges::copy(part.bytes.view(), output).out;
+    std::ranges::copy(part.corrupt_ranges, std::back_inserter(whole.corrupt_ranges));
+    whole.has_read_error |= part.has_read_error;
+  }
+  co_return whole;
+}
+
+// Whether `crc` tells the versions of a block apart. Blocks that contain their own CRC32C can share
+// one, whatever else they hold.
+bool IsDistinctiveCrc(const TablePage& table, uint32_t crc) {
+  constexpr uint32_t kCrc32cResidue = 0x48674bc7;
+  size_t block_count = 0;
+  for (uint64_t offset = 0; offset < kTablePageSpanBytes; offset += kBlockBytes) {
+    if (table.GetChecksum(offset).value == crc) ++block_count;
+  }
+  return block_count == 1 && crc != 0 && crc != UINT32_MAX && crc != kCrc32cResidue;
+}
+
+VerifiedBytes MakeUnreadableBytes(ByteRange range) {
+  CLEAT_COVER("store_could_not_read_image");
+  return {AllocateZeros(range.length), {range}, /*has_read_error=*/true};
+}
+
+}  // namespace
+
+void ImageSummary::RecordPageWrite(uint64_t page_index) {
+  auto generation =
+      std::next(page_generations.begin(), static_cast<ptrdiff_t>(CountMappedPages(page_index)));
+  if (!IsMapped(page_index)) {
+    generation = page_generations.emplace(generation);
+    mapped_pages.resize(std::max<size_t>(mapped_pages.size(), page_index / 64 + 1));
+    mapped_pages[page_index / 64] |= uint64_t{1} << page_index % 64;
+  }
+  *generation = update_count;
+}
+
+size_t ImageSummary::CountGenerationChanges() const {
+  size_t change_count = 0;
+  for (size_t index = 1; index < page_generations.size(); ++index) {
+    if (page_generations[index] != page_generations[index - 1]) ++change_count;
+  }
+  return change_count;
+}
+
+uint64_t ImageSummary::FindMappedPage(uint64_t first_index) const {
+  for (uint64_t index = first_index; index < mapped_pages.size() * 64; ++index) {
+    if (IsMapped(index)) return index;
+  }
+  return kTablePageCount;
+}
+
+size_t ImageSummary::CountMappedPages(uint64_t end_index) const {
+  size_t page_count = 0;
+  for (size_t index = 0; index < mapped_pages.size() && index * 64 < end_index; ++index) {
+    const uint64_t bit_count = std::min<uint64_t>(64, end_index - index * 64);
+    page_count += std::popcount(mapped_pages[index] << (64 - bit_count));
+  }
+  return page_count;
+}
+
+ImageContext::ImageContext(Runtime& runtime, Disk& disk, DiskScheduler& scheduler,
+                           uint64_t cache_bytes, size_t max_file_count)
+    : clock(runtime.clock),
+      random(runtime.random),
+      disk(disk),
+      scheduler(scheduler),
+      files(max_file_count),
+      pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
+      pinned_pages(kMaxPinnedPages) {}
+
+Image::Image(ImageContext& context, uint64_t id, std::string file_name, ImageSummary summary,
+             bool was_interrupted)
+    : context_(context),
+      id_(id),
+      file_name_(std::move(file_name)),
+      summary_(std::move(summary)),
+      was_interrupted_(was_interrupted) {}
+
+void Image::CountUpdate() {
+  ++summary_.update_count;
+  if (summary_.table_id == 0) summary_.table_id = MakeTableId(id_, context_.random());
+}
+
+TableIds Image::GetTableIds() const {
+  return {summary_.table_id,
+          summary_.has_version1_pages ? std::optional(GetImageFileId(id_)) : std::nullopt};
+}
+
+void Image::RecordOpenResult(const Status& status) {
+  // A lack of space or descriptors is no damage, and DiskMonitor handles a deleted file.
+  if (status.code() != StatusCode::kIoError && status.code() != StatusCode::kPermissionDenied) {
+    open_failure_.reset();
+  } else if (!open_failure_) {
+    open_failure_ = {status, context_.clock.Now()};
+  }
+}
+
+Task<Result<std::shared_ptr<File>>> Image::OpenFile(OpenMode mode) {
+  if (std::shared_ptr<File> cached = context_.files.Find(id_)) co_return cached;
+  auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
+  if (file.status().code() == StatusCode::kNotFound && mode == OpenMode::kCreate) {
+    is_directory_synced_ = false;
+    file = co_await context_.disk.Open(file_name_, mode);
+  }
+  RecordOpenResult(file.status());
+  if (file.ok()) context_.files.Insert(id_, *file);
+  // The cache may hold the descriptors that the next attempt needs.
+  if (file.status().code() == StatusCode::kUnavailable) context_.files.ShrinkTo(0);
+  co_return file;
+}
+
+Status Image::CheckOpenFailure() const {
+  if (!open_failure_ || context_.clock.Now() - open_failure_->since < kDiskFailureTimeout)
+    return {};
+  CLEAT_COVER("store_could_not_open_image");
+  return open_failure_->status;
+}
+
+Task<Status> Image::CheckFile() {
+  // A checkpoint that cannot create the file keeps retrying, which keeps the result current.
+  if (!HasContents()) co_return CheckOpenFailure();
+  Result<std::shared_ptr<File>> file = context_.files.Find(id_);
+  if (!*file) {
+    file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
+    RecordOpenResult(file.status());
+  }
+  if (!file.ok()) co_return CheckOpenFailure();
+  const Result<uint64_t> file_bytes = co_await (*file)->GetSize();
+  if (!file_bytes.ok() || *file_bytes >= kImageFileBytes) co_return Status();
+  CLEAT_COVER("store_found_truncated_image");
+  co_return Status(StatusCode::kCorruptData, "{} was truncated to {} of its {} bytes", file_name_,
+                   *file_bytes, kImageFileBytes);
+}
+
+Task<Status> Image::CheckVersion() {
+  const uint64_t page_index = summary_.FindMappedPage(summary_.witness_page_index);
+  if (!IsMapped(page_index)) co_return Status();
+  const auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
+  if (!file.ok()) co_return Status();
+  const Result<Buffer> bytes = co_await (*file)->Read({page_index * kBlockBytes, kBlockBytes});
+  if (!bytes.ok()) co_return Status();
+  TablePage page;
+  const GenerationRange expected = summary_.GetGenerations(page_index);
+  CLEAT_CO_RETURN_IF_ERROR(
+      page.Decode(bytes->view(), GetTableIds(), page_index, expected).WithContext(file_name_));
+  if (page.IsForeign()) {
+    co_return Status(StatusCode::kCorruptData,
+                     "{} belongs to another replica, or is a copy from before its upgrade",
+                     file_name_);
+  }
+  const PageGeneration generation = page.GetGeneration().value_or(expected.first);
+  if (static_cast<int32_t>(expected.first - generation) < kMaxWitnessLag) co_return Status();
+  CLEAT_COVER("store_found_rolled_back_image");
+  co_return Status(StatusCode::kCorruptData, "{} was rolled back from update {} to update {}",
+                   file_name_, summary_.update_count, generation);
+}
+
+Task<Status> Image::RemoveFile() {
+  context_.files.Erase(id_);
+  for (uint64_t index = 0; index < summary_.mapped_pages.size() * 64; ++index) {
+    if (IsMapped(index)) context_.pages.Erase({id_, index});
+  }
+  const Status status = co_await context_.disk.Remove(file_name_);
+  co_return status.code() == StatusCode::kNotFound ? Status() : status;
+}
+
+Task<Result<Buffer>> Image::ReadFile(ByteRange file_range) {
+  std::shared_ptr<File> file = context_.files.Find(id_);
+  if (!file) {
+    auto opened = co_await OpenFile(OpenMode::kExisting);
+    if (opened.status().code() == StatusCode::kNotFound) {
+      co_return Status(StatusCode::kIoError, "{}", opened.status());
+    }
+    // Not kIoError: the caller must not take a lack of descriptors for a bad sector.
+    if (!opened.ok()) co_return Status(StatusCode::kUnavailable, "{}", opened.status());
+    file = *std::move(opened);
+  }
+  Result<Buffer> bytes = co_await file->Read(file_range);
+  if (bytes.ok()) {
+    sector_errors_.erase(sector_errors_.lower_bound(file_range.offset),
+                         sector_errors_.lower_bound(file_range.end()));
+  } else if (bytes.status().code() == StatusCode::kIoError && file_range.length == kBlockBytes) {
+    if (co_await IsBadSector(file_range.offset)) co_return AllocateZeros(kBlockBytes);
+  }
+  co_return bytes;
+}
+
+bool Image::TrackBadSectors() {
+  const Instant now = context_.clock.Now();
+  if (now > std::exchange(tracking_end_time_, now + kReadErrorTimeout / 2)) sector_errors_.clear();
+  return now < pending_error_time_ + kDiskFailureTimeout;
+}
+
+Task<bool> Image::IsBadSector(uint64_t file_offset) {
+  if (context_.clock.Now() > tracking_end_time_) co_return false;
+  const auto log = co_await context_.disk.Open(GetLogFileName(0), OpenMode::kExisting);
+  if (!log.ok()) co_return false;
+  if (!(co_await (*log)->Read({0, kBlockBytes})).ok()) {
+    sector_errors_.clear();
+    co_return false;
+  }
+  const Instant now = context_.clock.Now();
+  const bool has_lasted = sector_errors_[file_offset].AddError(now);
+  if (!has_lasted) pending_error_time_ = now;
+  co_return has_lasted;
+}
+
+Task<Result<std::shared_ptr<CachedTablePage>>> Image::LoadPage(uint64_t page_index) {
+  std::shared_ptr<CachedTablePage> page = context_.pages.Find({id_, page_index});
+  if (!page) {
+    page = std::make_shared<CachedTablePage>();
+    context_.pages.Insert({id_, page_index}, page);
+    co_await ReadPages(page_index, TablePages(1, page));
+  }
+  while (!page->load_status) co_await page->loaded.Wait();
+  CLEAT_CO_RETURN_IF_ERROR(*page->load_status);
+  co_return page;
+}
+
+Task<TablePages> Image::LoadPages(uint64_t first_index, uint64_t end_index) {
+  TablePages pages;
+  std::vector<std::pair<uint64_t, TablePages>> batches;  // The arguments of ReadPages.
+  for (uint64_t index = first_index; index < end_index; ++index) {
+    if (!IsMapped(index)) continue;
+    std::shared_ptr<CachedTablePage>& page = pages.emplace_back(context_.pages.Find({id_, index}));
+    if (page) continue;
+    page = std::make_shared<CachedTablePage>();
+    context_.pages.Insert({id_, index}, page);
+    if (batches.empty() || index - batches.back().first >= kItemsPerSlice) {
+      batches.emplace_back(index, TablePages());
+    }
+    auto& [batch_index, batch] = batches.back();
+    batch.resize(index - batch_index);
+    batch.push_back(page);
+  }
+  std::vector<Task<>> reads;
+  reads.reserve(batches.size());
+  for (auto& [index, batch] : batches) reads.push_back(ReadPages(index, std::move(batch)));
+  for (const Task<>& read : reads) co_await read;
+  for (const std::shared_ptr<CachedTablePage>& page : pages) {
+    while (!page->load_status) co_await page->loaded.Wait();
+  }
+  co_return pages;
+}
+
+Task<> Image::ReadPages(uint64_t first_index, TablePages pages) {
+  const Result<Buffer> bytes =
+      co_await ReadFile({first_index * kBlockBytes, pages.size() * kBlockBytes});
+  std::vector<Task<>> retries;
+  for (size_t position = 0; position < pages.size(); ++position) {
+    const std::shared_ptr<CachedTablePage> page = std::move(pages[position]);
+    const uint64_t index = first_index + position;
+    if (!page) continue;
+    // One bad sector fails a whole read.
+    if (bytes.status().code() == StatusCode::kIoError && pages.size() > 1) {
+      retries.push_back(ReadPages(index, TablePages(1, page)));
+      continue;
+    }
+    page->load_status =
+        bytes.ok() ? page->table.Decode(bytes->view().substr(position * kBlockBytes, kBlockBytes),
+                                        GetTableIds(), index, summary_.GetGenerations(index))
+                   : bytes.status();
+    // An update may have replaced the page meanwhile.
+    if (!page->load_status->ok() && context_.pages.Find({id_, index}) == page) {
+      context_.pages.Erase({id_, index});
+    }
+    page->loaded.NotifyAll();
+  }
+  for (const Task<>& retry : retries) co_await retry;
+}
+
+Task<TablePages> Image::ReloadTablePages(ByteRange range) {
+  const uint64_t first_index = range.offset / kTablePageSpanBytes;
+  const uint64_t end_index = AlignUp(range.end(), kTablePageSpanBytes) / kTablePageSpanBytes;
+  for (uint64_t index = first_index; index < end_index; ++index) {
+    if (IsMapped(index)) context_.pages.EraseUnlessPinned({id_, index});
+  }
+  return LoadPages(first_index, end_index);
+}
+
+Task<Result<VerifiedBytes>> Image::Read(ByteRange range) {
+  ReadTasks reads;
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    const uint64_t end = std::min(range.end(), AlignUp(offset + 1, kTablePageSpanBytes));
+    if (end - offset == range.length) return ReadWithinPage(range);
+    reads.push_back(ReadWithinPage(ByteRange::FromBounds(offset, end)));
+    offset = end;
+  }
+  return Concatenate(std::move(reads), range.length);
+}
+
+Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
+  const uint64_t page_index = range.offset / kTablePageSpanBytes;
+  if (!IsMapped(page_index)) co_return VerifiedBytes{AllocateZeros(range.length)};
+  auto loaded = co_await LoadPage(page_index);
+  if (loaded.status().code() == StatusCode::kIoError) co_return MakeUnreadableBytes(range);
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));
+  const TablePage& table = page->table;
+  ReadTasks reads;
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    uint64_t end = offset + kBlockBytes;
+    const BlockState state = table.GetState(offset);
+    while (end < range.end() && table.GetState(end) == state && state != BlockState::kFragmented) {
+      end += kBlockBytes;
+    }
+    if (end - offset == range.length) co_return co_await ReadSlot(range, table);
+    reads.push_back(ReadSlot(ByteRange::FromBounds(offset, end), table));
+    offset = end;
+  }
+  co_return co_await Concatenate(std::move(reads), range.length);
+}
+
+// All blocks of `range` have one state. If that is kFragmented, it is one block.
+Task<Result<VerifiedBytes>> Image::ReadSlot(ByteRange range, const TablePage& table) {
+  const BlockState state = table.GetState(range.offset);
+  if (state == BlockState::kFragmented) {
+    return ReadFragmentedBlock(range.offset, table.GetChecksum(range.offset).value);
+  }
+  if (state == BlockState::kHole || state == BlockState::kDamaged) {
+    VerifiedBytes zeros{AllocateZeros(range.length)};
+    if (state == BlockState::kDamaged) zeros.corrupt_ranges = {range};
+    return MakeCompletedTask<Result<VerifiedBytes>>(std::move(zeros));
+  }
+  BlockChecksums checksums;
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
+    checksums.push_back(table.GetChecksum(offset));
+  }
+  return ReadAndVerify(range, state, std::move(checksums));
+}
+
+Task<Result<VerifiedBytes>> Image::ReadAndVerify(ByteRange range, BlockState slot,
+                                                 BlockChecksums checksums) {
+  Result<Buffer> bytes = co_await ReadFile({GetFileOffset(range.offset, slot), range.length});
+  if (bytes.status().code() == StatusCode::kIoError) {
+    if (checksums.size() == 1) co_return MakeUnreadableBytes(range);
+    // One bad sector fails a whole read.
+    ReadTasks reads;
+    for (size_t index = 0; index < checksums.size(); ++index) {
+      reads.push_back(ReadAndVerify({range.offset + index * kBlockBytes, kBlockBytes}, slot,
+                                    {checksums[index]}));
+    }
+    co_return co_await Concatenate(std::move(reads), range.length);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(bytes);
+  VerifiedBytes result{*std::move(bytes)};
+  for (size_t index = 0; index < checksums.size(); ++index) {
+    const std::string_view block = result.bytes.view().substr(index * kBlockBytes, kBlockBytes);
+    const uint64_t offset = range.offset + index * kBlockBytes;
+    if (!checksums[index].Matches(block, offset)) {
+      result.corrupt_ranges.push_back({offset, kBlockBytes});
+    }
+  }
+  co_return result;
+}
+
+Task<Result<BlockFragments>> Image::LoadFragments(uint64_t offset, PageGeneration generation) {
+  std::string slots;
+  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                              co_await ReadFile({GetFileOffset(offset, slot), kBlockBytes}));
+    slots += bytes.view();
+  }
+  co_return BlockFragments::Decode(
+      slots, id_, offset, {generation, static_cast<PageGeneration>(summary_.update_count)});
+}
+
+Task<Result<VerifiedBytes>> Image::ReadFragmentedBlock(uint64_t offset, PageGeneration generation) {
+  const Result<BlockFragments> fragments = co_await LoadFragments(offset, generation);
+  if (fragments.status().code() == StatusCode::kIoError) {
+    co_return MakeUnreadableBytes({offset, kBlockBytes});
+  }
+  CLEAT_CO_RETURN_IF_ERROR(fragments);
+  co_return VerifiedBytes{Buffer::CopyFrom(fragments->ViewBlock()), fragments->ListMissingRanges()};
+}
+
+Task<Result<BlockFragments>> Image::ReadFragments(uint64_t offset) {
+  BlockFragments fragments{.offset = offset, .base = {.seq = 0}};
+  if (!IsMapped(offset / kTablePageSpanBytes)) {
+    fragments.SetBytes(offset, AllocateZeros(kBlockBytes).view());
+    co_return fragments;
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto page, co_await LoadPage(offset / kTablePageSpanBytes));
+  const TablePage& table = page->table;
+  if (table.GetState(offset) == BlockState::kFragmented) {
+    co_return co_await LoadFragments(offset, table.GetChecksum(offset).value);
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes block,
+                            co_await ReadSlot({offset, kBlockBytes}, table));
+  if (block.has_read_error) {
+    co_return Status(StatusCode::kIoError, "the block at offset {} is unreadable", offset);
+  }
+  if (block.corrupt_ranges.empty()) {
+    fragments.SetBytes(offset, block.bytes.view());
+    co_return fragments;
+  }
+  fragments.base.seq = table.GetSeq(offset);
+  const std::optional<ExpectedChecksum> checksum = co_await FindExpectedChecksum(offset);
+  if (checksum) fragments.base.checksum = *checksum;
+  co_return fragments;
+}
+
+Task<MergedSeqs> Image::FindMergedSeqs(uint64_t offset) {
+  if (!IsMapped(offset / kTablePageSpanBytes)) co_return MergedSeqs();
+  const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
+  co_return page.ok() ? (*page)->table.GetMergedSeqs(offset) : MergedSeqs();
+}
+
+Task<std::optional<ExpectedChecksum>> Image::FindExpectedChecksum(uint64_t offset) {
+  if (!IsMapped(offset / kTablePageSpanBytes)) co_return std::nullopt;
+  const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
+  if (page.ok() && (*page)->table.GetState(offset) == BlockState::kFragmented) {
+    const auto fragments = co_await LoadFragments(offset, (*page)->table.GetChecksum(offset).value);
+    // Otherwise the base lacks the intact bytes.
+    if (!fragments.ok() || !fragments->ListIntactRanges().empty()) co_return std::nullopt;
+    co_return fragments->base.FindChecksum();
+  }
+  if (page.ok() && !(*page)->table.HasLostEntry(offset)) {
+    const BlockChecksum checksum = (*page)->table.GetChecksum(offset);
+    if (!checksum.has_hash && !IsDistinctiveCrc((*page)->table, checksum.value))
+      co_return std::nullopt;
+    co_return ExpectedChecksum{checksum.value, checksum.has_hash};
+  }
+  const BlockChecksum entry = page.ok() ? (*page)->table.GetChecksum(offset) : BlockChecksum();
+  // The slot alone proves nothing, since it may have missed a write.
+  if (!entry.has_hash) co_return std::nullopt;
+  const ExpectedChecksum unverified{.value = entry.value, .is_verified = 0};
+  // A slot that a block has left is punched out.
+  Buffer block = AllocateZeros(kBlockBytes);
+  size_t used_slot_count = 0;
+  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
+    const Result<Buffer> bytes = co_await ReadFile({GetFileOffset(offset, slot), kBlockBytes});
+    if (!bytes.ok()) co_return unverified;
+    if (bytes->view().find_first_not_of('\0') == std::string_view::npos) continue;
+    block = *bytes;
+    ++used_slot_count;
+  }
+  const uint32_t crc = ComputeCrc32c(block.view());
+  const uint32_t value = BlockChecksum::Compute(block.view(), crc, offset).value;
+  // The entry may be that of a hole or of an earlier release.
+  const bool is_verified = entry.value == value || (entry.value == 0 && used_slot_count == 0) ||
+                           (entry.value == crc && IsDistinctiveCrc((*page)->table, crc));
+  co_return is_verified ? ExpectedChecksum{value} : unverified;
+}
+
+Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
+  uint64_t page_index = range.offset / kTablePageSpanBytes;
+  if (!IsMapped(page_index)) {
+    while (page_index * kTablePageSpanBytes < range.end() && !IsMapped(page_index)) ++page_index;
+    co_return BlockRun{range.Intersect({0, page_index * kTablePageSpanBytes})};
+  }
+  const uint64_t end = std::min(range.end(), (page_index + 1) * kTablePageSpanBytes);
+  auto loaded = co_await LoadPage(page_index);
+  if (loaded.status().code() == StatusCode::kIoError) {
+    co_return BlockRun{ByteRange::FromBounds(range.offset, end), std::numeric_limits<Seq>::max(),
+                       /*has_data=*/true};
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));
+  const TablePage& table = page->table;
+  const bool is_changed = table.GetSeq(range.offset) > changed_after;
+  BlockRun run{.range = {range.offset, 0},
+               .has_data = table.GetState(range.offset) != BlockState::kHole};
+  for (uint64_t offset = range.offset; offset < end; offset += kBlockBytes) {
+    const Seq seq = table.GetSeq(offset);
+    const bool has_data = table.GetState(offset) != BlockState::kHole;
+    if (has_data != run.has_data || (seq > changed_after) != is_changed) break;
+    run.seq = std::max(run.seq, seq);
+    run.range.length += kBlockBytes;
+  }
+  co_return run;
+}
+
+}  // namespace cleat

@@ -1,0 +1,208 @@
+#pragma once
+
+// A chunk's contents at a checkpoint. This header and image_update.h are the only ones through
+// which the rest of the store sees how blocks are laid out.
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/crc32c.h"
+#include "base/synchronization.h"
+#include "io/runtime.h"
+#include "store/disk_scheduler.h"
+#include "store/image/block_fragments.h"
+#include "store/image/block_table.h"
+#include "store/image/lru_cache.h"
+#include "store/read_error_streak.h"
+
+namespace cleat {
+
+// What a replica's snapshot holds of its image.
+struct ImageSummary {
+  bool IsMapped(uint64_t page_index) const {
+    return page_index / 64 < mapped_pages.size() &&
+           (mapped_pages[page_index / 64] >> page_index % 64 & 1) != 0;
+  }
+  // The page is mapped.
+  GenerationRange GetGenerations(uint64_t page_index) const {
+    return {page_generations[CountMappedPages(page_index)],
+            static_cast<PageGeneration>(update_count)};
+  }
+  // Maps the page, with the generation of the current update.
+  void RecordPageWrite(uint64_t page_index);
+  // Counts the mapped pages whose generation differs from that of the previous one.
+  size_t CountGenerationChanges() const;
+  // Returns the first mapped page from `first_index` on, or kTablePageCount if there is none.
+  uint64_t FindMappedPage(uint64_t first_index) const;
+  // Counts the mapped pages below `end_index`.
+  size_t CountMappedPages(uint64_t end_index) const;
+
+  uint64_t allocated_bytes = 0;
+  // A bit per table page that has been written. The span of any other page is a hole, whatever the
+  // file holds, so zeros in a written page are damage and never mistaken for holes.
+  std::vector<uint64_t> mapped_pages;
+  // Of each mapped page, in order. A table sector of an earlier generation has missed a write.
+  std::vector<PageGeneration> page_generations;
+  // Of the updates that have begun. It is durable before they write, so no two share a generation.
+  uint64_t update_count = 0;
+  // A page that always has a recent generation, so that one read shows whether the whole file is an
+  // old copy. It need not be mapped before the first committed update.
+  uint64_t witness_page_index = 0;
+  uint64_t table_id = 0;  // See MakeTableId. Zero until the first update of kImageVersion begins.
+  bool has_version1_pages = false;
+};
+
+// Blocks whose unused slots may still have space: those in `range` that changed after the seq.
+struct UnfreedBlocks {
+  ByteRange range;
+  Seq changed_after = 0;
+};
+
+struct VerifiedBytes {
+  Buffer bytes;
+  std::vector<ByteRange> corrupt_ranges;  // In the chunk. `bytes` has no meaning there.
+  // Some of `corrupt_ranges` could not be read, and may be intact. They must not become kDamaged.
+  bool has_read_error = false;
+};
+
+// Whole blocks, and the checksums that they had when they were received.
+struct ChecksummedBlocks {
+  std::vector<Buffer> buffers;
+  BlockCrcs crcs;
+};
+
+using BlockChecksums = absl::InlinedVector<BlockChecksum, 8>;
+
+// Consecutive blocks that are all holes, or all not.
+struct BlockRun {
+  ByteRange range;
+  Seq seq = 0;  // No record after this seq changed them.
+  bool has_data = false;
+};
+
+struct CachedTablePage {
+  TablePage table;
+  std::optional<Status> load_status;  // Absent while it is being read.
+  Condition loaded;
+};
+
+using TablePages = std::vector<std::shared_ptr<CachedTablePage>>;
+
+// What the images of one shard share.
+struct ImageContext {
+  ImageContext(Runtime& runtime, Disk& disk, DiskScheduler& scheduler, uint64_t cache_bytes,
+               size_t max_file_count);
+
+  Clock& clock;
+  std::mt19937_64& random;
+  Disk& disk;
+  DiskScheduler& scheduler;
+  LruCache<uint64_t, File> files;                                  // By image ID.
+  LruCache<std::pair<uint64_t, uint64_t>, CachedTablePage> pages;  // By image ID and page index.
+  Semaphore pinned_pages;  // Table pages that updates hold until they commit.
+  uint64_t written_bytes = 0;
+};
+
+// Every returned Task must be awaited. Not thread-safe.
+class Image {
+ public:
+  // `was_interrupted`: a crash may have interrupted an update after `summary` was stored.
+  Image(ImageContext& context, uint64_t id, std::string file_name, ImageSummary summary,
+        bool was_interrupted);
+
+  const ImageSummary& GetSummary() const { return summary_; }
+  // Call before each ImageUpdate, and make the summary durable.
+  void CountUpdate();
+  DiskScheduler& GetScheduler() const { return context_.scheduler; }
+  Clock& GetClock() const { return context_.clock; }
+  const std::string& GetFileName() const { return file_name_; }
+  // Whether the file is needed, and so whether its absence is damage.
+  bool HasContents() const { return !summary_.mapped_pages.empty(); }
+  // The span of a table page that is not mapped is a hole.
+  bool IsMapped(uint64_t page_index) const { return summary_.IsMapped(page_index); }
+
+  // `range` is block-aligned. During an update, a block that is written with kReplayable may be
+  // reported as corrupt; any other block is returned in its old or its new version.
+  Task<Result<VerifiedBytes>> Read(ByteRange range);
+  // Returns a run from the start of `range`. Its blocks either all changed after `changed_after`,
+  // or none did. Reads at most one table page. An unreadable one counts as changed data.
+  Task<Result<BlockRun>> FindRun(ByteRange range, Seq changed_after);
+  // For a block that Read reports as corrupt: returns what is known about a good copy.
+  Task<std::optional<ExpectedChecksum>> FindExpectedChecksum(uint64_t offset);
+  // Returns what is intact of the block at `offset`, in any state. Fails with kIoError if it is
+  // unreadable.
+  Task<Result<BlockFragments>> ReadFragments(uint64_t offset);
+  // See TablePage::GetMergedSeqs. Returns zeros if the table page is unreadable.
+  Task<MergedSeqs> FindMergedSeqs(uint64_t offset);
+  // Reads from disk the table pages of the span `range`, except those that are pinned. All reads
+  // are concurrent. The pages that could be read stay cached while the result exists.
+  Task<TablePages> ReloadTablePages(ByteRange range);
+  // Fails if the file is needed, and is truncated or persistently cannot be opened or created. The
+  // Task may be dropped.
+  Task<Status> CheckFile();
+  // Reads one table page, and caches nothing. Fails with kUnsupportedVersion if it has another
+  // version, and with kCorruptData if it shows that the file was rolled back or is another
+  // replica's.
+  Task<Status> CheckVersion();
+
+  // Call whenever a read error has failed an update that the log waits for. While such calls
+  // continue, a block of the file that stays unreadable for kReadErrorTimeout, on a disk that reads
+  // others, fails its checksum instead. Returns whether a block is within that timeout.
+  bool TrackBadSectors();
+
+  // No read or update is in progress.
+  Task<Status> RemoveFile();
+
+ private:
+  friend class ImageUpdate;
+
+  struct OpenFailure {
+    Status status;
+    Instant since;
+  };
+
+  TableIds GetTableIds() const;
+  void RecordOpenResult(const Status& status);
+  // Fails if every attempt to open or create the file has failed for some seconds.
+  Status CheckOpenFailure() const;
+  Task<Result<std::shared_ptr<File>>> OpenFile(OpenMode mode);
+  // Fails with kIoError if the bytes are unreadable or the file is missing.
+  Task<Result<Buffer>> ReadFile(ByteRange file_range);
+  // For a block of the file whose read has just failed. See TrackBadSectors.
+  Task<bool> IsBadSector(uint64_t file_offset);
+  // The page is mapped. A failure is not cached.
+  Task<Result<std::shared_ptr<CachedTablePage>>> LoadPage(uint64_t page_index);
+  // As LoadPage for each mapped page of the interval, with one read for neighboring pages. Each
+  // result has its `load_status`.
+  Task<TablePages> LoadPages(uint64_t first_index, uint64_t end_index);
+  // Completes the load of `pages`, which are consecutive from `first_index`. Null ones are skipped.
+  Task<> ReadPages(uint64_t first_index, TablePages pages);
+  Task<Result<VerifiedBytes>> ReadWithinPage(ByteRange range);
+  Task<Result<VerifiedBytes>> ReadSlot(ByteRange range, const TablePage& table);
+  Task<Result<BlockFragments>> LoadFragments(uint64_t offset, PageGeneration generation);
+  Task<Result<VerifiedBytes>> ReadFragmentedBlock(uint64_t offset, PageGeneration generation);
+  Task<Result<VerifiedBytes>> ReadAndVerify(ByteRange range, BlockState slot,
+                                            BlockChecksums checksums);
+
+  ImageContext& context_;
+  uint64_t id_;
+  std::string file_name_;
+  ImageSummary summary_;
+  ReadErrorStreak table_errors_;                       // Of updates.
+  std::map<uint64_t, ReadErrorStreak> sector_errors_;  // By file offset. See TrackBadSectors.
+  Instant tracking_end_time_ = Instant::min();
+  Instant pending_error_time_ = Instant::min();  // Of the last error that was within its timeout.
+  // The file may hold unsynced changes, which `summary_` does not count.
+  bool was_interrupted_;
+  uint64_t upgraded_page_count_ = 0;  // No page below this index has version 1.
+  bool is_directory_synced_ = true;
+  std::optional<OpenFailure> open_failure_;  // The first since the last successful open.
+};
+
+}  // namespace cleat

@@ -1,0 +1,416 @@
+#include "store/replica/descriptors.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+#include <span>
+
+namespace cleat {
+namespace {
+
+enum class DescriptorType : uint32_t {
+  kRecord = 1,
+  kSnapshot = 2,
+  kDeletion = 3,
+  kAssignment = 4,
+  kPositionOffsets = 5
+};
+
+constexpr uint32_t kIsUpdatingImage = 1;
+constexpr uint32_t kHasStableEpoch = 2;
+constexpr uint32_t kHasFloorFields = 4;   // From kFloorLogVersion on.
+constexpr uint32_t kHasDamageFields = 8;  // This and the rest, from log version 4 on.
+constexpr uint32_t kHasImageFields = 16;
+constexpr uint32_t kHasGenerationRuns = 32;      // Otherwise each generation has one byte.
+constexpr uint32_t kHasHints = 64;               // They precede the runs.
+constexpr uint32_t kHasUnfreedBlocks = 1 << 16;  // They follow the hints.
+constexpr uint32_t kHasCompactRequestTables = 1 << 17;
+constexpr uint32_t kHasRequestTableFile = 1 << 18;
+constexpr uint32_t kHasTableId = 1 << 19;  // From log version 5 on. It follows the unfreed blocks.
+constexpr uint32_t kHasNoVersion1Pages = 1 << 20;
+
+// Far more than a primary admits.
+constexpr uint64_t kMaxRequestTableWords = 1 << 20;
+
+struct FloorFields {
+  Floor floor;
+  Seq overflow_seq = 0;
+};
+
+// Followed by the stable epoch and the FloorFields if their flags are set, the runs, the
+// mapped-page bitmap or else the image fields, the generations, the damage fields if their flag is
+// set, and the two request tables.
+struct SnapshotHeader {
+  uint64_t image_id = 0;
+  ChunkId chunk;
+  ReplicaId replica_id;
+  Epoch sealed_epoch = 0;
+  Epoch started_epoch = 0;
+  Seq started_last_seq = 0;
+  Seq checkpoint_seq = 0;
+  Seq applying_seq = 0;
+  Seq image_valid_at = 0;
+  uint64_t allocated_bytes = 0;
+  Seq copy_target_seq = 0;  // Zero if there is no copy.
+  uint64_t copy_offset = 0;
+  uint32_t flags = 0;
+  uint32_t run_count = 0;
+  uint32_t bitmap_word_count = 0;
+  uint32_t request_table_bytes = 0;
+};
+
+template <FixedLayout T>
+std::string EncodeStruct(DescriptorType type, const T& value) {
+  std::string bytes;
+  bytes.reserve(sizeof(type) + sizeof(value));
+  bytes.append(ViewBytes(type)).append(ViewBytes(value));
+  return bytes;
+}
+
+template <FixedLayout T>
+std::optional<T> DecodeStruct(std::string_view bytes) {
+  return bytes.size() == sizeof(T) ? ConsumeStruct<T>(bytes) : std::nullopt;
+}
+
+template <FixedLayout T>
+bool ConsumeArray(std::string_view& bytes, size_t count, std::vector<T>& values) {
+  if (count > bytes.size() / sizeof(T)) return false;
+  while (values.size() < count) values.push_back(*ConsumeStruct<T>(bytes));
+  return true;
+}
+
+bool IsValidSeq(Seq seq) { return seq < std::numeric_limits<int64_t>::max(); }
+
+std::optional<Descriptor> DecodeRecord(std::string_view bytes) {
+  const auto record = DecodeStruct<RecordDescriptor>(bytes);
+  if (!record) return std::nullopt;
+  const RecordHeader& header = record->header;
+  const bool has_range = header.type == RecordType::kWrite || header.type == RecordType::kDiscard;
+  const bool is_valid = header.range.FitsWithin(kChunkBytes) && IsValidSeq(header.seq) &&
+                        has_range != header.range.empty();
+  return is_valid ? record : std::nullopt;
+}
+
+// The update count, the witness page, and the bitmap without its zero words. Before each eight
+// words, a byte tells which of them are present.
+void AppendImageFields(const ImageSummary& image, std::string& bytes) {
+  bytes += ViewBytes(image.update_count);
+  bytes += ViewBytes(static_cast<uint16_t>(image.witness_page_index));
+  size_t mask_offset = 0;
+  for (size_t index = 0; index < image.mapped_pages.size(); ++index) {
+    if (index % 8 == 0) mask_offset = (bytes += '\0').size() - 1;
+    if (image.mapped_pages[index] == 0) continue;
+    bytes[mask_offset] = static_cast<char>(bytes[mask_offset] | 1 << index % 8);
+    bytes += ViewBytes(image.mapped_pages[index]);
+  }
+}
+
+bool ConsumeImageFields(std::string_view& bytes, size_t word_count, ImageSummary& image) {
+  const auto update_count = ConsumeStruct<uint64_t>(bytes);
+  const auto witness_page_index = ConsumeStruct<uint16_t>(bytes);
+  if (!update_count || !witness_page_index) return false;
+  image.update_count = *update_count;
+  image.witness_page_index = *witness_page_index;
+  std::optional<uint8_t> mask;
+  for (size_t index = 0; index < word_count; ++index) {
+    if (index % 8 == 0) mask = ConsumeStruct<uint8_t>(bytes);
+    if (!mask) return false;
+    const auto word = (*mask >> index % 8 & 1) != 0 ? ConsumeStruct<uint64_t>(bytes) : 0;
+    if (!word) return false;
+    image.mapped_pages.push_back(*word);
+  }
+  return image.witness_page_index < kTablePageCount;
+}
+
+void AppendVarint(uint64_t value, std::string& bytes) {
+  for (; value >= 0x80; value >>= 7) bytes += static_cast<char>(value | 0x80);
+  bytes += static_cast<char>(value);
+}
+
+std::optional<uint64_t> ConsumeVarint(std::string_view& bytes) {
+  uint64_t value = 0;
+  for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
+    const uint64_t byte = *ConsumeStruct<uint8_t>(bytes);
+    value |= (byte & 0x7f) << shift;
+    if (byte < 0x80) return value;
+  }
+  return std::nullopt;
+}
+
+// For each run of equal values: the value, and its length if that is not one. A varint has the
+// value's low 32 bits and two flags: whether the length follows, and whether the high bits do.
+void AppendRuns(std::span<const uint64_t> values, std::string& bytes) {
+  for (size_t index = 0, end_index = 0; index < values.size(); index = end_index) {
+    while (end_index < values.size() && values[end_index] == values[index]) ++end_index;
+    const bool has_length = end_index - index > 1;
+    const bool has_high_bits = values[index] > UINT32_MAX;
+    AppendVarint(
+        uint64_t{has_high_bits} << 33 | (values[index] & UINT32_MAX) << 1 | uint64_t{has_length},
+        bytes);
+    if (has_length) AppendVarint(end_index - index, bytes);
+    if (has_high_bits) AppendVarint(values[index] >> 32, bytes);
+  }
+}
+
+bool ConsumeRuns(std::string_view& bytes, std::span<uint64_t> values) {
+  while (!values.empty()) {
+    const std::optional<uint64_t> code = ConsumeVarint(bytes);
+    if (!code) return false;
+    const uint64_t length = *code % 2 == 0 ? 1 : ConsumeVarint(bytes).value_or(0);
+    const std::optional<uint64_t> high_bits = *code >> 33 == 0 ? 0 : ConsumeVarint(bytes);
+    if (!high_bits || length == 0 || length > values.size()) return false;
+    std::ranges::fill(values.first(length), *high_bits << 32 | (*code >> 1 & UINT32_MAX));
+    values = values.subspan(length);
+  }
+  return true;
+}
+
+// The age of each generation, in updates.
+void AppendGenerationRuns(const ImageSummary& image, std::string& bytes) {
+  std::vector<uint64_t> ages(image.page_generations.size());
+  std::ranges::transform(image.page_generations, ages.begin(), [&](PageGeneration generation) {
+    return static_cast<PageGeneration>(image.update_count - generation);
+  });
+  AppendRuns(ages, bytes);
+}
+
+bool ConsumeGenerationRuns(std::string_view& bytes, ImageSummary& image) {
+  std::vector<uint64_t> ages(image.page_generations.size());
+  if (!ConsumeRuns(bytes, ages)) return false;
+  std::ranges::transform(ages, image.page_generations.begin(),
+                         [&](uint64_t age) { return image.update_count - age; });
+  return true;
+}
+
+// The number of words in RequestTable::Encode, and the difference of each to the previous one.
+std::string EncodeRequestTable(const RequestTable& table) {
+  const std::string words = table.Encode();
+  std::vector<uint64_t> differences;
+  uint64_t previous = 0;
+  for (std::string_view rest = words; const auto word = ConsumeStruct<uint64_t>(rest);) {
+    differences.push_back(*word - std::exchange(previous, *word));
+  }
+  std::string bytes;
+  AppendVarint(differences.size(), bytes);
+  AppendRuns(differences, bytes);
+  return bytes;
+}
+
+std::optional<RequestTable> DecodeRequestTable(std::string_view bytes, uint32_t flags) {
+  if ((flags & kHasCompactRequestTables) == 0) return RequestTable::Decode(bytes);
+  const std::optional<uint64_t> word_count = ConsumeVarint(bytes);
+  if (!word_count || *word_count > kMaxRequestTableWords) return std::nullopt;
+  std::vector<uint64_t> words(*word_count);
+  if (!ConsumeRuns(bytes, words) || !bytes.empty()) return std::nullopt;
+  std::partial_sum(words.begin(), words.end(), words.begin());
+  return RequestTable::Decode(ViewArrayBytes<uint64_t>(words));
+}
+
+bool ConsumeGenerations(std::string_view& bytes, uint32_t flags, ImageSummary& image) {
+  image.page_generations.resize(image.CountMappedPages(UINT64_MAX));
+  if ((flags & kHasGenerationRuns) != 0) return ConsumeGenerationRuns(bytes, image);
+  if ((flags & kHasDamageFields) == 0) return true;
+  if (bytes.size() < image.page_generations.size()) return false;
+  std::ranges::generate(image.page_generations, [&] { return *ConsumeStruct<uint8_t>(bytes); });
+  image.update_count += UINT8_MAX;  // Those generations were unrelated to it.
+  return true;
+}
+
+// The number of damaged ranges, and those ranges.
+void AppendDamageFields(const ReplicaSnapshot& snapshot, std::string& bytes) {
+  bytes += ViewBytes(static_cast<uint32_t>(snapshot.damage.GetRanges().size()));
+  bytes += ViewArrayBytes<ByteRange>(snapshot.damage.GetRanges());
+}
+
+bool ConsumeDamageFields(std::string_view& bytes, ReplicaSnapshot& snapshot) {
+  const auto range_count = ConsumeStruct<uint32_t>(bytes);
+  std::vector<ByteRange> ranges;
+  if (!range_count || !ConsumeArray(bytes, *range_count, ranges)) return false;
+  for (const ByteRange range : ranges) {
+    if (!range.FitsWithin(kChunkBytes)) return false;
+    snapshot.damage.Insert(range);
+  }
+  return true;
+}
+
+std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
+  const auto header = ConsumeStruct<SnapshotHeader>(bytes);
+  if (!header || !IsValidSeq(header->checkpoint_seq)) return std::nullopt;
+  ReplicaSnapshot snapshot{.image_id = header->image_id,
+                           .chunk = header->chunk,
+                           .replica_id = header->replica_id,
+                           .sealed_epoch = header->sealed_epoch,
+                           .started_epoch = header->started_epoch,
+                           .started_last_seq = header->started_last_seq,
+                           .checkpoint = {header->checkpoint_seq, RequestTable()},
+                           .has_request_table_file = (header->flags & kHasRequestTableFile) != 0,
+                           .applying_seq = header->applying_seq,
+                           .image_valid_at = header->image_valid_at,
+                           .is_updating_image = (header->flags & kIsUpdatingImage) != 0,
+                           .image = {.allocated_bytes = header->allocated_bytes},
+                           .copy_offset = header->copy_offset};
+  const std::optional<Epoch> stable_epoch =
+      (header->flags & kHasStableEpoch) != 0 ? ConsumeStruct<Epoch>(bytes) : header->sealed_epoch;
+  if (!stable_epoch) return std::nullopt;
+  snapshot.stable_epoch = *stable_epoch;
+  if ((header->flags & kHasFloorFields) != 0) {
+    const auto fields = ConsumeStruct<FloorFields>(bytes);
+    if (!fields || !IsValidSeq(fields->floor.seq)) return std::nullopt;
+    snapshot.floor = fields->floor;
+    snapshot.overflow_seq = fields->overflow_seq;
+  }
+  if ((header->flags & kHasHints) != 0) {
+    const auto hints = ConsumeStruct<ReplicaHints>(bytes);
+    if (!hints || hints->scrub_offset >= kChunkBytes) return std::nullopt;
+    snapshot.hints = *hints;
+  }
+  if ((header->flags & kHasUnfreedBlocks) != 0) {
+    const auto unfreed = ConsumeStruct<UnfreedBlocks>(bytes);
+    if (!unfreed || !unfreed->range.FitsWithin(kChunkBytes)) return std::nullopt;
+    snapshot.unfreed = *unfreed;
+  }
+  if ((header->flags & kHasTableId) != 0) {
+    snapshot.image.table_id = ConsumeStruct<uint64_t>(bytes).value_or(0);
+    if (snapshot.image.table_id == 0) return std::nullopt;
+  }
+  snapshot.image.has_version1_pages =
+      header->bitmap_word_count != 0 && (header->flags & kHasNoVersion1Pages) == 0;
+  if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
+      !((header->flags & kHasImageFields) != 0
+            ? ConsumeImageFields(bytes, header->bitmap_word_count, snapshot.image)
+            : ConsumeArray(bytes, header->bitmap_word_count, snapshot.image.mapped_pages)) ||
+      !ConsumeGenerations(bytes, header->flags, snapshot.image) ||
+      ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, snapshot)) ||
+      header->request_table_bytes > bytes.size()) {
+    return std::nullopt;
+  }
+  // Before log version 4, known damage was only in memory. An overdue scrub finds it again.
+  if ((header->flags & kHasImageFields) == 0 && !snapshot.image.mapped_pages.empty()) {
+    snapshot.hints.scrub_time = 1;
+  }
+  auto table = DecodeRequestTable(bytes.substr(0, header->request_table_bytes), header->flags);
+  if (!table) return std::nullopt;
+  snapshot.checkpoint.request_table = *std::move(table);
+  if (header->copy_target_seq != 0) {
+    table = DecodeRequestTable(bytes.substr(header->request_table_bytes), header->flags);
+    if (!table) return std::nullopt;
+    snapshot.copy_target = {header->copy_target_seq, *std::move(table)};
+  }
+  return snapshot;
+}
+
+std::optional<Descriptor> DecodeAssignment(std::string_view bytes) {
+  const auto version = ConsumeStruct<uint64_t>(bytes);
+  if (!version) return std::nullopt;
+  AssignmentDescriptor assignment{*version};
+  ConsumeArray(bytes, bytes.size() / sizeof(uint64_t), assignment.shard_versions);
+  if (!bytes.empty()) return std::nullopt;
+  return assignment;
+}
+
+std::optional<Descriptor> DecodeDescriptor(std::string_view bytes) {
+  switch (ConsumeStruct<DescriptorType>(bytes).value_or(DescriptorType())) {
+    case DescriptorType::kRecord:
+      return DecodeRecord(bytes);
+    case DescriptorType::kSnapshot:
+      return DecodeSnapshot(bytes);
+    case DescriptorType::kDeletion:
+      return DecodeStruct<DeletionDescriptor>(bytes);
+    case DescriptorType::kAssignment:
+      return DecodeAssignment(bytes);
+    case DescriptorType::kPositionOffsets: {
+      PositionOffsetsDescriptor positions;
+      ConsumeArray(bytes, bytes.size() / sizeof(uint64_t), positions.offsets);
+      if (bytes.empty()) return positions;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool ReplicaSnapshot::IsLive(Epoch epoch, Seq seq) const {
+  // A checkpoint that has begun needs its records, even below the floor.
+  if (seq <= floor.seq && seq > applying_seq) return false;
+  return seq <= started_last_seq ? FindEpoch(started_runs, seq) == epoch : epoch == started_epoch;
+}
+
+size_t CountEncodedBytes(const RequestTable& table) { return EncodeRequestTable(table).size(); }
+
+std::string EncodeDescriptor(const RecordDescriptor& record) {
+  return EncodeStruct(DescriptorType::kRecord, record);
+}
+
+std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
+  const std::string table = snapshot.has_request_table_file
+                                ? EncodeRequestTable(RequestTable())
+                                : EncodeRequestTable(snapshot.checkpoint.request_table);
+  const bool has_floor_fields = snapshot.floor.seq != 0 || snapshot.overflow_seq != 0;
+  const bool has_damage_fields = !snapshot.damage.IsEmpty();
+  const bool has_image_fields =
+      !snapshot.image.mapped_pages.empty() || snapshot.image.update_count != 0;
+  const bool has_hints = ViewBytes(snapshot.hints) != ViewBytes(ReplicaHints());
+  const SnapshotHeader header{
+      .image_id = snapshot.image_id,
+      .chunk = snapshot.chunk,
+      .replica_id = snapshot.replica_id,
+      .sealed_epoch = snapshot.sealed_epoch,
+      .started_epoch = snapshot.started_epoch,
+      .started_last_seq = snapshot.started_last_seq,
+      .checkpoint_seq = snapshot.checkpoint.seq,
+      .applying_seq = snapshot.applying_seq,
+      .image_valid_at = snapshot.image_valid_at,
+      .allocated_bytes = snapshot.image.allocated_bytes,
+      .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
+      .copy_offset = snapshot.copy_offset,
+      .flags =
+          kHasStableEpoch | kHasGenerationRuns | kHasCompactRequestTables |
+          (has_hints ? kHasHints : 0) | (snapshot.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
+          (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
+          (has_floor_fields ? kHasFloorFields : 0) | (has_damage_fields ? kHasDamageFields : 0) |
+          (has_image_fields ? kHasImageFields : 0) |
+          (snapshot.image.table_id != 0 ? kHasTableId : 0) |
+          (snapshot.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
+          (snapshot.has_request_table_file ? kHasRequestTableFile : 0),
+      .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
+      .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
+      .request_table_bytes = static_cast<uint32_t>(table.size())};
+  std::string bytes = EncodeStruct(DescriptorType::kSnapshot, header);
+  bytes += ViewBytes(snapshot.stable_epoch);
+  if (has_floor_fields) bytes += ViewBytes(FloorFields{snapshot.floor, snapshot.overflow_seq});
+  if (has_hints) bytes += ViewBytes(snapshot.hints);
+  if (!snapshot.unfreed.range.empty()) bytes += ViewBytes(snapshot.unfreed);
+  if (snapshot.image.table_id != 0) bytes += ViewBytes(snapshot.image.table_id);
+  bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
+  if (has_image_fields) AppendImageFields(snapshot.image, bytes);
+  AppendGenerationRuns(snapshot.image, bytes);
+  if (has_damage_fields) AppendDamageFields(snapshot, bytes);
+  bytes += table;
+  if (snapshot.copy_target) bytes += EncodeRequestTable(snapshot.copy_target->request_table);
+  return bytes;
+}
+
+std::string EncodeDescriptor(const DeletionDescriptor& deletion) {
+  return EncodeStruct(DescriptorType::kDeletion, deletion);
+}
+
+std::string EncodeDescriptor(const AssignmentDescriptor& assignment) {
+  return EncodeStruct(DescriptorType::kAssignment, assignment.version)
+      .append(ViewArrayBytes<uint64_t>(assignment.shard_versions));
+}
+
+std::string EncodeDescriptor(const PositionOffsetsDescriptor& positions) {
+  std::string bytes(ViewBytes(DescriptorType::kPositionOffsets));
+  return bytes.append(ViewArrayBytes<uint64_t>(positions.offsets));
+}
+
+Result<Descriptor> DecodeLogEntry(std::string_view descriptor, uint64_t payload_bytes) {
+  std::optional<Descriptor> decoded = DecodeDescriptor(descriptor);
+  const auto* record = decoded ? std::get_if<RecordDescriptor>(&*decoded) : nullptr;
+  if (!decoded || payload_bytes != (record != nullptr ? record->header.GetPayloadBytes() : 0)) {
+    return Status(StatusCode::kCorruptData, "a log entry is malformed");
+  }
+  return *std::move(decoded);
+}
+
+}  // namespace cleat

@@ -1,0 +1,284 @@
+// What a replica knows of its own damage. The knowledge is a hint for the repair, and never decides
+// what a read returns: so a failed read may add to it.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "base/tuning.h"
+#include "store/replica/local_replica.h"
+
+namespace cleat {
+namespace {
+
+void RestoreRun(ImportedRun& run, Buffer block) {
+  run.data = run.fragments ? run.fragments->MergeWith(block.view()) : std::move(block);
+  run.is_damaged = false;
+}
+
+// `base` is what the source had before its fragments were damaged. The run stays damaged.
+void RestoreFragments(ImportedRun& run, const BlockFragments& base) {
+  auto merged = std::make_shared<BlockFragments>(base);
+  merged->base = {};
+  if (run.fragments) {
+    merged->base = run.fragments->base;
+    for (const ByteRange range : run.fragments->ListIntactRanges()) {
+      merged->SetBytes(range.offset,
+                       run.fragments->ViewBlock().substr(range.offset - base.offset, range.length));
+    }
+  }
+  run.fragments = std::move(merged);
+}
+
+}  // namespace
+
+void LocalReplica::ReplaceDamage(std::span<const ByteRange> examined,
+                                 std::span<const ByteRange> damaged) {
+  if (damaged.empty() && state_.damage.IsEmpty()) return;
+  RangeSet damage = state_.damage;
+  for (const ByteRange range : examined) damage.Erase(range);
+  bool has_new_damage = false;
+  for (const ByteRange range : damaged) {
+    has_new_damage |= !state_.damage.Contains(WidenToBlocks(range));
+    damage.Insert(WidenToBlocks(range));
+  }
+  damage.Coarsen(kMaxDamagedRanges);
+  if (damage == state_.damage) return;
+  if (state_.damage.IsEmpty()) {
+    spdlog::warn("the replica of chunk {} is damaged or unreadable at offset {}", durable_.chunk,
+                 damage.GetRanges().front().offset);
+  }
+  if (damage.IsEmpty()) has_bad_sector_ = false;
+  next_.damage = state_.damage = std::move(damage);
+  state_.damage_discovery_count += has_new_damage ? 1 : 0;
+  if (!std::exchange(is_saving_damage_, true)) std::ignore = Detach(SaveDamage());
+}
+
+void LocalReplica::AddDamage(std::span<const ByteRange> damaged) { ReplaceDamage({}, damaged); }
+
+// The waiters run from here, and not inside the operation that found the damage.
+Task<Status> LocalReplica::SaveDamage() {
+  Status status;
+  do {
+    co_await image_.GetScheduler().WaitForSlice(WorkClass::kRepair);
+    damage_changed_.NotifyAll();
+    status = co_await SaveSnapshot(/*is_requested=*/false);
+  } while (status.ok() && durable_.damage != next_.damage);
+  is_saving_damage_ = false;
+  damage_changed_.NotifyAll();
+  co_return status;
+}
+
+Task<> LocalReplica::RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at) {
+  // Before the start of the source's epoch, the records may be void.
+  if (!state_.IsPartial() || state_.started_epoch != next_.sealed_epoch ||
+      state_.contiguous_seq < valid_at || std::ranges::none_of(runs, &ImportedRun::is_damaged)) {
+    co_return;
+  }
+  const OperationBarrier::Token token = reads_.BeginOperation();
+  ExtentMap records;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    const Seq seq = record->header.seq;
+    if (seq > state_.floor.seq && seq <= valid_at) records.Insert({record->header.range, record});
+  });
+  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+  for (const ImportedRun& run : std::exchange(runs, {})) {
+    if (!run.is_damaged || records.FindAll(run.range).empty()) {
+      runs.push_back(run);
+      continue;
+    }
+    for (uint64_t offset = run.range.offset; offset < run.range.end(); offset += kBlockBytes) {
+      ImportedRun& block = runs.emplace_back(run);
+      block.range = {offset, kBlockBytes};
+      RangeSet logged;
+      for (const Extent& extent : records.FindAll(block.range)) logged.Insert(extent.range);
+      if (!logged.Contains(block.range)) continue;
+      const Result<VerifiedBytes> read = co_await view.Read(block.range);
+      if (!read.ok() || !read->corrupt_ranges.empty()) continue;
+      block = {{block.range, run.seq, /*has_data=*/true}, read->bytes};
+    }
+  }
+}
+
+Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
+                                              std::optional<DamageScope> scope) {
+  if (std::ranges::none_of(runs, &ImportedRun::is_damaged)) co_return Status();
+  const OperationBarrier::Token token = reads_.BeginOperation();
+  ExtentMap records;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    if (record->is_durable) records.Insert({record->header.range, record});
+  });
+  TaskWindow reads;
+  for (ImportedRun& run : runs) {
+    if (!run.expected_checksum && !run.fragments) continue;
+    reads.Add(run.fragments ? CompleteFragments(run) : RestoreDamagedRun(run, records));
+    co_await reads.WaitUntilBelow(kItemsPerSlice);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
+  if (!scope) {
+    const std::vector<ImportedRun> candidates = std::exchange(runs, {});
+    for (const ImportedRun& run : candidates) {
+      bool is_useful = !run.is_damaged;
+      if (run.is_damaged && run.fragments) is_useful = co_await ExtendsFragments(run, records);
+      if (is_useful) runs.push_back(run);
+    }
+    co_return Status();
+  }
+  for (const ImportedRun& run : runs) {
+    const bool is_outdated = run.expected_checksum && run.expected_checksum->is_verified != 0;
+    if (!run.is_damaged || (is_outdated && scope != DamageScope::kNone)) continue;
+    reads.Add(CheckHasNoIntactData(run, records, *scope));
+    co_await reads.WaitUntilBelow(kItemsPerSlice);
+  }
+  co_return co_await reads.Drain();
+}
+
+Task<Status> LocalReplica::CheckHasNoIntactData(const ImportedRun& imported,
+                                                const ExtentMap& records, DamageScope scope) {
+  const ByteRange range = imported.range;
+  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+  CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
+                            co_await view.ScanRuns(range, std::nullopt, kMaxRequestBytes));
+  for (const BlockRun& run : scan.runs) {
+    if (!run.has_data && scope == DamageScope::kOutdatedOrHole) continue;
+    const Result<VerifiedBytes> blocks = co_await view.Read(run.range);
+    RangeSet damage;
+    if (blocks.ok() && !blocks->has_read_error) {
+      for (const ByteRange corrupt : blocks->corrupt_ranges) damage.Insert(corrupt);
+    }
+    if (imported.fragments && !damage.IsEmpty()) {
+      for (const ByteRange intact : imported.fragments->ListIntactRanges()) damage.Insert(intact);
+    }
+    if (damage.Contains(run.range)) continue;
+    CLEAT_COVER("store_refused_damage_over_data");
+    const Status refusal(StatusCode::kAlreadyExists,
+                         "the source of chunk {} has {} damaged bytes at offset {}, where this "
+                         "replica or a missing one may have the last good copy",
+                         durable_.chunk, range.length, range.offset);
+    if (!std::exchange(has_refused_damage_, true)) spdlog::error("{}", refusal);
+    co_return refusal;
+  }
+  co_return Status();
+}
+
+Task<bool> LocalReplica::ExtendsFragments(const ImportedRun& run, const ExtentMap& records) {
+  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+  const Result<BlockFragments> local = co_await view.ReadFragments(run.range.offset);
+  const auto is_in_fragments = [&run](ByteRange range) { return run.fragments->Contains(range); };
+  co_return local.ok() && local->intact_bits != run.fragments->intact_bits&& std::ranges::all_of(
+                                                    local->ListIntactRanges(), is_in_fragments);
+}
+
+Task<Status> LocalReplica::CompleteFragments(ImportedRun& run) {
+  const Seq base_seq = run.fragments->base.seq;
+  const MergedSeqs seqs = co_await image_.FindMergedSeqs(run.range.offset);
+  const Seq merged_seq = seqs.block_seq;
+  const Seq sector_seq = seqs.sector_seq;
+  const Seq final_seq = std::max(GetImageSeq(), std::min(records_.GetFinalSeq(), run.merged_seq));
+  const bool has_base = base_seq <= std::max(final_seq, merged_seq);
+  const Seq last_seq = has_base ? final_seq : base_seq;
+  // A table sector has one merged seq, so a new one would void the proof of its other blocks.
+  if (sector_seq > GetImageSeq() && sector_seq >= base_seq) {
+    run.merged_seq = std::min(run.merged_seq, sector_seq);
+  }
+  ExtentMap records;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    const RecordHeader& header = record->header;
+    if (record->is_durable && header.seq > merged_seq && header.seq <= last_seq &&
+        header.range.Overlaps(run.range)) {
+      records.Insert({header.range, record});
+    }
+  });
+  if (has_base) {
+    const ChunkView view = MakeView(records, {WorkClass::kRepair});
+    const Result<VerifiedBytes> block = co_await view.Read(run.range);
+    const auto is_in_fragments = [&run](ByteRange range) { return run.fragments->Contains(range); };
+    if (block.ok() && std::ranges::all_of(block->corrupt_ranges, is_in_fragments)) {
+      RestoreRun(run, block->bytes);
+      co_return Status();
+    }
+  }
+  if (!run.expected_checksum) co_return Status();
+  co_return co_await RestoreDamagedRun(run, records);
+}
+
+// The checksum alone decides, so a record may be used even if a later epoch has voided it.
+Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& records) {
+  const BlockChecksum checksum = run.expected_checksum->GetChecksum();
+  const bool is_verified = run.expected_checksum->is_verified != 0;
+  if (Buffer zeros = AllocateZeros(kBlockBytes);
+      is_verified && checksum.Matches(zeros.view(), run.range.offset)) {
+    RestoreRun(run, std::move(zeros));
+    co_return Status();
+  }
+  const ExtentMap no_records;
+  Status failure;
+  for (const ExtentMap* overlay : {&no_records, &records}) {
+    const ChunkView view = MakeView(*overlay, {WorkClass::kRepair});
+    const Result<VerifiedBytes> block = co_await view.Read(run.range);
+    if (!block.ok() || block->has_read_error) {
+      failure = {StatusCode::kUnavailable, "the block at offset {} is unreadable",
+                 run.range.offset};
+    } else if (block->corrupt_ranges.empty() &&
+               checksum.Matches(block->bytes.view(), run.range.offset)) {
+      CLEAT_COVER("store_kept_good_copy_of_damaged_block");
+      RestoreRun(run, block->bytes);
+      co_return Status();
+    }
+  }
+  if (!is_verified) {
+    const Result<BlockFragments> local = co_await image_.ReadFragments(run.range.offset);
+    if (local.ok() && local->ComputeChecksum().value == checksum.value)
+      RestoreFragments(run, *local);
+    co_return Status();
+  }
+  co_return failure.ok() || scan_errors_.AddError(context_.images.clock.Now()) ? Status() : failure;
+}
+
+LogRuns LocalReplica::ListDamagedRecords() const {
+  LogRuns runs;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    const RecordHeader& header = record->header;
+    if (record->is_durable && (record->IsDamaged() || record->has_failed_read))
+      AppendRun(runs, {header.seq, header.seq, header.epoch});
+  });
+  return runs;
+}
+
+Task<Status> LocalReplica::ReplaceDamagedRecord(Record record) {
+  return Detach(LogReplacement(std::move(record)));
+}
+
+// Recovery may find both entries, and prefers the intact one.
+Task<Status> LocalReplica::LogReplacement(Record record) {
+  CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
+  const RecordHeader& header = record.header;
+  const std::shared_ptr<LoggedRecord> logged = records_.FindLive(header.epoch, header.seq);
+  if (!logged || !logged->entry || !logged->is_durable || logged->header != header ||
+      record.is_payload_lost) {
+    co_return Status(StatusCode::kConflict, "record {} replaces none in the log", header.seq);
+  }
+  auto entry = std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{GetImageId(), header}),
+                                          std::move(record.payload), std::move(record.block_crcs));
+  const Promise<Status> appended;
+  context_.log.AppendRecord(
+      {.entry = entry, .is_requested = false, .on_completion = [appended](const Status& status) {
+         appended.Set(status);
+       }});
+  CLEAT_CO_RETURN_IF_ERROR(co_await appended.GetTask());
+  CLEAT_COVER("store_replaced_damaged_record");
+  if (records_.GetLive(header.seq) == logged) std::swap(logged->entry, entry);
+  logged->has_failed_read = false;
+  context_.log.Release(*entry);
+  co_return Status();
+}
+
+void LocalReplica::Retire(const Status& cause) {
+  CLEAT_COVER("store_retired_damaged_replica");
+  spdlog::error("the replica of chunk {} is unusable, and is kept until it is replaced: {}",
+                durable_.chunk, cause);
+  state_.is_damaged = is_retired_ = true;
+}
+
+}  // namespace cleat
