@@ -30,7 +30,7 @@ std::string GetFilePrefix(uint64_t shard_index) {
 // What the log's entries say, once superseded ones are dropped.
 struct RecoveredState {
   struct Replica {
-    ReplicaSnapshot snapshot;
+    ReplicaMetadata metadata;
     std::shared_ptr<LogEntry> entry;
   };
 
@@ -99,7 +99,7 @@ class LocalStore final : public Store {
     return name.starts_with(log_.IsMerged() ? kStoreFilePrefix : context_.file_prefix) &&
            name.ends_with(suffix);
   }
-  std::shared_ptr<LocalReplica> MakeReplica(ReplicaSnapshot snapshot,
+  std::shared_ptr<LocalReplica> MakeReplica(ReplicaMetadata metadata,
                                             std::shared_ptr<LogEntry> entry);
   Status ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state);
   Status RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entries);
@@ -143,14 +143,14 @@ class LocalStore final : public Store {
   TaskGroup tasks_;
 };
 
-std::shared_ptr<LocalReplica> LocalStore::MakeReplica(ReplicaSnapshot snapshot,
+std::shared_ptr<LocalReplica> LocalStore::MakeReplica(ReplicaMetadata metadata,
                                                       std::shared_ptr<LogEntry> entry) {
   const uint64_t shard_index =
-      log_.IsMerged() ? GetImageShardIndex(snapshot.image_id) : options_.shard_index;
+      log_.IsMerged() ? GetImageShardIndex(metadata.image_id) : options_.shard_index;
   std::string file_name =
-      fmt::format("{}chunk-{}-{:x}{}", GetFilePrefix(shard_index), snapshot.chunk,
-                  GetImageFileId(snapshot.image_id), kImageSuffix);
-  return std::make_shared<LocalReplica>(context_, std::move(snapshot), std::move(entry),
+      fmt::format("{}chunk-{}-{:x}{}", GetFilePrefix(shard_index), metadata.chunk,
+                  GetImageFileId(metadata.image_id), kImageSuffix);
+  return std::make_shared<LocalReplica>(context_, std::move(metadata), std::move(entry),
                                         std::move(file_name));
 }
 
@@ -160,9 +160,9 @@ Status LocalStore::ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& 
   std::shared_ptr<LogEntry> superseded;
   if (const auto* record = std::get_if<RecordDescriptor>(&descriptor)) {
     state.records.emplace_back(*record, std::move(entry));
-  } else if (auto* snapshot = std::get_if<ReplicaSnapshot>(&descriptor)) {
-    RecoveredState::Replica& replica = state.replicas[snapshot->image_id];
-    replica.snapshot = std::move(*snapshot);
+  } else if (auto* metadata = std::get_if<ReplicaMetadata>(&descriptor)) {
+    RecoveredState::Replica& replica = state.replicas[metadata->image_id];
+    replica.metadata = std::move(*metadata);
     superseded = std::exchange(replica.entry, std::move(entry));
   } else if (const auto* deletion = std::get_if<DeletionDescriptor>(&descriptor)) {
     if (auto node = state.replicas.extract(deletion->image_id)) superseded = node.mapped().entry;
@@ -188,8 +188,8 @@ Status LocalStore::RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entrie
   }
   absl::flat_hash_map<uint64_t, std::shared_ptr<LocalReplica>> by_image_id;
   for (auto& [image_id, recovered] : state.replicas) {
-    const ChunkId chunk = recovered.snapshot.chunk;
-    by_image_id[image_id] = MakeReplica(std::move(recovered.snapshot), std::move(recovered.entry));
+    const ChunkId chunk = recovered.metadata.chunk;
+    by_image_id[image_id] = MakeReplica(std::move(recovered.metadata), std::move(recovered.entry));
     if (!replicas_.emplace(chunk, by_image_id[image_id]).second) {
       return {StatusCode::kCorruptData, "the log holds two replicas of chunk {}", chunk};
     }
@@ -287,8 +287,8 @@ Task<Status> LocalStore::CreateReplica(ChunkId chunk, ReplicaId replica_id, Epoc
     if (is_other_replica || state.is_damaged) std::ignore = DeleteReplica(chunk);
   }
   if (!replicas_.contains(chunk)) {
-    // Snapshots live in the log, and must leave room for records. The slack is for replicas that
-    // are unassigned and not deleted yet.
+    // Metadata entries live in the log, and must leave room for records. The slack is for replicas
+    // that are unassigned and not deleted yet.
     const LogLimits& limits = log_.GetLimits();
     const uint64_t max_replica_count = 2 * limits.GetMaxReplicaCount();
     if (replicas_.size() >= max_replica_count) {

@@ -12,7 +12,7 @@ namespace {
 using Need = CheckpointSource::Need;
 
 // A checkpoint is five to eight disk round trips in series, however few records it has. Concurrent
-// ones share the log writes of their snapshots, and the block layer merges their flushes.
+// ones share the log writes of their metadata entries, and the block layer merges their flushes.
 constexpr size_t kMaxConcurrentCheckpoints = 64;
 constexpr uint64_t kMinIntervalBytes = 32 * kKiB;
 constexpr Duration kRetryDelay = 500ms;

@@ -72,7 +72,7 @@ class CheckpointScheduler {
   bool LacksSpace() const { return no_space_count_ > 0; }
   // No checkpoint is paced while the result exists. It may outlive the scheduler.
   Urgency SuspendPacing();
-  // Paced checkpoints begin and end in rounds, so that their snapshots share log writes.
+  // Paced checkpoints begin and end in rounds, so that their metadata entries share log writes.
   Task<> WaitForRound();
   Semaphore& GetSubmissionLock() { return submission_lock_; }
 

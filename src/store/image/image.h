@@ -23,7 +23,7 @@
 
 namespace cleat {
 
-// What a replica's snapshot holds of its image.
+// What a replica's metadata holds of its image.
 struct ImageSummary {
   bool IsMapped(uint64_t page_index) const {
     return page_index / 64 < mapped_pages.size() &&

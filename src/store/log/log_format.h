@@ -19,8 +19,8 @@ namespace cleat {
 
 // The first version of the log, and that of overflow files.
 inline constexpr uint32_t kStoreFormatVersion = 1;
-// The version in the superblock of a log whose snapshots may have a floor. A program that knows no
-// floors would take such a replica for damaged, and must refuse the store instead.
+// The version in the superblock of a log whose metadata entries may have a floor. A program that
+// knows no floors would take such a replica for damaged, and must refuse the store instead.
 inline constexpr uint32_t kFloorLogVersion = 2;
 // The version of a log that has replaced those of several shards (log_migration.h).
 inline constexpr uint32_t kMergedLogVersion = 3;

@@ -40,13 +40,13 @@ struct LogLimits {
     return 6 * max_batch_bytes + 8 * GetBatchBytes(group_commit_bytes + kMaxSmallPayloadBytes);
   }
 
-  // The replicas whose snapshots fit a quarter of the log. One takes about 200 bytes, without
-  // its request table and generations: see LocalReplica::StoreRequestTable and
+  // The replicas whose metadata entries fit a quarter of the log. One takes about 200 bytes,
+  // without its request table and generations: see LocalReplica::StoreRequestTable and
   // ShouldMergeGenerations.
   uint64_t GetMaxReplicaCount() const { return capacity_bytes / 4 / GetCharge(512); }
 
-  // Snapshots stay in the log. Beyond this charge they leave no room for the largest record.
-  uint64_t GetMaxSnapshotCharge() const {
+  // Metadata entries stay in the log. Beyond this charge they leave no room for the largest record.
+  uint64_t GetMaxMetadataCharge() const {
     return admission_limit_bytes - GetCharge(max_payload_bytes);
   }
 

@@ -110,9 +110,9 @@ class LogMerger {
   }
 
  private:
-  // Keeps the last snapshot of each replica, and its records above the checkpoint.
+  // Keeps the last metadata entry of each replica, and its records above the checkpoint.
   Status SelectEntries(LogFile& file, const std::vector<RecoveredBatch>& batches) {
-    absl::btree_map<uint64_t, ReplicaSnapshot> snapshots;  // By image ID.
+    absl::btree_map<uint64_t, ReplicaMetadata> replicas;  // By image ID.
     std::vector<std::pair<RecordDescriptor, MergedEntry>> records;
     uint64_t& assignment_version = assignment_versions_.emplace_back(0);
     for (const RecoveredBatch& batch : batches) {
@@ -125,11 +125,11 @@ class LogMerger {
                                    .batch_position = batch.position,
                                    .payload_range = {entry.payload_offset, entry.payload_bytes},
                                    .is_payload_lost = entry.is_payload_damaged});
-        } else if (auto* snapshot = std::get_if<ReplicaSnapshot>(&descriptor)) {
-          ReplicaSnapshot& latest = snapshots[snapshot->image_id];
-          latest = std::move(*snapshot);
+        } else if (auto* metadata = std::get_if<ReplicaMetadata>(&descriptor)) {
+          ReplicaMetadata& latest = replicas[metadata->image_id];
+          latest = std::move(*metadata);
         } else if (const auto* deletion = std::get_if<DeletionDescriptor>(&descriptor)) {
-          snapshots.erase(deletion->image_id);
+          replicas.erase(deletion->image_id);
         } else if (const auto* assignment = std::get_if<AssignmentDescriptor>(&descriptor)) {
           assignment_version = std::max(assignment_version, assignment->version);
         } else {
@@ -137,13 +137,13 @@ class LogMerger {
         }
       }
     }
-    for (auto& [image_id, snapshot] : snapshots) {
-      snapshot.image_id = MakeMergedImageId(file.GetSuperblock().shard_index, image_id);
-      entries_.push_back({EncodeDescriptor(snapshot)});
+    for (auto& [image_id, metadata] : replicas) {
+      metadata.image_id = MakeMergedImageId(file.GetSuperblock().shard_index, image_id);
+      entries_.push_back({EncodeDescriptor(metadata)});
     }
     for (auto& [record, entry] : records) {
-      const auto owner = snapshots.find(record.image_id);
-      if (owner == snapshots.end() || record.header.seq <= owner->second.checkpoint.seq) continue;
+      const auto owner = replicas.find(record.image_id);
+      if (owner == replicas.end() || record.header.seq <= owner->second.checkpoint.seq) continue;
       entry.descriptor = EncodeDescriptor(RecordDescriptor{owner->second.image_id, record.header});
       entries_.push_back(std::move(entry));
     }

@@ -10,7 +10,7 @@ namespace {
 
 enum class DescriptorType : uint32_t {
   kRecord = 1,
-  kSnapshot = 2,
+  kMetadata = 2,
   kDeletion = 3,
   kAssignment = 4,
   kPositionOffsets = 5
@@ -40,7 +40,7 @@ struct FloorFields {
 // Followed by the stable epoch and the FloorFields if their flags are set, the runs, the
 // mapped-page bitmap or else the image fields, the generations, the damage fields if their flag is
 // set, and the two request tables.
-struct SnapshotHeader {
+struct MetadataHeader {
   uint64_t image_id = 0;
   ChunkId chunk;
   ReplicaId replica_id;
@@ -217,26 +217,26 @@ bool ConsumeGenerations(std::string_view& bytes, uint32_t flags, ImageSummary& i
 }
 
 // The number of damaged ranges, and those ranges.
-void AppendDamageFields(const ReplicaSnapshot& snapshot, std::string& bytes) {
-  bytes += ViewBytes(static_cast<uint32_t>(snapshot.damage.GetRanges().size()));
-  bytes += ViewArrayBytes<ByteRange>(snapshot.damage.GetRanges());
+void AppendDamageFields(const ReplicaMetadata& metadata, std::string& bytes) {
+  bytes += ViewBytes(static_cast<uint32_t>(metadata.damage.GetRanges().size()));
+  bytes += ViewArrayBytes<ByteRange>(metadata.damage.GetRanges());
 }
 
-bool ConsumeDamageFields(std::string_view& bytes, ReplicaSnapshot& snapshot) {
+bool ConsumeDamageFields(std::string_view& bytes, ReplicaMetadata& metadata) {
   const auto range_count = ConsumeStruct<uint32_t>(bytes);
   std::vector<ByteRange> ranges;
   if (!range_count || !ConsumeArray(bytes, *range_count, ranges)) return false;
   for (const ByteRange range : ranges) {
     if (!range.FitsWithin(kChunkBytes)) return false;
-    snapshot.damage.Insert(range);
+    metadata.damage.Insert(range);
   }
   return true;
 }
 
-std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
-  const auto header = ConsumeStruct<SnapshotHeader>(bytes);
+std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
+  const auto header = ConsumeStruct<MetadataHeader>(bytes);
   if (!header || !IsValidSeq(header->checkpoint_seq)) return std::nullopt;
-  ReplicaSnapshot snapshot{.image_id = header->image_id,
+  ReplicaMetadata metadata{.image_id = header->image_id,
                            .chunk = header->chunk,
                            .replica_id = header->replica_id,
                            .sealed_epoch = header->sealed_epoch,
@@ -252,51 +252,51 @@ std::optional<Descriptor> DecodeSnapshot(std::string_view bytes) {
   const std::optional<Epoch> stable_epoch =
       (header->flags & kHasStableEpoch) != 0 ? ConsumeStruct<Epoch>(bytes) : header->sealed_epoch;
   if (!stable_epoch) return std::nullopt;
-  snapshot.stable_epoch = *stable_epoch;
+  metadata.stable_epoch = *stable_epoch;
   if ((header->flags & kHasFloorFields) != 0) {
     const auto fields = ConsumeStruct<FloorFields>(bytes);
     if (!fields || !IsValidSeq(fields->floor.seq)) return std::nullopt;
-    snapshot.floor = fields->floor;
-    snapshot.overflow_seq = fields->overflow_seq;
+    metadata.floor = fields->floor;
+    metadata.overflow_seq = fields->overflow_seq;
   }
   if ((header->flags & kHasHints) != 0) {
     const auto hints = ConsumeStruct<ReplicaHints>(bytes);
     if (!hints || hints->scrub_offset >= kChunkBytes) return std::nullopt;
-    snapshot.hints = *hints;
+    metadata.hints = *hints;
   }
   if ((header->flags & kHasUnfreedBlocks) != 0) {
     const auto unfreed = ConsumeStruct<UnfreedBlocks>(bytes);
     if (!unfreed || !unfreed->range.FitsWithin(kChunkBytes)) return std::nullopt;
-    snapshot.unfreed = *unfreed;
+    metadata.unfreed = *unfreed;
   }
   if ((header->flags & kHasTableId) != 0) {
-    snapshot.image.table_id = ConsumeStruct<uint64_t>(bytes).value_or(0);
-    if (snapshot.image.table_id == 0) return std::nullopt;
+    metadata.image.table_id = ConsumeStruct<uint64_t>(bytes).value_or(0);
+    if (metadata.image.table_id == 0) return std::nullopt;
   }
-  snapshot.image.has_version1_pages =
+  metadata.image.has_version1_pages =
       header->bitmap_word_count != 0 && (header->flags & kHasNoVersion1Pages) == 0;
-  if (!ConsumeArray(bytes, header->run_count, snapshot.started_runs) ||
+  if (!ConsumeArray(bytes, header->run_count, metadata.started_runs) ||
       !((header->flags & kHasImageFields) != 0
-            ? ConsumeImageFields(bytes, header->bitmap_word_count, snapshot.image)
-            : ConsumeArray(bytes, header->bitmap_word_count, snapshot.image.mapped_pages)) ||
-      !ConsumeGenerations(bytes, header->flags, snapshot.image) ||
-      ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, snapshot)) ||
+            ? ConsumeImageFields(bytes, header->bitmap_word_count, metadata.image)
+            : ConsumeArray(bytes, header->bitmap_word_count, metadata.image.mapped_pages)) ||
+      !ConsumeGenerations(bytes, header->flags, metadata.image) ||
+      ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, metadata)) ||
       header->request_table_bytes > bytes.size()) {
     return std::nullopt;
   }
   // Before log version 4, known damage was only in memory. An overdue scrub finds it again.
-  if ((header->flags & kHasImageFields) == 0 && !snapshot.image.mapped_pages.empty()) {
-    snapshot.hints.scrub_time = 1;
+  if ((header->flags & kHasImageFields) == 0 && !metadata.image.mapped_pages.empty()) {
+    metadata.hints.scrub_time = 1;
   }
   auto table = DecodeRequestTable(bytes.substr(0, header->request_table_bytes), header->flags);
   if (!table) return std::nullopt;
-  snapshot.checkpoint.request_table = *std::move(table);
+  metadata.checkpoint.request_table = *std::move(table);
   if (header->copy_target_seq != 0) {
     table = DecodeRequestTable(bytes.substr(header->request_table_bytes), header->flags);
     if (!table) return std::nullopt;
-    snapshot.copy_target = {header->copy_target_seq, *std::move(table)};
+    metadata.copy_target = {header->copy_target_seq, *std::move(table)};
   }
-  return snapshot;
+  return metadata;
 }
 
 std::optional<Descriptor> DecodeAssignment(std::string_view bytes) {
@@ -312,8 +312,8 @@ std::optional<Descriptor> DecodeDescriptor(std::string_view bytes) {
   switch (ConsumeStruct<DescriptorType>(bytes).value_or(DescriptorType())) {
     case DescriptorType::kRecord:
       return DecodeRecord(bytes);
-    case DescriptorType::kSnapshot:
-      return DecodeSnapshot(bytes);
+    case DescriptorType::kMetadata:
+      return DecodeMetadata(bytes);
     case DescriptorType::kDeletion:
       return DecodeStruct<DeletionDescriptor>(bytes);
     case DescriptorType::kAssignment:
@@ -329,7 +329,7 @@ std::optional<Descriptor> DecodeDescriptor(std::string_view bytes) {
 
 }  // namespace
 
-bool ReplicaSnapshot::IsLive(Epoch epoch, Seq seq) const {
+bool ReplicaMetadata::IsLive(Epoch epoch, Seq seq) const {
   // A checkpoint that has begun needs its records, even below the floor.
   if (seq <= floor.seq && seq > applying_seq) return false;
   return seq <= started_last_seq ? FindEpoch(started_runs, seq) == epoch : epoch == started_epoch;
@@ -341,52 +341,52 @@ std::string EncodeDescriptor(const RecordDescriptor& record) {
   return EncodeStruct(DescriptorType::kRecord, record);
 }
 
-std::string EncodeDescriptor(const ReplicaSnapshot& snapshot) {
-  const std::string table = snapshot.has_request_table_file
+std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
+  const std::string table = metadata.has_request_table_file
                                 ? EncodeRequestTable(RequestTable())
-                                : EncodeRequestTable(snapshot.checkpoint.request_table);
-  const bool has_floor_fields = snapshot.floor.seq != 0 || snapshot.overflow_seq != 0;
-  const bool has_damage_fields = !snapshot.damage.IsEmpty();
+                                : EncodeRequestTable(metadata.checkpoint.request_table);
+  const bool has_floor_fields = metadata.floor.seq != 0 || metadata.overflow_seq != 0;
+  const bool has_damage_fields = !metadata.damage.IsEmpty();
   const bool has_image_fields =
-      !snapshot.image.mapped_pages.empty() || snapshot.image.update_count != 0;
-  const bool has_hints = ViewBytes(snapshot.hints) != ViewBytes(ReplicaHints());
-  const SnapshotHeader header{
-      .image_id = snapshot.image_id,
-      .chunk = snapshot.chunk,
-      .replica_id = snapshot.replica_id,
-      .sealed_epoch = snapshot.sealed_epoch,
-      .started_epoch = snapshot.started_epoch,
-      .started_last_seq = snapshot.started_last_seq,
-      .checkpoint_seq = snapshot.checkpoint.seq,
-      .applying_seq = snapshot.applying_seq,
-      .image_valid_at = snapshot.image_valid_at,
-      .allocated_bytes = snapshot.image.allocated_bytes,
-      .copy_target_seq = snapshot.copy_target ? snapshot.copy_target->seq : 0,
-      .copy_offset = snapshot.copy_offset,
+      !metadata.image.mapped_pages.empty() || metadata.image.update_count != 0;
+  const bool has_hints = ViewBytes(metadata.hints) != ViewBytes(ReplicaHints());
+  const MetadataHeader header{
+      .image_id = metadata.image_id,
+      .chunk = metadata.chunk,
+      .replica_id = metadata.replica_id,
+      .sealed_epoch = metadata.sealed_epoch,
+      .started_epoch = metadata.started_epoch,
+      .started_last_seq = metadata.started_last_seq,
+      .checkpoint_seq = metadata.checkpoint.seq,
+      .applying_seq = metadata.applying_seq,
+      .image_valid_at = metadata.image_valid_at,
+      .allocated_bytes = metadata.image.allocated_bytes,
+      .copy_target_seq = metadata.copy_target ? metadata.copy_target->seq : 0,
+      .copy_offset = metadata.copy_offset,
       .flags =
           kHasStableEpoch | kHasGenerationRuns | kHasCompactRequestTables |
-          (has_hints ? kHasHints : 0) | (snapshot.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
-          (snapshot.is_updating_image ? kIsUpdatingImage : 0) |
+          (has_hints ? kHasHints : 0) | (metadata.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
+          (metadata.is_updating_image ? kIsUpdatingImage : 0) |
           (has_floor_fields ? kHasFloorFields : 0) | (has_damage_fields ? kHasDamageFields : 0) |
           (has_image_fields ? kHasImageFields : 0) |
-          (snapshot.image.table_id != 0 ? kHasTableId : 0) |
-          (snapshot.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
-          (snapshot.has_request_table_file ? kHasRequestTableFile : 0),
-      .run_count = static_cast<uint32_t>(snapshot.started_runs.size()),
-      .bitmap_word_count = static_cast<uint32_t>(snapshot.image.mapped_pages.size()),
+          (metadata.image.table_id != 0 ? kHasTableId : 0) |
+          (metadata.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
+          (metadata.has_request_table_file ? kHasRequestTableFile : 0),
+      .run_count = static_cast<uint32_t>(metadata.started_runs.size()),
+      .bitmap_word_count = static_cast<uint32_t>(metadata.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};
-  std::string bytes = EncodeStruct(DescriptorType::kSnapshot, header);
-  bytes += ViewBytes(snapshot.stable_epoch);
-  if (has_floor_fields) bytes += ViewBytes(FloorFields{snapshot.floor, snapshot.overflow_seq});
-  if (has_hints) bytes += ViewBytes(snapshot.hints);
-  if (!snapshot.unfreed.range.empty()) bytes += ViewBytes(snapshot.unfreed);
-  if (snapshot.image.table_id != 0) bytes += ViewBytes(snapshot.image.table_id);
-  bytes += ViewArrayBytes<LogRun>(snapshot.started_runs);
-  if (has_image_fields) AppendImageFields(snapshot.image, bytes);
-  AppendGenerationRuns(snapshot.image, bytes);
-  if (has_damage_fields) AppendDamageFields(snapshot, bytes);
+  std::string bytes = EncodeStruct(DescriptorType::kMetadata, header);
+  bytes += ViewBytes(metadata.stable_epoch);
+  if (has_floor_fields) bytes += ViewBytes(FloorFields{metadata.floor, metadata.overflow_seq});
+  if (has_hints) bytes += ViewBytes(metadata.hints);
+  if (!metadata.unfreed.range.empty()) bytes += ViewBytes(metadata.unfreed);
+  if (metadata.image.table_id != 0) bytes += ViewBytes(metadata.image.table_id);
+  bytes += ViewArrayBytes<LogRun>(metadata.started_runs);
+  if (has_image_fields) AppendImageFields(metadata.image, bytes);
+  AppendGenerationRuns(metadata.image, bytes);
+  if (has_damage_fields) AppendDamageFields(metadata, bytes);
   bytes += table;
-  if (snapshot.copy_target) bytes += EncodeRequestTable(snapshot.copy_target->request_table);
+  if (metadata.copy_target) bytes += EncodeRequestTable(metadata.copy_target->request_table);
   return bytes;
 }
 

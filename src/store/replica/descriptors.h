@@ -14,8 +14,8 @@
 namespace cleat {
 
 // Everything durable about a replica, other than its records and its blocks. Each change logs a
-// whole snapshot, which replaces the previous one.
-struct ReplicaSnapshot {
+// whole copy, which replaces the previous one.
+struct ReplicaMetadata {
   // Never reused within a store, so entries and files of a deleted replica match no later one.
   uint64_t image_id = 0;
   ChunkId chunk;
@@ -68,14 +68,14 @@ struct PositionOffsetsDescriptor {
   std::vector<uint64_t> offsets;
 };
 
-using Descriptor = std::variant<RecordDescriptor, ReplicaSnapshot, DeletionDescriptor,
+using Descriptor = std::variant<RecordDescriptor, ReplicaMetadata, DeletionDescriptor,
                                 AssignmentDescriptor, PositionOffsetsDescriptor>;
 
-// What `table` takes in a snapshot.
+// What `table` takes in a metadata entry.
 size_t CountEncodedBytes(const RequestTable& table);
 
 std::string EncodeDescriptor(const RecordDescriptor& record);
-std::string EncodeDescriptor(const ReplicaSnapshot& snapshot);
+std::string EncodeDescriptor(const ReplicaMetadata& metadata);
 std::string EncodeDescriptor(const DeletionDescriptor& deletion);
 std::string EncodeDescriptor(const AssignmentDescriptor& assignment);
 std::string EncodeDescriptor(const PositionOffsetsDescriptor& positions);

@@ -9,16 +9,16 @@
 
 namespace cleat {
 
-LocalReplica::LocalReplica(ReplicaContext& context, ReplicaSnapshot snapshot,
-                           std::shared_ptr<LogEntry> snapshot_entry, std::string file_name)
+LocalReplica::LocalReplica(ReplicaContext& context, ReplicaMetadata metadata,
+                           std::shared_ptr<LogEntry> metadata_entry, std::string file_name)
     : context_(context),
-      durable_(std::move(snapshot)),
+      durable_(std::move(metadata)),
       next_(durable_),
-      snapshot_entry_(std::move(snapshot_entry)),
+      metadata_entry_(std::move(metadata_entry)),
       records_(context.log, durable_, context.totals),
       image_(context.images, durable_.image_id, std::move(file_name), durable_.image,
              durable_.is_updating_image),
-      is_created_(snapshot_entry_ != nullptr) {}
+      is_created_(metadata_entry_ != nullptr) {}
 
 void LocalReplica::RecoverRecord(LoggedRecord record) {
   const RecordHeader& header = record.header;
@@ -114,37 +114,37 @@ void LocalReplica::RefreshState() {
 }
 
 void LocalReplica::UpdateContextTotals() {
-  const uint64_t charge = snapshot_entry_ ? context_.log.GetCharge(*snapshot_entry_) : 0;
-  context_.snapshot_charge += charge - std::exchange(snapshot_charge_, charge);
+  const uint64_t charge = metadata_entry_ ? context_.log.GetCharge(*metadata_entry_) : 0;
+  context_.metadata_charge += charge - std::exchange(metadata_charge_, charge);
   if (is_deleted_ || (!next_.copy_target && next_.floor.seq == 0)) copy_source_bytes_ = 0;
   const uint64_t growth_bytes =
       copy_source_bytes_ - std::min(copy_source_bytes_, durable_.image.allocated_bytes);
   context_.copy_growth_bytes += growth_bytes - std::exchange(copy_growth_bytes_, growth_bytes);
 }
 
-Task<Status> LocalReplica::SaveSnapshot(bool is_requested) {
+Task<Status> LocalReplica::SaveMetadata(bool is_requested) {
   if (Status status = CheckUsable(); !status.ok()) return MakeCompletedTask(std::move(status));
   auto entry = std::make_shared<LogEntry>(EncodeDescriptor(next_), Buffer());
-  bytes_since_snapshot_ = 0;
+  bytes_since_metadata_ = 0;
   const Promise<Status> promise;
   context_.log.AppendMetadata(
       {.entry = entry,
-       .predecessor = std::exchange(snapshot_entry_, entry),
+       .predecessor = std::exchange(metadata_entry_, entry),
        .is_requested = is_requested,
-       .on_completion = [self = shared_from_this(), snapshot = next_, promise,
+       .on_completion = [self = shared_from_this(), metadata = next_, promise,
                          token = log_writes_.BeginOperation()](const Status& status) mutable {
-         if (status.ok()) self->InstallSnapshot(std::move(snapshot));
+         if (status.ok()) self->InstallMetadata(std::move(metadata));
          promise.Set(status);
        }});
   return promise.GetTask();
 }
 
-void LocalReplica::InstallSnapshot(ReplicaSnapshot snapshot) {
-  const bool has_new_log = snapshot.floor.seq > durable_.floor.seq ||
-                           snapshot.started_epoch != durable_.started_epoch ||
-                           snapshot.started_last_seq != durable_.started_last_seq ||
-                           snapshot.started_runs != durable_.started_runs;
-  durable_ = std::move(snapshot);
+void LocalReplica::InstallMetadata(ReplicaMetadata metadata) {
+  const bool has_new_log = metadata.floor.seq > durable_.floor.seq ||
+                           metadata.started_epoch != durable_.started_epoch ||
+                           metadata.started_last_seq != durable_.started_last_seq ||
+                           metadata.started_runs != durable_.started_runs;
+  durable_ = std::move(metadata);
   is_created_ = true;
   if (has_new_log) {
     records_.Reclassify();
@@ -159,19 +159,19 @@ void LocalReplica::SetHints(const ReplicaHints& hints) {
   // After a restart, a lagging member fetches the records above the stored `complete_prefix`.
   constexpr uint64_t kSaveIntervalBytes = 8 * kMiB;
   const ReplicaHints previous = std::exchange(next_.hints, hints);
-  // A later epoch's start may have stored zero, and an idle chunk logs no further snapshot.
+  // A later epoch's start may have stored zero, and an idle chunk logs no further metadata.
   if ((previous.complete_prefix.seq == 0 && hints.complete_prefix.seq != 0 &&
        hints.complete_prefix.epoch > 1) ||
       (previous.scrub_time != 0 && previous.scrub_time != hints.scrub_time) ||
-      bytes_since_snapshot_ >= kSaveIntervalBytes) {
-    std::ignore = SaveSnapshot(/*is_requested=*/false);
+      bytes_since_metadata_ >= kSaveIntervalBytes) {
+    std::ignore = SaveMetadata(/*is_requested=*/false);
   }
 }
 
 Task<Status> LocalReplica::SetIdentity(ReplicaId replica_id, Epoch sealed_epoch) {
   next_.replica_id = replica_id;
   next_.sealed_epoch = std::max(next_.sealed_epoch, sealed_epoch);
-  return SaveSnapshot(/*is_requested=*/true);
+  return SaveMetadata(/*is_requested=*/true);
 }
 
 Task<Status> LocalReplica::Delete() { return Detach(LogDeletion()); }
@@ -186,11 +186,11 @@ Task<Status> LocalReplica::LogDeletion() {
   const Promise<Status> logged;
   context_.log.AppendMetadata(
       {.entry = entry,
-       .predecessor = std::move(snapshot_entry_),
+       .predecessor = std::move(metadata_entry_),
        .on_completion = [logged](const Status& status) { logged.Set(status); }});
   UpdateContextTotals();
   CLEAT_CO_RETURN_IF_ERROR(co_await logged.GetTask());
-  // Every snapshot is before it, so the tail cannot pass it and leave one behind.
+  // Every metadata entry is before it, so the tail cannot pass it and leave one behind.
   context_.log.Release(*entry);
   const ImageLock lock = co_await LockImage();
   co_await reads_.WaitForEarlierOperations();
@@ -218,7 +218,7 @@ Task<Status> LocalReplica::Append(Record record) {
   }
   logged = std::make_shared<LoggedRecord>(LoggedRecord{header, entry});
   records_.Add(logged);
-  bytes_since_snapshot_ += header.GetPayloadBytes();
+  bytes_since_metadata_ += header.GetPayloadBytes();
   context_.log.AppendRecord(
       {.entry = std::move(entry),
        .flow = {record.work_class, durable_.chunk.volume},
@@ -240,7 +240,7 @@ Task<Status> LocalReplica::Seal(Epoch epoch) {
     records_.DropStaged(
         [this](const LoggedRecord& record) { return record.is_durable && !record.IsLive(next_); });
     // WaitForEarlierWrites covers it.
-    std::ignore = SaveSnapshot(/*is_requested=*/true);
+    std::ignore = SaveMetadata(/*is_requested=*/true);
   }
   return Detach(WaitForEarlierWrites());
 }
@@ -269,7 +269,7 @@ Task<Status> LocalReplica::Start(Epoch epoch, LogRuns runs, Seq last_seq) {
   }
   next_.started_last_seq = last_seq;
   next_.overflow_seq = last_seq > next_.checkpoint.seq ? std::min(next_.overflow_seq, last_seq) : 0;
-  return SaveSnapshot(/*is_requested=*/true);
+  return SaveMetadata(/*is_requested=*/true);
 }
 
 Task<Status> LocalReplica::RaiseFloor(Floor floor) { return Detach(SaveFloor(floor)); }
@@ -278,7 +278,7 @@ Task<Status> LocalReplica::SaveFloor(Floor floor) {
   // A seal waits for it, so that its reply is the replica's final state in the earlier epochs.
   const OperationBarrier::Token token = log_writes_.BeginOperation();
   if (floor.seq > next_.GetBaseSeq()) next_.floor = floor;
-  co_return co_await SaveSnapshot(/*is_requested=*/true);
+  co_return co_await SaveMetadata(/*is_requested=*/true);
 }
 
 RecordPresence LocalReplica::FindRecord(Epoch epoch, Seq seq) const {

@@ -25,7 +25,7 @@ struct ReplicaContext {
   std::string file_prefix;
   RecordTotals totals;
   uint64_t overflow_file_count = 0;  // Created by this process.
-  uint64_t snapshot_charge = 0;      // Of the last snapshot of each replica.
+  uint64_t metadata_charge = 0;      // Of the last metadata entry of each replica.
   uint64_t copy_growth_bytes = 0;    // The disk space that the copies in progress still need.
   Semaphore spill_files{kMaxConcurrentSpillFiles};
 };
@@ -36,9 +36,9 @@ class LocalReplica final : public StoredReplica,
                            public CheckpointSource,
                            public std::enable_shared_from_this<LocalReplica> {
  public:
-  // `snapshot_entry` is null for a new replica, which SetIdentity then makes durable.
-  LocalReplica(ReplicaContext& context, ReplicaSnapshot snapshot,
-               std::shared_ptr<LogEntry> snapshot_entry, std::string file_name);
+  // `metadata_entry` is null for a new replica, which SetIdentity then makes durable.
+  LocalReplica(ReplicaContext& context, ReplicaMetadata metadata,
+               std::shared_ptr<LogEntry> metadata_entry, std::string file_name);
 
   // ---- For the store
 
@@ -148,11 +148,11 @@ class LocalReplica final : public StoredReplica,
   Status CheckUsable() const;
   Status CheckRecoveredParts(bool has_image_file) const;
   void RefreshState();
-  // Updates its parts of the context's `snapshot_charge` and `copy_growth_bytes`.
+  // Updates its parts of the context's `metadata_charge` and `copy_growth_bytes`.
   void UpdateContextTotals();
   // Logs `next_`, which becomes `durable_` on completion.
-  Task<Status> SaveSnapshot(bool is_requested);
-  void InstallSnapshot(ReplicaSnapshot snapshot);
+  Task<Status> SaveMetadata(bool is_requested);
+  void InstallMetadata(ReplicaMetadata metadata);
   Task<Status> SaveFloor(Floor floor);
   Task<Status> WaitForEarlierWrites();
   Task<Result<Record>> LoadRecord(std::shared_ptr<LoggedRecord> record);
@@ -184,7 +184,7 @@ class LocalReplica final : public StoredReplica,
 
   // In local_replica_overflow.cc.
   Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(std::vector<Record> records);
-  // Returns null if the table stays in the snapshot: the log has room for it, or the disk has none.
+  // Returns null if the table stays in the metadata: the log has room for it, or the disk has none.
   Task<std::shared_ptr<OverflowFile>> StoreRequestTable(const Checkpoint& checkpoint);
   Task<Status> StageInOverflowFile(std::vector<Record> records);
   bool CanExtendLog() const;
@@ -226,7 +226,7 @@ class LocalReplica final : public StoredReplica,
   // `table_file` is the result of StoreRequestTable.
   Task<Status> InstallCheckpoint(Checkpoint checkpoint, std::shared_ptr<OverflowFile> table_file,
                                  bool is_requested);
-  // Frees the space of ReplicaSnapshot::unfreed, in steps between which checkpoints run.
+  // Frees the space of ReplicaMetadata::unfreed, in steps between which checkpoints run.
   void ScheduleFreeing();
   Task<Status> RunFreeing();
   Task<Status> FreeNextBlocks();
@@ -236,9 +236,9 @@ class LocalReplica final : public StoredReplica,
   Task<Status> InstallCopyTarget();
 
   ReplicaContext& context_;
-  ReplicaSnapshot durable_;
-  ReplicaSnapshot next_;                      // With the changes that are not durable yet.
-  std::shared_ptr<LogEntry> snapshot_entry_;  // The last one appended.
+  ReplicaMetadata durable_;
+  ReplicaMetadata next_;                      // With the changes that are not durable yet.
+  std::shared_ptr<LogEntry> metadata_entry_;  // The last one appended.
   ReplicaState state_;
   RecordIndex records_;
   Image image_;
@@ -249,12 +249,12 @@ class LocalReplica final : public StoredReplica,
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
   Seq spilled_seq_ = 0;   // No record above the floor and through this seq takes log space.
   std::optional<Seq> polled_stable_seq_;  // At the last SpillIfStalled.
-  uint64_t bytes_since_snapshot_ = 0;     // Of appended payloads.
-  // Parts of ReplicaSnapshot::unfreed: the rest of this pass, and what was deferred since it began.
+  uint64_t bytes_since_metadata_ = 0;     // Of appended payloads.
+  // Parts of ReplicaMetadata::unfreed: the rest of this pass, and what was deferred since it began.
   ByteRange freeing_range_;
   ByteRange next_freeing_range_;
   std::shared_ptr<OverflowFile> request_table_file_;  // That of `next_`, if any.
-  uint64_t snapshot_charge_ = 0;
+  uint64_t metadata_charge_ = 0;
   uint64_t copy_source_bytes_ = 0;
   uint64_t copy_growth_bytes_ = 0;
   uint64_t failed_checkpoint_count_ = 0;

@@ -63,7 +63,7 @@ Task<Status> LocalReplica::SaveDamage() {
   do {
     co_await image_.GetScheduler().WaitForSlice(WorkClass::kRepair);
     damage_changed_.NotifyAll();
-    status = co_await SaveSnapshot(/*is_requested=*/false);
+    status = co_await SaveMetadata(/*is_requested=*/false);
   } while (status.ok() && durable_.damage != next_.damage);
   is_saving_damage_ = false;
   damage_changed_.NotifyAll();

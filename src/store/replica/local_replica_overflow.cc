@@ -32,7 +32,7 @@ Task<Result<std::shared_ptr<OverflowFile>>> LocalReplica::CreateOverflowFile(
 // The table is the payload of a record of epoch zero, which is never live.
 Task<std::shared_ptr<OverflowFile>> LocalReplica::StoreRequestTable(const Checkpoint& checkpoint) {
   constexpr size_t kMaxSmallTableBytes = 64;
-  if (context_.snapshot_charge <= context_.log.GetLimits().GetMaxSnapshotCharge() / 4 ||
+  if (context_.metadata_charge <= context_.log.GetLimits().GetMaxMetadataCharge() / 4 ||
       CountEncodedBytes(checkpoint.request_table) <= kMaxSmallTableBytes) {
     co_return nullptr;
   }
@@ -125,10 +125,11 @@ Task<Status> LocalReplica::AppendToOverflowFile(std::vector<Record> records) {
     if (file_bytes >= kMaxRequestBytes / 2) break;
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await CreateOverflowFile(std::move(selected)));
-  // Recovery takes the records for live, and notices their loss, only once a snapshot covers them.
+  // Recovery takes the records for live, and notices their loss, only once a metadata entry covers
+  // them.
   if (last_seq > next_.checkpoint.seq) next_.overflow_seq = std::max(next_.overflow_seq, last_seq);
   has_extended_log_ = next_.floor.seq == 0;
-  std::ignore = co_await SaveSnapshot(/*is_requested=*/true);
+  std::ignore = co_await SaveMetadata(/*is_requested=*/true);
   // A record that has reached the log meanwhile needs its copy in the file until it is durable.
   const auto is_pending = [&](const OverflowFile::Entry& entry) {
     return FindRecord(epoch, entry.header.seq) == RecordPresence::kPending;
@@ -244,16 +245,16 @@ Task<Result<Seq>> LocalReplica::SpillRecords(Seq last_seq, Seq limit_seq) {
       status = file.status();
     }
   }
-  // A start may have voided these records. One that follows the snapshot lowers `overflow_seq`.
+  // A start may have voided these records. One that follows the metadata lowers `overflow_seq`.
   if (!is_stable && start != std::pair(next_.started_epoch, next_.started_last_seq)) {
     status = Status(StatusCode::kConflict, "an epoch started during the spill");
   }
-  if (status.ok() && !CLEAT_MUTATION("spill_without_snapshot")) {
+  if (status.ok() && !CLEAT_MUTATION("spill_without_metadata")) {
     if (!is_stable) CLEAT_COVER("store_spilled_unstable_records");
     if (!is_stable && next_.overflow_seq == 0) has_extended_log_ = next_.floor.seq == 0;
     if (last_seq > next_.checkpoint.seq)
       next_.overflow_seq = std::max(next_.overflow_seq, last_seq);
-    status = co_await SaveSnapshot(/*is_requested=*/false);
+    status = co_await SaveMetadata(/*is_requested=*/false);
   }
   if (status.ok()) status = CheckUsable();
   for (const LoggedRecord& copy : copies) {

@@ -1,4 +1,4 @@
-// Changes to the image. Each is bracketed by two snapshots: the first announces it, so that
+// Changes to the image. Each is bracketed by two metadata entries: the first announces it, so that
 // recovery knows what may be torn, and the second records the result.
 
 #include <spdlog/spdlog.h>
@@ -100,7 +100,7 @@ Task<Result<Checkpoint>> LocalReplica::WaitForCheckpoint(Seq last_seq) {
 
 bool LocalReplica::ShouldMergeGenerations() const {
   constexpr size_t kMaxGenerationChanges = 32;
-  return context_.snapshot_charge > context_.log.GetLimits().GetMaxSnapshotCharge() / 2 &&
+  return context_.metadata_charge > context_.log.GetLimits().GetMaxMetadataCharge() / 2 &&
          image_.GetSummary().CountGenerationChanges() > kMaxGenerationChanges;
 }
 
@@ -177,7 +177,7 @@ Task<Status> LocalReplica::BeginUpdate(ImageUpdate& update, bool is_requested) {
   next_.is_updating_image = true;
   image_.CountUpdate();
   next_.image = image_.GetSummary();
-  CLEAT_CO_RETURN_IF_ERROR(co_await SaveSnapshot(is_requested));
+  CLEAT_CO_RETURN_IF_ERROR(co_await SaveMetadata(is_requested));
   co_await reads_.WaitForEarlierOperations();
   CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
   const Task<Status> begun = update.Begin();
@@ -187,7 +187,7 @@ Task<Status> LocalReplica::BeginUpdate(ImageUpdate& update, bool is_requested) {
   co_return co_await begun;
 }
 
-// `status` is the result of the changes and of their Commit. The caller saves the snapshot.
+// `status` is the result of the changes and of their Commit. The caller saves the metadata.
 Status LocalReplica::FinishUpdate(ImageUpdate& update, const Status& status,
                                   std::span<const ByteRange> written) {
   ReplaceDamage(status.ok() ? written : written.first(0), update.GetDamage().GetRanges());
@@ -218,7 +218,7 @@ Task<Status> LocalReplica::InstallCheckpoint(Checkpoint checkpoint,
   if (seq >= next_.overflow_seq) next_.overflow_seq = 0;
   next_.has_request_table_file = table_file != nullptr;
   const auto old_file = std::exchange(request_table_file_, std::move(table_file));
-  CLEAT_CO_RETURN_IF_ERROR(co_await SaveSnapshot(is_requested));
+  CLEAT_CO_RETURN_IF_ERROR(co_await SaveMetadata(is_requested));
   if (old_file) old_file->Release();
   if (applying_) {
     // Only a copy's target can be below it.
@@ -271,12 +271,12 @@ Task<Status> LocalReplica::FreeNextBlocks() {
   }
   if (status.ok()) status = co_await loads.Drain();
   if (status.ok()) status = co_await update.Commit();
-  // Otherwise a power loss could undo punches that the snapshot no longer lists.
+  // Otherwise a power loss could undo punches that the metadata no longer lists.
   if (status.ok()) status = co_await update.Sync();
   CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, {}));
   freeing_range_ = rest;
   next_.unfreed.range = EncloseRanges(rest, next_freeing_range_);
-  co_return co_await SaveSnapshot(/*is_requested=*/false);
+  co_return co_await SaveMetadata(/*is_requested=*/false);
 }
 
 Task<Status> LocalReplica::UpgradeNextPages() {
@@ -287,7 +287,7 @@ Task<Status> LocalReplica::UpgradeNextPages() {
   if (status.ok()) status = co_await update.UpgradeNextPages();
   if (status.ok()) status = co_await update.Commit();
   CLEAT_CO_RETURN_IF_ERROR(FinishUpdate(update, status, {}));
-  co_return co_await SaveSnapshot(/*is_requested=*/false);
+  co_return co_await SaveMetadata(/*is_requested=*/false);
 }
 
 Task<Status> LocalReplica::BeginCopy(Checkpoint target) {
@@ -311,7 +311,7 @@ Task<Status> LocalReplica::SetCopyTarget(std::optional<Checkpoint> target) {
   }
   next_.copy_target = std::move(target);
   next_.copy_offset = 0;
-  co_return co_await SaveSnapshot(/*is_requested=*/true);
+  co_return co_await SaveMetadata(/*is_requested=*/true);
 }
 
 Task<Status> LocalReplica::WriteImageBatch(std::vector<ImageBlocks> batch) {
@@ -373,7 +373,7 @@ Task<Status> LocalReplica::ImportImage(std::vector<ImageBlocks> batch, ImportFil
       next_.copy_offset = std::max(next_.copy_offset, blocks.range.end());
     }
   }
-  co_return co_await SaveSnapshot(/*is_requested=*/true);
+  co_return co_await SaveMetadata(/*is_requested=*/true);
 }
 
 Task<Status> LocalReplica::WriteRuns(const std::vector<ImportedRun>& runs, bool omits_data,

@@ -16,11 +16,11 @@ namespace cleat {
 
 // A record that is stored either in the log, as `entry`, or in `overflow_file`.
 struct LoggedRecord {
-  // A record in an overflow file is live only once a snapshot covers it, so that recovery notices
-  // if the file of a live record is lost.
-  bool IsLive(const ReplicaSnapshot& snapshot) const {
-    return (entry || header.seq <= std::max(snapshot.started_last_seq, snapshot.overflow_seq)) &&
-           snapshot.IsLive(header.epoch, header.seq);
+  // A record in an overflow file is live only once a metadata entry covers it, so that recovery
+  // notices if the file of a live record is lost.
+  bool IsLive(const ReplicaMetadata& metadata) const {
+    return (entry || header.seq <= std::max(metadata.started_last_seq, metadata.overflow_seq)) &&
+           metadata.IsLive(header.epoch, header.seq);
   }
   bool IsDamaged() const { return entry && entry->IsDamaged(); }
   uint64_t GetCharge(const Log& log) const { return entry ? log.GetCharge(*entry) : 0; }

@@ -7,11 +7,11 @@
 
 namespace cleat {
 
-RecordIndex::RecordIndex(Log& log, const ReplicaSnapshot& snapshot, RecordTotals& totals)
+RecordIndex::RecordIndex(Log& log, const ReplicaMetadata& metadata, RecordTotals& totals)
     : log_(log),
-      snapshot_(snapshot),
+      metadata_(metadata),
       totals_(totals),
-      contiguous_seq_(snapshot.checkpoint.seq),
+      contiguous_seq_(metadata.checkpoint.seq),
       final_seq_(contiguous_seq_) {}
 
 RecordIndex::LiveRecords::const_iterator RecordIndex::FindLiveAfter(Seq seq) const {
@@ -37,18 +37,18 @@ void RecordIndex::PrefetchAfter(Seq seq) const {
 }
 
 RecordIndex::RecordPointer RecordIndex::FindLive(Epoch epoch, Seq seq) const {
-  RecordPointer record = seq > snapshot_.checkpoint.seq ? GetLive(seq) : nullptr;
+  RecordPointer record = seq > metadata_.checkpoint.seq ? GetLive(seq) : nullptr;
   return record && record->header.epoch == epoch ? record : nullptr;
 }
 
 RecordIndex::RecordPointer RecordIndex::Find(Epoch epoch, Seq seq) const {
   const auto staged = staged_.find({epoch, seq});
-  const bool is_staged = staged != staged_.end() && seq > snapshot_.checkpoint.seq;
+  const bool is_staged = staged != staged_.end() && seq > metadata_.checkpoint.seq;
   return is_staged ? staged->second : FindLive(epoch, seq);
 }
 
 void RecordIndex::ForEachLive(absl::FunctionRef<void(const RecordPointer&)> visit) const {
-  for (auto next = live_.upper_bound(snapshot_.checkpoint.seq); next != live_.end(); ++next) {
+  for (auto next = live_.upper_bound(metadata_.checkpoint.seq); next != live_.end(); ++next) {
     visit(next->second);
   }
 }
@@ -62,7 +62,7 @@ void RecordIndex::Add(RecordPointer record) {
 void RecordIndex::Insert(RecordPointer record) {
   const RecordHeader& header = record->header;
   SetUnstable(*record, true);
-  if (record->IsLive(snapshot_)) {
+  if (record->IsLive(metadata_)) {
     bytes_past_prefix_ += header.GetPayloadBytes();
     live_.emplace_hint(live_.end(), header.seq, std::move(record));
   } else {
@@ -73,7 +73,7 @@ void RecordIndex::Insert(RecordPointer record) {
 
 void RecordIndex::AddCharge(int64_t charge) {
   charge_ += charge;
-  const auto total = totals_.volume_charges.try_emplace(snapshot_.chunk.volume).first;
+  const auto total = totals_.volume_charges.try_emplace(metadata_.chunk.volume).first;
   total->second += charge;
   if (total->second == 0) totals_.volume_charges.erase(total);
 }
@@ -92,16 +92,16 @@ void RecordIndex::SetStableSeq(Seq seq) {
 }
 
 void RecordIndex::AdvancePrefix() {
-  const Seq checkpoint_seq = snapshot_.checkpoint.seq;
+  const Seq checkpoint_seq = metadata_.checkpoint.seq;
   auto next = FindLiveAfter(contiguous_seq_);
-  contiguous_seq_ = std::max(contiguous_seq_, snapshot_.GetBaseSeq());
+  contiguous_seq_ = std::max(contiguous_seq_, metadata_.GetBaseSeq());
   for (; next != live_.end(); ++next) {
     if (next->first == contiguous_seq_ + 1 && next->second->is_durable) ++contiguous_seq_;
     if (next->first > contiguous_seq_) break;
     bytes_past_prefix_ -= next->second->header.GetPayloadBytes();
   }
   const Seq stable_seq = std::max(
-      {snapshot_.floor.seq == 0 ? stable_seq_ : 0, checkpoint_seq, snapshot_.applying_seq});
+      {metadata_.floor.seq == 0 ? stable_seq_ : 0, checkpoint_seq, metadata_.applying_seq});
   const Seq final_seq = std::min(stable_seq, contiguous_seq_);
   if (final_seq == final_seq_) return;
   for (next = FindLiveAfter(final_seq_); next != live_.end() && next->first <= final_seq; ++next) {
@@ -112,7 +112,7 @@ void RecordIndex::AdvancePrefix() {
 }
 
 void RecordIndex::Reclassify() {
-  const Seq checkpoint_seq = snapshot_.checkpoint.seq;
+  const Seq checkpoint_seq = metadata_.checkpoint.seq;
   std::vector<RecordPointer> records;
   ForEachLive([&](const RecordPointer& record) { records.push_back(record); });
   live_.erase(live_.upper_bound(checkpoint_seq), live_.end());

@@ -28,8 +28,8 @@ class RecordIndex {
   using RecordPointer = std::shared_ptr<LoggedRecord>;
   using Predicate = absl::FunctionRef<bool(const LoggedRecord&)>;
 
-  // `snapshot` is the durable one.
-  RecordIndex(Log& log, const ReplicaSnapshot& snapshot, RecordTotals& totals);
+  // `metadata` is the durable one.
+  RecordIndex(Log& log, const ReplicaMetadata& metadata, RecordTotals& totals);
 
   Seq GetContiguousSeq() const { return contiguous_seq_; }
   Seq GetStableSeq() const { return stable_seq_; }
@@ -57,9 +57,9 @@ class RecordIndex {
   void SetStableSeq(Seq seq);
   // Lowers the stable seq to the final seq, so that it covers no record that is still absent.
   void ClampStableSeq() { stable_seq_ = std::min(stable_seq_, final_seq_); }
-  // Call after a record has become durable, and after the snapshot's checkpoint has risen.
+  // Call after a record has become durable, and after the metadata's checkpoint has risen.
   void AdvancePrefix();
-  // Call after the snapshot's started epoch has changed, or its floor has risen.
+  // Call after the metadata's started epoch has changed, or its floor has risen.
   void Reclassify();
   void Publish(const RecordPointer& record);
   // Replaces the log entry of a live record by `copy`. Returns false if the record is gone.
@@ -81,7 +81,7 @@ class RecordIndex {
   void Release(LoggedRecord& record);
 
   Log& log_;
-  const ReplicaSnapshot& snapshot_;
+  const ReplicaMetadata& metadata_;
   RecordTotals& totals_;
   LiveRecords live_;
   absl::btree_map<std::pair<Epoch, Seq>, RecordPointer> staged_;

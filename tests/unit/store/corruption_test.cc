@@ -512,7 +512,7 @@ TEST_F(CorruptionTest, DamagedRecordIsKeptAtRecovery) {
 }
 
 TEST_F(CorruptionTest, DamagedRecordIsHarmlessOnceCheckpointed) {
-  store_.StartReplica(kOtherChunk);  // Its snapshot keeps the tail before the record.
+  store_.StartReplica(kOtherChunk);  // Its metadata keeps the tail before the record.
   const uint64_t offset = AppendLongRecord();
   replica_->SetStableSeq(1);
   RunUntilIdle();

@@ -76,8 +76,8 @@ TEST_F(RecoveryRulesTest, InterruptedCheckpointIsRepeatedWholeWithASmallerCache)
   EXPECT_TRUE(Read({0, kBlockBytes}) == block);
 }
 
-// Recovery takes a replica's last snapshot in the log as the current one.
-TEST_F(RecoveryRulesTest, SnapshotThatIsBeingCopiedForwardDoesNotUndoASeal) {
+// Recovery takes a replica's last metadata entry in the log as the current one.
+TEST_F(RecoveryRulesTest, MetadataThatIsBeingCopiedForwardDoesNotUndoASeal) {
   store_.GetOptions().cache_bytes = 0;
   Restart();
   const std::shared_ptr<StoredReplica> idle = store_.StartReplica(kOtherChunk);

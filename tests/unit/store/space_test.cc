@@ -188,7 +188,7 @@ TEST_F(RequestTableFileTest, MissingFileRetiresItsReplica) {
   EXPECT_FALSE(replica_->GetState().is_damaged);
 }
 
-TEST(SnapshotSizeTest, ScatteredWritesDoNotGrowSnapshotsThatAreShortOfSpace) {
+TEST(MetadataSizeTest, ScatteredWritesDoNotGrowMetadataThatIsShortOfSpace) {
   constexpr uint64_t kPageCount = 1000;
   Simulation simulation;
   TestStore store(simulation, {.log_bytes = kMiB});
@@ -208,20 +208,20 @@ TEST(SnapshotSizeTest, ScatteredWritesDoNotGrowSnapshotsThatAreShortOfSpace) {
   EXPECT_LT(store->GetStats().log_used_bytes, used_bytes + kPageCount / 2);
 }
 
-TEST(SnapshotSizeTest, RequestTableKeepsEveryId) {
-  ReplicaSnapshot snapshot;
+TEST(MetadataSizeTest, RequestTableKeepsEveryId) {
+  ReplicaMetadata metadata;
   for (const RequestId id :
        std::vector<RequestId>{7, 8, 9, 10, 12, 14, 500, kTiB, 2 * kTiB, 3 * kTiB, UINT64_MAX}) {
     RecordHeader header = MakeWrite(1, 0, "x").header;
     header.writer_epoch = 9;
     header.request_id = id;
     header.completed_below = 5;
-    snapshot.checkpoint.request_table.Apply(header);
+    metadata.checkpoint.request_table.Apply(header);
   }
-  const Result<Descriptor> decoded = DecodeLogEntry(EncodeDescriptor(snapshot), 0);
+  const Result<Descriptor> decoded = DecodeLogEntry(EncodeDescriptor(metadata), 0);
   ASSERT_TRUE(decoded.ok());
-  EXPECT_EQ(std::get<ReplicaSnapshot>(*decoded).checkpoint.request_table,
-            snapshot.checkpoint.request_table);
+  EXPECT_EQ(std::get<ReplicaMetadata>(*decoded).checkpoint.request_table,
+            metadata.checkpoint.request_table);
 }
 
 class FullLogTest : public SpaceTest {
