@@ -42,6 +42,7 @@ def replace_disk(cluster: CleatCluster, name: str) -> Path:
     directory = Path(cluster.list_chunkservers()[name]["data_directory"])
     cluster.stop_node(name, signal.SIGTERM)
     shutil.rmtree(directory)
+    cluster.query_json("node", "replace-disk", name)
     cluster.start_node(name)
     return directory
 

@@ -62,3 +62,23 @@ Three ways to cover a part of the cases were rejected. The first two were built 
 | Tell the two apart, by a hard link or a file handle | Not built. It only selects when to apply the second option, and the runbook itself has an operator save a directory before its rebuild |
 
 Seed 71065 of commit 2ccb142 looked like this case. There the simulated operator had removed a node that ran on an empty directory, which declares that its disk is gone, and later mounted that disk. The simulator no longer combines the two with new chunks.
+
+## Third fix: the operator supplies the missing evidence
+
+Both fixes guessed whether a disk was gone, and each guess left a sibling (K194, K205, K218). Only the operator knows. So the option that was rejected first is now the rule: a known node
+is refused on any directory but its own, until `cleat node replace-disk`. Provisional disks, their five states and the directory's location are deleted.
+
+| Question | Decision | Alternative, and why not |
+| --- | --- | --- |
+| The command names a healthy node | It fails if the node answers. Otherwise the node's next heartbeat or registration ends the permission | A lasting permission admits a missing mount months later |
+| The replaced disk returns | It counts again while a chunk names it, and is refused afterwards | Admitting every former disk repeats K1 with the directory that a mistaken command left under the mount point |
+| A removed node starts on an empty directory | Refused too | That was seed 71065 |
+| A rolled-back or damaged disk takes a new ID | Still automatic. The controller reserves the next boot count for that directory, which stores it | A test for a zero cluster ID passes any directory that got as far as one reset, such as one that joined an empty etcd |
+| The disk is mounted while the node waits | The daemon sees another lock file at the path, and starts the node again | Its descriptor still names the hidden directory, which the command would then admit |
+
+**Cost.** A replaced disk is rebuilt only after one command. Until then its node is down, so other nodes take its replicas after `rebuild_delay`.
+
+**Limits.** A stale copy of the node's current disk under the mount point is a rollback, and is rebuilt without the command. A node's first registration defines its disk; a disk that is mounted over it later is refused.
+
+**Tests.** `replace_disk_test.cc`, `test_missing_mounts.py` and `test_empty_directory_waits_for_replace_disk`. In the simulator, it is a violation if an unmounted node is admitted, or a node on its own disk is refused.
+The mutation `admit_any_directory` checks that.

@@ -9,3 +9,5 @@
 **Fix.** The check comes first. A complete report has the location too, and the leader stores it if it has none. That costs one write for each upgraded node.
 
 **Test.** The variant `restore` of `test_chunk_is_rebuilt_onto_missing_mounts`.
+
+**Since replaced** by the [third fix for K1](k1-chunk-on-empty-directories.md#third-fix-the-operator-supplies-the-missing-evidence), which refuses such a node, and by its tests.

@@ -9,3 +9,5 @@
 **Fix.** For a creation or a resize, only nodes that accept replicas count.
 
 **Test.** `DiskHistoryTest.DrainedNodeDoesNotAdmitAResizeOntoMissingMounts`.
+
+**Since replaced** by the [third fix for K1](k1-chunk-on-empty-directories.md#third-fix-the-operator-supplies-the-missing-evidence), which refuses such a node, and by its tests.

@@ -93,8 +93,20 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
   return {};
 }
 
+Status ReplaceDisk(const GlobalOptions& global, const std::string& name) {
+  proto::ReplaceDiskRequest request;
+  request.set_name(name);
+  request.set_request_token(GenerateRequestToken());
+  CLEAT_RETURN_IF_ERROR(CallController(global, kReplaceDisk, request));
+  PrintReport(
+      global, {{"name", name}},
+      {{fmt::format("{} may start on a new disk, and its replicas are then rebuilt", name)}});
+  return {};
+}
+
 void DefineNode(Command cleat) {
-  const Command node = cleat.AddSubcommand("node", "List, drain and remove chunkservers");
+  const Command node =
+      cleat.AddSubcommand("node", "List, drain and remove chunkservers, and replace their disks");
   node.AddSubcommand("list", "List the nodes: one for each disk of a chunkserver")
       .SetAction(ListNodes);
 
@@ -120,6 +132,12 @@ void DefineNode(Command cleat) {
     request.set_request_token(GenerateRequestToken());
     return FollowProgress(global, options, kRemoveNode, request, "was removed");
   });
+
+  const Command replace_disk = node.AddSubcommand(
+      "replace-disk", "Admit an empty or foreign data directory in place of a node's disk");
+  replace_disk.AddOption("NODE", options.name, "Node name").Require();
+  replace_disk.SetAction(
+      [&options](const GlobalOptions& global) { return ReplaceDisk(global, options.name); });
 }
 
 const CommandRegistration kNodeRegistration(DefineNode);

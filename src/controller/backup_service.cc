@@ -69,7 +69,8 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t floor
   if (key.starts_with(kNodeKeyPrefix)) {
     proto::NodeRecord node;
     CLEAT_CHECK(node.ParseFromString(value));
-    node.clear_superseded_replica_ids();  // One that was still a member may have served since.
+    node.clear_allows_disk_replacement();  // It may have been used since.
+    node.clear_superseded_replica_ids();   // One that was still a member may have served since.
     if (phase != RestorePhase::kVerifying) node.set_backup_disk_id(node.disk_id());
     if (phase == RestorePhase::kComplete) node.set_backup_process_token(node.process_token());
     return node.SerializeAsString();

@@ -18,7 +18,6 @@ proto::DiskRecord DescribeCurrentDisk(const NodeState& node) {
   disk.set_disk_id(node.record.disk_id());
   disk.set_boot_count(node.record.boot_count());
   disk.set_boot_token(node.record.boot_token());
-  disk.set_state(node.record.disk_state());
   disk.mutable_positions()->Assign(node.positions.begin(), node.positions.end());
   return disk;
 }
@@ -54,7 +53,32 @@ bool HasReplicaOnDisk(const ChunkState& chunk, uint64_t disk_id) {
   return std::ranges::count(chunk.record.replicas, DiskId{disk_id}, &ReplicaRecord::disk) > 0;
 }
 
+bool IsDiskNamedByChunk(const NodeState& node, uint64_t disk_id) {
+  return std::ranges::any_of(
+      node.chunks, [&](const auto& entry) { return HasReplicaOnDisk(*entry.second, disk_id); });
+}
+
 }  // namespace
+
+bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
+                    const proto::RegisterRequest& request) {
+  const proto::DiskIdentity& identity = request.identity();
+  const bool has_damaged_identity = request.is_damaged() && request.is_new_disk();
+  // The record was restored from a backup that is older than the directory's admission.
+  const bool is_newer_than_record = identity.registered_boot_count() > node.record.boot_count() ||
+                                    (IsDiskFromBeforeRestore(state, request) &&
+                                     FindFormerDisk(node, {identity.disk_id()}) == nullptr);
+  return identity.disk_id() == node.record.disk_id() || has_damaged_identity ||
+         is_newer_than_record || identity.reserved_boot_count() > node.record.boot_count() ||
+         IsDiskNamedByChunk(node, identity.disk_id()) || CLEAT_MUTATION("admit_any_directory");
+}
+
+std::string DescribeRefusedDirectory(const NodeState& node) {
+  return fmt::format(
+      "has started on an empty or foreign data directory instead of its disk; mount the disk, or "
+      "run `cleat node replace-disk {}` if this directory replaces it",
+      node.record.name());
+}
 
 bool IsDiskCurrent(const ClusterState& state, const NodeState& node,
                    const proto::RegisterRequest& request,
@@ -78,10 +102,9 @@ google::protobuf::RepeatedPtrField<proto::DiskRecord> ListFormerDisks(
   google::protobuf::RepeatedPtrField<proto::DiskRecord> disks;
   const auto add_disk = [&](const proto::DiskRecord& disk) {
     const uint64_t id = disk.disk_id();
-    const auto names_disk = [id](const auto& entry) { return HasReplicaOnDisk(*entry.second, id); };
     if (id != 0 && id != request.identity().disk_id() &&
         std::ranges::count(disks, id, &proto::DiskRecord::disk_id) == 0 &&
-        (disks.size() < kRecentDiskCount || std::ranges::any_of(node.chunks, names_disk))) {
+        (disks.size() < kRecentDiskCount || IsDiskNamedByChunk(node, id))) {
       *disks.Add() = disk;
     }
   };

@@ -8,6 +8,15 @@
 
 namespace cleat {
 
+// Returns whether the registering directory is the node's own, even if rolled back or damaged. Any
+// other may be the directory under a mount point, whose replicas disappear when the disk is
+// mounted.
+bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
+                    const proto::RegisterRequest& request);
+
+// Follows "node NAME", if its directory is not its own.
+std::string DescribeRefusedDirectory(const NodeState& node);
+
 // Returns whether the registering disk is new, or has everything that it acknowledged under its
 // ID. `peer_positions` are the log positions that peers last saw for that disk, if any.
 bool IsDiskCurrent(const ClusterState& state, const NodeState& node,

@@ -208,7 +208,6 @@ void ApplyReport(LeaderContext& context, RestoreVerifier& verifier, NodeState& n
   }
   if (!session.has_complete_report) return;
   verifier.AddSummary(request.cluster_summary(), session.stats.disk_replacement_version());
-  if (request.has_location()) session.location = request.location();
   session.reported_version = request.assignment_version();
   for (const proto::PrimaryReport& report : request.primaries()) {
     ApplyPrimaryReport(context.state, node, report);

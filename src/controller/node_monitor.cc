@@ -8,7 +8,6 @@
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
 #include "controller/peer_positions.h"
-#include "controller/provisional_disks.h"
 #include "controller/restored_replicas.h"
 #include "controller/unusable_primaries.h"
 #include "rpc/node_name.h"
@@ -59,8 +58,7 @@ void NodeMonitor::Tick() {
     StoreReconciliation(*node);
     RepeatLostRemoval(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
-    if (IsDiskReplacementComplete(*node)) EstablishDisk(*node);
-    if (node->record.location().path().empty()) StoreLocation(*node);
+    CancelNeedlessDiskReplacement(*node);
   }
   UpdateAbsence(now);
   UpdateSlowness(now);
@@ -223,22 +221,17 @@ void NodeMonitor::RepeatLostRemoval(NodeState& node) {
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 
-// For a node that has registered with a leader of an earlier release.
-void NodeMonitor::StoreLocation(NodeState& node) {
-  const proto::DirectoryLocation& location = node.session.location;
-  if (location.path().empty() || location.ByteSizeLong() > kMaxLocationBytes ||
+// The node was only unreachable, or its disk only hung. The permission must not admit a later start
+// without the disk.
+void NodeMonitor::CancelNeedlessDiskReplacement(NodeState& node) {
+  if (!node.record.allows_disk_replacement() || !node.HasRunningShards() ||
+      node.session.sequence <= node.session.disk_replacement_sequence ||
       context_.writer.HasPendingWrite(node.id)) {
     return;
   }
+  spdlog::info("node {} runs on its disk: the replacement is cancelled", node.record.name());
   proto::NodeRecord record = node.record;
-  *record.mutable_location() = location;
-  std::ignore = context_.writer.WriteNode(std::move(record));
-}
-
-void NodeMonitor::EstablishDisk(NodeState& node) {
-  if (context_.writer.HasPendingWrite(node.id)) return;
-  proto::NodeRecord record = node.record;
-  record.clear_disk_state();
+  record.clear_allows_disk_replacement();
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 

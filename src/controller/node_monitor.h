@@ -27,8 +27,7 @@ class NodeMonitor {
   void RepeatLostRemoval(NodeState& node);
   void FinishRemoval(NodeState& node);
   Task<> StoreRemoval(NodeState& node);
-  void StoreLocation(NodeState& node);
-  void EstablishDisk(NodeState& node);
+  void CancelNeedlessDiskReplacement(NodeState& node);
   void StoreAdvancedPositions(Instant now);
   Task<> StoreWitnessedPositions(NodeState& node);
   // Returns whether it has started a write.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/peer_positions.h"
 #include "controller/restored_replicas.h"
 #include "rpc/node_name.h"
 
@@ -191,6 +192,34 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
     co_return MakeCancelledError(*node);
   }
   co_return GetProgress(context.state, *node, node->IsRemoved());
+}
+
+Task<Result<Empty>> ReplaceDisk(LeaderContext& context, proto::ReplaceDiskRequest request) {
+  CLEAT_CO_ASSIGN_OR_RETURN(NodeState* const node, FindNodeByName(context.state, request.name()));
+  const uint64_t probed_boot_count = node->record.boot_count();
+  // A node that has just lost power still counts as up.
+  const bool is_running = node->HasRunningShards() && co_await IsProcessAnswering(context, *node);
+  while (context.writer.HasPendingWrite(node->id)) co_await context.transactions.WaitForCommit();
+  CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
+  if (request.request_token() != 0 &&
+      request.request_token() == node->record.disk_replacement_token()) {
+    co_return Empty{};
+  }
+  if (is_running || node->record.boot_count() != probed_boot_count) {
+    co_return Status(
+        StatusCode::kConflict,
+        "node {} is running on a working disk, so nothing was changed; to replace that "
+        "disk, stop the node first",
+        request.name());
+  }
+  spdlog::info("node {} may start on a new disk", request.name());
+  node->session.disk_replacement_sequence = node->session.sequence;
+  proto::NodeRecord record = node->record;
+  record.set_allows_disk_replacement(true);
+  record.set_disk_replacement_token(request.request_token());
+  co_await context.writer.WriteNode(std::move(record));
+  node->directory_refused_at = Instant::min();
+  co_return Empty{};
 }
 
 }  // namespace cleat

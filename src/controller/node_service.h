@@ -12,5 +12,6 @@ Task<Result<proto::NodeProgress>> DrainNode(LeaderContext& context,
                                             proto::DrainNodeRequest request);
 Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
                                              proto::RemoveNodeRequest request);
+Task<Result<Empty>> ReplaceDisk(LeaderContext& context, proto::ReplaceDiskRequest request);
 
 }  // namespace cleat

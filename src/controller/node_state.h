@@ -31,8 +31,8 @@ struct NodeSession {
   // The first response since the last one that is known to have arrived in time.
   uint64_t first_unconfirmed_sequence = 0;
   Instant first_unconfirmed_at;
-  uint64_t reported_version = 0;  // The assignment version that its last report reflects.
-  proto::DirectoryLocation location;
+  uint64_t reported_version = 0;           // The assignment version that its last report reflects.
+  uint64_t disk_replacement_sequence = 0;  // `sequence` at the last ReplaceDisk.
   bool has_complete_report = false;
   bool was_up = false;
   // A client has reported one of its chunks as stalled, and a peer has relayed each heartbeat
@@ -116,7 +116,8 @@ struct NodeState {
   Instant rack_down_at = Instant::min();  // When its whole rack was last seen down.
   bool has_damaged_store = false;         // Its process waits for permission to erase the store.
   Instant damaged_store_reported_at = Instant::min();
-  std::string erasure_obstacle;  // Why it does not get that permission.
+  std::string erasure_obstacle;                   // Why it does not get that permission.
+  Instant directory_refused_at = Instant::min();  // See IsOwnDirectory.
   // Replicas from before a restore that a chunk's members have explained, which later members may
   // not, and those that a forced recovery has surveyed and not chosen.
   absl::btree_set<ReplicaId> superseded_replicas;

@@ -7,7 +7,6 @@
 
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
-#include "controller/provisional_disks.h"
 #include "controller/restored_replicas.h"
 #include "rpc/heartbeat_methods.h"
 
@@ -116,14 +115,13 @@ absl::InlinedVector<NodeId, 8> FindThirdNodes(const NodeState& first, const Node
 }  // namespace
 
 std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkState& chunk,
-                                        NodeState& anchor, bool allows_provisional_disks) {
+                                        NodeState& anchor) {
   Copyset copyset{&anchor};
   for (size_t size = 1; size < kReplicaCount; ++size) {
     const auto members = std::span(copyset).first(size);
     copyset[size] = SelectNode(
         state, chunk,
         [&](const NodeState& node) {
-          if (!allows_provisional_disks && HasProvisionalDisk(node)) return false;
           return std::ranges::none_of(members, [&](const NodeState* member) {
             return member->rack_index == node.rack_index;
           });
@@ -195,22 +193,6 @@ std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState
   return SelectNewCopyset(state, chunk, *anchor);
 }
 
-std::optional<Copyset> SelectInitialCopyset(const ClusterState& state, const ChunkState& chunk) {
-  const auto is_provisional = [](const NodeState* node) { return HasProvisionalDisk(*node); };
-  const std::optional<Copyset> preferred = SelectCopyset(state, chunk);
-  if (!preferred || std::ranges::count_if(*preferred, is_provisional) <= 1 ||
-      CLEAT_MUTATION("create_on_provisional_disks")) {
-    return preferred;
-  }
-  // The three are on different racks. If only two racks have established disks, one is on another.
-  for (NodeState* anchor : *preferred) {
-    const auto copyset =
-        SelectNewCopyset(state, chunk, *anchor, /*allows_provisional_disks=*/false);
-    if (copyset) return copyset;
-  }
-  return std::nullopt;
-}
-
 std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const ChunkState& chunk) {
   const auto get_rank = [](const NodeState& node) {
     return std::tuple(!node.HasRunningShards(), GetFaultRank(node), !AcceptsReplicas(node),
@@ -224,8 +206,7 @@ std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const Ch
       };
       if (node->IsBeingRemoved() || node->IsRemoved() || node->session.stats.was_removed() ||
           node->record.boot_count() == 0 || node->IsFull() || node->HasFailedDisk() ||
-          node->has_damaged_store || HasProvisionalDisk(*node) ||
-          node->usage.replica_count >= GetMaxReplicaCount(*node) ||
+          node->has_damaged_store || node->usage.replica_count >= GetMaxReplicaCount(*node) ||
           !CanPlaceReplica(state, *node, chunk) || (!node->is_up && !state.IsReconciled(*node)) ||
           std::ranges::any_of(std::span(copyset).first(index), shares_rack)) {
         continue;
@@ -270,8 +251,7 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
       [&](const NodeState& node) {
         return node.rack_index != first.rack_index && node.rack_index != second.rack_index &&
                !(is_intact && &node == &replaced) && &node != chunk.nodes[kLearnerIndex] &&
-
-               CanReplaceMember(chunk, replaced_index, node) && HasSpaceForCopy(node, chunk);
+               HasSpaceForCopy(node, chunk);
       },
       [&](const NodeState& node) {
         const bool exceeds_copyset_limit =

@@ -27,9 +27,7 @@ size_t CountAcceptingRacks(const ClusterState& state);
 std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState& chunk);
 // The same, with `anchor` as the first node, and without regard to existing copysets.
 std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkState& chunk,
-                                        NodeState& anchor, bool allows_provisional_disks = true);
-// As SelectCopyset, with at most one provisional disk: its loss is that of a single copy.
-std::optional<Copyset> SelectInitialCopyset(const ClusterState& state, const ChunkState& chunk);
+                                        NodeState& anchor);
 // For a chunk that three racks cannot accept: nodes may be draining, and one may be down.
 std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const ChunkState& chunk);
 // Returns the index in `copyset` of the primary of a new chunk.

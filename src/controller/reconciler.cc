@@ -194,7 +194,7 @@ void Reconciler::Review(ChunkState& chunk) {
 void Reconciler::PlaceChunk(ChunkState& chunk) {
   if (!verifier_.PrepareNewChunks(*state_.FindVolume(chunk.record.chunk.volume)))
     return Defer(chunk);
-  std::optional<Copyset> copyset = SelectInitialCopyset(state_, chunk);
+  std::optional<Copyset> copyset = SelectCopyset(state_, chunk);
   // The volume's size is stored, so no writer can open it until this chunk exists.
   if (!copyset && context_.Now() >= context_.elected_at + kDegradedPlacementDelay) {
     copyset = SelectDegradedCopyset(state_, chunk);

@@ -10,7 +10,6 @@
 #include "controller/disk_history.h"
 #include "controller/heartbeat_service.h"
 #include "controller/peer_positions.h"
-#include "controller/provisional_disks.h"
 #include "controller/restored_replicas.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/node_name.h"
@@ -27,8 +26,7 @@ Status ValidateRequest(const proto::RegisterRequest& request) {
   CLEAT_RETURN_IF_ERROR(ValidateNodeName(identity.node_name()));
   CLEAT_RETURN_IF_ERROR(ValidateName("rack", request.rack()));
   if (request.address().empty() || request.address().size() > kMaxAddressBytes ||
-      request.location().ByteSizeLong() > kMaxLocationBytes || identity.disk_id() == 0 ||
-      identity.boot_count() == 0 || identity.shard_count() == 0 ||
+      identity.disk_id() == 0 || identity.boot_count() == 0 || identity.shard_count() == 0 ||
       identity.shard_count() > kMaxShardCount ||
       static_cast<uint32_t>(request.positions_size()) != identity.shard_count()) {
     return {StatusCode::kInvalidArgument,
@@ -113,10 +111,7 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   const proto::DiskIdentity& identity = request.identity();
   proto::NodeRecord record = node == nullptr ? proto::NodeRecord() : node->record;
   if (node != nullptr) *record.mutable_former_disks() = ListFormerDisks(*node, request);
-  if (node != nullptr) record.set_disk_state(ClassifyDisk(state, *node, request));
-  if (record.disk_state() != proto::DISK_LACKS_MOUNT) {
-    *record.mutable_location() = request.location();
-  }
+  record.clear_allows_disk_replacement();
   record.set_node_id(ComputeNodeId(identity.node_name()).value);
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
@@ -191,6 +186,19 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   if (has_history)
     CLEAT_RETURN_IF_ERROR(CheckSameNode(context.state, *node, request, context.Now()));
   CLEAT_RETURN_IF_ERROR(CheckDisksShareRack(context.state, request));
+  const bool is_own_directory = node == nullptr || IsOwnDirectory(context.state, *node, request);
+  if (!is_own_directory && !node->record.allows_disk_replacement()) {
+    // The directory first stores the cluster ID, so that its retries cannot join an empty etcd.
+    if (identity.cluster_id() == 0) {
+      response.set_next_boot_count(identity.boot_count());
+      return response;
+    }
+    CLEAT_COVER("directory_refused");
+    node->directory_refused_at = context.Now();
+    return Status(StatusCode::kNotFound, "node {} {}", identity.node_name(),
+                  DescribeRefusedDirectory(*node));
+  }
+  if (node != nullptr) node->directory_refused_at = Instant::min();
   if (request.is_damaged()) {
     if (node != nullptr) {
       node->has_damaged_store = true;
@@ -200,11 +208,6 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   } else if (!has_history) {
     return response;
   }
-  // With a volume, its chunks show the missing disks, and a forced recovery may need these nodes.
-  if (!request.is_damaged() && context.state.GetVolumesByName().empty() &&
-      ClassifyDisk(context.state, *node, request) != proto::DISK_ESTABLISHED) {
-    CLEAT_RETURN_IF_ERROR(CheckProvisionalDisks(context.state, node));
-  }
   const uint64_t boot_count = node->record.boot_count();
   if (request.is_damaged() || !IsDiskCurrent(context.state, *node, request, peer_positions)) {
     CLEAT_COVER("disk_reset");
@@ -212,6 +215,7 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
         "the disk of node {} is empty, rolled back or damaged: its replicas will be rebuilt",
         identity.node_name());
     response.set_reset_boot_count(std::max(boot_count, identity.boot_count()) + 1);
+    if (is_own_directory) response.set_reserved_boot_count(boot_count + 1);
   } else if (identity.boot_count() <= boot_count) {
     // A boot count identifies one process of the node, whichever disk it uses.
     if (!request.can_raise_boot_count()) {

@@ -218,6 +218,7 @@ void ServeNodeMethods(Router& router) {
   });
   router.ServeChange(kDrainNode, DrainNode);
   router.ServeChange(kRemoveNode, RemoveNode);
+  router.ServeChange(kReplaceDisk, ReplaceDisk);
 }
 
 void ServeVolumeMethods(Router& router) {

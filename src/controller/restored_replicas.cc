@@ -105,8 +105,7 @@ bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, Repl
 }
 
 size_t CountSupersededReplicasToStore(const ClusterState& state, const NodeState& node) {
-  // The disk that a provisional one has replaced may return.
-  if (state.IsReconciled(node) && node.record.disk_state() == proto::DISK_ESTABLISHED) return 0;
+  if (state.IsReconciled(node)) return 0;
   return std::min(node.superseded_replicas.size(), kMaxStoredSupersededCount);
 }
 

@@ -190,15 +190,21 @@ void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
              "reachable, so stop no other node until then"));
 }
 
+bool IsDirectoryRefused(const LeaderContext& context, const NodeState& node) {
+  return context.Now() < node.directory_refused_at + kRefusalReportDuration;
+}
+
 std::string DescribeAbsence(const LeaderContext& context, const NodeState& node,
                             size_t rack_count) {
+  if (IsDirectoryRefused(context, node)) return DescribeRefusedDirectory(node);
   if (node.has_damaged_store) {
     return "has a damaged store, which is erased and rebuilt once its chunks have two other "
            "copies" +
            (node.erasure_obstacle.empty() ? "" : "; it is kept until " + node.erasure_obstacle);
   }
   const std::string text =
-      fmt::format("has been down for {}s", (context.Now() - node.liveness_changed_at) / 1s);
+      fmt::format("has been down for {}s{}", (context.Now() - node.liveness_changed_at) / 1s,
+                  node.record.allows_disk_replacement() ? ", and may start on a new disk" : "");
   if (node.chunks.empty()) return text + "; start it, or run `cleat node remove`";
   if (rack_count < kReplicaCount) {
     return text + "; start it, or add a chunkserver on its rack or a new one for the rebuild";
@@ -223,7 +229,8 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
     return fmt::format(
         "has a failed disk ({}); {} and restart the node", stats.disk_failure(),
         is_needed ? "unavailable chunks may need its data, so keep the disk, correct its fault"
-                  : "replace the disk");
+                  : fmt::format("replace the disk, run `cleat node replace-disk {}`",
+                                node.record.name()));
   }
   if (stats.is_clock_rate_wrong())
     return "gets no lease, as its clock rate is off by over 5%; check its clock source and NTP";
@@ -243,11 +250,6 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
         "has a slow disk ({} ms per log write) and gives up its primaries; drain it and examine "
         "the disk",
         stats.log_write_latency_us() / 1000);
-  }
-  if (node.record.disk_state() == proto::DISK_LACKS_MOUNT) {
-    return "runs without the mount that had its data directory, and no chunk gets a second such "
-           "member; stop the node, mount its disk or a new one or configure another path, and "
-           "start it";
   }
   for (const NodeId id : node.session.withdrawn_from) {
     if (const NodeState& peer = *context.state.FindNode(id);
@@ -341,8 +343,9 @@ void AddCopies(ClusterState& state, const NodeState& node, proto::ClusterStatus&
 void AddRemovedNode(const LeaderContext& context, const NodeState& node,
                     proto::ClusterStatus& status) {
   if (node.is_up) AddMissedMembers(context.state, node, status);
-  if (node.has_damaged_store &&
-      context.Now() < node.damaged_store_reported_at + kRefusalReportDuration) {
+  if (IsDirectoryRefused(context, node) ||
+      (node.has_damaged_store &&
+       context.Now() < node.damaged_store_reported_at + kRefusalReportDuration)) {
     AddMessage(*status.mutable_warnings(),
                fmt::format("node {} {}", node.record.name(), DescribeAbsence(context, node, 0)));
   }

@@ -10,7 +10,6 @@
 #include "controller/chunk_rules.h"
 #include "controller/cluster_history.h"
 #include "controller/placement.h"
-#include "controller/provisional_disks.h"
 #include "controller/unusable_primaries.h"
 #include "controller/writer_epochs.h"
 #include "rpc/heartbeat_methods.h"
@@ -94,7 +93,6 @@ Status CheckCapacity(const LeaderContext& context, uint64_t chunk_count) {
             "draining and has space",
             kReplicaCount, free_slots_by_rack.size()};
   }
-  CLEAT_RETURN_IF_ERROR(CheckProvisionalDisks(state, nullptr));
   const uint64_t total_count = chunk_count + unplaced_count;
   uint64_t usable_slots = 0;
   for (const auto& [rack, slots] : free_slots_by_rack) usable_slots += std::min(slots, total_count);

@@ -32,6 +32,9 @@ inline constexpr Method<proto::DrainNodeRequest, proto::NodeProgress> kDrainNode
 // Drains the node, or rebuilds its replicas at once if it is down, and then forgets it.
 inline constexpr Method<proto::RemoveNodeRequest, proto::NodeProgress> kRemoveNode{93,
                                                                                    kAdministrators};
+// Lets the node's next registration be from any directory. Fails with kConflict if the node runs on
+// a working disk.
+inline constexpr Method<proto::ReplaceDiskRequest, Empty> kReplaceDisk{94, kAdministrators};
 
 inline constexpr Method<proto::RevokeCredentialRequest, Empty> kRevokeCredential{100,
                                                                                  kAdministrators};

@@ -120,6 +120,7 @@ def test_node_without_inodes_gets_no_chunks(start_cluster, directory):
     run_program("mount", "-o", "loop", directory / "image", node.data_directory)
     try:
         (node.data_directory / "lost+found").rmdir()
+        cluster.allow_new_disk(node.name)
         cluster.start_node_and_wait_until_healthy(node.name)
 
         def consume_inode():

@@ -80,8 +80,26 @@ def test_each_disk_is_wiped_in_turn(cluster):
     for node in cluster.list_nodes("chunkserver"):
         cluster.kill_node(node.name)
         shutil.rmtree(node.data_directory)
+        cluster.allow_new_disk(node.name)
         cluster.start_node_and_wait_until_healthy(node.name)
     assert_replicas_have_pattern(cluster, "v", chunk_count=2)
+
+
+def test_empty_directory_waits_for_replace_disk(cluster):
+    write_pattern(cluster.config, cluster.create_volume("v"))
+    node = cluster.get_node("chunkserver-1")
+    assert "running on a working disk" in cluster.get_error("node", "replace-disk", node.name)
+    assert "does not exist" in cluster.get_error("node", "replace-disk", "chunkserver-9")
+    cluster.stop()
+    shutil.rmtree(node.data_directory)
+    advice = f"`cleat node replace-disk {node.name}`"
+    assert advice in cluster.run("dev", "up", "--dir", cluster.directory).stderr
+    assert advice in node.log.read_text()
+    cluster.wait_until_refused(node.name)
+    process_id = cluster.get_node(node.name).pid
+    cluster.allow_new_disk(node.name)
+    assert_replicas_have_pattern(cluster, "v")
+    assert cluster.get_node(node.name).pid == process_id
 
 
 def test_disks_count_again_after_a_start_on_empty_directories(cluster, directory):
@@ -91,6 +109,7 @@ def test_disks_count_again_after_a_start_on_empty_directories(cluster, directory
         cluster.kill_node(node.name)
     for node in nodes:
         node.data_directory.rename(directory / node.name)
+        cluster.allow_new_disk(node.name)
         cluster.start_node(node.name)
     wait_until(lambda: cluster.run("status", check=False).stdout.count("on another disk") == 3,
                "the status to name the nodes without their disks")
@@ -390,6 +409,7 @@ def test_idle_chunkserver_exits_when_its_files_are_deleted(cluster):
     shutil.rmtree(node.data_directory)
     wait_until(lambda: not cluster.get_node(node.name).running, "the chunkserver's exit")
     assert "was deleted from the data directory" in cluster.format_log_tails()
+    cluster.allow_new_disk(node.name)
     cluster.start_node_and_wait_until_healthy(node.name)
     assert_replicas_have_pattern(cluster, "v")
 
@@ -403,6 +423,7 @@ def test_chunk_that_lost_two_replicas_is_recovered_only_by_force(cluster):
         cluster.kill_node(node.name)
         shutil.rmtree(node.data_directory)
     for node in wiped:
+        cluster.allow_new_disk(node.name)
         cluster.start_node(node.name)
     wait_until(lambda: "force-recover" in cluster.run("status").stdout, "the loss in status")
 
@@ -428,6 +449,7 @@ def test_forced_recovery_gives_up_a_damaged_store_only_by_name(start_cluster):
         identity.seek(20)
         identity.write(b"damage")
     shutil.rmtree(wiped.data_directory)
+    cluster.allow_new_disk(wiped.name)
     cluster.start_node(wiped.name)
     cluster.start_node(damaged.name)
     wait_until(lambda: "damaged store" in cluster.run("status").stdout, "the damage in status")

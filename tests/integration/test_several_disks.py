@@ -89,6 +89,8 @@ def test_missing_then_emptied_disk_costs_only_its_replicas(cluster):
 
         for path in sorted(second.iterdir(), key=lambda path: path.name != "identity"):
             path.unlink(missing_ok=True)
+        cluster.wait_until_refused(SECOND_DISK)
+        cluster.allow_new_disk(SECOND_DISK)
         wait_until(lambda: "will be rebuilt" in cluster.get_node(CHUNKSERVER).log.read_text(),
                    "the empty directory to join")
         assert_recovered(cluster)
@@ -136,6 +138,7 @@ def test_disks_are_removed_added_and_drained(cluster):
         cluster.kill_node(CHUNKSERVER, signal.SIGTERM)
         get_second_directory(cluster).with_name("new").mkdir()
         set_directories(cluster, '"", ', '"new", ')
+        cluster.allow_new_disk(CHUNKSERVER)
         cluster.start_node(CHUNKSERVER)
         assert_recovered(cluster)
         cluster.run("node", "drain", SECOND_DISK)

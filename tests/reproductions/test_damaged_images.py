@@ -215,7 +215,7 @@ def test_one_bad_block_blocks_forced_recovery(variant):
     for name in CHUNKSERVERS:
         cluster.stop_node(name)
     for name in [second] if variant == "lagging" else [second, third]:
-        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.replace_disk(name)
     if not IS_CONTROL:
         write_file_range(
             find_image(cluster, survivor), TABLE_SIZE + 10 * MIB, bytes([expected[0] ^ 1])
@@ -250,7 +250,7 @@ def test_forced_recovery_hangs_on_one_bad_block():
     survivor, *lost_names = names = cluster.list_chunks()[0]["replicas"]
     cluster.kill_nodes(names)
     for name in lost_names:
-        cluster.wipe_node(name)
+        cluster.replace_disk(name)
     if not IS_CONTROL:
         flip_bit(find_image(cluster, survivor), make_page("cold-page")[:64])
     cluster.try_start_nodes(names)
@@ -351,7 +351,7 @@ def test_damage_copy_overwrites_good_block(variant):
         image = find_image(cluster, name)
         write_file_range(image, file_offset, bytes([read_file_range(image, file_offset, 1)[0] ^ 1]))
     if variant != "both":
-        shutil.rmtree(cluster.get_data_directory(lost))
+        cluster.replace_disk(lost)
 
     def has_good_copy():
         return (
@@ -395,6 +395,7 @@ def test_late_mount_makes_damage_permanent():
     )
     data_directory, real_disk = cluster.get_data_directory(unmounted), cluster.root / "real-disk"
     data_directory.rename(real_disk)
+    cluster.allow_new_disk(unmounted)
     for name in (damaged, lagging) if IS_CONTROL else CHUNKSERVERS:
         cluster.try_start_node(name)
     time.sleep(15)
@@ -516,6 +517,7 @@ def test_damage_without_checksum_overwrites_good_block(variant):
         write_file_range(image, file_offset, bytes([read_file_range(image, file_offset, 1)[0] ^ 1]))
     directory = cluster.get_data_directory(lost)
     saved_directory = directory.rename(directory.with_name("saved"))
+    cluster.allow_new_disk(lost)
 
     def has_good_copy():
         path = find_image(cluster, lagging)
@@ -567,6 +569,7 @@ def test_garbled_table_sector_destroys_good_copies(variant):
         write_file_range(image, offset, bytes([read_file_range(image, offset, 1)[0] ^ 1]))
     directory = cluster.get_data_directory(unmounted)
     saved_directory = directory.rename(directory.with_name("saved"))
+    cluster.allow_new_disk(unmounted)
     cluster.try_start_nodes([unmounted, lagging])
     fill_logs()
     assert poll_until(lambda: lagging in cluster.list_chunks()[0]["in_sync"], 60)
@@ -629,6 +632,7 @@ def test_small_write_strands_last_good_copy():
     corrupt_block(cluster, damaged, 0)
     directory = cluster.get_data_directory(unmounted)
     saved_directory = directory.rename(directory.with_name("saved"))
+    cluster.allow_new_disk(unmounted)
     cluster.try_start_nodes([unmounted, lagging])
     fill_logs()
     assert poll_until(lambda: lagging in cluster.list_chunks()[0]["in_sync"], 60)

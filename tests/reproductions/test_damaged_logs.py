@@ -18,7 +18,7 @@ from testbed.store_files import (
     TABLE_SIZE, find_image, find_pattern, flip_bit, get_log_path, wait_for_checkpoint,
     write_file_range)
 from testbed.timing import poll_until
-from testbed.units import BLOCK_SIZE, CHUNK_SIZE, GIB, KIB, MIB, PAGE_SIZE
+from testbed.units import BLOCK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 
 
 def test_damaged_last_batch():
@@ -200,45 +200,6 @@ def test_damaged_neighboring_records(variant):
     cluster.wait_until_healthy()
 
 
-@pytest.mark.parametrize("variant", ["3", "2"])
-def test_chunk_created_before_late_mount(variant):
-    """K1: a volume is created and written while `variant` nodes run on the empty mount points of
-    their disks. Control: the disks are mounted first."""
-    cluster = start_cluster("--controllers", "1")
-    names = CHUNKSERVERS[:int(variant)]
-
-    def mount_disks():
-        for name in names:
-            run_program(
-                "mount", "--bind", cluster.directory / name / "real",
-                cluster.get_data_directory(name),
-            )
-
-    for name in names:
-        cluster.stop_node(name)
-        cluster.get_data_directory(name).rename(cluster.directory / name / "real")
-        cluster.get_data_directory(name).mkdir()
-    if IS_CONTROL:
-        mount_disks()
-    if not all([cluster.try_start_node(name) for name in names]):
-        log_step("expected and got a refusal of the empty directories")
-        return
-    cluster.create_volume()
-    expected = os.urandom(MIB)
-    Volume(is_writer=True).write_checked(0, expected)
-    for name in names:
-        cluster.stop_node(name)
-    if not IS_CONTROL:
-        mount_disks()
-    cluster.try_start_nodes(names)
-    status, data = Volume(timeout_s=25).read_range(0, MIB)
-    log_step(cluster.get_status_text())
-    check_outcome(
-        status == "ok" and data == expected,
-        f"expected the acknowledged write; got '{status[:100]}'",
-    )
-
-
 def test_writes_into_deleted_log():
     """K7: with one member stopped, the log of a second is deleted under its process. Control:
     nothing is deleted."""
@@ -285,7 +246,7 @@ def test_retry_acknowledges_lost_payload():
     assert not statuses, f"the write completed before the kill: {statuses}"
     if not IS_CONTROL:
         flip_bit(get_log_path(cluster, primary), expected[10000:10032])
-    shutil.rmtree(cluster.get_data_directory(lost))
+    cluster.replace_disk(lost)
     cluster.try_start_nodes((primary, survivor, lost))
     writer.join()
     poll_until(cluster.is_healthy, 10)
@@ -360,6 +321,7 @@ def test_graceful_stop_distrusts_moved_directory():
     (cluster.root / "moved").rename(data_directory)
     cluster.wipe_node(replaced)
     cluster.try_start_nodes(members + controllers + servers)
+    cluster.allow_new_disk(replaced)
     is_healthy = poll_until(cluster.is_healthy, 40, 0.5)
     status, data = Volume(timeout_s=3).read_range(0, PAGE_SIZE)
     summary = (
@@ -367,59 +329,3 @@ def test_graceful_stop_distrusts_moved_directory():
         f" {cluster.get_status_text()[:800]}"
     )
     check_outcome(is_healthy and data == make_page("committed"), summary)
-
-
-def test_new_chunk_establishes_empty_directory():
-    """K1: three nodes without replicas run on empty mount points while two volumes are created.
-    Control: the disks are mounted first."""
-    chunk_count = 10
-    cluster = start_cluster("--controllers", "1", "--chunkservers", "6")
-
-    def mount_disks():
-        for name in names:
-            run_program(
-                "mount", "--bind", cluster.directory / name / "real",
-                cluster.get_data_directory(name),
-            )
-
-    cluster.create_volume("first")
-    cluster.wait_until_healthy()
-    names = sorted(
-        set(cluster.get_node_states()) - set(cluster.list_chunks("first")[0]["replicas"])
-    )
-    for name in names:
-        cluster.stop_node(name)
-        cluster.get_data_directory(name).rename(cluster.directory / name / "real")
-        cluster.get_data_directory(name).mkdir()
-    if IS_CONTROL:
-        mount_disks()
-    if not all([cluster.try_start_node(name) for name in names]):
-        log_step("expected and got a refusal of the empty directories")
-        return
-    cluster.wait_until_healthy()
-    cluster.create_volume("second", "30GiB")
-    cluster.create_volume("db", f"{chunk_count * 10}GiB")
-    empty_directory_counts = [
-        len(set(chunk["replicas"]) & set(names)) for chunk in cluster.list_chunks()
-    ]
-    writer, expected = Volume(is_writer=True), os.urandom(BLOCK_SIZE)
-    for index in range(chunk_count):
-        writer.write_checked(index * CHUNK_SIZE, expected)
-    writer.close_volume()
-    for name in names:
-        cluster.stop_node(name)
-    if not IS_CONTROL:
-        mount_disks()
-    cluster.try_start_nodes(names)
-    poll_until(cluster.is_healthy, 25)
-    reader = Volume(timeout_s=1)
-    lost_indexes = [
-        index
-        for index in range(chunk_count)
-        if reader.read_range(index * CHUNK_SIZE, BLOCK_SIZE) != ("ok", expected)
-    ]
-    summary = (
-        f"expected every acknowledged write; chunks {lost_indexes} are unreadable; members on the"
-        f" late nodes by chunk: {empty_directory_counts}"
-    )
-    check_outcome(not lost_indexes, f"{summary}; {cluster.get_status_text()[:500]}")

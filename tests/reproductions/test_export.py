@@ -55,7 +55,7 @@ def test_export_omits_partial_replica():
     cluster.set_node_option(lagging, "injection.disk_latency", "0ms")
     copy_path = save_disk(cluster, rolled_back)
     cluster.kill_node(rolled_back)
-    cluster.wipe_node(wiped)
+    cluster.replace_disk(wiped)
     roll_back_disk(cluster, rolled_back, copy_path)
     cluster.try_start_nodes([lagging, wiped, rolled_back])
     check_export_after_refusal(cluster, lagging)
@@ -75,7 +75,7 @@ def test_export_omits_images_of_damaged_store():
         writer.write_checked(index * MIB, os.urandom(MIB))
     writer.close_volume()
     cluster.kill_nodes([damaged, wiped])
-    cluster.wipe_node(wiped)
+    cluster.replace_disk(wiped)
     for path in [] if IS_CONTROL else cluster.get_data_directory(damaged).glob("*.log"):
         os.truncate(path, MIB)
     cluster.try_start_nodes([damaged, wiped, lagging])

@@ -23,7 +23,7 @@ def test_export_omits_images_without_log():
         writer.write_checked(index * MIB, os.urandom(MIB))
     writer.close_volume()
     cluster.kill_nodes([damaged, wiped])
-    cluster.wipe_node(wiped)
+    cluster.replace_disk(wiped)
     for path in cluster.get_data_directory(damaged).glob("*.log"):
         if IS_CONTROL:
             os.truncate(path, 0)

@@ -296,7 +296,7 @@ def test_crash_during_wipe_prevents_start():
     assert poll_until(lambda: any(cluster.get_data_directory(name).glob("*.image")))
     cluster.kill_node(name)
     image = find_image(cluster, name)
-    cluster.wipe_node(name)
+    cluster.replace_disk(name)
     if not IS_CONTROL:
         image.touch()
     has_started = cluster.try_start_node(name)

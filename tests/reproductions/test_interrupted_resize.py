@@ -22,7 +22,7 @@ def test_interrupted_resize_beside_replaced_disk():
     backup_path = back_up_metadata(cluster)
     if not IS_CONTROL:
         cluster.stop_node(CHUNKSERVERS[0])
-        cluster.wipe_node(CHUNKSERVERS[0])
+        cluster.replace_disk(CHUNKSERVERS[0])
         cluster.start_child_node(CHUNKSERVERS[0])
         cluster.wait_until_healthy()
     time.sleep(2)

@@ -1,7 +1,6 @@
 """Records and replicas that do not fit in a log."""
 
 import os
-import shutil
 import signal
 import time
 
@@ -23,7 +22,7 @@ def test_oversized_record_blocks_failover():
     cluster = start_cluster("--network-threads", "0", "--log-size", "256MiB")
     small_node = "chunkserver-3"
     cluster.stop_node(small_node)
-    shutil.rmtree(cluster.get_data_directory(small_node))
+    cluster.replace_disk(small_node)
     cluster.restart_as_children([small_node], {"log_size": "64MiB"})
     poll_until(lambda: cluster.get_status_field("live_node_count") == 3, 20)
     cluster.create_volume(size="30GiB")
@@ -121,7 +120,7 @@ def test_replica_state_fills_small_log(variant):
     cluster = start_cluster("--controllers", "1")
     for name in CHUNKSERVERS:
         cluster.stop_node(name)
-        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.replace_disk(name)
         cluster.set_node_option(name, "log_size", "1MiB")
         cluster.try_start_node(name)
     if (
@@ -154,7 +153,7 @@ def test_replica_limit_blocks_rebuild():
     cluster.wait_until_healthy()
     Volume(is_writer=True).write_checked(0, os.urandom(BLOCK_SIZE))
     cluster.stop_node(CHUNKSERVERS[2])
-    cluster.wipe_node(CHUNKSERVERS[2])
+    cluster.replace_disk(CHUNKSERVERS[2])
     cluster.start_node(CHUNKSERVERS[2])
     is_healthy = poll_until(cluster.is_healthy, 45, 1)
     check_outcome(

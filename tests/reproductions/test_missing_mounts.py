@@ -9,8 +9,7 @@ from testbed.client import Volume
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.timing import poll_until
-from testbed.units import BLOCK_SIZE
+from testbed.units import BLOCK_SIZE, CHUNK_SIZE
 
 
 def mount_disk(cluster, name):
@@ -37,7 +36,7 @@ def test_chunk_is_rebuilt_onto_missing_mounts(variant):
     A sandbox binds the data directory onto itself, as systemd does. The restore is between the two
     restarts. A renamed directory was no mount before. Control: the disks stay in place."""
     cluster = start_cluster("--controllers", "1", "--log-size", "16MiB", "--lease-duration", "3s")
-    names = CHUNKSERVERS[:2]
+    names, expected = CHUNKSERVERS[:2], os.urandom(BLOCK_SIZE)
     cluster.create_volume()
     for name in CHUNKSERVERS:
         if variant != "renamed" or IS_CONTROL:
@@ -50,21 +49,53 @@ def test_chunk_is_rebuilt_onto_missing_mounts(variant):
         elif not IS_CONTROL:
             run_program("umount", "--lazy", cluster.get_data_directory(name))
         assert cluster.try_start_node(name)
-        poll_until(cluster.is_healthy, 60 if name == names[0] else 5)
+        if not IS_CONTROL:
+            cluster.wait_until_refused(name)
+        if name == names[0]:
+            writer = Volume(is_writer=True)
+            writer.write_checked(0, expected)
+            writer.close_volume()
         if name == names[0] and variant == "restore":
             replace_etcd(cluster)
             cluster.run("metadata", "restore", backup_path)
-            cluster.wait_until_healthy()
         log_step(cluster.get_status_text())
-    writer, expected = Volume(is_writer=True), os.urandom(BLOCK_SIZE)
-    writer.write_checked(0, expected)
-    writer.close_volume()
-    cluster.stop_nodes(names)
     for name in names:
+        assert IS_CONTROL or cluster.get_node_states()[name]["state"] == "down"
         mount_disk(cluster, name)
-    cluster.try_start_nodes(names)
+    cluster.wait_until_healthy()
     status, data = Volume(timeout_s=30).read_range(0, BLOCK_SIZE)
     check_outcome(
         status == "ok" and data == expected,
         f"expected the acknowledged write; got '{status[:100]}'; {cluster.get_status_text()[:500]}",
     )
+
+
+@pytest.mark.parametrize("variant", ["3", "6"])
+def test_chunk_created_before_late_mount(variant):
+    """K1: a volume is created and written while two of `variant` nodes run on the empty mount
+    points of their disks. Control: the disks stay in place."""
+    chunk_count, names, expected = 10, CHUNKSERVERS[:2], os.urandom(BLOCK_SIZE)
+    cluster = start_cluster("--controllers", "1", "--log-size", "16MiB", "--chunkservers", variant)
+    for name in [] if IS_CONTROL else names:
+        cluster.stop_node(name)
+        cluster.get_data_directory(name).rename(cluster.root / name)
+        cluster.start_node(name)
+        cluster.wait_until_refused(name)
+
+    def restart_on_disks():
+        cluster.stop_nodes(names)
+        for name in [] if IS_CONTROL else names:
+            mount_disk(cluster, name)
+        cluster.try_start_nodes(names)
+
+    if variant == "3":
+        assert IS_CONTROL or "racks" in cluster.get_error("volume", "create", "db", "--size=10GiB")
+        restart_on_disks()
+    cluster.create_volume("db", f"{chunk_count * 10}GiB")
+    writer = Volume(is_writer=True, timeout_s=25)
+    for index in range(chunk_count):
+        writer.write_checked(index * CHUNK_SIZE, expected)
+    restart_on_disks()
+    lost_indexes = [index for index in range(chunk_count)
+                    if writer.read_range(index * CHUNK_SIZE, BLOCK_SIZE) != ("ok", expected)]
+    check_outcome(not lost_indexes, f"expected every write; chunks {lost_indexes} are unreadable")

@@ -103,7 +103,7 @@ def test_forced_recovery_prefers_partial_replica():
     cluster.set_node_option(lagging, "injection.disk_latency", "0ms")
     copy_path = save_disk(cluster, rolled_back)
     cluster.kill_node(rolled_back)
-    cluster.wipe_node(wiped)
+    cluster.replace_disk(wiped)
     roll_back_disk(cluster, rolled_back, copy_path)
     cluster.try_start_nodes([lagging, wiped, rolled_back])
     recovery = cluster.run(
@@ -148,6 +148,7 @@ def test_failed_forced_recovery_changes_chunks():
     cluster.kill_nodes([*shared_names, second_survivor])
     for name in shared_names:
         cluster.get_data_directory(name).rename(cluster.directory / name / "real")
+        cluster.allow_new_disk(name)
     cluster.try_start_nodes([first_survivor, *shared_names])
     time.sleep(6)
     result = cluster.run(
@@ -218,7 +219,7 @@ def test_forced_recovery_does_not_fence_writer():
     write_pages(writer, {0: "log", CHUNK_SIZE: "page"})
     cluster.kill_nodes(lost_names)
     for name in lost_names:
-        cluster.wipe_node(name)
+        cluster.replace_disk(name)
     cluster.try_start_nodes([survivor, *lost_names])
     cluster.run("volume", "force-recover", "db", "--accept-data-loss")
     cluster.wait_until_healthy()
@@ -460,7 +461,7 @@ def test_resize_unfences_writer_after_forced_recovery():
     cluster.wait_until_healthy()
     cluster.kill_nodes(lost_names)
     for name in lost_names:
-        cluster.wipe_node(name)
+        cluster.replace_disk(name)
     cluster.try_start_nodes(lost_names)
     cluster.run("volume", "force-recover", "db", "--accept-data-loss")
     cluster.wait_until_healthy()

@@ -256,6 +256,7 @@ def test_new_disk_joins_empty_etcd():
     was_healthy = cluster.is_healthy()
     cluster.run("metadata", "restore", backup_path)
     cluster.stop_node(name)
+    cluster.allow_new_disk(name)
 
     def restart_and_check_health():
         if not cluster.get_node(name).running:

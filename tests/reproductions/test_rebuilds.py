@@ -2,7 +2,6 @@
 
 import os
 import random
-import shutil
 import signal
 import time
 
@@ -181,7 +180,7 @@ def test_zero_copy_rate_never_rebuilds():
         volume.write_checked(offset, os.urandom(MIB))
     cluster.wait_until_healthy()
     cluster.stop_node(node)
-    shutil.rmtree(cluster.get_data_directory(node))
+    cluster.replace_disk(node)
     if not IS_CONTROL:
         cluster.set_node_option(node, "copy_rate", "0")
     cluster.start_child_node(node)
@@ -275,7 +274,7 @@ def test_learner_never_starts_under_load():
     backup = cluster.get_backups()[0]
     cluster.kill_node(backup)
     time.sleep(1)
-    shutil.rmtree(cluster.get_data_directory(backup))
+    cluster.replace_disk(backup)
     cluster.try_start_node(backup)
     is_healthy = poll_until(cluster.is_healthy, 70, 3)
     check_outcome(

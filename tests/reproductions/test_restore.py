@@ -382,7 +382,7 @@ def test_failed_resize_disables_restored_volume():
     write_and_close({0: "data"})
     backup_path = back_up_metadata(cluster)
     cluster.kill_nodes(["chunkserver-1"])
-    cluster.wipe_node("chunkserver-1")
+    cluster.replace_disk("chunkserver-1")
     cluster.try_start_node("chunkserver-1")
     time.sleep(3)
     cluster.wait_until_healthy()

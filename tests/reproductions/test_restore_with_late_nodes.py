@@ -120,7 +120,7 @@ def test_late_replica_deleted_after_members_replaced():
     for name in lost_names:
         cluster.stop_node(name)
         if not IS_CONTROL:
-            cluster.wipe_node(name)
+            cluster.replace_disk(name)
         cluster.try_start_node(name)
         cluster.wait_until_healthy()
     time.sleep(5)

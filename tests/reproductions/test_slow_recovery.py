@@ -272,7 +272,7 @@ def test_staged_records_fill_disk():
     cluster = start_cluster("--controllers", "1", "--network-threads", "0", "--log-size", "1GiB")
     small_node = CHUNKSERVERS[2]
     cluster.stop_node(small_node)
-    cluster.wipe_node(small_node)
+    cluster.replace_disk(small_node)
     cluster.set_node_option(small_node, "log_size", "16MiB")
     move_to_disk(cluster, small_node, 150)
     cluster.start_node(small_node)

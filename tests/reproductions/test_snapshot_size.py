@@ -55,7 +55,7 @@ def test_snapshots_exceed_small_logs():
     burst, and all chunkservers restart. Control: one more write follows each burst."""
     cluster, large_node = start_small_log_cluster(), CHUNKSERVERS[0]
     cluster.stop_node(large_node)
-    cluster.wipe_node(large_node)
+    cluster.replace_disk(large_node)
     cluster.set_node_option(large_node, "log_size", "64MiB")
     cluster.start_node(large_node)
     cluster.wait_until_healthy()

@@ -75,7 +75,7 @@ class RunningChunkserver final : public Chunkserver {
     co_await context_.runtime.executor.Yield();  // Create returns before any event.
     Status status = co_await disk_monitor_.TrackExistingFiles();
     if (status.ok()) co_await revocations_.Load();
-    if (status.ok()) status = co_await StartNode(context_);
+    if (status.ok()) status = co_await StartNode(context_, std::move(events_.on_directory_refused));
     if (status.ok()) {
       disk_checks_ = MonitorDisk();
       copy_confirmation_ = ConfirmCopy(context_);

@@ -8,7 +8,6 @@
 #include "chunkserver/shard_control.h"
 #include "io/disk.h"
 #include "io/runtime.h"
-#include "rpc/metadata.pb.h"
 #include "store/store.h"
 
 namespace cleat {
@@ -29,9 +28,8 @@ struct ChunkserverOptions {
   // Identifies the OS process in ReportExit, across restarts of its nodes. Zero without a watcher.
   uint64_t exit_token = 0;
   std::string new_relay_key;  // For a directory that has no DiskIdentity::relay_key. May be empty.
-  proto::DirectoryLocation location;
-  StoreOptions store;                                // `shard_index` is ignored.
-  ShardOptions shard;                                // `boot_count` is ignored.
+  StoreOptions store;         // `shard_index` is ignored.
+  ShardOptions shard;         // `boot_count` is ignored.
   std::function<OtherDisks()> describe_other_disks;  // Runs on the control thread. May be empty.
 };
 
@@ -41,8 +39,8 @@ struct ChunkserverThread {
   Disk* disk = nullptr;
 };
 
-// Each runs at most once, on the control thread, and must not destroy the chunkserver inline.
-// Either may be empty.
+// Each runs on the control thread, must not destroy the chunkserver inline, and may be empty. The
+// first two run at most once.
 struct ChunkserverEvents {
   // The chunkserver has registered, and its shard has its first assignment.
   Callback<> on_ready;
@@ -50,6 +48,9 @@ struct ChunkserverEvents {
   // a copy of a running one, has lost a file, and so on. The caller should stop it. A disk that
   // fails later is not fatal: the node stays to report it.
   Callback<void(const Status&)> on_fatal_error;
+  // The controller has refused an attempt to register, as the directory is not the node's disk. The
+  // attempts continue until `cleat node replace-disk` admits it.
+  Callback<void(const Status&)> on_directory_refused;
 };
 
 // A snapshot of one chunkserver.

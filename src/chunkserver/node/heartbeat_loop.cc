@@ -148,9 +148,6 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   }
   reports_.AddReport(request);
   summary_.AddToRequest(request);
-  if (request.report_kind() == proto::HeartbeatRequest::COMPLETE) {
-    *request.mutable_location() = context_.options.location;
-  }
   peers_.AddWithdrawals(request);
   return request;
 }

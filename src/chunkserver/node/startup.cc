@@ -18,11 +18,12 @@ namespace {
 
 constexpr std::string_view kLockFileName = "lock";
 constexpr Duration kAttemptTimeout = kQueuedCallTimeout / 2;
+constexpr Duration kRefusalRetryDelay = 500ms;
+constexpr uint64_t kRefusalsPerLogLine = 1min / kRefusalRetryDelay;
 
 proto::RegisterRequest MakeRequest(const NodeContext& context) {
   proto::RegisterRequest request;
   *request.mutable_identity() = context.identity;
-  *request.mutable_location() = context.options.location;
   request.set_has_one_shard(true);
   request.set_rack(context.options.rack);
   request.set_address(context.options.advertised_address);
@@ -42,7 +43,10 @@ Task<Status> WriteIdentityFile(Disk& disk, proto::DiskIdentity identity) {
 
 class Startup {
  public:
-  explicit Startup(NodeContext& context) : context_(context), identity_(context.identity) {}
+  Startup(NodeContext& context, Callback<void(const Status&)> on_directory_refused)
+      : context_(context),
+        identity_(context.identity),
+        on_directory_refused_(std::move(on_directory_refused)) {}
 
   Task<Status> Run() {
     CLEAT_CO_RETURN_IF_ERROR(co_await LoadIdentity());
@@ -231,7 +235,7 @@ class Startup {
   }
 
   Task<Status> Register() {
-    while (true) {
+    for (uint64_t refusal_count = 0;;) {
       proto::RegisterRequest request = MakeRequest(context_);
       request.set_is_new_disk(is_new_disk_);
       request.set_is_damaged(is_damaged_);
@@ -243,9 +247,16 @@ class Startup {
       request.set_can_raise_boot_count(true);
       request.set_erased_disk_id(erased_disk_id_);
       const auto response = co_await CallLeader(kRegister, request);
+      if (response.status().code() == StatusCode::kNotFound) {
+        if (refusal_count++ % kRefusalsPerLogLine == 0) spdlog::error("{}", response.status());
+        if (on_directory_refused_) on_directory_refused_(response.status());
+        co_await Sleep(context_.runtime.clock, kRefusalRetryDelay);
+        continue;
+      }
       CLEAT_CO_RETURN_IF_ERROR(response.status().WithContext("registering with the controller"));
       identity_.set_cluster_id(response->cluster_id());
       if (response->reset_boot_count() != 0) {
+        identity_.set_reserved_boot_count(response->reserved_boot_count());
         CLEAT_CO_RETURN_IF_ERROR(co_await ResetDisk(response->reset_boot_count()));
       } else if (response->next_boot_count() != 0) {
         identity_.set_boot_count(response->next_boot_count());
@@ -285,6 +296,7 @@ class Startup {
 
   NodeContext& context_;
   proto::DiskIdentity& identity_;
+  Callback<void(const Status&)> on_directory_refused_;
   bool is_new_disk_ = false;
   uint64_t erased_disk_id_ = 0;
   bool is_damaged_ = false;
@@ -292,8 +304,8 @@ class Startup {
 
 }  // namespace
 
-Task<Status> StartNode(NodeContext& context) {
-  Startup startup(context);
+Task<Status> StartNode(NodeContext& context, Callback<void(const Status&)> on_directory_refused) {
+  Startup startup(context, std::move(on_directory_refused));
   co_return co_await startup.Run();
 }
 

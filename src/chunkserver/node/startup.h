@@ -5,8 +5,9 @@
 namespace cleat {
 
 // Formats or opens the data directory, registers with the controller and starts the shard.
-// Retries for as long as no controller answers. An error is fatal.
-Task<Status> StartNode(NodeContext& context);
+// Retries for as long as no controller answers, or the directory is refused (see
+// ChunkserverEvents). An error is fatal.
+Task<Status> StartNode(NodeContext& context, Callback<void(const Status&)> on_directory_refused);
 
 // Registers the running process once more, with a controller whose metadata was restored.
 Task<Status> RegisterAgain(NodeContext& context);

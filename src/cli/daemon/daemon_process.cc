@@ -19,6 +19,7 @@ namespace {
 
 // Tells the main thread to look at the DaemonProcess's state.
 constexpr int kWakeSignal = SIGUSR1;
+constexpr std::string_view kReadyNotification = "READY=1\nSTATUS=";
 
 sigset_t GetHandledSignals() {
   sigset_t signals;
@@ -28,7 +29,7 @@ sigset_t GetHandledSignals() {
 }
 
 // The protocol of sd_notify(3).
-void SendReadyNotification() {
+void SendNotification(std::string_view message) {
   const char* name = std::getenv("NOTIFY_SOCKET");
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t length = name == nullptr ? 0 : std::strlen(name);
@@ -36,9 +37,8 @@ void SendReadyNotification() {
   std::memcpy(address.sun_path, name, length);
   if (name[0] == '@') address.sun_path[0] = '\0';
   const UniqueFd socket_fd(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  constexpr std::string_view kMessage = "READY=1";
   // The receiver may have stopped waiting, so a failure is no error.
-  sendto(socket_fd.get(), kMessage.data(), kMessage.size(), 0,
+  sendto(socket_fd.get(), message.data(), message.size(), 0,
          reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
@@ -56,7 +56,13 @@ DaemonProcess::~DaemonProcess() { DrainLog(); }
 
 void DaemonProcess::ReportReady() {
   const std::lock_guard lock(mutex_);
-  is_notification_pending_ = true;
+  pending_notification_ = kReadyNotification;
+  pthread_kill(main_thread_, kWakeSignal);
+}
+
+void DaemonProcess::ReportWaiting(std::string_view reason) {
+  const std::lock_guard lock(mutex_);
+  pending_notification_ = fmt::format("STATUS={}", reason);
   pthread_kill(main_thread_, kWakeSignal);
 }
 
@@ -75,13 +81,14 @@ Status DaemonProcess::WaitForTermination() {
       spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
       return {};
     }
+    std::string notification;
     {
       const std::lock_guard lock(mutex_);
       CLEAT_RETURN_IF_ERROR(fatal_error_);
-      if (!std::exchange(is_notification_pending_, false)) continue;
+      notification = std::exchange(pending_notification_, {});
     }
-    spdlog::info("ready");
-    SendReadyNotification();
+    if (notification == kReadyNotification) spdlog::info("ready");
+    if (!notification.empty()) SendNotification(notification);
   }
 }
 

@@ -18,8 +18,9 @@ class DaemonProcess {
   // Drains the log.
   ~DaemonProcess();
 
-  // Thread-safe. The first sends READY=1 to $NOTIFY_SOCKET, for systemd and `cleat dev`.
+  // Thread-safe. The first two notify $NOTIFY_SOCKET, for systemd and `cleat dev`.
   void ReportReady();
+  void ReportWaiting(std::string_view reason);  // For an operator.
   void ReportFatalError(const Status& status);
 
   // Main thread only. Returns success on SIGTERM, SIGINT or SIGHUP, or the first fatal error.
@@ -28,7 +29,7 @@ class DaemonProcess {
  private:
   const pthread_t main_thread_ = pthread_self();
   std::mutex mutex_;
-  bool is_notification_pending_ = false;
+  std::string pending_notification_;
   Status fatal_error_;
 };
 

@@ -20,6 +20,7 @@ constexpr Duration kDiskStopTimeout = kHandoverTimeout + 12s;
 constexpr Duration kDiskStartTimeout = 10s;
 constexpr Duration kMinDiskRestartDelay = 1s;
 constexpr Duration kMaxDiskRestartDelay = 30s;
+constexpr Duration kMountPollInterval = 100ms;
 
 Task<> PublishMetrics(Chunkserver& chunkserver, std::promise<ChunkserverMetrics> promise) {
   promise.set_value(co_await chunkserver.CollectMetrics());
@@ -131,7 +132,8 @@ void DiskSupervisor::SuperviseDisk(DiskState& disk) {
     lock.lock();
     if (std::exchange(disk.is_ready, false)) delay = kMinDiskRestartDelay;
     disk.fatal_error = {};
-    if (status.ok()) break;
+    disk.is_refused = false;
+    if (status.ok()) continue;
     disk.error = status;
     changed_.notify_all();
     if (const Status error = GetCombinedError(); !error.ok()) {
@@ -170,6 +172,13 @@ Status DiskSupervisor::RunNode(DiskState& disk) {
   events.on_fatal_error = [this, &disk](const Status& error) {
     UpdateState([&] { disk.fatal_error = error; });
   };
+  events.on_directory_refused = [this, &disk](const Status& refusal) {
+    UpdateState([&] {
+      if (!std::exchange(disk.is_refused, true) && !has_reported_ready_)
+        process_.ReportWaiting(refusal.message());
+      disk.error = {};
+    });
+  };
   IoThread& control = threads->GetControlThread();
   CLEAT_ASSIGN_OR_RETURN(auto chunkserver, CallAndWait(control, [&] {
                            return threads->CreateChunkserver(std::move(options), std::move(events));
@@ -199,10 +208,20 @@ Status DiskSupervisor::WaitForStop(DiskState& disk) {
     return is_stopping_ || !disk.fatal_error.ok();
   };
   const auto is_settled = [](const DiskState& other) {
-    return other.is_ready || !other.error.ok();
+    return other.is_ready || other.is_refused || !other.error.ok();
   };
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return must_stop() || disk.is_ready; });
+  const auto is_start_finished = [&] { return must_stop() || disk.is_ready; };
+  changed_.wait(lock, [&] { return is_start_finished() || disk.is_refused; });
+  while (!changed_.wait_for(lock, kMountPollInterval, is_start_finished)) {
+    lock.unlock();
+    if (disk.threads->IsDirectoryReplaced()) {
+      spdlog::info("the data directory {} was replaced: starting node {} again",
+                   disk.config.directory.string(), disk.config.node_name);
+      return {};
+    }
+    lock.lock();
+  }
   changed_.wait_for(lock, kDiskStartTimeout,
                     [&] { return must_stop() || std::ranges::all_of(disks_, is_settled); });
   if (!must_stop() && !std::exchange(has_reported_ready_, true)) process_.ReportReady();
@@ -219,7 +238,8 @@ OtherDisks DiskSupervisor::DescribeOtherDisks(const DiskState& disk, uint64_t de
       ++others.same_file_system_count;
     }
     const Duration age = SteadyClock::now() - other.start_time;
-    if (other.is_ready || (other.error.ok() && age < kDiskStartTimeout)) continue;
+    if (other.is_ready || other.is_refused || (other.error.ok() && age < kDiskStartTimeout))
+      continue;
     const std::string cause = other.error.ok() ? fmt::format("has been starting for {}s", age / 1s)
                                                : fmt::format("cannot be used ({})", other.error);
     others.faults.emplace_back(other.config.node_name,

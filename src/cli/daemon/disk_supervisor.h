@@ -44,6 +44,7 @@ class DiskSupervisor {
     const DiskThreads* threads = nullptr;
     Chunkserver* chunkserver = nullptr;
     bool is_ready = false;
+    bool is_refused = false;  // See ChunkserverEvents::on_directory_refused.
     Status fatal_error;
     std::shared_future<ChunkserverMetrics> metrics;
     std::optional<std::promise<ChunkserverMetrics>> metrics_request;
@@ -52,7 +53,8 @@ class DiskSupervisor {
 
   void SeparateDescriptorTable(DiskState& disk);
   void SuperviseDisk(DiskState& disk);
-  // Returns once the supervisor stops, or with the reason why the node cannot run.
+  // Returns once the supervisor stops or a refused directory is replaced, or with the reason why
+  // the node cannot run.
   Status RunNode(DiskState& disk);
   Status WaitForStop(DiskState& disk);
   // Requires `mutex_`. Only from the disk's thread: Executor::Post writes to a descriptor.

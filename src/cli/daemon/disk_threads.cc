@@ -9,7 +9,6 @@
 #include <sys/vfs.h>
 
 #include "base/files.h"
-#include "cli/daemon/directory_location.h"
 #include "cli/file_lock.h"
 #include "io/run_task.h"
 #include "rpc/heartbeat_methods.h"
@@ -51,22 +50,21 @@ void DisableCopyOnWrite(const std::filesystem::path& directory) {
 
 Result<std::unique_ptr<DiskThreads>> DiskThreads::Start(const ChunkserverConfig& config,
                                                         const DiskConfig& disk) {
-  const bool was_absent = !FileExists(disk.directory);
   if (disk.creates_directory) CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(disk.directory));
   struct stat attributes = {};
   if (stat(disk.directory.c_str(), &attributes) != 0) {
     return Status::FromErrno(errno, "data directory " + disk.directory.string());
   }
   if (!config.allow_volatile_storage) CLEAT_RETURN_IF_ERROR(CheckPersistentStorage(disk.directory));
-  Result<UniqueFd> lock = LockFile(disk.directory / "lock", kDirectoryLockTimeout);
+  const std::filesystem::path lock_path = disk.directory / "lock";
+  Result<UniqueFd> lock = LockFile(lock_path, kDirectoryLockTimeout);
   CLEAT_RETURN_IF_ERROR(lock.status().WithContext("data_directory"));
   DisableCopyOnWrite(disk.directory);
 
   auto result = std::make_unique<DiskThreads>();
+  result->lock_path_ = lock_path;
   result->lock_ = *std::move(lock);
   result->device_id_ = attributes.st_dev;
-  CLEAT_ASSIGN_OR_RETURN(result->location_, LocateDirectory(disk.directory));
-  result->location_.set_was_created(was_absent);
   IoOptions control_options = config.io;
   control_options.polling = false;
   control_options.network_thread_count = 0;
@@ -88,9 +86,15 @@ DiskThreads::~DiskThreads() {
   }
 }
 
+bool DiskThreads::IsDirectoryReplaced() const {
+  struct stat locked = {};
+  struct stat current = {};
+  return fstat(lock_.get(), &locked) != 0 || stat(lock_path_.c_str(), &current) != 0 ||
+         current.st_dev != locked.st_dev || current.st_ino != locked.st_ino;
+}
+
 Result<std::unique_ptr<Chunkserver>> DiskThreads::CreateChunkserver(
     ChunkserverOptions options, ChunkserverEvents events) const {
-  options.location = location_;
   return Chunkserver::Create({&threads_[0]->GetRuntime(), disks_[0].get()},
                              {&threads_[1]->GetRuntime(), disks_[1].get()}, std::move(options),
                              std::move(events));

@@ -19,6 +19,9 @@ class DiskThreads {
 
   IoThread& GetControlThread() const { return *threads_.front(); }
   uint64_t GetDeviceId() const { return device_id_; }
+  // Returns whether the configured path no longer leads to the locked directory, as after a mount.
+  // Blocks for as long as the disk does.
+  bool IsDirectoryReplaced() const;
   // Control thread only.
   Result<std::unique_ptr<Chunkserver>> CreateChunkserver(ChunkserverOptions options,
                                                          ChunkserverEvents events) const;
@@ -27,9 +30,9 @@ class DiskThreads {
   Status AddThread(const std::string& name, const IoOptions& options,
                    const std::filesystem::path& directory);
 
+  std::filesystem::path lock_path_;
   UniqueFd lock_;
   uint64_t device_id_ = 0;
-  proto::DirectoryLocation location_;
   std::vector<std::unique_ptr<IoThread>> threads_;
   std::vector<std::unique_ptr<Disk>> disks_;  // Each thread's handle on the directory.
   std::unique_ptr<Listener> listener_;

@@ -108,8 +108,9 @@ Status LaunchNode(const GlobalOptions& global, const DevCluster& cluster, const 
   lock = {};  // The node may need others that are being started concurrently.
   const Status status = launcher.WaitUntilReady(timeout);
   if (status.code() != StatusCode::kTimeout) CLEAT_RETURN_IF_ERROR(status);
-  PrintReport(global, DescribeNode(cluster, node),
-              {{fmt::format("{} is {}", node.name, status.ok() ? "ready" : "still starting")}});
+  PrintReport(
+      global, DescribeNode(cluster, node),
+      {{fmt::format("{} is {}", node.name, launcher.AreAllReady() ? "ready" : "still starting")}});
   return {};
 }
 

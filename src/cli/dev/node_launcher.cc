@@ -28,6 +28,7 @@ constexpr Duration kEtcdBootstrapTimeout = 1s;
 constexpr Duration kTerminationTimeout = 10s;
 constexpr Duration kKillTimeout = 30s;
 constexpr uint64_t kMaxQuotedLogBytes = 1500;
+constexpr std::string_view kStatusPrefix = "STATUS=";  // See DaemonProcess::ReportWaiting.
 
 uint64_t GetFileSize(const std::filesystem::path& path) {
   std::error_code error;
@@ -93,7 +94,9 @@ Status NodeLauncher::StartNode(const DevNode& node) {
 }
 
 Status NodeLauncher::WaitUntilReady(Duration timeout) {
-  const auto is_waiting = [](const auto& entry) { return !entry.second.is_ready; };
+  const auto is_waiting = [](const auto& entry) {
+    return !entry.second.is_ready && !entry.second.needs_operator;
+  };
   ProgressPrinter progress;
   for (auto deadline = SteadyClock::now() + timeout;;) {
     const auto waiting = std::ranges::find_if(started_, is_waiting);
@@ -109,6 +112,10 @@ Status NodeLauncher::WaitUntilReady(Duration timeout) {
   }
 }
 
+bool NodeLauncher::AreAllReady() const {
+  return std::ranges::all_of(started_, [](const auto& entry) { return entry.second.is_ready; });
+}
+
 Status NodeLauncher::CheckProcesses() const {
   for (const auto& [pid, started] : started_) {
     if (started.process.IsRunning()) continue;
@@ -121,7 +128,7 @@ bool NodeLauncher::ReceiveNotifications(Duration timeout) {
   pollfd entry{.fd = socket_.get(), .events = POLLIN};
   poll(&entry, 1, static_cast<int>(timeout / 1ms));
   for (bool has_progress = false;;) {
-    std::array<char, 256> text{};
+    std::array<char, 512> text{};
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
     iovec buffer{text.data(), text.size() - 1};
     msghdr message{.msg_iov = &buffer,
@@ -132,8 +139,12 @@ bool NodeLauncher::ReceiveNotifications(Duration timeout) {
     ucred sender{};
     std::memcpy(&sender, CMSG_DATA(reinterpret_cast<cmsghdr*>(control.data())), sizeof(sender));
     const auto started = started_.find(sender.pid);
-    if (started != started_.end() && std::strstr(text.data(), "READY=1") != nullptr) {
+    if (started == started_.end()) continue;
+    if (std::strstr(text.data(), "READY=1") != nullptr) {
       has_progress = started->second.is_ready = true;
+    } else if (const std::string_view line = text.data(); line.starts_with(kStatusPrefix)) {
+      fmt::print(stderr, "{}\n", line.substr(kStatusPrefix.size()));
+      started->second.needs_operator = true;
     }
   }
 }

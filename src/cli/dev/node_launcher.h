@@ -16,8 +16,10 @@ class NodeLauncher {
   static Result<NodeLauncher> Create(const DevCluster& cluster);
 
   Status StartNode(const DevNode& node);
-  // Fails with kTimeout if no further node becomes ready within `timeout`.
+  // Fails with kTimeout if no further node becomes ready within `timeout`. Does not wait for a node
+  // that waits for an operator, but prints its reason.
   Status WaitUntilReady(Duration timeout);
+  bool AreAllReady() const;
   // Fails, quoting its log, if a started node has exited.
   Status CheckProcesses() const;
 
@@ -27,6 +29,7 @@ class NodeLauncher {
     NodeProcess process;
     uint64_t log_offset = 0;  // Where the output of this process begins.
     bool is_ready = false;
+    bool needs_operator = false;
   };
 
   explicit NodeLauncher(const DevCluster& cluster) : cluster_(&cluster) {}

@@ -34,12 +34,22 @@ def copy_running_disk(nemesis: Nemesis, name: str) -> Path:
     return snapshot
 
 
+def allow_new_disk(nemesis: Nemesis, name: str) -> None:
+    nemesis.cluster.run_command("node", "replace-disk", name)
+
+
+def is_disk_refused(nemesis: Nemesis, name: str) -> bool:
+    return f"`cleat node replace-disk {name}` if this" in str(nemesis.cluster.get_status())
+
+
 def reset_disk(nemesis: Nemesis, name: str, snapshot: Path | None) -> None:
+    """The node is stopped."""
     nemesis.count_fault("roll_back_disk" if snapshot else "wipe_disk", name)
     if snapshot:
         disks.restore_snapshot(nemesis.cluster.get_data_directory(name), snapshot)
     else:
         disks.wipe(nemesis.cluster.get_data_directory(name))
+        allow_new_disk(nemesis, name)
 
 
 @register_scenario(weight=2)
@@ -56,9 +66,12 @@ def wipe_running_disk(nemesis: Nemesis) -> None:
     """The chunkserver must exit by itself, although its open files still accept writes."""
     name = nemesis.random.choice(nemesis.pick_chunk().replicas)
     with nemesis.pause_nodes(name):  # So that the deletion is atomic for the chunkserver.
-        reset_disk(nemesis, name, snapshot=None)
+        nemesis.count_fault("wipe_disk", name)
+        disks.wipe(nemesis.cluster.get_data_directory(name))
     nemesis.cluster.wait_for_error_exit(name)
     nemesis.cluster.start_node(name)
+    wait_until(lambda: is_disk_refused(nemesis, name), f"the refusal of {name}")
+    allow_new_disk(nemesis, name)
     crash_during_repair(nemesis, name)
 
 

@@ -12,7 +12,8 @@ from harness.command import wait_until
 from harness.loop_devices import fail_file_system, freeze_file_system, mount_ext4
 from outside import disks
 from outside.deployment import CHUNKSERVER
-from outside.disk_scenarios import crash_during_repair, wait_until_empty
+from outside.disk_scenarios import (allow_new_disk, crash_during_repair, is_disk_refused,
+                                    wait_until_empty)
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -78,6 +79,8 @@ def add_second_disk(nemesis: Nemesis) -> Iterator[tuple[Disk, Disk]]:
         image.unlink()
         second.directory.mkdir()
         nemesis.count_fault("add_disk", second.node_name)
+        # The node exists only if an earlier scenario has added and removed it.
+        cluster.run_command("node", "replace-disk", second.node_name, check=False)
         restart_with([second.directory])
         wait_until(lambda: second.node_name in list_nodes(nemesis), f"{second.node_name} to join")
         cluster.wait_until_healthy()
@@ -109,7 +112,9 @@ def wipe_one_of_two_disks(nemesis: Nemesis) -> None:
             with nemesis.pause_nodes(first.node_name):
                 nemesis.count_fault("wipe_disk", wiped.node_name)
                 disks.wipe(wiped.directory)
-            wait_until((wiped.directory / "identity").exists, f"{wiped.node_name} to restart")
+            wait_until(lambda: is_disk_refused(nemesis, wiped.node_name),
+                       f"the refusal of {wiped.node_name}")
+            allow_new_disk(nemesis, wiped.node_name)
             nemesis.hold_fault(1)
         crash_during_repair(nemesis, first.node_name)
         nemesis.cluster.wait_until_healthy()

@@ -95,6 +95,13 @@ class Cluster:
         wait_until(lambda: log.read_text().count("info ready") > ready_count, f"{name} to be ready")
         self.wait_until_healthy()
 
+    def allow_new_disk(self, name: str) -> None:
+        self.run("node", "replace-disk", name)
+
+    def wait_until_refused(self, name: str) -> None:
+        wait_until(lambda: f"`cleat node replace-disk {name}` if this" in self.run("status").stdout,
+                   f"the refusal of the data directory of {name}")
+
     def add_chunkserver(self, rack: str) -> str:
         """Start a new chunkserver and return its name."""
         return str(get_report("dev", "add", "--dir", self.directory, "--rack", rack)["name"])

@@ -208,6 +208,10 @@ class Cluster(harness.cluster.Cluster):
         shutil.rmtree(self.get_data_directory(name))
         self.get_data_directory(name).mkdir(mode=0o700)
 
+    def replace_disk(self, name: str) -> None:
+        self.wipe_node(name)
+        self.allow_new_disk(name)
+
     def spawn_process(self, *command: Argument, **options: Any) -> LoggedProcess:
         descriptor, log_path = tempfile.mkstemp(".log", f"{Path(str(command[0])).name}-", self.root)
         os.close(descriptor)

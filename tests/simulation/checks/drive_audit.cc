@@ -136,8 +136,7 @@ void AuditRegion(Cluster& cluster, const CheckedVolume& volume, const proto::Vol
 
 }  // namespace
 
-void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* damaged_node,
-                     const std::set<uint64_t>& degraded_chunk_indexes) {
+void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* damaged_node) {
   const uint64_t chunk_count = volume.layout.GetChunkCount();
   std::vector<std::vector<RequestTable>> tables(chunk_count);
   for (Node* node : cluster.ListNodes(NodeKind::kChunkserver)) {
@@ -148,9 +147,8 @@ void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* 
       if (replica.ok()) tables[index].push_back((*replica)->BuildRequestTable());
     }
   }
+  const ptrdiff_t required_count = damaged_node != nullptr ? kQuorumSize - 1 : kQuorumSize;
   for (uint64_t index = 0; index < chunk_count; ++index) {
-    const bool may_lack_copy = damaged_node != nullptr || degraded_chunk_indexes.contains(index);
-    const ptrdiff_t required_count = may_lack_copy ? kQuorumSize - 1 : kQuorumSize;
     for (const WriteKey key : volume.history.ListAcknowledgedWrites(index)) {
       const ptrdiff_t copy_count = std::ranges::count_if(
           tables[index], [key](const RequestTable& table) { return HoldsWrite(table, key); });

@@ -11,9 +11,8 @@
 namespace cleat {
 
 // Checks that every acknowledged write is durable on at least two drives, less one if
-// `damaged_node` is not null or the chunk is listed. That node's drive is not examined.
-void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* damaged_node,
-                     const std::set<uint64_t>& degraded_chunk_indexes = {});
+// `damaged_node` is not null. That node's drive is not examined.
+void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* damaged_node);
 
 // Makes every check accept, at each forced recovery of the volume, the loss of exactly the writes
 // that the survivor's drive lacks.

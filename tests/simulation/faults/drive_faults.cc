@@ -102,9 +102,7 @@ Node& DrawDamageTarget(FaultContext& context) {
 }
 
 bool ClaimDamage(FaultContext& context, Node& node) {
-  if (context.may_lack_copy || context.damage_limit == DamageLimit::kNoNode) return false;
-  // An unknown node refuses a damaged directory, which may be another cluster's.
-  if (!node.has_registered) return false;
+  if (context.has_unmounted_disks || context.damage_limit == DamageLimit::kNoNode) return false;
   const bool is_second_node = context.damaged_node != nullptr && context.damaged_node != &node;
   if (is_second_node && context.damage_limit == DamageLimit::kOneNode) return false;
   context.damaged_node = &node;
@@ -134,6 +132,8 @@ Task<std::optional<DriveSnapshot>> PrepareRollback(FaultContext& context, Node& 
   if (context.damage_count != damage_count || !ClaimDamage(context, node)) co_return std::nullopt;
   spdlog::info("fault: rolling back the drive of {}", node.GetName());
   context.cluster.GetReplicaMonitor().ObserveRollback(ComputeNodeId(node.GetName()));
+  // Earlier damage may have given the directory another disk ID than the snapshot has.
+  if (damage_count > 0) node.disk_change = DiskChange::kReplaced;
   co_return snapshot;
 }
 
@@ -267,6 +267,7 @@ Task<> WipeDrive(FaultContext& context) {
   Node& node = DrawDamageTarget(context);
   if (!ClaimDamage(context, node)) co_return;
   spdlog::info("fault: wiping the drive of {}", node.GetName());
+  node.disk_change = DiskChange::kReplaced;
   co_await ReplaceContents(context, node, {});
 }
 
@@ -278,6 +279,7 @@ Task<> DeleteFiles(FaultContext& context) {
   const auto suffix = context.random.DrawChoice<std::string_view>({"", "", ".log", ".image"});
   spdlog::info("fault: deleting the files *{} of {}", suffix, node.GetName());
   node.machine.GetDrive().DeleteFiles(suffix);
+  if (suffix.empty()) node.disk_change = DiskChange::kReplaced;
   co_await RestartAfterFileLoss(context, node);
   co_await ReleaseDamagedNode(context, node, damage_count);
 }

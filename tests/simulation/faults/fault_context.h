@@ -76,19 +76,13 @@ class FaultContext {
   // The original sizes of the truncated logs and images of `damaged_node`, by file name.
   std::map<std::string, uint64_t> truncated_file_sizes;
   bool has_truncated_file = false;
-  bool has_unmounted_disks = false;
-  // Disks are unmounted, or a chunk that was created meanwhile has not been repaired. No drive may
-  // be damaged.
-  bool may_lack_copy = false;
-  // Those chunks of `volume`. Each may have lost one copy.
-  std::set<uint64_t> degraded_chunk_indexes;
+  bool has_unmounted_disks = false;        // No drive may be damaged meanwhile.
   std::set<std::string> recovery_sources;  // The nodes that a plan of a forced recovery has listed.
   bool has_failed_drive = false;
   bool has_failed_reads = false;  // By FailReadsBriefly.
   bool is_failing_reads = false;
   bool has_fast_clock = false;
   bool has_removed_node = false;
-  bool creates_chunks = false;  // The seed creates or grows a volume during the faults.
   bool combines_removal_rollback_and_restore = false;
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.

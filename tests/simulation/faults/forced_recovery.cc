@@ -45,7 +45,7 @@ Task<> GiveUpNode(FaultContext& context, LostNode lost) {
     std::ignore = co_await context.cluster.GetAdministrator().RemoveNode(node.GetName());
   } else {
     spdlog::info("fault: wiping the drive of {}", node.GetName());
-    node.machine.GetDrive().Wipe();
+    node.ReplaceDisk();
   }
   co_await context.simulation.Sleep(2 * context.DrawDuration());
   context.RestartNode(node);

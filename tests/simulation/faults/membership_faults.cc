@@ -82,7 +82,6 @@ Task<> InterruptPromotion(FaultContext& context) {
 
 // The node joins again when its process starts.
 Task<> RemoveNode(FaultContext& context) {
-  if (context.creates_chunks && context.may_lack_copy) co_return;
   Node& node = context.DrawChunkserver();
   if (!context.ClaimRemovalOrRollback(node)) co_return;
   spdlog::info("fault: removing {}", node.GetName());

@@ -12,8 +12,7 @@ namespace {
 void ExchangeDisks(FaultContext& context, Node& node, DriveSnapshot& other_disk) {
   spdlog::info("fault: mounting another disk on {}", node.GetName());
   KillNode(context, node);
-  SimulatedDrive& drive = node.machine.GetDrive();
-  drive.RestoreSnapshot(std::exchange(other_disk, drive.TakeSnapshot()));
+  node.ReplaceDisk(std::exchange(other_disk, node.machine.GetDrive().TakeSnapshot()));
 }
 
 }  // namespace
@@ -52,31 +51,22 @@ Task<> ReturnRolledBackDisk(FaultContext& context) {
   co_await ReleaseDamagedNode(context, node, damage_count);
 }
 
-// No earlier chunk has a quorum meanwhile, and so none may lose a copy. A new one may lose one.
+// The empty directories are refused, so no chunk may lose a copy.
 Task<> StartWithoutDisks(FaultContext& context) {
   co_await context.WaitForLoad();
-  if (context.damaged_node != nullptr || context.may_lack_copy) co_return;
-  // A removal declares that a node's empty directory is its disk, so a new chunk may rely on it.
-  if (context.creates_chunks && context.has_removed_node) co_return;
-  const ReplicaMonitor& monitor = context.cluster.GetReplicaMonitor();
-  const std::set<ChunkId> earlier_chunks = monitor.ListChunks();
-  bool has_new_chunk = false;
+  if (context.damaged_node != nullptr || context.has_unmounted_disks) co_return;
   std::vector<Node*> nodes = context.cluster.ListNodes(NodeKind::kChunkserver);
   if (context.random.DrawBool()) std::erase(nodes, &context.DrawChunkserver());
+  // The directory of a node's first registration is its disk.
+  std::erase_if(nodes, [](const Node* node) { return !node->has_registered; });
   std::vector<DriveSnapshot> other_disks(nodes.size());
   const auto exchange_all_disks = [&] {
-    ++context.damage_count;
     context.has_unmounted_disks = !context.has_unmounted_disks;
     for (size_t index = 0; index < nodes.size(); ++index) {
       ExchangeDisks(context, *nodes[index], other_disks[index]);
-      nodes[index]->location.set_inode(context.has_unmounted_disks ? 1 : 0);
+      nodes[index]->disk_change =
+          context.has_unmounted_disks ? DiskChange::kUnmounted : DiskChange::kNone;
     }
-    for (const ChunkId chunk : monitor.ListChunks()) {
-      if (earlier_chunks.contains(chunk)) continue;
-      has_new_chunk = true;
-      if (chunk.volume == context.volume.id) context.degraded_chunk_indexes.insert(chunk.index);
-    }
-    context.may_lack_copy = context.has_unmounted_disks || has_new_chunk;
   };
   {
     exchange_all_disks();
@@ -88,13 +78,6 @@ Task<> StartWithoutDisks(FaultContext& context) {
     context.RestartNode(*node);
     co_await context.simulation.Sleep(context.DrawDuration() / 8);
   }
-  if (!has_new_chunk) co_return;
-  for (const Node* node : nodes) co_await WaitUntilReady(context, *node);
-  if (!(co_await context.cluster.GetAdministrator().WaitUntilHealthy(1h)).ok()) {
-    co_return;
-  }
-  context.may_lack_copy = false;
-  context.degraded_chunk_indexes.clear();
 }
 
 }  // namespace cleat

@@ -51,6 +51,13 @@ Task<Result<proto::NodeProgress>> Administrator::RemoveNode(std::string node_nam
   return Call(kRemoveNode, request);
 }
 
+Task<Result<Empty>> Administrator::ReplaceDisk(std::string node_name) {
+  proto::ReplaceDiskRequest request;
+  request.set_name(std::move(node_name));
+  request.set_request_token(runtime_.random() | 1);
+  return Call(kReplaceDisk, request);
+}
+
 Task<Status> Administrator::RestoreMetadata(proto::BackupPage backup, uint64_t request_token,
                                             Duration timeout) {
   proto::RestoreRequest request;

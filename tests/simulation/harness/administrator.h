@@ -36,6 +36,7 @@ class Administrator {
   Task<Result<proto::VolumeInfo>> GetVolume(std::string name);
   Task<Result<proto::NodeProgress>> SetDraining(std::string node_name, bool is_draining);
   Task<Result<proto::NodeProgress>> RemoveNode(std::string node_name);
+  Task<Result<Empty>> ReplaceDisk(std::string node_name);
   // `backup` is the only page. `request_token` is not zero.
   Task<Status> RestoreMetadata(proto::BackupPage backup, uint64_t request_token,
                                Duration timeout = 60s);

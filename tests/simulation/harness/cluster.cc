@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/test_hooks.h"
 #include "chunkserver/node/checked_file.h"
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/exit_report.h"
@@ -182,13 +183,16 @@ void Cluster::StartChunkserver(Node& node) {
   SimulatedProcess& process = node.machine.StartProcess(
       {.address = MakeAddress(node), .thread_count = 2, .identity = identity});
   node.process = &process;
-  ChunkserverEvents events = {.on_ready = [&node] { node.is_ready = node.has_registered = true; },
-                              .on_fatal_error =
-                                  [this, &node, &process](const Status& status) {
-                                    spdlog::info("{} exits: {}", node.GetName(), status);
-                                    node.fatal_error = status;
-                                    ScheduleCrash(simulation_, process);
-                                  }};
+  ChunkserverEvents events = {
+      .on_ready = [this, &node] { ObserveReadiness(node); },
+      .on_fatal_error =
+          [this, &node, &process](const Status& status) {
+            spdlog::info("{} exits: {}", node.GetName(), status);
+            node.fatal_error = status;
+            ScheduleCrash(simulation_, process);
+          },
+      .on_directory_refused = [this,
+                               &node](const Status& refusal) { ObserveRefusal(node, refusal); }};
   auto chunkserver = Chunkserver::Create({&process.GetRuntime(), &process.GetDisk()},
                                          {&process.GetRuntime(1), &process.GetDisk(1)},
                                          {.name = node.GetName(),
@@ -197,7 +201,6 @@ void Cluster::StartChunkserver(Node& node) {
                                           .controller_addresses = controller_addresses_,
                                           .exit_token = node.exit_token,
                                           .new_relay_key = fmt::format("{:032}", node.exit_token),
-                                          .location = node.location,
                                           .store = options_.store,
                                           .shard = shard_options},
                                          std::move(events));
@@ -206,6 +209,23 @@ void Cluster::StartChunkserver(Node& node) {
     return;
   }
   node.chunkserver = process.Emplace<std::unique_ptr<Chunkserver>>(*std::move(chunkserver)).get();
+}
+
+void Cluster::ObserveReadiness(Node& node) {
+  node.is_ready = node.has_registered = true;
+  node.replace_disk_call = {};
+  if (std::exchange(node.disk_change, DiskChange::kNone) == DiskChange::kUnmounted) {
+    verdict_.ReportViolation("{} was admitted without its disk", node.GetName());
+  }
+}
+
+void Cluster::ObserveRefusal(Node& node, const Status& refusal) {
+  if (node.disk_change == DiskChange::kNone) {
+    verdict_.ReportViolation("the node's own disk was refused: {}", refusal);
+  } else if (node.disk_change == DiskChange::kReplaced && !node.replace_disk_call.IsRunning()) {
+    CLEAT_COVER("operator_replaced_disk");
+    node.replace_disk_call = administrator_->ReplaceDisk(node.GetName());
+  }
 }
 
 void Cluster::StartController(Node& node) {

@@ -36,15 +36,27 @@ struct ClusterOptions {
 
 enum class NodeKind : uint8_t { kChunkserver, kController, kClient };
 
+// What has happened to a chunkserver's disk since it was last ready.
+enum class DiskChange : uint8_t {
+  kNone,       // A refusal of its directory is a violation.
+  kUnmounted,  // An admission is one.
+  kReplaced,   // The administrator answers a refusal with `cleat node replace-disk`.
+};
+
 // A machine that runs one process at a time.
 struct Node {
   const std::string& GetName() const { return machine.GetName(); }
   bool IsRunning() const { return process != nullptr && process->IsRunning(); }
+  void ReplaceDisk(const DriveSnapshot& contents = {}) {
+    machine.GetDrive().RestoreSnapshot(contents);
+    disk_change = DiskChange::kReplaced;
+  }
 
   NodeKind kind;
   SimulatedMachine& machine;
   std::string rack;
-  proto::DirectoryLocation location;
+  DiskChange disk_change = DiskChange::kNone;
+  Task<Result<Empty>> replace_disk_call;
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.
   std::string summary_file;  // Of a controller.
@@ -127,6 +139,8 @@ class Cluster {
  private:
   Node& AddNode(NodeKind kind, std::string_view name_prefix);
   void StartChunkserver(Node& node);
+  void ObserveReadiness(Node& node);
+  void ObserveRefusal(Node& node, const Status& refusal);
   void StartController(Node& node);
   void ObserveTransaction(const Transaction& transaction);
   void ObserveSeal(const ReplicaAddress& address);

@@ -56,8 +56,8 @@ class SeedRun {
     if (plan_.has_unlimited_damage) return CheckRemainingData();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
     // A restored chunk waits for all its members.
-    if (faults_->damaged_node == nullptr && faults_->degraded_chunk_indexes.empty() &&
-        !has_restored && !growth_.IsRunning() && random_.DrawBool()) {
+    if (faults_->damaged_node == nullptr && !has_restored && !growth_.IsRunning() &&
+        random_.DrawBool()) {
       RestartServers();
       ImpairNode(*faults_, faults_->DrawChunkserver());
       CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
@@ -101,8 +101,6 @@ class SeedRun {
     workload_.emplace(cluster_, *volume_, plan_.workload);
     faults_.emplace(cluster_, *workload_, *volume_, plan_.max_fault_duration);
     if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
-    faults_->creates_chunks =
-        plan_.HasFault(CreateAndDeleteVolume) || plan_.initial_chunk_count < plan_.chunk_count;
     faults_->combines_removal_rollback_and_restore =
         plan_.HasFault(RemoveNode) &&
         (plan_.HasFault(RollBackBeforeRestore) ||
@@ -199,7 +197,7 @@ class SeedRun {
     std::ignore =
         cluster_.RunUntil([&] { return volume_->history.GetAcknowledgmentCount() >= count; }, 2s);
     if (faults_->has_unmounted_disks) return;
-    AuditDurability(cluster_, *volume_, faults_->damaged_node, faults_->degraded_chunk_indexes);
+    AuditDurability(cluster_, *volume_, faults_->damaged_node);
   }
 
   Status RunSingleFaults() {
@@ -264,7 +262,7 @@ class SeedRun {
     Node* node = faults_->damaged_node;
     if (node == nullptr || node->is_ready) return;
     KillNode(*faults_, *node);
-    node->machine.GetDrive().Wipe();
+    node->ReplaceDisk();
     faults_->RestartNode(*node);
   }
 
@@ -323,7 +321,7 @@ class SeedRun {
     // Its chunks may not become healthy before, so only the replicas in sync are compared.
     CLEAT_RETURN_IF_ERROR(CheckReplicas(/*skips_lagging_members=*/true));
     KillNode(*faults_, *node);
-    node->machine.GetDrive().Wipe();
+    node->ReplaceDisk();
     faults_->RestartNode(*node);
     return {};
   }

@@ -90,9 +90,10 @@ class DamageTest : public ScenarioTest {
     simulation.RunFor(2s);
   }
 
-  static void WipeNode(Node& node) {
+  void WipeNode(Node& node) {
     node.machine.LosePower();
-    node.machine.GetDrive().Wipe();
+    node.ReplaceDisk();
+    ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().ReplaceDisk(node.GetName())).status()));
   }
 
   static void FailReads(Node& node, bool fails_reads) {

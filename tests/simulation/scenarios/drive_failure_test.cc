@@ -30,6 +30,7 @@ class DriveFailureTest : public ScenarioTest {
   void CheckRebuildAfterDeletion(std::string_view name_suffix) {
     Node& node = *FindBackups()[0];
     ASSERT_GT(node.machine.GetDrive().DeleteFiles(name_suffix), 0);
+    if (name_suffix.empty()) node.disk_change = DiskChange::kReplaced;
     CheckRebuildAfterExit(node, "was deleted");
   }
 
@@ -114,7 +115,7 @@ TEST_F(DriveFailureTest, NodeRestartsAfterSavingChunkRecordsInWipedDirectory) {
   DriveSnapshot contents = node.machine.GetDrive().TakeSnapshot();
   std::erase_if(contents, [](const auto& file) { return file.first != "chunk-records"; });
   ASSERT_EQ(contents.size(), 1);
-  node.machine.GetDrive().RestoreSnapshot(contents);
+  node.ReplaceDisk(contents);
   cluster->StartNode(node);
   ASSERT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 60s));
   CheckContents();
@@ -131,6 +132,7 @@ TEST_F(DriveFailureTest, NodeRestartsAfterWipeDuringCreationOfImage) {
   ASSERT_TRUE(IsOk(cluster->RunTask(OpenClient(AccessMode::kWriter).Write({0, 1}))));
   ASSERT_TRUE(cluster->RunUntil([&] { return drive.GetHeldOperationCount() > 0; }, 2s));
   drive.DeleteFiles("");
+  node.disk_change = DiskChange::kReplaced;
   drive.SetFilter(nullptr);
   drive.ReleaseHeldOperations();
   CheckRebuildAfterExit(node, "was deleted");

@@ -47,7 +47,7 @@ class LaggingSurvivorTest : public ScenarioTest {
 
   static void WipeNode(Node& node) {
     node.machine.LosePower();
-    node.machine.GetDrive().Wipe();
+    node.ReplaceDisk();
   }
 
   void StartChunkservers() {

@@ -7,6 +7,7 @@ namespace {
 class LateMountTest : public ScenarioTest {
  protected:
   // Under checked load, starts `node_count` members on empty directories and their disks in turn.
+  // The administrator admits the empty ones by mistake.
   void AlternateDisksOfMembers(size_t node_count) {
     StartCluster({}, /*cell_count=*/200);
     workload.emplace(*cluster, *volume, WorkloadOptions{.mean_write_interval = 10ms});
@@ -19,7 +20,7 @@ class LateMountTest : public ScenarioTest {
       for (size_t index = 0; index < node_count; ++index) {
         members[index]->machine.LosePower();
         SimulatedDrive& drive = members[index]->machine.GetDrive();
-        drive.RestoreSnapshot(std::exchange(other_disks[index], drive.TakeSnapshot()));
+        members[index]->ReplaceDisk(std::exchange(other_disks[index], drive.TakeSnapshot()));
         cluster->StartNode(*members[index]);
       }
     }

@@ -14,7 +14,7 @@ TEST_F(RegressionTest, WipedNodeIsRebuiltAfterItsPeersHaveWithdrawnSupport) {
   ASSERT_TRUE(IsOk(cluster->RunTask(OpenClient(AccessMode::kWriter).Write({0, 1}))));
   Node& node = *FindBackups()[0];
   node.machine.LosePower();
-  node.machine.GetDrive().Wipe();
+  node.ReplaceDisk();
   simulation.RunFor(2s);
   cluster->StartNode(node);
   ASSERT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 60s));

@@ -51,7 +51,7 @@ TEST_F(ReplacementTest, WritesSurviveDrainOfEveryMember) {
 TEST_F(ReplacementTest, WritesSurviveLossOfEveryMember) {
   ReplaceEveryMember(6, [&](Node& node) {
     node.machine.LosePower();
-    node.machine.GetDrive().Wipe();
+    node.ReplaceDisk();
     WaitUntilRemoved(node);
   });
 }
@@ -59,7 +59,7 @@ TEST_F(ReplacementTest, WritesSurviveLossOfEveryMember) {
 TEST_F(ReplacementTest, WritesSurviveWipeOfEveryDriveOfThreeMachines) {
   ReplaceEveryMember(3, [&](Node& node) {
     node.machine.LosePower();
-    node.machine.GetDrive().Wipe();
+    node.ReplaceDisk();
     cluster->StartNode(node);
     ASSERT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 60s));
   });

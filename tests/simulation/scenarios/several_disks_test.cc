@@ -62,7 +62,7 @@ TEST_F(SeveralDisksTest, WritesSurvivePowerLossOfChunkserverThatReturnsWithOneDi
   workload->StartBurst();
   for (Node* node : {&first, &second}) node->machine.LosePower();
   ExpectProgress();
-  first.machine.GetDrive().Wipe();
+  first.ReplaceDisk();
   for (Node* node : {&first, &second}) cluster->StartNode(*node);
   ASSERT_TRUE(cluster->RunUntil([&] { return first.is_ready && second.is_ready; }, 60s));
   FinishAndCheck();

@@ -86,7 +86,7 @@ class SweepRun {
         return RunOverload(/*load=*/1.5, 2s);
       case Disturbance::kRebuild:
         loaded_.GetBackup().machine.CrashProcesses();
-        loaded_.GetBackup().machine.GetDrive().Wipe();
+        loaded_.GetBackup().ReplaceDisk();
         return RestartNode(loaded_.GetBackup());
       case Disturbance::kSlowBackupDisk:
         slow.disk_latency = case_.slow_latency;

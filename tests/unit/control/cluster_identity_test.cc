@@ -345,6 +345,8 @@ TEST_F(ClusterIdentityTest, NewDiskThatJoinedAnEmptyEtcdRejoinsAfterTheRestore) 
   ASSERT_TRUE(WaitUntil([&] { return !node.fatal_error.ok(); }));
   node.machine->CrashProcesses();
   StartNode(node);
+  ASSERT_TRUE(WaitUntil([&] { return GetStatusText().find("replace-disk") != std::string::npos; }));
+  ASSERT_TRUE(simulation_.RunUntilDone(StartReplaceDiskCall(node.name)).ok());
   EXPECT_TRUE(WaitUntilHealthy());
   OpenWriter();
   EXPECT_TRUE(EachChunkContains("old"));

@@ -61,7 +61,7 @@ TEST_F(DamagedChunkTest, RebuildOfAMemberThatMayReturnKeepsItsProgress) {
   StartWithVolume(3, 3);
   WriteAndCheckpointBlock();
   nodes_[2].machine->LosePower();
-  nodes_[2].machine->GetDrive().Wipe();
+  nodes_[2].ReplaceDisk();
   nodes_[2].machine->GetDrive().GetOptions().latency.usual = {15ms, 15ms};
   for (const size_t index : {0, 1}) RestartWithDamagedBlock(nodes_[index]);
   StartNode(nodes_[2]);

@@ -13,12 +13,11 @@ using testing::HasSubstr;
 
 class DiskHistoryTest : public ClusterTest {
  protected:
-  // Restarts `node` on `disk`, and returns the disk that it had.
+  // Restarts `node` on `disk`, which the administrator admits, and returns the disk that it had.
   DriveSnapshot MountDisk(TestNode& node, const DriveSnapshot& disk) {
     node.machine->LosePower();
     DriveSnapshot previous = node.machine->GetDrive().TakeSnapshot();
-    node.machine->GetDrive().RestoreSnapshot(disk);
-    node.location.set_inode(node.location.inode() + 1);
+    node.ReplaceDisk(disk);
     StartNode(node);
     return previous;
   }
@@ -55,18 +54,6 @@ class DiskHistoryTest : public ClusterTest {
   }
 
   bool IsReadable() { return simulation_.RunUntilDone(volume_->Read({0, 3}, 20s)).ok(); }
-
-  // Returns the disk, which the node has first reported as a mount.
-  DriveSnapshot RestartWithoutMount(TestNode& node) {
-    node.location.set_mount_point("/disk");
-    MountDisk(node, MountDisk(node, {}));
-    simulation_.RunFor(5s);
-    EXPECT_TRUE(WaitUntilHealthy());
-    node.location.clear_mount_point();
-    DriveSnapshot disk = MountDisk(node, {});
-    simulation_.RunFor(20s);
-    return disk;
-  }
 };
 
 TEST_F(DiskHistoryTest, AllDisksReturnSeveralTimesUnderChangingLeaders) {
@@ -83,59 +70,13 @@ TEST_F(DiskHistoryTest, AllDisksReturnSeveralTimesUnderChangingLeaders) {
   }
 }
 
-TEST_F(DiskHistoryTest, NoVolumeIsCreatedOnEmptyDirectories) {
-  StartWithVolume(3, 3);
-  std::vector<DriveSnapshot> disks(2);
-  ExchangeDisks(disks);
-  ReplaceLeader();
-  EXPECT_THAT(CreateVolume("w", 1).status().message(), HasSubstr("empty directories"));
-  ExchangeDisks(disks);
-  EXPECT_TRUE(CreateVolume("w", 1).ok());
-  EXPECT_TRUE(WaitUntilHealthy());
-}
-
-TEST_F(DiskHistoryTest, NewChunksHaveAtMostOneEmptyDirectory) {
-  StartWithVolume(4, 4, 8);
-  std::vector<DriveSnapshot> disks(2);
-  ExchangeDisks(disks);
-  ASSERT_TRUE(CreateVolume("w", 8).ok());
-  simulation_.RunFor(2s);
-  OpenWriter("w");
-  ASSERT_TRUE(WriteToEachChunk("new").ok());
-  ExchangeDisks(disks);
-  EXPECT_TRUE(EachChunkContains("new"));
-}
-
 TEST_F(DiskHistoryTest, ClusterWithoutVolumesIsReformattedOneNodeAtATime) {
   StartCluster(3, 3);
   simulation_.RunFor(5s);
   for (TestNode& node : nodes_) {
-    node.location.set_was_created(true);
     MountDisk(node, {});
     simulation_.RunFor(2s);
   }
-  EXPECT_TRUE(CreateVolume("v", 1).ok());
-  EXPECT_TRUE(WaitUntilHealthy());
-}
-
-TEST_F(DiskHistoryTest, ClusterWithoutVolumesRefusesSecondEmptyDirectoryUntilRemoval) {
-  StartCluster(3, 3);
-  simulation_.RunFor(5s);
-  for (TestNode& node : nodes_) node.machine->LosePower();
-  simulation_.RunFor(5s);
-  for (const size_t index : {0, 1}) {
-    MountDisk(nodes_[index], {});
-    simulation_.RunFor(5s);
-  }
-  EXPECT_TRUE(nodes_[0].fatal_error.ok());
-  EXPECT_THAT(nodes_[1].fatal_error.message(), HasSubstr("empty directories"));
-  StartNode(nodes_[2]);
-  proto::RemoveNodeRequest request;
-  request.set_name("node1");
-  ASSERT_TRUE(Call(kRemoveNode, request).ok());
-  simulation_.RunFor(2s);
-  MountDisk(nodes_[1], {});
-  simulation_.RunFor(5s);
   EXPECT_TRUE(CreateVolume("v", 1).ok());
   EXPECT_TRUE(WaitUntilHealthy());
 }
@@ -157,49 +98,11 @@ TEST_F(DiskHistoryTest, ClusterWithoutVolumesIsEmptiedInPlaceAllAtOnce) {
   for (TestNode& node : nodes_) node.machine->LosePower();
   simulation_.RunFor(5s);
   for (TestNode& node : nodes_) {
-    node.machine->GetDrive().Wipe();
+    node.ReplaceDisk();
     StartNode(node);
   }
   simulation_.RunFor(5s);
   EXPECT_TRUE(CreateVolume("v", 1).ok());
-}
-
-TEST_F(DiskHistoryTest, NewChunksDoNotEstablishEmptyDirectories) {
-  StartCluster(6, 6);
-  simulation_.RunFor(5s);
-  std::vector<DriveSnapshot> disks(3);
-  ExchangeDisks(disks);
-  ASSERT_TRUE(CreateVolume("v", 3).ok());
-  simulation_.RunFor(2s);
-  ASSERT_TRUE(CreateVolume("w", 10).ok());
-  simulation_.RunFor(5min);  // The balancer finds those nodes emptier than the others.
-  OpenWriter("w");
-  ASSERT_TRUE(WriteToEachChunk("new").ok());
-  ExchangeDisks(disks);
-  EXPECT_TRUE(EachChunkContains("new"));
-}
-
-TEST_F(DiskHistoryTest, ChunkIsNotRebuiltOntoSecondMissingMount) {
-  StartWithVolume(3, 3);
-  std::vector<DriveSnapshot> disks;
-  for (const size_t index : {0, 1}) disks.push_back(RestartWithoutMount(nodes_[index]));
-  EXPECT_THAT(GetStatusText(), HasSubstr("node1 runs without the mount"));
-  ASSERT_TRUE(WriteToEachChunk("new").ok());
-  for (const size_t index : {0, 1}) nodes_[index].location.set_mount_point("/disk");
-  ExchangeDisks(disks);
-  EXPECT_TRUE(EachChunkContains("new"));
-  EXPECT_TRUE(WaitUntilHealthy());
-}
-
-TEST_F(DiskHistoryTest, DrainedNodeDoesNotAdmitAResizeOntoMissingMounts) {
-  StartWithVolume(4, 3);
-  ASSERT_TRUE(DrainNode("node3"));
-  for (const size_t index : {0, 1}) RestartWithoutMount(nodes_[index]);
-  proto::ResizeVolumeRequest resize;
-  resize.set_name("v");
-  resize.set_size_bytes(2 * kChunkBytes);
-  EXPECT_THAT(Call(kResizeVolume, resize).status().message(), HasSubstr("empty directories"));
-  EXPECT_EQ(DescribeVolume().chunks_size(), 1);
 }
 
 TEST_F(DiskHistoryTest, OutdatedDirectoriesThatReturnTogetherDestroyNothing) {
@@ -571,6 +474,7 @@ TEST_F(DiskHistoryTest, EarlierReleaseKeepsItsFormerDiskAndErasedDiskIsForgotten
     request.set_is_new_disk(registered_boot_count == 0);
     request.set_erased_disk_id(erased_disk_id);
     request.add_positions(0);
+    EXPECT_EQ(simulation_.RunUntilDone(StartReplaceDiskCall("n")).ok(), boot_count > 1);
     return Call(kRegister, request, &caller);
   };
   ASSERT_EQ(register_disk(1, 1, 0)->reset_boot_count(), 0);

@@ -13,7 +13,7 @@ class ForcedRecoveryTest : public ClusterTest {
  protected:
   void WipeNode(TestNode& node) {
     node.machine->LosePower();
-    node.machine->GetDrive().Wipe();
+    node.ReplaceDisk();
   }
 
   // Wipes and restarts all nodes but node0.
@@ -351,7 +351,7 @@ TEST_F(ForcedRecoveryTest, RecoveryWhoseSurvivorIsRolledBackBeforeTheCopyIsRepea
   EXPECT_EQ(GetPlan().chunks_size(), 0);  // No replica has data.
 
   nodes_[0].machine->LosePower();
-  nodes_[0].machine->GetDrive().RestoreSnapshot(disk);
+  nodes_[0].ReplaceDisk(disk);
   StartNode(nodes_[0]);
   simulation_.RunFor(15s);
   ASSERT_EQ(GetPlan().chunks_size(), 1);

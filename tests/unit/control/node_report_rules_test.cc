@@ -185,9 +185,13 @@ TEST_F(NodeReportRulesTest, DiskFromBeforeTheLastRegistrationIsReset) {
   EXPECT_TRUE(Register(node, request));
 }
 
-TEST_F(NodeReportRulesTest, DiskWithAnUnknownIdIsReset) {
+TEST_F(NodeReportRulesTest, DiskWithAnUnknownIdIsRefusedAndThenReset) {
   proto::RegisterRequest request = StopNode(*backups[0]);
   request.mutable_identity()->set_disk_id(99);
+  request.mutable_identity()->set_cluster_id(
+      Call(kRegister, request, &backups[0]->caller)->cluster_id());
+  EXPECT_EQ(Call(kRegister, request, &backups[0]->caller).status().code(), StatusCode::kNotFound);
+  ASSERT_TRUE(simulation_.RunUntilDone(StartReplaceDiskCall(backups[0]->GetName())).ok());
   EXPECT_FALSE(Register(*backups[0], request));
 }
 

@@ -44,7 +44,7 @@ TEST_F(RepairTest, EachOfThreeIdleDisksIsWipedAndRebuilt) {
   StartWithVolume(3, 3, 40);
   for (TestNode& node : nodes_) {
     node.machine->LosePower();
-    node.machine->GetDrive().Wipe();
+    node.ReplaceDisk();
     StartNode(node);
     simulation_.RunFor(1s);
     ASSERT_TRUE(WaitUntilHealthy(10s));

@@ -24,7 +24,7 @@ class RestoreAfterCrashTest : public RestoreTest {
 
   void StartOnEmptyDirectory(TestNode& node) {
     node.machine->LosePower();
-    node.machine->GetDrive().Wipe();
+    node.ReplaceDisk();
     StartNode(node);
   }
 

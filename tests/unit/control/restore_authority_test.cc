@@ -31,7 +31,7 @@ class LateNodesRestoreTest : public RestoreTest {
     LoseEtcd();
     ASSERT_TRUE(Restore(backup_).ok());
     for (size_t index = 0; index < 3; ++index) {
-      nodes_[index].machine->GetDrive().Wipe();
+      nodes_[index].ReplaceDisk();
       StartNode(nodes_[index]);
     }
     simulation_.RunFor(20s);
@@ -208,7 +208,7 @@ class TwoClustersRestoreTest : public RestoreTest {
     for (TestNode& node : nodes_) node.machine->LosePower();
     LoseEtcd();
     for (TestNode& node : nodes_) {
-      node.machine->GetDrive().Wipe();
+      node.ReplaceDisk();
       StartNode(node);
     }
     simulation_.RunFor(10s);

@@ -131,7 +131,7 @@ class EmptyDirectoryRestoreTest : public PromotionRestoreTest {
     for (TestNode& node : nodes_) node.machine->LosePower();
     for (TestNode* node : {primary_, &nodes_[3]}) {
       snapshots_[node] = node->machine->GetDrive().TakeSnapshot();
-      node->machine->GetDrive().Wipe();
+      node->ReplaceDisk();
     }
   }
 
@@ -209,7 +209,7 @@ TEST_F(RestoreTest, VerificationWaitsForTheDisksOfNodesThatNoRecordNames) {
   for (const size_t index : {2, 3, 4}) {
     nodes_[index].machine->LosePower();
     real_disks[index] = nodes_[index].machine->GetDrive().TakeSnapshot();
-    nodes_[index].machine->GetDrive().Wipe();
+    nodes_[index].ReplaceDisk();
   }
 
   LoseEtcd();
@@ -219,7 +219,7 @@ TEST_F(RestoreTest, VerificationWaitsForTheDisksOfNodesThatNoRecordNames) {
   EXPECT_EQ(DescribeFirstChunk().primary(), "");
   for (const auto& [index, disk] : real_disks) {
     nodes_[index].machine->LosePower();
-    nodes_[index].machine->GetDrive().RestoreSnapshot(disk);
+    nodes_[index].ReplaceDisk(disk);
     StartNode(nodes_[index]);
   }
   OpenWriter();
@@ -241,7 +241,7 @@ TEST_F(RestoreTest, NodeThatIsNoMemberCanBeExcusedOnTheLastThreeRacks) {
   simulation_.RunFor(2s);
   for (TestNode* node : {&other, &nodes_[3]}) {
     node->machine->LosePower();
-    node->machine->GetDrive().Wipe();
+    node->ReplaceDisk();
   }
   LoseEtcd();
   ASSERT_TRUE(Restore(backup).ok());
@@ -259,7 +259,7 @@ TEST_F(RestoreTest, OneEmptyDirectoryAndLaterNodesDelayNoVerification) {
   for (const char* name : {"later0", "later1"}) StartNode(AddNode(name, nodes_[0].rack));
   simulation_.RunFor(2s);
   for (TestNode& node : nodes_) node.machine->LosePower();
-  nodes_[1].machine->GetDrive().Wipe();
+  nodes_[1].ReplaceDisk();
   LoseEtcd();
   ASSERT_TRUE(Restore(backup).ok());
   for (TestNode& node : nodes_) StartNode(node);

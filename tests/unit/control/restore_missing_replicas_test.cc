@@ -138,7 +138,7 @@ TEST_F(MissingReplicasRestoreTest, ChunkWithoutAnyRecordIsCreatedByAForcedRecove
 TEST_F(MissingReplicasRestoreTest, LastReplicaIsTheSourceOfAForcedRecovery) {
   for (const size_t index : {0, 1}) {
     nodes_[index].machine->LosePower();
-    nodes_[index].machine->GetDrive().Wipe();
+    nodes_[index].ReplaceDisk();
   }
   RestartAfterRestore();
   ExpectAdviceToForceRecovery();
@@ -150,7 +150,7 @@ TEST_F(MissingReplicasRestoreTest, LastReplicaIsTheSourceOfAForcedRecovery) {
 
 TEST_F(MissingReplicasRestoreTest, ForcedRecoveryWaitsForAStoppedMember) {
   nodes_[0].machine->LosePower();
-  nodes_[0].machine->GetDrive().Wipe();
+  nodes_[0].ReplaceDisk();
   RestartAfterRestore();
   nodes_[1].machine->LosePower();
   simulation_.RunFor(60s);
@@ -162,7 +162,7 @@ TEST_F(MissingReplicasRestoreTest, ForcedRecoveryWaitsForAHolderThatStopsAfterIt
   simulation_.RunFor(2s);
   for (const size_t index : {0, 1}) {
     nodes_[index].machine->LosePower();
-    nodes_[index].machine->GetDrive().Wipe();
+    nodes_[index].ReplaceDisk();
   }
   RestartAfterRestore();
   ExpectAdviceToForceRecovery();

@@ -32,7 +32,7 @@ class NodeHistoryRestoreTest : public RestoreTest {
     for (TestNode* node : late_nodes_) {
       node->machine->LosePower();
       SimulatedDrive& drive = node->machine->GetDrive();
-      drive.RestoreSnapshot(std::exchange(other_disks_[node->name], drive.TakeSnapshot()));
+      node->ReplaceDisk(std::exchange(other_disks_[node->name], drive.TakeSnapshot()));
     }
     RestartLateNodes();
   }
@@ -146,7 +146,7 @@ TEST_F(RestoreTest, ProcessIsNotTakenForAnotherWithItsBootCount) {
   simulation_.RunFor(5s);
   backups[1] = BackUp();
   nodes_[0].machine->LosePower();
-  nodes_[0].machine->GetDrive().Wipe();
+  nodes_[0].ReplaceDisk();
   for (proto::RestoreRequest& backup : backups) backup.set_overwrite(true);
   ASSERT_TRUE(Restore(backups[0]).ok());
   StartNode(nodes_[0]);

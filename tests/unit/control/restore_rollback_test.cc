@@ -159,7 +159,7 @@ TEST_F(HiddenForkRestoreTest, ReplacementOfTheOldMembersDeletesNoLateReplica) {
   StartNewMembersAfter(30s);
   for (const size_t index : {0, 1}) {
     nodes_[index].machine->LosePower();
-    nodes_[index].machine->GetDrive().Wipe();
+    nodes_[index].ReplaceDisk();
     StartNode(nodes_[index]);
     simulation_.RunFor(20s);
     ASSERT_TRUE(WaitUntilHealthy());
@@ -218,7 +218,7 @@ TEST_F(RestoreTest, OldCopyOfAnErasedDiskDoesNotVote) {
   simulation_.RunFor(2s);
   for (TestNode* node : {&erased, &primary}) node->machine->LosePower();
   simulation_.GetNetwork().HealAllPartitions();
-  erased.machine->GetDrive().RestoreSnapshot(old_copy);
+  erased.ReplaceDisk(old_copy);
   StartNode(erased);
   EXPECT_FALSE(simulation_.RunUntilDone(volume_->Read({0, 3}, 30s)).ok()) << lagging.name;
   EXPECT_THAT(GetStatusText(), testing::Not(HasSubstr("has started on another disk")));

@@ -141,7 +141,7 @@ TEST_F(SummaryRestoreTest, ResizeThatEtcdNeverStoredNeedsNoForcedRecovery) {
   StartWithVolume(3, 3);
   const proto::RestoreRequest backup = BackUp();
   nodes_[0].machine->LosePower();
-  nodes_[0].machine->GetDrive().Wipe();
+  nodes_[0].ReplaceDisk();
   StartNode(nodes_[0]);
   simulation_.RunFor(20s);
   ASSERT_TRUE(WaitUntilHealthy());
@@ -245,7 +245,7 @@ TEST_F(SummaryRestoreTest, SizeOnDisksFromAfterTheFirstRestoreOutlastsASecond) {
   for (TestNode& node : nodes_) {
     ASSERT_TRUE(WaitUntilHealthy());
     node.machine->LosePower();
-    node.machine->GetDrive().Wipe();
+    node.ReplaceDisk();
     StartNode(node);
     simulation_.RunFor(5s);
   }

@@ -62,11 +62,11 @@ TEST_F(RestoredPositionTest, ControllerRevealsRollbackWithinABoot) {
   ASSERT_TRUE(Restore(request).ok());
   nodes_[0].machine->GetDrive().RestoreSnapshot(snapshot);
   const DriveSnapshot unmounted = nodes_[1].machine->GetDrive().TakeSnapshot();
-  nodes_[1].machine->GetDrive().Wipe();
+  nodes_[1].ReplaceDisk();
   for (TestNode& node : nodes_) StartNode(node);
   simulation_.RunFor(30s);
   nodes_[1].machine->LosePower();
-  nodes_[1].machine->GetDrive().RestoreSnapshot(unmounted);
+  nodes_[1].ReplaceDisk(unmounted);
   StartNode(nodes_[1]);
   AbandonLostMember();
   EXPECT_TRUE(EachChunkContains("new"));

@@ -77,21 +77,26 @@ void ClusterTest::StartNode(TestNode& node) {
     return ChunkserverThread{&node.process->GetRuntime(index), &node.process->GetDisk(index)};
   };
   node.fatal_error = {};
-  node.server =
-      node.process
-          ->Emplace<std::unique_ptr<Chunkserver>>(*Chunkserver::Create(
-              get_thread(0), get_thread(1),
-              {.name = node.name,
-               .rack = node.rack,
-               .advertised_address = address,
-               .controller_addresses = controller_addresses_,
-               .new_relay_key = fmt::format(
-                   "{:032}", simulation_.GetEventCount() + ComputeNodeId(node.name).value),
-               .location = node.location,
-               .store = {.log_bytes = 8 * kMiB},
-               .shard = shard_options_},
-              {.on_fatal_error = [&node](const Status& status) { node.fatal_error = status; }}))
-          .get();
+  ChunkserverEvents events;
+  events.on_ready = [&node] { node.has_replaced_disk = false; };
+  events.on_fatal_error = [&node](const Status& status) { node.fatal_error = status; };
+  events.on_directory_refused = [this, &node](const Status&) {
+    Task<Result<Empty>>& call = replace_disk_calls_[node.name];
+    if (node.has_replaced_disk && !call.IsRunning()) call = StartReplaceDiskCall(node.name);
+  };
+  node.server = node.process
+                    ->Emplace<std::unique_ptr<Chunkserver>>(*Chunkserver::Create(
+                        get_thread(0), get_thread(1),
+                        {.name = node.name,
+                         .rack = node.rack,
+                         .advertised_address = address,
+                         .controller_addresses = controller_addresses_,
+                         .new_relay_key = fmt::format("{:032}", simulation_.GetEventCount() +
+                                                                    ComputeNodeId(node.name).value),
+                         .store = {.log_bytes = 8 * kMiB},
+                         .shard = shard_options_},
+                        std::move(events)))
+                    .get();
 }
 
 TestNode& ClusterTest::GetNode(const std::string& name) {
@@ -194,6 +199,13 @@ testing::AssertionResult ClusterTest::WaitUntilHealthy(Duration timeout) {
   };
   if (WaitUntil(is_settled, timeout)) return testing::AssertionSuccess();
   return testing::AssertionFailure() << GetClusterStatus().DebugString();
+}
+
+Task<Result<Empty>> ClusterTest::StartReplaceDiskCall(const std::string& name) {
+  proto::ReplaceDiskRequest request;
+  request.set_name(name);
+  request.set_request_token(simulation_.GetEventCount());
+  return administrator_->controllers.Call(kReplaceDisk, request, 60s, 10s);
 }
 
 bool ClusterTest::DrainNode(const std::string& name) {

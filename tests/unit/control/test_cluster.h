@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "chunkserver/node/chunkserver.h"
@@ -16,13 +17,19 @@
 namespace cleat {
 
 struct TestNode {
+  // The administrator runs `cleat node replace-disk` if the next start is refused.
+  void ReplaceDisk(const DriveSnapshot& contents = {}) {
+    machine->GetDrive().RestoreSnapshot(contents);
+    has_replaced_disk = true;
+  }
+
   std::string name;
   std::string rack;
   SimulatedMachine* machine = nullptr;
   SimulatedProcess* process = nullptr;
   Chunkserver* server = nullptr;
   Status fatal_error;
-  proto::DirectoryLocation location;
+  bool has_replaced_disk = false;
 };
 
 struct TestController {
@@ -83,6 +90,7 @@ class ClusterTest : public testing::Test {
   // Polls `predicate`, which may itself run the simulation.
   [[nodiscard]] bool WaitUntil(absl::FunctionRef<bool()> predicate, Duration timeout = 60s);
   [[nodiscard]] testing::AssertionResult WaitUntilHealthy(Duration timeout = 60s);
+  Task<Result<Empty>> StartReplaceDiskCall(const std::string& name);
   [[nodiscard]] bool DrainNode(const std::string& name);
 
   // Starts a cluster with a healthy volume "v", opens it, and writes "old" to every chunk.
@@ -103,6 +111,7 @@ class ClusterTest : public testing::Test {
   std::vector<TestController> controllers_;
   std::deque<TestNode> nodes_;
   TestCaller* administrator_ = nullptr;
+  std::map<std::string, Task<Result<Empty>>> replace_disk_calls_;  // By node name.
   Client* client_ = nullptr;
   std::unique_ptr<Volume> volume_;
 };

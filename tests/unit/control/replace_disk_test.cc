@@ -1,0 +1,188 @@
+// The refusal of a directory that is not a node's disk, and `cleat node replace-disk`.
+
+#include <gmock/gmock.h>
+
+#include "unit/control/restore_fixture.h"
+
+namespace cleat {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class ReplaceDiskTest : public RestoreTest {
+ protected:
+  // Restarts `node` on `directory` without any command. Returns the directory that it had.
+  DriveSnapshot RestartOnDirectory(TestNode& node, const DriveSnapshot& directory = {}) {
+    node.machine->LosePower();
+    DriveSnapshot previous = node.machine->GetDrive().TakeSnapshot();
+    node.machine->GetDrive().RestoreSnapshot(directory);
+    StartNode(node);
+    simulation_.RunFor(5s);
+    return previous;
+  }
+
+  Status RunReplaceDisk(const TestNode& node) {
+    return simulation_.RunUntilDone(StartReplaceDiskCall(node.name)).status();
+  }
+
+  bool IsRefused(const TestNode& node) {
+    const std::string advice = fmt::format("`cleat node replace-disk {}` if this", node.name);
+    return DescribeNode(node.name).state() != "up" && node.fatal_error.ok() &&
+           GetStatusText().find(advice) != std::string::npos;
+  }
+
+  void ExpectHealthyCluster(std::string_view text) {
+    ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().live_node_count() == nodes_.size(); }));
+    ASSERT_TRUE(WaitUntilHealthy());
+    EXPECT_THAT(GetStatusText(), Not(HasSubstr("replace-disk")));
+    EXPECT_TRUE(EachChunkContains(text));
+  }
+};
+
+TEST_F(ReplaceDiskTest, RefusedNodeProceedsAfterTheCommand) {
+  StartWithVolume(3, 3);
+  RestartOnDirectory(nodes_[0]);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+  RestartOnDirectory(nodes_[0], nodes_[0].machine->GetDrive().TakeSnapshot());
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  ExpectHealthyCluster("old");
+}
+
+TEST_F(ReplaceDiskTest, RepeatedCommandBeforeTheStartOutlastsTheLeaderAndAdmitsOneDirectory) {
+  StartWithVolume(3, 3);
+  nodes_[0].machine->LosePower();
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  GetLeader().machine->CrashProcesses();
+  simulation_.RunFor(15s);
+  RestartOnDirectory(nodes_[0]);
+  ExpectHealthyCluster("old");
+  RestartOnDirectory(nodes_[0]);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+}
+
+TEST_F(ReplaceDiskTest, CommandForRunningNodeChangesNothing) {
+  StartWithVolume(3, 3);
+  EXPECT_THAT(RunReplaceDisk(nodes_[0]).message(), HasSubstr("running on a working disk"));
+  RestartOnDirectory(nodes_[0]);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+}
+
+TEST_F(ReplaceDiskTest, DelayedDuplicateOfTheRequestAdmitsNothing) {
+  StartWithVolume(3, 3);
+  proto::ReplaceDiskRequest request;
+  request.set_name("node0");
+  request.set_request_token(1);
+  for (const bool is_duplicate : {false, true}) {
+    nodes_[0].machine->LosePower();
+    ASSERT_TRUE(Call(kReplaceDisk, request).ok());
+    RestartOnDirectory(nodes_[0]);
+    EXPECT_EQ(IsRefused(nodes_[0]), is_duplicate);
+  }
+}
+
+TEST_F(ReplaceDiskTest, ReturnFromPartitionCancelsTheCommand) {
+  StartWithVolume(3, 3);
+  Isolate("node0", /*from_controllers=*/true, /*from_nodes=*/true);
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  simulation_.GetNetwork().HealAllPartitions();
+  simulation_.RunFor(5s);
+  RestartOnDirectory(nodes_[0]);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+}
+
+TEST_F(ReplaceDiskTest, StartOnTheOldDiskCancelsTheCommandAndKeepsItsReplicas) {
+  StartWithVolume(3, 3);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  for (const TestNode& node : nodes_) ASSERT_TRUE(RunReplaceDisk(node).ok());
+  for (TestNode& node : nodes_) StartNode(node);
+  simulation_.RunFor(5s);
+  ExpectHealthyCluster("old");
+  RestartOnDirectory(nodes_[0]);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+}
+
+TEST_F(ReplaceDiskTest, CommandIsAcceptedWhileTheNodeReportsItsFailedDisk) {
+  StartWithVolume(3, 3);
+  DriveOptions& drive = nodes_[0].machine->GetDrive().GetOptions();
+  drive.write_error_probability = 1;
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  ASSERT_TRUE(WaitUntil([&] { return DescribeNode("node0").disk_state() == "failed"; }));
+  EXPECT_THAT(GetStatusText(), HasSubstr("`cleat node replace-disk node0`"));
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  simulation_.RunFor(5s);
+  drive.write_error_probability = 0;
+  RestartOnDirectory(nodes_[0]);
+  ExpectHealthyCluster("new");
+}
+
+TEST_F(ReplaceDiskTest, ReplacedDiskIsRefusedOnceItsReplicasAreRebuilt) {
+  StartWithVolume(3, 3);
+  const DriveSnapshot old_disk = RestartOnDirectory(nodes_[0]);
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  ExpectHealthyCluster("old");
+  const DriveSnapshot new_disk = RestartOnDirectory(nodes_[0], old_disk);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  RestartOnDirectory(nodes_[0], new_disk);
+  ExpectHealthyCluster("new");
+}
+
+TEST_F(ReplaceDiskTest, LateMountsLoseNoWriteToOldOrNewChunks) {
+  StartWithVolume(6, 6, 4);
+  std::vector<DriveSnapshot> disks;
+  for (const size_t index : {0, 1, 2}) {
+    disks.push_back(RestartOnDirectory(nodes_[index]));
+    ASSERT_TRUE(WaitUntilHealthy(options_.rebuild_delay + 60s));
+  }
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  ASSERT_TRUE(CreateVolume("w", 10).ok());
+  simulation_.RunFor(5min);  // For the balancer.
+  OpenWriter("w");
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(DescribeNode(nodes_[index].name).replica_count(), 0);
+    nodes_[index].machine->LosePower();
+  }
+  for (const size_t index : {0, 1, 2}) RestartOnDirectory(nodes_[index], disks[index]);
+  ExpectHealthyCluster("new");
+  OpenWriter("v");
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(ReplaceDiskTest, NodeWithoutReplicasIsRefusedEvenAfterItsRemoval) {
+  StartCluster(3, 3);
+  RestartOnDirectory(nodes_[0]);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+  proto::RemoveNodeRequest removal;
+  removal.set_name("node0");
+  ASSERT_TRUE(WaitUntil([&] { return Call(kRemoveNode, removal)->done(); }));
+  RestartOnDirectory(nodes_[0]);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+  EXPECT_EQ(CreateVolume("v", 1).status().code(), StatusCode::kConflict);
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  EXPECT_TRUE(WaitUntil([&] { return CreateVolume("v", 1).ok(); }));
+}
+
+TEST_F(ReplaceDiskTest, RestoreNeitherRevivesTheCommandNorRefusesTheAdmittedDisk) {
+  StartWithVolume(3, 3);
+  nodes_[0].machine->LosePower();
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  RestartOnDirectory(nodes_[0]);
+  ExpectHealthyCluster("old");
+  const DriveSnapshot admitted_disk = RestartOnDirectory(nodes_[0]);
+  ASSERT_TRUE(Restore(backup).ok());
+  simulation_.RunFor(20s);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
+  RestartOnDirectory(nodes_[0], admitted_disk);
+  ASSERT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  ExpectHealthyCluster("old");
+}
+
+}  // namespace
+}  // namespace cleat
