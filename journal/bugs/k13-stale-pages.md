@@ -30,3 +30,5 @@ writes, and an append would start at the backing file's size.
 4,371 to 6,173 threads for 16 MiB, which end after the pause. Only the lock that such a thread holds in `fuse_launder_folio` keeps a fault from mapping the page again, so a limit would leave pages in use.
 
 **Tests.** `test_large_cache_outlasts_lease`. `test_frozen_mount_serves_stale_pages` is expected to fail.
+
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

@@ -26,3 +26,5 @@ before and 4,797 to 8,576 after. It was not measured on an idle machine.
 
 **Tests.** `test_vectored_write_tears_page` and `test_vectored_write_changes_only_its_range`. `test_directory_lock_is_local`, which was the second
 half of the former, is expected to fail.
+
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

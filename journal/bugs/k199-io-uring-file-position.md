@@ -28,3 +28,5 @@ The later requests of a long refused write were also applied (`test_refused_long
 **Open.** docs/filesystem.md lists where the mount does not find the entry. One with a registered file names no inode, so a socket's would fail a valid call. An entry that was reused is gone, so no complete fix is possible.
 
 **Tests.** `test_io_uring_keeps_file_position`, whose `registered` variant is expected to fail, and `test_position_entry_refuses_no_other_call`. The former replaced a test of two reads that accepted no error.
+
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

@@ -23,3 +23,5 @@ the closing thread is not the caller. If that thread unmounts, it gets its reply
 it needs `/dev/fuse` for its `writev`, and blocks before that call returns.
 
 **Tests.** `test_last_aio_completion_deadlocks_unmount` and `test_close_during_aio_submission_deadlocks_unmount`.
+
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

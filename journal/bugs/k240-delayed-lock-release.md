@@ -17,3 +17,5 @@ frees its share once it is applied.
 would give it to two holders. Making the lock request wait for a slot would block `LOCK_NB` for a whole outage.
 
 **Tests.** `test_full_background_queue_keeps_closed_lock` is expected to fail. The fix has `test_deep_aio_queue_keeps_closed_lock`. `test_deep_aio_queue_starves_page_faults` guards the limit, and also passes with 256 slots.
+
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

@@ -19,3 +19,5 @@ Refusing it would fail `program > file`, and requiring a mapped ring would fail 
 `test_exec_hides_killed_ring_submitter` and `test_write_of_exited_thread_fails[inheriting-child]` are expected to fail.
 
 **Tests.** `test_write_of_exited_thread_fails`, `test_exec_hides_killed_submitter`, and the `-exit` and `-exec` variants of `test_killed_pwrite_tears_page`, which is probabilistic. Without the fix, 133 calls of `execve` tore 15 pages.
+
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

@@ -13,3 +13,5 @@ A read needs no buffer until it starts, so the mount now receives all reads, and
 Reads keep a limit too, because one can hold data while it waits for another chunk.
 
 **Test.** `test_waiting_aio_reads_block_healthy_chunk`, whose `writes` variant is expected to fail.
+
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

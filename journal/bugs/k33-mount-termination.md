@@ -24,3 +24,5 @@ A descriptor table of its own, as for [K245](k245-blocked-proc-read.md), cannot 
 
 **Tests.** `test_killed_mount_never_exits`, `test_mount_exceeds_termination_timeout`, `test_only_a_fatal_signal_ends_a_waiting_call` and
 `test_killed_watchdog_hangs_mount`, whose `db-shm` variant may fail.
+
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.
