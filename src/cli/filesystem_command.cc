@@ -10,9 +10,9 @@
 #include "cli/monitoring/volume_monitor.h"
 #include "cli/report.h"
 #include "client/client_thread.h"
-#include "fs/fuse/session.h"
 #include "fs/journal_reader.h"
 #include "fs/maintenance.h"
+#include "fuse/session.h"
 #include "rpc/admin_methods.h"
 
 namespace cleat {

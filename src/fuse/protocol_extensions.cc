@@ -1,4 +1,4 @@
-#include "fs/fuse/protocol_extensions.h"
+#include "fuse/protocol_extensions.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>

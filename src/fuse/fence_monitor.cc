@@ -1,4 +1,4 @@
-#include "fs/fuse/fence_monitor.h"
+#include "fuse/fence_monitor.h"
 
 namespace cleat::cleatfs {
 namespace {

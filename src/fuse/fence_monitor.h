@@ -3,7 +3,7 @@
 #include <set>
 
 #include "fs/cache_lease.h"
-#include "fs/fuse/kernel_notifier.h"
+#include "fuse/kernel_notifier.h"
 
 namespace cleat::cleatfs {
 

@@ -3,7 +3,7 @@
 
 #include <fcntl.h>
 
-#include "fs/fuse/request_handler.h"
+#include "fuse/request_handler.h"
 
 namespace cleat::cleatfs {
 

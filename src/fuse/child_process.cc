@@ -1,4 +1,4 @@
-#include "fs/fuse/child_process.h"
+#include "fuse/child_process.h"
 
 #include <poll.h>
 #include <spawn.h>

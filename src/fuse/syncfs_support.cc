@@ -1,11 +1,11 @@
-#include "fs/fuse/syncfs_support.h"
+#include "fuse/syncfs_support.h"
 
 #include <fcntl.h>
 #include <linux/loop.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
-#include "fs/fuse/child_process.h"
+#include "fuse/child_process.h"
 
 namespace cleat::cleatfs {
 namespace {

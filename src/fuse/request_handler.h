@@ -4,14 +4,14 @@
 
 #include <unordered_map>
 
-#include "fs/fuse/backing_file.h"
-#include "fs/fuse/calling_thread.h"
-#include "fs/fuse/fence_monitor.h"
-#include "fs/fuse/protocol_extensions.h"
-#include "fs/fuse/size_notifier.h"
-#include "fs/fuse/transfer_checker.h"
 #include "fs/lock_table.h"
 #include "fs/writer.h"
+#include "fuse/backing_file.h"
+#include "fuse/calling_thread.h"
+#include "fuse/fence_monitor.h"
+#include "fuse/protocol_extensions.h"
+#include "fuse/size_notifier.h"
+#include "fuse/transfer_checker.h"
 #include "io/runtime.h"
 
 namespace cleat::cleatfs {

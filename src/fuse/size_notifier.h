@@ -5,7 +5,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "fs/fuse/kernel_notifier.h"
+#include "fuse/kernel_notifier.h"
 #include "io/io_thread.h"
 
 namespace cleat::cleatfs {

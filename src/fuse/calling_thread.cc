@@ -1,4 +1,4 @@
-#include "fs/fuse/calling_thread.h"
+#include "fuse/calling_thread.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

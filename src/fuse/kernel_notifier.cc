@@ -1,6 +1,6 @@
 // libfuse's notifications fail only if the kernel has dropped the inode or the connection.
 
-#include "fs/fuse/kernel_notifier.h"
+#include "fuse/kernel_notifier.h"
 
 #include <linux/fuse.h>
 #include <sys/uio.h>

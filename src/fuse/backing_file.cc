@@ -1,4 +1,4 @@
-#include "fs/fuse/backing_file.h"
+#include "fuse/backing_file.h"
 
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -6,8 +6,8 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
-#include "fs/fuse/kernel_notifier.h"
-#include "fs/fuse/protocol_extensions.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/protocol_extensions.h"
 
 namespace cleat::cleatfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "fs/fuse/request_handler.h"
+#include "fuse/request_handler.h"
 
 #include <linux/fuse.h>
 #include <unistd.h>

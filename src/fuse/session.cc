@@ -1,4 +1,4 @@
-#include "fs/fuse/session.h"
+#include "fuse/session.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -10,10 +10,10 @@
 #include <sys/vfs.h>
 
 #include "base/parse.h"
-#include "fs/fuse/protocol_extensions.h"
-#include "fs/fuse/request_handler.h"
-#include "fs/fuse/syncfs_support.h"
 #include "fs/reader.h"
+#include "fuse/protocol_extensions.h"
+#include "fuse/request_handler.h"
+#include "fuse/syncfs_support.h"
 
 namespace cleat::cleatfs {
 namespace {

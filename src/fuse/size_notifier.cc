@@ -1,11 +1,11 @@
-#include "fs/fuse/size_notifier.h"
+#include "fuse/size_notifier.h"
 
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 
-#include "fs/fuse/calling_thread.h"
-#include "fs/fuse/child_process.h"
+#include "fuse/calling_thread.h"
+#include "fuse/child_process.h"
 
 namespace cleat::cleatfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "fs/fuse/transfer_checker.h"
+#include "fuse/transfer_checker.h"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -6,7 +6,7 @@
 
 #include <bit>
 
-#include "fs/fuse/calling_thread.h"
+#include "fuse/calling_thread.h"
 
 namespace cleat::cleatfs {
 namespace {

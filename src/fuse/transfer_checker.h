@@ -8,8 +8,8 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "fs/fuse/io_uring_probe.h"
-#include "fs/fuse/kernel_notifier.h"
+#include "fuse/io_uring_probe.h"
+#include "fuse/kernel_notifier.h"
 #include "io/clock.h"
 
 namespace cleat::cleatfs {

@@ -5,7 +5,7 @@
 
 #include <limits>
 
-#include "fs/fuse/request_handler.h"
+#include "fuse/request_handler.h"
 
 namespace cleat::cleatfs {
 namespace {

@@ -8,7 +8,7 @@
 
 #include <climits>
 
-#include "fs/fuse/request_handler.h"
+#include "fuse/request_handler.h"
 
 namespace cleat::cleatfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "fs/fuse/io_uring_probe.h"
+#include "fuse/io_uring_probe.h"
 
 #include <fcntl.h>
 #include <liburing.h>
@@ -6,8 +6,8 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include "fs/fuse/child_process.h"
 #include "fs/records.h"
+#include "fuse/child_process.h"
 
 namespace cleat::cleatfs {
 namespace {
