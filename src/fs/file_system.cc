@@ -77,13 +77,13 @@ Task<Usage> FileSystem::GetUsage() {
   const Metadata& metadata = GetMetadata();
   const uint64_t total_bytes =
       AlignDown(volume_.GetSizeBytes(), kExtentAlignmentBytes) - GetSuperblock().GetDataOffset();
-  const uint64_t max_snapshot_bytes = GetSuperblock().GetMaxSnapshotBytes();
-  co_return {.total_bytes = total_bytes,
-             .free_bytes = total_bytes - std::min(total_bytes, metadata.GetAllocatedBytes()),
-             .inode_count = metadata.GetInodes().size(),
-             .free_inode_count =
-                 (max_snapshot_bytes - std::min(max_snapshot_bytes, metadata.GetSnapshotBytes())) /
-                 (kInodeRecordBytes + kEntryRecordBytes + kExtentRecordBytes)};
+  const uint64_t max_dump_bytes = GetSuperblock().GetMaxDumpBytes();
+  co_return {
+      .total_bytes = total_bytes,
+      .free_bytes = total_bytes - std::min(total_bytes, metadata.GetAllocatedBytes()),
+      .inode_count = metadata.GetInodes().size(),
+      .free_inode_count = (max_dump_bytes - std::min(max_dump_bytes, metadata.GetDumpBytes())) /
+                          (kInodeRecordBytes + kEntryRecordBytes + kExtentRecordBytes)};
 }
 
 }  // namespace cleat::cleatfs

@@ -19,7 +19,7 @@ inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint64_t kExtentAlignmentBytes = 64 * kKiB;
 inline constexpr uint64_t kMinRegionBytes = 16 * kKiB;
 inline constexpr uint64_t kMaxRegionBytes = 256 * kMiB;
-// Largest journal read, and largest entry after a snapshot.
+// Largest journal read, and largest entry after a metadata dump.
 inline constexpr uint64_t kMaxJournalRequestBytes = 8 * kMiB;
 
 struct Superblock {
@@ -28,14 +28,14 @@ struct Superblock {
   uint32_t crc = 0;
   uint64_t file_system_id = 0;  // Random.
   uint64_t region_bytes = kMaxRegionBytes;
-  uint64_t generation = 0;  // Each snapshot starts a generation, in the other region.
+  uint64_t generation = 0;  // Each metadata dump starts a generation, in the other region.
 
   uint64_t GetRegionOffset() const { return kExtentAlignmentBytes + generation % 2 * region_bytes; }
   uint64_t GetDataOffset() const {
     return AlignUp(kExtentAlignmentBytes + 2 * region_bytes, kExtentAlignmentBytes);
   }
-  // The other half of a region is for the entries after the snapshot.
-  uint64_t GetMaxSnapshotBytes() const { return region_bytes / 2; }
+  // The other half of a region is for the entries after the metadata dump.
+  uint64_t GetMaxDumpBytes() const { return region_bytes / 2; }
 };
 
 inline constexpr ByteRange kSuperblockRange = {0, sizeof(Superblock)};
@@ -44,7 +44,7 @@ Buffer EncodeSuperblock(Superblock superblock);
 // Fails with kNotFound if `bytes` is not a superblock of any version.
 Result<Superblock> DecodeSuperblock(std::string_view bytes);
 
-// A region holds kRecords entries, of which the first is a snapshot, and then kEnd or kSeal.
+// A region holds kRecords entries, of which the first is a metadata dump, and then kEnd or kSeal.
 enum class EntryKind : uint32_t {
   kRecords = 1,
   kEnd = 2,   // Nothing newer is committed.
@@ -65,7 +65,7 @@ struct JournalPosition {
   Superblock superblock;
   uint64_t sequence = 0;
   uint64_t used_bytes = 0;
-  uint64_t snapshot_bytes = 0;
+  uint64_t dump_bytes = 0;
 
   uint64_t GetVolumeOffset() const { return superblock.GetRegionOffset() + used_bytes; }
   uint64_t GetRemainingBytes() const { return superblock.region_bytes - used_bytes; }

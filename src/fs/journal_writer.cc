@@ -4,7 +4,7 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr uint64_t kMaxPendingBytes = 1 * kMiB;
-// A snapshot is due once the entries after the last one exceed both this and that snapshot's size.
+// A metadata dump is due once the entries after the last one exceed both this and that dump's size.
 constexpr uint64_t kMinGenerationBytes = 4 * kMiB;
 // A write may take a quarter of a chunkserver's log, of which the smallest has 1 MiB.
 constexpr uint64_t kMaxWriteBytes = 128 * kKiB;
@@ -15,7 +15,7 @@ JournalWriter::JournalWriter(JournalState state, WriteQueue& queue)
     : metadata_(std::move(state.metadata)), position_(state.position), queue_(queue) {}
 
 bool JournalWriter::HasMetadataSpace(uint64_t record_bytes) const {
-  return metadata_.GetSnapshotBytes() + record_bytes <= GetSuperblock().GetMaxSnapshotBytes();
+  return metadata_.GetDumpBytes() + record_bytes <= GetSuperblock().GetMaxDumpBytes();
 }
 
 void JournalWriter::ApplyWithoutJournaling(const Transaction& transaction) {
@@ -44,20 +44,20 @@ Task<> JournalWriter::WaitForCapacity() {
 Task<> JournalWriter::WritePendingRecords() {
   while (durable_change_ < last_change_ && queue_.GetFailure().ok()) {
     const ChangeNumber change = last_change_;
-    const bool needs_snapshot = NeedsSnapshot();
+    const bool needs_dump = NeedsDump();
     std::string records = std::exchange(pending_records_, {});
-    const Task<Status> write = needs_snapshot ? StartGeneration(metadata_.MakeSnapshot())
-                                              : AppendEntry(std::move(records));
+    const Task<Status> write =
+        needs_dump ? StartGeneration(metadata_.MakeDump()) : AppendEntry(std::move(records));
     if ((co_await write).ok()) durable_change_ = change;
     progressed_.NotifyAll();
   }
 }
 
-bool JournalWriter::NeedsSnapshot() const {
+bool JournalWriter::NeedsDump() const {
   return pending_records_.size() > kMaxJournalRequestBytes ||
          !position_.CanAppend(pending_records_.size()) ||
-         position_.used_bytes - position_.snapshot_bytes >
-             std::max(kMinGenerationBytes, position_.snapshot_bytes);
+         position_.used_bytes - position_.dump_bytes >
+             std::max(kMinGenerationBytes, position_.dump_bytes);
 }
 
 Task<Status> JournalWriter::AppendEntry(std::string records) {
@@ -77,11 +77,11 @@ Task<Status> JournalWriter::WriteEntry(uint64_t volume_offset, Buffer bytes) {
   co_return Status();
 }
 
-Task<Status> JournalWriter::StartGeneration(Transaction snapshot) {
+Task<Status> JournalWriter::StartGeneration(Transaction dump) {
   CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WaitForJournalDependencies());
   JournalPosition next{.superblock = position_.superblock};
   ++next.superblock.generation;
-  const Buffer bytes = EncodeAppend(next, snapshot.GetBytes());
+  const Buffer bytes = EncodeAppend(next, dump.GetBytes());
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteEntry(next.superblock.GetRegionOffset(), bytes));
   // The seal precedes the commit point, so no reader takes the old journal's end for current.
   const Buffer seal = Buffer::CopyFrom(EncodeEntry(position_, EntryKind::kSeal, {}));

@@ -35,10 +35,10 @@ class JournalWriter {
 
  private:
   Task<> WritePendingRecords();
-  bool NeedsSnapshot() const;
+  bool NeedsDump() const;
   Task<Status> AppendEntry(std::string records);
   Task<Status> WriteEntry(uint64_t volume_offset, Buffer bytes);
-  Task<Status> StartGeneration(Transaction snapshot);
+  Task<Status> StartGeneration(Transaction dump);
 
   Metadata metadata_;
   JournalPosition position_;

@@ -16,16 +16,16 @@ Task<Status> FormatVolume(Volume& volume, FormatOptions options) {
       ByteRange::FromBounds(data_offset, volume.GetSizeBytes()), kNoTimeout));
 
   const int64_t now_ns = GetWallTimeNs();
-  Transaction snapshot;
-  snapshot.PutInode(kRootInode, {.access_time_ns = now_ns,
-                                 .modification_time_ns = now_ns,
-                                 .change_time_ns = now_ns,
-                                 .mode = S_IFDIR | 0755,
-                                 .uid = options.root_uid,
-                                 .gid = options.root_gid});
+  Transaction dump;
+  dump.PutInode(kRootInode, {.access_time_ns = now_ns,
+                             .modification_time_ns = now_ns,
+                             .change_time_ns = now_ns,
+                             .mode = S_IFDIR | 0755,
+                             .uid = options.root_uid,
+                             .gid = options.root_gid});
   JournalPosition position{.superblock = superblock};
-  CLEAT_CO_RETURN_IF_ERROR(co_await volume.Write(superblock.GetRegionOffset(),
-                                                 EncodeAppend(position, snapshot.GetBytes())));
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await volume.Write(superblock.GetRegionOffset(), EncodeAppend(position, dump.GetBytes())));
   co_return co_await volume.Write(kSuperblockRange.offset, EncodeSuperblock(superblock));
 }
 
@@ -40,8 +40,8 @@ Task<Result<CheckReport>> CheckVolume(Volume& volume) {
       FreeSpace::Compute(metadata, superblock.GetDataOffset(), volume.GetSizeBytes()));
   CheckReport report{.allocated_bytes = metadata.GetAllocatedBytes(),
                      .free_bytes = free_space.GetFreeBytes(),
-                     .metadata_bytes = metadata.GetSnapshotBytes(),
-                     .max_metadata_bytes = superblock.GetMaxSnapshotBytes()};
+                     .metadata_bytes = metadata.GetDumpBytes(),
+                     .max_metadata_bytes = superblock.GetMaxDumpBytes()};
   for (const auto& [number, inode] : metadata.GetInodes()) {
     ++(inode.IsDirectory() ? report.directory_count : report.file_count);
     if (metadata.IsOrphan(number)) ++report.orphan_count;

@@ -83,7 +83,7 @@ bool Metadata::PutInode(InodeNumber number, std::string_view body) {
   if (is_new) {
     inode.symlink_target = body;
     next_inode_number_ = std::max(next_inode_number_, number + 1);
-    snapshot_bytes_ += kInodeRecordBytes + body.size();
+    dump_bytes_ += kInodeRecordBytes + body.size();
   } else if ((inode.attributes.mode & S_IFMT) != (attributes->mode & S_IFMT)) {
     return false;
   }
@@ -94,16 +94,16 @@ bool Metadata::PutInode(InodeNumber number, std::string_view body) {
 template <typename Change>
 void Metadata::ChangeExtents(Inode& inode, Change change) {
   allocated_bytes_ -= inode.extents.GetMappedBytes();
-  snapshot_bytes_ -= inode.extents.GetExtentCount() * kExtentRecordBytes;
+  dump_bytes_ -= inode.extents.GetExtentCount() * kExtentRecordBytes;
   change(inode.extents);
   allocated_bytes_ += inode.extents.GetMappedBytes();
-  snapshot_bytes_ += inode.extents.GetExtentCount() * kExtentRecordBytes;
+  dump_bytes_ += inode.extents.GetExtentCount() * kExtentRecordBytes;
 }
 
 bool Metadata::DeleteInode(InodeNumber number, Inode& inode) {
   if (!IsOrphan(number) || !inode.entries.empty()) return false;
   ChangeExtents(inode, [](ExtentMap& extents) { extents = {}; });
-  snapshot_bytes_ -= kInodeRecordBytes + inode.symlink_target.size();
+  dump_bytes_ -= kInodeRecordBytes + inode.symlink_target.size();
   inodes_.erase(number);
   return true;
 }
@@ -119,7 +119,7 @@ bool Metadata::AddEntry(InodeNumber number, Inode& directory, std::string_view b
     child.parent = number;
     ++directory.subdirectory_count;
   }
-  snapshot_bytes_ += kEntryRecordBytes + body.size();
+  dump_bytes_ += kEntryRecordBytes + body.size();
   return true;
 }
 
@@ -130,7 +130,7 @@ bool Metadata::RemoveEntry(Inode& directory, std::string_view name) {
   --child.entry_reference_count;
   if (child.IsDirectory()) --directory.subdirectory_count;
   directory.entries.erase(entry);
-  snapshot_bytes_ -= kEntryRecordBytes + name.size();
+  dump_bytes_ -= kEntryRecordBytes + name.size();
   return true;
 }
 
@@ -155,18 +155,18 @@ bool Metadata::UnmapTail(Inode& inode, std::string_view body) {
   return true;
 }
 
-Transaction Metadata::MakeSnapshot() const {
-  Transaction snapshot;
-  snapshot.ReserveInodeNumbers(next_inode_number_);
+Transaction Metadata::MakeDump() const {
+  Transaction dump;
+  dump.ReserveInodeNumbers(next_inode_number_);
   for (const auto& [number, inode] : inodes_) {
-    snapshot.PutInode(number, inode.attributes, inode.symlink_target);
-    for (const Extent& extent : inode.extents.FindExtents()) snapshot.MapExtent(number, extent);
+    dump.PutInode(number, inode.attributes, inode.symlink_target);
+    for (const Extent& extent : inode.extents.FindExtents()) dump.MapExtent(number, extent);
   }
   for (const auto& [number, inode] : inodes_) {
-    for (const auto& [name, child] : inode.entries) snapshot.AddEntry(number, name, child);
+    for (const auto& [name, child] : inode.entries) dump.AddEntry(number, name, child);
   }
-  CLEAT_CHECK(snapshot.GetBytes().size() == snapshot_bytes_);
-  return snapshot;
+  CLEAT_CHECK(dump.GetBytes().size() == dump_bytes_);
+  return dump;
 }
 
 Status Metadata::CheckTree() const {

@@ -39,12 +39,12 @@ class Metadata {
   // Whether the inode exists only because it was in use when its last name was removed.
   bool IsOrphan(InodeNumber number) const;
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
-  uint64_t GetSnapshotBytes() const { return snapshot_bytes_; }
+  uint64_t GetDumpBytes() const { return dump_bytes_; }
 
   // Fails with kCorruptData at the first invalid record, having applied those before it.
   Status ApplyRecords(std::string_view records);
   // Returns the records that turn an empty Metadata into this one.
-  Transaction MakeSnapshot() const;
+  Transaction MakeDump() const;
   // Checks what single records cannot violate: the root exists and reaches every directory.
   Status CheckTree() const;
 
@@ -64,7 +64,7 @@ class Metadata {
   std::map<InodeNumber, Inode> inodes_;
   InodeNumber next_inode_number_ = kRootInode;
   uint64_t allocated_bytes_ = 0;
-  uint64_t snapshot_bytes_ = sizeof(RecordHeader);
+  uint64_t dump_bytes_ = sizeof(RecordHeader);
 };
 
 bool IsValidName(std::string_view name);

@@ -1,4 +1,4 @@
-// Applies arbitrary journal records. Whatever is accepted must survive a snapshot.
+// Applies arbitrary journal records. Whatever is accepted must survive a metadata dump.
 
 #include "fs/free_space.h"
 #include "fs/metadata.h"
@@ -24,7 +24,7 @@ void ApplyAndCopy(std::string_view records) {
   Metadata metadata = MakeMetadata();
   std::ignore = metadata.ApplyRecords(records);
   Metadata copy;
-  CLEAT_CHECK(copy.ApplyRecords(metadata.MakeSnapshot().GetBytes()).ok());
+  CLEAT_CHECK(copy.ApplyRecords(metadata.MakeDump().GetBytes()).ok());
   CLEAT_CHECK(copy.GetAllocatedBytes() == metadata.GetAllocatedBytes());
   CLEAT_CHECK(copy.CheckTree().ok() == metadata.CheckTree().ok());
   CLEAT_CHECK(FreeSpace::Compute(copy, kMiB, kTiB).ok() ==

@@ -748,7 +748,7 @@ def test_reader_keeps_forgotten_inodes():
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer", "--ignore-syncfs")
-    # Freed large buffers would otherwise stay in the heap and hide a leak, as would a new snapshot.
+    # Freed large buffers would otherwise stay in the heap and hide a leak, as would a new dump.
     reader_path, reader = start_mount(cluster, "reader", "--read-only",
                                       launcher=["env", "MALLOC_MMAP_THRESHOLD_=16384"])
     names, sizes_kib = [f"{index:0255}" for index in range(100)], []

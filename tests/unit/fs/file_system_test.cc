@@ -111,7 +111,7 @@ TEST(FileSystemTest, WriterReadCostsOneVolumeRead) {
   EXPECT_EQ(system.storage.read_count - initial_count, 1);
 }
 
-TEST(FileSystemTest, ReaderRecoversFromFallingBehindAnyNumberOfSnapshots) {
+TEST(FileSystemTest, ReaderRecoversFromFallingBehindAnyNumberOfDumps) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "");
   std::string expected;
@@ -127,7 +127,7 @@ TEST(FileSystemTest, ReaderRecoversFromFallingBehindAnyNumberOfSnapshots) {
   }
 }
 
-TEST(FileSystemTest, SnapshotLargerThanOneRequestIsLoaded) {
+TEST(FileSystemTest, DumpLargerThanOneRequestIsLoaded) {
   constexpr int kFileCount = 45000;
   TestFileSystem system(1, 65 * kMiB, 32 * kMiB);
   for (int index = 0; index < kFileCount; ++index) {
@@ -137,7 +137,7 @@ TEST(FileSystemTest, SnapshotLargerThanOneRequestIsLoaded) {
   ASSERT_TRUE(system.Run(system.writer->Close()).ok());
   JournalReader journal(system.reader_volume);
   ASSERT_TRUE(system.Run(journal.Refresh(kNoTimeout)).ok());
-  EXPECT_GT(journal.GetState().position.snapshot_bytes, kMaxJournalRequestBytes);
+  EXPECT_GT(journal.GetState().position.dump_bytes, kMaxJournalRequestBytes);
   EXPECT_EQ(journal.GetState().metadata.FindInode(kRootInode)->entries.size(), kFileCount);
 }
 
@@ -351,7 +351,7 @@ TEST(FileSystemTest, TrimZeroesFreeSpaceAndSparesFilesCreatedMeanwhile) {
   }
 }
 
-TEST(FileSystemTest, NeitherEntryNorSnapshotPrecedesAppendedData) {
+TEST(FileSystemTest, NeitherEntryNorDumpPrecedesAppendedData) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "a");
   for (std::string expected = "a"; system.GetSuperblock().generation < 2; expected += 'a') {

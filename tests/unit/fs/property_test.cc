@@ -18,7 +18,7 @@ constexpr int kStepCount = 450;
 
 struct Coverage {
   uint64_t lossy_crash_count = 0;
-  uint64_t snapshot_count = 0;
+  uint64_t dump_count = 0;
   uint64_t no_space_count = 0;
   uint64_t stale_read_count = 0;
 };
@@ -47,7 +47,7 @@ class PropertyRun {
     for (Task<>& read : reads_) system_.Run(std::move(read));
     ASSERT_EQ(system_.Run(system_.reader->Refresh()), 0);
     EXPECT_TRUE(history_.back().MatchesMetadata(system_.reader->GetMetadata()));
-    coverage_.snapshot_count += system_.GetSuperblock().generation;
+    coverage_.dump_count += system_.GetSuperblock().generation;
   }
 
  private:
@@ -274,7 +274,7 @@ TEST(FileSystemPropertyTest, MatchesReferenceThroughCrashes) {
     PropertyRun(seed, coverage).RunSteps();
   }
   EXPECT_GT(coverage.lossy_crash_count, 0);
-  EXPECT_GT(coverage.snapshot_count, 0);
+  EXPECT_GT(coverage.dump_count, 0);
   EXPECT_GT(coverage.no_space_count, 0);
   EXPECT_GT(coverage.stale_read_count, 0);
 }
