@@ -8,7 +8,6 @@ import os
 import resource
 import signal
 import struct
-import threading
 import time
 from pathlib import Path
 
@@ -89,7 +88,7 @@ def test_split_append_leaves_zeros():
 
 def test_failed_append_leaves_zeros():
     """K272: with 512 KiB free, a reader follows a file whose AIO appends of 1 MiB and 32 KiB fail.
-    A later pwrite after a failed one succeeds. Control: only pwrite."""
+    They leave no byte, and a pwrite of their second part succeeds. Control: only pwrite."""
     cluster = start_cluster()
     create_file_system(cluster)
     path, _ = start_mount(cluster, "writer")
@@ -103,27 +102,26 @@ def test_failed_append_leaves_zeros():
 
     def append_repeatedly():
         context, record = AioContext(), b"x" * (MIB + 32768)
-        for is_synchronous in [IS_CONTROL] * 99 + [True]:
+        for _ in range(100):
             try:
-                if is_synchronous:
+                if IS_CONTROL:
                     os.pwrite(output, mmap.mmap(-1, MIB), 0)
                 else:
                     context.submit_writes(output, (record, 0))
                     context.wait_for_result()
             except OSError as error:
                 errors.append(error.errno)
-        is_finished.set()
-        has_stopped_reading.wait()
-        assert os.pwrite(output, b"x", MIB) == 1
 
-    is_finished, has_stopped_reading = threading.Event(), threading.Event()
     descriptor, appender = os.open(source, os.O_RDONLY), start_thread(append_repeatedly)
-    while appender.is_alive() and not is_finished.is_set():
+    while appender.is_alive():
         zero_count += 0 in os.pread(descriptor, PAGE_BYTES, 0)
-    has_stopped_reading.set()
-    appender.join()
     assert errors == [errno.ENOSPC] * 100
     check_outcome(zero_count == 0, f"expected no read with zeros, got {zero_count}")
+    append_repeatedly()  # The thread of the failed appends must also send the pwrite.
+    assert os.fstat(output).st_size == 0
+    os.pwrite(output, b"y", MIB)
+    os.fsync(output)
+    assert os.pread(descriptor, 2 * MIB, 0) == bytes(MIB) + b"y"
 
 
 def read_into_buffers(descriptor, buffers, offset):
