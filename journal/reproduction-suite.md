@@ -37,3 +37,15 @@ scheduled: a write right after `kill` succeeded in 11 of 693 attempts, and in 0 
 
 **K83's hung follower does not always stall the cluster.** One run had no stall, on the same product code as four that had one, so its mark is `sometimes`. The
 test is unchanged. The probable reason, not confirmed, is which etcd member the last leader uses.
+
+## Fixed sleeps
+
+The tests outside the mount's had 340 sleeps. About 90 waited for a state, mostly for a checkpoint. On a busy machine the fault could then come too early, and the test would pass
+without reaching its bug. They now use `testbed/conditions.py`, which reads the metrics. The others stay: the length of a fault, a period in which nothing may go wrong,
+the pace of a load, or a timer of the product that no report shows, such as the delay before a node saves its records.
+
+No metric says that a checkpoint has ended. So a test waits until each log holds no more than its snapshots, and then until the nodes have written nothing for 0.5 s.
+`cleat inspect` would be exact, but needs a stopped node.
+
+The slowest tests mostly wait for the product's own timeouts and rate limits, so shortening them would weaken them. Two waited for nothing:
+K139's for a read whose result it ignored (93 s, now 43 s), and K221's for a reserve that was already empty (63 s, now 32 s).

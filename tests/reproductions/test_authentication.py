@@ -17,6 +17,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import OpenError, Volume, try_open_writer
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.metadata import back_up_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output, run_in_child
@@ -44,7 +45,7 @@ def test_plaintext_header_bit_flip():
         == "ok"
     )
     cluster.wait_until_healthy()
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
 
     proxy = proxies[cluster.get_primary()]
     proxy.replacement = (

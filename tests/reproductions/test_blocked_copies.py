@@ -5,6 +5,7 @@ import time
 
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_idle_disks
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.store_files import find_image, wait_for_checkpoint, write_file_range
 from testbed.timing import poll_until
@@ -29,7 +30,7 @@ def create_blocked_replica():
     wait_for_checkpoint(cluster, 0, expected)
     cluster.stop_node(partial)
     write_past_log(volume, GIB)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     cluster.kill_nodes([primary, outdated])
     if not IS_CONTROL:
         write_file_range(find_image(cluster, primary), 0, bytes(512))

@@ -16,6 +16,7 @@ import pytest
 from harness.command import CLEAT, run_program
 from testbed.client import OpenError, Volume, make_page
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import is_ready
 from testbed.disks import restart_on_disk
 from testbed.loads import finish_verified_load, start_verified_load, start_write_probe
 from testbed.metadata import run_etcdctl
@@ -25,7 +26,7 @@ from testbed.network import Network, become_client
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import start_thread
 from testbed.proxy import TcpProxy
-from testbed.timing import measure_call, poll_until
+from testbed.timing import SETUP_TIMEOUT_S, measure_call, poll_until
 from testbed.units import GIB, MIB, STALL_BOUND_S
 
 
@@ -37,7 +38,8 @@ def test_isolated_leader_stops_cluster():
     cluster.create_volume()
     become_client("writer")
     probe = start_write_probe(Volume(is_writer=True, timeout_s=120))
-    time.sleep(2)
+    assert probe.wait_for_successes(100, SETUP_TIMEOUT_S)
+    cluster.wait_until_healthy()
     leader = cluster.get_leader()
     etcd_members = cluster.list_names("etcd")
     network.cut_links(
@@ -92,7 +94,8 @@ def test_client_cut_from_leader_misses_failover():
     leader, primary = cluster.get_leader(), cluster.get_primary()
     become_client("writer")
     probe = start_write_probe(Volume(is_writer=True, timeout_s=120))
-    time.sleep(2)
+    assert probe.wait_for_successes(100, SETUP_TIMEOUT_S)
+    cluster.wait_until_healthy()
     network.cut_links(
         "writer",
         [next(name for name in cluster.list_names("controller") if (name != leader) == IS_CONTROL)],
@@ -126,7 +129,8 @@ def test_late_heartbeat_replies_stall_chunk():
         lambda: all(node["state"] == "up" for node in cluster.get_node_states().values()))
     cluster.create_volume()
     probe = start_write_probe(Volume(is_writer=True, timeout_s=120))
-    time.sleep(2)
+    assert probe.wait_for_successes(100, SETUP_TIMEOUT_S)
+    cluster.wait_until_healthy()
     primary = cluster.get_primary()
     for proxy in proxies[primary]:
         proxy.delay_s = round_trip_s / 2
@@ -148,7 +152,8 @@ def test_leader_changes_extend_expired_lease():
     network = Network(cluster)
     cluster.create_volume()
     probe = start_write_probe(Volume(is_writer=True, timeout_s=120))
-    time.sleep(3)
+    assert probe.wait_for_successes(100, SETUP_TIMEOUT_S)
+    cluster.wait_until_healthy()
     network.cut_links(cluster.get_primary(), cluster.list_names("controller"))
     start_time, election_times_s = time.monotonic(), []
     for index in range(0 if IS_CONTROL else 3):
@@ -241,7 +246,7 @@ def test_blocked_log_pipe(variant):
         restart_with_log_pipe(cluster, f"chunkserver-{index}")
         for index in ((1, 2, 3) if variant == "controller" else (1,))
     ]
-    time.sleep(2)
+    cluster.wait_for_second_boot("" if variant == "controller" else "chunkserver-1")
     for _, write_end in () if IS_CONTROL else pipes:
         fill_pipe(write_end)
     time.sleep(4)
@@ -372,7 +377,7 @@ def test_restarted_node_cannot_serve_without_leader():
     if not IS_CONTROL:
         cluster.kill_node(backup)
         cluster.start_child_node(backup)
-    time.sleep(5)
+    poll_until(lambda: is_ready(cluster, backup), 5)
     cluster.kill_node(primary)
     status, stall_s = measure_call(volume.write_range, 0, b"next")
     check_outcome(
@@ -423,7 +428,7 @@ def test_blocked_stderr_stops_handshakes():
     cluster.wait_until_healthy()
     assert Volume(is_writer=True).write_range(0, b"x" * 4096) == "ok"
     pipes = [restart_with_log_pipe(cluster, name)[1] for name in CHUNKSERVERS]
-    time.sleep(2)
+    cluster.wait_for_second_boot()
     for write_end in () if IS_CONTROL else pipes:
         fill_pipe(write_end)
     assert read_with_new_client() == "ok"

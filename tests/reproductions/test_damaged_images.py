@@ -12,6 +12,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Queue, Volume, make_page, write_and_close, write_in_parallel, write_pages
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs, wait_for_idle_disks, wait_until_ready
 from testbed.disks import FaultyDisk
 from testbed.metadata import back_up_metadata
 from testbed.outcome import IS_CONTROL, START_TIME, check_outcome, log_step
@@ -31,7 +32,7 @@ def test_transient_read_errors_destroy_data():
     cluster.wait_until_healthy()
     volume, expected = Volume(is_writer=True, timeout_s=15), os.urandom(2 * MIB)
     volume.write_checked(0, expected)
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     for name, disk in zip(CHUNKSERVERS, disks):
         cluster.restart_nodes([name])
         with contextlib.nullcontext() if IS_CONTROL else disk.fail_reads():
@@ -64,7 +65,7 @@ def test_replaced_image_is_not_noticed():
     volume, old_data, expected = Volume(is_writer=True), os.urandom(MIB), os.urandom(MIB)
     volume.write_checked(0, old_data)
     wait_for_checkpoint(cluster, 0, old_data)
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     name = cluster.get_primary()
     image = find_image(cluster, name)
     if IS_CONTROL:
@@ -74,7 +75,7 @@ def test_replaced_image_is_not_noticed():
         (cluster.root / "copy").rename(image)
     time.sleep(15)
     volume.write_checked(0, expected)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     cluster.restart_nodes([name])
     while (primary := cluster.get_primary()) != name and time.monotonic() - START_TIME < 90:
         cluster.restart_nodes([primary])
@@ -99,17 +100,17 @@ def test_lost_table_write_reads_zeros():
     first_page = os.urandom(16 * KIB)
     volume.write_checked(0, first_page)
     wait_for_checkpoint(cluster, 0, first_page)
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     primary = cluster.get_primary()
     old_sector = read_file_range(find_image(cluster, primary), 0, 512)
     volume.write_checked(16 * KIB, expected)
     wait_for_checkpoint(cluster, 16 * KIB, expected)
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     if not IS_CONTROL:
         write_file_range(find_image(cluster, primary), 0, old_sector)
     for index in range(600):  # Evicts the table page from the cache.
         volume.write_checked(GIB + index * 2 * MIB, expected[:BLOCK_SIZE])
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
 
     def describe_read():
         status, data = volume.read_range(16 * KIB, 16 * KIB)
@@ -153,7 +154,7 @@ def test_misdirected_block_passes_checksums():
     for data in (old_page, b"".join(pages)):
         volume.write_checked(0, data)
         wait_for_checkpoint(cluster, 0, data)
-        time.sleep(1)
+        wait_for_empty_logs(cluster)
     image = find_image(cluster, cluster.get_primary())
     assert (
         read_file_range(image, TABLE_SIZE, BLOCK_SIZE) == pages[0]
@@ -180,7 +181,7 @@ def test_damaged_block_prevents_rebuild():
     writer = Volume(is_writer=True)
     data = write_in_parallel(writer, range(0, 32 * MIB, MIB), MIB)
     wait_for_checkpoint(cluster, damaged_offset, data)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     primary, (survivor, lost) = cluster.get_primary(), cluster.get_backups()
     for name in [primary] if IS_CONTROL else [primary, survivor]:
         corrupt_block(cluster, name, damaged_offset)
@@ -211,7 +212,7 @@ def test_one_bad_block_blocks_forced_recovery(variant):
     for index in range(64):
         volume.write_checked(index * MIB, expected)
     wait_for_checkpoint(cluster, 10 * MIB, expected, [survivor])
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     for name in CHUNKSERVERS:
         cluster.stop_node(name)
     for name in [second] if variant == "lagging" else [second, third]:
@@ -271,7 +272,7 @@ def test_handover_forgets_damaged_chunk():
     cluster.create_volume()
     writer = Volume(is_writer=True)
     wait_for_checkpoint(cluster, 0, write_in_parallel(writer, [0], MIB))
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     for name in cluster.list_names("chunkserver"):
         corrupt_block(cluster, name, 0)
     assert writer.read_range(0, 4096)[0].startswith("corrupt")
@@ -300,7 +301,7 @@ def test_scrubs_restart_with_each_epoch():
         volume.write_checked(index * CHUNK_SIZE, expected)
     directory = cluster.get_data_directory(CHUNKSERVERS[0])
     assert poll_until(lambda: len(list(directory.glob("*.image"))) == chunk_count)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     images = list(directory.glob("*.image"))
     for image in images:
         write_file_range(image, TABLE_SIZE, bytes(8))
@@ -333,13 +334,13 @@ def test_damage_copy_overwrites_good_block(variant):
     volume, expected = Volume(is_writer=True), os.urandom(256 * KIB)
     volume.write_checked(damaged_offset, expected)
     wait_for_checkpoint(cluster, damaged_offset, expected)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     cluster.stop_node(lagging)
     if variant == "block":
         volume.write_checked(damaged_offset + BLOCK_SIZE, expected[BLOCK_SIZE:2 * BLOCK_SIZE])
     for index in range(100):
         volume.write_checked(GIB + index % 8 * MIB, bytes([1 + index]) * MIB)
-    time.sleep(2)
+    wait_for_idle_disks(cluster)
     for name in (source, lost):
         cluster.stop_node(name)
     file_offset = (
@@ -387,7 +388,7 @@ def test_late_mount_makes_damage_permanent():
     for index in range(100):
         volume.write_checked(GIB + index % 8 * MIB, bytes([1 + index]) * MIB)
     wait_for_checkpoint(cluster, damaged_offset, expected, [damaged])
-    time.sleep(2)
+    wait_for_idle_disks(cluster)
     for name in (damaged, unmounted):
         cluster.stop_node(name)
     write_file_range(
@@ -425,15 +426,16 @@ def test_lost_table_write_after_crash():
     cluster.wait_until_healthy()
     volume, expected = Volume(is_writer=True), os.urandom(16 * KIB)
     volume.write_checked(0, os.urandom(16 * KIB))
-    time.sleep(1.5)
+    wait_for_empty_logs(cluster)
     faulty = cluster.list_chunks()[0]["replicas"][0]
     cluster.stop_node(faulty)
     cluster.set_node_option(faulty, "injection.disk_latency", "100ms")
     cluster.try_start_node(faulty)
-    time.sleep(4)
+    wait_until_ready(cluster, faulty)
+    cluster.wait_until_healthy()
     pid, image = cluster.get_pid(faulty), find_image(cluster, faulty)
     volume.write_checked(2 * MIB, os.urandom(16 * KIB))  # Brings page 1 into the cache.
-    time.sleep(3)
+    wait_for_empty_logs(cluster)
 
     def read_sector():
         return read_file_range(image, BLOCK_SIZE, 512)
@@ -447,17 +449,19 @@ def test_lost_table_write_after_crash():
         lambda: read_sector() != first_sector, interval_s=0.001
     ), "no checkpoint wrote the table"
     if IS_CONTROL:
-        time.sleep(2)
+        wait_for_empty_logs(cluster)
     os.kill(pid, signal.SIGKILL)
     old_sector = read_sector()
     cluster.set_node_option(faulty, "injection.disk_latency", "0ms")
-    time.sleep(1)
+    cluster.kill_node(faulty)
     cluster.try_start_node(faulty)
     cluster.wait_until_healthy()
-    time.sleep(3)
+    wait_until_ready(cluster, faulty)
+    cluster.wait_until_healthy()
+    wait_for_empty_logs(cluster)
     volume.write_checked(2 * MIB + 32 * KIB, expected)
     assert poll_until(lambda: read_sector() != old_sector), "no checkpoint after the restart"
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     generations = [
         struct.unpack_from("<Q", sector, 24)[0]
         for sector in (first_sector, old_sector, read_sector())
@@ -499,7 +503,7 @@ def test_damage_without_checksum_overwrites_good_block(variant):
         bytes(BLOCK_SIZE) if writes_zeros else os.urandom(BLOCK_SIZE)
     )
     volume.write_checked(damaged_offset, expected)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     wait_for_checkpoint(cluster, damaged_offset, expected)
     cluster.stop_node(lagging)
     image = find_image(cluster, source)
@@ -507,7 +511,7 @@ def test_damage_without_checksum_overwrites_good_block(variant):
     volume.write_checked(damaged_offset + 128 * KIB, os.urandom(BLOCK_SIZE))
     for index in range(100):
         volume.write_checked(GIB + index % 8 * MIB, bytes([1 + index]) * MIB)
-    time.sleep(2)
+    wait_for_idle_disks(cluster)
     for name in (source, lost):
         cluster.stop_node(name)
     if not IS_CONTROL and loses_write:

@@ -10,6 +10,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Volume, make_page, write_in_parallel, write_pages
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs, wait_for_idle_disks, wait_until_out_of_sync
 from testbed.disks import roll_back_disk
 from testbed.network import Network
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -31,11 +32,12 @@ def test_damaged_last_batch():
     volume, old_data, expected = Volume(is_writer=True), os.urandom(16 * KIB), os.urandom(16 * KIB)
     volume.write_checked(0, old_data)
     cluster.stop_node(lagging)
-    time.sleep(2)
+    wait_until_out_of_sync(cluster, lagging)
+    wait_for_idle_disks(cluster)
     pids = [cluster.get_pid(name) for name in (damaged, intact)]
     volume.write_checked(0, expected)
     signal_processes(pids, signal.SIGKILL)
-    time.sleep(1)
+    cluster.kill_nodes([damaged, intact])
     if not IS_CONTROL:
         flip_bit(get_log_path(cluster, damaged), expected[10000:10032])
     cluster.try_start_nodes((damaged, lagging))
@@ -107,7 +109,8 @@ def test_rollback_after_joint_power_loss():
     volume, old_data, expected = Volume(is_writer=True), os.urandom(MIB), os.urandom(MIB)
     volume.write_checked(0, old_data)
     cluster.stop_node(lagging)
-    time.sleep(2)
+    wait_until_out_of_sync(cluster, lagging)
+    wait_for_idle_disks(cluster)
     data_directory = cluster.get_data_directory(rolled_back)
     run_program("cp", "-a", data_directory, cluster.root / "copy")
     time.sleep(2)
@@ -117,7 +120,7 @@ def test_rollback_after_joint_power_loss():
     pids = [cluster.get_pid(name) for name in ("controller-1", intact, rolled_back)]
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         signal_processes(pids, signal_number)
-    time.sleep(2)
+    cluster.kill_nodes(["controller-1", intact, rolled_back])
     if not IS_CONTROL:
         roll_back_disk(cluster, rolled_back, cluster.root / "copy")
     cluster.try_start_nodes(("controller-1", rolled_back, lagging))
@@ -140,11 +143,11 @@ def test_damaged_log_record_deletes_intact_image():
     cluster.wait_until_healthy()
     volume, pages = Volume(is_writer=True), [os.urandom(16 * KIB) for _ in range(100)]
     volume.write_checked(GIB, os.urandom(8 * MIB))
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     cluster.stop_node(CHUNKSERVERS[2])
     for index, page in enumerate(pages):
         volume.write_checked(index * 16 * KIB, page)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     for name, page in zip(CHUNKSERVERS[:2], (pages[10], None if IS_CONTROL else pages[50])):
         cluster.stop_node(name)
         if page:
@@ -180,7 +183,7 @@ def test_damaged_neighboring_records(variant):
     cluster.stop_node(CHUNKSERVERS[2])
     for index, record in enumerate(records):
         volume.write_checked(index * length, record)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     cluster.kill_nodes(CHUNKSERVERS[:2])
     if variant == "while-running":
         cluster.try_start_nodes(CHUNKSERVERS[:2])  # The payloads are no longer cached.
@@ -208,7 +211,7 @@ def test_writes_into_deleted_log():
     cluster.wait_until_healthy()
     volume, pages = Volume(is_writer=True, timeout_s=2), []
     cluster.stop_node(CHUNKSERVERS[2])
-    time.sleep(2)
+    wait_until_out_of_sync(cluster, CHUNKSERVERS[2])
     if not IS_CONTROL:
         get_log_path(cluster, CHUNKSERVERS[1]).unlink()
     while (
@@ -232,30 +235,28 @@ def test_retry_acknowledges_lost_payload():
     cluster.wait_until_healthy()
     volume, expected, statuses = Volume(is_writer=True, timeout_s=40), os.urandom(16 * KIB), []
     volume.write_checked(0, os.urandom(16 * KIB))
-    time.sleep(1.5)
+    wait_for_empty_logs(cluster)
     primary, (survivor, lost) = cluster.get_primary(), cluster.get_backups()
     pids = {name: cluster.get_pid(name) for name in CHUNKSERVERS}
     pause_processes([pids[survivor], pids[lost]])
-    time.sleep(0.02)
     writer = start_thread(lambda: statuses.append(volume.write_range(0, expected)))
     assert poll_until(lambda: find_pattern(get_log_path(cluster, primary), expected[10000:10032]))
     time.sleep(0.2)
     for pid in pids.values():
         os.kill(pid, signal.SIGKILL)
-    time.sleep(1)
+    cluster.kill_nodes(CHUNKSERVERS)
     assert not statuses, f"the write completed before the kill: {statuses}"
     if not IS_CONTROL:
         flip_bit(get_log_path(cluster, primary), expected[10000:10032])
     cluster.replace_disk(lost)
     cluster.try_start_nodes((primary, survivor, lost))
     writer.join()
+    if statuses[0] != "ok":
+        return
     poll_until(cluster.is_healthy, 10)
     status, data = volume.read_range(0, len(expected))
-    summary = (
-        f"expected a write that succeeds to be readable; got '{statuses[0][:60]}' for the write,"
-        f" and '{status[:80]}' for the read"
-    )
-    check_outcome(statuses[0] != "ok" or (status, data) == ("ok", expected), summary)
+    check_outcome((status, data) == ("ok", expected),
+                  f"expected the acknowledged write; got '{status[:80]}'")
 
 
 def test_damaged_chunk_stalls_on_unacknowledged_record():
@@ -267,21 +268,20 @@ def test_damaged_chunk_stalls_on_unacknowledged_record():
     volume, page = Volume(is_writer=True, timeout_s=30), os.urandom(16 * KIB)
     for offset in (0, 8 * MIB):
         wait_for_checkpoint(cluster, offset, write_in_parallel(volume, [offset], 16 * KIB))
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     for name in [] if IS_CONTROL else CHUNKSERVERS:
         write_file_range(find_image(cluster, name), TABLE_SIZE + 8 * MIB, b"corrupt!")
     cluster.try_verify()
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     primary, backups = cluster.get_primary(), cluster.get_backups()
     pids = {name: cluster.get_pid(name) for name in CHUNKSERVERS}
     pause_processes([pids[name] for name in backups])
-    time.sleep(0.02)
     start_thread(volume.write_range, MIB, page)
     assert poll_until(lambda: find_pattern(get_log_path(cluster, primary), page[10000:10032]))
     time.sleep(0.2)
     for pid in pids.values():
         os.kill(pid, signal.SIGKILL)
-    time.sleep(1)
+    cluster.kill_nodes(CHUNKSERVERS)
     flip_bit(get_log_path(cluster, primary), page[10000:10032])
     for name in backups:
         cluster.set_node_option(name, "injection.disk_latency", "20ms")

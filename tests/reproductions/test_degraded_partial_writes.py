@@ -5,6 +5,7 @@ import time
 
 from testbed.client import Queue, Volume, fill_range
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import format_medium, mount_loop_device, move_data_directory
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import start_thread
@@ -42,7 +43,7 @@ def test_partial_write_burst_stalls_degraded_chunk(write_count=2500, read_latenc
     cluster.wait_until_healthy()
     volume, other = Volume(is_writer=True, timeout_s=-1), Volume("other", True, timeout_s=60)
     fill_range(volume, 64 * MIB)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     if not IS_CONTROL:
         down = cluster.get_primary("other")
         cluster.stop_node(down if down != cluster.get_primary() else cluster.get_backups()[0])

@@ -8,6 +8,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Volume, fill_range
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import restart_on_disk
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.store_files import corrupt_block
@@ -25,7 +26,7 @@ def test_full_disks_block_read_of_damaged_block(variant):
     cluster.wait_until_healthy()
     volume = Volume(is_writer=True, timeout_s=30)
     fill_range(volume, 4 * MIB)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     for disk in disks:
         length = shutil.disk_usage(disk).free - (MIB if IS_CONTROL else 0)
         run_program("fallocate", "-l", length, disk / "other-file")
@@ -46,7 +47,7 @@ def test_read_waits_for_serial_repair():
     cluster.create_volume()
     volume = Volume(is_writer=True, timeout_s=120)
     fill_range(volume, 8 * MIB)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     primary = cluster.get_primary()
     for offset in range(0, 0 if IS_CONTROL else 8 * MIB, PAGE_SIZE):
         corrupt_block(cluster, primary, offset)

@@ -5,6 +5,7 @@ import time
 
 from testbed.client import Volume, make_page, write_pages
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_idle_disks
 from testbed.disks import roll_back_disk, save_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output
@@ -44,7 +45,7 @@ def test_export_omits_partial_replica():
     writer = Volume(is_writer=True)
     for index in range(40):
         writer.write_checked(index * 4 * MIB, bytes([index + 1]) * 4 * MIB)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     cluster.kill_node(rolled_back)
     cluster.set_node_option(lagging, "injection.disk_latency", "0ms" if IS_CONTROL else "100ms")
     cluster.try_start_node(lagging)

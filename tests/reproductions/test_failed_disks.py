@@ -14,6 +14,7 @@ from harness.command import run_program
 from harness.stored_cluster import extract_archive, get_archive
 from testbed.client import Volume, make_page, try_open_writer, write_and_close, write_in_parallel
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import FaultyDisk, mount_loop_device, move_to_disk, restart_on_disk
 from testbed.fixtures import load_fixture
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -67,7 +68,7 @@ def test_dead_file_system_stays_in_service(variant):
     cluster.create_volume()
     cluster.wait_until_healthy()
     Volume(is_writer=True).write_checked(0, os.urandom(MIB))
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     name = cluster.get_backups()[0]
     if IS_CONTROL:
         cluster.stop_node(name)
@@ -99,7 +100,7 @@ def test_hung_idle_disk_stays_in_service():
     assert name in cluster.get_backups()
     volume = Volume(is_writer=True)
     volume.write_checked(0, os.urandom(MIB))
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     if IS_CONTROL:
         disk.read_trigger.touch()
     else:
@@ -136,7 +137,7 @@ def test_held_journal_blocks_event_loop():
     pid, data = cluster.get_pid(primary), os.urandom(BLOCK_SIZE)
     volume.write_checked(0, data)
     wait_for_checkpoint(cluster, 0, data)
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     log_path = get_log_path(cluster, primary)
     log_path.touch()
     if IS_CONTROL:
@@ -190,7 +191,7 @@ def test_unknown_image_version_is_overwritten():
     cluster.wait_until_healthy()
     volume, name = Volume(is_writer=True), CHUNKSERVERS[0]
     wait_for_checkpoint(cluster, 0, write_in_parallel(volume, [0], MIB))
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     cluster.stop_node(name)
     image = find_image(cluster, name)
     # The offset of each checksum, which the version follows, and the length that it covers.
@@ -200,9 +201,7 @@ def test_unknown_image_version_is_overwritten():
         else (image, range(0, BLOCK_SIZE, 512), 508)
     )
     for offset in offsets:
-        body = struct.pack("<I", 9 if IS_CONTROL else 2) + read_file_range(
-            path, offset + 8, length - 4
-        )
+        body = struct.pack("<I", 9) + read_file_range(path, offset + 8, length - 4)
         write_file_range(path, offset, struct.pack("<I", compute_crc32c(body)) + body)
     contents = read_file_range(path, 0, BLOCK_SIZE)
     has_started = cluster.try_start_node(name)
@@ -258,7 +257,7 @@ def test_unremovable_image_prevents_start():
     cluster.create_volume()
     cluster.wait_until_healthy()
     wait_for_checkpoint(cluster, 0, write_in_parallel(Volume(is_writer=True), [0], MIB))
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     cluster.stop_node(name)
     image = find_image(cluster, name)
     if IS_CONTROL:

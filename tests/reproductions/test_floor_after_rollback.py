@@ -6,6 +6,7 @@ import time
 from harness.command import run_program
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_idle_disks
 from testbed.disks import roll_back_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.store_files import corrupt_block, wait_for_checkpoint
@@ -30,7 +31,7 @@ def test_merge_excludes_only_holder_of_floor():
 
     cluster.stop_node(partial)
     write_and_corrupt(GIB)
-    time.sleep(1.5)
+    wait_for_idle_disks(cluster)
     run_program("cp", "-a", cluster.get_data_directory(rolled_back), cluster.root / "snapshot")
     volume.write_checked(0, expected)
     cluster.kill_node(rolled_back)

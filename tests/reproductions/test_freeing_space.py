@@ -11,6 +11,7 @@ import nbd
 
 from harness.command import run_program
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import list_free_mib, restart_on_disk
 from testbed.mounts import create_file_system, start_mount
 from testbed.nbd_client import (
@@ -173,7 +174,8 @@ def test_new_chunkservers_do_not_relieve_full_disks():
     cluster = start_cluster("--controllers", "1", "--chunkservers", "6")
     for name in spare_names:
         cluster.stop_node(name)
-    time.sleep(1)
+    assert poll_until(lambda: all(cluster.get_node_states()[name]["state"] == "down"
+                                  for name in spare_names))
     cluster.create_volume()
     assert poll_until(lambda: cluster.list_chunks()[0].get("healthy"))
     members = cluster.list_chunks()[0]["replicas"]
@@ -231,13 +233,13 @@ def test_rolled_back_full_disk_is_never_rebuilt():
     cluster.wait_until_healthy()
     handle = connect_nbd(export_volume(cluster))
     assert write_until_full(handle, written_mib) == written_mib
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     cluster.stop_node(name)
     run_program("cp", "-a", data_directory, cluster.root / "copy")
     cluster.try_start_node(name)
     cluster.wait_until_healthy()
     handle.trim((written_mib - 1) * MIB, MIB)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     cluster.stop_node(name)
     shutil.rmtree(data_directory)
     run_program("cp", "-a", cluster.root / "copy", data_directory)

@@ -13,6 +13,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Queue, Volume, fill_range
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import list_free_mib, restart_on_disk
 from testbed.loads import finish_verified_load, start_verified_load
 from testbed.nbd_client import connect_nbd, export_volume, make_buffer, wait_for_command
@@ -122,7 +123,7 @@ def test_full_copy_on_write_disk_fails(variant):
     cluster.wait_until_healthy()
     volume, expected = Volume(is_writer=True, timeout_s=8), os.urandom(MIB)
     volume.write_checked(0, expected)
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     if file_system == "xfs":
         for disk in disks:
             run_program("cp", "-a", disk / "data", disk / "copy")
@@ -217,7 +218,7 @@ def test_replaced_disk_of_same_size_is_never_rebuilt():
     cluster.create_volume()
     cluster.wait_until_healthy()
     fill_range(Volume(is_writer=True), (230 if IS_CONTROL else 250) * MIB, MIB)
-    time.sleep(3)
+    wait_for_empty_logs(cluster)
     cluster.wait_until_healthy()
     cluster.stop_node(CHUNKSERVERS[2])
     for path in (disks[2] / "data").iterdir():

@@ -1,10 +1,10 @@
 """A copy replaces the only good copy of acknowledged zeros."""
 
 import os
-import time
 
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_empty_logs, wait_for_idle_disks
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.store_files import find_image, wait_for_checkpoint, write_file_range
 from testbed.timing import poll_until
@@ -23,12 +23,12 @@ def test_copy_replaces_intact_hole_with_damage():
     assert volume.discard_range(BLOCK_SIZE, BLOCK_SIZE) == "ok"
     page[BLOCK_SIZE:2 * BLOCK_SIZE] = bytes(BLOCK_SIZE)
     wait_for_checkpoint(cluster, 0, bytes(page))
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     primary, (backup, intact_member) = cluster.get_primary(), cluster.get_backups()
     cluster.stop_node(intact_member)
     if not IS_CONTROL:
         write_in_parallel(volume, range(GIB, GIB + 8 * MIB, 256 * KIB), 256 * KIB, 1)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     cluster.stop_nodes([primary, backup])
     for name in (primary, backup):
         write_file_range(find_image(cluster, name), 100, b"bad!")

@@ -9,6 +9,7 @@ from testbed.cluster import start_cluster
 from testbed.loads import create_serving_chunks, start_write_probe
 from testbed.network import Network, become_client
 from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, KIB
 
 
@@ -22,7 +23,7 @@ def test_node_that_loses_large_packets_stalls_chunks(loss_percent):
     become_client("writer")
     volume = create_serving_chunks(cluster, 9)
     probes = [start_write_probe(volume, index * CHUNK_SIZE, 256 * KIB, 0.3) for index in range(9)]
-    time.sleep(2)
+    assert poll_until(lambda: all(probe.success_count >= 3 for probe in probes))
     network.cut_links(
         "chunkserver-3", network.names,
         "" if IS_CONTROL else f"meta length > 1400 numgen random mod 100 < {loss_percent}")

@@ -11,6 +11,7 @@ from harness.command import CLEAT
 from testbed.client import (
     OpenError, Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
+from testbed.conditions import wait_for_idle_disks
 from testbed.disks import roll_back_disk, save_disk
 from testbed.loads import start_verified_load
 from testbed.metadata import back_up_metadata, replace_etcd
@@ -92,7 +93,7 @@ def test_forced_recovery_prefers_partial_replica():
     writer = Volume(is_writer=True)
     for index in range(step_count):
         writer.write_checked(index * step_size, bytes([index + 1]) * step_size)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     cluster.kill_node(rolled_back)
     if not IS_CONTROL:
         cluster.set_node_option(lagging, "injection.disk_latency", "100ms")

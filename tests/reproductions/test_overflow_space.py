@@ -5,6 +5,7 @@ import time
 
 from testbed.client import Queue, Volume, fill_range
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_copy_start, wait_for_idle_disks, wait_until_ready
 from testbed.disks import list_free_mib, restart_on_disk
 from testbed.network import Network, remove_bandwidth_limits
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -31,16 +32,16 @@ def test_overflow_files_block_their_own_copy():
 
     cluster.kill_node(lagging)
     fill_range(volume, 300 * MIB)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     # Only so that the urgent copy outlasts the restart of `other`.
     network.limit_link_bandwidth(primary, lagging, 200)
     cluster.start_child_node(lagging)
-    time.sleep(1.5)
+    wait_for_copy_start(cluster, lagging)
     cluster.kill_node(other)
     volume.write_checked(0, bytes(BLOCK_SIZE))
     assert "acknowledging writes above" in cluster.read_log(lagging)
     cluster.start_child_node(other)
-    time.sleep(2)
+    wait_until_ready(cluster, other)
     remove_bandwidth_limits()
     data = os.urandom(MIB)
     for _ in range(40 if IS_CONTROL else 400):

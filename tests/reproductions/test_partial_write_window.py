@@ -5,6 +5,7 @@ import time
 
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.store_files import (
     TABLE_SIZE, corrupt_block, find_image, wait_for_checkpoint, write_file_range)
@@ -23,7 +24,7 @@ def test_partial_write_just_after_member_loss():
     primary, (backup, intact) = cluster.get_primary(), cluster.get_backups()
     volume.write_checked(0, block)
     wait_for_checkpoint(cluster, 0, block)
-    time.sleep(0.5)
+    wait_for_empty_logs(cluster)
     for name in (primary, backup):
         corrupt_block(cluster, name, 0)
     cluster.kill_node(intact)

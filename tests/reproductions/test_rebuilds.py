@@ -11,6 +11,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import start_cluster
+from testbed.conditions import is_ready, wait_for_empty_logs
 from testbed.disks import restart_on_disk
 from testbed.loads import PageLoad, Probe
 from testbed.nbd_client import connect_nbd, export_volume
@@ -184,7 +185,7 @@ def test_zero_copy_rate_never_rebuilds():
     if not IS_CONTROL:
         cluster.set_node_option(node, "copy_rate", "0")
     cluster.start_child_node(node)
-    time.sleep(2)
+    assert poll_until(lambda: cluster.child_nodes[node].poll() or is_ready(cluster, node))
     if cluster.child_nodes[node].poll() == 1 and "copy_rate" in cluster.get_log_tail(node, 1):
         log_step("expected a refusal or a rebuild, got a refusal that names copy_rate")
         return
@@ -263,7 +264,7 @@ def test_learner_never_starts_under_load():
     cluster.wait_until_healthy()
     volume = Volume(is_writer=True)
     write_in_parallel(volume, range(0, CHUNK_SIZE, 2 * MIB), PAGE_SIZE)
-    time.sleep(3)
+    wait_for_empty_logs(cluster)
     if not IS_CONTROL:
         primary = cluster.get_primary()
         cluster.stop_node(primary)
@@ -273,7 +274,6 @@ def test_learner_never_starts_under_load():
     PageLoad(volume, 1000, CHUNK_SIZE, stride=2 * MIB)
     backup = cluster.get_backups()[0]
     cluster.kill_node(backup)
-    time.sleep(1)
     cluster.replace_disk(backup)
     cluster.try_start_node(backup)
     is_healthy = poll_until(cluster.is_healthy, 70, 3)
@@ -295,7 +295,7 @@ def test_stalled_rebuild_target_is_kept():
     cluster.create_volume()
     cluster.wait_until_healthy()
     write_in_parallel(Volume(is_writer=True), range(0, 32 * MIB, MIB), MIB)
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     cluster.kill_node(cluster.get_backups()[0])
     assert poll_until(lambda: cluster.list_chunks()[0]["learners"]), "no rebuild began"
     target = cluster.list_chunks()[0]["learners"][0]

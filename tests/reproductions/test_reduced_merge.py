@@ -7,6 +7,7 @@ import time
 from harness.command import run_program
 from testbed.client import Queue, Volume, describe_page, make_page, write_pages
 from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import roll_back_disk
 from testbed.network import filter_packets, match_ports
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -28,7 +29,7 @@ def test_merge_drops_checkpoint_of_later_epoch():
     write_pages(volume, {0: "old", 4 * MIB: "first", 8 * MIB: "second"})
     wait_for_checkpoint(cluster, 8 * MIB, make_page("second"))
     first_primary, backups = cluster.get_primary(), cluster.get_backups()
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     for name in backups:
         run_program("cp", "-a", cluster.get_data_directory(name), cluster.root / name)
     with filter_packets("appends", f"meta skgid {get_group_id(first_primary)}"

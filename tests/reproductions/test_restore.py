@@ -9,6 +9,7 @@ from harness.command import CLEAT
 from testbed.client import (
     Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_until_ready
 from testbed.metadata import back_up_metadata, replace_etcd
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_output
@@ -384,7 +385,7 @@ def test_failed_resize_disables_restored_volume():
     cluster.kill_nodes(["chunkserver-1"])
     cluster.replace_disk("chunkserver-1")
     cluster.try_start_node("chunkserver-1")
-    time.sleep(3)
+    wait_until_ready(cluster, "chunkserver-1")
     cluster.wait_until_healthy()
     cluster.kill_nodes(cluster.list_names("etcd"))
     if not IS_CONTROL:

@@ -8,6 +8,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_and_close, write_pages
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_replica_deletion
 from testbed.disks import roll_back_disk, save_disk
 from testbed.metadata import (FORCED_RECOVERY_COMMAND, abandon_lost_member, back_up_metadata,
                               replace_etcd)
@@ -98,7 +99,7 @@ def test_late_replica_deleted_after_members_replaced():
     cluster.run("node", "drain", survivor)
     write_and_close({0: "new"})
     cluster.wait_until_healthy()
-    time.sleep(3)  # The drained node deletes its replica.
+    wait_for_replica_deletion(cluster, [survivor])
 
     cluster.kill_nodes(new_names)
     replace_etcd(cluster)
@@ -126,7 +127,6 @@ def test_late_replica_deleted_after_members_replaced():
     time.sleep(5)
     warning_count = count_late_warnings(cluster)
     cluster.kill_nodes(old_names + new_names)
-    time.sleep(1)
     copy_count = sum(
         export_first_block(cluster, name) == make_page("new") for name in old_names + new_names
     )
@@ -152,7 +152,7 @@ def test_late_replica_deleted_after_forced_recovery():
     for name in old_names:
         cluster.run("node", "drain", name)
     cluster.wait_until_healthy()
-    time.sleep(3)  # The drained nodes delete their replicas.
+    wait_for_replica_deletion(cluster, old_names)
 
     cluster.kill_nodes(new_names)
     replace_etcd(cluster)
@@ -168,7 +168,6 @@ def test_late_replica_deleted_after_forced_recovery():
     time.sleep(5)
     warnings = cluster.get_status_field("warnings")
     cluster.kill_nodes(new_names)
-    time.sleep(1)
     copy_count = sum(len(list_stored_chunks(cluster, name)) for name in new_names)
     outcome = (
         f"expected the 3 late nodes to keep their replicas; {copy_count} did, and the warnings are"

@@ -5,6 +5,7 @@ import time
 
 from testbed.client import Volume, write_in_parallel
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import FaultyDisk
 from testbed.loads import Probe, create_serving_chunks, start_write_probe
 from testbed.network import Network
@@ -30,7 +31,7 @@ def test_slow_disk_keeps_primary_without_writes():
     offset = CHUNK_SIZE * next(chunk["index"] for chunk in cluster.list_chunks()
                                if chunk["primary"] == "chunkserver-1")
     write_in_parallel(writer, range(offset, offset + 64 * MIB, MIB), MIB, thread_count=1)
-    time.sleep(3)
+    wait_for_empty_logs(cluster)
 
     def delay_disk():
         while True:

@@ -8,6 +8,7 @@ import pytest
 
 from testbed.client import Volume, fill_range, write_in_parallel
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs, wait_for_idle_disks
 from testbed.disks import FaultyDisk, list_free_mib, move_to_disk
 from testbed.loads import PageLoad, Probe, create_serving_chunks, start_write_probe
 from testbed.network import Network, become_client, remove_bandwidth_limits
@@ -22,7 +23,7 @@ def prepare_used_chunk(cluster, disk_latency, used_bytes):
     cluster.create_volume()
     writer = Volume(is_writer=True, timeout_s=300)
     write_in_parallel(writer, range(0, used_bytes, 2 * MIB), BLOCK_SIZE)
-    time.sleep(3)
+    wait_for_empty_logs(cluster)
     cluster.restart_as_children(options={"injection.disk_latency": disk_latency})
     return writer
 
@@ -188,7 +189,7 @@ def test_second_failure_waits_for_copy(variant):
     primary, (backup, lagging_backup) = cluster.get_primary(), cluster.get_backups()
     cluster.kill_node(lagging_backup)
     fill_range(volume, 4 * MIB if IS_CONTROL else 320 * MIB)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     if cluster.get_primary() == backup:
         primary, backup = backup, primary
     network.limit_bandwidth(100)
@@ -247,7 +248,7 @@ def test_new_leader_grants_lagging_replica():
     primary, lagging_backup = cluster.get_primary(), cluster.get_backups()[0]
     cluster.kill_node(lagging_backup)
     fill_range(volume, 230 * MIB, request_size=MIB)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     leader = cluster.get_leader()
     network.limit_bandwidth(100)
     cluster.start_child_node(lagging_backup)
@@ -280,7 +281,7 @@ def test_staged_records_fill_disk():
     cluster.create_volume()
     cluster.wait_until_healthy()
     volume, data = Volume(is_writer=True), os.urandom(MIB)
-    time.sleep(1)
+    wait_for_idle_disks(cluster)
     cluster.kill_node(small_node)
     for number in range(40 if IS_CONTROL else 200):
         volume.write_checked(number % 8 * MIB, data)

@@ -12,6 +12,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Queue, Volume, fill_range, write_in_parallel
 from testbed.cluster import get_group_id, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.loads import ModelLoad, Probe, create_serving_chunks
 from testbed.nbd_client import (
     connect_nbd, export_volume, make_buffer, start_nbd_server, wait_for_command)
@@ -84,7 +85,7 @@ def test_large_read_on_slow_disks_never_completes():
     cluster = start_cluster("--network-threads", "0")
     cluster.create_volume()
     data = write_in_parallel(Volume(is_writer=True), range(0, 32 * MIB, MIB), MIB) * 32
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     cluster.restart_as_children(options={"injection.disk_latency": "100ms"})
     first_epoch, reader, start_time = cluster.get_epoch(), Volume(timeout_s=45), time.monotonic()
     results = [reader.read_range(offset, read_bytes) for offset in range(0, len(data), read_bytes)]
@@ -150,7 +151,7 @@ def test_five_readers_collapse_bulk_reads():
         * CHUNK_SIZE
     )
     fill_range(Volume(is_writer=True), read_size)
-    time.sleep(3)  # The checkpoint moves the data to the images.
+    wait_for_empty_logs(cluster)
     turn = threading.Lock() if IS_CONTROL else contextlib.nullcontext()
 
     def read_in_turn(reader):

@@ -6,6 +6,7 @@ import time
 
 from testbed.client import Queue, Volume, fill_range
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_empty_logs, wait_for_idle_disks, wait_until_out_of_sync
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.store_files import TABLE_SIZE, find_image, write_file_range
 from testbed.units import BLOCK_SIZE, GIB, MIB
@@ -22,9 +23,10 @@ def test_serial_record_reads_prevent_seal():
     volume, queue = Volume(is_writer=True), Queue()
     primary, (backup, stopped) = cluster.get_primary(), cluster.get_backups()
     fill_range(volume, 4 * MIB)
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     cluster.stop_node(stopped)
-    time.sleep(2)
+    wait_until_out_of_sync(cluster, stopped)
+    wait_for_idle_disks(cluster)
     for name in (primary, backup):
         write_file_range(find_image(cluster, name), TABLE_SIZE, os.urandom(4 * MIB))
     Volume(timeout_s=1).read_range(0, 4 * MIB)

@@ -11,6 +11,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Queue, Volume
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import restart_on_disk
 from testbed.loads import PageLoad, Probe
 from testbed.mounts import create_file_system, start_mount, write_and_sync
@@ -255,7 +256,7 @@ def test_large_discard_stalls_chunk():
             handle.poll(-1)
     volume = Volume(is_writer=True, timeout_s=60)
     volume.write_checked(9 * GIB, data)
-    time.sleep(4)
+    wait_for_empty_logs(cluster)
     operations = {
         "read": lambda: volume.read_range(9 * GIB, BLOCK_SIZE),
         "write": lambda: volume.write_range(9 * GIB + MIB, data * 16),

@@ -10,7 +10,7 @@ from testbed.cluster import start_cluster
 from testbed.disks import format_medium, mount_loop_device
 from testbed.loads import create_serving_chunks, start_write_probe
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.timing import poll_until
+from testbed.timing import SETUP_TIMEOUT_S, poll_until
 from testbed.units import STALL_BOUND_S
 
 
@@ -24,7 +24,7 @@ def test_hung_state_directory(signal_name):
     mount_loop_device(format_medium(cluster.root / "state.img", 32, "ext4"), mount_point)
     cluster.restart_as_children([name], {"state_directory": str(mount_point / name)})
     probe = start_write_probe(create_serving_chunks(cluster, 1), interval_s=0.1)
-    time.sleep(2)
+    assert probe.wait_for_successes(10, SETUP_TIMEOUT_S)
     if not IS_CONTROL:
         run_program("fsfreeze", "--freeze", mount_point)
     try:

@@ -7,6 +7,7 @@ import pytest
 
 from testbed.client import Queue, Volume
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import pause_processes
 from testbed.timing import measure_call
@@ -34,7 +35,7 @@ def test_unavailable_chunks_hold_log(log_mib):
     queue, data = Queue(), os.urandom(log_mib * MIB // 4)
     for bulk_index in bulk_indexes:
         bulk_volume.write_checked(bulk_index * CHUNK_SIZE, data)
-    time.sleep(2)
+    wait_for_empty_logs(cluster)
     pause_processes([cluster.get_pid(name) for name in failed_nodes])
     for bulk_index in [] if IS_CONTROL else bulk_indexes:
         assert bulk_volume.submit_write(queue, bulk_index * CHUNK_SIZE, data) == "ok"

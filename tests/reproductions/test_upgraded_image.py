@@ -5,6 +5,7 @@ import time
 from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_pages
 from testbed.cluster import CHUNKSERVERS
+from testbed.conditions import wait_for_empty_logs, wait_until_ready
 from testbed.fixtures import load_fixture
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.store_files import corrupt_block, find_image, wait_for_checkpoint
@@ -40,13 +41,13 @@ def test_image_from_before_upgrade_serves_stale_data():
                   if round_index < 250 + 2 * index}
         write_pages(writer, labels)
         expected |= labels
-    time.sleep(1)
+    wait_for_empty_logs(cluster)
     rolled_back = cluster.list_chunks()[0]["replicas"][0]
     cluster.stop_node(rolled_back)
     run_program("cp", "--sparse=always", cluster.root / rolled_back,
                 find_image(cluster, rolled_back))
     cluster.start_child_node(rolled_back)
-    time.sleep(2)
+    wait_until_ready(cluster, rolled_back)
     cluster.wait_until_healthy()
     if (primary := cluster.get_primary()) != rolled_back:
         cluster.stop_node(primary)  # The first member succeeds it.
