@@ -20,12 +20,25 @@ only in memory, and a simulator seed restarted the leader after the restore. It 
 in a directory of its own, within 100 ms of a deletion or a forced recovery, and otherwise at most once a second. A standby builds its summary from the cluster, node and volume records alone, and after a restore it sends its summaries to each leader.
 The summaries have the log positions, so this covers the same case of [K9](k9-restore-rollback-removal.md). It costs each controller one small synced write a second under load.
 
-**What no process can know.** Let every node that ran during or after the recovery be stopped or rolled back, and let every controller that saw it be stopped too, or have lost its directory with etcd. Then the backup and
-each running disk have the same bytes as if all machines had stopped before the recovery, where serving is right. The
-new members then [retain](k53-late-replicas-deleted.md) their replicas, and the status warns.
+**What the cluster cannot know.** Let every node that ran during or after the recovery be stopped or rolled back, and let every controller that saw it be stopped too, or have lost its directory with etcd. Then the backup and
+each running disk have the same bytes as if all machines had stopped before the recovery. This file concluded that nothing could be done, but the operator knows which machines exist.
+
+**Third fix.** `cleat metadata restore` requires `--nodes`. No chunk is verified or force-recovered, and no volume reports its size, until every node has reported or is removed. The shortcut for three agreeing members is gone.
+The controller refuses a list that is empty, repeats a name, or lacks a node of the backup. A listed node that the backup has as removed is awaited, since it may have rejoined.
+
+| Option | Result |
+| --- | --- |
+| The command adds the listed nodes to the backup's entries | Rejected: an older command would restore without a list |
+| Check every node for each chunk | Rejected, by estimate: thousands of nodes times the 8,192 reviews of a slice would stall the leader for seconds. Each tick lists the nodes that may still report, and a chunk checks only those |
+| Two members of the last chunk confirm a volume's size | Removed: after a forced recovery, the old members confirm the old size |
+| Delete the node names from the summaries | Rejected: the likeliest wrong list is the backup's own, and the summaries then still name the later nodes |
+| Wait whenever any two disks were replaced since the backup | Rejected if all members hold their replicas and no forced recovery is known: routine replacements would stop every chunk |
+
+**Cost.** One stopped node holds back every restored chunk, and every open, until it is started or removed.
+
+**What remains.** A forced recovery or a deletion is still undone if every disk that saw it is rolled back, or is given up by the operator, and no controller has it in its state directory. No process then holds the evidence.
+Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns.
 A deletion is also missed if its only witness is a disk that joined after an earlier restore of the same backup, since a disk from a rehearsal has the same contents.
 
-**Cost.** After such a forced recovery, one lost node holds back every restored chunk until it is removed.
-
-**Tests.** `WitnessedForkRestoreTest`, `SummaryRestoreTest.ChunkWaitsForLaterNodesIfAMemberHasDeletedItsReplica`, `test_restore_serves_history_before_forced_recovery`, and
-`HideForcedRecovery` in the simulator, which catches the mutation `ignore_forced_recovery_after_backup`. `HiddenForkRestoreTest` has the case that no process can know.
+**Tests.** `NodeListRestoreTest`, `WitnessedForkRestoreTest`, `test_restore_serves_history_before_forced_recovery`, and
+`HideForcedRecovery` in the simulator, which catches the mutation `trust_agreeing_members`. `HiddenForkRestoreTest` has an incomplete list and no witness.

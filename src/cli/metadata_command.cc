@@ -30,6 +30,7 @@ struct BackupHeader {
 struct MetadataOptions {
   std::filesystem::path file;
   bool overwrite = false;
+  std::vector<std::string> node_names;
 };
 
 Result<proto::BackupPage> ReadBackupFile(const std::filesystem::path& path) {
@@ -164,6 +165,7 @@ Status RestoreMetadata(const GlobalOptions& global, const MetadataOptions& optio
   request.set_request_token(GenerateRequestToken());
   request.set_unix_time_seconds(std::chrono::system_clock::now().time_since_epoch() / 1s);
   request.set_overwrite(options.overwrite);
+  request.mutable_node_names()->Add(options.node_names.begin(), options.node_names.end());
   ProgressPrinter progress;
   for (int index = 0, upload_count = 1; index < backup.entries_size();) {
     request.clear_entries();
@@ -199,6 +201,11 @@ void DefineMetadata(Command cleat) {
   const Command restore = metadata.AddSubcommand("restore", "Replace the metadata with a backup",
                                                  options, RestoreMetadata);
   restore.AddOption("FILE", options.file, "Backup file").Require();
+  restore
+      .AddOption("--nodes", options.node_names,
+                 "Required: every chunkserver, running or not, including those added after the "
+                 "backup. No chunk serves until each has reported or is removed")
+      .SetValueName("NAME,");
   restore.AddOption("--overwrite", options.overwrite, "Proceed although the cluster has volumes");
 }
 

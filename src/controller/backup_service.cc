@@ -7,6 +7,7 @@
 #include "controller/cluster_history.h"
 #include "controller/metadata_keys.h"
 #include "controller/metadata_loader.h"
+#include "controller/restored_nodes.h"
 #include "controller/restored_replicas.h"
 #include "controller/revocation_service.h"
 #include "controller/writer_epochs.h"
@@ -202,10 +203,10 @@ Task<Result<Empty>> BackupService::Restore(proto::RestoreRequest request) {
   if (!request.is_last_page()) co_return Empty{};
 
   is_restoring_ = true;
-  const Status status =
-      co_await ReplaceMetadata(std::exchange(upload_, {}).entries, token, unix_time_seconds);
+  const Status status = co_await ReplaceMetadata(std::exchange(upload_, {}).entries,
+                                                 request.node_names(), token, unix_time_seconds);
   is_restoring_ = status.ok();
-  CLEAT_CO_RETURN_IF_ERROR(status.WithContext("invalid backup"));
+  CLEAT_CO_RETURN_IF_ERROR(status);
   ending_ = EndLeadership();
   co_return Empty{};
 }
@@ -231,16 +232,26 @@ Status BackupService::AddPage(proto::RestoreRequest& request) {
   return {};
 }
 
-Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t token,
-                                            uint64_t unix_time_seconds) {
-  ClusterState backup;
-  entries.erase(std::string(kLeaderKey));
-  CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t backup_version,
+Task<Result<uint64_t>> BackupService::LoadBackup(const MetadataSnapshot& entries,
+                                                 ClusterState& backup) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t version,
                             co_await LoadMetadata(context_.runtime.clock, entries, backup));
   if (backup.cluster.revision == 0 || backup.cluster.record.is_partly_restored()) {
     co_return Status(StatusCode::kCorruptData, "it has no complete cluster record");
   }
   CLEAT_CO_RETURN_IF_ERROR(CheckClusterId(context_, backup.cluster.record.cluster_id()));
+  co_return version;
+}
+
+Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, NodeNames node_names,
+                                            uint64_t token, uint64_t unix_time_seconds) {
+  ClusterState backup;
+  entries.erase(std::string(kLeaderKey));
+  const Result<uint64_t> loaded_version = co_await LoadBackup(entries, backup);
+  CLEAT_CO_RETURN_IF_ERROR(loaded_version.status().WithContext("invalid backup"));
+  const uint64_t backup_version = *loaded_version;
+  CLEAT_CO_RETURN_IF_ERROR(ValidateNodeList(node_names, backup));
+  AddListedNodes(node_names, backup, entries);
   ClusterState& state = context_.state;
   TransactionQueue& transactions = context_.transactions;
   context_.is_frozen = true;
@@ -270,7 +281,7 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, uint64_t t
       if (node->IsRemoved()) continue;
       entries.try_emplace(
           MakeNodeKey(node->id),
-          StoredValue{MakePlaceholderNode(node->id, node->record.name()).SerializeAsString()});
+          StoredValue{MakeAwaitedNode(backup, node->id, node->record.name()).SerializeAsString()});
     }
     backup.cluster.record.set_forced_recovery_version(std::max(
         backup.cluster.record.forced_recovery_version(), marker.forced_recovery_version()));

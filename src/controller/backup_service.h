@@ -2,6 +2,7 @@
 
 #include "controller/leader_context.h"
 #include "controller/metadata_cache.h"
+#include "controller/restored_nodes.h"
 #include "rpc/admin.pb.h"
 
 namespace cleat {
@@ -25,7 +26,9 @@ class BackupService {
   };
 
   Status AddPage(proto::RestoreRequest& request);
-  Task<Status> ReplaceMetadata(MetadataSnapshot entries, uint64_t token,
+  // Returns the highest version in the backup.
+  Task<Result<uint64_t>> LoadBackup(const MetadataSnapshot& entries, ClusterState& backup);
+  Task<Status> ReplaceMetadata(MetadataSnapshot entries, NodeNames node_names, uint64_t token,
                                uint64_t unix_time_seconds);
   Task<> WriteEntry(std::string key, Revision expected_revision, std::string value,
                     std::vector<DeleteRange> deletions = {});

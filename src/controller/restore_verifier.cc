@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "controller/chunk_rules.h"
 #include "controller/cluster_history.h"
+#include "controller/restored_nodes.h"
 #include "controller/restored_replicas.h"
 #include "controller/writer_epochs.h"
 #include "rpc/cluster_summary.pb.h"
@@ -107,7 +108,8 @@ bool RestoreVerifier::HasRejoinedSinceBackup(const NodeState& node) const {
 }
 
 void RestoreVerifier::Tick() {
-  if (!context_.CanChangeMetadata()) return;
+  if (!context_.CanChangeMetadata() || context_.state.cluster.record.restore_floor() == 0) return;
+  UpdatePendingNodes();
   for (const NodeState* node : context_.state.GetNodes()) {
     if (HasRejoinedSinceBackup(*node))
       context_.state.unlisted_node_names.insert(node->record.name());
@@ -247,12 +249,17 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
 Status RestoreVerifier::CheckCanAddChunks(const VolumeState& volume) {
   ClusterState& state = context_.state;
   if (volume.GetId().value >= state.cluster.record.restore_floor()) return {};
-  if (state.HasUnverifiedChunks() || volumes_.IsBusy() || !state.unlisted_node_names.empty()) {
-    return {StatusCode::kConflict, "restored chunks are still being verified"};
-  }
   // A volume that has grown since the restore has passed this check before.
-  if (volume.chunks.size() > volume.record.recovered_chunk_count()) return {};
-  if (HaveAllNodesReported({volume.GetId(), volume.chunks.size()}, NodeScope::kUnreconciledNodes)) {
+  const bool has_grown = volume.chunks.size() > volume.record.recovered_chunk_count();
+  const ChunkId next_chunk{volume.GetId(), volume.chunks.size()};
+  const auto is_awaited = [&](const NodeState* node) {
+    return !state.IsReconciled(*node) &&
+           CheckReport(next_chunk, {.node = node->id}) == ReplicaReport::kAwaited;
+  };
+  if (has_grown || std::ranges::none_of(state.GetNodes(), is_awaited)) {
+    if (state.HasUnverifiedChunks() || volumes_.IsBusy() || !state.unlisted_node_names.empty()) {
+      return {StatusCode::kConflict, "restored chunks are still being verified"};
+    }
     return CheckSizeIsKnown(volume);
   }
   if (IsDeclaredLost(*awaited_node_)) {
@@ -274,18 +281,7 @@ Status RestoreVerifier::CheckSizeIsKnown(const VolumeState& volume) {
   // Two members of the last chunk have saved the size of any resize.
   if (const ChunkState& chunk = volume.chunks.back(); is_known && chunk.record.is_unverified) {
     const ChunkRecord record = GetLatestRecord(chunk);
-    size_t report_count = 0;
-    for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
-      if (!member.node) continue;
-      const NodeState* node = state.FindNode(member.node);
-      if (node != nullptr && HasReportedReplicas(state, *node) && member.disk == node->GetDisk()) {
-        ++report_count;
-      } else if (node == nullptr || !(IsDeclaredLost(*node) || node->has_damaged_store)) {
-        is_known = false;
-        awaited_node = node;
-      }
-    }
-    is_known |= report_count >= kQuorumSize;
+    is_known = HaveAllNodesReported(record) && !MayOtherDisksHaveLaterRecord(record);
   }
   if (is_known) return {};
   return {StatusCode::kUnavailable,
@@ -326,47 +322,23 @@ ChunkRecord RestoreVerifier::GetLatestRecord(const ChunkState& chunk) const {
 }
 
 RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record) {
+  // A running node that the operator has not listed has reported by the expiry too.
+  if (!HaveAllNodesReported(record) || context_.Now() < context_.inherited_lease_expiry) {
+    return Verdict::kAwaitsNodes;
+  }
   size_t holder_count = 0;
   size_t uncreated_count = 0;
-  bool is_member_awaited = false;
   for (const ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
     const ReplicaReport report =
         member.node ? CheckReport(record.chunk, member) : ReplicaReport::kAbsent;
     holder_count += report == ReplicaReport::kHeld ? 1 : 0;
     uncreated_count += report == ReplicaReport::kNeverCreated ? 1 : 0;
-    if (report != ReplicaReport::kAwaited) continue;
-    is_member_awaited = true;
-    // The status report should name a known node rather than a placeholder.
-    if (awaited_node_ != nullptr && awaited_node_->record.boot_count() != 0) break;
   }
-  if (is_member_awaited) return Verdict::kAwaitsNodes;
-  const ReplicaRecord& learner = record.replicas[kLearnerIndex];
-  const ReplicaReport learner_report =
-      learner.node ? CheckReport(record.chunk, learner) : ReplicaReport::kHeld;
-  if (learner_report == ReplicaReport::kAwaited) return Verdict::kAwaitsNodes;
-  // Running nodes have reported by then. After a forced recovery, only they may know its members.
-  if (context_.Now() < context_.inherited_lease_expiry) return Verdict::kAwaitsNodes;
-  ClusterState& state = context_.state;
-  const bool is_revived = state.IsRevived(*state.FindVolume(record.chunk.volume));
-  const bool may_be_forked = !CLEAT_MUTATION("ignore_forced_recovery_after_backup") &&
-                             state.forced_recovery_version >
-                                 std::max(record.version, state.cluster.record.backup_version());
-  if (holder_count == kReplicaCount && learner_report == ReplicaReport::kHeld && !is_revived &&
-      !may_be_forked) {
-    return Verdict::kFinal;
-  }
-  CLEAT_COVER("verification_awaited_all_nodes");
-  // The other nodes hold back no forced recovery, and keep their replicas if they start after one.
-  if (!HaveAllNodesReported(record.chunk, NodeScope::kNamedNodes)) return Verdict::kAwaitsNodes;
   // A member that seems never to have created its replica may have been rolled back, so no other
   // may be absent.
-  if (is_revived ||
+  if (context_.state.IsRevived(*context_.state.FindVolume(record.chunk.volume)) ||
       (holder_count < kQuorumSize && holder_count + uncreated_count < kReplicaCount)) {
     return Verdict::kLacksReplicas;
-  }
-  if (!state.unlisted_node_names.empty() ||
-      !HaveAllNodesReported(record.chunk, NodeScope::kAllNodes)) {
-    return Verdict::kAwaitsNodes;
   }
   return MayOtherDisksHaveLaterRecord(record) ? Verdict::kAwaitsNodes : Verdict::kFinal;
 }
@@ -380,6 +352,7 @@ bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
     return !replica.node || CheckReport(record.chunk, replica) == ReplicaReport::kHeld;
   };
   if (std::ranges::all_of(record.replicas, is_held) && record.version != 0) {
+    if (context_.state.forced_recovery_version <= known_version) return false;
     known_version = std::max(known_version, context_.state.forced_recovery_version);
   }
   std::vector<const NodeState*> nodes;
@@ -414,13 +387,27 @@ bool RestoreVerifier::MayOtherDisksHaveLaterRecord(const ChunkRecord& record) {
   return true;
 }
 
-bool RestoreVerifier::HaveAllNodesReported(ChunkId chunk, NodeScope scope) {
-  return std::ranges::none_of(context_.state.GetNodes(), [&](const NodeState* node) {
-    const bool is_named = node->record.boot_count() != 0 || named_nodes_.contains(node->id);
-    if (scope == NodeScope::kNamedNodes && !is_named) return false;
-    if (scope == NodeScope::kUnreconciledNodes && context_.state.IsReconciled(*node)) return false;
-    return CheckReport(chunk, {.node = node->id}) == ReplicaReport::kAwaited;
-  });
+bool RestoreVerifier::HaveAllNodesReported(const ChunkRecord& record) {
+  if (examined_node_count_ != context_.state.GetNodes().size()) UpdatePendingNodes();
+  const auto is_awaited = [&](NodeId id) {
+    return id && CheckReport(record.chunk, {.node = id}) == ReplicaReport::kAwaited;
+  };
+  return std::ranges::none_of(record.replicas, is_awaited, &ReplicaRecord::node) &&
+         (CLEAT_MUTATION("trust_agreeing_members") ||
+          std::ranges::none_of(pending_nodes_, is_awaited)) &&
+         context_.state.unlisted_node_names.empty();
+}
+
+void RestoreVerifier::UpdatePendingNodes() {
+  const ClusterState& state = context_.state;
+  examined_node_count_ = state.GetNodes().size();
+  pending_nodes_.clear();
+  for (const NodeState* node : state.GetNodes()) {
+    if (!HasReportedReplicas(state, *node) || node->session.is_replica_list_truncated ||
+        HasChangedDiskSince(state, *node, state.cluster.record.backup_version())) {
+      pending_nodes_.push_back(node->id);
+    }
+  }
 }
 
 RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
@@ -461,12 +448,7 @@ void RestoreVerifier::AddPlaceholderNode(NodeId id) {
 }
 
 Task<> RestoreVerifier::WritePlaceholderNode(NodeId id, std::string name) {
-  const NodeState* node = context_.state.FindNode(id);
-  proto::NodeRecord record =
-      node == nullptr ? MakePlaceholderNode(id, std::move(name)) : node->record;
-  record.set_state(proto::NodeRecord::ACTIVE);
-  record.clear_removal_token();
-  co_await context_.writer.WriteNode(std::move(record));
+  co_await context_.writer.WriteNode(MakeAwaitedNode(context_.state, id, std::move(name)));
   // As for the nodes that the backup has.
   context_.state.FindNode(id)->liveness_changed_at = context_.elected_at;
 }

@@ -11,18 +11,14 @@ namespace cleat {
 //
 // A restored chunk is assigned to no node, so each node reports its replica as unassigned, with the
 // last record that it had. A learner is promoted only after the members that stay have saved its
-// name, and it votes only after it has saved its promotion. So even if one disk was rolled back,
-// the latest record is final once each of its members, and its learner, has reported the replica.
-// If one of them lacks the replica, a later record may be anywhere, and every node must report.
-// A disk that has replaced another since that record cannot report what the other held, so at most
-// one node may have done so.
-//
-// A forced recovery leaves two members unaware, so after one every node must report too.
+// name, and it votes only after it has saved its promotion. A forced recovery leaves two members
+// unaware, though, so a later record may be anywhere: the latest one is final only once every node
+// has reported or is removed. A disk that has replaced another since that record cannot report what
+// the other held.
 //
 // A chunk with fewer than two replicas is verified only if the other members have never created
-// theirs. Otherwise its data may be on stopped nodes that no record names, or have been deleted or
-// lost, and it waits for those nodes or for a forced recovery.
-// Not thread-safe.
+// theirs. Otherwise its data may be on nodes that the operator has not listed, or have been deleted
+// or lost, and it waits for those nodes or for a forced recovery. Not thread-safe.
 class RestoreVerifier {
  public:
   explicit RestoreVerifier(LeaderContext& context) : context_(context) {}
@@ -62,8 +58,6 @@ class RestoreVerifier {
 
  private:
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kNeverCreated, kHeld };
-  // kNamedNodes leaves out the nodes that have not registered, and that no chunk's record names.
-  enum class NodeScope : uint8_t { kNamedNodes, kUnreconciledNodes, kAllNodes };
   enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kFinal };
 
   // `record` is empty if the node has none.
@@ -72,7 +66,8 @@ class RestoreVerifier {
   // Returns a record without members if neither the backup nor a node has one.
   ChunkRecord GetLatestRecord(const ChunkState& chunk) const;
   Verdict CheckRecord(const ChunkRecord& record);
-  bool HaveAllNodesReported(ChunkId chunk, NodeScope scope);
+  bool HaveAllNodesReported(const ChunkRecord& record);
+  void UpdatePendingNodes();
   bool MayOtherDisksHaveLaterRecord(const ChunkRecord& record);
   // A replica on a node that is declared lost, or has a damaged store, is kAbsent.
   ReplicaReport CheckReport(ChunkId chunk, const ReplicaRecord& replica);
@@ -86,6 +81,10 @@ class RestoreVerifier {
   absl::btree_set<uint64_t> summary_digests_;                     // Of those that have been added.
   absl::btree_set<NodeId> named_nodes_;                           // In any reported record.
   absl::btree_set<std::pair<NodeId, uint64_t>> undone_removals_;  // With their tokens.
+  // Those of the first `examined_node_count_` nodes that may still report further replicas, so that
+  // the verification of a chunk does not scan all nodes.
+  std::vector<NodeId> pending_nodes_;
+  size_t examined_node_count_ = 0;
   const NodeState* awaited_node_ = nullptr;
   std::vector<const NodeState*> nodes_on_other_disks_;
   ChunkId chunk_awaiting_disks_;

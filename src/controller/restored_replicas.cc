@@ -31,14 +31,6 @@ bool IsSuccessorMember(const ClusterState& state, const ReplicaRecord& member,
 
 }  // namespace
 
-proto::NodeRecord MakePlaceholderNode(NodeId id, std::string name) {
-  proto::NodeRecord record;
-  record.set_node_id(id.value);
-  record.set_name(std::move(name));
-  record.set_shard_count(1);
-  return record;
-}
-
 bool HasReportedReplicas(const ClusterState& state, const NodeState& node) {
   const NodeSession& session = node.session;
   return session.has_complete_report && !session.stats.has_stopped_shards() &&

@@ -7,9 +7,6 @@
 
 namespace cleat {
 
-// Returns the record of a node that joined after the backup, and has not registered since.
-proto::NodeRecord MakePlaceholderNode(NodeId id, std::string name);
-
 // Whether the node's last process has listed its replicas since the last restore.
 bool HasReportedReplicas(const ClusterState& state, const NodeState& node);
 // Returns a node that has not done so to any leader, and is not declared lost, or null.

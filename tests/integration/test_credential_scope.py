@@ -144,7 +144,7 @@ def test_restore_keeps_a_revocation_that_no_daemon_has(start_cluster, directory)
     for node in members + controllers:
         cluster.start_node(node.name)
     wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0, "a leader")
-    cluster.run("metadata", "restore", directory / "backup")
+    cluster.run("metadata", "restore", directory / "backup", cluster.get_nodes_flag())
     assert cluster.get_report("credentials", "list-revoked")["credential_ids"] == [credential_id]
 
 

@@ -26,7 +26,7 @@ def test_backup_is_not_replaced_during_a_restore(cluster, directory):
     cluster.run("metadata", "backup", path)
     contents = path.read_bytes()
     cluster.kill_node("chunkserver-1")
-    cluster.run("metadata", "restore", path, "--overwrite")
+    cluster.run("metadata", "restore", path, cluster.get_nodes_flag(), "--overwrite")
     assert "was not replaced" in cluster.get_error("metadata", "backup", path, "--overwrite")
     assert path.read_bytes() == contents
     cluster.run("metadata", "backup", directory / "other-backup")

@@ -365,7 +365,8 @@ def test_stale_backup_is_restored_after_the_loss_of_etcd(cluster, directory):
         shutil.rmtree(node.data_directory)
     for node in cluster.list_nodes("etcd"):
         cluster.start_node(node.name)
-    cluster.run("metadata", "restore", backup)
+    assert "--nodes" in cluster.get_error("metadata", "restore", backup)
+    cluster.run("metadata", "restore", backup, cluster.get_nodes_flag())
 
     assert_replicas_have_pattern(cluster, "v", seed=2)
     write_pattern(cluster.config, "v", seed=3)

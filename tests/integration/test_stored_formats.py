@@ -74,7 +74,7 @@ def test_stored_cluster_opens_with_every_byte(start_cluster, directory, archive,
         write_metadata(cluster, json.loads((directory / "etcd.json").read_text()))
     else:
         cluster.start_node("controller-1")
-        cluster.run("metadata", "restore", directory / "metadata.backup")
+        cluster.run("metadata", "restore", directory / "metadata.backup", cluster.get_nodes_flag())
     cluster.start()
     cluster.wait_until_healthy()
     for node in cluster.list_nodes("chunkserver"):

@@ -18,7 +18,7 @@ from harness.command import run_program
 from testbed.client import OpenError, Volume, try_open_writer
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_empty_logs
-from testbed.metadata import back_up_metadata
+from testbed.metadata import back_up_metadata, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output, run_in_child
 from testbed.proxy import TcpProxy
@@ -368,7 +368,7 @@ def test_revocation_on_one_chunkserver_is_lost():
         shutil.rmtree(cluster.get_data_directory(name))
     cluster.try_start_nodes(members + controllers)
     cluster.get_leader()
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.try_start_nodes(chunkservers[:2])
     time.sleep(5)
     cluster.try_start_nodes(chunkservers[2:])

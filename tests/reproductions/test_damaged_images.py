@@ -14,7 +14,7 @@ from testbed.client import Queue, Volume, make_page, write_and_close, write_in_p
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_empty_logs, wait_for_idle_disks, wait_until_ready
 from testbed.disks import FaultyDisk
-from testbed.metadata import back_up_metadata
+from testbed.metadata import back_up_metadata, restore_metadata
 from testbed.outcome import IS_CONTROL, START_TIME, check_outcome, log_step
 from testbed.store_files import (
     TABLE_SIZE, compute_crc32c, corrupt_block, find_image, find_pattern, flip_bit, get_log_path,
@@ -609,7 +609,7 @@ def test_restore_hangs_on_damaged_unacknowledged_record():
     flip_bit(log_path, pattern)
     for name in CHUNKSERVERS:
         if name == CHUNKSERVERS[1] and not IS_CONTROL:
-            cluster.run("metadata", "restore", backup_path, "--overwrite")
+            restore_metadata(cluster, backup_path, "--overwrite")
         cluster.start_child_node(name)
     status, data = Volume(timeout_s=60).read_range(0, len(expected))
     summary = f"expected the write that is intact on all three disks; got '{status[:110]}'"

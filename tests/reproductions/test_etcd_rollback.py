@@ -137,7 +137,8 @@ def test_restore_with_wrong_clock_drops_writes():
     for label in ("first", "second"):
         cluster.kill_nodes(chunkservers)
         replace_etcd(cluster)
-        restore = run_program(*prefix, CLEAT, "metadata", "restore", backup_path, check=IS_CONTROL)
+        restore = run_program(*prefix, CLEAT, "metadata", "restore", backup_path,
+                              cluster.get_nodes_flag(), check=IS_CONTROL)
         if restore.returncode == 1 and "clock" in restore.stderr:
             log_step(f"the restore was refused: {get_output(restore)}")
             return

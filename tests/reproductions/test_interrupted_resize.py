@@ -5,7 +5,7 @@ import time
 from harness.command import CLEAT
 from testbed.client import try_open_writer, write_and_close
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.proxy import TcpProxy
 from testbed.timing import poll_until
@@ -33,7 +33,7 @@ def test_interrupted_resize_beside_replaced_disk():
     resize.kill()
     replace_etcd(cluster)
     proxy.delay_s, proxy.is_forwarding = 0, True
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     poll_until(cluster.is_healthy, 15)
     status = try_open_writer()[1]
     check_outcome(

@@ -19,7 +19,8 @@ def test_leader_change_fails_large_restore():
     backup_path, leader = back_up_metadata(cluster), cluster.get_leader()
     etcd_pids = [node.pid for node in cluster.list_nodes("etcd")]
     signal_processes(etcd_pids, signal.SIGSTOP)
-    restore = cluster.spawn_process(CLEAT, "metadata", "restore", backup_path, "--overwrite")
+    restore = cluster.spawn_process(CLEAT, "metadata", "restore", backup_path, "--overwrite",
+                                    cluster.get_nodes_flag())
     # The leader accepts pages for 2 s without etcd.
     poll_until(lambda: "restoring" in cluster.read_log(leader), 3)
     if not IS_CONTROL:

@@ -7,7 +7,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Volume
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.units import BLOCK_SIZE, CHUNK_SIZE
 
@@ -57,7 +57,7 @@ def test_chunk_is_rebuilt_onto_missing_mounts(variant):
             writer.close_volume()
         if name == names[0] and variant == "restore":
             replace_etcd(cluster)
-            cluster.run("metadata", "restore", backup_path)
+            restore_metadata(cluster, backup_path)
         log_step(cluster.get_status_text())
     for name in names:
         assert IS_CONTROL or cluster.get_node_states()[name]["state"] == "down"

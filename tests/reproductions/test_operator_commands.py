@@ -14,7 +14,7 @@ from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
 from testbed.conditions import wait_for_idle_disks
 from testbed.disks import roll_back_disk, save_disk
 from testbed.loads import start_verified_load
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.nbd_client import connect_nbd, start_nbd_server
 from testbed.network import Network, add_packet_filter, become_client, match_ports
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -366,7 +366,7 @@ def test_removed_disk_rejoins_without_restart(variant):
         cluster.wait_until_healthy()
     initial_pids = [cluster.get_pid(name) for name in names]
     if has_restore and not IS_CONTROL:
-        cluster.run("metadata", "restore", backup_path, "--overwrite")
+        restore_metadata(cluster, backup_path, "--overwrite")
     elif not IS_CONTROL:
         for directory in directories:
             if is_flapping:
@@ -408,7 +408,7 @@ def test_delete_destroys_volume_opened_after_backup():
     backup_path = back_up_metadata(cluster)
     uri, server = (None, None) if IS_CONTROL else start_nbd_server(cluster)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.wait_until_healthy()
     if IS_CONTROL:
         uri, server = start_nbd_server(cluster)

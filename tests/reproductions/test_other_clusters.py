@@ -11,7 +11,7 @@ from testbed.client import (
     OpenError, Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.loads import finish_verified_load, start_verified_load
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.nbd_client import connect_nbd, make_buffer, poll_handle, start_nbd_server
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output
@@ -162,13 +162,13 @@ def test_restore_accepts_backup_of_other_cluster():
     writer, reader = Volume(is_writer=True, timeout_s=15), Volume("small")
     write_pages(writer, {0: "committed"})
     own_path = back_up_metadata(cluster)
-    restore = cluster.run(
-        "metadata", "restore", own_path if IS_CONTROL else other_path, "--overwrite", check=False
+    restore = restore_metadata(
+        cluster, own_path if IS_CONTROL else other_path, "--overwrite", check=False
     )
     time.sleep(11)
     writer.read_range(0, PAGE_SIZE)
     reader.get_size()
-    cluster.run("metadata", "restore", own_path, "--overwrite")
+    restore_metadata(cluster, own_path, "--overwrite")
     cluster.wait_until_healthy()
     status, data = writer.read_range(0, PAGE_SIZE)
     outcome = (
@@ -254,7 +254,7 @@ def test_new_disk_joins_empty_etcd():
         cluster.try_start_node(name)
     time.sleep(2)
     was_healthy = cluster.is_healthy()
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.stop_node(name)
     cluster.allow_new_disk(name)
 
@@ -280,7 +280,7 @@ def make_test_cluster_disk(backup_path, output_directory):
     test_cluster = start_cluster(*DRILL_FLAGS)
     test_cluster.kill_nodes(CHUNKSERVERS)
     if not IS_CONTROL:
-        test_cluster.run("metadata", "restore", backup_path)
+        restore_metadata(test_cluster, backup_path)
     for index in (1, 2, 3):
         test_cluster.add_chunkserver(f"rack-{index}")
     assert poll_until(
@@ -381,7 +381,7 @@ def test_controller_with_wrong_prefix_captures_requests(variant):
 def make_disk_with_deletion(backup_path, output_directory):
     test_cluster = start_cluster(*DRILL_FLAGS)
     test_cluster.kill_nodes(CHUNKSERVERS)
-    test_cluster.run("metadata", "restore", backup_path)
+    restore_metadata(test_cluster, backup_path)
     name = test_cluster.add_chunkserver("rack-1")
     if not IS_CONTROL:
         test_cluster.run("volume", "delete", "db", "--force")
@@ -413,13 +413,13 @@ def test_drill_disk_marks_live_volume_deleted():
     make_disk_with_deletion(backup_path, cluster.get_data_directory(name))
     cluster.select_config()
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.start_child_node(name)
     first_read = read_first_block()
     cluster.kill_node(name)
     cluster.stop_node("controller-1")
     cluster.try_start_node("controller-1")
-    cluster.run("metadata", "restore", backup_path, "--overwrite")
+    restore_metadata(cluster, backup_path, "--overwrite")
     cluster.run("node", "remove", name, "--no-wait", check=False)
     second_read = read_first_block()
     outcome = (

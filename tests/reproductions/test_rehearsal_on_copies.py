@@ -7,7 +7,7 @@ import time
 from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_and_close
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_output
 from testbed.timing import poll_until
@@ -26,7 +26,7 @@ def check_restore_after_power_loss(cluster, names):
     backup_path = back_up_metadata(cluster)
     cluster.kill_nodes(names)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.try_start_nodes(names)
     if not poll_until(cluster.is_healthy, 15):
         recovery = cluster.run("volume", "force-recover", "db", check=False)
@@ -54,7 +54,7 @@ def test_rehearsal_makes_disks_seem_rolled_back():
     cluster.start_child_node(spare)
     cluster.config.write_text(re.sub(r"(?m)^controllers = .*", f'controllers = ["{address}"]',
                                      configs[cluster.config]))
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     for name in CHUNKSERVERS:
         run_program("cp", "-a", cluster.get_data_directory(name), cluster.root / name)
         cluster.set_node_option(name, "data_directory", str(cluster.root / name))
@@ -120,7 +120,7 @@ def restore_with_abandoned_summary():
     replace_etcd(cluster)
     cluster.stop_nodes(running_controllers)
     cluster.try_start_nodes([stopped_controller])
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.try_start_nodes([*running_controllers, *CHUNKSERVERS])
     assert poll_until(
         lambda: cluster.is_healthy() or "lost two of their three" in cluster.get_status_text())

@@ -10,7 +10,7 @@ from testbed.client import (
     Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_until_ready
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_output
 from testbed.store_files import list_stored_chunks
@@ -38,7 +38,7 @@ def test_backup_of_empty_etcd_replaces_good_backup():
             "the backup of the empty etcd exited with"
             f" {backup.returncode} ({get_output(backup)[:20]})"
         )
-    restore = cluster.run("metadata", "restore", backup_path, check=False)
+    restore = restore_metadata(cluster, backup_path, check=False)
     outcome += f", the restore exited with {restore.returncode}"
     is_restored = poll_until(
         lambda: cluster.query_json("volume", "list").get("volumes") and cluster.is_healthy(), 30,
@@ -62,7 +62,7 @@ def test_drain_after_restore_moves_nothing():
     holder_names, volume_id = cluster.list_chunks()[0]["replicas"], cluster.get_volume_id()
     time.sleep(2)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     assert poll_until(
         lambda: cluster.query_json("volume", "list").get("volumes")
     ), "the volume did not return"
@@ -97,7 +97,7 @@ def test_restore_erases_damaged_node_at_once():
     )
     assert list_stored_chunks(cluster, name) == expected
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.try_start_node(name)
     time.sleep(5)
     cluster.stop_node(name)
@@ -118,7 +118,7 @@ def test_restore_hides_writes_after_small_resize():
     writer.close_volume()
     time.sleep(2)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.wait_until_healthy()
     reader = Volume()
     status, data = reader.read_range(18 * GIB, PAGE_SIZE)
@@ -145,7 +145,7 @@ def test_restore_revives_deleted_volume():
     write_and_close({0: "current"})
     time.sleep(2)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.try_start_nodes(down_names)
     is_healthy = poll_until(cluster.is_healthy, 20, 0.5)
     status, data = Volume(timeout_s=2).read_range(0, PAGE_SIZE)
@@ -182,7 +182,7 @@ def test_restore_hangs_after_rack_move():
     cluster.wait_until_healthy()
 
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     is_healthy = poll_until(cluster.is_healthy, 45, 0.5)
     check_outcome(
         is_healthy,
@@ -213,7 +213,7 @@ def test_restore_leaves_two_replicas_on_one_rack():
     write_and_close({index * CHUNK_SIZE: f"chunk-{index}" for index in range(8)})
     time.sleep(8)  # The nodes save the records of new chunks after a delay.
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     restart_on_rack(cluster, first_rack)
     assert poll_until(lambda: cluster.query_json("volume", "list").get("volumes"))
     cluster.wait_until_healthy()
@@ -248,7 +248,7 @@ def test_restore_waits_for_damaged_store():
     for path in [] if IS_CONTROL else cluster.get_data_directory(name).glob("*.log"):
         path.unlink()
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.try_start_node(name)
     status, data = Volume(timeout_s=40).read_range(0, PAGE_SIZE)
     check_outcome(
@@ -287,7 +287,7 @@ def test_resize_after_restore_fences_writer():
     writer = Volume(is_writer=True)
     write_pages(writer, {0: "before-restore"})
     if not IS_CONTROL:
-        cluster.run("metadata", "restore", back_up_metadata(cluster), "--overwrite")
+        restore_metadata(cluster, back_up_metadata(cluster), "--overwrite")
         cluster.wait_until_healthy()
     write_pages(writer, {0: "after-restore"})
     cluster.run("volume", "resize", "db", "--size", "20GiB")
@@ -321,10 +321,10 @@ def test_restore_forgets_deletion_of_unlisted_volume(variant):
     cluster.try_start_nodes(members + controllers)
     cluster.get_leader()
     if not IS_CONTROL:
-        cluster.run("metadata", "restore", older_backup)
+        restore_metadata(cluster, older_backup)
         time.sleep(5)
     if IS_CONTROL or not is_single_restore:
-        cluster.run("metadata", "restore", newest_backup, "--overwrite")
+        restore_metadata(cluster, newest_backup, "--overwrite")
     cluster.try_start_nodes(down_names)
     is_healthy = poll_until(cluster.is_healthy, 20, 0.5)
     contents = {}
@@ -361,7 +361,7 @@ def test_damaged_store_is_kept_after_restore():
         identity.seek(20)
         identity.write(b"\xff\xee")
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.start_child_node(name)
     assert poll_until(
         lambda: name not in cluster.list_chunks()[0]["replicas"]
@@ -394,7 +394,7 @@ def test_failed_resize_disables_restored_volume():
         assert resize.poll() != 0, "the resize succeeded without etcd"
         resize.kill()
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     time.sleep(6)
     writer, error = try_open_writer()
     outcome = (

@@ -5,7 +5,7 @@ import time
 from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_and_close
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, PAGE_SIZE
@@ -34,7 +34,7 @@ def test_restore_ignores_rejoined_nodes():
 
     cluster.stop_nodes(names)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     poll_until(lambda: cluster.is_healthy() and len(cluster.list_chunks()) == 2, 30)
     log_step("while the nodes are stopped:", cluster.get_status_text())
     cluster.try_start_nodes(names)
@@ -66,9 +66,10 @@ def test_restore_trusts_directories_under_mounts():
             command = ["mount", "--bind", cluster.root / name] if is_mounted else ["umount", "-l"]
             run_program(*command, cluster.get_data_directory(name))
             cluster.start_child_node(name)
-        time.sleep(3)
+            if not is_mounted:
+                cluster.wait_until_refused(name)
         assert poll_until(lambda: [node["state"] for node in cluster.get_node_states().values()]
-                          == ["up"] * 6)
+                          == ["up"] * 3 + ["up" if is_mounted else "down"] * 3)
 
     restart_nodes(is_mounted=True)
     if not IS_CONTROL:
@@ -82,7 +83,7 @@ def test_restore_trusts_directories_under_mounts():
 
     cluster.stop_nodes(names)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path, "--overwrite")
+    restore_metadata(cluster, backup_path, "--overwrite", "--nodes", ",".join(names))
     restart_nodes(is_mounted=False)
     poll_until(lambda: len(cluster.list_chunks()) == 2 and cluster.is_healthy(), 25)
     log_step("without the mounts:", cluster.get_status_text())
@@ -108,7 +109,7 @@ def test_new_chunkserver_blocks_restore():
         cluster.add_chunkserver(rack)
     cluster.kill_node("chunkserver-3")
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path, "--overwrite")
+    restore_metadata(cluster, backup_path, "--overwrite")
     if not IS_CONTROL:
         cluster.configure_chunkserver("chunkserver-4", rack, "127.0.0.1:7004")
         cluster.start_child_node("chunkserver-4")

@@ -6,17 +6,30 @@ import time
 import pytest
 
 from harness.command import run_program
-from testbed.client import Volume, describe_page, make_page, write_and_close, write_pages
-from testbed.cluster import start_cluster
+from testbed.client import OpenError, Volume, describe_page, make_page, write_and_close, write_pages
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_replica_deletion
 from testbed.disks import roll_back_disk, save_disk
 from testbed.metadata import (FORCED_RECOVERY_COMMAND, abandon_lost_member, back_up_metadata,
-                              replace_etcd)
+                              replace_etcd, restore_metadata)
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output
 from testbed.store_files import list_stored_chunks
 from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, PAGE_SIZE
+
+
+def read_first_page(timeout_s):
+    try:
+        return Volume(timeout_s=timeout_s, open_timeout_s=timeout_s).read_range(0, PAGE_SIZE)
+    except OpenError as error:
+        return str(error), bytes(PAGE_SIZE)
+
+
+def wait_for_advice_to_start(cluster, names):
+    assert poll_until(
+        lambda: any(f"start node {name}" in cluster.get_status_text() for name in names)
+    ), f"the chunk does not wait for {names}: {cluster.get_status_text()}"
 
 
 def test_repeated_resize_deletes_chunk_after_restore():
@@ -39,8 +52,8 @@ def test_repeated_resize_deletes_chunk_after_restore():
 
     cluster.stop_nodes(new_names)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
-    cluster.wait_until_healthy()
+    restore_metadata(cluster, backup_path, node_names=CHUNKSERVERS)
+    wait_for_advice_to_start(cluster, new_names)
     if IS_CONTROL:
         cluster.try_start_nodes(new_names)
         time.sleep(2)
@@ -103,12 +116,9 @@ def test_late_replica_deleted_after_members_replaced():
 
     cluster.kill_nodes(new_names)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path, node_names=CHUNKSERVERS)
     cluster.try_start_nodes(lost_names)
-    advice = [f"start node {name}" for name in new_names]
-    assert poll_until(
-        lambda: any(text in cluster.get_status_text() for text in advice)
-    ), f"the chunk does not wait for its new members: {cluster.get_status_text()}"
+    wait_for_advice_to_start(cluster, new_names)
     for name in new_names:
         cluster.run("node", "remove", name)
     abandon_lost_member(cluster)
@@ -156,11 +166,11 @@ def test_late_replica_deleted_after_forced_recovery():
 
     cluster.kill_nodes(new_names)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
-    assert poll_until(
-        lambda: "force-recover" in cluster.get_status_text()
-    ), cluster.get_status_text()
+    restore_metadata(cluster, backup_path, node_names=CHUNKSERVERS)
+    wait_for_advice_to_start(cluster, new_names)
     if not IS_CONTROL:
+        for name in new_names:
+            cluster.run("node", "remove", name)
         cluster.run("volume", "force-recover", "db", "--accept-data-loss")
         cluster.wait_until_healthy()
     cluster.try_start_nodes(new_names)
@@ -188,7 +198,8 @@ def restart_controllers(cluster, loses_state):
 def test_restore_serves_history_before_forced_recovery(variant):
     """K8: after the backup, a forced recovery replaces two members. The survivor is rolled back,
     and only the three old members run for the restore. In the later variants, the controllers
-    restart too; in the last, without their state. Control: the new members run too."""
+    restart too; in the last, without their state, and only there does the operator list the new
+    members. Control: the new members run too."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
@@ -208,12 +219,13 @@ def test_restore_serves_history_before_forced_recovery(variant):
     replace_etcd(cluster)
     if variant in ("restarted", "no-witness"):
         restart_controllers(cluster, loses_state=variant == "no-witness")
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path,
+                     node_names=[*CHUNKSERVERS, *(new_names if variant == "no-witness" else [])])
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])
     # The two other members reveal the rollback, so the survivor counts as lost in either history.
     if poll_until(lambda: FORCED_RECOVERY_COMMAND in cluster.get_status_text(), timeout_s=20):
         abandon_lost_member(cluster)
-    status, data = Volume(timeout_s=20).read_range(0, PAGE_SIZE)
+    status, data = read_first_page(timeout_s=10)
     outcome = (
         f"the read gave {status[:40]} and {describe_page(data)}, with warnings"
         f" {cluster.get_status_field('warnings')}"
@@ -252,7 +264,7 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     replace_etcd(cluster)
     if variant in ("restarted", "restarted-immediately", "no-witness"):
         restart_controllers(cluster, loses_state=variant == "no-witness")
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.try_start_nodes([rolled_back, lagging])
     cluster.run("node", "remove", removed, "--no-wait")
     if IS_CONTROL:
@@ -265,11 +277,6 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
     )
 
 
-def restore_metadata(cluster, backup_path):
-    replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
-
-
 def test_restore_serves_history_before_empty_recreation():
     """K143: `force-recover` creates a restored chunk empty on other nodes. The same backup is
     restored again while only the old nodes run. Control: the new ones run too."""
@@ -280,6 +287,7 @@ def test_restore_serves_history_before_empty_recreation():
     backup_path = back_up_metadata(cluster)
     time.sleep(2)
     cluster.kill_nodes(old_names)
+    replace_etcd(cluster)
     restore_metadata(cluster, backup_path)
     for name in old_names:
         cluster.run("node", "remove", name, "--no-wait")
@@ -292,9 +300,10 @@ def test_restore_serves_history_before_empty_recreation():
     time.sleep(3)
     if not IS_CONTROL:
         cluster.kill_nodes(new_names)
+    replace_etcd(cluster)
     restore_metadata(cluster, backup_path)
     cluster.try_start_nodes(old_names)
-    status, data = Volume(timeout_s=10).read_range(0, PAGE_SIZE)
+    status, data = read_first_page(timeout_s=10)
     outcome = (
         f"expected 'current' or an unavailable chunk; the read gave {status[:7]} and"
         f" {describe_page(data)}"

@@ -5,8 +5,8 @@ import time
 
 from harness.command import CLEAT
 from testbed.client import OpenError, Volume, describe_page, make_page, write_and_close
-from testbed.cluster import start_cluster
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, PAGE_SIZE
@@ -52,7 +52,7 @@ def test_rehearsed_deletion_blocks_restore():
     cluster.start_child_node(spare)
     cluster.config.write_text(
         re.sub(r"(?m)^controllers = .*", 'controllers = ["127.0.0.1:7004"]', client_config))
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     assert poll_until(lambda: cluster.query_json("volume", "list").get("volumes"))
     if not IS_CONTROL:
         cluster.run("volume", "delete", "db", "--force")
@@ -66,7 +66,7 @@ def test_rehearsed_deletion_blocks_restore():
     cluster.kill_nodes(["controller-1", "controller-2", *cluster.list_names("etcd")])
     cluster.start_child_node(spare)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     check_page_is_served(cluster)
 
 
@@ -83,7 +83,7 @@ def test_saved_summary_revives_removed_node():
     cluster.stop_node(name)
     time.sleep(3)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path, node_names=CHUNKSERVERS)
     poll_until(cluster.is_healthy, 20)
     result = cluster.run("volume", "resize", "db", "--size", "20GiB", check=False)
     check_outcome(name not in cluster.get_node_states() and result.returncode == 0,
@@ -109,7 +109,7 @@ def test_saved_summary_repeats_failed_resize():
     time.sleep(3)
     backup_path = back_up_metadata(cluster)
     replace_etcd(cluster)
-    cluster.run("metadata", "restore", backup_path)
+    restore_metadata(cluster, backup_path)
     cluster.wait_until_healthy()
     time.sleep(2)
     size = Volume().get_size()

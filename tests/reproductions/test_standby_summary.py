@@ -6,7 +6,7 @@ import time
 
 from testbed.client import write_and_close
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.metadata import back_up_metadata, replace_etcd
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.timing import poll_until
 
@@ -25,7 +25,7 @@ def test_overwrite_discards_standby_summary():
         replace_etcd(cluster)
         time.sleep(2)
     leader_pid = cluster.get_pid(cluster.get_leader())
-    cluster.run("metadata", "restore", backup_path, "--overwrite")
+    restore_metadata(cluster, backup_path, "--overwrite")
     os.kill(leader_pid, signal.SIGKILL)
     cluster.try_start_nodes(CHUNKSERVERS)
     poll_until(cluster.is_healthy, 15)

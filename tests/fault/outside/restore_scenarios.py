@@ -28,7 +28,8 @@ def restore_metadata(nemesis: Nemesis, backup: Path) -> None:
     for load in nemesis.loads:
         load.record_outside_fence()
     nemesis.sleep_between(0, 5)
-    wait_until(lambda: nemesis.cluster.run_command("metadata", "restore", backup, "--overwrite",
+    flags = ["--overwrite", "--nodes", ",".join(nemesis.cluster.list_names(CHUNKSERVER))]
+    wait_until(lambda: nemesis.cluster.run_command("metadata", "restore", backup, *flags,
                                                    check=False).returncode == 0, "the restore")
 
 

@@ -62,6 +62,10 @@ class Cluster:
             entry.update({key: Path(entry[key]) for key in ("data_directory", "config", "log")})
         return [Node(**entry) for entry in entries if role in (None, entry["role"])]
 
+    def get_nodes_flag(self) -> str:
+        """The list of all chunkservers, for `cleat metadata restore`."""
+        return "--nodes=" + ",".join(node.name for node in self.list_nodes("chunkserver"))
+
     def get_node(self, name: str) -> Node:
         return next(node for node in self.list_nodes() if node.name == name)
 

@@ -2,7 +2,9 @@
 
 import re
 import shutil
+import subprocess
 from pathlib import Path
+from typing import Sequence
 
 from harness.command import Argument, run_program
 from testbed.cluster import Cluster
@@ -15,6 +17,13 @@ def back_up_metadata(cluster: Cluster, file_name: str = "metadata.backup") -> Pa
     path = cluster.root / file_name
     cluster.run("metadata", "backup", path, "--overwrite")
     return path
+
+
+def restore_metadata(cluster: Cluster, path: Path, *flags: str, node_names: Sequence[str] = (),
+                     check: bool = True) -> subprocess.CompletedProcess[str]:
+    """Without `node_names`, list every chunkserver."""
+    nodes_flag = "--nodes=" + ",".join(node_names) if node_names else cluster.get_nodes_flag()
+    return cluster.run("metadata", "restore", path, nodes_flag, *flags, check=check)
 
 
 def abandon_lost_member(cluster: Cluster) -> None:

@@ -2,7 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/metadata_keys.h"
+#include "rpc/chunk_record.h"
 #include "rpc/client_messages.h"
+#include "rpc/metadata.pb.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
@@ -66,6 +69,14 @@ Task<Status> Administrator::RestoreMetadata(proto::BackupPage backup, uint64_t r
   request.set_overwrite(true);
   request.set_unix_time_seconds(kUnixTimeSeconds + (runtime_.clock.Now() - start_time_) / 1s);
   *request.mutable_entries() = backup.entries();
+  for (const proto::MetadataEntry& entry : backup.entries()) {
+    proto::NodeRecord node;
+    if (entry.key().starts_with(kNodeKeyPrefix) && node.ParseFromString(entry.value()) &&
+        ComputeNodeId(node.name()).value == node.node_id()) {
+      AddJoinedNode(node.name());
+    }
+  }
+  request.mutable_node_names()->Add(joined_node_names_.begin(), joined_node_names_.end());
   co_return (co_await Call(kRestoreMetadata, std::move(request), timeout)).status();
 }
 

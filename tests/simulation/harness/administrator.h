@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,8 @@ class Administrator {
   Task<Result<proto::NodeProgress>> SetDraining(std::string node_name, bool is_draining);
   Task<Result<proto::NodeProgress>> RemoveNode(std::string node_name);
   Task<Result<Empty>> ReplaceDisk(std::string node_name);
-  // `backup` is the only page. `request_token` is not zero.
+  void AddJoinedNode(std::string node_name) { joined_node_names_.insert(std::move(node_name)); }
+  // `backup` is the only page. `request_token` is not zero. Lists every node that has joined.
   Task<Status> RestoreMetadata(proto::BackupPage backup, uint64_t request_token,
                                Duration timeout = 60s);
   // Completes once the cluster is healthy, with no replica moving, and with `live_node_count`
@@ -53,6 +55,7 @@ class Administrator {
   Instant start_time_ = runtime_.clock.Now();
   Rpc rpc_;
   ControllerClient controller_;
+  std::set<std::string> joined_node_names_;
 };
 
 }  // namespace cleat

@@ -214,6 +214,7 @@ void Cluster::StartChunkserver(Node& node) {
 void Cluster::ObserveReadiness(Node& node) {
   node.is_ready = node.has_registered = true;
   node.replace_disk_call = {};
+  administrator_->AddJoinedNode(node.GetName());
   if (std::exchange(node.disk_change, DiskChange::kNone) == DiskChange::kUnmounted) {
     verdict_.ReportViolation("{} was admitted without its disk", node.GetName());
   }

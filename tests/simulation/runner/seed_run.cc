@@ -276,8 +276,10 @@ class SeedRun {
     const Duration deadline = simulation_.GetTime() + kVerificationTimeout;
     while (simulation_.GetTime() < deadline) {
       const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
-      if (status.ok() && status->unavailable_chunk_count() == 0 && IsSizeComplete()) break;
       const std::string text = status.ok() ? status->DebugString() : "";
+      // The leader that has replaced the metadata reports on the old chunks until it resigns.
+      const bool is_current = status.ok() && text.find("partly restored") == std::string::npos;
+      if (is_current && status->unavailable_chunk_count() == 0 && IsSizeComplete()) break;
       const bool lacks_replicas =
           text.find("of volume has fewer than two known replicas") != std::string::npos;
       if (std::smatch match; std::regex_search(text, match, deletion_advice)) {

@@ -254,6 +254,7 @@ TEST_F(DiskHistoryTest, DisksThatTheBackupDoesNotKnowReturnAfterARestore) {
   request.set_unix_time_seconds(1'000'000);
   request.set_overwrite(true);
   request.set_is_last_page(true);
+  for (const TestNode& node : nodes_) request.add_node_names(node.name);
   ASSERT_TRUE(Call(kRestoreMetadata, request).ok());
   std::vector<DriveSnapshot> disks(3);
   ExchangeDisks(disks);

@@ -7,12 +7,17 @@ namespace cleat {
 // A cluster whose metadata is backed up and restored.
 class RestoreTest : public ClusterTest {
  protected:
+  // The request lists only the present nodes, as if the operator forgot those that join later.
   proto::RestoreRequest BackUp() {
     proto::RestoreRequest request;
     const proto::BackupPage page = *Call(kBackUpMetadata, {});
     EXPECT_FALSE(page.has_next());
     *request.mutable_entries() = page.entries();
     request.set_is_last_page(true);
+    const proto::NodeList list = *Call(kListNodes, {});
+    for (const proto::NodeInfo& node : list.nodes()) {
+      if (node.state() != "removing") request.add_node_names(node.name());
+    }
     return request;
   }
 

@@ -177,6 +177,7 @@ TEST_F(RestoreTest, EarlierMemberThatStartsAfterVerificationDeletesItsReplica) {
   const proto::RestoreRequest backup = BackUp();
   LoseEtcd();
   ASSERT_TRUE(Restore(backup).ok());
+  RemoveNode("node0");
   ASSERT_TRUE(WaitUntilHealthy());
   const uint64_t used_bytes = nodes_[0].machine->GetDrive().GetUsedBytes();
   StartNode(nodes_[0]);

@@ -43,74 +43,104 @@ TEST_F(RestoreTest, NoEpochOrIdIsReusedAndLaterVolumesAreRecovered) {
   EXPECT_TRUE(EachChunkContains("late"));
 }
 
-TEST_F(RestoreTest, ResizeDoesNotReplaceAGrownChunkWhoseNodesAreStopped) {
-  StartWithVolume(6, 3);
-  proto::RestoreRequest backup = BackUp();
-  backup.set_overwrite(true);
-  const std::set<std::string> first_members = ListReplicaNodes();
-  proto::ResizeVolumeRequest resize;
-  resize.set_name("v");
-  resize.set_size_bytes(2 * kChunkBytes);
-  ASSERT_TRUE(Call(kResizeVolume, resize).ok());
-  OpenWriter();
-  ASSERT_TRUE(WriteToEachChunk("two").ok());
-  simulation_.RunFor(2s);
-  for (TestNode& node : nodes_) {
-    if (!first_members.contains(node.name)) node.machine->LosePower();
+// After the backup, the volume gets a second chunk on three other nodes, which then stop.
+class GrownChunkRestoreTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    StartWithVolume(6, 3);
+    backup_ = BackUp();
+    backup_.set_overwrite(true);
   }
-  ASSERT_TRUE(Restore(backup).ok());
+
+  Status Resize(uint64_t chunk_count) {
+    proto::ResizeVolumeRequest request;
+    request.set_name("v");
+    request.set_size_bytes(chunk_count * kChunkBytes);
+    return Call(kResizeVolume, request).status();
+  }
+
+  void GrowVolumeAndStopNodes() {
+    const std::set<std::string> first_members = ListReplicaNodes();
+    ASSERT_TRUE(Resize(2).ok());
+    OpenWriter();
+    ASSERT_TRUE(WriteToEachChunk("two").ok());
+    old_writer_ = std::move(volume_);
+    simulation_.RunFor(2s);
+    for (TestNode& node : nodes_) {
+      if (!first_members.contains(node.name)) stopped_nodes_.push_back(&node);
+    }
+    for (TestNode* node : stopped_nodes_) node->machine->LosePower();
+  }
+
+  void StartStoppedNodes() {
+    for (TestNode* node : stopped_nodes_) StartNode(*node);
+  }
+
+  void ExpectOnlyNewWriterToSucceed() {
+    const auto write_second_chunk = [this](Volume& handle) {
+      return simulation_.RunUntilDone(handle.Write(kChunkBytes, Buffer::CopyFrom("x"), 30s)).code();
+    };
+    EXPECT_EQ(write_second_chunk(*old_writer_), StatusCode::kFenced);
+    EXPECT_EQ(write_second_chunk(*volume_), StatusCode::kOk);
+  }
+
+  proto::RestoreRequest backup_;
+  std::vector<TestNode*> stopped_nodes_;
+  std::unique_ptr<Volume> old_writer_;
+};
+
+TEST_F(GrownChunkRestoreTest, ResizeDoesNotReplaceTheChunk) {
+  GrowVolumeAndStopNodes();
+  ASSERT_TRUE(Restore(backup_).ok());
   simulation_.RunFor(30s);
   ASSERT_EQ(ListEpochs().size(), 1);
 
-  const Status refusal = Call(kResizeVolume, resize).status();
+  const Status refusal = Resize(2);
   EXPECT_EQ(refusal.code(), StatusCode::kConflict);
-  EXPECT_THAT(refusal.message(), testing::HasSubstr("start that node"));
-  for (TestNode& node : nodes_) {
-    if (!first_members.contains(node.name)) StartNode(node);
-  }
+  EXPECT_THAT(refusal.message(), HasSubstr("start that node"));
+  StartStoppedNodes();
   ASSERT_TRUE(WaitUntilHealthy());
   OpenWriter();
   EXPECT_EQ(volume_->GetSizeBytes(), 2 * kChunkBytes);
   EXPECT_TRUE(EachChunkContains("two"));
-  resize.set_size_bytes(3 * kChunkBytes);
-  EXPECT_TRUE(Call(kResizeVolume, resize).ok());
+  EXPECT_TRUE(Resize(3).ok());
 }
 
-TEST_F(RestoreTest, WriterThatOpensBeforeAGrownChunkReturnsFencesIt) {
-  StartWithVolume(6, 3);
-  const std::set<std::string> first_members = ListReplicaNodes();
-  proto::RestoreRequest backup = BackUp();
-  backup.set_overwrite(true);
-  proto::ResizeVolumeRequest resize;
-  resize.set_name("v");
-  resize.set_size_bytes(2 * kChunkBytes);
-  ASSERT_TRUE(Call(kResizeVolume, resize).ok());
-  const auto write_second_chunk = [this](Volume& handle) {
-    return simulation_.RunUntilDone(handle.Write(kChunkBytes, Buffer::CopyFrom("x"), 30s)).code();
-  };
-  ASSERT_EQ(write_second_chunk(*volume_), StatusCode::kOk);
+TEST_F(GrownChunkRestoreTest, WriterThatOpensBeforeTheChunkReturnsWaitsAndFencesIt) {
+  GrowVolumeAndStopNodes();
+  ASSERT_TRUE(Restore(backup_).ok());
+  auto opening = client_->OpenVolume("v", AccessMode::kWriter);
+  simulation_.RunFor(15s);
+  ASSERT_FALSE(opening.IsDone());
+
+  StartStoppedNodes();
+  volume_ = *simulation_.RunUntilDone(std::move(opening));
+  EXPECT_EQ(volume_->GetSizeBytes(), 2 * kChunkBytes);
+  ExpectOnlyNewWriterToSucceed();
+}
+
+// The open cannot know of the chunk: its nodes are removed, and the others are rolled back.
+TEST_F(GrownChunkRestoreTest, WriterThatHasOpenedFencesTheChunkWhenItReturns) {
   simulation_.RunFor(2s);
-  // As after a resize by a release without summaries: otherwise the open would wait.
-  for (TestNode& node : nodes_) {
-    node.machine->LosePower();
-    DriveSnapshot files = node.machine->GetDrive().TakeSnapshot();
-    std::erase_if(files,
-                  [](const auto& file) { return file.first.starts_with("chunk-records.summary"); });
-    node.machine->GetDrive().RestoreSnapshot(files);
+  std::map<std::string, DriveSnapshot> snapshots;
+  for (const std::string& name : ListReplicaNodes()) {
+    snapshots[name] = GetNode(name).machine->GetDrive().TakeSnapshot();
+  }
+  GrowVolumeAndStopNodes();
+  for (const auto& [name, snapshot] : snapshots) {
+    GetNode(name).machine->LosePower();
+    GetNode(name).machine->GetDrive().RestoreSnapshot(snapshot);
   }
   LoseEtcd();
-  ASSERT_TRUE(Restore(backup).ok());
-  for (const std::string& name : first_members) StartNode(GetNode(name));
-  const std::unique_ptr<Volume> old_writer = std::move(volume_);
+  ASSERT_TRUE(Restore(backup_).ok());
+  for (const auto& [name, snapshot] : snapshots) StartNode(GetNode(name));
+  for (const TestNode* node : stopped_nodes_) RemoveNode(node->name);
   OpenWriter();
   ASSERT_EQ(volume_->GetSizeBytes(), kChunkBytes);
 
-  for (TestNode& node : nodes_) {
-    if (!first_members.contains(node.name)) StartNode(node);
-  }
+  StartStoppedNodes();
   simulation_.RunFor(15s);
-  EXPECT_EQ(write_second_chunk(*old_writer), StatusCode::kFenced);
-  EXPECT_EQ(write_second_chunk(*volume_), StatusCode::kOk);
+  ExpectOnlyNewWriterToSucceed();
 }
 
 TEST_F(RestoreTest, InvalidBackupChangesNothing) {
