@@ -6,6 +6,7 @@ import time
 
 from harness.command import run_program
 from testbed.cluster import start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.mounts import create_file_system, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import start_python, start_thread
@@ -81,7 +82,7 @@ def test_punched_holes_starve_reads():
     reader_path, _ = start_mount(cluster, "reader", "--read-only")
     for name in ("image", "other"):
         write_and_sync(writer_path / name, os.urandom(16 * MIB))
-    time.sleep(3)  # The checkpoint moves the data to the images.
+    wait_for_empty_logs(cluster)
     puncher = start_python(PUNCH_SOURCE, writer_path / ("other" if IS_CONTROL else "image"))
     puncher.stdout.readline()
     latencies_s = {writer_path: [], reader_path: []}

@@ -33,7 +33,7 @@ def test_known_issues_are_the_marked_bugs():
 
 
 def test_each_mark_names_a_test_of_its_bug():
-    source = "".join(path.read_text() for path in SUITE_DIRECTORY.glob("test_*.py"))
+    source = "".join(path.read_text() for path in SUITE_DIRECTORY.rglob("test_*.py"))
     ids_by_test = dict(re.findall(r'def (test_\w+)\(.*\):\n +"""(K[K\d, ]+):', source))
     for name, bug in read_open_bugs().items():
         assert bug.bug_id in ids_by_test.get(name.partition("[")[0], "").split(", "), name
