@@ -117,6 +117,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [tests-on-busy-machines](tests-on-busy-machines.md) | Why two tests failed without enough CPU time |
 | [benchmark-design](benchmark-design.md) | Why Cleat has its own load generator |
 | [ci-time](ci-time.md) | How the tests fit into CI |
+| [tests-on-busy-machines](tests-on-busy-machines.md) | Why tests failed on busy machines |
 | [release-audit](release-audit.md) | Which assumptions about Linux, etcd and NBD were checked |
 
 ## Measurements
