@@ -38,10 +38,11 @@ struct NodeSession {
   // A client has reported one of its chunks as stalled, and a peer has relayed each heartbeat
   // since.
   bool has_stalled_chunk = false;
-  bool is_relayed_by_peer = false;   // Its last heartbeat was.
-  bool is_notified = false;          // It was asked for a heartbeat that has not arrived yet.
-  std::optional<bool> is_reachable;  // By other nodes. See PeerProber.
-  bool needs_probe = false;          // A client has had no answer from it.
+  bool is_relayed_by_peer = false;       // Its last heartbeat was.
+  bool is_notified = false;              // It was asked for a heartbeat that has not arrived yet.
+  std::optional<bool> is_reachable;      // By other nodes. See PeerProber.
+  bool needs_probe = false;              // A client has had no answer from it.
+  Instant answered_at = Instant::min();  // Its last answer in QueryPeerPositions.
   Instant probed_at = Instant::min();
   proto::NodeStats stats;
   absl::btree_set<NodeId> withdrawn_from;  // Peers whose support from this node has expired (L4).

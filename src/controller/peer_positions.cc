@@ -28,15 +28,16 @@ void RaisePositions(std::vector<uint64_t>& positions,
 
 Task<std::vector<uint64_t>> QueryPeerPositions(LeaderContext& context, const NodeState& node,
                                                DiskId disk) {
-  std::vector<Task<Result<Packet<proto::PeerPositions>>>> queries;
+  std::vector<std::pair<NodeState*, Task<Result<Packet<proto::PeerPositions>>>>> queries;
   for (const auto& [id, set_count] : node.peers) {
-    const NodeState& peer = *context.state.FindNode(id);
-    if (peer.is_up) queries.push_back(QueryPositions(context, peer, node, disk));
+    NodeState& peer = *context.state.FindNode(id);
+    if (peer.is_up) queries.emplace_back(&peer, QueryPositions(context, peer, node, disk));
   }
   std::vector<uint64_t> positions;
-  for (const auto& query : queries) {
+  for (const auto& [peer, query] : queries) {
     const auto response = co_await query;
     if (!response.ok()) continue;
+    peer->session.answered_at = context.Now();
     if (positions.empty()) positions.resize(response->body.positions_size());
     RaisePositions(positions, response->body.positions());
   }

@@ -80,11 +80,15 @@ Status CheckDisksShareRack(const ClusterState& state, const proto::RegisterReque
   return {};
 }
 
-Status CheckOtherMembersAreInSync(const NodeState& node) {
+// A member that has just died still counts as in sync, so each must be heard after `request_time`.
+Status CheckOtherMembersAreInSync(const NodeState& node, Instant request_time) {
   for (const auto& [id, chunk] : node.chunks) {
     for (uint8_t index = 0; index < kReplicaCount; ++index) {
+      const NodeState& member = *chunk->nodes[index];
+      const bool is_alive =
+          std::max(member.last_heartbeat_at, member.session.answered_at) > request_time;
       if (chunk->record.is_unverified ||
-          (chunk->nodes[index] != &node && !IsReplicaInSync(*chunk, index))) {
+          (&member != &node && !(is_alive && IsReplicaInSync(*chunk, index)))) {
         return {StatusCode::kUnavailable, "chunk {} has two other replicas in sync", id};
       }
     }
@@ -94,13 +98,13 @@ Status CheckOtherMembersAreInSync(const NodeState& node) {
 
 // A damaged store may be erased once every chunk on the disk has its two other copies.
 Status CheckDiskIsRedundant(RestoreVerifier& verifier, NodeState* node,
-                            const proto::RegisterRequest& request) {
+                            const proto::RegisterRequest& request, Instant request_time) {
   if (node == nullptr) {
     return {StatusCode::kCorruptData,
             "the data directory is damaged, and this cluster has no record of it; move it away"};
   }
   Status status = verifier.CheckCanEraseStore(*node, request.chunk_records());
-  if (status.ok()) status = CheckOtherMembersAreInSync(*node);
+  if (status.ok()) status = CheckOtherMembersAreInSync(*node, request_time);
   node->erasure_obstacle = status.message();
   if (status.ok()) return {};
   return {StatusCode::kUnavailable, "the data directory is damaged; keeping it until {}", status};
@@ -179,7 +183,8 @@ Task<Status> InspectEarlierProcess(LeaderContext& context, NodeState& node) {
 // Returns a response without boot counts if the disk is admitted as it is.
 Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreVerifier& verifier,
                                           NodeState* node, const proto::RegisterRequest& request,
-                                          std::span<const uint64_t> peer_positions) {
+                                          std::span<const uint64_t> peer_positions,
+                                          Instant request_time) {
   const proto::DiskIdentity& identity = request.identity();
   proto::RegisterResponse response;
   const bool has_history = node != nullptr && node->record.boot_count() != 0;
@@ -204,7 +209,7 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
       node->has_damaged_store = true;
       node->damaged_store_reported_at = context.Now();
     }
-    CLEAT_RETURN_IF_ERROR(CheckDiskIsRedundant(verifier, node, request));
+    CLEAT_RETURN_IF_ERROR(CheckDiskIsRedundant(verifier, node, request, request_time));
   } else if (!has_history) {
     return response;
   }
@@ -269,6 +274,7 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   if (node != nullptr || MayLackNodes(context)) {
     response.set_replacement_version(context.transactions.GetVersion());
   }
+  const Instant request_time = context.Now();
   Status earlier_process;
   std::vector<uint64_t> peer_positions;
   if (node != nullptr && node->record.process_token() != request.process_token()) {
@@ -288,8 +294,9 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   }
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
 
-  CLEAT_CO_ASSIGN_OR_RETURN(const proto::RegisterResponse verdict,
-                            CheckDisk(context, verifier, node, request, peer_positions));
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const proto::RegisterResponse verdict,
+      CheckDisk(context, verifier, node, request, peer_positions, request_time));
   response.MergeFrom(verdict);
   if (verdict.reset_boot_count() != 0 || verdict.next_boot_count() != 0) co_return response;
   // A restored record may be from an earlier boot.

@@ -122,6 +122,19 @@ TEST_F(RepairTest, DamagedDirectoryIsErasedOnlyOnceTwoOtherCopiesExist) {
   ExpectDataWithout(absent, "old");
 }
 
+TEST_F(RepairTest, DamagedDirectoryIsKeptIfAnotherMemberHasJustDied) {
+  StartWithVolume(3, 3);
+  TestNode &damaged = GetBackup(0), &other_backup = GetBackup(1), &primary = GetPrimary();
+  // No member is left to report the others as silent.
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  damaged.machine->GetDrive().CorruptByte("identity", 20);
+  StartNode(damaged);
+  simulation_.RunFor(20s);
+  EXPECT_THAT(GetStatusText(), HasSubstr(damaged.name + " has a damaged store"));
+  for (TestNode* node : {&primary, &other_backup}) StartNode(*node);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 TEST_F(RepairTest, AbsentNodeIsRebuiltAfterTheDelayAndEmptiedOnReturn) {
   options_.rebuild_delay = 30s;
   options_.balance_interval = 1h;
