@@ -6,7 +6,7 @@ import time
 from harness.command import wait_until
 from outside import disks
 from outside.deployment import CHUNKSERVER
-from outside.disk_scenarios import reopen_writers, reset_disk
+from outside.disk_scenarios import allow_new_disk, is_disk_refused, reopen_writers, reset_disk
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -16,12 +16,16 @@ def start_on_empty_directories(nemesis: Nemesis, names: list[str]) -> None:
         for name in names:
             nemesis.count_fault("empty_directory", name)
             disks.mount_tmpfs(nemesis.cluster.get_data_directory(name))
+    wait_until(lambda: all(is_disk_refused(nemesis, name) for name in names),
+               f"the refusal of {names}")
 
 
-def start_on_real_disks(nemesis: Nemesis, names: list[str]) -> None:
+def start_on_real_disks(nemesis: Nemesis, names: list[str], was_replaced: bool = False) -> None:
     with nemesis.stop_nodes(*names):
         for name in names:
             disks.unmount(nemesis.cluster.get_data_directory(name))
+            if was_replaced:
+                allow_new_disk(nemesis, name)
 
 
 def run_on_empty_directories(nemesis: Nemesis, node_count: int) -> None:
@@ -80,11 +84,13 @@ def force_recovery_with_real_disks(nemesis: Nemesis) -> None:
                 for name in names:
                     nemesis.count_fault("empty_directory", name)
                     disks.mount_tmpfs(nemesis.cluster.get_data_directory(name))
+                    allow_new_disk(nemesis, name)  # By mistake.
             nemesis.cluster.deployment.wait_for_all_chunkservers()
             nemesis.sleep_between(1, 2)
             assert_forced_recovery_is_refused(nemesis)
             for name in names:
-                start_on_real_disks(nemesis, [name])
+                # The first disk restores the quorum, so the second one's replicas may be rebuilt.
+                start_on_real_disks(nemesis, [name], was_replaced=name == names[1])
                 assert_forced_recovery_is_refused(nemesis, "--accept-data-loss")
                 nemesis.sleep_between(1, 2)
                 assert_forced_recovery_is_refused(nemesis, "--accept-data-loss")
