@@ -317,7 +317,9 @@ std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t i
   if (!IsReplicaIntact(chunk, index) || node.HasFailedDisk()) return RepairUrgency::kCopyDestroyed;
   if (!node.is_up && (node.is_absent || !node.IsActive())) return RepairUrgency::kCopyAbsent;
   if (IsMemberUnusable(chunk, index)) return RepairUrgency::kCopyAbsent;
-  if (!node.IsActive() || (node.IsFull() && chunk.allocated_bytes > 0)) {
+  // The size omits what is only in the logs.
+  if (!node.IsActive() ||
+      (node.IsFull() && (chunk.allocated_bytes > 0 || !IsReplicaInSync(chunk, index)))) {
     return RepairUrgency::kCopyMisplaced;
   }
   // After a restore, a node with replicas may register on another rack.

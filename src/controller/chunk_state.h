@@ -45,6 +45,8 @@ struct ChunkLag {
     Progress progress;
     // When its node was first seen not to work, since its last progress.
     std::optional<Instant> failure_time;
+    // When it was first seen in sync on a node that may lack space for it.
+    std::optional<Instant> in_sync_time;
     bool is_stalled = false;  // The copy holds no slots.
   };
 

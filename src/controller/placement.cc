@@ -27,7 +27,7 @@ bool IsMember(const NodeState& node, const ChunkState& chunk) {
 }
 
 bool IsUsableTarget(const NodeState& node) {
-  return node.HasRunningShards() && node.IsActive() && !node.IsFull() && !node.is_being_replaced &&
+  return node.HasRunningShards() && !node.IsFull() && !node.is_being_replaced &&
          !node.session.stats.is_stopping() && !node.session.stats.was_removed();
 }
 
@@ -41,10 +41,15 @@ uint64_t GetRequiredBytes(const NodeState& node, const ChunkState& chunk) {
   return low_space_bytes + chunk.allocated_bytes + table_bytes + margin_bytes;
 }
 
-bool AcceptsChunk(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
+bool CanStoreChunk(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
   // A node's count includes the replicas that it has lost.
-  return (AcceptsReplicas(node) || (IsMember(node, chunk) && IsUsableTarget(node))) &&
+  return IsUsableTarget(node) &&
+         (node.usage.replica_count < GetMaxReplicaCount(node) || IsMember(node, chunk)) &&
          CanPlaceReplica(state, node, chunk);
+}
+
+bool AcceptsChunk(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
+  return node.IsActive() && CanStoreChunk(state, node, chunk);
 }
 
 // A node gets a replica only if none with a lower value can take it.
@@ -53,14 +58,14 @@ int GetFaultRank(const NodeState& node) {
   return node.is_slow ? 1 : 0;
 }
 
-// Returns the node with the lowest rank among those that accept `chunk` and are eligible.
+// Returns the node with the lowest rank among those that can store `chunk` and are eligible.
 template <typename Predicate, typename Ranker>
 NodeState* SelectNode(const ClusterState& state, const ChunkState& chunk, Predicate is_eligible,
                       Ranker get_rank) {
   NodeState* best = nullptr;
   std::invoke_result_t<Ranker, const NodeState&> best_rank{};
   for (NodeState* node : state.GetNodes()) {
-    if (!AcceptsChunk(state, *node, chunk) || !is_eligible(*node)) continue;
+    if (!CanStoreChunk(state, *node, chunk) || !is_eligible(*node)) continue;
     if (const auto rank = get_rank(*node); best == nullptr || rank < best_rank) {
       best = node;
       best_rank = rank;
@@ -122,9 +127,9 @@ std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkSt
     copyset[size] = SelectNode(
         state, chunk,
         [&](const NodeState& node) {
-          return std::ranges::none_of(members, [&](const NodeState* member) {
-            return member->rack_index == node.rack_index;
-          });
+          return node.IsActive() && std::ranges::none_of(members, [&](const NodeState* member) {
+                   return member->rack_index == node.rack_index;
+                 });
         },
         [&](const NodeState& node) {
           // Pseudo-random: in list order, the same nodes would keep meeting.
@@ -169,7 +174,14 @@ bool LacksSpaceForChunk(const NodeState& node, const ChunkState& chunk) {
 }
 
 bool AcceptsReplicas(const NodeState& node) {
-  return IsUsableTarget(node) && node.usage.replica_count < GetMaxReplicaCount(node);
+  return node.IsActive() && IsUsableTarget(node) &&
+         node.usage.replica_count < GetMaxReplicaCount(node);
+}
+
+bool MayReplaceMember(const NodeState& node, const ChunkState& chunk, uint8_t replaced_index) {
+  return node.IsActive() ||
+         (node.record.state() == proto::NodeRecord::DRAINING &&
+          chunk.nodes[replaced_index]->IsFull() && !IsReplicaInSync(chunk, replaced_index));
 }
 
 size_t CountAcceptingRacks(const ClusterState& state) {
@@ -182,7 +194,7 @@ size_t CountAcceptingRacks(const ClusterState& state) {
 
 std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState& chunk) {
   NodeState* anchor = SelectNode(
-      state, chunk, [](const NodeState&) { return true; },
+      state, chunk, [](const NodeState& node) { return node.IsActive(); },
       [](const NodeState& node) {
         return std::pair(GetFaultRank(node), GetFillRatio(node, kEmptyReplicaWeight));
       });
@@ -251,14 +263,14 @@ ReplacementTarget SelectReplacement(const ClusterState& state, const ChunkState&
       [&](const NodeState& node) {
         return node.rack_index != first.rack_index && node.rack_index != second.rack_index &&
                !(is_intact && &node == &replaced) && &node != chunk.nodes[kLearnerIndex] &&
-               HasSpaceForCopy(node, chunk);
+               MayReplaceMember(node, chunk, replaced_index) && HasSpaceForCopy(node, chunk);
       },
       [&](const NodeState& node) {
         const bool exceeds_copyset_limit =
             std::max(copyset_count, node.usage.copysets.size()) >= kRepairCopysetLimit &&
             std::ranges::find(third_nodes, node.id) == third_nodes.end();
         // A rolled-back disk still has most of the blocks, so its own node is preferred.
-        return std::tuple(get_partition_rank(node), GetFaultRank(node),
+        return std::tuple(!node.IsActive(), get_partition_rank(node), GetFaultRank(node),
                           node.unreachable_learner_count, exceeds_copyset_limit, is_busy(node),
                           &node != &replaced, GetFillRatio(node, GetReplicaWeight(chunk)));
       });

@@ -21,6 +21,9 @@ bool AcceptsReplicas(const NodeState& node);
 bool HasSpaceForCopy(const NodeState& node, const ChunkState& chunk);
 // Whether it would not even have that without the other copies.
 bool LacksSpaceForChunk(const NodeState& node, const ChunkState& chunk);
+// Whether the node's state lets it replace member `replaced_index`. A draining node is the last
+// resort for a member that lags for lack of space, as the drain may be what has filled that disk.
+bool MayReplaceMember(const NodeState& node, const ChunkState& chunk, uint8_t replaced_index);
 size_t CountAcceptingRacks(const ClusterState& state);
 
 // Returns three nodes on three racks for `chunk`, or nothing if fewer racks accept it.

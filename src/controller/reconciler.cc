@@ -27,6 +27,8 @@ constexpr Duration kDeferralDelay = 500ms;
 constexpr Duration kDegradedPlacementDelay = 5s;
 constexpr Duration kRepairSchedulingDelay = 2ms;
 constexpr Duration kLearnerTimeout = 30s;
+// A heartbeat that arrives this long after an event has measured the free space after it.
+constexpr Duration kHeartbeatTransitTime = 250ms;
 // A link has failed if it stays down for this long. Both ends have reported their other links by
 // then.
 constexpr Duration kFailedLinkDelay = 3s;
@@ -53,7 +55,7 @@ bool HasLearnerFailed(const ChunkState& chunk, Instant now) {
 bool IsLearnerObsolete(const ChunkState& chunk, Instant now) {
   const NodeState& node = *chunk.nodes[kLearnerIndex];
   if (!IsReplicaIntact(chunk, kLearnerIndex) || node.HasFailedDisk() || node.IsFull() ||
-      !node.IsActive() || node.is_absent ||
+      !MayReplaceMember(node, chunk, chunk.record.replaced_index) || node.is_absent ||
       (!node.is_up && now - node.liveness_changed_at > kLearnerTimeout)) {
     return true;
   }
@@ -74,6 +76,19 @@ bool CanPromoteLearner(const ChunkState& chunk) {
   return IsReplicaInSync(chunk, kLearnerIndex) &&
          !MustKeepMember(chunk, chunk.record.replaced_index) &&
          AreOtherMembersReady(chunk, chunk.record.replaced_index);
+}
+
+// The copy began with an earlier size of the chunk. If it may have filled the learner's disk, the
+// replaced member stays until the node has reported its space since.
+bool ConfirmLearnerSpace(ClusterState& state, ChunkState& chunk, Instant now) {
+  NodeState& node = *chunk.nodes[kLearnerIndex];
+  if (HasSpaceForCopy(node, chunk)) return true;
+  std::optional<Instant>& in_sync_time = chunk.lag->learner.in_sync_time;
+  if (!in_sync_time) in_sync_time = now;
+  const Instant report_time = *in_sync_time + kHeartbeatTransitTime;
+  if (node.last_heartbeat_at >= report_time) return true;
+  if (now >= report_time) state.RequestHeartbeat(node);
+  return false;
 }
 
 // A member that no node can replace gives way to another whose repair is as urgent.
@@ -285,7 +300,7 @@ void Reconciler::AdvanceLearner(ChunkState& chunk) {
   } else if (!IsLearnerObsolete(chunk, context_.Now())) {
     if (!CanPromoteLearner(chunk)) return ReplaceStalledLearner(chunk);
     learner.unreachable_learner_count = 0;
-    RequestPromotion(context_, chunk);
+    if (ConfirmLearnerSpace(state_, chunk, context_.Now())) RequestPromotion(context_, chunk);
     return;
   }
   CancelLearner(context_, chunk);

@@ -9,6 +9,9 @@
 namespace cleat {
 namespace {
 
+// A larger change of a chunk's size does not wait for kSizeReportInterval.
+constexpr uint64_t kMaxUnreportedSizeChange = 4 * kMiB;
+
 proto::PrimaryReport::Phase ConvertPhase(PrimaryPhase phase) {
   switch (phase) {
     case PrimaryPhase::kRecovering:
@@ -105,7 +108,8 @@ void ReportBuilder::Update(ShardReport report) {
     const auto size_entry = sizes.find(chunk);
     const uint64_t size = size_entry == sizes.end() ? 0 : size_entry->second;
     const auto [smaller, larger] = std::minmax(size, state.allocated_bytes);
-    if (TieState(primary) != TieState(state.report) || larger > 2 * smaller ||
+    if (TieState(primary) != TieState(state.report) ||
+        larger - smaller > std::min(smaller, kMaxUnreportedSizeChange) ||
         (larger != smaller && now - state.sent_at >= kSizeReportInterval)) {
       state.allocated_bytes = size;
       state.sent_at = now;
@@ -194,7 +198,8 @@ void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   stats.set_is_unconfirmed_copy(context_.identity.is_unconfirmed_copy());
   stats.set_disk_replacement_version(context_.identity.replacement_version());
   const bool was_paused = context_.Now() < context_.last_paused_at + kPausedLatencyLifetime;
-  stats.set_is_low_on_space(is_low_on_space_);
+  // The store's sample is older than `available_bytes`.
+  stats.set_is_low_on_space(is_low_on_space_ || stats.available_bytes() < stats.low_space_bytes());
   for (const CopyReport& copy : copies_) EncodeCopy(copy, *stats.add_copies());
   for (const ChunkId chunk : damaged_chunks_) {
     proto::ReplicaName& name = *stats.add_damaged_chunks();

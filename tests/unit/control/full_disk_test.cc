@@ -104,6 +104,42 @@ TEST_F(FullDiskTest, RebuildTakesOnlyTheSpaceThatIsFree) {
   EXPECT_EQ(WriteToEachChunk("new").message(), "ok");
 }
 
+// The controller's size of the chunk omits the last writes when the copy begins.
+TEST_F(FullDiskTest, DrainRightAfterBulkWriteLeavesItsTargetFreeSpace) {
+  StartWithVolume(3, 3);
+  TestNode& target = AddNode("node3", "rack2");
+  StartNode(target);
+  ASSERT_EQ(WriteRange({kMiB, 16 * kMiB}).message(), "ok");
+  simulation_.RunFor(1s);
+  SetFreeBytes(target, 28 * kMiB);
+  ASSERT_TRUE(WaitUntil([&] { return DescribeFirstChunk().allocated_bytes() >= 12 * kMiB; }));
+  const Buffer data = Buffer::CopyFrom(std::string(256 * kKiB, 'x'));
+  for (uint64_t offset = 17 * kMiB; offset < 23 * kMiB; offset += data.size()) {
+    ASSERT_TRUE(simulation_.RunUntilDone(volume_->Write(offset, data, 15s)).ok());
+  }
+  EXPECT_FALSE(DrainNode("node2"));
+  EXPECT_EQ(DescribeNode("node3").disk_state(), "ok");
+  EXPECT_TRUE(WaitUntilHealthy());
+  SetFreeBytes(target, kGiB);
+  EXPECT_TRUE(DrainNode("node2"));
+}
+
+TEST_F(FullDiskTest, ReplicaReturnsToDrainedNodeIfItsTargetFills) {
+  StartWithVolume(3, 3);
+  TestNode& target = AddNode("node3", "rack2");
+  StartNode(target);
+  ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().live_node_count() == 4; }));
+  ASSERT_TRUE(DrainNode("node2"));
+  SetFreeBytes(target, 16 * kMiB);
+  ASSERT_EQ(WriteRange({8 * kMiB, 40 * kMiB}).message(), "ok");
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(WaitUntilHealthy());
+  EXPECT_EQ(DescribeNode("node2").state(), "draining");
+  SetFreeBytes(target, kGiB);
+  EXPECT_TRUE(DrainNode("node2"));
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
 TEST_F(FullDiskTest, NewNodesReplaceLaggingMemberAndDeadOne) {
   options_.rebuild_delay = options_.rack_rebuild_delay = 2s;
   StartWithVolume(3, 3);
