@@ -1,18 +1,24 @@
-# K262: the simulator took a replica that had never existed for a lost one
+# K262: after two restores, a replica that had never existed counted as lost
 
-**Found by** the simulator: seed 8612 on commit `eba125e`.
+**Found by** the simulator: seed 8612 on commit `eba125e`, and seed 28031 on `ea68f3d`.
 
-**Symptom.** A node reported two replicas as missing although no fault had destroyed data. They were rebuilt, and every answer was right.
+**Symptom.** A node reported two replicas as missing although no fault had destroyed data. In seed 28031 another member ran on a copy of its directory, so the chunk stayed unavailable.
 
-**Cause.** The node lost power in the instant in which the two chunks were stored, so it never created them. After a first restore, its record said so
-(`stored_version_before_restore`). It then created a replica of a new volume, which raised its stored version, and a second restore discarded the record before the chunks
-were verified. Nothing then told a replica that had never existed from a lost one, and M2 requires a rebuild in that case. So the check was wrong, not the system.
+**Cause.** The node lost power in the instant in which the chunks were stored, so it never created them. After a first restore, [its record in etcd said so](k214-uncreated-replica-after-restore.md).
+It then created a replica of a new volume, which raised its store's version, and a second restore discarded that record before the chunks were verified.
 
-**Fix.** The test hooks record the ID of each replica that is created, and of each that is found missing. After a second restore, a missing replica is a violation only if it was
-ever created. With at most one restore, each is a violation as before.
+**Wrong guess.** The rebuild looked harmless, so the simulator's check was changed to excuse it after a second restore. Seed 28031 showed that it was not.
+Since [K9](k9-restore-rollback-removal.md), a lost member also needs an operator. The excuse and its test hook are removed.
 
-**Rejected.** Carrying the first restore's evidence in the summaries: a wrong "never created" makes an empty replica vote, whereas a needless rebuild only copies a new chunk.
+**Fix.** The node keeps the evidence. At each restore it saves the *version gap*, from its store's version to the restore's floor, in its file `metadata-version`. It reports the last eight gaps.
+A replica whose version is in a gap was never created. The node gets no replica or deletion until it has tried to save the gap. The field in etcd is gone.
 
-**Open.** The rebuild is not always harmless. In seed 28031, another member of such a chunk ran on a copy of its directory, and so could vote only with both others. The chunk stayed unavailable.
+| Rejected option | Reason |
+| --- | --- |
+| Carry the evidence in the cluster summary | Every node would store every other node's gaps, and a claim could outlive the disk state that it describes |
+| Place nothing on a node until its chunks are verified | A chunk that lacks replicas stays unverified, and its forced recovery needs placement. A second restore just after a verification would still lose the evidence |
+| Create any missing replica empty if the other two exist | Beside a rolled-back member, that loses writes |
 
-**Tests.** Seed 8612 in `failed_seeds.txt`, and `expected_failure_K262_uncreated_replica`.
+**Cost.** 16 bytes for each restore, in a file that is written then anyway, and in each heartbeat. A chunkserver of 0.2.0 reports no gap, so a replica that it never created counts as lost.
+
+**Tests.** `UncreatedReplicaTest`: both cases left the chunk unavailable before the fix.

@@ -4,13 +4,11 @@
 //
 // CLEAT_MUTATION("name") is true while the simulator has selected that deliberate protocol bug, to
 // show that its checks catch it. CLEAT_COVER("name") counts a rare path that was reached.
-// CLEAT_RECORD_ID("name", id) adds `id` to the set of that name.
 
 #ifdef CLEAT_TEST_HOOKS
 
 #include <cstdint>
 #include <map>
-#include <set>
 #include <string>
 #include <string_view>
 
@@ -19,7 +17,6 @@ namespace cleat {
 struct TestHooks {
   std::string mutation;
   std::map<std::string_view, uint64_t> coverage_counts;
-  std::map<std::string_view, std::set<uint64_t>> recorded_ids;
 };
 
 // Each thread has its own.
@@ -32,13 +29,10 @@ inline TestHooks& GetTestHooks() {
 
 #define CLEAT_MUTATION(name) (::cleat::GetTestHooks().mutation == std::string_view(name))
 #define CLEAT_COVER(name) static_cast<void>(++::cleat::GetTestHooks().coverage_counts[name])
-#define CLEAT_RECORD_ID(name, id) \
-  static_cast<void>(::cleat::GetTestHooks().recorded_ids[name].insert(id))
 
 #else
 
 #define CLEAT_MUTATION(name) false
 #define CLEAT_COVER(name) static_cast<void>(0)
-#define CLEAT_RECORD_ID(name, id) static_cast<void>(0)
 
 #endif

@@ -173,18 +173,13 @@ void NodeMonitor::UpdateCopyRate() {
 }
 
 void NodeMonitor::StoreFirstReport(NodeState& node) {
-  if (IsFirstReportStored(context_.state, node) || !node.session.channel ||
-      context_.writer.HasPendingWrite(node.id)) {
+  const uint64_t floor = context_.state.cluster.record.restore_floor();
+  if (IsFirstReportStored(context_.state, node) || node.session.reported_version < floor ||
+      node.session.stats.is_saving_version_gap() || context_.writer.HasPendingWrite(node.id)) {
     return;
   }
-  const uint64_t floor = context_.state.cluster.record.restore_floor();
-  const proto::NodeStats& stats = node.session.stats;
   proto::NodeRecord record = node.record;
   record.set_reported_floor(floor);
-  record.clear_stored_version_before_restore();
-  if (stats.has_stored_version() && stats.stored_version() < floor) {
-    record.set_stored_version_before_restore(stats.stored_version());
-  }
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 

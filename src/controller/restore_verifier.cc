@@ -433,8 +433,7 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
   if (!has_reported) return ReplicaReport::kAbsent;
   if (is_listed && listed->second == replica.id) return ReplicaReport::kHeld;
   const bool is_uncreated = replica.disk == node->GetDisk() &&
-                            node->record.has_stored_version_before_restore() &&
-                            node->record.stored_version_before_restore() < replica.added_version;
+                            IdSet(session.stats.version_gaps()).Contains(replica.added_version);
   return is_uncreated ? ReplicaReport::kNeverCreated : ReplicaReport::kAbsent;
 }
 

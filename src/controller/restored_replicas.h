@@ -11,8 +11,8 @@ namespace cleat {
 bool HasReportedReplicas(const ClusterState& state, const NodeState& node);
 // Returns a node that has not done so to any leader, and is not declared lost, or null.
 const NodeState* FindUnreportedNode(const ClusterState& state);
-// Whether the node's record shows which replicas it had never created before the restore. Until
-// then it must neither create nor delete one, which raises the version that shows it.
+// Whether the node is known to have saved which replicas it had never created before the restore.
+// Until then it must neither create nor delete one, which raises the version that shows it.
 bool IsFirstReportStored(const ClusterState& state, const NodeState& node);
 
 // Whether the node has, or has not ruled out, a replica of a chunk that is not verified yet.

@@ -140,6 +140,7 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.mutable_stats()->set_exit_token(context_.options.exit_token);
   request.mutable_stats()->set_controller_address(context_.controllers.GetLeaderAddress());
   reports_.AddStats(*request.mutable_stats());
+  versions_.AddStats(*request.mutable_stats());
   if (const std::optional<OwnCredential> own = context_.runtime.network.PollOwnCredential()) {
     proto::NodeStats& stats = *request.mutable_stats();
     stats.set_credential_expiration_seconds(own->expiration.certificate_time.time_since_epoch() /
@@ -177,8 +178,7 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   if (std::exchange(failure_count_, 0) > 0 && !response.is_lease_renewed()) RequestHeartbeat();
   UpdateTimeout(context_.Now() - sent_at);
   answered_sequence_ = sequence_;
-  context_.known_version = std::max(context_.known_version, response.metadata_version());
-  versions_.SaveIfChanged();
+  versions_.ApplyResponse(response);
   if (std::exchange(context_.term, response.term()) != response.term()) {
     clock_rate_ = {};  // The wrong clock may have been the earlier leader's.
     RequestHeartbeat();

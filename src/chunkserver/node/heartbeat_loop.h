@@ -49,7 +49,7 @@ class HeartbeatLoop {
 
   NodeContext& context_;
   RevocationArchive& revocations_;
-  VersionArchive versions_{context_};
+  VersionArchive versions_{context_, [this] { RequestHeartbeat(); }};
   HeartbeatSender sender_{context_};
   PeerTable peers_;
   RecordArchive archive_;

@@ -7,6 +7,15 @@
 
 namespace cleat {
 
+// The metadata versions between the store's last assignment version and the floor of a restore. The
+// store had created no replica that they added, which its later versions no longer show (M2).
+struct VersionGap {
+  uint64_t begin = 0;
+  uint64_t end = 0;  // Exclusive.
+
+  bool operator==(const VersionGap&) const = default;
+};
+
 // What the parts of a chunkserver's control thread share. It outlives them.
 struct NodeContext {
   NodeContext(ChunkserverThread control, ChunkserverThread shard_thread,
@@ -41,6 +50,7 @@ struct NodeContext {
 
   proto::DiskIdentity identity;             // After the registration, only ConfirmCopy changes it.
   uint64_t known_version = 0;               // The highest metadata version seen.
+  std::vector<VersionGap> version_gaps{};   // Of the last restores, the oldest first.
   uint64_t term = 0;                        // The highest seen.
   uint64_t applied_version = 0;             // The assignment version that the shard has applied.
   Instant last_paused_at = Instant::min();  // When the process last woke from a long pause.

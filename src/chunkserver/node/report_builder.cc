@@ -212,7 +212,6 @@ void ReportBuilder::AddStats(proto::NodeStats& stats) const {
     stats.set_exhausted_resource(resources_.GetExhaustedResource());
   }
   for (const uint64_t position : context_.GetPositions()) stats.add_positions(position);
-  stats.set_stored_version(context_.shard.GetStoredVersion());
   if (context_.options.describe_other_disks) AddOtherDisks(stats);
 }
 

@@ -205,7 +205,6 @@ Task<> ChunkTable::CreateReplica(Entry& entry) {
   const Status status = co_await context_.store.CreateReplica(
       assignment.chunk, assignment.replica_id, assignment.epoch, assignment.initial_writer_epoch);
   if (!status.ok()) co_return;
-  CLEAT_RECORD_ID("created_replicas", assignment.replica_id.value);
   // Until then a restart would create it again, so it must not vote.
   while (context_.store.GetCreationVersion(assignment.chunk) < assignment.added_version) {
     co_await version_became_durable_.Wait();
@@ -226,7 +225,6 @@ void ChunkTable::Activate(Entry& entry) {
   const bool is_present = stored && stored->GetState().replica_id == entry.assignment.replica_id;
   if (!is_present || stored->GetState().is_damaged) {
     CLEAT_COVER("replica_lost");
-    CLEAT_RECORD_ID("lost_replicas", entry.assignment.replica_id.value);
     spdlog::error("the replica of chunk {} is {}", id,
                   is_present ? "damaged beyond repair" : "missing from the disk");
     context_.events.on_report_changed();

@@ -440,14 +440,8 @@ class SeedRun {
   Status CheckRepairsHadCause() const {
     std::vector<std::string_view> paths = {"replicas_differ"};
     if (faults_->damage_count == 0) {
-      // A second restore discards the evidence that a member has never created its replica.
-      auto& ids = GetTestHooks().recorded_ids;
-      const auto was_created = [&](uint64_t id) { return ids["created_replicas"].contains(id); };
-      if (!faults_->has_second_restore || std::ranges::any_of(ids["lost_replicas"], was_created)) {
-        paths.emplace_back("replica_lost");
-      }
-      paths.insert(paths.end(), {"disk_identity_replaced", "store_retired_damaged_replica",
-                                 "store_recovered_damaged_record",
+      paths.insert(paths.end(), {"replica_lost", "disk_identity_replaced",
+                                 "store_retired_damaged_replica", "store_recovered_damaged_record",
                                  "store_found_damaged_table_sector", "lost_file_detected",
                                  "store_found_truncated_image", "store_could_not_open_image",
                                  "store_found_damaged_tail", "copied_directory_detected"});
@@ -505,7 +499,6 @@ class SeedRun {
 
 SeedResult RunSeed(uint64_t seed, const std::vector<std::string>& fault_names) {
   GetTestHooks().coverage_counts.clear();
-  GetTestHooks().recorded_ids.clear();
   return SeedRun(seed, fault_names).Run();
 }
 
