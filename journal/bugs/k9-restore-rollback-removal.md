@@ -37,3 +37,4 @@ A member whose rollback was detected counts as lost, so it needs the command too
 The boot counts in the summaries stay: only they reveal that two members were rolled back.
 
 **Tests.** `RollbackRestoreTest.RemovalOfTheThirdMemberNeedsAForcedRecovery`, `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`.
+The simulator now combines a restore with a removal and a rollback on different machines.

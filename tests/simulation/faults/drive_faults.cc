@@ -122,7 +122,6 @@ Task<> ReleaseDamagedNode(FaultContext& context, Node& node, uint64_t damage_cou
 Task<std::optional<DriveSnapshot>> PrepareRollback(FaultContext& context, Node& node) {
   // Otherwise its drive already belongs to the boot that registers next.
   if (!node.is_ready) co_return std::nullopt;
-  if (!context.ClaimRemovalOrRollback(node)) co_return std::nullopt;
   DriveSnapshot snapshot = node.machine.GetDrive().TakeSnapshot();
   const uint64_t damage_count = context.damage_count;
   spdlog::info("fault: taking a snapshot of the drive of {}", node.GetName());
@@ -335,7 +334,7 @@ Task<> RollBackDrive(FaultContext& context) {
 // The copy may be only moments old, so no log position need reveal the rollback (M5).
 Task<> RestoreCopiedDirectory(FaultContext& context) {
   Node& node = DrawDamageTarget(context);
-  if (!node.is_ready || !context.ClaimRemovalOrRollback(node)) co_return;
+  if (!node.is_ready) co_return;
   const uint64_t damage_count = context.damage_count;
   Node& witness = *co_await StopThirdNode(context, node);
   const DriveSnapshot snapshot = node.machine.GetDrive().TakeDurableSnapshot();
@@ -367,7 +366,7 @@ Task<> RollBackUnseenAcrossRestore(FaultContext& context, Node& node, proto::Bac
   while (context.restore.IsRunning()) co_await context.simulation.Sleep(1ms);
   if (is_first_restore && context.restore.IsDone() && context.simulation.GetTime() < deadline &&
       node.exit_token == exit_token && context.damage_count == damage_count &&
-      context.ClaimRemovalOrRollback(node) && ClaimDamage(context, node)) {
+      ClaimDamage(context, node)) {
     spdlog::info("fault: rolling back the last writes of {}", node.GetName());
     context.cluster.GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
     node.machine.GetDrive().RestoreSnapshot(snapshot);

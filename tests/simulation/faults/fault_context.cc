@@ -83,11 +83,6 @@ Task<> FaultContext::ApplyMessageRule(MessageRule rule, Duration duration) {
   if (rule.action != FilterAction::kDrop) simulation.GetNetwork().ReleaseHeldMessages();
 }
 
-bool FaultContext::ClaimRemovalOrRollback(const Node& node) {
-  if (removed_or_rolled_back_node_ == nullptr) removed_or_rolled_back_node_ = &node;
-  return !combines_removal_rollback_and_restore || removed_or_rolled_back_node_ == &node;
-}
-
 void FaultContext::RepairAll() {
   spdlog::info("all faults end");
   faults_.CancelAll();

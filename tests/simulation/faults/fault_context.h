@@ -52,11 +52,6 @@ class FaultContext {
   Task<Ends> WaitForMessage(uint8_t method_id, uint64_t count);
   Task<> ApplyMessageRule(MessageRule rule, Duration duration);
 
-  // Around a restore, removing a node gives up its copies, and a rollback is not detected and so
-  // not repaired. Returns whether one of the two may be applied to `node`: they must hit one
-  // machine.
-  bool ClaimRemovalOrRollback(const Node& node);
-
   void StartFault(Task<> fault) { faults_.Add(std::move(fault)); }
   // Cancels the faults and undoes their effects, other than damage to a drive. Starts no process.
   void RepairAll();
@@ -83,7 +78,6 @@ class FaultContext {
   bool is_failing_reads = false;
   bool has_fast_clock = false;
   bool has_removed_node = false;
-  bool combines_removal_rollback_and_restore = false;
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.
   Task<> restore;
@@ -100,7 +94,6 @@ class FaultContext {
                              const Message& message);
 
   Duration max_duration_;
-  const Node* removed_or_rolled_back_node_ = nullptr;
   NetworkOptions normal_network_options_;
   std::list<MessageRule> rules_;
   std::list<MessageTrigger> triggers_;

@@ -83,7 +83,6 @@ Task<> InterruptPromotion(FaultContext& context) {
 // The node joins again when its process starts.
 Task<> RemoveNode(FaultContext& context) {
   Node& node = context.DrawChunkserver();
-  if (!context.ClaimRemovalOrRollback(node)) co_return;
   spdlog::info("fault: removing {}", node.GetName());
   context.has_removed_node = true;
   std::ignore = co_await context.cluster.GetAdministrator().RemoveNode(node.GetName());

@@ -101,12 +101,6 @@ class SeedRun {
     workload_.emplace(cluster_, *volume_, plan_.workload);
     faults_.emplace(cluster_, *workload_, *volume_, plan_.max_fault_duration);
     if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
-    faults_->combines_removal_rollback_and_restore =
-        plan_.HasFault(RemoveNode) &&
-        (plan_.HasFault(RollBackBeforeRestore) ||
-         ((plan_.HasFault(RollBackDrive) || plan_.HasFault(ReturnRolledBackDisk) ||
-           plan_.HasFault(RestoreCopiedDirectory)) &&
-          plan_.HasFault(RestoreStaleMetadata)));
     // Some seeds have faults while the first primaries start.
     return random_.DrawBool(0.1) ? Status() : WaitUntilHealthy();
   }
