@@ -1,8 +1,9 @@
 /*
- * A replica that starts on a copy of its data directory, which may be from any earlier time (M5).
+ * Merges beside replicas that stopped uncleanly, and so may be rolled back (M5).
  *
- * The log has one seq. Its record is named by the epoch that wrote it, and zero is no record. Any
- * number of replicas may start on a copy, and replica 0 may be rolled back with it.
+ * The log has one seq. Its record is named by the epoch that wrote it, and zero is no record. The
+ * writer repeats its one write until it accepts an acknowledgment, which may be delayed for any time.
+ * Any number of replicas may crash, and replica 0 may then return to any earlier state.
  */
 
 #include "common.pml"
@@ -26,12 +27,15 @@ byte merged_record[EPOCH_COUNT + 1];
 byte started[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged the start. */
 bit has_written[EPOCH_COUNT + 1];
 byte holders[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged that write. */
-hidden byte committed_record_is_kept, merged_epoch;
+byte acknowledged_epoch;           /* Of the acknowledgment that the writer has accepted, if any. */
+byte testified_epoch;              /* The writer accepts no acknowledgment of an earlier epoch. */
+hidden byte acknowledged_record_is_kept, merged_epoch;
 
 #define SELF replicas[self]
 #define EPOCH SELF.sealed_epoch
 #define IS_FOLLOWING (SELF.started_epoch == EPOCH)
-#define LAST_RECORD (has_written[EPOCH] -> EPOCH : merged_record[EPOCH])
+#define LAST_RECORD(e) (has_written[e] -> e : merged_record[e])
+#define IS_COMMITTED(e) (IS_QUORUM(holders[e]) || (IS_QUORUM(started[e]) && merged_record[e] != 0))
 
 inline add_replies(replies) {
   merged_epoch = 0;
@@ -56,8 +60,32 @@ inline add_replies(replies) {
 inline merge_logs(replies) {
   d_step {
     !is_merged[current_epoch] &&
-    (IS_QUORUM(replies & ~unconfirmed) || replies == ALL_REPLICAS || MUTATED(COPY_VOTES)) ->
+    (IS_QUORUM(replies & ~unconfirmed) || replies == ALL_REPLICAS || MUTATED(MERGE_WITHOUT_WITNESS)) ->
     add_replies(replies)
+  }
+}
+
+/* The writer stands in for the third replica. If the merge lacks its record, the epoch fails. */
+inline merge_with_writer(replies) {
+  d_step {
+    !is_merged[current_epoch] ->
+    add_replies(replies);
+    testified_epoch = current_epoch;
+    if
+    :: (merged_epoch < acknowledged_epoch && !MUTATED(WITNESS_IGNORES_EPOCH)) ||
+       (merged_epoch == acknowledged_epoch && merged_record[current_epoch] == 0) ->
+       is_merged[current_epoch] = false;
+       merged_record[current_epoch] = 0
+    :: else
+    fi
+  }
+}
+
+inline accept_acknowledgment(e) {
+  d_step {
+    self == 0 && acknowledged_epoch == 0 && IS_COMMITTED(e) &&
+    (e >= testified_epoch || MUTATED(LATE_ACKNOWLEDGMENT)) ->
+    acknowledged_epoch = e
   }
 }
 
@@ -91,8 +119,10 @@ inline take_step() {
   if
   :: d_step { self == 0 && current_epoch < EPOCH_COUNT -> current_epoch++ }
   :: merge_logs(3) :: merge_logs(5) :: merge_logs(6) :: merge_logs(ALL_REPLICAS)
+  :: merge_with_writer(3) :: merge_with_writer(5) :: merge_with_writer(6)
   :: merge_beside_damage()
   :: start_epoch(2) :: start_epoch(3)
+  :: accept_acknowledgment(1) :: accept_acknowledgment(2) :: accept_acknowledgment(3)
   :: d_step {
        IS_FOLLOWING && IS_QUORUM(started[EPOCH]) && merged_record[EPOCH] == 0 ->
        has_written[EPOCH] = true;
@@ -105,7 +135,7 @@ inline take_step() {
        copy.started_epoch = SELF.started_epoch;
        copy.record = SELF.record
      }
-  :: d_step { /* The node starts on a copy, and its first assignment has the current epoch. */
+  :: d_step { /* The node restarts after a crash, and its first assignment has the current epoch. */
        if
        :: self == 0 ->
           SELF.sealed_epoch = copy.sealed_epoch;
@@ -113,22 +143,21 @@ inline take_step() {
           SELF.record = copy.record
        :: else
        fi;
-       SELF.sealed_epoch = (MUTATED(COPY_FORGETS_SEAL) -> SELF.sealed_epoch : current_epoch);
+       SELF.sealed_epoch = (MUTATED(ROLLBACK_FORGETS_SEAL) -> SELF.sealed_epoch : current_epoch);
        unconfirmed = unconfirmed | BIT(self)
      }
   :: d_step {
-       IS_FOLLOWING && (SELF.record == LAST_RECORD || MUTATED(COPY_CONFIRMED_EARLY)) ->
+       IS_FOLLOWING && (SELF.record == LAST_RECORD(EPOCH) || MUTATED(CONFIRMED_EARLY)) ->
        unconfirmed = unconfirmed & ~BIT(self)
      }
   fi
 }
 
 inline check_invariants() {
-  for (i : 1 .. current_epoch) {
-    for (k : i + 1 .. current_epoch) {
-      committed_record_is_kept = !IS_QUORUM(holders[i]) || !is_merged[k] || merged_record[k] == i;
-      assert(committed_record_is_kept)
-    }
+  for (k : acknowledged_epoch + 1 .. current_epoch) {
+    acknowledged_record_is_kept = acknowledged_epoch == 0 || !is_merged[k] ||
+                                  merged_record[k] == LAST_RECORD(acknowledged_epoch);
+    assert(acknowledged_record_is_kept)
   }
 }
 
