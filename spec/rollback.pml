@@ -28,7 +28,7 @@ byte started[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged
 bit has_written[EPOCH_COUNT + 1];
 byte holders[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged that write. */
 byte acknowledged_epoch;           /* Of the acknowledgment that the writer has accepted, if any. */
-byte testified_epoch;              /* The writer accepts no acknowledgment of an earlier epoch. */
+byte min_accepted_epoch;           /* The writer accepts no acknowledgment of an earlier epoch. */
 hidden byte acknowledged_record_is_kept, merged_epoch;
 
 #define SELF replicas[self]
@@ -70,7 +70,7 @@ inline merge_with_writer(replies) {
   d_step {
     !is_merged[current_epoch] ->
     add_replies(replies);
-    testified_epoch = current_epoch;
+    min_accepted_epoch = current_epoch;
     if
     :: (merged_epoch < acknowledged_epoch && !MUTATED(WITNESS_IGNORES_EPOCH)) ||
        (merged_epoch == acknowledged_epoch && merged_record[current_epoch] == 0) ->
@@ -84,7 +84,7 @@ inline merge_with_writer(replies) {
 inline accept_acknowledgment(e) {
   d_step {
     self == 0 && acknowledged_epoch == 0 && IS_COMMITTED(e) &&
-    (e >= testified_epoch || MUTATED(LATE_ACKNOWLEDGMENT)) ->
+    (e >= min_accepted_epoch || MUTATED(LATE_ACKNOWLEDGMENT)) ->
     acknowledged_epoch = e
   }
 }

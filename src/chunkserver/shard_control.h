@@ -15,6 +15,7 @@
 #include "chunkserver/shard_metrics.h"
 #include "io/network.h"
 #include "replication/copy_rounds.h"
+#include "replication/witness.h"
 #include "rpc/volume_limits.h"
 #include "store/store.h"
 
@@ -69,6 +70,20 @@ struct ReplicaDeletion {
   ReplicaId replica_id;
 };
 
+// A merge that waits for the member `absent_id` or for a WitnessReport (M5).
+struct WitnessRequest {
+  ReplicaId absent_id;
+  bool lacks_acknowledged_records = false;  // According to a report.
+
+  bool operator==(const WitnessRequest&) const = default;
+};
+
+struct WitnessResponse {
+  ChunkId chunk;
+  Epoch epoch = 0;
+  WitnessReport report;
+};
+
 // One heartbeat reply, reduced to what the shard needs.
 struct AssignmentUpdate {
   uint64_t version = 0;
@@ -83,6 +98,7 @@ struct AssignmentUpdate {
   std::vector<uint64_t> revoked_credentials;  // Those that no earlier update had.
   std::vector<ReplicaId> lost_replicas;       // The lost members of ShardReport::damaged_chunks.
   std::vector<ReplicaId> detached_replicas;   // Those of them whose disk may return.
+  std::vector<WitnessResponse> witness_responses;
 };
 
 enum class PrimaryPhase : uint8_t {
@@ -107,6 +123,7 @@ struct PrimaryReport {
   bool has_unrepairable_data = false;  // Some bytes have no good copy, or the replicas differ.
   uint64_t request_count = 0;          // Reads and writes since the grant.
   uint64_t request_bytes = 0;
+  std::optional<WitnessRequest> witness_request;
 };
 
 enum class ReplicaCondition : uint8_t {
@@ -137,7 +154,7 @@ struct ShardReport {
   std::vector<CopyReport> copies;
   std::vector<ChunkId> damaged_chunks;  // Their assigned replicas have known damage.
   StoreStats store;
-  bool has_copied_replicas = false;  // Some replica may still have LogTrust::kCopied.
+  bool has_unconfirmed_replicas = false;  // See LogTrust.
   bool is_low_on_space = false;
 };
 
@@ -152,7 +169,7 @@ struct ShardEvents {
 struct ShardOptions {
   uint64_t cluster_id = 0;
   uint64_t boot_count = 0;
-  bool is_unconfirmed_copy = false;  // See DiskIdentity.
+  bool has_unconfirmed_replicas = false;  // The last process did not record a clean stop (M5).
   // This shard's budget for receiving block copies. Copies that restore a write quorum ignore it.
   uint64_t copy_bytes_per_second = 512 * kMiB;
   uint32_t copy_step_bytes = kCopyStepBytes;  // The simulator lowers it for its small chunks.

@@ -1,4 +1,4 @@
-cleat_add_library(cleat_client cleat_rpc)
+cleat_add_library(cleat_client cleat_rpc cleat_replication)
 add_library(cleat_api ALIAS cleat_client)
 
 # libcleat.so exports only the C API. It is never unloaded, because threads that have called it

@@ -27,6 +27,16 @@ ChunkWriter::ChunkWriter(Router& router, Listener& listener, uint64_t chunk_inde
       volume_needs_reserve_(volume_needs_reserve),
       dependent_budget_(dependent_budget) {}
 
+std::vector<UnansweredWrite> ChunkWriter::ListUnansweredWrites() const {
+  std::vector<UnansweredWrite> writes;
+  for (const std::unique_ptr<Entry>& entry : entries_) {
+    if (entry && (entry->state == State::kSent || entry->state == State::kNoSpace)) {
+      writes.push_back({entry->wire_id, entry->write.range});
+    }
+  }
+  return writes;
+}
+
 ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   const WriteIndex index = first_index_ + entries_.size();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>());
@@ -166,8 +176,8 @@ Task<Status> ChunkWriter::CallPrimary(const Entry& entry, bool may_use_reserve) 
                              });
 }
 
-Task<Result<Buffer>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,
-                                           const std::shared_ptr<Channel>& channel) {
+Task<Result<Duration>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,
+                                             const std::shared_ptr<Channel>& channel) {
   const ChunkWrite& write = entry.write;
   absl::InlinedVector<RequestId, 2> depends_on;
   for (const WriteIndex index : entry.dependencies) {
@@ -187,9 +197,9 @@ Task<Result<Buffer>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_rese
   const auto write_method = may_use_reserve ? kWriteFromReserve : kWrite;
   const auto method = write.payload.empty() ? kDiscard : write_method;
   CLEAT_CO_ASSIGN_OR_RETURN(
-      Packet<Empty> response,
+      const Packet<WriteResponse> response,
       co_await router_.GetRpc().Call(channel, method, std::move(request), kNoTimeout));
-  co_return std::move(response.trailer);
+  co_return router_.RecordAcknowledgment(chunk_.index, response.body);
 }
 
 absl::btree_set<ChunkWriter::WriteIndex> ChunkWriter::CollectDependents(const Entry& entry) const {

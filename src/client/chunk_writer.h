@@ -55,6 +55,8 @@ class ChunkWriter {
   ChunkWriter(const ChunkWriter&) = delete;
 
   bool IsIdle() const { return entries_.empty(); }
+  // Returns the incomplete writes that may be committed, with the IDs that the primary knows.
+  std::vector<UnansweredWrite> ListUnansweredWrites() const;
   // Fixes the write's position in the order. It is sent only after Release.
   WriteIndex Add(ChunkWrite write);
   // Never calls the listener inline.
@@ -97,8 +99,8 @@ class ChunkWriter {
   // The writes that lack space share one request, which has no payload and no cost under a limit.
   Task<bool> IsStillFull();
   Task<Status> CallPrimary(const Entry& entry, bool may_use_reserve);
-  Task<Result<Buffer>> SendOnce(const Entry& entry, bool may_use_reserve,
-                                const std::shared_ptr<Channel>& channel);
+  Task<Result<Duration>> SendOnce(const Entry& entry, bool may_use_reserve,
+                                  const std::shared_ptr<Channel>& channel);
   // Returns the incomplete writes that depend on `entry`, directly or not.
   absl::btree_set<WriteIndex> CollectDependents(const Entry& entry) const;
   void HoldDependents(const Entry& entry);

@@ -43,18 +43,17 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   request.set_name(std::move(name));
   request.set_as_writer(mode == AccessMode::kWriter);
   request.set_obeys_size_check(true);
-  const auto use = std::make_shared<proto::ReportUseRequest>();
-  use->mutable_user()->set_handle_id(handle_id);
-  use->mutable_user()->set_description(
+  proto::ReportUseRequest use;
+  use.mutable_user()->set_handle_id(handle_id);
+  use.mutable_user()->set_description(
       fmt::format("a {} in {}", request.as_writer() ? "writer" : "reader", description_));
-  *request.mutable_user() = use->user();
+  *request.mutable_user() = use.user();
   CLEAT_CO_ASSIGN_OR_RETURN(const proto::VolumeRoutes routes,
                             co_await connections_->GetRouteSource().OpenVolume(request, timeout));
-  use->set_volume_id(routes.volume_id());
-  use->set_cluster_id(routes.cluster_id());
-  auto volume = std::make_unique<RemoteVolume>(
-      *connections_, routes, mode == AccessMode::kWriter ? routes.writer_epoch() : 0,
-      connections_->GetUseReporter().ReportUntilClosed(use));
+  use.set_volume_id(routes.volume_id());
+  use.set_cluster_id(routes.cluster_id());
+  if (mode == AccessMode::kWriter) use.set_writer_epoch(routes.writer_epoch());
+  auto volume = std::make_unique<RemoteVolume>(*connections_, routes, std::move(use));
   if (mode == AccessMode::kReader) co_return std::move(volume);
   CLEAT_CO_RETURN_IF_ERROR(co_await volume->FenceEarlierWriters(
       handle_id, std::max(deadline - clock.Now(), Duration())));
@@ -68,7 +67,7 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
       co_return Status(StatusCode::kAlreadyExists, "the volume has changed during the open");
     }
   }
-  use->set_has_fenced(true);
+  volume->MarkOpenSucceeded();
   const bool has_predecessor = routes.writer_epoch() > 1;
   if (has_predecessor) co_await Sleep(connections_->GetClock(), kCacheLeaseDuration);
   co_return std::move(volume);

@@ -7,7 +7,6 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "client/retry_delay.h"
-#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
@@ -234,15 +233,15 @@ Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
     if (call.send_time) call.send_time = now;
   }
   call.attempt_time = now;
-  const Result<Buffer> trailer = co_await call.send(GetMonitor(call).GetChannel());
+  const Result<Duration> disk_latency = co_await call.send(GetMonitor(call).GetChannel());
   call.window_permit = {};
   call.attempt_time = call.held_time = std::nullopt;
-  if (!call.result.IsSet()) HandleResponse(call, trailer, now);
+  if (!call.result.IsSet()) HandleResponse(call, disk_latency, now);
 }
 
-void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trailer,
+void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Duration>& disk_latency,
                                    Instant attempt_time) {
-  const Status& status = trailer.status();
+  const Status& status = disk_latency.status();
   if (!IsDefinitive(status.code())) {
     if (call.index == calls_.begin()->first) RecordFailure(status);
     refused_calls_.insert(call.index);
@@ -251,13 +250,12 @@ void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Buffer>& trai
   }
   const Instant now = clock_.Now();
   Flow& flow = GetFlow(call);
-  if (call.send_time && trailer.ok() && call.lane == Lane::kForeground) {
+  if (call.send_time && disk_latency.ok() && call.lane == Lane::kForeground) {
     path_latency_ = std::min(now - *call.send_time, kMaxPathLatency);
-  } else if (call.send_time && trailer.ok()) {
+  } else if (call.send_time && disk_latency.ok()) {
     const Duration latency = now - *call.send_time;
     path_latency_ = std::min(path_latency_, latency);
-    const Duration target_latency =
-        GetTargetLatency(call.shape, path_latency_, DecodeDiskLatency(*trailer));
+    const Duration target_latency = GetTargetLatency(call.shape, path_latency_, *disk_latency);
     flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), latency, target_latency);
     if (latency > target_latency && flow.window.IsBelowInitialCost() && !path_probe_.IsRunning()) {
       path_probe_ = MeasurePath();

@@ -16,8 +16,8 @@
 
 namespace cleat {
 
-// Sends one copy of a request, and completes with the error or the trailer of the response.
-using RequestSender = Callback<Task<Result<Buffer>>(const std::shared_ptr<Channel>&)>;
+// Sends one copy of a request, and completes with the error or the disk latency of the response.
+using RequestSender = Callback<Task<Result<Duration>>(const std::shared_ptr<Channel>&)>;
 
 // Repeats the requests for one chunk until its primary gives each a definitive answer. A request is
 // repeated only if it was refused or lost, or if its server has changed. Not thread-safe.
@@ -83,7 +83,8 @@ class PrimaryCaller {
   void SendInWindow(PendingCall& call);
   void Send(PendingCall& call);
   Task<> RunAttempt(PendingCall& call);
-  void HandleResponse(PendingCall& call, const Result<Buffer>& trailer, Instant attempt_time);
+  void HandleResponse(PendingCall& call, const Result<Duration>& disk_latency,
+                      Instant attempt_time);
   // Updates `path_latency_` during a backlog, which has no foreground requests. Call it only while
   // the window is small, or it would measure its own queue.
   Task<> MeasurePath();

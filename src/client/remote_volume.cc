@@ -6,6 +6,7 @@
 #include "base/allocation_failure.h"
 #include "base/crc32c.h"
 #include "base/tuning.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 
@@ -27,13 +28,14 @@ Task<Status> RemoteVolume::FenceChunks(uint64_t open_token) {
   co_return Status();
 }
 
-Task<Result<Buffer>> RemoteVolume::SendFence(uint64_t chunk_index, uint64_t open_token,
-                                             const std::shared_ptr<Channel>& channel) {
+Task<Result<Duration>> RemoteVolume::SendFence(uint64_t chunk_index, uint64_t open_token,
+                                               const std::shared_ptr<Channel>& channel) {
   Packet<FenceRequest> request{.body = {{GetId(), chunk_index}, writer_epoch_},
                                .trailer = Buffer::CopyFrom(ViewBytes(open_token))};
-  CLEAT_CO_RETURN_IF_ERROR(
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const Packet<WriteResponse> response,
       co_await router_.GetRpc().Call(channel, kFence, std::move(request), kNoTimeout));
-  co_return Buffer();
+  co_return router_.RecordAcknowledgment(chunk_index, response.body);
 }
 
 // An open that has returned has fenced every chunk, so one suffices.
@@ -111,15 +113,15 @@ Task<Result<LeadingRun>> RemoteVolume::FindLeadingRun(ByteRange range) {
 }
 
 template <typename Response>
-Task<Result<Buffer>> RemoteVolume::SendRead(Method<ReadRequest, Response> method,
-                                            const ChunkPart& part,
-                                            const std::shared_ptr<Channel>& channel,
-                                            Packet<Response>& response) {
+Task<Result<Duration>> RemoteVolume::SendRead(Method<ReadRequest, Response> method,
+                                              const ChunkPart& part,
+                                              const std::shared_ptr<Channel>& channel,
+                                              Packet<Response>& response) {
   const ReadRequest request{{GetId(), part.chunk_index}, part.range};
   CLEAT_CO_ASSIGN_OR_RETURN(response,
                             co_await router_.GetRpc().Call(channel, method, {request}, kNoTimeout));
   CLEAT_CO_RETURN_IF_ERROR(CheckWriterEpoch(writer_epoch_, response.body.writer_epoch));
-  co_return response.trailer;
+  co_return DecodeDiskLatency(response.trailer);
 }
 
 }  // namespace cleat

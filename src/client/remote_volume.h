@@ -3,6 +3,7 @@
 #include "client/chunk_parts.h"
 #include "client/router.h"
 #include "client/volume.h"
+#include "client/volume_use.h"
 #include "client/volume_writer.h"
 #include "rpc/client_messages.h"
 
@@ -11,17 +12,19 @@ namespace cleat {
 // The Volume that Client::OpenVolume returns.
 class RemoteVolume final : public Volume {
  public:
-  // `writer_epoch` is zero for a reader. `use_reports` lives as long as the volume.
+  // `identity` is as for VolumeUse. Its writer epoch is zero for a reader.
   RemoteVolume(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
-               WriterEpoch writer_epoch, Task<> use_reports)
+               proto::ReportUseRequest identity)
       : executor_(cluster.GetExecutor()),
-        writer_epoch_(writer_epoch),
-        router_(cluster, routes, /*is_writer=*/writer_epoch != 0),
-        writer_(router_, writer_epoch),
-        use_reports_(std::move(use_reports)) {}
+        writer_epoch_(identity.writer_epoch()),
+        router_(cluster, routes, /*is_writer=*/writer_epoch_ != 0),
+        writer_(router_, writer_epoch_),
+        use_(router_, writer_, std::move(identity)),
+        use_reports_(cluster.GetUseReporter().ReportUntilClosed(use_)) {}
 
   // W7. Must succeed before the first write. See kFence for `open_token` and kAlreadyExists.
   Task<Status> FenceEarlierWriters(uint64_t open_token, Duration timeout);
+  void MarkOpenSucceeded() { use_.MarkOpenSucceeded(); }
 
   VolumeId GetId() const override { return router_.GetVolumeId(); }
   WriterEpoch GetWriterEpoch() const override { return writer_epoch_; }
@@ -49,19 +52,20 @@ class RemoteVolume final : public Volume {
 
  private:
   Task<Status> FenceChunks(uint64_t open_token);
-  Task<Result<Buffer>> SendFence(uint64_t chunk_index, uint64_t open_token,
-                                 const std::shared_ptr<Channel>& channel);
+  Task<Result<Duration>> SendFence(uint64_t chunk_index, uint64_t open_token,
+                                   const std::shared_ptr<Channel>& channel);
   Task<Result<Buffer>> ReadParts(ByteRange range);
   Task<Result<Buffer>> ReadPart(ChunkPart part);
   template <typename Response>
-  Task<Result<Buffer>> SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
-                                const std::shared_ptr<Channel>& channel,
-                                Packet<Response>& response);
+  Task<Result<Duration>> SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
+                                  const std::shared_ptr<Channel>& channel,
+                                  Packet<Response>& response);
 
   Executor& executor_;
   WriterEpoch writer_epoch_;
   Router router_;
   VolumeWriter writer_;
+  VolumeUse use_;
   Task<> use_reports_;
 };
 

@@ -6,6 +6,7 @@
 #include "client/chunk_parts.h"
 #include "client/retry_delay.h"
 #include "client/volume.h"
+#include "rpc/disk_latency.h"
 
 namespace cleat {
 
@@ -38,20 +39,30 @@ Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape s
   return chunks_[chunk_index].Call(shape, std::move(send), waits);
 }
 
+Result<Duration> Router::RecordAcknowledgment(uint64_t chunk_index, const WriteResponse& response) {
+  AcknowledgedRecords& records = acknowledged_records_[chunk_index];
+  if (response.epoch == 0) {
+    records.AddUnidentifiedAcknowledgment(chunks_[chunk_index].GetEpoch());
+  } else if (!records.AddAcknowledgment({response.epoch, response.seq, response.prefix_seq})) {
+    return Status(StatusCode::kNotPrimary, "epoch {} has ended", response.epoch);
+  }
+  return ClampDiskLatency(response.disk_latency);
+}
+
 Task<> Router::DetectFence(uint64_t chunk_index, WriterEpoch writer_epoch) {
   std::ignore = co_await CallPrimaryUnthrottled(
       chunk_index, {0, /*is_read=*/true},
       [&](const auto& channel) { return SendFenceCheck(chunk_index, writer_epoch, channel); });
 }
 
-Task<Result<Buffer>> Router::SendFenceCheck(uint64_t chunk_index, WriterEpoch writer_epoch,
-                                            const std::shared_ptr<Channel>& channel) {
+Task<Result<Duration>> Router::SendFenceCheck(uint64_t chunk_index, WriterEpoch writer_epoch,
+                                              const std::shared_ptr<Channel>& channel) {
   const ReadRequest request{{volume_id_, chunk_index}, {0, 1}};
   CLEAT_CO_ASSIGN_OR_RETURN(
       const Packet<LeadingRunResponse> response,
       co_await GetRpc().Call(channel, kFindLeadingRun, {request}, kNoTimeout));
   CLEAT_CO_RETURN_IF_ERROR(CheckWriterEpoch(writer_epoch, response.body.writer_epoch));
-  co_return Buffer();
+  co_return Duration();
 }
 
 Task<bool> Router::IsChunkFull(uint64_t chunk_index) {
@@ -60,11 +71,11 @@ Task<bool> Router::IsChunkFull(uint64_t chunk_index) {
   co_return status.code() == StatusCode::kNoSpace;
 }
 
-Task<Result<Buffer>> Router::SendSpaceCheck(uint64_t chunk_index,
-                                            const std::shared_ptr<Channel>& channel) {
+Task<Result<Duration>> Router::SendSpaceCheck(uint64_t chunk_index,
+                                              const std::shared_ptr<Channel>& channel) {
   const ChunkId chunk{volume_id_, chunk_index};
   CLEAT_CO_RETURN_IF_ERROR(co_await GetRpc().Call(channel, kCheckSpace, {chunk}, kNoTimeout));
-  co_return Buffer();
+  co_return Duration();
 }
 
 Task<Status> Router::RefreshSize(Duration timeout, uint64_t required_size_bytes) {
@@ -135,9 +146,10 @@ Task<> Router::ChargeChunk(uint64_t chunk_index, Packet<ChargeRequest> request,
   first_result.Set(status.ok() ? Result<ChargeResponse>(response) : status);
 }
 
-Task<Result<Buffer>> Router::SendCharge(uint64_t chunk_index, const Packet<ChargeRequest>& request,
-                                        const std::shared_ptr<Channel>& channel,
-                                        ChargeResponse& response) {
+Task<Result<Duration>> Router::SendCharge(uint64_t chunk_index,
+                                          const Packet<ChargeRequest>& request,
+                                          const std::shared_ptr<Channel>& channel,
+                                          ChargeResponse& response) {
   const Task<Result<Packet<ChargeResponse>>> call =
       chunk_index == 0
           ? GetRpc().Call(channel, kCharge, request, kNoTimeout)
@@ -146,7 +158,7 @@ Task<Result<Buffer>> Router::SendCharge(uint64_t chunk_index, const Packet<Charg
                           kNoTimeout);
   CLEAT_CO_ASSIGN_OR_RETURN(const Packet<ChargeResponse> packet, co_await call);
   response = packet.body;
-  co_return packet.trailer;
+  co_return Duration();
 }
 
 void Router::Fail(const Status& status) {
@@ -245,6 +257,7 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
   PrimaryCaller::Listener& listener = *this;
   while (chunks_.size() * kChunkBytes < size_bytes_)
     chunks_.emplace_back(GetClock(), priority_, listener);
+  acknowledged_records_.resize(chunks_.size());
   for (const proto::ChunkRoute& route : routes.chunks()) {
     if (route.index() >= chunks_.size()) continue;
     const auto connect = [&](uint32_t server_index,
@@ -260,6 +273,9 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
     chunk.UpdateRoute(route.epoch(), route.has_server_index()
                                          ? connect(route.server_index(), /*is_relay=*/false)
                                          : nullptr);
+    if (is_writer_ && route.needs_witness()) {
+      witness_requests_.AddRequest(route.index(), route.epoch());
+    }
     if (route.is_unavailable()) chunk.RestartServerTimeout();
     std::vector<std::shared_ptr<ShardConnection>> relays;
     for (const uint32_t index : route.relay_indexes()) {

@@ -9,6 +9,8 @@
 #include "base/byte_range.h"
 #include "client/primary_caller.h"
 #include "client/volume_throttle.h"
+#include "client/witness_requests.h"
+#include "replication/witness.h"
 
 namespace cleat {
 
@@ -43,6 +45,12 @@ class Router final : private PrimaryCaller::Listener {
   // Counts the time for which a request was queued before CallPrimary.
   void AddQueueTime(Duration time) { waits_.Add(ClientWait::kQueue, time); }
 
+  // Returns the result of a RequestSender that got `response`. See AcknowledgedRecords.
+  Result<Duration> RecordAcknowledgment(uint64_t chunk_index, const WriteResponse& response);
+  // By chunk index.
+  std::span<AcknowledgedRecords> GetAcknowledgedRecords() { return acknowledged_records_; }
+  WitnessRequests& GetWitnessRequests() { return witness_requests_; }
+
   // Sets GetFailure if the chunk has a later writer.
   Task<> DetectFence(uint64_t chunk_index, WriterEpoch writer_epoch);
   // See Volume::IsChunkFull.
@@ -67,13 +75,13 @@ class Router final : private PrimaryCaller::Listener {
   Task<Result<ChargeResponse>> ChargeLimits(LimitCost cost);
   Task<> ChargeChunk(uint64_t chunk_index, Packet<ChargeRequest> request,
                      Promise<Result<ChargeResponse>> first_result);
-  Task<Result<Buffer>> SendCharge(uint64_t chunk_index, const Packet<ChargeRequest>& request,
-                                  const std::shared_ptr<Channel>& channel,
-                                  ChargeResponse& response);
-  Task<Result<Buffer>> SendSpaceCheck(uint64_t chunk_index,
-                                      const std::shared_ptr<Channel>& channel);
-  Task<Result<Buffer>> SendFenceCheck(uint64_t chunk_index, WriterEpoch writer_epoch,
-                                      const std::shared_ptr<Channel>& channel);
+  Task<Result<Duration>> SendCharge(uint64_t chunk_index, const Packet<ChargeRequest>& request,
+                                    const std::shared_ptr<Channel>& channel,
+                                    ChargeResponse& response);
+  Task<Result<Duration>> SendSpaceCheck(uint64_t chunk_index,
+                                        const std::shared_ptr<Channel>& channel);
+  Task<Result<Duration>> SendFenceCheck(uint64_t chunk_index, WriterEpoch writer_epoch,
+                                        const std::shared_ptr<Channel>& channel);
   void Fail(const Status& status);
   void ScheduleTick();
   // Keeps a pause of this thread from counting against the servers.
@@ -96,6 +104,8 @@ class Router final : private PrimaryCaller::Listener {
   PriorityBudget priority_;
   WaitTimes<ClientWait> waits_;  // The next charge reports and resets them.
   std::deque<PrimaryCaller> chunks_;
+  std::vector<AcknowledgedRecords> acknowledged_records_;
+  WitnessRequests witness_requests_;
   absl::btree_set<uint64_t> active_chunks_;  // Includes every chunk that has calls.
   std::optional<Instant> last_poll_time_;
   Instant tick_time_ = Instant::max();  // When `tick_timer_` is due.

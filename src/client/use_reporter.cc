@@ -16,17 +16,27 @@ constexpr Duration kElectionTimeout = 6s;
 
 }  // namespace
 
-Task<> UseReporter::ReportUntilClosed(std::shared_ptr<const proto::ReportUseRequest> request) {
+Task<> UseReporter::ReportUntilClosed(Source& source) {
+  WitnessRequests& witness_requests = source.GetWitnessRequests();
   size_t controller_index = route_source_.GetLeaderIndex();
-  const absl::Cleanup report_close = [&] { ReportClose(controller_index, *request); };
+  const absl::Cleanup report_close = [&] {
+    ReportClose(controller_index, source.BuildCloseReport());
+  };
+  Task<> new_request = witness_requests.WaitForNewRequest();
   for (Duration delay = kUseReportInterval;;) {
-    co_await Sleep(runtime_.clock, delay);
-    const bool should_retry =
-        ControllerClient::IsRetryable(co_await SendReport(controller_index, *request));
+    co_await WaitWithTimeout(runtime_.clock, new_request, delay);
+    const auto response = co_await SendReport(controller_index, source.BuildReport());
+    if (response.ok()) {
+      for (const proto::ChunkEpoch& request : response->witness_requests()) {
+        witness_requests.AddRequest(request.index(), request.epoch());
+      }
+    }
+    if (new_request.IsDone()) new_request = witness_requests.WaitForNewRequest();
+    const bool should_retry = ControllerClient::IsRetryable(response.status());
     if (should_retry)
       controller_index = (controller_index + 1) % route_source_.GetControllerCount();
     // Every idle client retries during an election, so each calls one controller at a time, slowly.
-    delay = should_retry ? kMaxRetryDelay : kUseReportInterval;
+    delay = should_retry || witness_requests.HasRequests() ? kMaxRetryDelay : kUseReportInterval;
   }
 }
 
@@ -38,11 +48,13 @@ Task<> UseReporter::WaitForCloseReports() {
   }
 }
 
-Task<Status> UseReporter::SendReport(size_t controller_index, proto::ReportUseRequest request) {
+Task<Result<proto::ReportUseResponse>> UseReporter::SendReport(size_t controller_index,
+                                                               proto::ReportUseRequest request) {
   const auto response = co_await rpc_.Call(route_source_.GetChannel(controller_index), kReportUse,
                                            {std::move(request)}, kUnusableServerTimeout);
   route_source_.GetRelaySelector().HandleCallStatus(response.status());
-  co_return response.status();
+  if (!response.ok()) co_return response.status();
+  co_return response->body;
 }
 
 // The leader may have changed since the last report. A writer's close also waits out an election.
@@ -53,7 +65,8 @@ Task<Status> UseReporter::SendClose(size_t controller_index, proto::ReportUseReq
     Status status;
     bool has_found_standby = false;
     for (size_t distance = 0; distance < controller_count; ++distance) {
-      status = co_await SendReport((controller_index + distance) % controller_count, request);
+      status =
+          (co_await SendReport((controller_index + distance) % controller_count, request)).status();
       if (!ControllerClient::IsRetryable(status)) co_return status;
       has_found_standby |= status.code() == StatusCode::kNotLeader;
     }
@@ -66,7 +79,6 @@ Task<Status> UseReporter::SendClose(size_t controller_index, proto::ReportUseReq
 
 // If this report is lost, a reader's entry expires, and a writer's stays until another has closed.
 void UseReporter::ReportClose(size_t controller_index, proto::ReportUseRequest request) {
-  request.set_is_closed(true);
   close_reports_.remove_if([](const Task<Status>& report) { return report.IsDone(); });
   close_reports_.push_back(SendClose(controller_index, std::move(request)));
 }

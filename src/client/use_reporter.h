@@ -1,27 +1,37 @@
 #pragma once
 
 #include <list>
-#include <memory>
 
 #include "client/route_source.h"
+#include "client/witness_requests.h"
 
 namespace cleat {
 
 // Tells the controller leader which volumes a client has open, so that it refuses to delete them.
-// No request of a volume ever waits for a report. Not thread-safe.
+// Requests wait for a report only if a merge needs the writer as its witness (M5). Not thread-safe.
 class UseReporter {
  public:
+  class Source {
+   public:
+    virtual ~Source() = default;
+    virtual WitnessRequests& GetWitnessRequests() = 0;
+    // Takes and answers the witness requests.
+    virtual proto::ReportUseRequest BuildReport() = 0;
+    virtual proto::ReportUseRequest BuildCloseReport() = 0;
+  };
+
   UseReporter(Runtime& runtime, Rpc& rpc, RouteSource& route_source)
       : runtime_(runtime), rpc_(rpc), route_source_(route_source) {}
 
   // Reports until the Task is destroyed, and then reports the close. It must not outlive this
-  // object. Each report is a copy of `request` as it is then.
-  Task<> ReportUntilClosed(std::shared_ptr<const proto::ReportUseRequest> request);
+  // object or `source`.
+  Task<> ReportUntilClosed(Source& source);
   // Completes once each close so far is acknowledged or has timed out.
   Task<> WaitForCloseReports();
 
  private:
-  Task<Status> SendReport(size_t controller_index, proto::ReportUseRequest request);
+  Task<Result<proto::ReportUseResponse>> SendReport(size_t controller_index,
+                                                    proto::ReportUseRequest request);
   Task<Status> SendClose(size_t controller_index, proto::ReportUseRequest request);
   void ReportClose(size_t controller_index, proto::ReportUseRequest request);
 

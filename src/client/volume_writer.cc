@@ -53,6 +53,12 @@ Task<Status> VolumeWriter::Retry(RequestId request_id, Duration timeout) {
   return MakeCompletedTask(std::move(status));
 }
 
+std::vector<UnansweredWrite> VolumeWriter::ListUnansweredWrites(uint64_t chunk_index) const {
+  const auto writer = chunk_writers_.find(chunk_index);
+  if (writer == chunk_writers_.end()) return {};
+  return writer->second.ListUnansweredWrites();
+}
+
 void VolumeWriter::HandleWriteFinished(uint64_t chunk_index, RequestId request_id,
                                        const Status& status) {
   Request& request = requests_.at(request_id);

@@ -30,6 +30,8 @@ class VolumeWriter final : private ChunkWriter::Listener {
   Task<Status> Issue(ByteRange range, Buffer data, WriteOptions options, Duration timeout);
   Task<Status> Retry(RequestId request_id, Duration timeout);
   void DisableWriteCancellation() { may_cancel_writes_ = false; }
+  // See ChunkWriter.
+  std::vector<UnansweredWrite> ListUnansweredWrites(uint64_t chunk_index) const;
 
  private:
   struct Waiter {

@@ -57,6 +57,19 @@ struct ChunkLag {
   Learner learner;
 };
 
+// A merge that needs a witness (M5). It lasts, across epochs, until the chunk serves.
+struct WitnessWait {
+  struct WriterReport {
+    proto::WitnessReport report;
+    bool has_fenced = false;  // The earlier writers' records precede its acknowledged ones.
+  };
+
+  Instant started_at;
+  ReplicaId absent_id;
+  bool lacks_acknowledged_records = false;  // The other two members do.
+  absl::btree_map<uint64_t, WriterReport> reports_by_handle_id;
+};
+
 // The leader's view of one chunk.
 struct ChunkState {
   ChunkRecord record;
@@ -64,6 +77,7 @@ struct ChunkState {
   std::array<NodeState*, kReplicaSlotCount> nodes{};
   ChunkPlan plan;
   std::unique_ptr<ChunkLag> lag;  // Null if no replica lags.
+  std::unique_ptr<WitnessWait> witness_wait;
 
   // From the primary's reports. `in_sync_boot_counts` outlives the epoch, as a hint.
   std::array<uint64_t, kReplicaSlotCount> in_sync_boot_counts{};

@@ -10,8 +10,6 @@ namespace {
 // This many are kept although no chunk names them: a pending transaction may, or a record that
 // verification adopts after a restore.
 constexpr int kRecentDiskCount = 8;
-// A running node has registered and sent a heartbeat by then.
-constexpr Duration kWitnessStartTimeout = 3s;
 
 proto::DiskRecord DescribeCurrentDisk(const NodeState& node) {
   proto::DiskRecord disk;
@@ -122,21 +120,6 @@ const proto::DiskRecord* FindFormerDisk(const NodeState& node, DiskId disk) {
   const auto& disks = node.record.former_disks();
   const auto entry = std::ranges::find(disks, disk.value, &proto::DiskRecord::disk_id);
   return entry == disks.end() ? nullptr : &*entry;
-}
-
-bool IsWitnessStarting(const ChunkState& chunk, Instant elected_at, Instant now) {
-  bool has_restarted_member = false;
-  bool has_starting_member = false;
-  for (uint8_t index = 0; index < kReplicaCount; ++index) {
-    const NodeState& node = *chunk.nodes[index];
-    if (node.session.sequence == 0) {
-      has_starting_member |= now < std::max(elected_at, node.starting_since) + kWitnessStartTimeout;
-    } else {
-      has_restarted_member |= node.registered_at != Instant::min() &&
-                              chunk.in_sync_boot_counts[index] != node.record.boot_count();
-    }
-  }
-  return has_restarted_member && has_starting_member;
 }
 
 bool IsFormerDiskNeeded(const NodeState& node) {

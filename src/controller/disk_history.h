@@ -29,10 +29,6 @@ google::protobuf::RepeatedPtrField<proto::DiskRecord> ListFormerDisks(
 // Returns the record of a disk that the node had before its current one, or null.
 const proto::DiskRecord* FindFormerDisk(const NodeState& node, DiskId disk);
 
-// M5. Returns whether a grant should wait a moment: one member has restarted and has not been in
-// sync since, and another may be about to send its first heartbeat, as after a power loss.
-bool IsWitnessStarting(const ChunkState& chunk, Instant elected_at, Instant now);
-
 // Returns whether a chunk that has lost its quorum has a member on a former disk of `node`.
 bool IsFormerDiskNeeded(const NodeState& node);
 

@@ -8,6 +8,7 @@
 #include "controller/chunk_transitions.h"
 #include "controller/replica_survey.h"
 #include "controller/volume_service.h"
+#include "controller/witness_service.h"
 
 namespace cleat {
 namespace {
@@ -19,26 +20,13 @@ bool IsMemberLostForGood(const ChunkState& chunk, uint8_t index) {
          (node.is_up && !node.is_being_replaced && !IsReplicaIntact(chunk, index));
 }
 
-// M5. If one member is lost, and another runs on a copy of its directory, the chunk never gets a
-// quorum. Returns the index of the third.
-std::optional<uint8_t> FindSurvivorBesideCopy(const ChunkState& chunk) {
-  if (IsServing(chunk) || chunk.record.IsForcedRecovery()) return std::nullopt;
-  for (uint8_t lost = 0; lost < kReplicaCount; ++lost) {
-    for (uint8_t copied = 0; copied < kReplicaCount && IsMemberLostForGood(chunk, lost); ++copied) {
-      const auto third = static_cast<uint8_t>(kReplicaCount - lost - copied);
-      if (copied != lost && chunk.nodes[copied]->session.stats.is_unconfirmed_copy()) return third;
-    }
-  }
-  return std::nullopt;
-}
-
 // Returns the index of the chunk's only member that is not lost for good.
 std::optional<uint8_t> FindSoleSurvivor(const ChunkState& chunk) {
   if (!chunk.IsStored() || chunk.record.is_unverified) return std::nullopt;
   std::optional<uint8_t> survivor;
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
     if (IsMemberLostForGood(chunk, index)) continue;
-    if (survivor) return FindSurvivorBesideCopy(chunk);
+    if (survivor) return std::nullopt;
     survivor = index;
   }
   if (survivor && !IsReplicaIntact(chunk, *survivor)) return std::nullopt;
@@ -62,10 +50,7 @@ bool HasQuorumWithoutSurvivor(const ChunkState& chunk, const ReplicaSurvey& surv
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
     if (index == chunk.record.GetSurvivorIndex()) continue;
     const std::optional<Epoch> epoch = survey.FindStartedEpoch(chunk, index);
-    if (!epoch || !IsReplicaOnline(chunk, index) ||
-        chunk.nodes[index]->session.stats.is_unconfirmed_copy()) {
-      return false;
-    }
+    if (!epoch || !IsReplicaOnline(chunk, index)) return false;
     started_epoch = std::max(started_epoch, *epoch);
   }
   return started_epoch != 0;
@@ -82,8 +67,14 @@ bool MayHaveOnlyRolledBackReplicas(const ChunkState& chunk) {
   return has_running_node;
 }
 
+// Returns the index of a lost member without which the other two do not merge.
+std::optional<uint8_t> FindMemberToAbandon(const ChunkState& chunk) {
+  const std::optional<uint8_t> index = FindLostRequiredMember(chunk);
+  return index ? index : FindLostRecordHolder(chunk);
+}
+
 bool IsRecoverable(RestoreVerifier& verifier, const ChunkState& chunk) {
-  return FindSoleSurvivor(chunk) || HasLostSurvivor(chunk) || FindLostRequiredMember(chunk) ||
+  return FindSoleSurvivor(chunk) || HasLostSurvivor(chunk) || FindMemberToAbandon(chunk) ||
          MayHaveOnlyRolledBackReplicas(chunk) || verifier.LacksReplicas(chunk);
 }
 
@@ -149,6 +140,7 @@ void FenceOtherChunks(LeaderContext& context, VolumeState& volume,
   // For the chunks that a resize adds.
   proto::VolumeRecord record = volume.record;
   record.set_writer_epoch(record.writer_epoch() + 1);
+  for (const auto& [index, recovery] : recoveries) ClearFinalAcknowledgments(record, index);
   std::ignore = context.writer.WriteVolume(std::move(record));
 }
 
@@ -174,7 +166,7 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
   absl::btree_map<uint64_t, Recovery> recoveries;
   for (ChunkState& chunk : volume.chunks) {
     if (!IsRecoverable(verifier, chunk)) continue;
-    if (const auto lost = FindLostRequiredMember(chunk); lost && !FindSoleSurvivor(chunk)) {
+    if (const auto lost = FindMemberToAbandon(chunk); lost && !FindSoleSurvivor(chunk)) {
       *plan.add_chunks() = PlanMergeWithout(chunk, *lost);
       const uint64_t index = chunk.record.chunk.index;
       if (accepted.contains(index)) recoveries[index] = {.chunk = &chunk, .abandoned_index = lost};

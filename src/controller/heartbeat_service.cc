@@ -11,6 +11,7 @@
 #include "controller/disk_history.h"
 #include "controller/peer_positions.h"
 #include "controller/startup_relay_service.h"
+#include "controller/witness_service.h"
 #include "replication/lease.h"
 #include "rpc/node_name.h"
 
@@ -167,6 +168,7 @@ void ApplyPrimaryReport(ClusterState& state, const NodeState& node,
   }
   chunk->phase = report.phase();
   if (report.phase() == proto::PrimaryReport::SERVING) {
+    chunk->witness_wait.reset();
     chunk->has_unrepairable_data = report.has_unrepairable_data();
     state.SetAllocatedBytes(*chunk, std::min(report.allocated_bytes(), 2 * kChunkBytes));
     chunk->in_sync_boot_counts = {};
@@ -376,6 +378,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_is_removed(node.IsRemoved());
   context.summaries.AddToResponse(node, context.Now(), response);
   AddLostMembers(context.state, request.stats(), response);
+  AnswerWitnessRequests(context, node, response);
   BuildAssignment(context.state, node, request.assignment_version(), response);
   return response;
 }

@@ -6,6 +6,7 @@
 
 #include "controller/peer_positions.h"
 #include "controller/restored_replicas.h"
+#include "controller/witness_service.h"
 #include "rpc/node_name.h"
 
 namespace cleat {
@@ -105,7 +106,10 @@ Status CheckCanLeave(const ClusterState& state, const NodeState& first, const Na
                  entry.second->record.required_member_mask != 0;
         });
     if (is_blocking_restore || node->record.state() == new_state) continue;
-    if (new_state == proto::NodeRecord::REMOVING && IsAwaitedForDamage(state, *node)) continue;
+    if (new_state == proto::NodeRecord::REMOVING &&
+        (IsAwaitedForDamage(state, *node) || IsAwaitedAsWitness(*node))) {
+      continue;
+    }
     CLEAT_RETURN_IF_ERROR(CheckOtherRacks(state, *node, group));
   }
   return {};

@@ -101,9 +101,8 @@ struct NodeState {
 
   NodeSession session;
   ReportTurn report_turn = ReportTurn::kNone;
-  std::vector<uint64_t> positions;          // The highest seen for the current disk (M3).
-  Instant registered_at = Instant::min();   // With this leader.
-  Instant starting_since = Instant::min();  // The first registration since its last heartbeat.
+  std::vector<uint64_t> positions;         // The highest seen for the current disk (M3).
+  Instant registered_at = Instant::min();  // With this leader.
   Instant positions_stored_at = Instant::min();
   Instant last_heartbeat_at;
   Instant lease_expiry;

@@ -198,8 +198,6 @@ void Reconciler::Review(ChunkState& chunk) {
     PlaceChunk(chunk);
   } else if (GetGrantStatus(chunk) == GrantStatus::kHeld) {
     AdvanceGrant(chunk);
-  } else if (IsWitnessStarting(chunk, context_.elected_at, context_.Now())) {
-    Defer(chunk);
   } else if (!GrantNextEpoch(context_, chunk)) {
     if (const NodeState* node = FindAwaitedMember(chunk)) verifier_.SetAwaitedNode(*node);
     Defer(chunk);

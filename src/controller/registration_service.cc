@@ -304,14 +304,11 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
       node != nullptr && node->record.disk_id() == request.identity().disk_id() &&
       request.identity().registered_boot_count() == node->record.boot_count() &&
       context.state.IsReconciled(*node));
-  const bool was_starting =
-      node != nullptr && node->session.sequence == 0 && node->registered_at != Instant::min();
   if (node != nullptr) node->is_being_replaced = true;
   co_await context.writer.WriteNode(MakeRecord(context.state, node, request));
   node = context.state.FindNode(id);
   node->has_damaged_store = false;
   node->registered_at = context.Now();
-  if (!was_starting) node->starting_since = node->registered_at;
   if (!node->is_up) node->liveness_changed_at = node->registered_at;
   spdlog::info("node {} registered at {} with boot count {}", node->record.name(),
                node->record.address(), node->record.boot_count());

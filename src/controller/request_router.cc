@@ -182,7 +182,7 @@ class Router {
           if (!status.ok() || !kWriters.Contains(responder.GetPeer().role)) {
             return responder.SendStatus(status);
           }
-          leader->AddRequest(RespondLater<Empty>(
+          leader->AddRequest(RespondLater<proto::ReportUseResponse>(
               responder,
               StoreUse(leader->GetContext(), std::move(request.body), responder.GetPeer()), slot));
         });

@@ -12,6 +12,7 @@
 #include "controller/restored_replicas.h"
 #include "controller/startup_relay_service.h"
 #include "controller/unusable_primaries.h"
+#include "controller/witness_service.h"
 #include "rpc/expiration_report.h"
 
 namespace cleat {
@@ -165,19 +166,8 @@ void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
                            "on three racks, and two of them up",
                            volume->chunks.size() - volume->stored_chunk_count, name));
   }
-  for (const NodeState* node : state.GetNodes()) {
-    // A replica that restored metadata does not explain keeps the flag set.
-    if (!node->session.stats.is_unconfirmed_copy() ||
-        (unavailable_count == 0 && !state.IsReconciled(*node))) {
-      continue;
-    }
-    AddMessage(
-        *status.mutable_reasons(),
-        fmt::format("node {} runs on a copy of its data directory, which may lack writes, so "
-                    "its chunks need both other members until it has caught up; if one will not "
-                    "return, remove "
-                    "it and see `cleat volume force-recover`",
-                    node->record.name()));
+  for (std::string& line : DescribeWitnessWaits(state)) {
+    AddMessage(*status.mutable_reasons(), std::move(line));
   }
   status.set_unavailable_chunk_count(unavailable_count);
   status.set_damaged_chunk_count(

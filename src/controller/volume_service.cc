@@ -11,6 +11,7 @@
 #include "controller/cluster_history.h"
 #include "controller/placement.h"
 #include "controller/unusable_primaries.h"
+#include "controller/witness_service.h"
 #include "controller/writer_epochs.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/volume_limits.h"
@@ -337,6 +338,7 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
     route.set_epoch(chunk.record.epoch);
     const NodeState* primary = GetRoutablePrimary(chunk);
     route.set_is_unavailable(primary == nullptr || !IsServing(chunk));
+    route.set_needs_witness(chunk.witness_wait != nullptr);
     if (primary == nullptr) return;
     route.set_server_index(add_server(*primary));
     if (!relayed_indexes.contains(route.index())) return;
@@ -520,7 +522,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   proto::VolumeRecord record = volume->record;
   if (request.obeys_size_check()) AddCheckedWriterEpochs(record, writer_epoch);
   record.set_writer_epoch(writer_epoch);
-  if (request.has_user()) AddOpenWriter(record, request.user(), peer);
+  if (request.has_user()) AddOpenWriter(record, request.user(), writer_epoch, peer);
   co_await context.writer.WriteVolume(std::move(record));
   volume = context.state.FindVolume(id);
   if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
@@ -543,19 +545,23 @@ Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
   return {};
 }
 
-Task<Result<Empty>> StoreUse(LeaderContext& context, proto::ReportUseRequest request,
-                             PeerIdentity peer) {
-  const VolumeState* volume = nullptr;
+Task<Result<proto::ReportUseResponse>> StoreUse(LeaderContext& context,
+                                                proto::ReportUseRequest request,
+                                                PeerIdentity peer) {
+  VolumeState* volume = nullptr;
   while ((volume = context.state.FindVolume({request.volume_id()})) != nullptr &&
          (volume->has_pending_write || volume->is_being_deleted)) {
     co_await context.transactions.WaitForCommit();
   }
-  if (volume == nullptr) co_return Empty{};
+  if (volume == nullptr) co_return proto::ReportUseResponse();
   proto::VolumeRecord record = volume->record;
-  if (!UpdateOpenWriters(record, request, peer)) co_return Empty{};
+  const bool has_new_acknowledgments = AddFinalAcknowledgments(record, request);
+  if (!UpdateOpenWriters(record, request, peer) && !has_new_acknowledgments) {
+    co_return ExchangeWitnessReports(context.state, *volume, request);
+  }
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
   co_await context.writer.WriteVolume(std::move(record));
-  co_return Empty{};
+  co_return proto::ReportUseResponse();
 }
 
 Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& verifier,

@@ -29,8 +29,8 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
 Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
                  const PeerIdentity& peer);
 // Follows the ReportUse of a credential that may write.
-Task<Result<Empty>> StoreUse(LeaderContext& context, proto::ReportUseRequest request,
-                             PeerIdentity peer);
+Task<Result<proto::ReportUseResponse>> StoreUse(LeaderContext& context,
+                                                proto::ReportUseRequest request, PeerIdentity peer);
 Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& verifier,
                                       const proto::GetRoutesRequest& request,
                                       const PeerIdentity& peer);

@@ -8,7 +8,8 @@ namespace cleat {
 namespace {
 
 constexpr size_t kMaxUserDescriptionBytes = 160;
-constexpr int kMaxOpenWriters = 4;
+// A live writer must stay listed while its successors try to open: it is their witness (M5).
+constexpr int kMaxOpenWriters = 16;
 
 std::string DescribeUser(const proto::VolumeUser& user, const PeerIdentity& peer) {
   std::string description =
@@ -22,7 +23,7 @@ std::string DescribeUser(const proto::VolumeUser& user, const PeerIdentity& peer
 }  // namespace
 
 void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
-                   const PeerIdentity& peer) {
+                   uint64_t writer_epoch, const PeerIdentity& peer) {
   auto& writers = *volume.mutable_open_writers();
   // Each retry of an open takes another writer epoch, and the last one counts.
   const auto earlier = std::ranges::find(writers, user.handle_id(), &proto::OpenWriter::handle_id);
@@ -34,6 +35,7 @@ void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
   }
   proto::OpenWriter& writer = *writers.Add();
   writer.set_handle_id(user.handle_id());
+  writer.set_writer_epoch(writer_epoch);
   writer.set_description(DescribeUser(user, peer));
 }
 
@@ -44,8 +46,11 @@ bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseReques
     // A client of an earlier release states its mode only in its description.
     const bool is_writer =
         report.has_fenced() || report.user().description().starts_with("a writer ");
-    if (!is_writer || !writers.empty()) return false;
-    AddOpenWriter(volume, report.user(), peer);
+    const bool is_newest =
+        writers.empty() || (writers.rbegin()->writer_epoch() != 0 &&
+                            writers.rbegin()->writer_epoch() < report.writer_epoch());
+    if (!is_writer || !is_newest) return false;
+    AddOpenWriter(volume, report.user(), report.writer_epoch(), peer);
     return true;
   }
   const auto writer =

@@ -4,11 +4,19 @@
 
 namespace cleat {
 
-// Whether a replica can testify that it has never acknowledged a record which its log lacks (M5).
+// What a sealed replica knows about the records that its log lacks (M5). Sent as is. Release 0.2.0
+// also sends 2, for a copied directory, which counts as kUnconfirmed.
 enum class LogTrust : uint8_t {
-  kConfirmed,  // It has caught up with a primary since its process started.
-  kRestarted,  // It can, unless the disk was rolled back and no check has shown that.
-  kCopied,     // It cannot: the data directory is a copy, which may be from any earlier time.
+  // It has acknowledged none of them.
+  kConfirmed = 0,
+  // It stopped uncleanly and has not caught up with a primary since, so it may be rolled back.
+  kUnconfirmed = 1,
+  // None of them is committed: its process served the previous epoch.
+  kLastPrimary = 3,
 };
+
+constexpr bool MayBeRolledBack(LogTrust trust) {
+  return trust != LogTrust::kConfirmed && trust != LogTrust::kLastPrimary;
+}
 
 }  // namespace cleat

@@ -28,8 +28,8 @@ void Sequencer::Waiters::Add(ResultCallback callback) {
   callbacks_.push_back(std::move(callback));
 }
 
-void Sequencer::Waiters::Finish(const Status& status) {
-  for (ResultCallback& callback : callbacks_) callback(status);
+void Sequencer::Waiters::Finish(const Result<Acknowledgment>& result) {
+  for (ResultCallback& callback : callbacks_) callback(result);
   callbacks_.clear();
 }
 
@@ -40,7 +40,8 @@ Sequencer::Sequencer(Host& host, ByteBudget& waiting_budget, Epoch epoch, Seq la
       epoch_(epoch),
       requests_(std::move(requests)),
       highest_fence_(requests_.GetWriterEpoch()),
-      commits_(last_seq) {}
+      commits_(last_seq),
+      highest_committed_seq_(last_seq) {}
 
 void Sequencer::Submit(Submission submission) {
   const RecordHeader& header = submission.record.header;
@@ -127,14 +128,17 @@ Status Sequencer::CheckFenceOwner(const Submission& fence) const {
   return {StatusCode::kFenced, "writer epoch {} belongs to another writer", writer_epoch};
 }
 
-std::optional<Status> Sequencer::FindResult(const RecordHeader& header) const {
+std::optional<Result<Acknowledgment>> Sequencer::FindResult(const RecordHeader& header) const {
+  // The request table does not keep the seq of a request.
+  const Acknowledgment earlier_record{.epoch = epoch_, .prefix_seq = highest_committed_seq_};
   const WriterEpoch current = requests_.GetWriterEpoch();
   if (header.writer_epoch < highest_fence_) {
     return Status(StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}",
                   header.writer_epoch, highest_fence_);
   }
   if (header.type == RecordType::kFence) {
-    return header.writer_epoch == current ? std::optional(Status()) : std::nullopt;
+    if (header.writer_epoch == current) return earlier_record;
+    return std::nullopt;
   }
   if (header.writer_epoch > current) {
     return Status(StatusCode::kUnavailable, "writer epoch {} has not fenced chunk {}",
@@ -142,7 +146,7 @@ std::optional<Status> Sequencer::FindResult(const RecordHeader& header) const {
   }
   if (requests_.Contains(header.request_id) && !CLEAT_MUTATION("no_deduplication")) {
     CLEAT_COVER("retry_found_result");
-    return Status();
+    return earlier_record;
   }
   // Bounds the table against a client that advances `completed_below` too slowly or never.
   if (requests_.GetEntryCount() > 2 * kMaxRequestSpan &&
@@ -167,18 +171,19 @@ std::optional<PrimaryWait> Sequencer::FindBlocker(const Request& request) const 
 }
 
 bool Sequencer::TryAdvance(Request& request) {
-  std::optional<Status> result = FindResult(request.record.header);
+  std::optional<Result<Acknowledgment>> result = FindResult(request.record.header);
   if (!result) {
     if (const std::optional<PrimaryWait> cause = FindBlocker(request)) {
       request.record.wait_cause = cause;
       return false;
     }
-    result = host_.CheckAdmission(request.record);
-    if (result->code() == StatusCode::kUnavailable) return false;
-    if (result->ok()) {
+    const Status admission = host_.CheckAdmission(request.record);
+    if (admission.code() == StatusCode::kUnavailable) return false;
+    if (admission.ok()) {
       Admit(request);
       return true;
     }
+    result = admission;
   }
   request.waiters.Finish(*result);
   return true;
@@ -207,7 +212,9 @@ void Sequencer::Commit(Seq seq) {
   window_.Erase(GetConflictRange(record.header));
   requests_.Apply(record.header);
   host_.Publish(seq);
-  record.waiters.Finish(Status());
+  highest_committed_seq_ = std::max(highest_committed_seq_, seq);
+  const Seq prefix_seq = HasUncommitted() ? uncommitted_.begin()->first - 1 : GetLastSeq();
+  record.waiters.Finish(Acknowledgment{epoch_, seq, prefix_seq});
 }
 
 }  // namespace cleat

@@ -12,10 +12,11 @@
 #include "replication/commit_tracker.h"
 #include "replication/in_flight_window.h"
 #include "replication/request_table.h"
+#include "replication/witness.h"
 
 namespace cleat {
 
-using ResultCallback = Callback<void(const Status&)>;
+using ResultCallback = Callback<void(const Result<Acknowledgment>&)>;
 
 // A write, discard or fence from a client. The record is valid, and has no epoch or seq yet.
 struct Submission {
@@ -60,13 +61,17 @@ class Sequencer {
   bool HasUncommitted() const { return !uncommitted_.empty(); }
   size_t GetUncommittedCount() const { return uncommitted_.size(); }
   bool HasWaiting() const { return !waiting_.empty(); }
+  // Whether the request is committed, or never will be.
+  bool IsRequestComplete(WriterEpoch writer_epoch, RequestId request_id) const {
+    return writer_epoch != GetWriterEpoch() || requests_.Contains(request_id);
+  }
 
  private:
   // The copies of one request that await its result.
   class Waiters {
    public:
     void Add(ResultCallback callback);
-    void Finish(const Status& status);
+    void Finish(const Result<Acknowledgment>& result);
 
    private:
     absl::InlinedVector<ResultCallback, 1> callbacks_;
@@ -92,7 +97,7 @@ class Sequencer {
   // Fails if the fence has the highest writer epoch, which another open may have brought (W7).
   Status CheckFenceOwner(const Submission& fence) const;
   // Returns the result of a request that needs no new record.
-  std::optional<Status> FindResult(const RecordHeader& header) const;
+  std::optional<Result<Acknowledgment>> FindResult(const RecordHeader& header) const;
   // Returns why the request cannot be admitted yet, if other records are the reason.
   std::optional<PrimaryWait> FindBlocker(const Request& request) const;
   // Answers or admits the request. Returns false if it must wait.
@@ -107,6 +112,7 @@ class Sequencer {
   WriterEpoch highest_fence_;
   uint64_t fence_token_ = 0;  // Of the fence that raised `highest_fence_` in this epoch, if any.
   CommitTracker commits_;
+  Seq highest_committed_seq_;
   InFlightWindow window_;
   absl::btree_map<Seq, Uncommitted> uncommitted_;
   absl::flat_hash_map<RequestKey, Seq> uncommitted_by_key_;

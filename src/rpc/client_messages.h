@@ -6,7 +6,7 @@
 // after a short delay); kNoSpace (retry later); kFenced; kPermissionDenied; kTooLarge; kOutOfRange;
 // kInvalidArgument; kCorruptData (a read with no good copy, or a payload that fails its checksum).
 // A primary may hold a request without answering, for example while it recovers. The response
-// to a read or a write may have the trailer of disk_latency.h. A backup forwards a request that
+// to a read may have the trailer of disk_latency.h. A backup forwards a request that
 // allows a relay to its primary.
 
 #include "base/byte_range.h"
@@ -26,6 +26,17 @@ struct WriteRequest {
   RequestId completed_below = 0;
   uint32_t payload_crc = 0;
   uint32_t reserved = 0;
+};
+
+// Release 0.2.0 sends at most the first field.
+struct WriteResponse {
+  static constexpr bool kIsExtensible = true;
+
+  Duration disk_latency{};  // See disk_latency.h.
+  // See Acknowledgment.
+  Epoch epoch = 0;
+  Seq seq = 0;
+  Seq prefix_seq = 0;
 };
 
 struct FenceRequest {
@@ -77,13 +88,13 @@ struct ChargeResponse {
   Duration delay{};  // Until the buckets have tokens for the charge.
 };
 
-inline constexpr Method<WriteRequest, Empty> kWrite{1, kWriters};
+inline constexpr Method<WriteRequest, WriteResponse> kWrite{1, kWriters};
 // Has no payload. The range then reads as zeros.
-inline constexpr Method<WriteRequest, Empty> kDiscard{2, kWriters};
+inline constexpr Method<WriteRequest, WriteResponse> kDiscard{2, kWriters};
 // Succeeds once the chunk durably refuses every lower writer epoch (W7). The trailer is the open's
 // token: 64 random bits, not all zero. Fails with kAlreadyExists if the chunk already has this
 // writer epoch, unless the primary knows that it came with this token.
-inline constexpr Method<FenceRequest, Empty> kFence{3, kWriters};
+inline constexpr Method<FenceRequest, WriteResponse> kFence{3, kWriters};
 inline constexpr Method<ReadRequest, ReadResponse> kRead{4, kReaders};
 // Compares the three replicas from `offset` on, for as far as one step reaches. Fails with
 // kCorruptData if they differ or one is damaged, and kUnavailable if one is absent or behind.
@@ -95,7 +106,7 @@ inline constexpr Method<ChargeRequest, ChargeResponse> kCharge{6, kReaders};
 inline constexpr Method<ReadRequest, LeadingRunResponse> kFindLeadingRun{7, kReaders};
 // As kWrite, but may use the free space that the disks keep back. Version 0.1.0 fails this method
 // and the next with kInvalidArgument.
-inline constexpr Method<WriteRequest, Empty> kWriteFromReserve{8, kWriters};
+inline constexpr Method<WriteRequest, WriteResponse> kWriteFromReserve{8, kWriters};
 // Fails with kNoSpace if kWrite would need the reserve.
 inline constexpr Method<ChunkId, Empty> kCheckSpace{9, kWriters};
 // As kCharge, to the buckets of a later chunk, while the earlier ones do not answer. An earlier

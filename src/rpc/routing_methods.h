@@ -13,6 +13,6 @@ inline constexpr Method<proto::GetRoutesRequest, proto::VolumeRoutes> kGetRoutes
 
 // An open handle reports at this interval. The leader keeps the reports in memory only.
 inline constexpr Duration kUseReportInterval = 10s;
-inline constexpr Method<proto::ReportUseRequest, Empty> kReportUse{75, kReaders};
+inline constexpr Method<proto::ReportUseRequest, proto::ReportUseResponse> kReportUse{75, kReaders};
 
 }  // namespace cleat

@@ -31,6 +31,10 @@ struct Envelope {
 // The body of a message that has none.
 struct Empty {};
 
+// A body to which releases append fields. Those that the sender does not know are zero.
+template <typename Body>
+concept ExtensibleBody = FixedLayout<Body> && Body::kIsExtensible;
+
 // Method IDs: 1-19 client to chunkserver, 20-49 and 240-249 between shards, 50-69 heartbeats and
 // leases, 70-239 other controller methods.
 template <typename Body>
@@ -77,7 +81,9 @@ std::optional<Packet<Body>> DecodeMessage(Message message) {
   Packet<Body> packet;
   packet.payload = std::move(message.payload);
   packet.checksums = std::move(message.checksums);
-  if constexpr (FixedLayout<Body>) {
+  if constexpr (ExtensibleBody<Body>) {
+    bytes.copy(reinterpret_cast<char*>(&packet.body), sizeof(Body));
+  } else if constexpr (FixedLayout<Body>) {
     const std::optional<Body> body = ConsumeStruct<Body>(bytes);
     if (!body) return std::nullopt;
     packet.body = *body;

@@ -321,7 +321,7 @@ void Follower::SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId pri
 void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   CLEAT_CHECK(replica_.GetSealedEpoch() == epoch_);  // R1: a seal ends all acknowledgments.
   StatusMessage status = BuildStatus(replica_, epoch_);
-  if (status.contiguous_seq >= rejoin_seq_) replica_.SetLogTrust(LogTrust::kConfirmed);
+  if (status.contiguous_seq >= rejoin_seq_) replica_.SetConfirmed(true);
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();

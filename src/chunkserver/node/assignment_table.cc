@@ -9,6 +9,19 @@ ChunkId GetChunkId(const proto::ReplicaName& name) {
   return {{name.volume_id()}, name.chunk_index()};
 }
 
+std::optional<WitnessResponse> DecodeWitnessReport(const proto::WitnessReport& message) {
+  std::optional<LogRuns> acknowledged = DecodeRuns(message.acknowledged());
+  if (!acknowledged) return std::nullopt;
+  WitnessResponse response{.chunk = {{message.volume_id()}, message.chunk_index()},
+                           .epoch = message.epoch(),
+                           .report = {*std::move(acknowledged), message.writer_epoch()}};
+  std::string_view bytes = message.unanswered_writes();
+  while (const auto write = ConsumeStruct<UnansweredWrite>(bytes)) {
+    response.report.unanswered_writes.push_back(*write);
+  }
+  return response;
+}
+
 }  // namespace
 
 Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& response) {
@@ -22,6 +35,11 @@ Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& 
   for (const uint64_t id : response.lost_replica_ids()) update.lost_replicas.push_back({id});
   for (const uint64_t id : response.detached_replica_ids()) {
     update.detached_replicas.push_back({id});
+  }
+  for (const proto::WitnessReport& report : response.witness_reports()) {
+    if (auto decoded = DecodeWitnessReport(report)) {
+      update.witness_responses.push_back(*std::move(decoded));
+    }
   }
   update.extra_copy_rate_percent = response.extra_copy_rate_percent();
   context_.rpc.AddRevocations(response.revoked().credential_ids());

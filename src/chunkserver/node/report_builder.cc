@@ -41,6 +41,14 @@ void EncodePrimary(const PrimaryReport& report, uint64_t allocated_bytes,
   }
 }
 
+void EncodeWitnessRequest(const PrimaryReport& report, proto::WitnessRequest& message) {
+  message.set_volume_id(report.chunk.volume.value);
+  message.set_chunk_index(report.chunk.index);
+  message.set_epoch(report.epoch);
+  message.set_absent_replica_id(report.witness_request->absent_id.value);
+  message.set_lacks_acknowledged_records(report.witness_request->lacks_acknowledged_records);
+}
+
 void EncodeCopy(const CopyReport& report, proto::CopyReport& message) {
   message.set_volume_id(report.chunk.volume.value);
   message.set_chunk_index(report.chunk.index);
@@ -98,7 +106,11 @@ void ReportBuilder::Update(ShardReport report) {
   irregular_ = std::move(irregular);
 
   absl::btree_map<ChunkId, PrimaryState> primaries;
+  periodic_stats_.clear_witness_requests();
   for (PrimaryReport& primary : report.primaries) {
+    if (primary.witness_request) {
+      EncodeWitnessRequest(primary, *periodic_stats_.add_witness_requests());
+    }
     const ChunkId chunk = primary.chunk;
     PrimaryState state{.measured_at = now};
     if (const auto old = primaries_.find(chunk);
@@ -195,7 +207,6 @@ void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   stats.set_process_token(context_.process_token);
   stats.set_max_write_bytes(max_write_bytes_);
   stats.set_saved_records_version(archive_.GetSavedVersion());
-  stats.set_is_unconfirmed_copy(context_.identity.is_unconfirmed_copy());
   stats.set_disk_replacement_version(context_.identity.replacement_version());
   const bool was_paused = context_.Now() < context_.last_paused_at + kPausedLatencyLifetime;
   // The store's sample is older than `available_bytes`.

@@ -18,7 +18,7 @@ struct ShardHost::Remote {
 
   std::atomic<bool> has_report_changed = true;
   std::atomic<bool> is_change_posted = false;
-  std::atomic<bool> has_copied_replicas = true;
+  std::atomic<bool> has_unconfirmed_replicas = true;
   std::atomic<uint64_t> position = 0;
   std::atomic<uint64_t> stored_version = 0;
 
@@ -93,7 +93,6 @@ struct ShardHost::Remote {
     if (!shard) return {};
     ShardReport report = shard->BuildReport();
     position = report.store.position;
-    has_copied_replicas = report.has_copied_replicas;
     stored_version = store->GetAssignmentVersion();
     return report;
   }
@@ -124,6 +123,7 @@ struct ShardHost::Remote {
 
   void Stop() {
     tasks.CancelAll();
+    if (shard) has_unconfirmed_replicas = shard->BuildReport().has_unconfirmed_replicas;
     shard.reset();
     if (store) position = store->GetStats().position;
     store.reset();
@@ -214,7 +214,7 @@ Task<Result<proto::ReplicaLogs>> ShardHost::ListReplicaLogs(proto::ReplicaLogsRe
 }
 
 bool ShardHost::HasReportChanged() const { return remote_->has_report_changed; }
-bool ShardHost::HasCopiedReplicas() const { return remote_->has_copied_replicas; }
+bool ShardHost::HasUnconfirmedReplicas() const { return remote_->has_unconfirmed_replicas; }
 uint64_t ShardHost::GetPosition() const { return remote_->position; }
 uint64_t ShardHost::GetStoredVersion() const { return remote_->stored_version; }
 

@@ -30,8 +30,8 @@ class ShardHost {
 
   // Whether the shard has signalled a change, or applied a new version, since the last report.
   bool HasReportChanged() const;
-  // As of the last ShardReport, and true before the first.
-  bool HasCopiedReplicas() const;
+  // As of Stop, and true before it.
+  bool HasUnconfirmedReplicas() const;
   // StoreStats::position, at most one ping interval old.
   uint64_t GetPosition() const;
   // Empty until OpenStore has succeeded.

@@ -72,7 +72,7 @@ class Startup {
     ShardOptions options = context_.options.shard;
     options.cluster_id = identity_.cluster_id();
     options.boot_count = identity_.boot_count();
-    options.is_unconfirmed_copy = identity_.is_unconfirmed_copy();
+    options.has_unconfirmed_replicas = has_unconfirmed_replicas_;
     context_.rpc.SetClusterId(identity_.cluster_id());
     co_await context_.shard.StartShard(options);
     co_return Status();
@@ -140,25 +140,11 @@ class Startup {
 
   Task<Status> StoreIdentity() { return WriteIdentityFile(context_.disk, identity_); }
 
-  // M5. Tools that copy files create new ones, so a restored backup has another log file.
-  Status DetectCopy(const proto::RegisterResponse& response) {
-    CLEAT_ASSIGN_OR_RETURN(const FileAttributes log,
-                           context_.disk.GetAttributes(GetLogFileName(0)));
-    const bool is_complete = response.has_latest_boot_count() &&
-                             identity_.stopped_boot_count() == identity_.registered_boot_count() &&
-                             context_.shard.GetPosition() >= identity_.stopped_position();
-    if (identity_.registered_boot_count() == 0) {
-      identity_.set_is_unconfirmed_copy(false);  // No chunk names the disk ID yet.
-    } else if (identity_.log_file_id() != 0 && identity_.log_file_id() != log.id && !is_complete) {
-      identity_.set_is_unconfirmed_copy(true);
-    }
-    identity_.set_log_file_id(log.id);
-    if (!identity_.is_unconfirmed_copy()) return {};
-    CLEAT_COVER("copied_directory_detected");
-    spdlog::warn(
-        "the data directory is a copy, which may lack acknowledged writes: each replica votes only "
-        "together with both other members until it has caught up");
-    return {};
+  // M5. The position reveals a log that is older than the identity file.
+  bool HasStoppedCleanly(const proto::RegisterResponse& response) const {
+    return response.has_latest_boot_count() && !identity_.is_unconfirmed_copy() &&
+           identity_.stopped_boot_count() == identity_.registered_boot_count() &&
+           context_.shard.GetPosition() >= identity_.stopped_position();
   }
 
   Task<Status> FormatStore() {
@@ -262,10 +248,12 @@ class Startup {
         identity_.set_boot_count(response->next_boot_count());
         CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
       } else {
-        CLEAT_CO_RETURN_IF_ERROR(DetectCopy(*response));
         if (identity_.registered_boot_count() == 0) {
           identity_.set_replacement_version(response->replacement_version());
+        } else {
+          has_unconfirmed_replicas_ = !HasStoppedCleanly(*response);
         }
+        identity_.clear_is_unconfirmed_copy();
         break;
       }
     }
@@ -300,6 +288,7 @@ class Startup {
   bool is_new_disk_ = false;
   uint64_t erased_disk_id_ = 0;
   bool is_damaged_ = false;
+  bool has_unconfirmed_replicas_ = false;
 };
 
 }  // namespace
@@ -309,22 +298,8 @@ Task<Status> StartNode(NodeContext& context, Callback<void(const Status&)> on_di
   co_return co_await startup.Run();
 }
 
-Task<> ConfirmCopy(NodeContext& context) {
-  if (!context.identity.is_unconfirmed_copy()) co_return;
-  while (context.shard.HasCopiedReplicas()) co_await Sleep(context.runtime.clock, kPingInterval);
-  proto::DiskIdentity confirmed = context.identity;
-  confirmed.set_is_unconfirmed_copy(false);
-  while (true) {
-    const Status status = co_await WriteIdentityFile(context.disk, confirmed);
-    if (status.ok()) break;
-    spdlog::warn("{}", status);
-    co_await Sleep(context.runtime.clock, kDiskFailureTimeout);
-  }
-  spdlog::info("every replica of the copied data directory has caught up");
-  context.identity = std::move(confirmed);
-}
-
 Task<> RecordGracefulStop(NodeContext& context) {
+  if (context.shard.HasUnconfirmedReplicas()) co_return;
   // A wiped directory must stay empty.
   if (!(co_await context.disk.Open(std::string(kIdentityFileName), OpenMode::kExisting)).ok()) {
     co_return;

@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
-#include "chunkserver/primary/recovery.h"
 
 namespace cleat {
 namespace {
@@ -64,6 +63,7 @@ void Primary::Release(const Status& reason) {
       reason.code() == StatusCode::kUnavailable ? spdlog::level::info : spdlog::level::debug,
       "chunk {}: released epoch {}: {}", replica_.GetChunk(), epoch_, reason);
   recovery_ = {};
+  witness_ = {};
   timer_.Cancel();
   serving_.reset();
   held_requests_.clear();
@@ -108,6 +108,13 @@ void Primary::HandleStatus(const Packet<StatusMessage>& message) {
 
 void Primary::HandleConfirmed(const Packet<ConfirmMessage>& message) {
   if (serving_) serving_->HandleConfirmed(message.body);
+}
+
+void Primary::HandleWitnessReport(WitnessReport report) {
+  if (!witness_.request) return;
+  witness_.report = std::move(report);
+  // No follower is at fault for the wait so far.
+  quorum_wait_time_ = context_.Now();
 }
 
 Seq Primary::PrepareCopy(ReplicaId follower) {
@@ -191,7 +198,8 @@ PrimaryReport Primary::BuildReport() const {
           .in_sync = log_ ? group_.ListInSync() : std::vector<InSyncReplica>(),
           .has_unrepairable_data = serving_ && serving_->HasUnrepairableData(),
           .request_count = request_count_,
-          .request_bytes = request_bytes_};
+          .request_bytes = request_bytes_,
+          .witness_request = witness_.request};
 }
 
 void Primary::AddMetrics(ShardMetrics& metrics) const {
@@ -207,14 +215,14 @@ void Primary::AddMetrics(ShardMetrics& metrics) const {
 }
 
 Task<> Primary::Recover(Grant grant) {
-  Result<MergedLog> log = co_await RecoverLog(replica_, epoch_, std::move(grant), sync_);
+  Result<MergedLog> log = co_await RecoverLog(replica_, epoch_, std::move(grant), sync_, witness_);
   sync_.SetSources({});
   if (!log.ok()) {
     recovery_failure_ = log.status();
     co_return;
   }
   log_ = *std::move(log);
-  replica_.SetLogTrust(LogTrust::kConfirmed);
+  replica_.SetConfirmed(true);
   progress_time_ = context_.Now();
   if (CLEAT_MUTATION("stable_before_serving")) {
     replica_.SetCheckpointLimits({log_->last_seq, UINT64_MAX});
@@ -249,6 +257,8 @@ void Primary::AdvancePhase() {
   CLEAT_CHECK(replica_.IsFollowing(epoch_));  // R4
   serving_ =
       std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq, min_writer_epoch_);
+  if (witness_.report) serving_->DelayReads(*std::exchange(witness_.report, std::nullopt));
+  replica_.SetServedEpoch(epoch_);
   replica_.ResetSyncTimeouts();
   SetPhase(PrimaryPhase::kServing);
   for (HeldRequest& held : std::exchange(held_requests_, {})) {

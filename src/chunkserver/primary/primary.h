@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "chunkserver/catch_up/log_sync.h"
+#include "chunkserver/primary/recovery.h"
 #include "chunkserver/primary/serving_primary.h"
 
 namespace cleat {
@@ -30,6 +31,7 @@ class Primary {
 
   void HandleStatus(const Packet<StatusMessage>& message);
   void HandleConfirmed(const Packet<ConfirmMessage>& message);
+  void HandleWitnessReport(WitnessReport report);
   // Returns the checkpoint that `follower` should copy, and keeps the log from there (C3, P7).
   Seq PrepareCopy(ReplicaId follower);
   // A follower could not catch up from the local replica.
@@ -102,6 +104,7 @@ class Primary {
   std::optional<MergedLog> log_;  // Set once the local replica has started.
   std::vector<HeldRequest> held_requests_;
   LogSync sync_;
+  WitnessExchange witness_;
   std::unique_ptr<ServingPrimary> serving_;
   Duration poll_interval_{};
   Timer timer_;

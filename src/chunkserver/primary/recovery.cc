@@ -62,16 +62,9 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
   round.changed.NotifyAll();
 }
 
-// M5. A forced recovery accepts the loss of what its survivor lacks.
-size_t CountCopiedReplies(const SealRound& round, const Grant& grant) {
-  if (grant.is_forced_recovery || CLEAT_MUTATION("copied_replica_votes")) return 0;
-  return std::ranges::count(round.replies, LogTrust::kCopied, &SealReply::trust);
-}
-
 bool HasEnoughReplies(const SealRound& round, const Grant& grant) {
   const size_t quorum_size = CLEAT_MUTATION("one_seal") ? 1 : kQuorumSize;
-  return (round.replies.size() - CountCopiedReplies(round, grant) >= quorum_size ||
-          round.replies.size() == kReplicaCount) &&
+  return round.replies.size() >= quorum_size &&
          std::ranges::all_of(grant.required_seals, [&](ReplicaId id) {
            return std::ranges::count(round.replies, id, &SealReply::replica_id) > 0;
          });
@@ -86,18 +79,55 @@ Task<bool> WaitForAllReplies(Clock& clock, SealRound& round) {
   co_return round.replies.size() == kReplicaCount;
 }
 
-// M5. A member that has restarted may have lost its last records to a rollback that no check shows.
-// The third member then has them.
-Task<> WaitForThirdReply(Clock& clock, SealRound& round, LogSync& sync) {
-  const auto is_confirmed = [](const SealReply& reply) {
-    return reply.trust == LogTrust::kConfirmed;
+MergedLog MergeReplies(const std::vector<SealReply>& replies, Epoch epoch) {
+  std::vector<LogSummary> summaries;
+  std::ranges::transform(replies, std::back_inserter(summaries), &SealReply::log);
+  return MergeLogs(summaries, epoch);
+}
+
+// M5. A forced recovery accepts the loss of what its survivor lacks.
+bool IsWitnessAwaited(const SealRound& round, const Grant& grant) {
+  std::vector<LogTrust> trusts;
+  std::ranges::transform(round.replies, std::back_inserter(trusts), &SealReply::trust);
+  return round.failure.ok() && !grant.is_forced_recovery && NeedsWitness(trusts);
+}
+
+const Member& FindAbsentMember(const SealRound& round, const Grant& grant) {
+  const auto absent = std::ranges::find_if(grant.members, [&](const Member& member) {
+    return std::ranges::count(round.replies, member.replica_id, &SealReply::replica_id) == 0;
+  });
+  CLEAT_CHECK(absent != grant.members.end());
+  return *absent;
+}
+
+// Completes with the third reply, with a report of the writers whose records are all in the two
+// replies, or with the round's failure. A member that answers pings gets a moment first.
+Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& round,
+                      WitnessExchange& witness) {
+  ShardContext& context = replica.GetContext();
+  const auto set_request = [&](std::optional<WitnessRequest> request) {
+    if (std::exchange(witness.request, request) != request) context.events.on_report_changed();
   };
-  if (round.replies.size() == kReplicaCount || std::ranges::all_of(round.replies, is_confirmed)) {
-    co_return;
+  const Member& absent = FindAbsentMember(round, grant);
+  if (context.Now() < absent.support_expiry->load()) {
+    co_await WaitForAllReplies(context.runtime.clock, round);
   }
-  CLEAT_COVER("merge_waited_for_third_reply");
-  sync.RecordStep();
-  co_await WaitForAllReplies(clock, round);
+  for (bool lacks_records = false; IsWitnessAwaited(round, grant);) {
+    if (witness.report) {
+      const MergedLog log = MergeReplies(round.replies, replica.GetSealedEpoch());
+      if (HasAcknowledgedRecords(log, witness.report->acknowledged)) {
+        CLEAT_COVER("merge_witnessed_by_writer");
+        co_return set_request(std::nullopt);
+      }
+      CLEAT_COVER("merge_lacked_acknowledged_record");
+      lacks_records = true;
+      witness.report.reset();
+    }
+    set_request(WitnessRequest{absent.replica_id, lacks_records});
+    co_await Sleep(context.runtime.clock, kRecoveryRetryDelay);
+  }
+  witness.report.reset();
+  set_request(std::nullopt);
 }
 
 // Returns the replica with damage that the merge should do without, if any. Of several, each gets a
@@ -126,15 +156,14 @@ bool MayExcludeRequiredReplica(const Replica& replica, const Grant& grant) {
 // rollback.
 void ExcludeReply(const Grant& grant, SealRound& round, ReplicaId id) {
   std::vector<LogSummary> others;
-  LogTrust trust = LogTrust::kConfirmed;
+  bool may_be_rolled_back = false;
   for (const SealReply& reply : round.replies) {
     if (reply.replica_id == id) continue;
     others.push_back(reply.log);
-    if (!grant.is_forced_recovery) trust = std::max(trust, reply.trust);
+    may_be_rolled_back |= !grant.is_forced_recovery && MayBeRolledBack(reply.trust);
   }
-  if (trust == LogTrust::kCopied) return;  // M5
   const auto excluded = std::ranges::find(round.replies, id, &SealReply::replica_id);
-  if (std::ranges::count(grant.required_seals, id) > 0 || trust != LogTrust::kConfirmed) {
+  if (std::ranges::count(grant.required_seals, id) > 0 || may_be_rolled_back) {
     std::optional<LogSummary> reduced =
         ReduceDamagedLog(excluded->log, excluded->dispensable_records, others);
     if (!reduced) return;
@@ -173,7 +202,7 @@ Task<> ExcludeStalledPrimary(const Replica& replica, const Grant& grant, SealRou
 }
 
 Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant,
-                                                LogSync& sync) {
+                                                LogSync& sync, WitnessExchange& witness) {
   // First, so that this process cannot be the primary of a lower epoch after a restart.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
   sync.RecordStep();
@@ -196,8 +225,11 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
     }
   }
   while (!HasEnoughReplies(round, grant) && round.failure.ok()) co_await round.changed.Wait();
-  Clock& clock = replica.GetContext().runtime.clock;
-  if (round.failure.ok()) co_await WaitForThirdReply(clock, round, sync);
+  if (IsWitnessAwaited(round, grant)) {
+    CLEAT_COVER("merge_waited_for_witness");
+    sync.RecordStep();
+    co_await WaitForWitness(replica, grant, round, witness);
+  }
   const auto damaged_id = SelectDamagedReplica(replica.GetContext().runtime, round, epoch);
   if (round.failure.ok() && damaged_id) {
     co_await ExcludeDamagedReplica(replica, grant, round, *damaged_id);
@@ -359,19 +391,17 @@ Task<bool> WaitForTimer(Clock& clock, const Task<>& timer, const Task<Status>& s
 
 }  // namespace
 
-Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync) {
+Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync,
+                                   WitnessExchange& witness) {
   // F2. Otherwise a metadata restore could merge the forked log with those of the old members.
   while (grant.is_forced_recovery && !replica.CanVote()) {
     co_await Sleep(replica.GetContext().runtime.clock, kRecoveryRetryDelay);
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SealReply> replies,
-                            co_await SealQuorum(replica, epoch, grant, sync));
+                            co_await SealQuorum(replica, epoch, grant, sync, witness));
   CLEAT_CHECK(replies.size() >= kQuorumSize || CLEAT_MUTATION("one_seal"));  // R1
   sync.RecordStep();
-  std::vector<LogSummary> summaries;
-  summaries.reserve(replies.size());
-  for (const SealReply& reply : replies) summaries.push_back(reply.log);
-  MergedLog log = MergeLogs(summaries, epoch);
+  MergedLog log = MergeReplies(replies, epoch);
   if (log.merged_epoch >= epoch) {
     co_return Status(StatusCode::kStaleEpoch, "epoch {} has already been started", epoch);
   }

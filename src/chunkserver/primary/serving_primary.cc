@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
-#include "rpc/disk_latency.h"
 
 namespace cleat {
 namespace {
@@ -46,20 +45,22 @@ void ServingPrimary::Submit(Submission submission, ClientReply reply) {
   }
   record.received_at = reply.GetReceiveTime();
   const bool has_window = reply.GetChannel().GetWorkClass() != WorkClass::kForeground;
-  submission.on_done = [this, has_window, reply = std::move(reply)](const Status& status) mutable {
-    if (!status.ok() || !has_window) return reply.SendStatus(status);
+  submission.on_done = [this, has_window,
+                        reply = std::move(reply)](const Result<Acknowledgment>& result) mutable {
+    if (!result.ok()) return reply.SendStatus(result.status());
+    const Duration latency = has_window ? group_.GetQuorumDiskLatency(context_.Now()) : Duration();
     reply.SendResponse(
-        Packet<Empty>{.trailer = EncodeDiskLatency(group_.GetQuorumDiskLatency(context_.Now()))});
+        Packet<WriteResponse>{{latency, result->epoch, result->seq, result->prefix_seq}});
   };
   sequencer_.Submit(std::move(submission));
 }
 
 void ServingPrimary::Read(ByteRange range, ClientReply reply) {
-  if (CheckRead(range.length, reply)) reads_.Read(range, std::move(reply));
+  if (CheckRead(range, range.length, reply)) reads_.Read(range, std::move(reply));
 }
 
 void ServingPrimary::FindLeadingRun(ByteRange range, ClientReply reply) {
-  if (CheckRead(0, reply)) reads_.FindLeadingRun(range, std::move(reply));
+  if (CheckRead(range, 0, reply)) reads_.FindLeadingRun(range, std::move(reply));
 }
 
 bool ServingPrimary::CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply) {
@@ -69,12 +70,27 @@ bool ServingPrimary::CheckVolumeLimits(uint64_t payload_bytes, ClientReply& repl
   return status.ok();
 }
 
-bool ServingPrimary::CheckRead(uint64_t payload_bytes, ClientReply& reply) {
+bool ServingPrimary::CheckRead(ByteRange range, uint64_t payload_bytes, ClientReply& reply) {
   if (!CheckVolumeLimits(payload_bytes, reply)) return false;
+  if (AwaitsRepeatedWrite(range)) {
+    CLEAT_COVER("read_awaited_repeated_writes");
+    reply.SendStatus({StatusCode::kUnavailable, "the writer is repeating its unanswered writes"});
+    return false;
+  }
   if (IsLeaseUsable(context_.Now())) return true;
   lacked_support_ = true;
   reply.SendStatus(Status(StatusCode::kUnavailable, "the primary's lease is not usable"));
   return false;
+}
+
+bool ServingPrimary::AwaitsRepeatedWrite(ByteRange range) {
+  std::vector<UnansweredWrite>& writes = witness_report_.unanswered_writes;
+  std::erase_if(writes, [this](const UnansweredWrite& write) {
+    return sequencer_.IsRequestComplete(witness_report_.writer_epoch, write.request_id) ||
+           context_.Now() - start_time_ >= kQueuedCallTimeout;
+  });
+  return std::ranges::any_of(writes,
+                             [range](const auto& write) { return write.range.Overlaps(range); });
 }
 
 void ServingPrimary::Verify(uint64_t offset, bool returns_finding, ClientReply reply) {

@@ -19,6 +19,11 @@ class ServingPrimary final : private Sequencer::Host {
   ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup& group, Seq last_seq,
                  WriterEpoch min_writer_epoch);
 
+  // M5. A rollback may have removed writes that a reader has seen and that their writer has no
+  // answer for. So a read of those in `report` waits until the writer has repeated them, or for
+  // kQueuedCallTimeout.
+  void DelayReads(WitnessReport report) { witness_report_ = std::move(report); }
+
   // Replaces `submission.on_done`.
   void Submit(Submission submission, ClientReply reply);
   void Read(ByteRange range, ClientReply reply);
@@ -56,7 +61,8 @@ class ServingPrimary final : private Sequencer::Host {
 
   // Each answers `reply` and returns false if the request is refused.
   bool CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply);
-  bool CheckRead(uint64_t payload_bytes, ClientReply& reply);
+  bool CheckRead(ByteRange range, uint64_t payload_bytes, ClientReply& reply);
+  bool AwaitsRepeatedWrite(ByteRange range);
   bool IsLeaseUsable(Instant now) const;
   Status CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const;
   PrimaryHealth::Sample SampleHealth(Instant now);
@@ -73,6 +79,7 @@ class ServingPrimary final : private Sequencer::Host {
   const Instant start_time_ = context_.Now();
   WaitTimes<PrimaryWait>& waits_ = replica_.GetVolume().waits.primary;
   CommitTimer commit_timer_{waits_};
+  WitnessReport witness_report_;
   bool is_admitting_ = true;
   bool lacked_support_ = false;  // A request has been delayed for lack of it.
   // The payload size and the class of the last record that the log had no room for.

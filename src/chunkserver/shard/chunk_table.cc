@@ -62,17 +62,24 @@ Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
   context_.detached_replicas = {update.detached_replicas.begin(), update.detached_replicas.end()};
   context_.extra_copy_rate_percent = update.extra_copy_rate_percent;
   context_.rpc.AddRevocations(update.revoked_credentials);
+  for (WitnessResponse& response : update.witness_responses) {
+    const Chunk* chunk = FindChunk(response.chunk);
+    Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
+    if (primary != nullptr && primary->GetEpoch() == response.epoch) {
+      primary->HandleWitnessReport(std::move(response.report));
+    }
+  }
   return {};
 }
 
 ShardReport ChunkTable::BuildReport() {
   ShardReport report{.store = context_.store.GetStats(),
-                     .has_copied_replicas = HasCopiedReplicas(),
+                     .has_unconfirmed_replicas = HasUnconfirmedReplicas(),
                      .is_low_on_space = context_.store.IsLowOnSpace()};
   // The replicas are not lost: they serve again if the disk works after a restart.
   if (is_stopped_) return report;
   // A restore activates the replicas again, which must not undo their confirmation.
-  context_.options.is_unconfirmed_copy = report.has_copied_replicas;
+  context_.options.has_unconfirmed_replicas = report.has_unconfirmed_replicas;
   const auto add_replica = [&](ChunkId id, const ReplicaState& state, ReplicaCondition condition) {
     report.replicas.push_back(
         {id, state.replica_id, condition, state.sealed_epoch, state.allocated_bytes});
@@ -233,28 +240,25 @@ void ChunkTable::Activate(Entry& entry) {
   entry.chunk = std::make_unique<Chunk>(context_, id, std::move(stored));
   active_chunks_[id] = entry.chunk.get();
   // M5. An earlier process may have used it, even if this one has had to create it.
-  if (entry.assignment.added_version <= first_version_) {
+  if (entry.assignment.added_version <= first_version_ &&
+      context_.options.has_unconfirmed_replicas) {
     Replica& replica = entry.chunk->GetReplica();
-    if (context_.options.is_unconfirmed_copy) {
-      replica.SetLogTrust(LogTrust::kCopied);
-      std::ignore = replica.Seal(entry.assignment.epoch);  // The copy may lack a seal.
-    } else if (replica.GetState().started_epoch != 0) {
-      replica.SetLogTrust(LogTrust::kRestarted);
-    }
+    replica.SetConfirmed(false);
+    std::ignore = replica.Seal(entry.assignment.epoch);  // A rollback may have removed a seal.
   }
   ApplyGrant(entry);
 }
 
-bool ChunkTable::HasCopiedReplicas() const {
-  if (!context_.options.is_unconfirmed_copy) return false;
-  const auto is_copied = [](const auto& item) {
+bool ChunkTable::HasUnconfirmedReplicas() const {
+  if (!context_.options.has_unconfirmed_replicas) return false;
+  const auto is_unconfirmed = [](const auto& item) {
     const Entry& entry = item.second;
-    return entry.chunk ? entry.chunk->GetReplica().GetLogTrust() == LogTrust::kCopied
+    return entry.chunk ? entry.chunk->GetReplica().GetLogTrust() == LogTrust::kUnconfirmed
                        : entry.creation.IsRunning();
   };
   // After a metadata restore, a replica is unassigned until its chunk is verified.
   const auto is_unassigned = [this](ChunkId id) { return !entries_.contains(id); };
-  return !first_version_ || is_stopped_ || std::ranges::any_of(entries_, is_copied) ||
+  return !first_version_ || is_stopped_ || std::ranges::any_of(entries_, is_unconfirmed) ||
          std::ranges::any_of(context_.store.ListReplicas(), is_unassigned);
 }
 

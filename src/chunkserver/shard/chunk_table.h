@@ -48,7 +48,7 @@ class ChunkTable {
   Task<> CreateReplica(Entry& entry);
   Task<> StoreVersion(uint64_t version);
   void Activate(Entry& entry);
-  bool HasCopiedReplicas() const;
+  bool HasUnconfirmedReplicas() const;
   void Deactivate(Entry& entry);
   void ApplyGrant(Entry& entry);
 

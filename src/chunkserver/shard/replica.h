@@ -68,9 +68,7 @@ class Replica {
 
   // Whether it was the primary of the epoch before the sealed one, and its last records there did
   // not reach a second member in time.
-  bool HasStalledAsPrimary() const {
-    return stalled_epoch_ != 0 && stalled_epoch_ + 1 == sealed_epoch_;
-  }
+  bool HasStalledAsPrimary() const { return IsPreviousEpoch(stalled_epoch_); }
   void SetStalledEpoch(Epoch epoch) { stalled_epoch_ = epoch; }
 
   // Limits the rate of releases in favor of a member that may turn out to be as slow.
@@ -80,8 +78,12 @@ class Replica {
     return true;
   }
 
-  LogTrust GetLogTrust() const { return log_trust_; }
-  void SetLogTrust(LogTrust trust) { log_trust_ = trust; }
+  LogTrust GetLogTrust() const {
+    if (!is_confirmed_) return LogTrust::kUnconfirmed;
+    return IsPreviousEpoch(served_epoch_) ? LogTrust::kLastPrimary : LogTrust::kConfirmed;
+  }
+  void SetConfirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }
+  void SetServedEpoch(Epoch epoch) { served_epoch_ = epoch; }
 
   // See ChunkAssignment::can_vote.
   bool CanVote() const { return can_vote_; }
@@ -114,6 +116,7 @@ class Replica {
   Task<Status> ChangeImage(Callback<Task<Status>(StoredReplica&)> operation);
 
  private:
+  bool IsPreviousEpoch(Epoch epoch) const { return epoch != 0 && epoch + 1 == sealed_epoch_; }
   void SetCompletePrefix(Floor prefix);
   static Task<> FinishImageChange(Semaphore::Permit permit, Task<Status> operation,
                                   Promise<Status> result);
@@ -124,9 +127,10 @@ class Replica {
   std::shared_ptr<StoredReplica> stored_;
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
+  Epoch served_epoch_ = 0;
   Epoch stalled_epoch_ = 0;
   Instant next_speculative_release_time_ = Instant::min();
-  LogTrust log_trust_ = LogTrust::kConfirmed;
+  bool is_confirmed_ = true;
   int declined_grant_count_ = 0;
   bool can_vote_ = false;
   int sync_timeout_factor_ = 1;

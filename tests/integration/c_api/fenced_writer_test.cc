@@ -15,11 +15,11 @@ namespace {
 
 constexpr Duration kTimeout = 240s;
 
-Task<Result<Buffer>> SendDiscard(Rpc& rpc, const std::shared_ptr<Channel>& channel,
-                                 WriteRequest request) {
+Task<Result<Duration>> SendDiscard(Rpc& rpc, const std::shared_ptr<Channel>& channel,
+                                   WriteRequest request) {
   const Status status = (co_await rpc.Call(channel, kDiscard, {request}, kTimeout)).status();
   // Reported as success, because kFenced would make the router fail the other chunks locally.
-  if (status.code() == StatusCode::kFenced) co_return Buffer();
+  if (status.code() == StatusCode::kFenced) co_return Duration();
   co_return status.ok() ? Status(StatusCode::kInvalidArgument, "accepted") : status;
 }
 

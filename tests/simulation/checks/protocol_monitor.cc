@@ -4,6 +4,7 @@
 
 #include "chunkserver/shard/request_relay.h"
 #include "rpc/client_messages.h"
+#include "rpc/heartbeat_methods.h"
 #include "simulation/harness/message_decoding.h"
 
 namespace cleat {
@@ -35,7 +36,35 @@ void ProtocolMonitor::ObserveMessage(const NetworkPort& sender, const Message& m
     ObserveStart(sender, *start);
   } else if (const auto seal = MatchMessage(message, kSeal)) {
     RecordPrimary(sender, seal->body);
+  } else if (has_rollback_) {
+    ObserveWitnessReports(message);
   }
+}
+
+void ProtocolMonitor::ObserveWitnessReports(const Message& message) {
+  const auto response = MatchResponse(message, kHeartbeat);
+  if (!response) return;
+  for (const proto::WitnessReport& report : response->body.witness_reports()) {
+    const LogRuns acknowledged = DecodeRuns(report.acknowledged()).value();
+    for (auto& [epoch, history] : chunks_[{{report.volume_id()}, report.chunk_index()}].epochs) {
+      if (epoch >= GetAcknowledgedEpoch(acknowledged) && epoch < report.epoch()) {
+        history.received_acknowledgments = acknowledged;
+      }
+    }
+  }
+}
+
+// Returns whether the request was acknowledged by `epoch`, with a record that no merge may drop.
+bool ProtocolMonitor::MustKeepRequest(ChunkId chunk, Epoch epoch, WriteKey key) {
+  const ChunkHistory& history = chunks_[chunk];
+  const auto acknowledged = history.acknowledgment_epochs.find(key);
+  if (acknowledged == history.acknowledgment_epochs.end() || acknowledged->second > epoch) {
+    return false;
+  }
+  const EpochHistory& source = history.epochs.at(acknowledged->second);
+  const auto seq = source.seqs_by_request.find(key);
+  return seq == source.seqs_by_request.end() ? !source.received_acknowledgments
+                                             : source.MustKeepRecords(seq->second, seq->second);
 }
 
 std::string ProtocolMonitor::FindPrimaryMachine(ChunkId chunk) const {
@@ -75,9 +104,8 @@ void ProtocolMonitor::ObserveAppend(const NetworkPort& sender, const AppendMessa
   }
   if (record.type == RecordType::kFence) return;
   const WriteKey key = {record.writer_epoch, record.request_id};
-  const auto acknowledged = chunk.acknowledgment_epochs.find(key);
   if (!history.seqs_by_request.insert({key, record.seq}).second ||
-      (acknowledged != chunk.acknowledgment_epochs.end() && acknowledged->second <= record.epoch)) {
+      MustKeepRequest(record.chunk, record.epoch, key)) {
     verdict_.ReportViolation("request {}:{} is applied to chunk {} again, at epoch {} and seq {}",
                              key.writer_epoch, key.request_id, record.chunk, record.epoch,
                              record.seq);
@@ -143,8 +171,11 @@ void ProtocolMonitor::CheckRecordsKept(ChunkId chunk, Epoch epoch, const LogRuns
   for (auto later = epochs.upper_bound(epoch); later != end; ++later) {
     const std::optional<MergeResult>& merge = later->second.merge;
     if (!merge || records.empty() || records.back().last_seq <= merge->checkpoint_seq) continue;
-    const LogRuns lost =
+    LogRuns lost =
         SubtractRuns(ClipRuns(records, merge->checkpoint_seq + 1, UINT64_MAX - 1), merge->records);
+    std::erase_if(lost, [&](const LogRun& run) {
+      return !epochs.at(epoch).MustKeepRecords(run.first_seq, run.last_seq);
+    });
     if (lost.empty()) continue;
     verdict_.ReportViolation("the merge of epoch {} of chunk {} dropped seq {}, {} in epoch {}",
                              later->first, chunk, lost.front().first_seq, description, epoch);

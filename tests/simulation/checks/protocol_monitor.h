@@ -22,13 +22,15 @@ namespace cleat {
 // - While clocks are within the drift margin, no primary admits a write after its successor began.
 // - A request gets no second record in one epoch, nor one after it was acknowledged.
 // - Every later merge keeps each record that was acknowledged or declared stable, up to the next
-//   forced recovery.
+//   forced recovery. If a rollback has removed one of its two copies, that holds once the writer
+//   has received the acknowledgment (M5).
 class ProtocolMonitor {
  public:
   explicit ProtocolMonitor(Verdict& verdict) : verdict_(verdict) {}
 
   void ObserveMessage(const NetworkPort& sender, const Message& message);
   void ObserveForcedRecovery(ChunkId chunk, Epoch epoch) { forced_epochs_[chunk].insert(epoch); }
+  void ObserveRollback() { has_rollback_ = true; }
   // From now on leases may overlap (L5).
   void AllowLeaseOverlap() { lease_overlap_allowed_ = true; }
 
@@ -51,6 +53,13 @@ class ProtocolMonitor {
     absl::btree_map<Seq, RecordHeader> records;
     absl::btree_map<WriteKey, Seq> seqs_by_request;
     std::vector<Seq> acknowledged_seqs;
+    // Set if the writer was the witness of a later merge, after a rollback.
+    std::optional<LogRuns> received_acknowledgments;
+
+    bool MustKeepRecords(Seq first_seq, Seq last_seq) const {
+      return !received_acknowledgments ||
+             !ClipRuns(*received_acknowledgments, first_seq, last_seq).empty();
+    }
   };
 
   struct ChunkHistory {
@@ -69,11 +78,14 @@ class ProtocolMonitor {
   void ObserveStart(const NetworkPort& sender, const Packet<StartMessage>& start);
   void ObserveStableSeq(const ReplicaAddress& address, Seq stable_seq);
   void ObserveAcknowledgment(const NetworkPort& sender, const WriteCall& call);
+  void ObserveWitnessReports(const Message& message);
+  bool MustKeepRequest(ChunkId chunk, Epoch epoch, WriteKey key);
   void CheckStableRecordsKept(ChunkId chunk, Epoch epoch);
   void CheckRecordsKept(ChunkId chunk, Epoch epoch, const LogRuns& records,
                         std::string_view description);
 
   Verdict& verdict_;
+  bool has_rollback_ = false;
   bool lease_overlap_allowed_ = false;
   std::map<ChunkId, ChunkHistory> chunks_;
   std::map<ChunkId, std::set<Epoch>> forced_epochs_;

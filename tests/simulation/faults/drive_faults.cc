@@ -331,8 +331,8 @@ Task<> RollBackDrive(FaultContext& context) {
   }
 }
 
-// The copy may be only moments old, so no log position need reveal the rollback (M5).
-Task<> RestoreCopiedDirectory(FaultContext& context) {
+// The snapshot may be only moments old, so no log position need reveal the rollback (M5).
+Task<> RollBackLastWrites(FaultContext& context) {
   Node& node = DrawDamageTarget(context);
   if (!node.is_ready) co_return;
   const uint64_t damage_count = context.damage_count;
@@ -340,12 +340,18 @@ Task<> RestoreCopiedDirectory(FaultContext& context) {
   const DriveSnapshot snapshot = node.machine.GetDrive().TakeDurableSnapshot();
   const bool was_ready = node.is_ready;
   co_await KillUnderLoad(context, node, witness);
+  if (context.random.DrawBool(0.3)) {
+    KillNode(context, context.workload.GetWriterNode());
+    context.workload.StartWriter();
+  }
   const bool rolls_back =
       was_ready && context.damage_count == damage_count && ClaimDamage(context, node);
   if (rolls_back) {
-    spdlog::info("fault: restoring a copy of the directory of {}", node.GetName());
+    spdlog::info("fault: rolling back the last writes of {}", node.GetName());
     context.cluster.GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
-    node.machine.GetDrive().RestoreCopy(snapshot);
+    context.cluster.GetMonitor().ObserveRollback();
+    SimulatedDrive& drive = node.machine.GetDrive();
+    context.random.DrawBool() ? drive.RestoreSnapshot(snapshot) : drive.RestoreCopy(snapshot);
   }
   co_await RestartWitnessLast(context, witness);
   if (rolls_back) co_await ReleaseDamagedNode(context, node, damage_count + 1);
@@ -399,13 +405,19 @@ Task<> RollBackWithinBoot(FaultContext& context) {
   Node& node = context.DrawPrimary();
   const DriveSnapshot snapshot = node.machine.GetDrive().TakeSnapshot();
   context.workload.StartBurst();
-  // The first lost record must be older than the 200 ms in which a rollback cannot be detected.
   FaultContext::Ends ends;
   while (ends.sender != &node && ends.receiver != &node) {
     ends = co_await context.WaitForMessage(kAppend.id, 1);
   }
-  co_await context.simulation.Sleep(context.random.DrawDuration({300ms, 1s}));
+  const Duration age = context.random.DrawBool()
+                           ? context.random.DrawDuration({0ms, 1s})
+                           : context.random.DrawLogUniformDuration({10us, 1s});
+  co_await context.simulation.Sleep(age);
   if (!ClaimDamage(context, node)) co_return;
+  context.cluster.GetMonitor().ObserveRollback();
+  // Until a peer has seen the log position, the replicas keep their IDs.
+  if (age < 300ms)
+    context.cluster.GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
   spdlog::info("fault: rolling back the drive of {} within one boot", node.GetName());
   co_await ReplaceContents(context, node, snapshot);
 }

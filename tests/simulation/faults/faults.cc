@@ -38,7 +38,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"replace_image_with_copy", ReplaceImageWithCopy, 0.05, 1},
       {"truncate_file", TruncateFile, 0.15, 1},
       {"roll_back_drive", RollBackDrive, 0.15, 1},
-      {"restore_copied_directory", RestoreCopiedDirectory, 0.12, 1},
+      {"roll_back_last_writes", RollBackLastWrites, 0.12, 1},
       {"alternate_disks", AlternateDisks, 0.15, 1},
       {"return_rolled_back_disk", ReturnRolledBackDisk, 0.1, 1},
       {"start_without_disks", StartWithoutDisks, 0.1, 0.7},

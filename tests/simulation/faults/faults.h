@@ -93,9 +93,9 @@ Task<> RollBackDrive(FaultContext& context);
 Task<> RollBackBeforeRestore(FaultContext& context);
 Task<> CorruptDrive(FaultContext& context);
 Task<> CorruptLastBatch(FaultContext& context);
-Task<> RestoreCopiedDirectory(FaultContext& context);
-// The rollback stays within one boot, so only the log position reveals it (M3). The other machines
-// must be healthy throughout.
+Task<> RollBackLastWrites(FaultContext& context);
+// The rollback stays within one boot, so at most the log position reveals it (M3). The other
+// machines must be healthy throughout.
 Task<> RollBackWithinBoot(FaultContext& context);
 
 // ---- Mounts (mount_faults.cc)

@@ -44,6 +44,7 @@ class RecordedClient {
 
   // May be repeated after a failure.
   Task<Status> Open(Duration timeout = kDefaultRequestTimeout);
+  void Close() { handle_.reset(); }
   RequestId GetNextRequestId() const { return handle_->GetNextRequestId(); }
   // Zero until Open has succeeded.
   WriterEpoch GetWriterEpoch() const { return handle_ ? handle_->GetWriterEpoch() : 0; }

@@ -26,6 +26,7 @@ class Workload::Driver {
   }
 
   RecordedClient& GetClient() { return client_; }
+  bool HasOpened() const { return is_open_; }
   bool CanWrite() const { return is_writer_ && IsOpen(); }
 
   void StartBurst() {
@@ -127,22 +128,31 @@ void Workload::StartWriter() {
 }
 
 void Workload::StartBurst() {
-  for (const auto& [process, driver] : drivers_) {
+  for (const auto& [process, driver, mode] : drivers_) {
     if (process->IsRunning()) driver->StartBurst();
   }
 }
 
 RecordedClient* Workload::FindWriter() {
-  for (const auto& [process, driver] : std::views::reverse(drivers_)) {
+  for (const auto& [process, driver, mode] : std::views::reverse(drivers_)) {
     if (process->IsRunning() && driver->CanWrite()) return &driver->GetClient();
   }
   return nullptr;
 }
 
+bool Workload::HasLostLastWriter() const {
+  for (const auto& [process, driver, mode] : std::views::reverse(drivers_)) {
+    if (mode != AccessMode::kWriter) continue;
+    if (!process->IsRunning()) return true;
+    if (driver->HasOpened()) return false;
+  }
+  return false;
+}
+
 void Workload::StartDriver(Node& node, AccessMode mode) {
   RecordedClient& client = RecordedClient::Start(cluster_, node, volume_, mode);
   SimulatedProcess& process = *node.process;
-  drivers_.push_back({&process, &process.Emplace<Driver>(*this, process, client, mode)});
+  drivers_.push_back({&process, &process.Emplace<Driver>(*this, process, client, mode), mode});
 }
 
 CellSpan Workload::DrawSpan() {

@@ -37,6 +37,8 @@ class Workload {
 
   // Returns the latest writer that has opened the volume, unless it has crashed or is fenced.
   RecordedClient* FindWriter();
+  // Whether a writer has crashed, and no later one has opened the volume.
+  bool HasLostLastWriter() const;
   Node& GetWriterNode() { return *writer_node_; }
 
  private:
@@ -45,6 +47,7 @@ class Workload {
   struct DriverEntry {
     SimulatedProcess* process;
     Driver* driver;  // Owned by `process`.
+    AccessMode mode;
   };
 
   void StartDriver(Node& node, AccessMode mode);

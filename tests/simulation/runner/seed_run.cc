@@ -59,6 +59,10 @@ class SeedRun {
     if (faults_->damaged_node == nullptr && !has_restored && !growth_.IsRunning() &&
         random_.DrawBool()) {
       RestartServers();
+      // M5. After crashes, a chunk needs either its writer or all three members.
+      if (workload_->HasLostLastWriter()) {
+        CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress after the writer's crash"));
+      }
       ImpairNode(*faults_, faults_->DrawChunkserver());
       CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
       faults_->RepairAll();
@@ -438,7 +442,7 @@ class SeedRun {
                                  "store_retired_damaged_replica", "store_recovered_damaged_record",
                                  "store_found_damaged_table_sector", "lost_file_detected",
                                  "store_found_truncated_image", "store_could_not_open_image",
-                                 "store_found_damaged_tail", "copied_directory_detected"});
+                                 "store_found_damaged_tail", "merge_lacked_acknowledged_record"});
     }
     if (faults_->damage_count == 0 && !(faults_->has_failed_reads && faults_->has_fast_clock)) {
       paths.emplace_back("disk_found_unreadable");

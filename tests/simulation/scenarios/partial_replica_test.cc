@@ -242,7 +242,9 @@ TEST_F(PartialReplicaTest, ResumedCopyDoesNotCheckpointVoidRecordsOfHolder) {
   SimulatedDrive& drive = primary->machine.GetDrive();
   drive.SetFilter([](const DiskOperation&) { return true; });
   std::ignore = writer->Write({1, 2});
-  simulation.RunFor(5ms);
+  simulation.RunFor(4ms);
+  writer->Close();
+  simulation.RunFor(1ms);
   for (Node* node : cluster->ListNodes(NodeKind::kClient)) node->machine.CrashProcesses();
   for (Node* node : {primary, current}) node->machine.LosePower();
   drive.SetFilter(nullptr);

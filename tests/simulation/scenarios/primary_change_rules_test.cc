@@ -188,19 +188,19 @@ TEST_F(MergeRulesTest, MergeIncludesDamagedReplicaWhoseSealIsRequired) {
   ExpectMergeThrough(1);
 }
 
-TEST_F(MergeRulesTest, MergeExcludesDamagedReplicaThatIsACopy) {
+TEST_F(MergeRulesTest, MergeExcludesDamagedReplicaThatIsUnconfirmed) {
   AnswerSealWithDamagedImage();
-  (*first_peer.seal_response)->payload = Buffer::CopyFrom(ViewBytes(LogTrust::kCopied));
+  (*first_peer.seal_response)->payload = Buffer::CopyFrom(ViewBytes(LogTrust::kUnconfirmed));
   second_peer.seal_response = MakeSealResponse(1);
   AssignPrimary(2, MakeGrant());
   ExpectMergeThrough(0);
 }
 
-TEST_F(MergeRulesTest, MergeIncludesDamagedReplicaBesideACopy) {
+TEST_F(MergeRulesTest, MergeIncludesDamagedReplicaBesideAnUnconfirmedOne) {
   second_peer.fetch_response = Status(StatusCode::kNotFound);  // Either may be asked first.
   AnswerSealWithDamagedImage();
   second_peer.seal_response = MakeSealResponse(1);
-  (*second_peer.seal_response)->payload = Buffer::CopyFrom(ViewBytes(LogTrust::kCopied));
+  (*second_peer.seal_response)->payload = Buffer::CopyFrom(ViewBytes(LogTrust::kUnconfirmed));
   AssignPrimary(2, MakeGrant());
   ExpectMergeThrough(1);
 }

@@ -208,7 +208,7 @@ Packet<WriteRequest> ScriptedShardTest::MakeWriteRequest(RequestId request_id,
           .payload = Buffer::CopyFrom(bytes)};
 }
 
-Task<Result<Packet<Empty>>> ScriptedShardTest::StartWrite(RequestId request_id) {
+Task<Result<Packet<WriteResponse>>> ScriptedShardTest::StartWrite(RequestId request_id) {
   auto write = client.Call(kWrite, MakeWriteRequest(request_id));
   RunUntilQuiet();
   return write;

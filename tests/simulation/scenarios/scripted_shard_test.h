@@ -86,7 +86,7 @@ class ScriptedShardTest : public testing::Test {
   static Packet<WriteRequest> MakeWriteRequest(RequestId request_id,
                                                std::string_view bytes = "data");
   // Returns once the shard has had time to send and log the record.
-  Task<Result<Packet<Empty>>> StartWrite(RequestId request_id);
+  Task<Result<Packet<WriteResponse>>> StartWrite(RequestId request_id);
   // `peer` reports the records through `seq` as durable.
   static void Acknowledge(ScriptedPeer& peer, Seq seq);
 

@@ -58,7 +58,7 @@ TEST_F(WaitTimesTest, WriteThatArrivesDuringRecoveryIsFailover) {
 TEST_F(WaitTimesTest, WriteThatWaitsForACheckpointIsLogSpace) {
   StartPrimary();
   const std::string bytes(256 * kKiB, 'x');
-  std::vector<Task<Result<Packet<Empty>>>> writes;
+  std::vector<Task<Result<Packet<WriteResponse>>>> writes;
   for (RequestId id = 1; id <= 8; ++id) {
     Packet<WriteRequest> request = MakeWriteRequest(id, bytes);
     request.body.range.offset = id * kMiB;

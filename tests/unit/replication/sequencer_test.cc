@@ -37,8 +37,8 @@ class SequencerTest : public ::testing::Test, public Sequencer::Host {
   void SubmitFenceWithToken(WriterEpoch epoch, uint64_t open_token) {
     sequencer.Submit({.record = {{.writer_epoch = epoch, .type = RecordType::kFence}},
                       .on_done =
-                          [=, this](const Status& status) {
-                            fence_results[open_token].push_back(status.code());
+                          [=, this](const Result<Acknowledgment>& result) {
+                            fence_results[open_token].push_back(result.status().code());
                           },
                       .open_token = open_token});
   }
@@ -46,8 +46,8 @@ class SequencerTest : public ::testing::Test, public Sequencer::Host {
   void Submit(const RecordHeader& header, const std::vector<RequestId>& depends_on = {}) {
     sequencer.Submit({{header},
                       {depends_on.begin(), depends_on.end()},
-                      [this, id = header.request_id](const Status& status) {
-                        results[id].push_back(status.code());
+                      [this, id = header.request_id](const Result<Acknowledgment>& result) {
+                        results[id].push_back(result.status().code());
                       }});
   }
 

@@ -20,14 +20,15 @@ class SequencerRulesTest : public testing::Test, public Sequencer::Host {
 
   void Submit(RequestId id, ByteRange range, WriterEpoch writer_epoch = 1, Buffer payload = {}) {
     const RecordType type = payload.empty() ? RecordType::kDiscard : RecordType::kWrite;
-    sequencer.Submit(
-        {.record = {{.range = range,
-                     .writer_epoch = writer_epoch,
-                     .request_id = id,
-                     .completed_below = 1,
-                     .type = type},
-                    std::move(payload)},
-         .on_done = [this](const Status& status) { results.push_back(status.code()); }});
+    sequencer.Submit({.record = {{.range = range,
+                                  .writer_epoch = writer_epoch,
+                                  .request_id = id,
+                                  .completed_below = 1,
+                                  .type = type},
+                                 std::move(payload)},
+                      .on_done = [this](const Result<Acknowledgment>& result) {
+                        results.push_back(result.status().code());
+                      }});
   }
 
   void CommitThrough(Seq seq) {

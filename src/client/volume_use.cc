@@ -1,0 +1,40 @@
+#include "client/volume_use.h"
+
+namespace cleat {
+
+proto::ReportUseRequest VolumeUse::BuildReport() {
+  proto::ReportUseRequest request = identity_;
+  const std::span<AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
+  for (const auto& [chunk_index, epoch] : GetWitnessRequests().TakeRequests()) {
+    // The writer has sent nothing to a chunk that a resize has added without its knowledge.
+    if (chunk_index < records.size() && !records[chunk_index].SealEpoch(epoch)) continue;
+    proto::WitnessReport& report = AddWitnessReport(request, chunk_index);
+    report.set_epoch(epoch);
+    report.set_writer_epoch(identity_.writer_epoch());
+    const std::vector<UnansweredWrite> writes = writer_.ListUnansweredWrites(chunk_index);
+    report.set_unanswered_writes(std::string(ViewArrayBytes<UnansweredWrite>(writes)));
+  }
+  return request;
+}
+
+proto::ReportUseRequest VolumeUse::BuildCloseReport() {
+  proto::ReportUseRequest request = identity_;
+  request.set_is_closed(true);
+  const std::span<const AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
+  for (uint64_t chunk_index = 0; chunk_index < records.size(); ++chunk_index) {
+    if (!records[chunk_index].GetRuns().empty()) AddWitnessReport(request, chunk_index);
+  }
+  return request;
+}
+
+proto::WitnessReport& VolumeUse::AddWitnessReport(proto::ReportUseRequest& request,
+                                                  uint64_t chunk_index) {
+  proto::WitnessReport& report = *request.add_witness_reports();
+  report.set_chunk_index(chunk_index);
+  if (const auto records = router_.GetAcknowledgedRecords(); chunk_index < records.size()) {
+    report.set_acknowledged(std::string(ViewArrayBytes<LogRun>(records[chunk_index].GetRuns())));
+  }
+  return report;
+}
+
+}  // namespace cleat

@@ -1,0 +1,71 @@
+#pragma once
+
+// M5. Two logs hold every committed record, unless one of them was rolled back. A merge that cannot
+// rule that out needs a witness: the third member, or the writer that got the acknowledgments.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/byte_range.h"
+#include "replication/log_merge.h"
+#include "replication/log_trust.h"
+
+namespace cleat {
+
+// Identifies the record of a successful request: it is `seq`, or at most `prefix_seq`.
+struct Acknowledgment {
+  Epoch epoch = 0;
+  Seq seq = 0;
+  Seq prefix_seq = 0;  // Lets the writer remember all earlier records as one run.
+};
+
+// A write or a discard that its writer will repeat. Sent as is.
+struct UnansweredWrite {
+  RequestId request_id = 0;
+  ByteRange range;
+};
+
+// What the writers of a chunk know.
+struct WitnessReport {
+  // See AcknowledgedRecords. The runs have the epoch of the acknowledgments, not of the records.
+  LogRuns acknowledged;
+  WriterEpoch writer_epoch = 0;
+  std::vector<UnansweredWrite> unanswered_writes;  // A reader may already have seen them.
+};
+
+// A writer's acknowledgments for one chunk. Those of the latest epoch suffice, because its merge
+// included the earlier ones. It has at most one run for each write that was in flight.
+class AcknowledgedRecords {
+ public:
+  // Returns false if the acknowledgment is from below a sealed epoch, whose merge may lack the
+  // record. The request must then be repeated.
+  [[nodiscard]] bool AddAcknowledgment(const Acknowledgment& acknowledgment);
+  // For a primary of release 0.2.0, which identifies no record.
+  void AddUnidentifiedAcknowledgment(Epoch epoch);
+  // Makes the runs final for the merge of `epoch`. Returns false if they are incomplete.
+  bool SealEpoch(Epoch epoch);
+  const LogRuns& GetRuns() const { return runs_; }
+
+ private:
+  void AddRun(LogRun run);
+
+  LogRuns runs_;
+  Epoch sealed_epoch_ = 0;
+  std::optional<Epoch> unidentified_epoch_;
+};
+
+// Returns zero if `acknowledged` is empty.
+inline Epoch GetAcknowledgedEpoch(const LogRuns& acknowledged) {
+  return acknowledged.empty() ? 0 : acknowledged.front().epoch;
+}
+
+// Combines the acknowledgments of two writers.
+LogRuns UniteAcknowledgments(const LogRuns& left, const LogRuns& right);
+
+// Whether a merge of replies with `trusts` may lack an acknowledged record.
+bool NeedsWitness(std::span<const LogTrust> trusts);
+
+bool HasAcknowledgedRecords(const MergedLog& log, const LogRuns& acknowledged);
+
+}  // namespace cleat
