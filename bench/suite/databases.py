@@ -38,6 +38,7 @@ class DatabaseSettings:
     scale: int  # In units of about 20 MB.
     cache_mib: int
     has_atomic_pages: bool  # Turns off full-page writes or the doublewrite buffer.
+    server_flags: tuple[str, ...] = ()
 
 
 def drop_privileges(command: Command) -> Command:
@@ -78,7 +79,8 @@ class Database(ABC):
             run_command(*drop_privileges(self.make_setup_command(data_directory)),
                         timeout_s=TIMEOUT_S)
         log = self.runtime_directory / "server.log"
-        command = format_arguments(drop_privileges(self.make_server_command(data_directory)))
+        command = format_arguments(drop_privileges(
+            [*self.make_server_command(data_directory), *self.settings.server_flags]))
         with log.open("ab") as output:
             server = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output,
                                       stderr=output)

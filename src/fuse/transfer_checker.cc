@@ -20,6 +20,8 @@ constexpr uint64_t kMaxUnsplitBufferCount =
 // Far below the time in which the kernel can reuse a thread ID.
 constexpr Duration kThreadIdLifetime = 50ms;
 constexpr size_t kMaxContinuationCount = 256;
+// InnoDB repeats a failed page write without limit, and reports only the failure of other writes.
+constexpr uint64_t kMaxRefusedWriteCount = 16;
 constexpr Duration kLogInterval = 1min;
 
 constexpr std::string_view kPageCacheReason =
@@ -61,6 +63,11 @@ bool TransferChecker::SupportsIoUring(int open_flags) const {
   return (open_flags & O_DIRECT) != 0 ? support.with_direct_flag : support.without_direct_flag;
 }
 
+void TransferChecker::RecordRelease(uint64_t handle) {
+  direct_io_files_.erase(handle);
+  retrying_owners_.erase(handle);
+}
+
 // poll(2), select(2) and epoll(7) always add further events.
 void TransferChecker::RecordPoll(pid_t thread_id, const fuse_file_info& file) {
   const auto entry = direct_io_files_.find(file.fh);
@@ -89,6 +96,13 @@ Task<Errno> TransferChecker::CheckTransfer(Transfer transfer) {
     // The kernel also repeats an empty read with O_DIRECT through its page cache, if it overlaps a
     // change of the size. The caller's next attempt is direct again.
     co_return (transfer.file.flags & O_DIRECT) != 0 ? EINTR : EINVAL;
+  }
+  const auto is_caller = [&](const auto& entry) {
+    return entry.second == transfer.file.lock_owner;
+  };
+  if (transfer.is_write && std::ranges::any_of(retrying_owners_, is_caller)) {
+    LogRefusal(transfer.thread_id, transfer.number, kIoUringReason);
+    co_return EINVAL;
   }
   // The transfer keeps the file from being released.
   if (const auto entry = direct_io_files_.find(transfer.file.fh); entry != direct_io_files_.end()) {
@@ -119,6 +133,10 @@ Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& fi
     is_io_uring = call && !call->IsTransfer();
   }
   if (is_io_uring) {
+    if (transfer.is_write && !transfer.UsesPageCache() &&
+        ++file.refused_write_count > kMaxRefusedWriteCount) {
+      retrying_owners_[transfer.file.fh] = transfer.file.lock_owner;
+    }
     LogRefusal(transfer.thread_id, transfer.number, kIoUringReason);
     co_return EINVAL;
   }

@@ -39,7 +39,7 @@ class TransferChecker {
 
   // For an open file whose transfers use FOPEN_DIRECT_IO.
   void RecordDirectIoOpen(uint64_t handle) { direct_io_files_.try_emplace(handle); }
-  void RecordRelease(uint64_t handle) { direct_io_files_.erase(handle); }
+  void RecordRelease(uint64_t handle);
   void RecordPoll(pid_t thread_id, const fuse_file_info& file);
   void RecordReadResult(const Transfer& read, uint64_t result_bytes);
   // The kernel refuses a shared mapping without a request, so only the name shows SQLite's.
@@ -54,6 +54,7 @@ class TransferChecker {
     std::set<std::pair<pid_t, bool>> io_uring_polls;
     // The ranges with which io_uring would continue the last short reads.
     std::deque<ByteRange> continuations;
+    uint64_t refused_write_count = 0;
   };
 
   Task<Errno> CheckNotIoUring(Transfer transfer, DirectIoFile& file);
@@ -68,6 +69,8 @@ class TransferChecker {
   std::unordered_map<uint64_t, DirectIoFile> direct_io_files_;  // By handle.
   std::unordered_set<pid_t> user_thread_ids_;                   // A cache of those of no worker.
   Instant user_thread_ids_expiry_time_;
+  // The lock owner that keeps repeating refused io_uring writes, by handle. All of its writes fail.
+  std::map<uint64_t, uint64_t> retrying_owners_;
   std::map<std::string_view, Instant> next_log_times_;  // By reason.
 };
 

@@ -1,6 +1,7 @@
-"""PostgreSQL and MariaDB on a mount, without full-page writes or the doublewrite buffer.
+"""Databases, and the tools that copy their files, on a mount.
 
-CLEAT_FAILOVER_COUNT sets how many primaries each test kills.
+PostgreSQL and MariaDB run without full-page writes or the doublewrite buffer.
+CLEAT_FAILOVER_COUNT sets how many primaries their tests kill.
 """
 
 import contextlib
@@ -13,11 +14,12 @@ from typing import Callable, Iterator
 
 import pytest
 
+from harness import applications
 from harness.cluster import Cluster
 from harness.command import run_program, wait_until
-from harness.mount import CAN_MOUNT, mount_volume
+from harness.mount import CAN_MOUNT, WITHOUT_IO_URING_SUPPORT, Mount, mount_volume
 from suite.databases import (POSTGRESQL_PROGRAMS, Database, DatabaseSettings, MariaDb, PostgreSql,
-                             Workload)
+                             Workload, drop_privileges)
 from suite.processes import Command, format_arguments, start_command
 
 pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse")
@@ -125,10 +127,12 @@ def test_postgresql_keeps_commits(cluster: Cluster, directory: Path) -> None:
     check_volume(cluster)
 
 
-def test_mariadb_keeps_commits(cluster: Cluster, directory: Path) -> None:
-    database = MariaDb(directory / "run", SETTINGS)
+@pytest.mark.parametrize("flags", [(), ("--innodb-flush-method=fsync",)], ids=["default", "fsync"])
+def test_mariadb_keeps_commits(cluster: Cluster, directory: Path, flags: tuple[str, ...]) -> None:
+    settings = dataclasses.replace(SETTINGS, server_flags=flags)
+    database = MariaDb(directory / "run", settings)
     ledger, _ = run_until_mount_is_killed(cluster, database)
-    database.settings = dataclasses.replace(SETTINGS, cache_mib=128)  # The check reads at random.
+    database.settings = dataclasses.replace(settings, cache_mib=128)  # The check reads at random.
     with mount_volume(cluster.config, VOLUME) as mount:
         with database.start_server(mount.path / "data"):
             ledger.check_rows()
@@ -140,6 +144,27 @@ def test_mariadb_keeps_commits(cluster: Cluster, directory: Path) -> None:
         for table in ("sbtest1", "ledger"):
             run_program("innochecksum", mount.path / f"data/test/{table}.ibd")
     check_volume(cluster)
+
+
+def test_mariadb_fails_if_io_uring_is_refused(cluster: Cluster, directory: Path) -> None:
+    flush_flag, remedy = "--innodb_flush_method=fsync", "innodb_use_native_aio=0"
+    database = MariaDb(directory / "run",
+                       dataclasses.replace(SETTINGS, server_flags=(flush_flag, f"--{remedy}")))
+    copy_statement = "CREATE OR REPLACE TABLE copy SELECT * FROM sbtest1"
+    with mount_volume(cluster.config, VOLUME, launcher=WITHOUT_IO_URING_SUPPORT) as mount:
+        with database.start_server(mount.path / "data"):
+            assert remedy not in mount.log.read_text()
+        command = drop_privileges([*database.make_server_command(mount.path / "data"), flush_flag])
+        with run_in_background(command, directory / "server.log") as server:
+            def has_failed() -> bool:
+                result = run_program("timeout", 30, *database.make_client_command(copy_statement),
+                                     check=False)
+                return "Error writing file" in result.stderr or server.poll() is not None
+
+            wait_until(has_failed, "a write error or MariaDB's exit", timeout_s=60)
+        assert remedy in mount.log.read_text()
+        with database.start_server(mount.path / "data"):
+            assert database.keeps_oltp_invariant()
 
 
 def test_five_readers_follow_postgresql(cluster: Cluster, directory: Path) -> None:
@@ -174,3 +199,38 @@ def test_five_readers_follow_postgresql(cluster: Cluster, directory: Path) -> No
                 assert f"marker{index}".encode() in (reader / "data" / table_path).read_bytes()
                 control = run_program(POSTGRESQL_PROGRAMS / "pg_controldata", reader / "data")
                 assert re.search(rf"checkpoint location: +{lsn}\n", control.stdout)
+
+
+@pytest.mark.parametrize("pragmas", ["", "PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL;"],
+                         ids=["default", "exclusive_wal"])
+def test_sqlite_keeps_commits(shared_cluster: Cluster, volume: str, writer: Mount,
+                              pragmas: str) -> None:
+    applications.write_sqlite_rows(writer.path / "sqlite", pragmas)
+    writer.kill()
+    with mount_volume(shared_cluster.config, volume) as mount:
+        applications.check_sqlite_rows(mount.path / "sqlite", pragmas)
+
+
+def test_sqlite_shared_wal_fails_with_its_remedy(writer: Mount) -> None:
+    database = writer.path / "sqlite"
+    applications.write_sqlite_rows(database, "")
+    result = run_program("sqlite3", database, "PRAGMA journal_mode=WAL; DELETE FROM numbers",
+                         check=False)
+    assert "disk I/O error" in result.stderr
+    remedy = "PRAGMA locking_mode=EXCLUSIVE"
+    wait_until(lambda: remedy in writer.log.read_text(), "the remedy in the mount's log")
+    applications.check_sqlite_rows(database, f"{remedy};")
+
+
+def test_rocksdb_keeps_writes(shared_cluster: Cluster, volume: str, writer: Mount,
+                              reader: Mount) -> None:
+    applications.write_rocksdb_keys(writer.path / "rocksdb")
+    writer.kill()
+    applications.check_rocksdb_keys(reader.path / "rocksdb")
+    with mount_volume(shared_cluster.config, volume) as mount:
+        run_program("ldb", f"--db={mount.path}/rocksdb", "compact")
+        applications.check_rocksdb_keys(mount.path / "rocksdb")
+
+
+def test_cp_and_tar_copy_a_tree(writer: Mount, reader: Mount, directory: Path) -> None:
+    applications.check_cp_and_tar(writer.path, reader.path, directory)
