@@ -8,6 +8,7 @@ install(FILES ${PROJECT_BINARY_DIR}/cleat-config-version.cmake DESTINATION ${con
 
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
 install(FILES deploy/systemd/cleat.conf DESTINATION lib/sysusers.d)
+install(FILES deploy/systemd/50-cleat.conf DESTINATION lib/sysctl.d)
 install(DIRECTORY docs/ deploy/examples examples DESTINATION share/doc/cleat)
 install(FILES CHANGELOG.md DESTINATION share/doc/cleat)
 install(DIRECTORY deploy/monitoring DESTINATION share/cleat PATTERN *_test.yml EXCLUDE)

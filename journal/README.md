@@ -92,6 +92,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [filesystem-lease](filesystem-lease.md) | Why a writer needs a lease to answer from memory |
 | [filesystem-kernel-cache](filesystem-kernel-cache.md) | What the kernel's page cache does to a shared file system |
 | [filesystem-strict-mount](filesystem-strict-mount.md) | Why a mount has no page cache and no asynchronous calls |
+| [filesystem-guard](filesystem-guard.md) | BPF hooks for the calls that the kernel answers without a mount |
 | [filesystem-syncfs](filesystem-syncfs.md) | How `syncfs` reaches a mount |
 | [filesystem-full-cluster](filesystem-full-cluster.md) | How deleting files frees a full cluster |
 

@@ -18,6 +18,10 @@ add_executable(run_without_system_call support/run_without_system_call.cc)
 add_executable(read_asynchronously support/read_asynchronously.cc)
 target_link_libraries(read_asynchronously PRIVATE PkgConfig::uring)
 
+# For guest/check_guard.py.
+add_executable(probe_end_of_file support/probe_end_of_file.cc)
+target_link_libraries(probe_end_of_file PRIVATE PkgConfig::uring)
+
 # Preloaded by test_name_lookup.py, test_c_api.py and test_daemons.py.
 add_library(resolver_stub MODULE support/resolver_stub.cc)
 add_library(cpu_without_aes MODULE support/cpu_without_aes.cc)

@@ -98,7 +98,8 @@ class Deployment:
 
 
 def test_installed_cluster_runs_the_examples(prefix, directory, monkeypatch):
-    assert len(list(prefix.glob("lib/systemd/system/cleat-*.service"))) == 2
+    assert len(list(prefix.glob("lib/systemd/system/cleat-*.service"))) == 3
+    run_program(prefix / "bin/cleat-guard", "--help")
     commands = build_examples(prefix, directory)
     monkeypatch.setenv("CLEAT_CONFIG", str(directory / "pki/administrator/client.toml"))
     with contextlib.ExitStack() as stack:

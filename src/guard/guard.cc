@@ -1,0 +1,110 @@
+#include "guard/guard.h"
+
+#include <absl/strings/match.h>
+#include <bpf/libbpf.h>
+#include <fcntl.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+
+namespace cleat::guard {
+namespace {
+
+constexpr const char* kModuleListPath = "/sys/kernel/security/lsm";
+constexpr const char* kPinDirectory = "/sys/fs/bpf/cleat-guard";
+constexpr const char* kStagingDirectory = "/sys/fs/bpf/cleat-guard-staging";
+
+constexpr unsigned char kHooksObject[] = {
+#include "hooks.bpf.inc"
+};
+
+Status CheckKernelSupport() {
+  std::string modules;
+  if (!std::getline(std::ifstream(kModuleListPath), modules)) {
+    return {StatusCode::kUnsupportedVersion,
+            "cannot read {}; the guard needs securityfs, and a kernel with CONFIG_BPF_LSM",
+            kModuleListPath};
+  }
+  // The kernel would accept the hooks, and never call them.
+  if (!absl::StrContains("," + modules + ",", ",bpf,")) {
+    return {StatusCode::kUnsupportedVersion,
+            "the BPF security module is not active; boot a kernel that has CONFIG_BPF_LSM with the "
+            "parameter lsm={},bpf",
+            modules};
+  }
+  // The hooks use one of its types.
+  if (std::error_code error; !std::filesystem::exists("/sys/fs/fuse", error)) {
+    return {StatusCode::kNotFound, "the FUSE module is not loaded; run `modprobe fuse`"};
+  }
+  return {};
+}
+
+Status CreateDirectory(const char* path) {
+  std::error_code error;
+  std::filesystem::create_directory(path, error);
+  if (!error) return {};
+  return Status::FromErrno(error.value(),
+                           fmt::format("cannot create {}, which needs a mount of type bpf", path));
+}
+
+// The kernel detaches the hooks that are pinned in it.
+Status RemoveDirectory(const char* path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  return error ? Status::FromErrno(error.value(), fmt::format("cannot remove {}", path)) : Status();
+}
+
+Status AttachHooks(const std::filesystem::path& pin_directory) {
+  const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
+      bpf_object__open_mem(kHooksObject, sizeof(kHooksObject), nullptr), bpf_object__close);
+  if (!object || bpf_object__load(object.get()) != 0) {
+    return Status::FromErrno(errno, "the kernel did not load the hooks");  // libbpf prints why.
+  }
+  bpf_program* program = nullptr;
+  bpf_object__for_each_program(program, object.get()) {
+    const std::filesystem::path path = pin_directory / bpf_program__name(program);
+    const std::unique_ptr<bpf_link, decltype(&bpf_link__destroy)> link(bpf_program__attach(program),
+                                                                       bpf_link__destroy);
+    if (!link || bpf_link__pin(link.get(), path.c_str()) != 0) {
+      const int error = errno;
+      return Status::FromErrno(error,
+                               fmt::format("cannot attach {}", bpf_program__section_name(program)));
+    }
+  }
+  return {};
+}
+
+// Leaves the earlier hooks in kStagingDirectory, or after a failure the new ones.
+Status ExchangeHooks() {
+  CLEAT_RETURN_IF_ERROR(CreateDirectory(kPinDirectory));
+  CLEAT_RETURN_IF_ERROR(CreateDirectory(kStagingDirectory));
+  CLEAT_RETURN_IF_ERROR(AttachHooks(kStagingDirectory));
+  if (renameat2(AT_FDCWD, kStagingDirectory, AT_FDCWD, kPinDirectory, RENAME_EXCHANGE) != 0) {
+    return Status::FromErrno(errno, "cannot replace the earlier hooks");
+  }
+  return {};
+}
+
+}  // namespace
+
+Status StartGuard() {
+  CLEAT_RETURN_IF_ERROR(CheckKernelSupport());
+  CLEAT_RETURN_IF_ERROR(RemoveDirectory(kStagingDirectory));
+  const Status exchange_status = ExchangeHooks();
+  const Status removal_status = RemoveDirectory(kStagingDirectory);
+  return exchange_status.ok() ? removal_status : exchange_status;
+}
+
+Status StopGuard() {
+  CLEAT_RETURN_IF_ERROR(RemoveDirectory(kStagingDirectory));
+  return RemoveDirectory(kPinDirectory);
+}
+
+Status CheckGuardIsActive() {
+  if (std::error_code error; !std::filesystem::is_empty(kPinDirectory, error) && !error) return {};
+  return {StatusCode::kNotFound,
+          "the guard is not active; run `systemctl enable --now cleat-guard`"};
+}
+
+}  // namespace cleat::guard

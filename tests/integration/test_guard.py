@@ -1,0 +1,34 @@
+"""cleat-guard hooks a whole kernel, so these tests start it only in a guest."""
+
+import os
+import sys
+
+import pytest
+
+from harness.command import BUILD_DIRECTORY
+from harness.guest import run_in_guest
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="virtiofsd needs root")
+
+
+def test_guard_on_mounts(start_cluster):
+    cluster = start_cluster("--plaintext", "--controllers", 1)  # Emulated encryption is slow.
+    volume = cluster.create_volume("files")
+    cluster.run("mkfs", volume)
+    status, _ = run_in_guest(
+        f"CLEAT_CLUSTER_DIRECTORY={cluster.directory}", f"CLEAT_VOLUME={volume}",
+        "PYTEST_DISABLE_PLUGIN_AUTOLOAD=1", sys.executable, "-m", "pytest", "--color=no", "-v",
+        "-p", "no:cacheprovider", "tests/integration/guest/test_guard_hooks.py",
+        shared_directories=[cluster.directory])
+    assert status == 0
+
+
+def test_errors_name_the_missing_requirement():
+    script = '''setpriv --reuid=65534 /proc/self/fd/3 start 3< "$0"; "$0" start
+        umount /sys/kernel/security; "$0" start; "$0" status'''
+    status, output = run_in_guest("sh", "-c", script, BUILD_DIRECTORY / "bin/cleat-guard",
+                                  kernel_parameters="lsm=yama")
+    assert status == 1
+    for message in ("needs root", "the BPF security module is not active", "needs securityfs",
+                    "the guard is not active"):
+        assert message in output
