@@ -79,6 +79,7 @@ is refused on any directory but its own, until `cleat node replace-disk`. Provis
 **Cost.** A replaced disk is rebuilt only after one command. Until then its node is down, so other nodes take its replicas after `rebuild_delay`.
 
 **Limits.** A stale copy of the node's current disk under the mount point is a rollback, and is rebuilt without the command. A node's first registration defines its disk; a disk that is mounted over it later is refused.
+A node that joined and was removed after a backup is new again after its restore, unless `--nodes` lists it. Three of 1,500 aimed seeds showed that before the restore took a list, and none of 2,500 afterwards.
 
 **Tests.** `replace_disk_test.cc`, `test_missing_mounts.py` and `test_empty_directory_waits_for_replace_disk`. In the simulator, it is a violation if an unmounted node is admitted, or a node on its own disk is refused.
 The mutation `admit_any_directory` checks that.
