@@ -31,7 +31,7 @@ class StoreBenchmark {
     CLEAT_CO_ASSIGN_OR_RETURN(store_, co_await Store::Open(runtime_, disk_, options_));
     CLEAT_CO_RETURN_IF_ERROR(co_await store_->CreateReplica(kChunk, ReplicaId{1}, 1, 1));
     replica_ = store_->FindReplica(kChunk);
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica_->Start(1, {}, 0));
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica_->GetRecordLog().Start(1, {}, 0));
     const uint64_t page_count = page_seqs_.size();
     CLEAT_CO_RETURN_IF_ERROR(co_await WritePages("sequential fill", page_count, false));
     CLEAT_CO_RETURN_IF_ERROR(co_await ReadAll("read after fill"));
@@ -59,8 +59,8 @@ class StoreBenchmark {
                   Buffer::AllocateAligned(kPageBytes)};
     std::memset(record.payload.data(), static_cast<int>(seq), kPageBytes);
     std::memcpy(record.payload.data(), &seq, sizeof(seq));
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica_->Append(std::move(record)));
-    replica_->SetStableSeq(replica_->GetState().contiguous_seq);
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica_->GetRecordLog().Append(std::move(record)));
+    replica_->GetCheckpointer().SetStableSeq(replica_->GetState().contiguous_seq);
     co_return Status();
   }
 
@@ -74,7 +74,7 @@ class StoreBenchmark {
     }
     CLEAT_CO_RETURN_IF_ERROR(co_await writes.Drain());
     while (replica_->GetState().checkpoint_seq < last_seq_) {
-      CLEAT_CO_RETURN_IF_ERROR(co_await replica_->CheckpointNow());
+      CLEAT_CO_RETURN_IF_ERROR(co_await replica_->GetCheckpointer().CheckpointNow());
     }
     CLEAT_CO_ASSIGN_OR_RETURN(const DiskSpace space, disk_.GetSpace());
     fmt::print("{}: {:.3f} s, {:.0f} writes/s, write amplification {:.2f}, {} MiB free\n", label,
@@ -89,7 +89,8 @@ class StoreBenchmark {
     const Instant start = runtime_.clock.Now();
     const uint64_t data_bytes = page_seqs_.size() * kPageBytes;
     for (uint64_t offset = 0; offset < data_bytes; offset += kMiB) {
-      CLEAT_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await replica_->Read({offset, kMiB}));
+      CLEAT_CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                                co_await replica_->GetReader().Read({offset, kMiB}));
       for (uint64_t page_offset = 0; page_offset < kMiB; page_offset += kPageBytes) {
         const Seq expected_seq = page_seqs_[(offset + page_offset) / kPageBytes];
         CLEAT_CHECK(bytes.view().substr(page_offset).starts_with(ViewBytes(expected_seq)));

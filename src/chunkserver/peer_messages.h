@@ -19,7 +19,7 @@ struct ReplicaAddress {
   Epoch epoch = 0;
 };
 
-// See StoredReplica::SetStableSeq and SetRetainedSeq.
+// See Checkpointer::SetStableSeq and SetRetainedSeq.
 struct CheckpointLimits {
   Seq stable_seq = 0;
   Seq retained_seq = 0;

@@ -39,23 +39,6 @@ struct RecoveredState {
   std::shared_ptr<LogEntry> position_offsets_entry;
 };
 
-// Upgrades one image at a time. One that fails is tried again after the others.
-Task<> UpgradeImages(Clock& clock, const Log& log,
-                     std::deque<std::shared_ptr<LocalReplica>> replicas) {
-  spdlog::info("upgrading {} images to format version {}", replicas.size(), kImageVersion);
-  for (; !replicas.empty(); replicas.pop_front()) {
-    Status status;
-    while (status.ok() && replicas.front()->NeedsImageUpgrade()) {
-      status = co_await replicas.front()->UpgradeNextPages();
-    }
-    if (status.ok()) continue;
-    spdlog::warn("the upgrade of {} will be retried: {}", replicas.front()->GetFileName(), status);
-    replicas.push_back(replicas.front());
-    co_await Sleep(clock, kReadErrorTimeout);
-  }
-  if (log.GetFailure().ok()) spdlog::info("the images are upgraded");
-}
-
 class LocalStore final : public Store {
  public:
   LocalStore(Runtime& runtime, Disk& disk, StoreOptions options, LogFile file,
@@ -256,11 +239,14 @@ Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
   for (const std::string& name : files) {
     if (IsOwnFile(name, kImageSuffix)) co_await RemoveUnneededFile(name);
   }
-  std::deque<std::shared_ptr<LocalReplica>> outdated;
+  std::deque<std::shared_ptr<ImageUpgrader>> outdated;
   for (const auto& [chunk, replica] : replicas_) {
-    if (options_.upgrades_images && replica->NeedsImageUpgrade()) outdated.push_back(replica);
+    ImageUpgrader& upgrader = replica->GetUpgrader();
+    if (options_.upgrades_images && upgrader.IsUpgradeNeeded()) {
+      outdated.emplace_back(replica, &upgrader);
+    }
   }
-  if (!outdated.empty()) tasks_.Add(UpgradeImages(runtime_.clock, log_, std::move(outdated)));
+  if (!outdated.empty()) tasks_.Add(UpgradeImages(context_, std::move(outdated)));
   co_return log_.GetFailure();
 }
 

@@ -56,14 +56,14 @@ CrashedStore BuildCrashedStore() {
   check(store->SetAssignmentVersion(1));
   const std::shared_ptr<StoredReplica> replica = store->FindReplica(kChunk);
   for (Seq seq = 1; seq <= kLastSeq; ++seq) {
-    check(replica->Append(MakeRecord(seq, crashed.contents)));
+    check(replica->GetRecordLog().Append(MakeRecord(seq, crashed.contents)));
   }
-  check(replica->Start(1, {{1, 10, 1}}, 10));
-  replica->SetStableSeq(4);
-  check(replica->CheckpointNow());
+  check(replica->GetRecordLog().Start(1, {{1, 10, 1}}, 10));
+  replica->GetCheckpointer().SetStableSeq(4);
+  check(replica->GetCheckpointer().CheckpointNow());
   machine.GetDrive().SetFilter(
       [](const DiskOperation& operation) { return operation.type == DiskOperationType::kSync; });
-  replica->SetStableSeq(8);
+  replica->GetCheckpointer().SetStableSeq(8);
   simulation.RunFor(1s);
   crashed.files = machine.GetDrive().TakeSnapshot();
   return crashed;
@@ -106,7 +106,8 @@ void CheckContents(Simulation& simulation, StoredReplica& replica, const std::st
   CLEAT_CHECK(expected == nullptr || replica.GetState().contiguous_seq == kLastSeq);
   if (replica.GetState().image_valid_at > replica.GetState().checkpoint_seq) return;
   for (uint64_t offset = 0; offset < kContentBytes; offset += kBlockBytes) {
-    const Result<Buffer> bytes = simulation.RunUntilDone(replica.Read({offset, kBlockBytes}));
+    const Result<Buffer> bytes =
+        simulation.RunUntilDone(replica.GetReader().Read({offset, kBlockBytes}));
     if (expected == nullptr || bytes.status().code() == StatusCode::kCorruptData) continue;
     CLEAT_CHECK(bytes->view() == expected->substr(offset, kBlockBytes));
   }
@@ -128,10 +129,11 @@ void RecoverDamagedStore(FuzzedDataProvider& input) {
   const std::shared_ptr<StoredReplica> replica = (*store)->FindReplica(kChunk);
   if (!replica) return;
   const std::string* expected = has_forged_checksum ? nullptr : &crashed.contents;
-  replica->PublishAll();
+  replica->GetReader().PublishAll();
   CheckContents(simulation, *replica, expected);
-  replica->SetStableSeq(kLastSeq);
-  const Result<Checkpoint> checkpoint = simulation.RunUntilDone(replica->CheckpointNow());
+  replica->GetCheckpointer().SetStableSeq(kLastSeq);
+  const Result<Checkpoint> checkpoint =
+      simulation.RunUntilDone(replica->GetCheckpointer().CheckpointNow());
   CLEAT_CHECK(has_forged_checksum || checkpoint->seq == kLastSeq);
   CheckContents(simulation, *replica, expected);
 }

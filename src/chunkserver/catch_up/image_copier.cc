@@ -41,7 +41,7 @@ Task<Status> ImageCopier::CopyImage() {
 
 Task<Status> ImageCopier::BeginCopy(SyncSource source) {
   // The copy suspends checkpoints, and these records would hold log space until it ends.
-  CLEAT_CO_RETURN_IF_ERROR(co_await replica_.GetStored().CheckpointNow());
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica_.GetCheckpointer().CheckpointNow());
   CLEAT_CO_ASSIGN_OR_RETURN(
       const Packet<BeginCopyResponse> response,
       co_await session_.CallSource(source, kBeginCopy,
@@ -55,8 +55,8 @@ Task<Status> ImageCopier::BeginCopy(SyncSource source) {
   if (CLEAT_MUTATION("copy_without_request_table")) {
     requests = RequestTable(requests->GetWriterEpoch());
   }
-  CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage([&](StoredReplica& stored) {
-    return stored.BeginCopy({response.body.checkpoint_seq, *std::move(requests)});
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage([&](BlockTransfer& transfer) {
+    return transfer.BeginCopy({response.body.checkpoint_seq, *std::move(requests)});
   }));
   is_blocked_by_damage_ = false;
   session_.RecordStep();
@@ -106,9 +106,10 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
                                      .min_checkpoint_seq = replica_.GetState().copy->target_seq,
                                      .changed_after = UINT64_MAX,
                                      .max_read_bytes = step_bytes}));
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica_.GetStored().WriteImage(std::move(step.blocks)));
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await replica_.GetStored().GetBlockTransfer().WriteImage(std::move(step.blocks)));
   }
-  co_return co_await replica_.ChangeImage(&StoredReplica::FinishCopy);
+  co_return co_await replica_.ChangeImage(&BlockTransfer::FinishCopy);
 }
 
 Task<Status> ImageCopier::ReplaceTablePages(SyncSource source, ReadImageRequest request) {
@@ -121,7 +122,7 @@ Task<Status> ImageCopier::ReplaceTablePages(SyncSource source, ReadImageRequest 
     CLEAT_CO_ASSIGN_OR_RETURN(const ImagePrefetcher::Step step,
                               co_await ReadBlocks(source, request));
     CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
-        [&](StoredReplica& stored) { return stored.WriteImage(step.blocks); }));
+        [&](BlockTransfer& transfer) { return transfer.WriteImage(step.blocks); }));
     session_.RecordStep();
   }
   co_return Status();
@@ -144,7 +145,7 @@ Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps, S
     }
     if (batch.size() > 1) CLEAT_COVER("copy_steps_batched");
     Status status = co_await replica_.ChangeImage(
-        [&](StoredReplica& stored) { return stored.WriteImageBatch(batch); });
+        [&](BlockTransfer& transfer) { return transfer.WriteImageBatch(batch); });
     if (status.code() == StatusCode::kUnavailable) {
       refused_range_ = EncloseRanges(batch.front().range, batch.back().range);
     }
@@ -152,7 +153,7 @@ Task<Status> ImageCopier::WriteSteps(std::deque<ImagePrefetcher::Step>& steps, S
       CLEAT_COVER("copy_skipped_damage");
       refusal = status;
       status = co_await replica_.ChangeImage(
-          [&](StoredReplica& stored) { return stored.WriteIntactBlocks(std::move(batch)); });
+          [&](BlockTransfer& transfer) { return transfer.WriteIntactBlocks(std::move(batch)); });
     }
     was_write_refused_ =
         status.code() == StatusCode::kUnavailable || status.code() == StatusCode::kAlreadyExists;
@@ -187,7 +188,7 @@ Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
   blocks.damage_scope =
       std::min(ConsumeStruct<DamageScope>(trailer).value_or(DamageScope()), DamageScope::kNone);
   if (const auto source_bytes = ConsumeStruct<uint64_t>(trailer)) {
-    replica_.GetStored().SetCopySourceBytes(*source_bytes);
+    replica_.GetStored().GetBlockTransfer().SetCopySourceBytes(*source_bytes);
   }
   co_return ImagePrefetcher::Step{std::move(blocks), std::move(permit)};
 }
@@ -221,7 +222,7 @@ Task<Status> ImageCopier::CopyHolesFrom(SyncSource source) {
     if (covered_seq <= request.changed_after) co_return Status();
     CLEAT_COVER("full_replica_copied_holes");
     CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
-        [&](StoredReplica& stored) { return stored.WriteHoles(blocks); }));
+        [&](BlockTransfer& transfer) { return transfer.WriteHoles(blocks); }));
     session_.RecordStep();
     request.range = ByteRange::FromBounds(blocks.range.end(), kChunkBytes);
   }
@@ -231,7 +232,7 @@ Task<Status> ImageCopier::CopyHolesFrom(SyncSource source) {
 
 Task<Status> ImageCopier::AbortCopy() {
   CLEAT_COVER("copy_aborted");
-  return replica_.ChangeImage(&StoredReplica::AbortCopy);
+  return replica_.ChangeImage(&BlockTransfer::AbortCopy);
 }
 
 }  // namespace cleat

@@ -4,8 +4,9 @@
 
 #include "base/callback.h"
 #include "base/product_limits.h"
+#include "base/status.h"
 #include "base/synchronization.h"
-#include "store/stored_replica.h"
+#include "store/image_blocks.h"
 
 namespace cleat {
 

@@ -39,7 +39,7 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
     const Seq image_valid_at =
         options.ignores_image_valid_at || has_passed_log ? 0 : stored.GetState().image_valid_at;
     StartPlan plan = PlanStart(log, replica_.SummarizeLog(), image_valid_at);
-    const LogRuns absent = ListAbsentRecords(stored, plan.missing);
+    const LogRuns absent = ListAbsentRecords(stored.GetRecordLog(), plan.missing);
     if (stored.GetState().IsPartial() && (plan.needs_copy || !options.allows_floor)) {
       CLEAT_CO_RETURN_IF_ERROR(co_await CopyTowardsFloor());
     } else if (plan.needs_copy) {
@@ -53,8 +53,8 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
     } else if (HasOpenCopy()) {
       CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
     } else {
-      CLEAT_CO_RETURN_IF_ERROR(
-          co_await stored.Start(session_.GetEpoch(), std::move(plan.records), plan.last_seq));
+      CLEAT_CO_RETURN_IF_ERROR(co_await stored.GetRecordLog().Start(
+          session_.GetEpoch(), std::move(plan.records), plan.last_seq));
     }
   }
   replica_.ResetDeclinedGrantCount();
@@ -64,14 +64,14 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
 Task<> LogSync::RepairRecords() {
   if (!replica_.HasDamagedImage()) co_return;
   const Store& store = replica_.GetContext().store;
-  for (const LogRun& run : replica_.GetStored().ListDamagedRecords()) {
+  for (const LogRun& run : replica_.GetStored().GetDamageTracker().ListDamagedRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
       auto records = co_await FetchRecords(session_, LogRuns(1, {seq, seq, run.epoch}));
       const StatusCode code = records.status().code();
       if (code == StatusCode::kNotFound || code == StatusCode::kCorruptData) continue;
       if (!records.ok() || !store.HasReserveFor(records->front().payload.size())) co_return;
-      const Status status =
-          co_await replica_.GetStored().ReplaceDamagedRecord(std::move(records->front()));
+      const Status status = co_await replica_.GetStored().GetDamageTracker().ReplaceDamagedRecord(
+          std::move(records->front()));
       if (status.ok()) session_.RecordStep();
     }
   }
@@ -80,7 +80,7 @@ Task<> LogSync::RepairRecords() {
 Task<Status> LogSync::FetchNext(Seq first_seq, Seq last_seq) {
   // Everything above the start of the epoch has the epoch's identity.
   const LogRuns absent =
-      ListAbsentRecords(replica_.GetStored(), {{first_seq, last_seq, session_.GetEpoch()}});
+      ListAbsentRecords(replica_.GetRecordLog(), {{first_seq, last_seq, session_.GetEpoch()}});
   if (absent.empty()) co_return HasOpenCopy() ? co_await copier_.AbortCopy() : Status();
   CLEAT_COVER("follower_fetched_records");
   co_return co_await ObtainRecords(absent, /*is_staged=*/false);
@@ -198,7 +198,7 @@ Task<Status> LogSync::CopyTowardsFloor() {
 
 // A cancelled task may have left one in progress.
 Task<Status> LogSync::WaitForImageChanges() {
-  return replica_.ChangeImage([](StoredReplica&) { return MakeCompletedTask(Status()); });
+  return replica_.ChangeImage([](BlockTransfer&) { return MakeCompletedTask(Status()); });
 }
 
 }  // namespace cleat

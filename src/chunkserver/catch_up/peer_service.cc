@@ -1,11 +1,11 @@
 #include "chunkserver/catch_up/peer_service.h"
 
+#include "base/blocks.h"
 #include "base/check.h"
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "rpc/disk_latency.h"
-#include "store/log/log_format.h"
 
 namespace cleat {
 namespace {
@@ -23,17 +23,17 @@ Status CheckBlockRange(ByteRange range) {
 
 // Starts reading the first records of `runs`, up to the first that is not logged. Only a single
 // record exceeds `max_bytes`.
-std::vector<Task<Result<Record>>> StartRecordReads(StoredReplica& stored, const LogRuns& runs,
+std::vector<Task<Result<Record>>> StartRecordReads(RecordLog& log, const LogRuns& runs,
                                                    uint64_t max_bytes) {
   std::vector<Task<Result<Record>>> reads;
   uint64_t total_bytes = 0;
   for (const LogRun& run : runs) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      const std::optional<RecordHeader> header = stored.FindHeader(run.epoch, seq);
+      const std::optional<RecordHeader> header = log.FindHeader(run.epoch, seq);
       if (!header || reads.size() == kMaxFetchRecords) return reads;
       total_bytes += header->GetPayloadBytes();
       if (total_bytes > max_bytes && !reads.empty()) return reads;
-      reads.push_back(stored.ReadRecord(run.epoch, seq));
+      reads.push_back(log.ReadRecord(run.epoch, seq));
     }
   }
   return reads;
@@ -80,7 +80,8 @@ Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
       DecodeDiskLatency(request.payload) + replica.GetContext().store.GetStats().log_write_latency);
   Status failure(StatusCode::kNotFound);
   std::vector<Record> records;
-  for (const Task<Result<Record>>& read : StartRecordReads(replica.GetStored(), *runs, max_bytes)) {
+  for (const Task<Result<Record>>& read :
+       StartRecordReads(replica.GetRecordLog(), *runs, max_bytes)) {
     Result<Record> record = co_await read;
     if (!record.ok()) {
       failure = record.status();
@@ -97,7 +98,8 @@ Result<Packet<Empty>> EncodeLostRecord(const Replica& replica,
                                        const Packet<ReplicaAddress>& request) {
   const std::optional<LogRuns> runs = DecodeRuns(request.trailer.view());
   if (!runs || runs->empty()) return Status(StatusCode::kNotFound);
-  const auto header = replica.GetStored().FindHeader(runs->front().epoch, runs->front().first_seq);
+  const auto header =
+      replica.GetRecordLog().FindHeader(runs->front().epoch, runs->front().first_seq);
   if (!header) return Status(StatusCode::kNotFound);
   CLEAT_COVER("lost_record_passed_on");
   return Packet<Empty>{.trailer = Buffer::CopyFrom(ViewBytes(*header))};
@@ -105,16 +107,17 @@ Result<Packet<Empty>> EncodeLostRecord(const Replica& replica,
 
 Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
-                            co_await replica.GetStored().CheckpointThrough(target_seq));
+                            co_await replica.GetCheckpointer().CheckpointThrough(target_seq));
   co_return Packet<BeginCopyResponse>{{checkpoint.seq},
                                       Buffer::CopyFrom(checkpoint.request_table.Encode())};
 }
 
 Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request) {
   const bool omits_data = !request.payload.empty();
-  if (StoredReplica& stored = replica.GetStored();
-      omits_data && stored.GetLastDiscardSeq() > request.body.changed_after) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await stored.CheckpointThrough(stored.GetLastDiscardSeq()));
+  if (Checkpointer& checkpointer = replica.GetCheckpointer();
+      omits_data && checkpointer.GetLastDiscardSeq() > request.body.changed_after) {
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await checkpointer.CheckpointThrough(checkpointer.GetLastDiscardSeq()));
   }
   const DamagePolicy policy =
       request.body.includes_damage != 0 ? DamagePolicy::kMark : DamagePolicy::kFail;
@@ -133,12 +136,12 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
     if (state.copy && !state.IsPartial() && !replica.IsFollowing(request.address.epoch) &&
         state.contiguous_seq >= request.min_checkpoint_seq) {
       CLEAT_COVER("source_aborted_its_own_copy");
-      CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::AbortCopy));
+      CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&BlockTransfer::AbortCopy));
     }
     // A search for fragments usually finds none, and must leave an absent member its records.
     const Seq target_seq = request.includes_damage != 0 ? 0 : request.min_checkpoint_seq;
     CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
-                              co_await replica.GetStored().CheckpointThrough(target_seq));
+                              co_await replica.GetCheckpointer().CheckpointThrough(target_seq));
     // A repair goes on without the checkpoint, which may itself be waiting for a repair.
     if (checkpoint.seq < request.min_checkpoint_seq && request.includes_unchanged == 0) {
       co_return Status(StatusCode::kConflict, "the source's checkpoint {} is below {}",
@@ -149,9 +152,9 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
       request.includes_unchanged != 0 ? std::nullopt : std::optional(request.changed_after);
   CLEAT_CO_ASSIGN_OR_RETURN(
       ImageBlocks blocks,
-      co_await replica.GetStored().ReadImage(request.range, changed_after,
-                                             std::min(request.max_read_bytes, kMaxTransferBytes),
-                                             policy, request.min_checkpoint_seq));
+      co_await replica.GetStored().GetBlockTransfer().ReadImage(
+          request.range, changed_after, std::min(request.max_read_bytes, kMaxTransferBytes), policy,
+          request.min_checkpoint_seq));
   CLEAT_CHECK(replica.GetSealedEpoch() == request.address.epoch);  // C3
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   std::string trailer(ViewBytes(DamageScope()));
@@ -164,13 +167,14 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {
   CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
                             DecodeImage(request.body.image, std::move(request.payload)));
-  CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage([&](StoredReplica& stored) -> Task<Status> {
-    if (!replica.IsFollowing(request.body.address.epoch) || stored.GetState().copy ||
-        stored.GetState().IsPartial()) {
-      return MakeCompletedTask(Status(StatusCode::kConflict, "the replica is catching up"));
-    }
-    return stored.WriteIntactBlocks({std::move(blocks)});
-  }));
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await replica.ChangeImage([&](BlockTransfer& transfer) -> Task<Status> {
+        if (!replica.IsFollowing(request.body.address.epoch) || replica.GetState().copy ||
+            replica.GetState().IsPartial()) {
+          return MakeCompletedTask(Status(StatusCode::kConflict, "the replica is catching up"));
+        }
+        return transfer.WriteIntactBlocks({std::move(blocks)});
+      }));
   co_return Packet<Empty>{};
 }
 
@@ -189,7 +193,7 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
   }
   CLEAT_CO_ASSIGN_OR_RETURN(
       const RangeDigest digest,
-      co_await replica.GetStored().ComputeDigest(
+      co_await replica.GetReader().ComputeDigest(
           request.range, request.seq, std::min(request.max_read_bytes, kMaxDigestStepBytes)));
   replica.RecordDigest(digest.range);
   co_return Packet<DigestResponse>{

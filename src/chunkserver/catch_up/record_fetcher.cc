@@ -19,7 +19,7 @@ Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool u
   appends.reserve(records.size());
   for (Record& record : records) {
     if (!HasRoomFor(replica.GetContext().store, record, uses_reserve)) break;
-    appends.push_back(replica.GetStored().Append(std::move(record)));
+    appends.push_back(replica.GetRecordLog().Append(std::move(record)));
   }
   if (appends.empty()) {
     const bool is_full = replica.GetContext().store.IsLowOnSpace();
@@ -46,12 +46,12 @@ Task<Status> WaitForLogSpace(const Replica& replica, uint64_t payload_bytes) {
 
 }  // namespace
 
-LogRuns ListAbsentRecords(const StoredReplica& stored, const LogRuns& runs) {
+LogRuns ListAbsentRecords(const RecordLog& log, const LogRuns& runs) {
   LogRuns absent;
   size_t count = 0;
   for (const LogRun& run : runs) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      if (stored.FindRecord(run.epoch, seq) != RecordPresence::kAbsent) continue;
+      if (log.FindRecord(run.epoch, seq) != RecordPresence::kAbsent) continue;
       AppendRun(absent, {seq, seq, run.epoch});
       if (++count == kMaxFetchRecords) return absent;
     }
@@ -89,7 +89,7 @@ Task<Result<std::vector<Record>>> FetchRecords(SyncSession& session, LogRuns run
 Task<Status> StageRecords(Replica& replica, std::vector<Record> records) {
   const bool fits = HasRoomFor(replica.GetContext().store, records.front(), /*uses_reserve=*/false);
   if (!fits && std::ranges::none_of(records, &Record::is_payload_lost)) {
-    const Status status = co_await replica.GetStored().StageOutsideLog(records);
+    const Status status = co_await replica.GetStored().GetOverflowLog().StageOutsideLog(records);
     if (status.code() != StatusCode::kNoSpace) co_return status;
   }
   co_return co_await AppendRecords(replica, std::move(records), /*uses_reserve=*/!fits);
@@ -99,8 +99,8 @@ Task<Status> LogFetchedRecords(Replica& replica, std::vector<Record> records) {
   if (!replica.GetContext()
            .store.CheckCapacity(records.front().payload.size(), /*extends_prefix=*/true)
            .ok() &&
-      replica.GetStored().CanAppendOutsideLog(records.front()) &&
-      (co_await replica.GetStored().AppendOutsideLog(records)).ok()) {
+      replica.GetStored().GetOverflowLog().CanAppendOutsideLog(records.front()) &&
+      (co_await replica.GetStored().GetOverflowLog().AppendOutsideLog(records)).ok()) {
     co_return Status();
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await WaitForLogSpace(replica, records.front().payload.size()));

@@ -7,7 +7,7 @@
 namespace cleat {
 
 // Returns the first records of `runs` that are not logged, staged or pending.
-LogRuns ListAbsentRecords(const StoredReplica& stored, const LogRuns& runs);
+LogRuns ListAbsentRecords(const RecordLog& log, const LogRuns& runs);
 
 // Returns the first records of `runs` from the first source that has them, or kNotFound if every
 // source has checkpointed them.

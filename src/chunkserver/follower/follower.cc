@@ -23,9 +23,9 @@ Floor SelectOffer(const Replica& replica, const Buffer& payload) {
   std::string_view bytes = payload.view().substr(sizeof(terms));
   std::vector<ByteRange> damage;
   while (const auto range = ConsumeStruct<ByteRange>(bytes)) damage.push_back(*range);
-  for (const LogRun& run : replica.GetStored().ListRecords()) {
+  for (const LogRun& run : replica.GetRecordLog().ListRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      const ByteRange written = replica.GetStored().FindHeader(run.epoch, seq)->range;
+      const ByteRange written = replica.GetRecordLog().FindHeader(run.epoch, seq)->range;
       const auto overlaps = [written](ByteRange range) { return range.Overlaps(written); };
       if (std::ranges::any_of(damage, overlaps)) return {};
     }
@@ -146,9 +146,10 @@ void Follower::ReportStatus() {
 }
 
 Seq Follower::AdvanceReceivedSeq() {
-  const StoredReplica& stored = replica_.GetStored();
+  StoredReplica& stored = replica_.GetStored();
   received_seq_ = std::max(received_seq_, stored.GetState().contiguous_seq);
-  while (stored.FindRecord(epoch_, received_seq_ + 1) != RecordPresence::kAbsent) ++received_seq_;
+  while (stored.GetRecordLog().FindRecord(epoch_, received_seq_ + 1) != RecordPresence::kAbsent)
+    ++received_seq_;
   return received_seq_;
 }
 
@@ -156,7 +157,7 @@ bool Follower::IsWithinDistance(const RecordHeader& header) const {
   const Seq contiguous_seq = replica_.GetState().contiguous_seq;
   return header.seq <= contiguous_seq + 1 ||
          (header.seq - contiguous_seq <= kMaxRecordsPastPrefix &&
-          replica_.GetStored().GetBytesPastPrefix() + header.GetPayloadBytes() <=
+          replica_.GetRecordLog().GetBytesPastPrefix() + header.GetPayloadBytes() <=
               kMaxBytesPastPrefix);
 }
 
@@ -170,11 +171,12 @@ Status Follower::CheckCapacity(const Record& record) {
   // Checkpoints are suspended during a copy, but a partial replica frees log space without them.
   const bool extends_prefix =
       record.header.seq <= AdvanceReceivedSeq() + 1 && (!state.copy || state.IsPartial());
-  if (replica_.GetStored().ShouldBypassLog(record.payload.size())) {
+  if (replica_.GetStored().GetOverflowLog().ShouldBypassLog(record.payload.size())) {
     return Status(StatusCode::kUnavailable);
   }
   // Later records can be neither checkpointed nor, beyond W3's distance, logged without this one.
-  const bool blocks_later_records = extends_prefix && replica_.GetStored().GetBytesPastPrefix() > 0;
+  const bool blocks_later_records =
+      extends_prefix && replica_.GetRecordLog().GetBytesPastPrefix() > 0;
   return replica_.GetContext().store.RequestCapacity(
       replica_.GetChunk(), record.payload.size(), extends_prefix,
       blocks_later_records ? LogPriority::kRequired : GetLogPriority(record.work_class));
@@ -184,7 +186,7 @@ Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
   CLEAT_CHECK(record.header.epoch == epoch_ && replica_.IsFollowing(epoch_));  // W3
   const Seq seq = record.header.seq;
   const Instant start_time = replica_.GetContext().Now();
-  if (!(co_await replica_.GetStored().Append(std::move(record))).ok()) co_return;
+  if (!(co_await replica_.GetRecordLog().Append(std::move(record))).ok()) co_return;
   const ReplicaState& state = replica_.GetState();
   const bool is_image_consistent = state.contiguous_seq >= state.image_valid_at;  // C4
   // The first record of a log batch usually acknowledges the others too, through the prefix.
@@ -240,7 +242,7 @@ Task<> Follower::DrainBacklog() {
       backlog_.pop_front();
     }
     if (!backlog_.empty() && context.Now() - backlog_.front().arrival_time >= kLateReplyTime &&
-        replica_.GetStored().CanAppendOutsideLog(backlog_.front().record)) {
+        replica_.GetStored().GetOverflowLog().CanAppendOutsideLog(backlog_.front().record)) {
       co_await AppendBacklogOutsideLog();
     }
   }
@@ -252,7 +254,7 @@ Task<> Follower::AppendBacklogOutsideLog() {
   records.reserve(backlog_.size());
   for (const BacklogEntry& entry : backlog_) records.push_back(entry.record);
   std::ranges::sort(records, {}, [](const Record& record) { return record.header.seq; });
-  if (!(co_await replica_.GetStored().AppendOutsideLog(std::move(records))).ok()) {
+  if (!(co_await replica_.GetStored().GetOverflowLog().AppendOutsideLog(std::move(records))).ok()) {
     co_return co_await Sleep(replica_.GetContext().runtime.clock, kTransientRetryDelay);
   }
   SendStatus(*backlog_.front().channel, 0);
@@ -278,7 +280,7 @@ Task<> Follower::RaiseFloor(Floor floor) {
                                            : "floor_raised_before_start");
   spdlog::info("chunk {}: acknowledging writes above seq {} while the image catches up",
                replica_.GetChunk(), floor.seq);
-  if ((co_await replica_.GetStored().RaiseFloor(floor)).ok()) sync_.RecordStep();
+  if ((co_await replica_.GetRecordLog().RaiseFloor(floor)).ok()) sync_.RecordStep();
   SendStatus(*primary_channel_, 0);
 }
 

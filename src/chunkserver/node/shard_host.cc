@@ -104,7 +104,7 @@ struct ShardHost::Remote {
       const auto replica = store->FindReplica({{request.volume_id()}, index});
       if (!replica) continue;
       const ReplicaState& state = replica->GetState();
-      const LogRuns runs = replica->ListRecords();
+      const LogRuns runs = replica->GetRecordLog().ListRecords();
       proto::ReplicaLog& log = *logs.add_replicas();
       log.set_chunk_index(index);
       log.set_replica_id(state.replica_id.value);
@@ -115,7 +115,7 @@ struct ShardHost::Remote {
       log.set_floor_seq(state.floor.seq);
       log.set_is_damaged(state.is_damaged);
       if (request.needs_writer_epoch() && !state.is_damaged) {
-        log.set_writer_epoch(replica->BuildRequestTable().GetWriterEpoch());
+        log.set_writer_epoch(replica->GetRecordLog().BuildRequestTable().GetWriterEpoch());
       }
     }
     return logs;

@@ -160,7 +160,7 @@ void Primary::CheckpointDamage() {
   if (log_ && AllowsFloors() && group_.HasMissingVoter(context_.Now())) {
     replica_.RaiseStableSeq(FindFloor().seq);
   }
-  std::ignore = replica_.GetStored().CheckpointNow();
+  std::ignore = replica_.GetCheckpointer().CheckpointNow();
 }
 
 void Primary::ScheduleRepairs() {

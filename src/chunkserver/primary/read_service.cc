@@ -101,7 +101,7 @@ Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
 Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,
                                     ByteBudget::Reservation /*reservation*/) {
   if (NeedsConfirmation(context_)) co_await confirmer_.Confirm();
-  const Result<LeadingRun> run = replica_.GetStored().FindLeadingRun(range);
+  const Result<LeadingRun> run = replica_.GetReader().FindLeadingRun(range);
   if (!run.ok()) co_return reply.SendStatus(Status(StatusCode::kUnavailable, "{}", run.status()));
   reply.SendResponse(
       Packet<LeadingRunResponse>{{run->length, run->is_hole, sequencer_.GetWriterEpoch()}});
@@ -120,7 +120,7 @@ Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work
       --counts.total;
       counts.foreground -= foreground_count;
     };
-    Result<Buffer> data = co_await replica_.GetStored().Read(range, work_class);
+    Result<Buffer> data = co_await replica_.GetReader().Read(range, work_class);
     std::move(end_read).Invoke();
     if (data.ok()) co_return data;
     Status status = data.status();

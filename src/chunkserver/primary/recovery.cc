@@ -263,8 +263,8 @@ bool HasOnlyEmptyPeers(const std::vector<SealReply>& replies) {
 // Declares the present image to be that of `checkpoint`.
 Task<Status> RelabelImage(Replica& replica, Checkpoint checkpoint) {
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(
-      [&](StoredReplica& stored) { return stored.BeginCopy(checkpoint); }));
-  co_return co_await replica.ChangeImage(&StoredReplica::FinishCopy);
+      [&](BlockTransfer& transfer) { return transfer.BeginCopy(checkpoint); }));
+  co_return co_await replica.ChangeImage(&BlockTransfer::FinishCopy);
 }
 
 // F3. The records through the floor are lost with the other two members. Those above it are kept.
@@ -272,8 +272,9 @@ Task<Status> AbandonFloor(Replica& replica) {
   CLEAT_COVER("forced_recovery_abandoned_floor");
   spdlog::warn("chunk {}: the last replica was partial, so it lacks writes between seq {} and {}",
                replica.GetChunk(), replica.GetState().checkpoint_seq, replica.GetState().floor.seq);
-  CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::AbortCopy));
-  CLEAT_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await replica.GetStored().CheckpointNow());
+  CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&BlockTransfer::AbortCopy));
+  CLEAT_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                            co_await replica.GetCheckpointer().CheckpointNow());
   if (!replica.GetState().IsPartial()) co_return Status();
   checkpoint.seq = replica.GetState().floor.seq;
   co_return co_await RelabelImage(replica, std::move(checkpoint));
@@ -288,7 +289,8 @@ Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& syn
       replica.GetChunk());
   CLEAT_CO_RETURN_IF_ERROR(co_await sync.StartEpoch(log, {.ignores_image_valid_at = true}));
   replica.RaiseStableSeq(log.last_seq);
-  CLEAT_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await replica.GetStored().CheckpointNow());
+  CLEAT_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                            co_await replica.GetCheckpointer().CheckpointNow());
   if (checkpoint.seq < log.last_seq) {
     co_return Status(StatusCode::kUnavailable, "checkpoint {} has not reached seq {}",
                      checkpoint.seq, log.last_seq);
@@ -342,7 +344,7 @@ bool HasBetterCandidate(const Replica& replica, const std::vector<SealReply>& re
 
 bool HasAbsentRecords(Replica& replica, const MergedLog& log) {
   const StartPlan plan = PlanStart(log, replica.SummarizeLog(), replica.GetState().image_valid_at);
-  return !ListAbsentRecords(replica.GetStored(), plan.missing).empty();
+  return !ListAbsentRecords(replica.GetRecordLog(), plan.missing).empty();
 }
 
 // Returns a member that could serve at once, with the local replica as a partial backup, or null.
@@ -431,7 +433,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     CLEAT_COVER("partial_primary_copied_from_older_log");
     sources = ListFloorHolder(replies, replica.GetState().floor);
     // A resumed copy would make that source checkpoint its own records through the copy's target.
-    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&StoredReplica::AbortCopy));
+    CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&BlockTransfer::AbortCopy));
   }
   sync.SetSources(sources);
   sync.SetUrgent(true);
@@ -451,8 +453,8 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     const Status status = co_await start;
     if (status.ok()) {
       // Followers have no other source, and the local checkpoint may be below the merged one.
-      log.records = UniteRuns(log.records,
-                              ClipRuns(replica.GetStored().ListRecords(), 1, log.checkpoint_seq));
+      log.records = UniteRuns(
+          log.records, ClipRuns(replica.GetRecordLog().ListRecords(), 1, log.checkpoint_seq));
       co_return log;
     }
     if (status.code() == StatusCode::kCorruptData) {

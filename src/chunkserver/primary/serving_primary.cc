@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kLocalMember = 0;
 
 RequestTable BuildFencedRequestTable(const Replica& replica, WriterEpoch min_writer_epoch) {
-  RequestTable table = replica.GetStored().BuildRequestTable();
+  RequestTable table = replica.GetRecordLog().BuildRequestTable();
   table.Apply({.writer_epoch = min_writer_epoch, .type = RecordType::kFence});
   return table;
 }
@@ -29,7 +29,7 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
       next_expiry_time_(context_.Now() + kStallTimeout),
       scrubs_(verifier_.RunScrubs()),
       reads_(replica, group, sequencer_, verifier_) {
-  replica_.GetStored().PublishAll();
+  replica_.GetReader().PublishAll();
   UpdateCheckpointLimits();
   verifier_.ScheduleRepairs();
 }
@@ -248,7 +248,7 @@ void ServingPrimary::Publish(Seq seq) {
   const Instant now = context_.Now();
   refusal_time_ = now;
   commit_timer_.RecordCommit(seq, group_.GetQuorumDiskLatency(now), now);
-  replica_.GetStored().Publish(seq);
+  replica_.GetReader().Publish(seq);
 }
 
 bool ServingPrimary::IsLeaseUsable(Instant now) const {
@@ -257,7 +257,7 @@ bool ServingPrimary::IsLeaseUsable(Instant now) const {
 
 Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
   const Seq seq = record.header.seq;
-  const Task<Status> append = replica_.GetStored().Append(std::move(record));
+  const Task<Status> append = replica_.GetRecordLog().Append(std::move(record));
   // The sequencer is the caller, and must not be entered again from here.
   if (append.IsDone()) co_await context_.runtime.executor.Yield();
   if ((co_await append).ok()) {

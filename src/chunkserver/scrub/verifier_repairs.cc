@@ -125,18 +125,18 @@ void Verifier::CheckpointDamage() {
 
 Task<> Verifier::RepairRecordsAndCheckpoint() {
   if (co_await RepairRecords(replica_.GetState().damage.GetRanges())) co_return;
-  std::ignore = replica_.GetStored().CheckpointNow();
+  std::ignore = replica_.GetCheckpointer().CheckpointNow();
 }
 
 Task<bool> Verifier::RepairRecords(std::vector<ByteRange> ranges) {
   StoredReplica& stored = replica_.GetStored();
   bool has_replaced = false;
-  for (const LogRun& run : stored.ListRecords()) {
+  for (const LogRun& run : stored.GetRecordLog().ListRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      const std::optional<RecordHeader> header = stored.FindHeader(run.epoch, seq);
+      const std::optional<RecordHeader> header = stored.GetRecordLog().FindHeader(run.epoch, seq);
       const auto overlaps = [&](ByteRange range) { return range.Overlaps(header->range); };
       if (!header || std::ranges::none_of(ranges, overlaps)) continue;
-      const Result<Record> local = co_await stored.ReadRecord(run.epoch, seq);
+      const Result<Record> local = co_await stored.GetRecordLog().ReadRecord(run.epoch, seq);
       if (local.status().code() != StatusCode::kCorruptData) continue;
       for (size_t index = 0; index < kReplicaCount - 1; ++index) {
         if (!(co_await ReplaceRecord(*header, group_.GetVoters()[index])).ok()) continue;
@@ -162,7 +162,8 @@ Task<Status> Verifier::ReplaceRecord(RecordHeader header, ReplicaGroup::Link vot
   CLEAT_CO_ASSIGN_OR_RETURN(std::vector<Record> records, DecodeRecords(response));
   if (!context.store.HasReserveFor(header.GetPayloadBytes()))
     co_return Status(StatusCode::kUnavailable);
-  co_return co_await replica_.GetStored().ReplaceDamagedRecord(std::move(records.front()));
+  co_return co_await replica_.GetStored().GetDamageTracker().ReplaceDamagedRecord(
+      std::move(records.front()));
 }
 
 Task<Result<bool>> Verifier::RepairStep(size_t index, ByteRange& range) {

@@ -173,7 +173,7 @@ void Chunk::HandleDamagedSource(uint64_t offset) {
 Task<> Chunk::ReportDamage() {
   Clock& clock = replica_.GetContext().runtime.clock;
   for (Task<> change;;) {
-    if (!change.IsRunning()) change = replica_.GetStored().WaitForDamageChange();
+    if (!change.IsRunning()) change = replica_.GetStored().GetDamageTracker().WaitForDamageChange();
     if (replica_.HasDamagedImage()) {
       co_await WaitWithTimeout(clock, change, kStateRefreshInterval);  // A status may be lost.
     } else {

@@ -9,14 +9,14 @@
 namespace cleat {
 namespace {
 
-// Brings StoredReplica::ListDamagedRecords up to date for the records of `headers`.
-Task<> ReadRecords(StoredReplica& stored, const std::vector<RecordHeader>& headers) {
+// Brings DamageTracker::ListDamagedRecords up to date for the records of `headers`.
+Task<> ReadRecords(RecordLog& log, const std::vector<RecordHeader>& headers) {
   constexpr size_t kMaxConcurrentReads = 128;
   std::deque<Task<Result<Record>>> reads;
   for (auto unread = headers.begin(); unread != headers.end() || !reads.empty();
        reads.pop_front()) {
     for (; unread != headers.end() && reads.size() < kMaxConcurrentReads; ++unread) {
-      reads.push_back(stored.ReadRecord(unread->epoch, unread->seq));
+      reads.push_back(log.ReadRecord(unread->epoch, unread->seq));
     }
     co_await reads.front().WaitUntilDone();
   }
@@ -77,10 +77,10 @@ Task<Status> Replica::Seal(Epoch epoch) {
     sealed_epoch_ = epoch;
     on_sealed_();
     // Peers may need these records. The new primary lifts the limit.
-    stored_->SetRetainedSeq(GetState().checkpoint_seq);
+    stored_->GetCheckpointer().SetRetainedSeq(GetState().checkpoint_seq);
   }
   CLEAT_CO_RETURN_IF_ERROR(CheckEpoch(epoch));
-  CLEAT_CO_RETURN_IF_ERROR(co_await stored_->Seal(epoch));
+  CLEAT_CO_RETURN_IF_ERROR(co_await stored_->GetRecordLog().Seal(epoch));
   CLEAT_CHECK(GetState().sealed_epoch >= epoch);  // R1: the seal is durable before any reply.
   co_return CheckEpoch(epoch);
 }
@@ -93,10 +93,11 @@ LogSummary Replica::SummarizeLog() const {
     const Epoch stable_epoch = prefix.seq != 0 && prefix.seq >= state.checkpoint_seq
                                    ? std::min(state.stable_epoch, prefix.epoch)
                                    : state.stable_epoch;
-    return {state.started_epoch, state.checkpoint_seq, stored_->ListRecords(), stable_epoch,
-            std::min(GetStableSeq(), state.contiguous_seq)};
+    return {state.started_epoch, state.checkpoint_seq, stored_->GetRecordLog().ListRecords(),
+            stable_epoch, std::min(GetStableSeq(), state.contiguous_seq)};
   }
-  return {state.started_epoch, state.floor.seq, stored_->ListRecords(), state.floor.epoch};
+  return {state.started_epoch, state.floor.seq, stored_->GetRecordLog().ListRecords(),
+          state.floor.epoch};
 }
 
 Task<LogRuns> Replica::ListDispensableRecords() const {
@@ -105,9 +106,10 @@ Task<LogRuns> Replica::ListDispensableRecords() const {
   const Seq stable_seq = std::max(GetStableSeq(), GetCompletePrefix().seq);
   std::vector<RecordHeader> headers;
   std::pair<WriterEpoch, RequestId> completed_below;
-  for (const LogRun& run : ClipRuns(stored_->ListRecords(), stable_seq + 1, kMaxSeq)) {
+  for (const LogRun& run :
+       ClipRuns(stored_->GetRecordLog().ListRecords(), stable_seq + 1, kMaxSeq)) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      const RecordHeader header = *stored_->FindHeader(run.epoch, seq);
+      const RecordHeader header = *stored_->GetRecordLog().FindHeader(run.epoch, seq);
       completed_below = std::max(completed_below, {header.writer_epoch, header.completed_below});
       const auto overlaps = [&](ByteRange range) { return range.Overlaps(header.range); };
       if (std::ranges::any_of(GetState().damage.GetRanges(), overlaps)) headers.push_back(header);
@@ -117,9 +119,9 @@ Task<LogRuns> Replica::ListDispensableRecords() const {
     return std::pair(header.writer_epoch, header.request_id) < completed_below;
   });
   // The seal must not time out. A record that is not read by then keeps its last result.
-  const Task<> reads = ReadRecords(*stored_, headers);
+  const Task<> reads = ReadRecords(GetRecordLog(), headers);
   co_await WaitWithTimeout(context_.runtime.clock, reads, kStallTimeout / 4);
-  const LogRuns damaged = stored_->ListDamagedRecords();
+  const LogRuns damaged = stored_->GetDamageTracker().ListDamagedRecords();
   for (const RecordHeader& header : headers) {
     if (FindEpoch(damaged, header.seq) == header.epoch) {
       AppendRun(runs, {header.seq, header.seq, header.epoch});
@@ -129,18 +131,19 @@ Task<LogRuns> Replica::ListDispensableRecords() const {
 }
 
 void Replica::SetCheckpointLimits(CheckpointLimits limits) {
-  stored_->SetRetainedSeq(limits.retained_seq);
+  stored_->GetCheckpointer().SetRetainedSeq(limits.retained_seq);
   RaiseStableSeq(limits.stable_seq);
 }
 
 void Replica::RaiseStableSeq(Seq seq) {
-  if (seq > GetStableSeq()) stored_->SetStableSeq(seq);
+  if (seq > GetStableSeq()) stored_->GetCheckpointer().SetStableSeq(seq);
 }
 
-Task<Status> Replica::ChangeImage(Callback<Task<Status>(StoredReplica&)> operation) {
+Task<Status> Replica::ChangeImage(Callback<Task<Status>(BlockTransfer&)> operation) {
   Semaphore::Permit permit = co_await image_lock_.Acquire();
   const Promise<Status> result;
-  image_change_ = FinishImageChange(std::move(permit), operation(*stored_), result);
+  image_change_ =
+      FinishImageChange(std::move(permit), operation(stored_->GetBlockTransfer()), result);
   co_return co_await result.GetTask();
 }
 

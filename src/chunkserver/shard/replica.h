@@ -22,6 +22,9 @@ class Replica {
   ShardVolume& GetVolume() const { return *volume_; }
   ReplicaId GetId() const { return GetState().replica_id; }
   StoredReplica& GetStored() const { return *stored_; }
+  RecordLog& GetRecordLog() const { return stored_->GetRecordLog(); }
+  ChunkReader& GetReader() const { return stored_->GetReader(); }
+  Checkpointer& GetCheckpointer() const { return stored_->GetCheckpointer(); }
   const ReplicaState& GetState() const { return stored_->GetState(); }
 
   // Rises as soon as a seal is requested, before it is durable.
@@ -44,7 +47,7 @@ class Replica {
   // Only for limits that come from the log which this replica holds (C1).
   void SetCheckpointLimits(CheckpointLimits limits);
   void RaiseStableSeq(Seq seq);
-  Seq GetStableSeq() const { return stored_->GetStableSeq(); }
+  Seq GetStableSeq() const { return stored_->GetCheckpointer().GetStableSeq(); }
 
   // The longest prefix that two members are known to hold without a floor (P1).
   Floor GetCompletePrefix() const { return stored_->GetHints().complete_prefix; }
@@ -113,7 +116,7 @@ class Replica {
 
   // Runs one store operation that changes the image or the copy state, after all earlier ones. Once
   // begun, it holds back later ones until it completes, even if its caller is cancelled.
-  Task<Status> ChangeImage(Callback<Task<Status>(StoredReplica&)> operation);
+  Task<Status> ChangeImage(Callback<Task<Status>(BlockTransfer&)> operation);
 
  private:
   bool IsPreviousEpoch(Epoch epoch) const { return epoch != 0 && epoch + 1 == sealed_epoch_; }

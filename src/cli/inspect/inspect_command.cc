@@ -66,7 +66,7 @@ Task<Status> ExportRange(Runtime& runtime, StoredReplica& replica, ByteRange ran
                          const std::set<uint64_t>& record_bounds, std::ofstream& file,
                          RangeSet& damage) {
   static const std::string kZeros(kExportStepBytes, '\0');
-  const Result<Buffer> data = co_await replica.Read(range);
+  const Result<Buffer> data = co_await replica.GetReader().Read(range);
   if (data.ok()) {
     if (kZeros.starts_with(data->view())) co_return Status();
     file.seekp(static_cast<std::streamoff>(range.offset));
@@ -108,11 +108,11 @@ Task<Status> ExportRange(Runtime& runtime, StoredReplica& replica, ByteRange ran
 // that it adds to `damage`.
 Task<Status> ExportReplica(Runtime& runtime, StoredReplica& replica, std::vector<ByteRange> ranges,
                            fs::path path, RangeSet& damage) {
-  replica.PublishAll();
+  replica.GetReader().PublishAll();
   std::set<uint64_t> record_bounds;
-  for (const LogRun& run : replica.ListRecords()) {
+  for (const LogRun& run : replica.GetRecordLog().ListRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      if (const auto header = replica.FindHeader(run.epoch, seq))
+      if (const auto header = replica.GetRecordLog().FindHeader(run.epoch, seq))
         record_bounds.insert({header->range.offset, header->range.end()});
     }
   }
@@ -198,28 +198,29 @@ class Inspector {
     co_return Status();
   }
 
-  void AddReplica(ChunkId chunk, uint32_t shard_index, const StoredReplica& replica) {
+  void AddReplica(ChunkId chunk, uint32_t shard_index, StoredReplica& replica) {
     const ReplicaState& state = replica.GetState();
     ReportJson records = ReportJson::array();
     std::vector<std::string> record_texts;
-    for (const LogRun& run : replica.ListRecords()) {
+    for (const LogRun& run : replica.GetRecordLog().ListRecords()) {
       records.push_back(
           {{"epoch", run.epoch}, {"first_seq", run.first_seq}, {"last_seq", run.last_seq}});
       record_texts.push_back(fmt::format("{}:{}-{}", run.epoch, run.first_seq, run.last_seq));
     }
-    replicas_.push_back({{"volume_id", chunk.volume.value},
-                         {"chunk_index", chunk.index},
-                         {"shard", shard_index},
-                         {"replica_id", fmt::to_string(state.replica_id.value)},
-                         {"sealed_epoch", state.sealed_epoch},
-                         {"started_epoch", state.started_epoch},
-                         {"writer_epoch", replica.BuildRequestTable().GetWriterEpoch()},
-                         {"checkpoint_seq", state.checkpoint_seq},
-                         {"floor_seq", state.floor.seq},
-                         {"contiguous_seq", state.contiguous_seq},
-                         {"image_valid_at", state.image_valid_at},
-                         {"allocated_bytes", state.allocated_bytes},
-                         {"records", records}});
+    replicas_.push_back(
+        {{"volume_id", chunk.volume.value},
+         {"chunk_index", chunk.index},
+         {"shard", shard_index},
+         {"replica_id", fmt::to_string(state.replica_id.value)},
+         {"sealed_epoch", state.sealed_epoch},
+         {"started_epoch", state.started_epoch},
+         {"writer_epoch", replica.GetRecordLog().BuildRequestTable().GetWriterEpoch()},
+         {"checkpoint_seq", state.checkpoint_seq},
+         {"floor_seq", state.floor.seq},
+         {"contiguous_seq", state.contiguous_seq},
+         {"image_valid_at", state.image_valid_at},
+         {"allocated_bytes", state.allocated_bytes},
+         {"records", records}});
     rows_.push_back({fmt::to_string(chunk.volume.value), fmt::to_string(chunk.index),
                      fmt::to_string(state.sealed_epoch), fmt::to_string(state.started_epoch),
                      fmt::to_string(state.checkpoint_seq),

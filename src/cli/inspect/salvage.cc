@@ -130,7 +130,7 @@ Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
 }
 
 Task<BlockFragments> SalvageFragments(Runtime& runtime, StoredReplica& replica, uint64_t offset) {
-  const Result<ImageBlocks> blocks = co_await replica.ReadImage(
+  const Result<ImageBlocks> blocks = co_await replica.GetBlockTransfer().ReadImage(
       {offset, kBlockBytes}, std::nullopt, kSalvageStepBytes, DamagePolicy::kMark);
   if (!blocks.ok()) co_return BlockFragments{offset};
   DiskScheduler scheduler(runtime);
@@ -148,7 +148,7 @@ Task<Status> SalvageReplica(Runtime& runtime, StoredReplica& replica, std::vecto
   for (uint64_t offset = 0, max_length = kChunkBytes; offset < kChunkBytes;) {
     const ByteRange range{offset, std::min(max_length, kChunkBytes - offset)};
     const Result<ImageBlocks> blocks =
-        co_await replica.ReadImage(range, std::nullopt, kSalvageStepBytes);
+        co_await replica.GetBlockTransfer().ReadImage(range, std::nullopt, kSalvageStepBytes);
     if (blocks.status().code() == StatusCode::kCorruptData) {
       max_length = range.length > kBlockBytes ? kBlockBytes : kChunkBytes;
       if (range.length > kBlockBytes) continue;
@@ -163,11 +163,12 @@ Task<Status> SalvageReplica(Runtime& runtime, StoredReplica& replica, std::vecto
       CLEAT_CO_RETURN_IF_ERROR(file.WriteRange(run.range, run.data.view()));
     offset = blocks->range.end();
   }
-  for (const LogRun& run : replica.ListRecords()) {
+  for (const LogRun& run : replica.GetRecordLog().ListRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      const ByteRange range = replica.FindHeader(run.epoch, seq).value_or(RecordHeader()).range;
+      const ByteRange range =
+          replica.GetRecordLog().FindHeader(run.epoch, seq).value_or(RecordHeader()).range;
       if (range.empty()) continue;
-      const Result<Record> record = co_await replica.ReadRecord(run.epoch, seq);
+      const Result<Record> record = co_await replica.GetRecordLog().ReadRecord(run.epoch, seq);
       CLEAT_CO_RETURN_IF_ERROR(record.ok() ? file.WriteRange(range, record->payload.view())
                                            : file.WriteDamage(range));
     }

@@ -8,39 +8,10 @@
 
 #include "base/concurrency.h"
 #include "base/task_group.h"
+#include "store/checkpoint/checkpoint_source.h"
 #include "store/log/log.h"
 
 namespace cleat {
-
-// What the scheduler needs of a replica.
-class CheckpointSource {
- public:
-  enum class Need : uint8_t { kNone, kRetained, kEventual, kUrgent };
-
-  virtual ~CheckpointSource() = default;
-
-  virtual uint64_t GetImageId() const = 0;
-  // kRetained: only a peer's retention keeps records from being checkpointed.
-  virtual Need GetCheckpointNeed() const = 0;
-  // The log space that its records take.
-  virtual uint64_t GetLogCharge() const = 0;
-  // Makes the retained records urgent.
-  virtual void OverrideRetention() = 0;
-  // Makes the records through its last discard urgent, retained or not.
-  virtual void RequireDiscards() = 0;
-  // Checkpoints records of about `max_charge`. An error means that it should be retried later. A
-  // retry also covers every discard, which may free the space that it lacks.
-  virtual Task<Status> RunCheckpoint(uint64_t max_charge, bool is_retry) = 0;
-
- private:
-  friend class CheckpointScheduler;
-
-  bool is_waiting_ = false;
-  bool is_urgent_ = false;
-  bool is_retained_ = false;
-  bool is_running_ = false;
-  std::shared_ptr<void> urgency_;  // Held while its need is urgent.
-};
 
 // Decides when each replica of a shard is checkpointed, and how fast.
 //

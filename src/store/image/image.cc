@@ -5,12 +5,12 @@
 #include <cstring>
 #include <limits>
 
+#include "base/blocks.h"
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "store/image/image_id.h"
-#include "store/log/log_file.h"
-#include "store/log/log_format.h"
+#include "store/store_files.h"
 
 namespace cleat {
 namespace {
@@ -51,6 +51,16 @@ VerifiedBytes MakeUnreadableBytes(ByteRange range) {
 }
 
 }  // namespace
+
+std::set<uint64_t> ListPartlyDamagedBlocks(const VerifiedBytes& blocks) {
+  std::set<uint64_t> offsets;
+  for (const ByteRange range : blocks.corrupt_ranges) {
+    for (const uint64_t bound : {range.offset, range.end()}) {
+      if (bound % kBlockBytes != 0) offsets.insert(AlignDown(bound, kBlockBytes));
+    }
+  }
+  return offsets;
+}
 
 void ImageSummary::RecordPageWrite(uint64_t page_index) {
   auto generation =

@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -70,6 +71,9 @@ struct VerifiedBytes {
   // Some of `corrupt_ranges` could not be read, and may be intact. They must not become kDamaged.
   bool has_read_error = false;
 };
+
+// Returns the offsets of the blocks in which a corrupt range starts or ends.
+std::set<uint64_t> ListPartlyDamagedBlocks(const VerifiedBytes& blocks);
 
 // Whole blocks, and the checksums that they had when they were received.
 struct ChecksummedBlocks {

@@ -41,12 +41,6 @@ uint64_t CountBlocks(uint64_t data_bytes) {
 
 }  // namespace
 
-Buffer AllocateZeros(size_t size) {
-  Buffer zeros = Buffer::AllocateAligned(size);
-  std::memset(zeros.data(), 0, size);
-  return zeros;
-}
-
 uint64_t Superblock::GetBlockDataOffset(uint64_t position) const {
   return has_sector_crcs != 0 && position >= sector_crc_position ? kLogBlockDataOffset
                                                                  : sizeof(LogBlockHeader);

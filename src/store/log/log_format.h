@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/buffer.h"
+#include "base/blocks.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "io/disk.h"
@@ -28,9 +28,6 @@ inline constexpr uint32_t kMergedLogVersion = 3;
 inline constexpr uint32_t kSectorCrcLogVersion = 4;
 // The version of a log whose images may have table IDs. Every log that a store opens gets it.
 inline constexpr uint32_t kLogVersion = 5;
-
-// Aligned for direct I/O.
-Buffer AllocateZeros(size_t size);
 
 // Stored twice at the start of the log file. It fits one sector, so each copy changes atomically.
 struct Superblock {

@@ -41,7 +41,7 @@ struct LogLimits {
   }
 
   // The replicas whose metadata entries fit a quarter of the log. One takes about 200 bytes,
-  // without its request table and generations: see LocalReplica::StoreRequestTable and
+  // without its request table and generations: see CheckpointWriter::StoreRequestTable and
   // ShouldMergeGenerations.
   uint64_t GetMaxReplicaCount() const { return capacity_bytes / 4 / GetCharge(512); }
 

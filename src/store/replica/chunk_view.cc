@@ -53,6 +53,12 @@ ByteRange ClipToMappedPages(const Image& image, ByteRange range, uint64_t page_c
 
 }  // namespace
 
+Status ValidateChunkRange(ByteRange range) {
+  if (range.FitsWithin(kChunkBytes)) return {};
+  return {StatusCode::kOutOfRange, "offset {} and length {} exceed the chunk size {}", range.offset,
+          range.length, kChunkBytes};
+}
+
 void CheckpointOverlay::Insert(const std::shared_ptr<const LoggedRecord>& record) {
   const ByteRange range = record->header.range;
   extents.Insert({range, record});

@@ -86,9 +86,7 @@ class ChunkView {
   const DiskFlow flow_;
 };
 
-constexpr ByteRange WidenToBlocks(ByteRange range) {
-  return ByteRange::FromBounds(AlignDown(range.offset, kBlockBytes),
-                               AlignUp(range.end(), kBlockBytes));
-}
+// Fails with kOutOfRange.
+Status ValidateChunkRange(ByteRange range);
 
 }  // namespace cleat

@@ -8,8 +8,10 @@
 #include <string_view>
 #include <variant>
 
+#include "replication/log_runs.h"
+#include "replication/record.h"
 #include "store/image/image.h"
-#include "store/stored_replica.h"
+#include "store/replica_state.h"
 
 namespace cleat {
 

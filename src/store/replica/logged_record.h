@@ -44,6 +44,12 @@ struct LoggedRecord {
   uint64_t overflow_offset = 0;  // The file offset of the payload.
 };
 
+// Takes the payload and the checksums out of `record`.
+inline std::shared_ptr<LogEntry> MakeRecordEntry(uint64_t image_id, Record& record) {
+  return std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{image_id, record.header}),
+                                    std::move(record.payload), std::move(record.block_crcs));
+}
+
 inline std::vector<LoggedRecord> ListOverflowRecords(const std::shared_ptr<OverflowFile>& file) {
   std::vector<LoggedRecord> records;
   for (const OverflowFile::Entry& entry : file->GetEntries()) {

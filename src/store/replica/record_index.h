@@ -20,7 +20,7 @@ struct RecordTotals {
   absl::flat_hash_map<VolumeId, uint64_t> volume_charges;  // In the log. None is zero.
 };
 
-// One replica's logged records, live and staged (see StoredReplica). Releases the log entry of each
+// One replica's logged records, live and staged (see RecordLog). Releases the log entry of each
 // record that it drops. Records at or below the checkpoint stay until DropCheckpointed, for reads
 // that began earlier, and only GetLive returns them.
 class RecordIndex {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
+#include "base/blocks.h"
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
@@ -48,89 +48,6 @@ struct TransferRun {
 
 uint32_t ComputeTransferCrc(const ImageBlocks& blocks, std::string_view run_bytes) {
   return ComputeCrc32c(run_bytes, ComputeCrc32c(ViewBytes(blocks.range)));
-}
-
-bool IsZero(std::string_view bytes) {
-  return bytes.front() == 0 && bytes.substr(1) == bytes.substr(0, bytes.size() - 1);
-}
-
-// The finalizer of SplitMix64: a bijection in which every input bit affects every output bit.
-uint64_t MixBits(uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
-
-// Returns the offsets of the blocks in which a corrupt range starts or ends.
-std::set<uint64_t> ListPartlyDamagedBlocks(const VerifiedBytes& blocks) {
-  std::set<uint64_t> offsets;
-  for (const ByteRange range : blocks.corrupt_ranges) {
-    for (const uint64_t bound : {range.offset, range.end()}) {
-      if (bound % kBlockBytes != 0) offsets.insert(AlignDown(bound, kBlockBytes));
-    }
-  }
-  return offsets;
-}
-
-Task<Status> ApplyFragments(const ChunkView& view, ImageUpdate& update, uint64_t offset, Seq seq) {
-  const Result<BlockFragments> fragments = co_await view.ReadFragments(offset);
-  if (fragments.status().code() == StatusCode::kIoError) {
-    co_return update.FailOnReadError({offset, kBlockBytes});
-  }
-  CLEAT_CO_RETURN_IF_ERROR(fragments);
-  co_return co_await update.WriteFragments(*fragments, seq);
-}
-
-Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, OverlayRun run) {
-  Result<VerifiedBytes> read = co_await view.Read(run.range);
-  if (read.ok() ? read->has_read_error : read.status().code() == StatusCode::kIoError) {
-    co_return update.FailOnReadError(run.range);
-  }
-  CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, std::move(read));
-  const UpdateMode mode = run.is_covered ? UpdateMode::kReplayable : UpdateMode::kAtomic;
-  // A block that was discarded piece by piece is freed too.
-  if (blocks.corrupt_ranges.empty() && run.has_discard && IsZero(blocks.bytes.view())) {
-    co_return co_await update.DiscardBlocks(run.range, run.seq);
-  }
-  std::set<uint64_t> fragmented_offsets = ListPartlyDamagedBlocks(blocks);
-  if (!run.is_covered) {
-    CLEAT_CO_ASSIGN_OR_RETURN(const bool is_fragmented,
-                              co_await update.IsFragmented(run.range.offset));
-    if (is_fragmented) fragmented_offsets.insert(run.range.offset);
-  }
-  const auto write_blocks = [&](uint64_t begin, uint64_t end) {
-    const Buffer bytes = blocks.bytes.Slice(begin - run.range.offset, end - begin);
-    if (bytes.empty()) return MakeCompletedTask(Status());
-    return update.WriteBlocks(begin, {bytes, blocks.corrupt_ranges}, run.seq, mode);
-  };
-  uint64_t next_offset = run.range.offset;
-  for (const uint64_t offset : fragmented_offsets) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await write_blocks(next_offset, offset));
-    CLEAT_CO_RETURN_IF_ERROR(co_await ApplyFragments(view, update, offset, run.seq));
-    next_offset = offset + kBlockBytes;
-  }
-  co_return co_await write_blocks(next_offset, run.range.end());
-}
-
-Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, const OverlayRun& run) {
-  std::optional<ChecksummedBlocks> blocks = view.FindChecksummedBlocks(run.range);
-  if (!blocks) return ReadAndApplyRun(view, update, run);
-  return update.OverwriteBlocks(run.range.offset, *std::move(blocks), run.seq);
-}
-
-Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& digest,
-                       RangeSet& damage) {
-  CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes blocks, co_await view.Read(range));
-  for (const ByteRange corrupt : blocks.corrupt_ranges) damage.Insert(WidenToBlocks(corrupt));
-  digest.has_read_error |= blocks.has_read_error;
-  for (size_t offset = 0; offset < range.length; offset += kBlockBytes) {
-    const std::string_view block = blocks.bytes.view().substr(offset, kBlockBytes);
-    const uint64_t block_number = (range.offset + offset) / kBlockBytes + 1;
-    if (IsZero(block)) continue;
-    digest.digest += HashBlock(block, range.offset + offset);
-    digest.crc_digest += MixBits(block_number << 32 | ComputeCrc32c(block));
-  }
-  co_return Status();
 }
 
 Task<Status> ExportRun(const ChunkView& view, TransferRun& run, char* output,
@@ -263,53 +180,6 @@ Result<std::vector<EncodedRun>> SplitRuns(const ImageBlocks& blocks) {
 }
 
 }  // namespace
-
-Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore& submission_lock) {
-  std::vector<OverlayRun> data_runs;
-  size_t run_count = 0;
-  TaskWindow punches;
-  Status status;
-  for (auto run = view.FindOverlayRun(0); run && status.ok();
-       run = view.FindOverlayRun(run->range.end())) {
-    if (++run_count % kItemsPerSlice == 0) co_await update.WaitForSlice();
-    if (run->has_data) {
-      data_runs.push_back(*run);
-    } else {
-      status = co_await update.DiscardBlocks(run->range, run->seq, &punches);
-    }
-  }
-  // On a full disk, the writes need the space that this frees.
-  CLEAT_CO_RETURN_IF_ERROR(co_await punches.Drain());
-  CLEAT_CO_RETURN_IF_ERROR(status);
-  TaskWindow writes;
-  for (size_t index = 0; index < data_runs.size() && !writes.HasFailed();) {
-    const Semaphore::Permit lock = co_await submission_lock.Acquire();
-    const size_t end_index = std::min(data_runs.size(), index + kRunsPerSubmissionLock);
-    for (; index < end_index && !writes.HasFailed(); ++index) {
-      const OverlayRun& run = data_runs[index];
-      if (index % kPrefetchedRecordCount == 0) view.PrefetchAfter(run.range.offset);
-      co_await update.Schedule(writes, run.range.length,
-                               [&] { return ApplyDataRun(view, update, run); });
-    }
-  }
-  co_return co_await writes.Drain();
-}
-
-Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
-                                       uint64_t max_read_bytes) {
-  CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
-                            co_await view.ScanRuns(range, std::nullopt, max_read_bytes));
-  RangeDigest digest{.range = scan.range};
-  RangeSet damage;
-  TaskWindow reads;
-  for (const BlockRun& run : scan.runs) {
-    if (!run.has_data) continue;
-    co_await view.AddRead(reads, run.range.length, DigestRun(view, run.range, digest, damage));
-  }
-  CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
-  digest.corrupt_ranges = damage.GetRanges();
-  co_return digest;
-}
 
 Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const CheckpointOverlay& overlay,
                                           ImageBlocks blocks, std::optional<Seq> changed_after,

@@ -1,6 +1,6 @@
 #pragma once
 
-// Moving blocks out of a view and into an image: checkpoints, block copies and digests.
+// The format of ImageBlocks::encoded: from a view at the source, and into an image at the receiver.
 
 #include <memory>
 #include <optional>
@@ -8,19 +8,10 @@
 #include <vector>
 
 #include "store/image/image_update.h"
+#include "store/image_blocks.h"
 #include "store/replica/chunk_view.h"
-#include "store/stored_replica.h"
 
 namespace cleat {
-
-// Writes the view's overlay into its image. Discards go first, so that they free space on a full
-// disk. `submission_lock` is shared by all checkpoints: interleaving them would finish each late,
-// after its payloads have left the cache.
-Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore& submission_lock);
-
-// See StoredReplica::ComputeDigest. `range` is block-aligned.
-Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
-                                       uint64_t max_read_bytes);
 
 struct ExportedBlocks {
   ImageBlocks blocks;
@@ -29,7 +20,7 @@ struct ExportedBlocks {
   std::set<uint64_t> partly_damaged_offsets;  // Of the blocks of `damage` that have intact bytes.
 };
 
-// See StoredReplica::ReadImage. `blocks` has the block-aligned range and the seq values.
+// See BlockTransfer::ReadImage. `blocks` has the block-aligned range and the seq values.
 // `overlay` is that of `view`.
 Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const CheckpointOverlay& overlay,
                                           ImageBlocks blocks, std::optional<Seq> changed_after,

@@ -30,13 +30,13 @@ class OfflineDrive {
 
   Result<Buffer> ReadReplica(ChunkId chunk, ByteRange range) {
     CLEAT_ASSIGN_OR_RETURN(const std::shared_ptr<StoredReplica> replica, OpenReplica(chunk));
-    replica->SetStableSeq(replica->GetState().image_valid_at);
-    replica->PublishAll();
-    return simulation_.RunUntilDone(replica->Read(range));
+    replica->GetCheckpointer().SetStableSeq(replica->GetState().image_valid_at);
+    replica->GetReader().PublishAll();
+    return simulation_.RunUntilDone(replica->GetReader().Read(range));
   }
 
   RequestTable ReadCheckpointTable(StoredReplica& replica) {
-    return simulation_.RunUntilDone(replica.CheckpointNow())->request_table;
+    return simulation_.RunUntilDone(replica.GetCheckpointer().CheckpointNow())->request_table;
   }
 
   // Returns false if the replica is unreadable.
@@ -44,7 +44,8 @@ class OfflineDrive {
     const auto replica = OpenReplica(chunk);
     if (!replica.ok()) return false;
     const auto read_changes = [&](Seq after) {
-      return simulation_.RunUntilDone((*replica)->ReadImage({0, kChunkBytes}, after, kGiB));
+      return simulation_.RunUntilDone(
+          (*replica)->GetBlockTransfer().ReadImage({0, kChunkBytes}, after, kGiB));
     };
     const Result<ImageBlocks> none = read_changes(UINT64_MAX);
     if (!none.ok()) return false;
@@ -71,9 +72,9 @@ void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& r
   const ReplicaState state = replica.GetState();
   SurvivorContents contents = {.has_copied_blocks = state.image_valid_at > state.checkpoint_seq};
   Seq last_seq = std::max(state.image_valid_at, state.floor.seq);
-  for (const LogRun& run : replica.ListRecords()) {
+  for (const LogRun& run : replica.GetRecordLog().ListRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
-      const RecordHeader header = *replica.FindHeader(run.epoch, seq);
+      const RecordHeader header = *replica.GetRecordLog().FindHeader(run.epoch, seq);
       contents.logged_writes.insert({header.writer_epoch, header.request_id});
     }
     last_seq = std::max(last_seq, run.last_seq);
@@ -105,7 +106,9 @@ void AuditRecreation(Cluster& cluster, CheckedVolume& volume, const ChunkRecord&
     OfflineDrive drive(cluster.GetOptions(), *node);
     const auto replica = drive.OpenReplica(record.chunk);
     if (!replica.ok()) continue;
-    if ((*replica)->GetState().checkpoint_seq > 0 || !(*replica)->ListRecords().empty()) return;
+    if ((*replica)->GetState().checkpoint_seq > 0 ||
+        !(*replica)->GetRecordLog().ListRecords().empty())
+      return;
   }
   volume.history.RecordForcedRecovery(record.chunk.index, record.initial_writer_epoch, {});
   cluster.GetMonitor().ObserveForcedRecovery(record.chunk, record.epoch);
@@ -144,7 +147,7 @@ void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* 
     OfflineDrive drive(cluster.GetOptions(), *node);
     for (uint64_t index = 0; index < chunk_count; ++index) {
       const auto replica = drive.OpenReplica({volume.id, index});
-      if (replica.ok()) tables[index].push_back((*replica)->BuildRequestTable());
+      if (replica.ok()) tables[index].push_back((*replica)->GetRecordLog().BuildRequestTable());
     }
   }
   const ptrdiff_t required_count = damaged_node != nullptr ? kQuorumSize - 1 : kQuorumSize;

@@ -16,10 +16,13 @@ class CopyRulesTest : public StoreFixture {
   }
 
   ImageBlocks ReadBlocks(ByteRange range = kWholeChunk) {
-    return *Await(replica_->ReadImage(range, /*changed_after=*/0, kMiB));
+    return *Await(replica_->GetBlockTransfer().ReadImage(range, /*changed_after=*/0, kMiB));
   }
 
-  void BeginCopy() { EXPECT_OK(Await(target_->BeginCopy(*Await(replica_->CheckpointNow())))); }
+  void BeginCopy() {
+    EXPECT_OK(Await(target_->GetBlockTransfer().BeginCopy(
+        *Await(replica_->GetCheckpointer().CheckpointNow()))));
+  }
 
   TestStore target_store_{simulation_, store_.GetOptions()};
   std::shared_ptr<StoredReplica> target_ = target_store_.StartReplica(kChunk);
@@ -29,22 +32,24 @@ TEST_F(CopyRulesTest, BlocksFromBeforeTheTargetOfTheCopyAreRefused) {
   const ImageBlocks old_blocks = ReadBlocks();
   WriteAndCheckpoint("later");
   BeginCopy();
-  EXPECT_EQ(Await(target_->WriteImage(old_blocks)).code(), StatusCode::kConflict);
-  EXPECT_OK(Await(target_->WriteImage(ReadBlocks())));
+  EXPECT_EQ(Await(target_->GetBlockTransfer().WriteImage(old_blocks)).code(),
+            StatusCode::kConflict);
+  EXPECT_OK(Await(target_->GetBlockTransfer().WriteImage(ReadBlocks())));
 }
 
 TEST_F(CopyRulesTest, RepairFromBeforeTheCheckpointIsRefused) {
   const ImageBlocks old_blocks = ReadBlocks();
   WriteAndCheckpoint("later");
-  EXPECT_EQ(Await(replica_->WriteImage(old_blocks)).code(), StatusCode::kConflict);
+  EXPECT_EQ(Await(replica_->GetBlockTransfer().WriteImage(old_blocks)).code(),
+            StatusCode::kConflict);
   EXPECT_EQ(Read({0, 5}), "later");
 }
 
 TEST_F(CopyRulesTest, CopyResumesAtTheFirstRangeThatItLacks) {
   BeginCopy();
-  EXPECT_OK(Await(target_->WriteImage(ReadBlocks({kGiB, kGiB}))));
+  EXPECT_OK(Await(target_->GetBlockTransfer().WriteImage(ReadBlocks({kGiB, kGiB}))));
   EXPECT_EQ(target_->GetState().copy->next_offset, 0);
-  EXPECT_OK(Await(target_->WriteImage(ReadBlocks({0, kGiB}))));
+  EXPECT_OK(Await(target_->GetBlockTransfer().WriteImage(ReadBlocks({0, kGiB}))));
   EXPECT_EQ(target_->GetState().copy->next_offset, kGiB);
 }
 
@@ -54,36 +59,36 @@ TEST_F(CopyRulesTest, DiscardInCheckpointInProgressCreatesNoTablePageForUnwritte
       [](const DiskOperation& operation) { return operation.type == DiskOperationType::kSync; });
   Write(kGiB, "written");
   Discard({kGiB, 2 * kGiB + 1});
-  const Task<Result<Checkpoint>> checkpoint = replica_->CheckpointNow();
+  const Task<Result<Checkpoint>> checkpoint = replica_->GetCheckpointer().CheckpointNow();
   simulation_.RunFor(1s);
   ASSERT_FALSE(checkpoint.IsDone());
-  EXPECT_OK(Await(target_->WriteImage(ReadBlocks())));
+  EXPECT_OK(Await(target_->GetBlockTransfer().WriteImage(ReadBlocks())));
   // A replica that holds the write must still learn of its discard from this one.
-  EXPECT_EQ(target_->FindLeadingRun({kGiB, 3 * kGiB})->length, 2 * kMiB);
-  const LeadingRun rest = *target_->FindLeadingRun({kGiB + 2 * kMiB, 3 * kGiB});
+  EXPECT_EQ(target_->GetReader().FindLeadingRun({kGiB, 3 * kGiB})->length, 2 * kMiB);
+  const LeadingRun rest = *target_->GetReader().FindLeadingRun({kGiB + 2 * kMiB, 3 * kGiB});
   EXPECT_TRUE(rest.is_hole);
   EXPECT_EQ(rest.length, 3 * kGiB);
 }
 
 // Otherwise a replica of epoch 1 would trust its own records below the copied checkpoint.
 TEST_F(CopyRulesTest, CopiedCheckpointCountsAsStableInTheSealedEpoch) {
-  EXPECT_OK(Await(target_->Seal(3)));
+  EXPECT_OK(Await(target_->GetRecordLog().Seal(3)));
   BeginCopy();
-  EXPECT_OK(Await(target_->WriteImage(ReadBlocks())));
-  EXPECT_OK(Await(target_->FinishCopy()));
+  EXPECT_OK(Await(target_->GetBlockTransfer().WriteImage(ReadBlocks())));
+  EXPECT_OK(Await(target_->GetBlockTransfer().FinishCopy()));
   EXPECT_EQ(target_->GetState().stable_epoch, 3);
 }
 
 TEST_F(CopyRulesTest, ReadWaitsUntilTheCheckpointReachesTheCopiedBlocks) {
   WriteAndCheckpoint("later");
-  EXPECT_OK(Await(target_->WriteImage(ReadBlocks())));
-  EXPECT_OK(Await(target_->Append(MakeWrite(1, 0, "first"))));
-  target_->Publish(1);
-  Task<Result<Buffer>> read = target_->Read({0, 5});
+  EXPECT_OK(Await(target_->GetBlockTransfer().WriteImage(ReadBlocks())));
+  EXPECT_OK(Await(target_->GetRecordLog().Append(MakeWrite(1, 0, "first"))));
+  target_->GetReader().Publish(1);
+  Task<Result<Buffer>> read = target_->GetReader().Read({0, 5});
   simulation_.RunFor(1s);
   ASSERT_FALSE(read.IsDone());
-  EXPECT_OK(Await(target_->Append(MakeWrite(2, 0, "later"))));
-  target_->SetStableSeq(2);
+  EXPECT_OK(Await(target_->GetRecordLog().Append(MakeWrite(2, 0, "later"))));
+  target_->GetCheckpointer().SetStableSeq(2);
   EXPECT_EQ(Await(std::move(read))->view(), "later");
 }
 

@@ -30,7 +30,8 @@ class CorruptionTest : public StoreFixture {
 
   // Logs a record whose last block holds nothing but payload, and returns an offset in that block.
   uint64_t AppendLongRecord() {
-    EXPECT_OK(Await(replica_->Append(MakeWrite(++last_seq_, 0, contents_ + "marker"))));
+    EXPECT_OK(
+        Await(replica_->GetRecordLog().Append(MakeWrite(++last_seq_, 0, contents_ + "marker"))));
     return FindInLog("marker");
   }
 
@@ -44,9 +45,10 @@ class CorruptionTest : public StoreFixture {
     replica_ = store_->FindReplica(kChunk);
     ASSERT_NE(replica_, nullptr);
     EXPECT_FALSE(replica_->GetState().is_damaged);
-    EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 1, 1}}));
+    EXPECT_EQ(replica_->GetRecordLog().ListRecords(), (LogRuns{{1, 1, 1}}));
     EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{0, contents_.size() + kBlockBytes}}));
-    EXPECT_EQ(Await(replica_->ReadRecord(1, 1)).status().code(), StatusCode::kCorruptData);
+    EXPECT_EQ(Await(replica_->GetRecordLog().ReadRecord(1, 1)).status().code(),
+              StatusCode::kCorruptData);
   }
 
   std::vector<ByteRange> GetKnownDamage() const { return replica_->GetState().damage.GetRanges(); }
@@ -58,7 +60,7 @@ class CorruptionTest : public StoreFixture {
   }
 
   std::vector<ByteRange> FindCorruptRanges() {
-    return Await(replica_->ComputeDigest(kWholeChunk, last_seq_, kGiB))->corrupt_ranges;
+    return Await(replica_->GetReader().ComputeDigest(kWholeChunk, last_seq_, kGiB))->corrupt_ranges;
   }
 
   // Copies `range` from a peer whose chunk starts with `contents`.
@@ -68,11 +70,12 @@ class CorruptionTest : public StoreFixture {
     TestStore peer(simulation_, store_.GetOptions());
     const std::shared_ptr<StoredReplica> source = peer.StartReplica(kChunk);
     for (Seq seq = 1; seq <= last_seq_; ++seq) {
-      EXPECT_OK(Await(source->Append(MakeWrite(seq, 0, contents))));
+      EXPECT_OK(Await(source->GetRecordLog().Append(MakeWrite(seq, 0, contents))));
     }
-    source->SetStableSeq(last_seq_);
-    EXPECT_OK(Await(source->CheckpointNow()));
-    return Await(replica_->WriteImage(*Await(source->ReadImage(range, std::nullopt, kGiB))));
+    source->GetCheckpointer().SetStableSeq(last_seq_);
+    EXPECT_OK(Await(source->GetCheckpointer().CheckpointNow()));
+    return Await(replica_->GetBlockTransfer().WriteImage(
+        *Await(source->GetBlockTransfer().ReadImage(range, std::nullopt, kGiB))));
   }
 
   const std::string log_name_ = GetLogFileName(0);
@@ -85,7 +88,7 @@ TEST_F(CorruptionTest, DamagedBlockIsReportedAndOthersAreServed) {
   EXPECT_EQ(Read({4095, 2}), kCorrupt);
   EXPECT_TRUE(Read({0, 4096}) == contents_.substr(0, 4096));
   EXPECT_EQ(FindCorruptRanges(), (std::vector<ByteRange>{{4096, 4096}}));
-  EXPECT_EQ(Await(replica_->ReadImage(kWholeChunk, 0, kGiB)).status().message(),
+  EXPECT_EQ(Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, 0, kGiB)).status().message(),
             "the block at offset 4096 is damaged");
   Repair({4096, 4096}, contents_);
   EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
@@ -96,9 +99,9 @@ TEST_F(CorruptionTest, ReadThatOverlapsDiskFailureReportsTheFailure) {
   GetDrive().CorruptByte(store_.GetImageFileName(), GetFileOffset(0, BlockState::kPrimarySlot));
   GetDrive().SetFilter(
       [](const DiskOperation& operation) { return operation.type == DiskOperationType::kRead; });
-  Task<Result<Buffer>> read = replica_->Read({0, 1});
+  Task<Result<Buffer>> read = replica_->GetReader().Read({0, 1});
   GetDrive().GetOptions().write_error_probability = 1;
-  EXPECT_EQ(Await(replica_->Seal(2)).code(), StatusCode::kIoError);
+  EXPECT_EQ(Await(replica_->GetRecordLog().Seal(2)).code(), StatusCode::kIoError);
   GetDrive().ReleaseHeldOperations();
   EXPECT_EQ(Await(std::move(read)).status().code(), StatusCode::kIoError);
 }
@@ -153,10 +156,10 @@ TEST_F(CorruptionTest, CrashInRepairDuringBriefReadErrorsDamagesNothing) {
   Restart();
   TestStore peer(simulation_, store_.GetOptions());
   const std::shared_ptr<StoredReplica> source = peer.StartReplica(kChunk);
-  EXPECT_OK(Await(source->Append(MakeWrite(1, 0, contents_))));
-  EXPECT_OK(Await(source->Append(MakeWrite(2, 0, MakeBytes(99, kBlockBytes)))));
-  source->SetStableSeq(2);
-  EXPECT_OK(Await(source->CheckpointNow()));
+  EXPECT_OK(Await(source->GetRecordLog().Append(MakeWrite(1, 0, contents_))));
+  EXPECT_OK(Await(source->GetRecordLog().Append(MakeWrite(2, 0, MakeBytes(99, kBlockBytes)))));
+  source->GetCheckpointer().SetStableSeq(2);
+  EXPECT_OK(Await(source->GetCheckpointer().CheckpointNow()));
 
   bool has_reached_table = false;
   GetDrive().SetFilter([&](const DiskOperation& operation) {
@@ -165,17 +168,18 @@ TEST_F(CorruptionTest, CrashInRepairDuringBriefReadErrorsDamagesNothing) {
     GetDrive().GetOptions().write_error_probability = has_reached_table ? 1 : 0;
     return false;
   });
-  const ImageBlocks blocks = *Await(source->ReadImage(kWholeChunk, std::nullopt, kGiB));
+  const ImageBlocks blocks =
+      *Await(source->GetBlockTransfer().ReadImage(kWholeChunk, std::nullopt, kGiB));
   for (const double read_error_probability : {1, 1, 1, 0}) {
     GetDrive().GetOptions().read_error_probability = read_error_probability;
-    EXPECT_FALSE(Await(replica_->WriteImage(blocks)).ok());
+    EXPECT_FALSE(Await(replica_->GetBlockTransfer().WriteImage(blocks)).ok());
     simulation_.RunFor(1s);
   }
   ASSERT_TRUE(has_reached_table);
   GetDrive().SetFilter(nullptr);
   GetDrive().GetOptions().write_error_probability = 0;
   Restart();
-  EXPECT_OK(Await(replica_->ReadImage(kWholeChunk, std::nullopt, kGiB)));
+  EXPECT_OK(Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, std::nullopt, kGiB)));
 }
 
 TEST_F(CorruptionTest, FailedReadOfTablePageIsNeitherCachedNorStored) {
@@ -207,15 +211,15 @@ TEST_F(CorruptionTest, CopyForwardOutlastsFailedReads) {
   const std::shared_ptr<StoredReplica> other = store_.StartReplica(kOtherChunk);
   AppendLongRecord();
   GetDrive().GetOptions().read_error_probability = 1;
-  other->SetStableSeq(200);
+  other->GetCheckpointer().SetStableSeq(200);
   for (Seq seq = 1; seq <= 200; ++seq) {
     // Discards need no read for their checkpoint, and each takes a block of the log.
-    std::ignore = other->Append(MakeDiscard(seq, {0, kBlockBytes}));
+    std::ignore = other->GetRecordLog().Append(MakeDiscard(seq, {0, kBlockBytes}));
     simulation_.RunFor(10ms);
   }
   GetDrive().GetOptions().read_error_probability = 0;
   RunUntilIdle();
-  EXPECT_OK(Await(replica_->ReadRecord(1, 1)));
+  EXPECT_OK(Await(replica_->GetRecordLog().ReadRecord(1, 1)));
   EXPECT_EQ(other->GetState().checkpoint_seq, 200);
 }
 
@@ -238,7 +242,7 @@ TEST_F(CorruptionTest, UnreadableBlockIsExportedAsDamagedOnlyOnceTheErrorsHaveLa
   GetDrive().MakeBlockUnreadable(store_.GetImageFileName(),
                                  GetFileOffset(kBlockBytes, BlockState::kPrimarySlot));
   const auto export_blocks = [this] {
-    return Await(replica_->ReadImage(kWholeChunk, 0, kGiB, DamagePolicy::kMark));
+    return Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, 0, kGiB, DamagePolicy::kMark));
   };
   for (Duration elapsed{}; elapsed < kReadErrorTimeout; elapsed += 1s) {
     ASSERT_EQ(export_blocks().status().code(), StatusCode::kCorruptData);
@@ -248,13 +252,14 @@ TEST_F(CorruptionTest, UnreadableBlockIsExportedAsDamagedOnlyOnceTheErrorsHaveLa
   ASSERT_TRUE(blocks.ok());
   TestStore peer(simulation_, store_.GetOptions());
   const std::shared_ptr<StoredReplica> copy = peer.StartReplica(kChunk);
-  EXPECT_OK(Await(copy->BeginCopy({last_seq_, RequestTable()})));
-  EXPECT_OK(Await(copy->WriteImage(*blocks)));
-  EXPECT_OK(Await(copy->FinishCopy()));
+  EXPECT_OK(Await(copy->GetBlockTransfer().BeginCopy({last_seq_, RequestTable()})));
+  EXPECT_OK(Await(copy->GetBlockTransfer().WriteImage(*blocks)));
+  EXPECT_OK(Await(copy->GetBlockTransfer().FinishCopy()));
   EXPECT_EQ(copy->GetState().damage.GetRanges(),
             (std::vector<ByteRange>{{kBlockBytes, kBlockBytes}}));
-  EXPECT_EQ(Await(copy->Read({kBlockBytes, 1})).status().code(), StatusCode::kCorruptData);
-  EXPECT_TRUE(Await(copy->Read({2 * kBlockBytes, 2 * kBlockBytes}))->view() ==
+  EXPECT_EQ(Await(copy->GetReader().Read({kBlockBytes, 1})).status().code(),
+            StatusCode::kCorruptData);
+  EXPECT_TRUE(Await(copy->GetReader().Read({2 * kBlockBytes, 2 * kBlockBytes}))->view() ==
               contents_.substr(2 * kBlockBytes));
 }
 
@@ -307,9 +312,9 @@ TEST_F(CorruptionTest, TablePageOfInterruptedCheckpointIsDamageOnceItIsRewritten
     ASSERT_TRUE(store_.FinishOpen().ok());
     replica_ = store_->FindReplica(kChunk);
     // The repeated checkpoint takes this record too.
-    const Task<Status> append =
-        replica_->Append(MakeWrite(++last_seq_, offset + contents_.size(), contents_));
-    replica_->SetStableSeq(last_seq_);
+    const Task<Status> append = replica_->GetRecordLog().Append(
+        MakeWrite(++last_seq_, offset + contents_.size(), contents_));
+    replica_->GetCheckpointer().SetStableSeq(last_seq_);
     RunUntilIdle();
     ASSERT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
     GetDrive().FindFile(name)->SetBlock(page_index, interrupted_page, /*durable=*/true);
@@ -334,7 +339,7 @@ TEST_F(CorruptionTest, LostAndMisdirectedWritesOfSelfCheckingPagesAreDamage) {
 TEST_F(CorruptionTest, DigestTellsSelfCheckingPagesApart) {
   const auto write_and_digest = [this](uint64_t seed) {
     Write(0, MakeSelfCheckingPage(seed));
-    return Await(replica_->ComputeDigest(kWholeChunk, last_seq_, kGiB))->digest;
+    return Await(replica_->GetReader().ComputeDigest(kWholeChunk, last_seq_, kGiB))->digest;
   };
   const uint64_t first_digest = write_and_digest(1);
   EXPECT_NE(write_and_digest(2), first_digest);
@@ -357,7 +362,8 @@ TEST_F(CorruptionTest, TablePageOfUnknownVersionIsRefusedAndKept) {
   const std::string second_page = raise_version(1);
   Restart();
   Write(kTablePageSpanBytes, contents_);
-  EXPECT_EQ(Await(replica_->CheckpointNow()).status().code(), StatusCode::kIoError);
+  EXPECT_EQ(Await(replica_->GetCheckpointer().CheckpointNow()).status().code(),
+            StatusCode::kIoError);
   EXPECT_TRUE(GetDrive().FindFile(name)->GetBlock(1).data.view() == second_page);
   raise_version(0);
   EXPECT_EQ(store_.Restart().code(), StatusCode::kUnsupportedVersion);
@@ -368,7 +374,8 @@ TEST_F(CorruptionTest, SecondBadSectorIsExportedWithoutAnotherTimeout) {
   const auto export_block = [this](uint64_t offset) {
     GetDrive().MakeBlockUnreadable(store_.GetImageFileName(),
                                    GetFileOffset(offset, BlockState::kPrimarySlot));
-    return Await(replica_->ReadImage({offset, kBlockBytes}, 0, kGiB, DamagePolicy::kMark));
+    return Await(replica_->GetBlockTransfer().ReadImage({offset, kBlockBytes}, 0, kGiB,
+                                                        DamagePolicy::kMark));
   };
   for (int second_count = 0; second_count < 10; ++second_count) {
     EXPECT_FALSE(export_block(0).ok());
@@ -385,7 +392,7 @@ TEST_F(CorruptionTest, UnreadableWitnessPageStopsNoUpdateOfOtherPages) {
   Restart();
   for (PageGeneration count = 0; count < 2 * kWitnessInterval; ++count) {
     Write(kGiB, "x");
-    ASSERT_EQ(Await(replica_->CheckpointNow())->seq, last_seq_);
+    ASSERT_EQ(Await(replica_->GetCheckpointer().CheckpointNow())->seq, last_seq_);
   }
   EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{0, kTablePageSpanBytes}}));
 }
@@ -395,7 +402,7 @@ TEST_F(CorruptionTest, RetiredReplicaKeepsItsRecordsOutsideAFullLog) {
   while (store_->CheckCapacity(kMiB / 4, /*extends_prefix=*/true).ok()) {
     Record record = MakeWrite(++last_seq_, kMiB, contents_);
     record.header.chunk = kChunk;
-    EXPECT_OK(Await(replica_->Append(record)));
+    EXPECT_OK(Await(replica_->GetRecordLog().Append(record)));
   }
   store_.Crash(/*loses_power=*/true);
   DriveSnapshot files = GetDrive().TakeSnapshot();
@@ -418,16 +425,16 @@ TEST_F(CorruptionTest, ImageFromBeforeAWipeIsNotServed) {
   TestStore rebuilt(simulation_, store_.GetOptions());
   const ReplicaId next_id{replica_->GetState().replica_id.value + 1};
   EXPECT_OK(Await(rebuilt->CreateReplica(kChunk, next_id, 1, 0)));
-  EXPECT_OK(Await(rebuilt->FindReplica(kChunk)->Start(1, {}, 0)));
-  EXPECT_OK(Await(rebuilt->FindReplica(kChunk)->Append(MakeWrite(1, 0, "new"))));
-  rebuilt->FindReplica(kChunk)->SetStableSeq(1);
+  EXPECT_OK(Await(rebuilt->FindReplica(kChunk)->GetRecordLog().Start(1, {}, 0)));
+  EXPECT_OK(Await(rebuilt->FindReplica(kChunk)->GetRecordLog().Append(MakeWrite(1, 0, "new"))));
+  rebuilt->FindReplica(kChunk)->GetCheckpointer().SetStableSeq(1);
   RunUntilIdle();
   rebuilt.Crash(/*loses_power=*/true);
   DriveSnapshot files = rebuilt.GetDrive().TakeSnapshot();
   files[rebuilt.GetImageFileName()] = GetDrive().TakeSnapshot().at(store_.GetImageFileName());
   rebuilt.GetDrive().RestoreSnapshot(files);
   ASSERT_TRUE(rebuilt.Restart().ok());
-  EXPECT_EQ(Await(rebuilt->FindReplica(kChunk)->Read({0, 3})).status().code(),
+  EXPECT_EQ(Await(rebuilt->FindReplica(kChunk)->GetReader().Read({0, 3})).status().code(),
             StatusCode::kCorruptData);
 }
 
@@ -473,13 +480,13 @@ TEST_F(CorruptionTest, WritesDoNotHideTruncationOfLog) {
 TEST_F(CorruptionTest, MissingImageRetiresOnlyItsReplicaAndDeletesNothing) {
   store_.StartReplica(kOtherChunk);
   WriteImageContents();
-  EXPECT_OK(Await(replica_->Append(MakeWrite(2, kMiB, "logged"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(2, kMiB, "logged"))));
   store_.Crash(/*loses_power=*/true);
   DriveSnapshot files = GetDrive().TakeSnapshot();
   auto image = files.extract(store_.GetImageFileName());
   GetDrive().RestoreSnapshot(files);
   Restart();
-  replica_->SetStableSeq(2);
+  replica_->GetCheckpointer().SetStableSeq(2);
   RunUntilIdle();
   EXPECT_TRUE(replica_->GetState().is_damaged);
   EXPECT_FALSE(store_->FindReplica(kOtherChunk)->GetState().is_damaged);
@@ -514,7 +521,7 @@ TEST_F(CorruptionTest, DamagedRecordIsKeptAtRecovery) {
 TEST_F(CorruptionTest, DamagedRecordIsHarmlessOnceCheckpointed) {
   store_.StartReplica(kOtherChunk);  // Its metadata keeps the tail before the record.
   const uint64_t offset = AppendLongRecord();
-  replica_->SetStableSeq(1);
+  replica_->GetCheckpointer().SetStableSeq(1);
   RunUntilIdle();
   GetDrive().CorruptByte(log_name_, offset);
   Restart();
@@ -523,11 +530,12 @@ TEST_F(CorruptionTest, DamagedRecordIsHarmlessOnceCheckpointed) {
 
 TEST_F(CorruptionTest, DamagedRecordIsNeverServedOrCheckpointedAsData) {
   GetDrive().CorruptByte(log_name_, AppendLongRecord());
-  replica_->PublishAll();
+  replica_->GetReader().PublishAll();
   EXPECT_EQ(Read({contents_.size(), 6}), kCorrupt);
   EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{contents_.size(), kBlockBytes}}));
-  EXPECT_EQ(Await(replica_->ReadRecord(1, 1)).status().code(), StatusCode::kCorruptData);
-  replica_->SetStableSeq(1);
+  EXPECT_EQ(Await(replica_->GetRecordLog().ReadRecord(1, 1)).status().code(),
+            StatusCode::kCorruptData);
+  replica_->GetCheckpointer().SetStableSeq(1);
   RunCheckpoint();
   EXPECT_EQ(Read({contents_.size(), 6}), kCorrupt);
   Repair({0, 2 * contents_.size()}, contents_ + "marker");
@@ -538,17 +546,18 @@ TEST_F(CorruptionTest, DamagedRecordIsNeverServedOrCheckpointedAsData) {
 TEST_F(CorruptionTest, DamagedRecordStaysDamagedWhenCopiedForward) {
   const std::shared_ptr<StoredReplica> other = store_.StartReplica(kOtherChunk);
   GetDrive().CorruptByte(log_name_, AppendLongRecord());
-  other->SetStableSeq(200);
+  other->GetCheckpointer().SetStableSeq(200);
   for (Seq seq = 1; seq <= 200; ++seq)
-    EXPECT_OK(Await(other->Append(MakeWrite(seq, 0, contents_))));
-  EXPECT_EQ(Await(replica_->ReadRecord(1, 1)).status().code(), StatusCode::kCorruptData);
+    EXPECT_OK(Await(other->GetRecordLog().Append(MakeWrite(seq, 0, contents_))));
+  EXPECT_EQ(Await(replica_->GetRecordLog().ReadRecord(1, 1)).status().code(),
+            StatusCode::kCorruptData);
   Restart();
   ExpectDamagedRecordIsKept();
 }
 
 TEST_F(CorruptionTest, DamagedDirectoryBelowLaterBatchFailsRecovery) {
-  EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, "first record"))));
-  EXPECT_OK(Await(replica_->Append(MakeWrite(2, 0, "second record"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(1, 0, "first record"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(2, 0, "second record"))));
   GetDrive().CorruptByte(log_name_, FindInLog("first record") - 1);
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
@@ -594,7 +603,7 @@ TEST_F(CorruptionTest, UnreadableBlockInCopyReserveIsHarmless) {
 }
 
 TEST_F(CorruptionTest, UnreadableLastBatchIsNotTakenForTornWrite) {
-  EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, "acknowledged"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(1, 0, "acknowledged"))));
   GetDrive().MakeBlockUnreadable(log_name_, FindInLog("acknowledged"));
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
 }
@@ -603,9 +612,10 @@ TEST_F(CorruptionTest, UnreadableBatchAfterHoleIsNotTakenForUnused) {
   GetDrive().SetFilter([](const DiskOperation& operation) {
     return operation.type == DiskOperationType::kWrite && operation.range.length > 128 * kKiB;
   });
-  const Task<Status> held_append = replica_->Append(MakeWrite(1, kMiB, MakeBytes(2, 200 * kKiB)));
+  const Task<Status> held_append =
+      replica_->GetRecordLog().Append(MakeWrite(1, kMiB, MakeBytes(2, 200 * kKiB)));
   simulation_.RunFor(1ms);
-  EXPECT_OK(Await(replica_->Append(MakeWrite(2, 0, "acknowledged"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(2, 0, "acknowledged"))));
   GetDrive().MakeBlockUnreadable(log_name_, FindInLog("acknowledged"));
   GetDrive().SetFilter(nullptr);
   EXPECT_EQ(store_.Restart().code(), StatusCode::kCorruptData);
@@ -677,23 +687,23 @@ TEST_F(CorruptionTest, PayloadThatImitatesBatchIsOnlyData) {
     Restart();
     ASSERT_NE(replica_, nullptr);
     ASSERT_TRUE(Read({0, payload.size()}) == payload);
-    replica_->SetStableSeq(last_seq_);
+    replica_->GetCheckpointer().SetStableSeq(last_seq_);
     RunCheckpoint();
   }
 }
 
 TEST_F(CorruptionTest, DamagedTransferIsRefused) {
   WriteImageContents();
-  const ImageBlocks intact = *Await(replica_->ReadImage(kWholeChunk, 0, kGiB));
+  const ImageBlocks intact = *Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, 0, kGiB));
   for (size_t offset = 0; offset < intact.encoded.size(); offset += offset < 64 ? 1 : 1000) {
     ImageBlocks blocks = intact;
     blocks.encoded = intact.encoded.Slice(0, offset);
-    EXPECT_FALSE(Await(replica_->WriteImage(blocks)).ok()) << offset;
+    EXPECT_FALSE(Await(replica_->GetBlockTransfer().WriteImage(blocks)).ok()) << offset;
     blocks.encoded = Buffer::CopyFrom(intact.encoded.view());
     blocks.encoded.data()[offset] ^= 1;
-    EXPECT_FALSE(Await(replica_->WriteImage(blocks)).ok()) << offset;
+    EXPECT_FALSE(Await(replica_->GetBlockTransfer().WriteImage(blocks)).ok()) << offset;
   }
-  EXPECT_OK(Await(replica_->WriteImage(intact)));
+  EXPECT_OK(Await(replica_->GetBlockTransfer().WriteImage(intact)));
 }
 
 class MemoryCorruptionTest : public CorruptionTest {
@@ -705,7 +715,7 @@ TEST_F(MemoryCorruptionTest, CheckpointGivesNoNewChecksumToPayloadDamagedInMemor
   // The checkpoint writes both records together, across the end of a table page's span.
   const uint64_t offset = kTablePageSpanBytes - kBlockBytes;
   const Record record = MakeWrite(++last_seq_, offset, contents_);
-  EXPECT_OK(Await(replica_->Append(record)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(record)));
   record.payload.data()[2 * kBlockBytes] ^= 1;
   Write(offset + contents_.size(), contents_);
   RunCheckpoint();
@@ -715,14 +725,14 @@ TEST_F(MemoryCorruptionTest, CheckpointGivesNoNewChecksumToPayloadDamagedInMemor
 
 TEST_F(MemoryCorruptionTest, UnalignedPayloadDamagedInMemoryIsNeitherReadNorMerged) {
   const Record record = MakeWrite(++last_seq_, 100, contents_ + "end");
-  EXPECT_OK(Await(replica_->Append(record)));
-  replica_->Publish(last_seq_);
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(record)));
+  replica_->GetReader().Publish(last_seq_);
   record.payload.data()[contents_.size()] ^= 1;
   const ByteRange damaged_byte{100 + contents_.size(), 1};
   EXPECT_EQ(Read({100, 1}), contents_.substr(0, 1));
   EXPECT_EQ(Read(damaged_byte), kCorrupt);
   EXPECT_EQ(GetKnownDamage(), (std::vector<ByteRange>{{contents_.size(), kBlockBytes}}));
-  replica_->SetStableSeq(last_seq_);
+  replica_->GetCheckpointer().SetStableSeq(last_seq_);
   RunCheckpoint();
   Restart();
   EXPECT_EQ(Read(damaged_byte), kCorrupt);
@@ -730,15 +740,17 @@ TEST_F(MemoryCorruptionTest, UnalignedPayloadDamagedInMemoryIsNeitherReadNorMerg
 
 TEST_F(CorruptionTest, PayloadDamageBesideDirectoryCostsOneRecordUntilItIsReplaced) {
   const Record record = MakeWrite(1, 0, "small marker");
-  EXPECT_OK(Await(replica_->Append(record)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(record)));
   RunUntilIdle();
   GetDrive().CorruptByte(log_name_, FindInLog("marker"));
   ASSERT_NO_FATAL_FAILURE(Restart());
-  EXPECT_EQ(replica_->ListDamagedRecords(), (LogRuns{{1, 1, 1}}));
+  EXPECT_EQ(replica_->GetDamageTracker().ListDamagedRecords(), (LogRuns{{1, 1, 1}}));
   EXPECT_EQ(Read(record.header.range), kCorrupt);
-  EXPECT_EQ(Await(replica_->ReplaceDamagedRecord(MakeWrite(1, 0, "other marker"))).code(),
-            StatusCode::kConflict);
-  EXPECT_OK(Await(replica_->ReplaceDamagedRecord(record)));
+  EXPECT_EQ(
+      Await(replica_->GetDamageTracker().ReplaceDamagedRecord(MakeWrite(1, 0, "other marker")))
+          .code(),
+      StatusCode::kConflict);
+  EXPECT_OK(Await(replica_->GetDamageTracker().ReplaceDamagedRecord(record)));
   EXPECT_EQ(Read(record.header.range), "small marker");
   Restart();
   EXPECT_EQ(Read(record.header.range), "small marker");

@@ -51,18 +51,19 @@ TEST_F(CostTest, DiscardsOfManyChunksPinFewTablePages) {
     StoredReplica& replica = *replicas.emplace_back(store_.StartReplica({VolumeId{8}, index}));
     // A write that is discarded at once creates its table pages, and no blocks.
     for (Seq seq = 1; seq <= kWriteCount; ++seq) {
-      std::ignore = replica.Append(MakeWrite(seq, (2 * seq - 1) * kTablePageSpanBytes - 1, "xx"));
+      std::ignore = replica.GetRecordLog().Append(
+          MakeWrite(seq, (2 * seq - 1) * kTablePageSpanBytes - 1, "xx"));
     }
-    EXPECT_OK(Await(replica.Append(MakeDiscard(kWriteCount + 1, kWholeChunk))));
-    EXPECT_OK(Await(replica.Seal(1)));
-    replica.SetStableSeq(kWriteCount + 2);
-    EXPECT_OK(Await(replica.CheckpointNow()));
+    EXPECT_OK(Await(replica.GetRecordLog().Append(MakeDiscard(kWriteCount + 1, kWholeChunk))));
+    EXPECT_OK(Await(replica.GetRecordLog().Seal(1)));
+    replica.GetCheckpointer().SetStableSeq(kWriteCount + 2);
+    EXPECT_OK(Await(replica.GetCheckpointer().CheckpointNow()));
   }
   Restart();
   for (uint64_t index = 0; index < replicas.size(); ++index) {
     replicas[index] = store_->FindReplica({VolumeId{8}, index});
-    replicas[index]->SetStableSeq(kWriteCount + 2);
-    std::ignore = replicas[index]->Append(MakeDiscard(kWriteCount + 2, kWholeChunk));
+    replicas[index]->GetCheckpointer().SetStableSeq(kWriteCount + 2);
+    std::ignore = replicas[index]->GetRecordLog().Append(MakeDiscard(kWriteCount + 2, kWholeChunk));
   }
   uint64_t max_table_bytes = 0;
   while (simulation_.RunNextEvent()) {
@@ -83,7 +84,7 @@ TEST_F(CostTest, CheckpointsOfManyChunksKeepUpOnSlowDisk) {
   replicas.reserve(kReplicaCount);
   for (uint64_t index = 0; index < kReplicaCount; ++index) {
     replicas.push_back(store_.StartReplica({VolumeId{8}, index}));
-    replicas.back()->SetStableSeq(kWriteCount);
+    replicas.back()->GetCheckpointer().SetStableSeq(kWriteCount);
   }
   store_.GetDrive().GetOptions().latency = {.usual = {4ms, 16ms}};
   uint64_t sync_count = 0;
@@ -96,7 +97,7 @@ TEST_F(CostTest, CheckpointsOfManyChunksKeepUpOnSlowDisk) {
   for (uint64_t index = 0; index < kWriteCount; ++index) {
     record.header.seq = record.header.request_id = 1 + index / kReplicaCount;
     record.header.range.offset = simulation_.GetRandom().DrawIndex(1024) * kPageBytes;
-    std::ignore = replicas[index % kReplicaCount]->Append(record);
+    std::ignore = replicas[index % kReplicaCount]->GetRecordLog().Append(record);
     simulation_.RunFor(167us);
     max_used_bytes = std::max(max_used_bytes, store_->GetStats().log_used_bytes);
   }
@@ -162,7 +163,8 @@ TEST_F(CostTest, RepeatedDiscardsDoNotStarveTheFreeingOfAnEarlierOne) {
   const std::string zeros(kMiB, '\0');
   // Records that stay in the log make every checkpoint defer its punches.
   const std::shared_ptr<StoredReplica> other = store_.StartReplica(kOtherChunk);
-  for (Seq seq = 1; seq <= 48; ++seq) EXPECT_OK(Await(other->Append(MakeWrite(seq, 0, zeros))));
+  for (Seq seq = 1; seq <= 48; ++seq)
+    EXPECT_OK(Await(other->GetRecordLog().Append(MakeWrite(seq, 0, zeros))));
   for (uint64_t offset = 0; offset < kGiB; offset += kTablePageSpanBytes) Write(offset, "x");
   for (uint64_t offset = 0; offset < 20 * kMaxRequestBytes; offset += kMiB) {
     Write(offset, zeros);

@@ -18,7 +18,7 @@ class CrashTest : public StoreFixture {
     store_.GetDrive().SetFilter([&](const DiskOperation& operation) {
       return operation.file_name.ends_with(".image") && filter(operation);
     });
-    const Task<Result<Checkpoint>> checkpoint = replica_->CheckpointNow();
+    const Task<Result<Checkpoint>> checkpoint = replica_->GetCheckpointer().CheckpointNow();
     simulation_.RunFor(1s);
     EXPECT_FALSE(checkpoint.IsDone());
     store_.GetDrive().SetFilter(nullptr);
@@ -29,10 +29,12 @@ class CrashTest : public StoreFixture {
   }
 
   void CopyChangedBlocks(StoredReplica& source, StoredReplica& target) {
-    EXPECT_OK(Await(target.BeginCopy(*Await(source.CheckpointNow()))));
+    EXPECT_OK(Await(
+        target.GetBlockTransfer().BeginCopy(*Await(source.GetCheckpointer().CheckpointNow()))));
     const Seq changed_after = target.GetState().checkpoint_seq;
-    EXPECT_OK(Await(target.WriteImage(*Await(source.ReadImage(kWholeChunk, changed_after, kMiB)))));
-    EXPECT_OK(Await(target.FinishCopy()));
+    EXPECT_OK(Await(target.GetBlockTransfer().WriteImage(
+        *Await(source.GetBlockTransfer().ReadImage(kWholeChunk, changed_after, kMiB)))));
+    EXPECT_OK(Await(target.GetBlockTransfer().FinishCopy()));
   }
 
   const std::string block_ = MakeBytes(1, kBlockBytes);
@@ -48,7 +50,7 @@ TEST_F(CrashTest, InterruptedCheckpointIsRepeatedWhole) {
   });
   // The block is new and its checksum old. Record 2 alone would have to read it.
   for (const Seq stable_seq : {2, 3}) {
-    replica_->SetStableSeq(stable_seq);
+    replica_->GetCheckpointer().SetStableSeq(stable_seq);
     RunCheckpoint();
   }
   EXPECT_TRUE(Read({0, kBlockBytes}) == block_);
@@ -77,7 +79,8 @@ TEST_F(CrashTest, UnsyncedTableIsSyncedBeforeItsOldSlotIsReused) {
 }
 
 TEST_F(CrashTest, DroppedBatchNeverReturns) {
-  EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, MakeBytes(1, 2 * kSectorBytes)))));
+  EXPECT_OK(
+      Await(replica_->GetRecordLog().Append(MakeWrite(1, 0, MakeBytes(1, 2 * kSectorBytes)))));
   FileContents& log = *store_.GetDrive().FindFile(GetLogFileName(0));
   const uint64_t index = log.ListNonzeroBlocks().back();
   const FileBlock complete = log.GetBlock(index);
@@ -85,11 +88,11 @@ TEST_F(CrashTest, DroppedBatchNeverReturns) {
   torn.replace(kSectorBytes, kSectorBytes, kSectorBytes, '\0');
   log.SetBlock(index, FileBlock::CopyFrom(torn.data()), /*durable=*/true);
   Restart();
-  EXPECT_TRUE(replica_->ListRecords().empty());
+  EXPECT_TRUE(replica_->GetRecordLog().ListRecords().empty());
   // A later torn write can supply the one sector that was missing, if it is the same in both.
   store_.GetDrive().FindFile(GetLogFileName(0))->SetBlock(index, complete, /*durable=*/true);
   Restart();
-  EXPECT_TRUE(replica_->ListRecords().empty());
+  EXPECT_TRUE(replica_->GetRecordLog().ListRecords().empty());
 }
 
 TEST_F(CrashTest, DiscardReachesLaggingReplicaThroughOneThatNeverHadTheData) {
@@ -97,24 +100,24 @@ TEST_F(CrashTest, DiscardReachesLaggingReplicaThroughOneThatNeverHadTheData) {
   TestStore lagging_store(simulation_, store_.GetOptions());
   const std::shared_ptr<StoredReplica> relay = relay_store.StartReplica(kChunk);
   const std::shared_ptr<StoredReplica> lagging = lagging_store.StartReplica(kChunk);
-  EXPECT_OK(Await(lagging->Append(MakeWrite(1, kGiB, block_))));
-  lagging->SetStableSeq(1);
-  EXPECT_OK(Await(lagging->CheckpointNow()));
+  EXPECT_OK(Await(lagging->GetRecordLog().Append(MakeWrite(1, kGiB, block_))));
+  lagging->GetCheckpointer().SetStableSeq(1);
+  EXPECT_OK(Await(lagging->GetCheckpointer().CheckpointNow()));
   Write(kGiB, block_);
   Discard(kWholeChunk);
   CopyChangedBlocks(*replica_, *relay);
   CopyChangedBlocks(*relay, *lagging);
-  EXPECT_EQ(Await(lagging->Read({kGiB, 4}))->view(), std::string(4, '\0'));
+  EXPECT_EQ(Await(lagging->GetReader().Read({kGiB, 4}))->view(), std::string(4, '\0'));
 }
 
 TEST_F(CrashTest, LogIsNotReusedUnderSlowRead) {
   Write(0, block_);
   store_.GetDrive().SetFilter([](const DiskOperation&) { return true; });
-  Task<Result<Record>> read = replica_->ReadRecord(1, 1);
+  Task<Result<Record>> read = replica_->GetRecordLog().ReadRecord(1, 1);
   store_.GetDrive().SetFilter(nullptr);
-  replica_->SetStableSeq(100);
+  replica_->GetCheckpointer().SetStableSeq(100);
   for (Seq seq = 2; seq <= 100; ++seq) {
-    std::ignore = replica_->Append(MakeWrite(seq, 0, MakeBytes(seq, 32 * kKiB)));
+    std::ignore = replica_->GetRecordLog().Append(MakeWrite(seq, 0, MakeBytes(seq, 32 * kKiB)));
   }
   simulation_.RunFor(5s);
   EXPECT_LT(store_->GetStats().log_bytes_written, kMiB);

@@ -20,7 +20,8 @@ class DamagedTailTest : public StoreFixture, public testing::WithParamInterface<
     for (int index = 0; index < GetParam(); ++index) Write(0, MakeBytes(index, 16 * kKiB));
     RunUntilIdle();
     old_log_ = GetLog();
-    EXPECT_OK(Await(replica_->Append(MakeWrite(++last_seq_, 0, MakeBytes(1000, payload_bytes)))));
+    EXPECT_OK(Await(replica_->GetRecordLog().Append(
+        MakeWrite(++last_seq_, 0, MakeBytes(1000, payload_bytes)))));
     replica_.reset();
     store_.Crash(/*loses_power=*/true);
     files_ = store_.GetDrive().TakeSnapshot();

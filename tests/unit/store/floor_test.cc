@@ -15,21 +15,21 @@ class FloorTest : public StoreFixture {
 
   // Appends three times what the log holds, and expects that it never refuses a record.
   void AppendAboveFloor(Seq first_seq = kFloor.seq + 1) {
-    EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+    EXPECT_OK(Await(replica_->GetRecordLog().RaiseFloor(kFloor)));
     for (Seq seq = first_seq; seq <= kLastSeq; ++seq) {
       ASSERT_TRUE(store_->CheckCapacity(kRecordBytes, /*extends_prefix=*/true).ok()) << seq;
       Record record = MakeWrite(seq, seq * kRecordBytes, MakeContents(seq));
       record.header.chunk = kChunk;
-      EXPECT_OK(Await(replica_->Append(std::move(record))));
-      replica_->SetStableSeq(seq);
+      EXPECT_OK(Await(replica_->GetRecordLog().Append(std::move(record))));
+      replica_->GetCheckpointer().SetStableSeq(seq);
       simulation_.RunFor(5ms);
     }
     RunUntilIdle();
   }
 
   void InstallCheckpoint(Seq seq) {
-    EXPECT_OK(Await(replica_->BeginCopy({seq, RequestTable()})));
-    EXPECT_OK(Await(replica_->FinishCopy()));
+    EXPECT_OK(Await(replica_->GetBlockTransfer().BeginCopy({seq, RequestTable()})));
+    EXPECT_OK(Await(replica_->GetBlockTransfer().FinishCopy()));
   }
 
   std::vector<std::string> ListOverflowFiles() {
@@ -53,25 +53,26 @@ TEST_F(FloorTest, LogVersionExcludesProgramsWithoutFloors) {
   Write(0, "before");
   RunCheckpoint();
   Restart();
-  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+  EXPECT_OK(Await(replica_->GetRecordLog().RaiseFloor(kFloor)));
   Restart();
   EXPECT_EQ(ReadLogVersion(), kLogVersion);
   EXPECT_EQ(replica_->GetState().floor, kFloor);
 }
 
 TEST_F(FloorTest, FloorReleasesEarlierRecordsAndExtendsThePrefix) {
-  EXPECT_OK(Await(replica_->Append(MakeWrite(5, 0, "below"))));
-  EXPECT_OK(Await(replica_->Append(MakeWrite(kFloor.seq + 1, 0, "above"))));
-  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(5, 0, "below"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(kFloor.seq + 1, 0, "above"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().RaiseFloor(kFloor)));
   for (int restart_count = 0; restart_count < 2; ++restart_count, Restart()) {
     EXPECT_EQ(replica_->GetState().contiguous_seq, kFloor.seq + 1);
-    EXPECT_EQ(replica_->ListRecords(), (LogRuns{{kFloor.seq + 1, kFloor.seq + 1, 1}}));
-    EXPECT_EQ(replica_->GetBytesPastPrefix(), 0);
+    EXPECT_EQ(replica_->GetRecordLog().ListRecords(),
+              (LogRuns{{kFloor.seq + 1, kFloor.seq + 1, 1}}));
+    EXPECT_EQ(replica_->GetRecordLog().GetBytesPastPrefix(), 0);
   }
 }
 
 TEST_F(FloorTest, OnlyCopyThatReachesTheFloorClearsIt) {
-  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
+  EXPECT_OK(Await(replica_->GetRecordLog().RaiseFloor(kFloor)));
   InstallCheckpoint(kFloor.seq - 1);
   EXPECT_EQ(replica_->GetState().floor, kFloor);
   InstallCheckpoint(kFloor.seq);
@@ -84,7 +85,7 @@ TEST_F(FloorTest, RecordsMoveToOverflowFilesAndReachTheImageAfterTheCopy) {
   Restart();
   ASSERT_NE(replica_, nullptr);
   EXPECT_EQ(replica_->GetState().contiguous_seq, kLastSeq);
-  replica_->SetStableSeq(kLastSeq);
+  replica_->GetCheckpointer().SetStableSeq(kLastSeq);
   RunCheckpoint();
   EXPECT_EQ(replica_->GetState().checkpoint_seq, 0);
 
@@ -98,8 +99,9 @@ TEST_F(FloorTest, RecordsMoveToOverflowFilesAndReachTheImageAfterTheCopy) {
 }
 
 TEST_F(FloorTest, RecordThatIsDamagedWhileRunningDoesNotKeepOthersInTheLog) {
-  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
-  EXPECT_OK(Await(replica_->Append(MakeWrite(kFloor.seq + 1, 0, std::string(kRecordBytes, 'x')))));
+  EXPECT_OK(Await(replica_->GetRecordLog().RaiseFloor(kFloor)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(
+      MakeWrite(kFloor.seq + 1, 0, std::string(kRecordBytes, 'x')))));
   const FileContents& log = *store_.GetDrive().FindFile(GetLogFileName(0));
   for (const uint64_t index : log.ListNonzeroBlocks()) {
     if (!log.GetBlock(index).data.view().ends_with("xxxx")) continue;
@@ -108,7 +110,8 @@ TEST_F(FloorTest, RecordThatIsDamagedWhileRunningDoesNotKeepOthersInTheLog) {
   ASSERT_NO_FATAL_FAILURE(AppendAboveFloor(kFloor.seq + 2));
   Restart();
   EXPECT_EQ(replica_->GetState().contiguous_seq, kLastSeq);
-  EXPECT_EQ(replica_->ListDamagedRecords(), (LogRuns{{kFloor.seq + 1, kFloor.seq + 1, 1}}));
+  EXPECT_EQ(replica_->GetDamageTracker().ListDamagedRecords(),
+            (LogRuns{{kFloor.seq + 1, kFloor.seq + 1, 1}}));
 }
 
 TEST_F(FloorTest, RecoveryReadsOverflowFilesConcurrently) {
@@ -145,11 +148,11 @@ TEST_F(FloorTest, CheckpointInProgressKeepsItsRecordsAcrossStartAndRestart) {
     is_held |= is_image;
     return is_image;
   });
-  std::ignore = replica_->CheckpointNow();
+  std::ignore = replica_->GetCheckpointer().CheckpointNow();
   ASSERT_TRUE(simulation_.RunUntil([&] { return is_held; }, 1s));
-  EXPECT_OK(Await(replica_->RaiseFloor(kFloor)));
-  EXPECT_OK(Await(replica_->Seal(2)));
-  EXPECT_OK(Await(replica_->Start(2, {}, kFloor.seq)));
+  EXPECT_OK(Await(replica_->GetRecordLog().RaiseFloor(kFloor)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Seal(2)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Start(2, {}, kFloor.seq)));
   drive.SetFilter(nullptr);
   Restart();
   ASSERT_NE(replica_, nullptr);

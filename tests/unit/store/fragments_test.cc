@@ -25,12 +25,12 @@ class FragmentsTest : public StoreFixture {
 
   void WriteToBoth(uint64_t offset, std::string_view bytes) {
     WritePart(offset, bytes);
-    EXPECT_OK(Await(peer_->Append(MakeWrite(last_seq_, offset, bytes))));
+    EXPECT_OK(Await(peer_->GetRecordLog().Append(MakeWrite(last_seq_, offset, bytes))));
   }
 
   void CheckpointPeer() {
-    peer_->SetStableSeq(last_seq_);
-    EXPECT_OK(Await(peer_->CheckpointNow()));
+    peer_->GetCheckpointer().SetStableSeq(last_seq_);
+    EXPECT_OK(Await(peer_->GetCheckpointer().CheckpointNow()));
   }
 
   void CorruptSlot(BlockState slot = BlockState::kPrimarySlot) {
@@ -40,19 +40,20 @@ class FragmentsTest : public StoreFixture {
   // Leaves the copy unfinished.
   Status CopyToPeer(DamageScope scope = DamageScope::kOutdatedOrHole) {
     RunCheckpoint();
-    EXPECT_OK(Await(peer_->BeginCopy({last_seq_, RequestTable()})));
-    ImageBlocks blocks = *Await(replica_->ReadImage(kWholeChunk, 0, kGiB, DamagePolicy::kMark));
+    EXPECT_OK(Await(peer_->GetBlockTransfer().BeginCopy({last_seq_, RequestTable()})));
+    ImageBlocks blocks =
+        *Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, 0, kGiB, DamagePolicy::kMark));
     blocks.damage_scope = scope;
-    return Await(peer_->WriteImage(blocks));
+    return Await(peer_->GetBlockTransfer().WriteImage(blocks));
   }
 
   void CompleteCopyToPeer() {
     EXPECT_OK(CopyToPeer());
-    EXPECT_OK(Await(peer_->FinishCopy()));
+    EXPECT_OK(Await(peer_->GetBlockTransfer().FinishCopy()));
   }
 
   std::string ReadPeer(ByteRange range) {
-    const Result<Buffer> data = Await(peer_->Read(range));
+    const Result<Buffer> data = Await(peer_->GetReader().Read(range));
     EXPECT_TRUE(data.ok() || data.status().code() == StatusCode::kCorruptData);
     return std::string(data.ok() ? data->view() : kCorruptData);
   }
@@ -83,7 +84,7 @@ TEST_F(FragmentsTest, BlockIsOverwrittenInPartsAcrossPowerLosses) {
   for (uint64_t end = 300; end < kBlockBytes + kStepBytes; end += kStepBytes) {
     const uint64_t length = std::min(end, kBlockBytes);
     WritePart(length - 300, MakeBytes(end, 300));
-    std::ignore = replica_->CheckpointNow();
+    std::ignore = replica_->GetCheckpointer().CheckpointNow();
     simulation_.RunFor(end / kStepBytes % 50 * 20us);
     Restart();
     ASSERT_TRUE(Read({0, length}) == expected_.substr(0, length)) << end;
@@ -143,8 +144,9 @@ TEST_F(FragmentsTest, MergedBlocksOfOneTableSectorAreRecognizedInSeparateSteps) 
   WritePart(12, "later");
   RunCheckpoint();
   for (const ByteRange range : {kBlock, kSecondBlock}) {
-    const auto blocks = Await(replica_->ReadImage(range, 0, kGiB, DamagePolicy::kMark));
-    EXPECT_OK(Await(peer_->WriteImage(*blocks)));
+    const auto blocks =
+        Await(replica_->GetBlockTransfer().ReadImage(range, 0, kGiB, DamagePolicy::kMark));
+    EXPECT_OK(Await(peer_->GetBlockTransfer().WriteImage(*blocks)));
   }
   CompleteCopyToPeer();
   EXPECT_TRUE(ReadPeer({0, 2 * kBlockBytes}) == expected_);
@@ -166,10 +168,11 @@ TEST_F(FragmentsTest, BadSectorsDelayTheCheckpointAndRetireNoReplica) {
     EXPECT_FALSE(replica_->GetState().is_damaged);
     EXPECT_EQ(Read({12, 6}), "source");
     EXPECT_EQ(Read({11, 1}), kCorruptData);
-    ImageBlocks blocks = *Await(replica_->ReadImage(kBlock, 0, kGiB, DamagePolicy::kMark));
-    EXPECT_OK(Await(peer_->BeginCopy({last_seq_, RequestTable()})));
-    EXPECT_OK(Await(peer_->WriteImage(std::move(blocks))));
-    EXPECT_OK(Await(peer_->FinishCopy()));
+    ImageBlocks blocks =
+        *Await(replica_->GetBlockTransfer().ReadImage(kBlock, 0, kGiB, DamagePolicy::kMark));
+    EXPECT_OK(Await(peer_->GetBlockTransfer().BeginCopy({last_seq_, RequestTable()})));
+    EXPECT_OK(Await(peer_->GetBlockTransfer().WriteImage(std::move(blocks))));
+    EXPECT_OK(Await(peer_->GetBlockTransfer().FinishCopy()));
     EXPECT_TRUE(ReadPeer(kBlock) == expected_);
   }
 }
@@ -221,8 +224,9 @@ TEST_P(DamagedFragmentsTest, CopyAfterAWriteToTheNextBlockKeepsThoseOfThePeer) {
 }
 
 TEST_P(DamagedFragmentsTest, RepairTakesThoseOfThePeer) {
-  const auto blocks = Await(peer_->ReadImage(kBlock, std::nullopt, kGiB, DamagePolicy::kMark));
-  EXPECT_OK(Await(replica_->WriteIntactBlocks({*blocks})));
+  const auto blocks =
+      Await(peer_->GetBlockTransfer().ReadImage(kBlock, std::nullopt, kGiB, DamagePolicy::kMark));
+  EXPECT_OK(Await(replica_->GetBlockTransfer().WriteIntactBlocks({*blocks})));
   EXPECT_TRUE(Read(written_) == expected_.substr(0, written_.length));
 }
 

@@ -189,8 +189,10 @@ TEST_F(ImageUpgradeTest, CatchUpOmitsDamagedSectorOnlyIfItsPageIsUnchanged) {
   RunUntilIdle();
   for (const uint64_t offset : {100, 101}) drive_.CorruptByte(store_.GetImageFileName(), offset);
   Restart();
-  EXPECT_OK(Await(replica_->ReadImage(kWholeChunk, kFixtureSeq, kMiB)));
-  EXPECT_EQ(Await(replica_->ReadImage(kWholeChunk, kFixtureSeq - 1, kMiB)).status().code(),
+  EXPECT_OK(Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, kFixtureSeq, kMiB)));
+  EXPECT_EQ(Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, kFixtureSeq - 1, kMiB))
+                .status()
+                .code(),
             StatusCode::kCorruptData);
 }
 

@@ -68,7 +68,7 @@ class LogMigrationTest : public testing::Test {
   std::shared_ptr<StoredReplica> StartReplica(Store& store, ChunkId chunk) {
     EXPECT_OK(Await(store.CreateReplica(chunk, ReplicaId{chunk.index + 1}, 1, 1)));
     std::shared_ptr<StoredReplica> replica = store.FindReplica(chunk);
-    EXPECT_OK(Await(replica->Start(1, {}, 0)));
+    EXPECT_OK(Await(replica->GetRecordLog().Start(1, {}, 0)));
     return replica;
   }
 
@@ -81,7 +81,7 @@ class LogMigrationTest : public testing::Test {
 
   void AppendRecords(StoredReplica& replica, ChunkId chunk, Seq first_seq, Seq last_seq) {
     for (Seq seq = first_seq; seq <= last_seq; ++seq) {
-      EXPECT_OK(Await(replica.Append(MakeRecord(chunk, seq))));
+      EXPECT_OK(Await(replica.GetRecordLog().Append(MakeRecord(chunk, seq))));
     }
   }
 
@@ -93,20 +93,20 @@ class LogMigrationTest : public testing::Test {
     // An image, and unstable records with a gap.
     auto replica = StartReplica(store, get_chunk(0));
     AppendRecords(*replica, get_chunk(0), 1, 3);
-    replica->SetStableSeq(3);
-    EXPECT_OK(Await(replica->CheckpointNow()));
+    replica->GetCheckpointer().SetStableSeq(3);
+    EXPECT_OK(Await(replica->GetCheckpointer().CheckpointNow()));
     AppendRecords(*replica, get_chunk(0), 4, 10);
     AppendRecords(*replica, get_chunk(0), 12, 19);
-    EXPECT_OK(Await(replica->Seal(5 + shard_index)));
+    EXPECT_OK(Await(replica->GetRecordLog().Seal(5 + shard_index)));
     // A started epoch whose records are in an overflow file.
     replica = StartReplica(store, get_chunk(1));
-    EXPECT_OK(Await(replica->Seal(2)));
-    EXPECT_OK(Await(
-        replica->StageOutsideLog({MakeRecord(get_chunk(1), 1), MakeRecord(get_chunk(1), 2)})));
-    EXPECT_OK(Await(replica->Start(2, {{1, 2, 1}}, 2)));
+    EXPECT_OK(Await(replica->GetRecordLog().Seal(2)));
+    EXPECT_OK(Await(replica->GetOverflowLog().StageOutsideLog(
+        {MakeRecord(get_chunk(1), 1), MakeRecord(get_chunk(1), 2)})));
+    EXPECT_OK(Await(replica->GetRecordLog().Start(2, {{1, 2, 1}}, 2)));
     // A floor.
     replica = StartReplica(store, get_chunk(2));
-    EXPECT_OK(Await(replica->RaiseFloor({.seq = 1000, .epoch = 1})));
+    EXPECT_OK(Await(replica->GetRecordLog().RaiseFloor({.seq = 1000, .epoch = 1})));
     AppendRecords(*replica, get_chunk(2), 1001, 1001 + shard_index);
     // A deleted replica.
     AppendRecords(*StartReplica(store, get_chunk(3)), get_chunk(3), 1, 1);
@@ -135,8 +135,8 @@ class LogMigrationTest : public testing::Test {
 
   std::string DescribeReplica(StoredReplica& replica) {
     const ReplicaState& state = replica.GetState();
-    replica.PublishAll();
-    const Result<Buffer> bytes = Await(replica.Read(kUsedRange));
+    replica.GetReader().PublishAll();
+    const Result<Buffer> bytes = Await(replica.GetReader().Read(kUsedRange));
     EXPECT_OK(bytes);
     std::string text = fmt::format(
         "id {} sealed {} started {} checkpoint {} stable {} floor {}:{} prefix {} size {} crc "
@@ -144,8 +144,8 @@ class LogMigrationTest : public testing::Test {
         state.replica_id, state.sealed_epoch, state.started_epoch, state.checkpoint_seq,
         state.stable_epoch, state.floor.epoch, state.floor.seq, state.contiguous_seq,
         state.allocated_bytes, bytes.ok() ? ComputeCrc32c(bytes->view()) : 0,
-        ComputeCrc32c(replica.BuildRequestTable().Encode()));
-    for (const LogRun& run : replica.ListRecords()) {
+        ComputeCrc32c(replica.GetRecordLog().BuildRequestTable().Encode()));
+    for (const LogRun& run : replica.GetRecordLog().ListRecords()) {
       text += fmt::format(" {}:{}-{}", run.epoch, run.first_seq, run.last_seq);
     }
     return text;
@@ -328,15 +328,15 @@ TEST_F(LogMigrationTest, MergedStoreCheckpointsWrapsAndDeletes) {
   const std::vector<uint64_t> offsets = stores_[0]->GetPositionOffsets();
   for (uint64_t index = 0; index < 2 * kShardCount; ++index) {
     const auto replica = stores_[0]->FindReplica({VolumeId{3}, index});
-    replica->SetStableSeq(replica->GetState().contiguous_seq);
-    EXPECT_OK(Await(replica->CheckpointNow()));
+    replica->GetCheckpointer().SetStableSeq(replica->GetState().contiguous_seq);
+    EXPECT_OK(Await(replica->GetCheckpointer().CheckpointNow()));
   }
   const auto created = StartReplica(*stores_[0], kChunk);
   for (Seq seq = 1; seq <= 500; ++seq) {
     AppendRecords(*created, kChunk, seq, seq);
-    created->SetStableSeq(seq);
+    created->GetCheckpointer().SetStableSeq(seq);
   }
-  EXPECT_OK(Await(created->CheckpointNow()));
+  EXPECT_OK(Await(created->GetCheckpointer().CheckpointNow()));
   EXPECT_OK(Await(stores_[0]->DeleteReplica({VolumeId{3}, 1})));
   EXPECT_EQ(CountFiles(".overflow"), 0);
   EXPECT_EQ(CountFiles("chunk-3.1-"), 0);
@@ -358,9 +358,10 @@ TEST_F(LogMigrationTest, DamagedPayloadCostsOnlyItsRecord) {
   EXPECT_OK(Await(MergeAndOpen()));
   const ChunkId chunk{VolumeId{3}, 2};
   const std::shared_ptr<StoredReplica> replica = stores_[0]->FindReplica(chunk);
-  EXPECT_EQ(Await(replica->ReadRecord(1, 15)).status().code(), StatusCode::kCorruptData);
-  EXPECT_OK(Await(replica->ReadRecord(1, 16)));
-  EXPECT_EQ(replica->ListRecords(), (LogRuns{{4, 10, 1}, {12, 19, 1}}));
+  EXPECT_EQ(Await(replica->GetRecordLog().ReadRecord(1, 15)).status().code(),
+            StatusCode::kCorruptData);
+  EXPECT_OK(Await(replica->GetRecordLog().ReadRecord(1, 16)));
+  EXPECT_EQ(replica->GetRecordLog().ListRecords(), (LogRuns{{4, 10, 1}, {12, 19, 1}}));
   EXPECT_OK(Await(stores_[0]->DeleteReplica(chunk)));
   expected_.replicas.erase(chunk);
   EXPECT_EQ(ReadContents().replicas, expected_.replicas);

@@ -12,13 +12,16 @@ class OverflowTest : public StoreFixture {
 
   // Stages more than the log holds, in one file for each pair of records.
   void StageRecords() {
-    EXPECT_OK(Await(replica_->Seal(2)));
+    EXPECT_OK(Await(replica_->GetRecordLog().Seal(2)));
     for (Seq seq = 1; seq < kLastSeq; seq += 2) {
-      EXPECT_OK(Await(replica_->StageOutsideLog({MakeRecord(seq), MakeRecord(seq + 1)})));
+      EXPECT_OK(Await(
+          replica_->GetOverflowLog().StageOutsideLog({MakeRecord(seq), MakeRecord(seq + 1)})));
     }
   }
 
-  void StartEpoch() { EXPECT_OK(Await(replica_->Start(2, {{1, kLastSeq, 1}}, kLastSeq))); }
+  void StartEpoch() {
+    EXPECT_OK(Await(replica_->GetRecordLog().Start(2, {{1, kLastSeq, 1}}, kLastSeq)));
+  }
 
   Record MakeRecord(Seq seq) const {
     const uint64_t offset = (seq - 1) * kRecordBytes;
@@ -46,8 +49,9 @@ TEST_F(OverflowTest, StartedRecordsSurviveRestartAndCheckpointRemovesTheirFiles)
   Restart();
   ASSERT_NE(replica_, nullptr);
   EXPECT_TRUE(Read({0, contents_.size()}) == contents_);
-  EXPECT_TRUE(Await(replica_->ReadRecord(1, 2))->payload.view() == MakeRecord(2).payload.view());
-  replica_->SetStableSeq(kLastSeq);
+  EXPECT_TRUE(Await(replica_->GetRecordLog().ReadRecord(1, 2))->payload.view() ==
+              MakeRecord(2).payload.view());
+  replica_->GetCheckpointer().SetStableSeq(kLastSeq);
   RunUntilIdle();
   EXPECT_EQ(ListOverflowFiles().size(), 0);
   Restart();
@@ -72,8 +76,9 @@ TEST_F(OverflowTest, SealRestartAndDeletionRemoveFiles) {
 
   StageRecords();
   StartEpoch();
-  EXPECT_OK(Await(replica_->StageOutsideLog({MakeWrite(kLastSeq + 1, 0, "unlisted")})));
-  EXPECT_OK(Await(replica_->Seal(3)));
+  EXPECT_OK(
+      Await(replica_->GetOverflowLog().StageOutsideLog({MakeWrite(kLastSeq + 1, 0, "unlisted")})));
+  EXPECT_OK(Await(replica_->GetRecordLog().Seal(3)));
   RunUntilIdle();
   EXPECT_EQ(ListOverflowFiles().size(), kLastSeq / 2);
   EXPECT_OK(Await(store_->DeleteReplica(kChunk)));
@@ -84,7 +89,7 @@ TEST_F(OverflowTest, SealRestartAndDeletionRemoveFiles) {
 TEST_F(OverflowTest, DamagedFileFailsReadsAndRetiresItsReplicaAtRecovery) {
   StageRecords();
   StartEpoch();
-  replica_->PublishAll();
+  replica_->GetReader().PublishAll();
   store_.GetDrive().CorruptByte(ListOverflowFiles().front(), 5000);
   EXPECT_EQ(Read({0, kRecordBytes}), "corrupt data");
   EXPECT_FALSE(replica_->GetState().damage.IsEmpty());
@@ -97,9 +102,10 @@ TEST_F(OverflowTest, DamagedFileFailsReadsAndRetiresItsReplicaAtRecovery) {
 TEST_F(OverflowTest, FullDiskIsNoFailureOfTheStore) {
   SimulatedDrive& drive = store_.GetDrive();
   drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
-  EXPECT_EQ(Await(replica_->StageOutsideLog({MakeRecord(1)})).code(), StatusCode::kNoSpace);
+  EXPECT_EQ(Await(replica_->GetOverflowLog().StageOutsideLog({MakeRecord(1)})).code(),
+            StatusCode::kNoSpace);
   EXPECT_EQ(ListOverflowFiles().size(), 0);
-  EXPECT_OK(Await(replica_->Append(MakeRecord(1))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeRecord(1))));
 }
 
 }  // namespace

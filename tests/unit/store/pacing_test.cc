@@ -19,7 +19,7 @@ class PacingTest : public StoreFixture {
   void StartReplicas(uint64_t replica_count) {
     for (uint64_t index = 0; index < replica_count; ++index) {
       replicas_.push_back(store_.StartReplica({VolumeId{100 + index}, 0}));
-      replicas_.back()->SetStableSeq(UINT32_MAX);
+      replicas_.back()->GetCheckpointer().SetStableSeq(UINT32_MAX);
     }
     last_seqs_.resize(replica_count);
   }
@@ -33,7 +33,7 @@ class PacingTest : public StoreFixture {
     record_.header.completed_below = record_.header.seq;
     record_.header.range.offset = simulation_.GetRandom().DrawIndex(1024) * kPageBytes;
     record_.work_class = work_class;
-    return replicas_[replica_index]->Append(record_);
+    return replicas_[replica_index]->GetRecordLog().Append(record_);
   }
 
   // The replicas take turns.
@@ -70,7 +70,7 @@ TEST_F(PacingTest, BacklogKeepsUpOnSlowDisk) { ExpectToKeepUpOnSlowDisk(WorkClas
 TEST_F(PacingTest, CheckpointFreesManyRangesConcurrentlyOnSlowDisk) {
   constexpr uint64_t kRangeCount = 1000;
   const std::string bytes = MakeBytes(1, kBlockBytes);
-  replica_->SetRetainedSeq(0);
+  replica_->GetCheckpointer().SetRetainedSeq(0);
   Discard(kWholeChunk);
   for (uint64_t index = 0; index < kRangeCount; ++index) Write(2 * index * kBlockBytes, bytes);
   SetDiskLatency(50ms);
@@ -134,7 +134,7 @@ TEST_F(PacingTest, AwaitedCheckpointIsNotPaced) {
   while (store_->GetStats().image_bytes_written == 0) {
     AppendPagesSteadily(1, WorkClass::kForeground);
   }
-  const Task<Result<Checkpoint>> checkpoint = replicas_[0]->CheckpointNow();
+  const Task<Result<Checkpoint>> checkpoint = replicas_[0]->GetCheckpointer().CheckpointNow();
   AppendPagesSteadily(300, WorkClass::kForeground);
   EXPECT_TRUE(checkpoint.IsDone());
 }
@@ -149,7 +149,7 @@ TEST_F(PacingTest, OnlyForegroundReadPassesBacklogOfReads) {
     return false;
   });
   for (int count = 0; count < 1000; ++count) {
-    std::ignore = replica_->Read({0, kPageBytes}, WorkClass::kBacklog);
+    std::ignore = replica_->GetReader().Read({0, kPageBytes}, WorkClass::kBacklog);
   }
   EXPECT_EQ(Read({0, 1}), "x");
   EXPECT_LT(read_count, 100);

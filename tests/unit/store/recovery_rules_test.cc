@@ -12,7 +12,7 @@ class RecoveryRulesTest : public StoreFixture {
   // Starts a checkpoint, and kills the process at the first operation that `filter` holds.
   void RestartDuringCheckpoint(DiskFilter filter) {
     store_.GetDrive().SetFilter(std::move(filter));
-    const Task<Result<Checkpoint>> checkpoint = replica_->CheckpointNow();
+    const Task<Result<Checkpoint>> checkpoint = replica_->GetCheckpointer().CheckpointNow();
     simulation_.RunFor(1s);
     ASSERT_FALSE(checkpoint.IsDone());
     store_.GetDrive().SetFilter(nullptr);
@@ -34,10 +34,10 @@ class RecoveryRulesTest : public StoreFixture {
 };
 
 TEST_F(RecoveryRulesTest, ReadDoesNotReturnAPublishedRecordThatAStartVoided) {
-  EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, "void"))));
-  replica_->Publish(1);
-  EXPECT_OK(Await(replica_->Seal(2)));
-  EXPECT_OK(Await(replica_->Start(2, {}, 0)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(1, 0, "void"))));
+  replica_->GetReader().Publish(1);
+  EXPECT_OK(Await(replica_->GetRecordLog().Seal(2)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Start(2, {}, 0)));
   EXPECT_EQ(Read({0, 4}), std::string(4, '\0'));
 }
 
@@ -45,7 +45,7 @@ TEST_F(RecoveryRulesTest, BlockStatusIncludesTheRecordsOfAnInterruptedCheckpoint
   Write(0, "data");
   RestartDuringCheckpoint(
       [](const DiskOperation& operation) { return operation.file_name.ends_with(".image"); });
-  EXPECT_FALSE(replica_->FindLeadingRun({0, 4})->is_hole);
+  EXPECT_FALSE(replica_->GetReader().FindLeadingRun({0, 4})->is_hole);
 }
 
 TEST_F(RecoveryRulesTest, ImageFileThatRecoveryFindsIsMadeDurable) {
@@ -81,7 +81,7 @@ TEST_F(RecoveryRulesTest, MetadataThatIsBeingCopiedForwardDoesNotUndoASeal) {
   store_.GetOptions().cache_bytes = 0;
   Restart();
   const std::shared_ptr<StoredReplica> idle = store_.StartReplica(kOtherChunk);
-  EXPECT_OK(Await(idle->Append(MakeWrite(2, 0, "above a gap"))));
+  EXPECT_OK(Await(idle->GetRecordLog().Append(MakeWrite(2, 0, "above a gap"))));
   SimulatedDrive& drive = store_.GetDrive();
   drive.SetFilter([](const DiskOperation& operation) {
     return operation.type == DiskOperationType::kRead && operation.range.length == kBlockBytes &&
@@ -94,7 +94,7 @@ TEST_F(RecoveryRulesTest, MetadataThatIsBeingCopiedForwardDoesNotUndoASeal) {
   }
   // The seal's write is still in progress when copy-forward has read the record.
   const LatencyModel latency = std::exchange(drive.GetOptions().latency, {.usual = {1s, 1s}});
-  Task<Status> seal = idle->Seal(2);
+  Task<Status> seal = idle->GetRecordLog().Seal(2);
   simulation_.RunFor(1ms);
   drive.GetOptions().latency = latency;
   drive.SetFilter(nullptr);
@@ -109,7 +109,7 @@ TEST_F(RecoveryRulesTest, SuperblockOfAnEarlierGenerationFailsRecovery) {
   RunUntilIdle();
   const FileContents old_log = *store_.GetDrive().FindFile(GetLogFileName(0));
   Restart();
-  EXPECT_OK(Await(replica_->Append(MakeWrite(1, 0, "data"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(1, 0, "data"))));
   store_.Crash(/*loses_power=*/true);
   FileContents& log = *store_.GetDrive().FindFile(GetLogFileName(0));
   for (uint64_t index = 0; index < kSuperblockBytes / kBlockBytes; ++index) {
@@ -121,9 +121,9 @@ TEST_F(RecoveryRulesTest, SuperblockOfAnEarlierGenerationFailsRecovery) {
 TEST_F(RecoveryRulesTest, OverflowFileThatRecoveryFindsIsMadeDurable) {
   Record record = MakeWrite(1, 0, "data");
   record.header.chunk = kChunk;
-  EXPECT_OK(Await(replica_->Seal(2)));
-  EXPECT_OK(Await(replica_->StageOutsideLog({record})));
-  EXPECT_OK(Await(replica_->Start(2, {{1, 1, 1}}, 1)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Seal(2)));
+  EXPECT_OK(Await(replica_->GetOverflowLog().StageOutsideLog({record})));
+  EXPECT_OK(Await(replica_->GetRecordLog().Start(2, {{1, 1, 1}}, 1)));
   store_.Crash(/*loses_power=*/false);
   SimulatedDrive& drive = store_.GetDrive();
   for (const std::string& name : drive.ListFileNames()) {
@@ -142,12 +142,12 @@ TEST_F(RecoveryRulesTest, OverflowFileThatRecoveryFindsIsMadeDurable) {
 
 // Recovery could not notice the loss of its file.
 TEST_F(RecoveryRulesTest, RecordInAnOverflowFileIsNotLiveBeforeAStartListsIt) {
-  EXPECT_OK(Await(replica_->StageOutsideLog({MakeWrite(1, 0, "data")})));
-  EXPECT_TRUE(replica_->ListRecords().empty());
+  EXPECT_OK(Await(replica_->GetOverflowLog().StageOutsideLog({MakeWrite(1, 0, "data")})));
+  EXPECT_TRUE(replica_->GetRecordLog().ListRecords().empty());
 }
 
 TEST_F(RecoveryRulesTest, RepeatedCreationDoesNotLowerTheSeal) {
-  EXPECT_OK(Await(replica_->Seal(3)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Seal(3)));
   EXPECT_OK(Await(store_->CreateReplica(kChunk, replica_->GetState().replica_id, 1, 1)));
   EXPECT_EQ(store_->FindReplica(kChunk)->GetState().sealed_epoch, 3);
 }

@@ -117,7 +117,7 @@ void ReplicaDriver::StartRandomOperation() {
   } else if (choice < 97) {
     tasks_.Add(RunCheckpoint());
   } else if (choice < 98) {
-    replica_->SetRetainedSeq(random_.DrawBool() ? UINT64_MAX : seq);
+    replica_->GetCheckpointer().SetRetainedSeq(random_.DrawBool() ? UINT64_MAX : seq);
   } else {
     CheckRecords();
   }
@@ -136,24 +136,25 @@ void ReplicaDriver::AddRecord() {
 }
 
 void ReplicaDriver::Publish(Seq seq) {
-  if (seq == 0 || !replica_->FindHeader(log_[seq - 1].header.epoch, seq)) return;
-  replica_->Publish(seq);
+  if (seq == 0 || !replica_->GetRecordLog().FindHeader(log_[seq - 1].header.epoch, seq)) return;
+  replica_->GetReader().Publish(seq);
   published_seqs_.insert(seq);
 }
 
 void ReplicaDriver::RaiseStableSeq(Seq seq) {
   stable_seq_ = seq;
-  replica_->SetStableSeq(seq);
+  replica_->GetCheckpointer().SetStableSeq(seq);
 }
 
 Task<> ReplicaDriver::Append(Seq seq) {
   const Record record = log_[seq - 1];
   const bool extends_prefix = seq <= GetState().contiguous_seq + 1;
   if (!store_->CheckCapacity(record.payload.size(), extends_prefix).ok()) co_return;
-  if (!CheckStatus(co_await replica_->Append(record))) co_return;
+  if (!CheckStatus(co_await replica_->GetRecordLog().Append(record))) co_return;
   durable_seqs_.insert(seq);
   if (seq > GetState().checkpoint_seq) {
-    EXPECT_EQ(replica_->FindRecord(record.header.epoch, seq), RecordPresence::kDurable);
+    EXPECT_EQ(replica_->GetRecordLog().FindRecord(record.header.epoch, seq),
+              RecordPresence::kDurable);
   }
 }
 
@@ -161,12 +162,13 @@ Task<bool> ReplicaDriver::AppendAll(Log log) {
   for (const Record& record : log) {
     const RecordHeader& header = record.header;
     if (header.seq <= GetState().checkpoint_seq) continue;
-    while (replica_->FindRecord(header.epoch, header.seq) == RecordPresence::kAbsent) {
+    while (replica_->GetRecordLog().FindRecord(header.epoch, header.seq) ==
+           RecordPresence::kAbsent) {
       const Status capacity = store_->CheckCapacity(record.payload.size(), true);
       if (capacity.ok() || capacity.code() == StatusCode::kIoError) break;
       co_await simulation_.Sleep(5ms);
     }
-    if (!CheckStatus(co_await replica_->Append(record))) co_return false;
+    if (!CheckStatus(co_await replica_->GetRecordLog().Append(record))) co_return false;
   }
   co_return true;
 }
@@ -177,8 +179,8 @@ Task<> ReplicaDriver::Read(ByteRange range) {
   const Seq first_seq = GetState().checkpoint_seq;
   const Seq last_seq = std::min(stable_seq_, GetState().contiguous_seq);
   const std::set<Seq> published_seqs = published_seqs_;
-  const Result<LeadingRun> run = replica_->FindLeadingRun(range);
-  const Result<Buffer> bytes = co_await replica_->Read(range);
+  const Result<LeadingRun> run = replica_->GetReader().FindLeadingRun(range);
+  const Result<Buffer> bytes = co_await replica_->GetReader().Read(range);
   if (!CheckStatus(bytes.status()) || !CheckStatus(run.status())) co_return;
   if (run->is_hole) {
     EXPECT_GE(bytes->view().find_first_not_of('\0'), run->length);
@@ -193,9 +195,11 @@ Task<> ReplicaDriver::Read(ByteRange range) {
 
 Task<> ReplicaDriver::ReadRecord(Seq seq) {
   const Record expected = log_[seq - 1];
-  const bool is_logged = replica_->FindHeader(expected.header.epoch, seq) == expected.header;
+  const bool is_logged =
+      replica_->GetRecordLog().FindHeader(expected.header.epoch, seq) == expected.header;
   EXPECT_TRUE(is_logged || !durable_seqs_.contains(seq));
-  const Result<Record> record = co_await replica_->ReadRecord(expected.header.epoch, seq);
+  const Result<Record> record =
+      co_await replica_->GetRecordLog().ReadRecord(expected.header.epoch, seq);
   if (!is_logged && record.status().code() == StatusCode::kNotFound) co_return;
   if (!CheckStatus(record.status())) co_return;
   EXPECT_EQ(record->header, expected.header);
@@ -203,7 +207,7 @@ Task<> ReplicaDriver::ReadRecord(Seq seq) {
 }
 
 Task<> ReplicaDriver::RunCheckpoint() {
-  const Result<Checkpoint> checkpoint = co_await replica_->CheckpointNow();
+  const Result<Checkpoint> checkpoint = co_await replica_->GetCheckpointer().CheckpointNow();
   if (!CheckStatus(checkpoint.status())) co_return;
   EXPECT_LE(checkpoint->seq, stable_seq_);
   EXPECT_EQ(checkpoint->request_table, GetRequestTable(checkpoint->seq));
@@ -214,7 +218,7 @@ void ReplicaDriver::CheckRecords() const {
   ASSERT_LE(state.checkpoint_seq, stable_seq_);
   EXPECT_GE(state.checkpoint_seq, checkpoint_seq_);
   EXPECT_FALSE(state.is_damaged);
-  const LogRuns runs = replica_->ListRecords();
+  const LogRuns runs = replica_->GetRecordLog().ListRecords();
   EXPECT_TRUE(runs.empty() || runs.back().last_seq <= log_.size());
   RequestTable table = GetRequestTable(state.checkpoint_seq);
   Seq contiguous_seq = state.checkpoint_seq;
@@ -228,13 +232,13 @@ void ReplicaDriver::CheckRecords() const {
     } else {
       EXPECT_FALSE(durable_seqs_.contains(seq)) << "record " << seq << " is lost";
     }
-    if (seq > contiguous_seq && replica_->FindHeader(header.epoch, seq)) {
+    if (seq > contiguous_seq && replica_->GetRecordLog().FindHeader(header.epoch, seq)) {
       bytes_past_prefix += header.GetPayloadBytes();
     }
   }
   EXPECT_EQ(state.contiguous_seq, contiguous_seq);
-  EXPECT_EQ(replica_->GetBytesPastPrefix(), bytes_past_prefix);
-  EXPECT_EQ(replica_->BuildRequestTable(), table);
+  EXPECT_EQ(replica_->GetRecordLog().GetBytesPastPrefix(), bytes_past_prefix);
+  EXPECT_EQ(replica_->GetRecordLog().BuildRequestTable(), table);
 }
 
 Task<> ReplicaDriver::StartExclusiveOperation() {
@@ -249,9 +253,9 @@ Task<> ReplicaDriver::StartExclusiveOperation() {
 Task<> ReplicaDriver::ChangeEpoch() {
   is_log_frozen_ = true;
   tasks_.CancelAll();
-  if (!CheckStatus(co_await replica_->AbortCopy())) co_return;
+  if (!CheckStatus(co_await replica_->GetBlockTransfer().AbortCopy())) co_return;
   const Epoch epoch = GetState().sealed_epoch + 1;
-  if (!CheckStatus(co_await replica_->Seal(epoch))) co_return;
+  if (!CheckStatus(co_await replica_->GetRecordLog().Seal(epoch))) co_return;
   sealed_epoch_ = epoch;
   Log log(log_.begin(),
           log_.begin() + static_cast<ptrdiff_t>(random_.DrawInteger(stable_seq_, log_.size())));
@@ -260,7 +264,8 @@ Task<> ReplicaDriver::ChangeEpoch() {
   }
   if (!co_await AppendAll(log)) co_return;
   starting_log_ = log;
-  if (!CheckStatus(co_await replica_->Start(epoch, ListIdentities(log), log.size()))) co_return;
+  if (!CheckStatus(co_await replica_->GetRecordLog().Start(epoch, ListIdentities(log), log.size())))
+    co_return;
   CheckRecovery();
 }
 
@@ -271,9 +276,9 @@ Task<> ReplicaDriver::Recreate() {
   EXPECT_EQ(store_->FindReplica(chunk_), nullptr);
   if (!CheckStatus(co_await store_->CreateReplica(chunk_, ReplicaId{2}, 1, 1))) co_return;
   if (!CheckStatus(co_await deletion)) co_return;
-  EXPECT_EQ((co_await replica_->Read({0, 1})).status().ok(), false);
+  EXPECT_EQ((co_await replica_->GetReader().Read({0, 1})).status().ok(), false);
   replica_ = store_->FindReplica(chunk_);
-  if (!CheckStatus(co_await replica_->Start(1, {}, 0))) co_return;
+  if (!CheckStatus(co_await replica_->GetRecordLog().Start(1, {}, 0))) co_return;
   // The peer keeps its data, so this is a new member that has to catch up.
   log_.resize(stable_seq_);
   for (Record& record : log_) record.header.epoch = 1;
@@ -290,8 +295,8 @@ Task<> ReplicaDriver::UpdateSource() {
   for (Seq seq = source_replica_->GetState().contiguous_seq + 1; seq <= stable_seq_; ++seq) {
     Record record = log_[seq - 1];
     record.header.epoch = 1;
-    source_replica_->SetStableSeq(seq);
-    EXPECT_OK(co_await source_replica_->Append(record));
+    source_replica_->GetCheckpointer().SetStableSeq(seq);
+    EXPECT_OK(co_await source_replica_->GetRecordLog().Append(record));
   }
 }
 
@@ -299,10 +304,11 @@ Task<> ReplicaDriver::CompareDigests(ByteRange range) {
   co_await UpdateSource();
   const Seq seq = stable_seq_;
   const uint64_t max_read_bytes = random_.DrawLogUniform(1, 4 * kMiB);
-  const Result<RangeDigest> digest = co_await replica_->ComputeDigest(range, seq, max_read_bytes);
+  const Result<RangeDigest> digest =
+      co_await replica_->GetReader().ComputeDigest(range, seq, max_read_bytes);
   if (digest.status().code() == StatusCode::kConflict || !CheckStatus(digest.status())) co_return;
   const Result<RangeDigest> expected =
-      co_await source_replica_->ComputeDigest(digest->range, seq, UINT64_MAX);
+      co_await source_replica_->GetReader().ComputeDigest(digest->range, seq, UINT64_MAX);
   EXPECT_FALSE(digest->range.empty());
   EXPECT_TRUE(digest->corrupt_ranges.empty());
   EXPECT_EQ(digest->range, expected->range);
@@ -311,10 +317,10 @@ Task<> ReplicaDriver::CompareDigests(ByteRange range) {
 
 Task<bool> ReplicaDriver::CopyRange(ByteRange& rest, std::optional<Seq> changed_after) {
   if (random_.DrawBool(0.3)) co_await UpdateSource();
-  if (random_.DrawBool(0.3)) std::ignore = source_replica_->CheckpointNow();
-  const Result<ImageBlocks> blocks = co_await source_replica_->ReadImage(
+  if (random_.DrawBool(0.3)) std::ignore = source_replica_->GetCheckpointer().CheckpointNow();
+  const Result<ImageBlocks> blocks = co_await source_replica_->GetBlockTransfer().ReadImage(
       rest, changed_after, random_.DrawLogUniform(16 * kKiB, kMiB));
-  const Status status = co_await replica_->WriteImage(*blocks);
+  const Status status = co_await replica_->GetBlockTransfer().WriteImage(*blocks);
   rest = ByteRange::FromBounds(blocks->range.end(), rest.end());
   const bool is_stale_repair = status.code() == StatusCode::kConflict && !GetState().copy;
   co_return !is_stale_repair && status.code() != StatusCode::kNoSpace && CheckStatus(status);
@@ -323,7 +329,8 @@ Task<bool> ReplicaDriver::CopyRange(ByteRange& rest, std::optional<Seq> changed_
 Task<> ReplicaDriver::CopyImage() {
   if (!GetState().copy || random_.DrawBool(0.2)) {
     co_await UpdateSource();
-    const Status status = co_await replica_->BeginCopy(*co_await source_replica_->CheckpointNow());
+    const Status status = co_await replica_->GetBlockTransfer().BeginCopy(
+        *co_await source_replica_->GetCheckpointer().CheckpointNow());
     if (status.code() == StatusCode::kConflict || !CheckStatus(status)) co_return;
   }
   const std::optional<Seq> changed_after =
@@ -332,18 +339,18 @@ Task<> ReplicaDriver::CopyImage() {
   for (auto rest = ByteRange::FromBounds(GetState().copy->next_offset, kChunkBytes);
        !rest.empty();) {
     if (random_.DrawBool(0.05) || !co_await CopyRange(rest, changed_after)) {
-      CheckStatus(co_await replica_->AbortCopy());
+      CheckStatus(co_await replica_->GetBlockTransfer().AbortCopy());
       co_return;
     }
     EXPECT_EQ(GetState().copy->next_offset, rest.offset);
   }
-  if (CheckStatus(co_await replica_->FinishCopy()))
+  if (CheckStatus(co_await replica_->GetBlockTransfer().FinishCopy()))
     EXPECT_GE(GetState().checkpoint_seq, target_seq);
 }
 
 Task<> ReplicaDriver::RepairRange() {
   co_await UpdateSource();
-  EXPECT_OK(co_await source_replica_->CheckpointNow());
+  EXPECT_OK(co_await source_replica_->GetCheckpointer().CheckpointNow());
   ByteRange range = DrawRange(kMaxWindowBytes);
   co_await CopyRange(range, std::nullopt);
 }
@@ -372,24 +379,24 @@ void ReplicaDriver::CheckRecovery() {
   is_log_frozen_ = GetState().sealed_epoch != started_epoch_;
   CheckRecords();
   // What recovery has shown is durable, whether it was acknowledged or not.
-  replica_->PublishAll();
+  replica_->GetReader().PublishAll();
   published_seqs_.clear();
-  for (const LogRun& run : replica_->ListRecords()) {
+  for (const LogRun& run : replica_->GetRecordLog().ListRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) published_seqs_.insert(seq);
   }
   durable_seqs_.insert(published_seqs_.begin(), published_seqs_.end());
   // A peer may report less than was known before the crash.
   const Seq known_seq = random_.DrawInteger(GetState().checkpoint_seq, stable_seq_);
-  replica_->SetStableSeq(is_log_frozen_ ? stable_seq_ : known_seq);
-  if (random_.DrawBool(0.3)) std::ignore = replica_->CheckpointNow();
+  replica_->GetCheckpointer().SetStableSeq(is_log_frozen_ ? stable_seq_ : known_seq);
+  if (random_.DrawBool(0.3)) std::ignore = replica_->GetCheckpointer().CheckpointNow();
 }
 
 Task<> ReplicaDriver::FinishLog() {
-  if (!is_recreating_) replica_->SetStableSeq(stable_seq_);
+  if (!is_recreating_) replica_->GetCheckpointer().SetStableSeq(stable_seq_);
   if (exclusive_task_.IsRunning()) co_await exclusive_task_.WaitUntilDone();
   while (is_log_frozen_) co_await StartExclusiveOperation();
-  EXPECT_OK(co_await replica_->AbortCopy());
-  replica_->SetRetainedSeq(UINT64_MAX);
+  EXPECT_OK(co_await replica_->GetBlockTransfer().AbortCopy());
+  replica_->GetCheckpointer().SetRetainedSeq(UINT64_MAX);
   RaiseStableSeq(log_.size());
   EXPECT_TRUE(co_await AppendAll(log_));
   co_await CompareDigests(kWholeChunk);
@@ -400,7 +407,8 @@ void ReplicaDriver::CheckFinalState() {
   EXPECT_EQ(GetState().checkpoint_seq, log_.size());
   uint64_t nonzero_bytes = 0;
   for (const uint64_t offset : kWindowOffsets) {
-    const Result<Buffer> bytes = simulation_.RunUntilDone(replica_->Read({offset, window_bytes_}));
+    const Result<Buffer> bytes =
+        simulation_.RunUntilDone(replica_->GetReader().Read({offset, window_bytes_}));
     ASSERT_TRUE(bytes.ok()) << bytes.status().message();
     EXPECT_TRUE(bytes->view() == GetContents({offset, window_bytes_}, log_.size()));
     for (size_t index = 0; index < window_bytes_; index += kBlockBytes) {

@@ -32,7 +32,7 @@ TEST_F(SlowDiskTest, RecountAfterCrashIsExactAndShort) {
   store_.GetDrive().SetFilter([](const DiskOperation& operation) {
     return operation.type == DiskOperationType::kSync && operation.file_name.ends_with(".image");
   });
-  std::ignore = replica_->CheckpointNow();
+  std::ignore = replica_->GetCheckpointer().CheckpointNow();
   simulation_.RunFor(1s);
   ASSERT_EQ(store_.GetDrive().GetHeldOperationCount(), 1);
   store_.GetDrive().SetFilter(nullptr);
@@ -42,20 +42,20 @@ TEST_F(SlowDiskTest, RecountAfterCrashIsExactAndShort) {
 }
 
 TEST_F(SlowDiskTest, ScanOfUnchangedPagesDelaysCheckpointBriefly) {
-  auto scan = replica_->ReadImage(kWholeChunk, last_seq_, 2 * kMiB);
+  auto scan = replica_->GetBlockTransfer().ReadImage(kWholeChunk, last_seq_, 2 * kMiB);
   EXPECT_LT(MeasureCheckpointMs(), 1000);
   EXPECT_GE(Await(std::move(scan))->range.length, kGiB / 2);
 }
 
 TEST_F(SlowDiskTest, DigestOfScatteredBlocksDelaysCheckpointBriefly) {
-  auto digest = replica_->ComputeDigest(kWholeChunk, last_seq_, 2 * kMiB);
+  auto digest = replica_->GetReader().ComputeDigest(kWholeChunk, last_seq_, 2 * kMiB);
   EXPECT_LT(MeasureCheckpointMs(), 1000);
   EXPECT_OK(Await(std::move(digest)));
 }
 
 TEST_F(SlowDiskTest, ExportEndsEarlyOnDiskWithFewOperationsPerSecond) {
   store_.GetDrive().GetOptions().service_time_per_operation = 10ms;
-  auto read = replica_->ReadImage(kWholeChunk, 0, 2 * kMiB);
+  auto read = replica_->GetBlockTransfer().ReadImage(kWholeChunk, 0, 2 * kMiB);
   EXPECT_LT(MeasureCheckpointMs(), 1500);
   Result<ImageBlocks> blocks = Await(std::move(read));
   ASSERT_TRUE(blocks.ok());
@@ -64,7 +64,7 @@ TEST_F(SlowDiskTest, ExportEndsEarlyOnDiskWithFewOperationsPerSecond) {
   EXPECT_GT(page_count, 16);
   EXPECT_LT(page_count, 128);
   const std::shared_ptr<StoredReplica> target = store_.StartReplica(kOtherChunk);
-  EXPECT_OK(Await(target->WriteImage(*std::move(blocks))));
+  EXPECT_OK(Await(target->GetBlockTransfer().WriteImage(*std::move(blocks))));
   EXPECT_EQ(target->GetState().allocated_bytes, page_count * kBlockBytes);
 }
 

@@ -38,9 +38,10 @@ TEST_F(SpaceTest, RefusedRecordStartsCheckpointWhileLogIsNeverIdle) {
 TEST_F(SpaceTest, BacklogWithoutHeadroomStartsCheckpointWhileLogIsNeverIdle) {
   // The records become stable together, so that their checkpoint is not yet due.
   while (RequestCapacity(16 * kKiB, LogPriority::kBacklog)) {
-    EXPECT_OK(Await(replica_->Append(MakeWrite(++last_seq_, 0, MakeBytes(1, 16 * kKiB)))));
+    EXPECT_OK(
+        Await(replica_->GetRecordLog().Append(MakeWrite(++last_seq_, 0, MakeBytes(1, 16 * kKiB)))));
   }
-  replica_->SetStableSeq(last_seq_);
+  replica_->GetCheckpointer().SetStableSeq(last_seq_);
   for (int count = 0; !RequestCapacity(16 * kKiB, LogPriority::kBacklog); ++count) {
     ASSERT_LT(count, 20);
     Write(0, "small");
@@ -55,30 +56,30 @@ TEST_F(SpaceTest, SmallRecordsDoNotStarveLargeOneOnSlowDisk) {
   while (simulation_.GetTime() < start_time || !RequestCapacity(kMiB)) {
     ASSERT_LT(simulation_.GetTime(), start_time + 10s);
     while (RequestCapacity(bytes.size())) {
-      std::ignore = replica_->Append(MakeWrite(++last_seq_, 0, bytes));
+      std::ignore = replica_->GetRecordLog().Append(MakeWrite(++last_seq_, 0, bytes));
     }
-    replica_->SetStableSeq(last_seq_);
+    replica_->GetCheckpointer().SetStableSeq(last_seq_);
     simulation_.RunFor(10ms);
   }
 }
 
 TEST_F(SpaceTest, RecordsOutsideLogSurviveRestartUntilStartVoidsThem) {
-  EXPECT_OK(Await(replica_->Append(MakeWrite(2, 1, "b"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(2, 1, "b"))));
   std::vector records = {MakeWrite(1, 0, "a"), MakeWrite(3, 2, "c"), MakeWrite(5, 4, "e")};
   for (Record& record : records) record.header.chunk = kChunk;
-  EXPECT_FALSE(replica_->CanAppendOutsideLog(records[1]));
-  ASSERT_TRUE(replica_->CanAppendOutsideLog(records[0]));
-  EXPECT_OK(Await(replica_->AppendOutsideLog(records)));
+  EXPECT_FALSE(replica_->GetOverflowLog().CanAppendOutsideLog(records[1]));
+  ASSERT_TRUE(replica_->GetOverflowLog().CanAppendOutsideLog(records[0]));
+  EXPECT_OK(Await(replica_->GetOverflowLog().AppendOutsideLog(records)));
   EXPECT_EQ(replica_->GetState().contiguous_seq, 3);
   Restart();
-  EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 3, 1}}));
+  EXPECT_EQ(replica_->GetRecordLog().ListRecords(), (LogRuns{{1, 3, 1}}));
   EXPECT_EQ(Read({0, 3}), "abc");
 
-  EXPECT_OK(Await(replica_->Seal(2)));
-  EXPECT_OK(Await(replica_->Start(2, {{1, 2, 1}}, 2)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Seal(2)));
+  EXPECT_OK(Await(replica_->GetRecordLog().Start(2, {{1, 2, 1}}, 2)));
   Restart();
   EXPECT_FALSE(replica_->GetState().is_damaged);
-  EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 2, 1}}));
+  EXPECT_EQ(replica_->GetRecordLog().ListRecords(), (LogRuns{{1, 2, 1}}));
 }
 
 TEST(DescriptorLimitTest, CheckpointsHoldAtMostTwiceTheCachedImages) {
@@ -88,8 +89,8 @@ TEST(DescriptorLimitTest, CheckpointsHoldAtMostTwiceTheCachedImages) {
       [](const DiskOperation& operation) { return operation.type == DiskOperationType::kSync; });
   for (uint64_t index = 0; index < 20; ++index) {
     const std::shared_ptr<StoredReplica> replica = store.StartReplica({kChunk.volume, index});
-    replica->SetStableSeq(1);
-    EXPECT_OK(simulation.RunUntilDone(replica->Append(MakeWrite(1, 0, "x"))));
+    replica->GetCheckpointer().SetStableSeq(1);
+    EXPECT_OK(simulation.RunUntilDone(replica->GetRecordLog().Append(MakeWrite(1, 0, "x"))));
   }
   simulation.RunFor(1s);
   const auto is_image = [](const std::string& name) { return name.ends_with(".image"); };
@@ -104,7 +105,7 @@ TEST(StalledReplicaTest, RecordsLeaveTheLogAndCanStillBeVoided) {
   for (Seq seq = 1; seq <= 3; ++seq) {
     Record record = MakeWrite(seq, 0, bytes);
     record.header.chunk = kChunk;
-    EXPECT_OK(simulation.RunUntilDone(replica->Append(record)));
+    EXPECT_OK(simulation.RunUntilDone(replica->GetRecordLog().Append(record)));
   }
   ASSERT_FALSE(store->CheckCapacity(kMiB / 4, /*extends_prefix=*/true).ok());
   for (int check_count = 0; check_count < 2; ++check_count) {
@@ -112,20 +113,21 @@ TEST(StalledReplicaTest, RecordsLeaveTheLogAndCanStillBeVoided) {
     simulation.RunFor(1s);
   }
   EXPECT_OK(store->CheckCapacity(kMiB / 4, /*extends_prefix=*/true));
-  EXPECT_TRUE(simulation.RunUntilDone(replica->ReadRecord(1, 3))->payload.view() == bytes);
-  EXPECT_OK(simulation.RunUntilDone(replica->Seal(2)));
-  EXPECT_OK(simulation.RunUntilDone(replica->Start(2, {{1, 2, 1}}, 2)));
+  EXPECT_TRUE(simulation.RunUntilDone(replica->GetRecordLog().ReadRecord(1, 3))->payload.view() ==
+              bytes);
+  EXPECT_OK(simulation.RunUntilDone(replica->GetRecordLog().Seal(2)));
+  EXPECT_OK(simulation.RunUntilDone(replica->GetRecordLog().Start(2, {{1, 2, 1}}, 2)));
   ASSERT_TRUE(store.Restart().ok());
   replica = store->FindReplica(kChunk);
   EXPECT_FALSE(replica->GetState().is_damaged);
-  EXPECT_EQ(replica->ListRecords(), (LogRuns{{1, 2, 1}}));
+  EXPECT_EQ(replica->GetRecordLog().ListRecords(), (LogRuns{{1, 2, 1}}));
 }
 
 TEST_F(SpaceTest, StalledRecordsLeaveTheLogOfADiskThatIsAlmostLow) {
   SimulatedDrive& drive = store_.GetDrive();
   drive.GetOptions().capacity_bytes = drive.GetUsedBytes() + 6 * kMiB;
   for (Seq seq = 1; seq <= 3; ++seq) {
-    EXPECT_OK(Await(replica_->Append(MakeWrite(seq, 0, MakeBytes(1, kMiB / 2)))));
+    EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(seq, 0, MakeBytes(1, kMiB / 2)))));
   }
   for (int check_count = 0; check_count < 2; ++check_count) {
     EXPECT_OK(Await(store_->CheckFiles()));
@@ -145,13 +147,13 @@ class RequestTableFileTest : public StoreFixture {
     }
     for (uint64_t index = 1; index <= kLastChunk.index; ++index) {
       const std::shared_ptr<StoredReplica> replica = store_.StartReplica({kChunk.volume, index});
-      EXPECT_OK(Await(replica->BeginCopy({1, table_})));
-      EXPECT_OK(Await(replica->FinishCopy()));
+      EXPECT_OK(Await(replica->GetBlockTransfer().BeginCopy({1, table_})));
+      EXPECT_OK(Await(replica->GetBlockTransfer().FinishCopy()));
     }
   }
 
   RequestTable CheckpointLastChunk() {
-    return Await(store_->FindReplica(kLastChunk)->CheckpointNow())->request_table;
+    return Await(store_->FindReplica(kLastChunk)->GetCheckpointer().CheckpointNow())->request_table;
   }
 
   static constexpr ChunkId kLastChunk{kChunk.volume, 60};
@@ -166,8 +168,9 @@ TEST_F(RequestTableFileTest, IdleChunksLeaveRoomForTheLargestRecord) {
 
 TEST_F(RequestTableFileTest, CheckpointReplacesTheFileAndDeletionRemovesIt) {
   const size_t file_count = store_.GetDrive().ListFileNames().size();
-  EXPECT_OK(Await(store_->FindReplica(kLastChunk)->Append({{.epoch = 1, .seq = 2}})));
-  store_->FindReplica(kLastChunk)->SetStableSeq(2);
+  EXPECT_OK(
+      Await(store_->FindReplica(kLastChunk)->GetRecordLog().Append({{.epoch = 1, .seq = 2}})));
+  store_->FindReplica(kLastChunk)->GetCheckpointer().SetStableSeq(2);
   RunUntilIdle();
   EXPECT_EQ(store_.GetDrive().ListFileNames().size(), file_count);
   Restart();
@@ -198,11 +201,12 @@ TEST(MetadataSizeTest, ScatteredWritesDoNotGrowMetadataThatIsShortOfSpace) {
   }
   const uint64_t used_bytes = store->GetStats().log_used_bytes;
   const std::string block(kBlockBytes, '\0');
-  replica->SetStableSeq(kPageCount);
+  replica->GetCheckpointer().SetStableSeq(kPageCount);
   for (Seq seq = 1; seq <= kPageCount; ++seq) {
     // Neighboring pages are in different checkpoints.
     const uint64_t offset = seq * 101 % kPageCount * kTablePageSpanBytes;
-    EXPECT_OK(simulation.RunUntilDone(replica->Append(MakeWrite(seq, offset, block))));
+    EXPECT_OK(
+        simulation.RunUntilDone(replica->GetRecordLog().Append(MakeWrite(seq, offset, block))));
   }
   simulation.RunFor(10s);
   EXPECT_LT(store->GetStats().log_used_bytes, used_bytes + kPageCount / 2);

@@ -44,9 +44,9 @@ TEST(StalledWriteTest, WriteThatHasNotReachedTheDiskCountsAsLatency) {
       *simulation.RunUntilDone(Store::Open(runtime, process.GetDisk(), options));
   EXPECT_OK(simulation.RunUntilDone(store->CreateReplica(kChunk, ReplicaId{1}, 1, 1)));
   const std::shared_ptr<StoredReplica> replica = store->FindReplica(kChunk);
-  EXPECT_OK(simulation.RunUntilDone(replica->Start(1, {}, 0)));
+  EXPECT_OK(simulation.RunUntilDone(replica->GetRecordLog().Start(1, {}, 0)));
 
-  Task<Status> append = replica->Append(MakeWrite(1, 0, MakeBytes(1, 512 * kKiB)));
+  Task<Status> append = replica->GetRecordLog().Append(MakeWrite(1, 0, MakeBytes(1, 512 * kKiB)));
   simulation.RunFor(kStallTimeout / 2);
   EXPECT_LT(store->GetStats().log_write_latency, kStallTimeout / 4);
   simulation.RunFor(kCheckpointStallTimeout);

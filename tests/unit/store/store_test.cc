@@ -41,9 +41,10 @@ TEST_F(StoreTest, SmallRecordDoesNotWaitForBulkRecord) {
   store_.GetDrive().SetFilter(
       [](const DiskOperation& operation) { return operation.range.length >= 256 * kKiB; });
   const std::string bulk_bytes = MakeBytes(1, 512 * kKiB);
-  Task<Status> bulk = replica_->Append(MakeWrite(1, kMiB, bulk_bytes));
+  Task<Status> bulk = replica_->GetRecordLog().Append(MakeWrite(1, kMiB, bulk_bytes));
   for (Seq seq = 2; seq <= 41; ++seq) {
-    EXPECT_OK(Await(replica_->Append(MakeWrite(seq, seq * 4096, MakeBytes(seq, 4096)))));
+    EXPECT_OK(
+        Await(replica_->GetRecordLog().Append(MakeWrite(seq, seq * 4096, MakeBytes(seq, 4096)))));
   }
   simulation_.RunFor(1s);
   EXPECT_FALSE(bulk.IsDone());
@@ -54,46 +55,48 @@ TEST_F(StoreTest, SmallRecordDoesNotWaitForBulkRecord) {
   store_.GetDrive().SetFilter(nullptr);
   Restart();
   ASSERT_NE(replica_, nullptr);
-  EXPECT_EQ(replica_->ListRecords(), (LogRuns{{2, 41, 1}}));
+  EXPECT_EQ(replica_->GetRecordLog().ListRecords(), (LogRuns{{2, 41, 1}}));
   Restart();
-  EXPECT_EQ(replica_->ListRecords(), (LogRuns{{2, 41, 1}}));
+  EXPECT_EQ(replica_->GetRecordLog().ListRecords(), (LogRuns{{2, 41, 1}}));
 }
 
 TEST_F(StoreTest, SealWaitsForEarlierAppends) {
   store_.GetDrive().SetFilter(
       [](const DiskOperation& operation) { return operation.range.length >= 256 * kKiB; });
-  std::ignore = replica_->Append(MakeWrite(1, 0, MakeBytes(1, 512 * kKiB)));
-  Task<Status> seal = replica_->Seal(2);
-  const Task<Status> repeated_seal = replica_->Seal(2);
+  std::ignore = replica_->GetRecordLog().Append(MakeWrite(1, 0, MakeBytes(1, 512 * kKiB)));
+  Task<Status> seal = replica_->GetRecordLog().Seal(2);
+  const Task<Status> repeated_seal = replica_->GetRecordLog().Seal(2);
   simulation_.RunFor(1s);
   EXPECT_FALSE(seal.IsDone() || repeated_seal.IsDone());
   store_.GetDrive().ReleaseHeldOperations();
   EXPECT_OK(Await(std::move(seal)));
-  EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 1, 1}}));
+  EXPECT_EQ(replica_->GetRecordLog().ListRecords(), (LogRuns{{1, 1, 1}}));
 }
 
 TEST_F(StoreTest, StartVoidsUnlistedRecordsAndRefusesMissingOnes) {
-  for (Seq seq = 1; seq <= 3; ++seq) EXPECT_OK(Await(replica_->Append(MakeWrite(seq, 0, "old"))));
-  EXPECT_OK(Await(replica_->Seal(2)));
+  for (Seq seq = 1; seq <= 3; ++seq)
+    EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(seq, 0, "old"))));
+  EXPECT_OK(Await(replica_->GetRecordLog().Seal(2)));
   const LogRuns runs = {{1, 1, 1}, {2, 2, 2}};
-  EXPECT_EQ(Await(replica_->Start(2, runs, 2)).code(), StatusCode::kConflict);
-  EXPECT_OK(Await(replica_->Append(MakeWrite(2, 0, "new", 2))));
-  EXPECT_EQ(replica_->ListRecords(), (LogRuns{{1, 3, 1}}));
-  EXPECT_OK(Await(replica_->Start(2, runs, 2)));
-  EXPECT_EQ(replica_->FindRecord(1, 3), RecordPresence::kAbsent);
+  EXPECT_EQ(Await(replica_->GetRecordLog().Start(2, runs, 2)).code(), StatusCode::kConflict);
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(2, 0, "new", 2))));
+  EXPECT_EQ(replica_->GetRecordLog().ListRecords(), (LogRuns{{1, 3, 1}}));
+  EXPECT_OK(Await(replica_->GetRecordLog().Start(2, runs, 2)));
+  EXPECT_EQ(replica_->GetRecordLog().FindRecord(1, 3), RecordPresence::kAbsent);
   Restart();
-  EXPECT_EQ(replica_->ListRecords(), runs);
+  EXPECT_EQ(replica_->GetRecordLog().ListRecords(), runs);
   EXPECT_EQ(Read({0, 3}), "new");
 }
 
 TEST_F(StoreTest, RecordsAboveGapSurviveManyLapsOfLog) {
   const std::shared_ptr<StoredReplica> stuck = store_.StartReplica(kOtherChunk);
   const std::string largest = MakeBytes(2, kMiB);
-  EXPECT_OK(Await(stuck->Append(MakeWrite(2, 0, largest))));
+  EXPECT_OK(Await(stuck->GetRecordLog().Append(MakeWrite(2, 0, largest))));
   for (uint64_t index = 0; index < 400; ++index) Write(index * 4096, MakeBytes(index, 100 * kKiB));
   EXPECT_GT(store_->GetStats().log_bytes_written, 40 * kMiB);
   Restart();
-  const Result<Record> record = Await(store_->FindReplica(kOtherChunk)->ReadRecord(1, 2));
+  const Result<Record> record =
+      Await(store_->FindReplica(kOtherChunk)->GetRecordLog().ReadRecord(1, 2));
   ASSERT_TRUE(record.ok());
   EXPECT_TRUE(record->payload.view() == largest);
 }
@@ -102,31 +105,32 @@ TEST_F(StoreTest, RecordsAboveGapAreRefusedBeforePrefixRecords) {
   const std::string bytes = MakeBytes(1, 64 * kKiB);
   for (Seq seq = 2; store_->CheckCapacity(bytes.size(), /*extends_prefix=*/false).ok(); ++seq) {
     ASSERT_LT(seq, 64);
-    EXPECT_OK(Await(replica_->Append(MakeWrite(seq, 0, bytes))));
+    EXPECT_OK(Await(replica_->GetRecordLog().Append(MakeWrite(seq, 0, bytes))));
   }
   EXPECT_OK(store_->CheckCapacity(kMiB, /*extends_prefix=*/true));
   EXPECT_EQ(store_->CheckCapacity(kMiB + 1, true).code(), StatusCode::kTooLarge);
-  EXPECT_EQ(Await(replica_->Append(MakeWrite(1, 0, MakeBytes(1, kMiB + 1)))).code(),
+  EXPECT_EQ(Await(replica_->GetRecordLog().Append(MakeWrite(1, 0, MakeBytes(1, kMiB + 1)))).code(),
             StatusCode::kTooLarge);
 }
 
 TEST_F(StoreTest, SealsAndCheckpointsProceedWhenLogIsFull) {
   std::vector<Task<Status>> appends;
   for (Seq seq = 1; seq <= 200; ++seq) {
-    appends.push_back(replica_->Append(MakeWrite(seq, seq * kMiB, MakeBytes(seq, 32 * kKiB))));
+    appends.push_back(
+        replica_->GetRecordLog().Append(MakeWrite(seq, seq * kMiB, MakeBytes(seq, 32 * kKiB))));
   }
   simulation_.RunFor(1s);
   EXPECT_FALSE(appends.back().IsDone());
   const std::shared_ptr<StoredReplica> other = store_.StartReplica(kOtherChunk);
-  for (Epoch epoch = 2; epoch < 1000; ++epoch) EXPECT_OK(Await(other->Seal(epoch)));
-  replica_->SetStableSeq(200);
+  for (Epoch epoch = 2; epoch < 1000; ++epoch) EXPECT_OK(Await(other->GetRecordLog().Seal(epoch)));
+  replica_->GetCheckpointer().SetStableSeq(200);
   for (Task<Status>& append : appends) EXPECT_OK(Await(std::move(append)));
   RunUntilIdle();
   EXPECT_EQ(replica_->GetState().checkpoint_seq, 200);
 }
 
 TEST_F(StoreTest, RetentionYieldsOnlyToLogPressure) {
-  replica_->SetRetainedSeq(0);
+  replica_->GetCheckpointer().SetRetainedSeq(0);
   Write(0, "retained");
   RunUntilIdle();
   EXPECT_EQ(replica_->GetState().checkpoint_seq, 0);
@@ -135,7 +139,7 @@ TEST_F(StoreTest, RetentionYieldsOnlyToLogPressure) {
 }
 
 TEST_F(StoreTest, CheckpointCoalescesRewrittenTail) {
-  replica_->SetRetainedSeq(0);
+  replica_->GetCheckpointer().SetRetainedSeq(0);
   for (uint64_t index = 0; index < 100; ++index) Write(index * 300, MakeBytes(index, 700));
   CountImageOperations(DiskOperationType::kWrite);
   RunCheckpoint();
@@ -156,16 +160,17 @@ TEST_F(StoreTest, ScansOfSparseChunkReadOnlyWhatChanged) {
   Write(5 * kGiB, "second");
   RunCheckpoint();
   CountImageOperations(DiskOperationType::kRead);
-  EXPECT_EQ(Await(replica_->ComputeDigest(kWholeChunk, 2, kMiB))->range, kWholeChunk);
+  EXPECT_EQ(Await(replica_->GetReader().ComputeDigest(kWholeChunk, 2, kMiB))->range, kWholeChunk);
   EXPECT_EQ(operation_count_, 4);
-  const Result<ImageBlocks> blocks = Await(replica_->ReadImage(kWholeChunk, 1, kMiB));
+  const Result<ImageBlocks> blocks =
+      Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, 1, kMiB));
   EXPECT_EQ(blocks->range, kWholeChunk);
   EXPECT_EQ(blocks->encoded.size() / kBlockBytes, 1);
 }
 
 TEST_F(StoreTest, DigestDependsOnContentsAndOffsetsOnly) {
   const auto compute_digest = [&] {
-    return Await(replica_->ComputeDigest(kWholeChunk, last_seq_, kMiB))->digest;
+    return Await(replica_->GetReader().ComputeDigest(kWholeChunk, last_seq_, kMiB))->digest;
   };
   const uint64_t empty_digest = compute_digest();
   Write(0, std::string(8192, '\0'));
@@ -178,7 +183,7 @@ TEST_F(StoreTest, DigestDependsOnContentsAndOffsetsOnly) {
   Discard({0, 1});
   Write(4096, "x");
   EXPECT_NE(compute_digest(), digest);
-  EXPECT_EQ(Await(replica_->ComputeDigest(kWholeChunk, 1, kMiB)).status().code(),
+  EXPECT_EQ(Await(replica_->GetReader().ComputeDigest(kWholeChunk, 1, kMiB)).status().code(),
             StatusCode::kConflict);
 }
 
@@ -193,10 +198,10 @@ TEST_F(StoreTest, FullDiskLosesNothingAndDiscardFreesIt) {
   while (store_->CheckCapacity(bytes.size(), true).ok()) Write(kGiB + last_seq_ * 65536, bytes);
   simulation_.RunFor(2s);
   EXPECT_EQ(store_->CheckCapacity(bytes.size(), true).code(), StatusCode::kNoSpace);
-  EXPECT_EQ(Await(replica_->CheckpointNow())->seq, 3);
+  EXPECT_EQ(Await(replica_->GetCheckpointer().CheckpointNow())->seq, 3);
   Restart();
   EXPECT_TRUE(Read({kGiB + 3 * 65536, bytes.size()}) == bytes);
-  EXPECT_OK(Await(replica_->ReadImage(kWholeChunk, std::nullopt, 32 * kMiB)));
+  EXPECT_OK(Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, std::nullopt, 32 * kMiB)));
 
   EXPECT_OK(store_->CheckCapacity(0, true));
   Discard({0, 3 * kMiB});
@@ -259,10 +264,12 @@ TEST_F(StoreTest, FailedSyncTakesStoreOutOfService) {
         operation.type == DiskOperationType::kSync ? 1 : 0;
     return false;
   });
-  EXPECT_EQ(Await(replica_->CheckpointNow()).status().code(), StatusCode::kIoError);
+  EXPECT_EQ(Await(replica_->GetCheckpointer().CheckpointNow()).status().code(),
+            StatusCode::kIoError);
   store_.GetDrive().SetFilter(nullptr);
   store_.GetDrive().GetOptions().sync_error_probability = 0;
-  EXPECT_EQ(Await(replica_->Append(MakeWrite(2, 0, "lost"))).code(), StatusCode::kIoError);
+  EXPECT_EQ(Await(replica_->GetRecordLog().Append(MakeWrite(2, 0, "lost"))).code(),
+            StatusCode::kIoError);
   RunUntilIdle();
   EXPECT_EQ(failure_count, 1);
   Restart();
@@ -308,11 +315,11 @@ class LargeLogTest : public StoreFixture {
 
 TEST_F(LargeLogTest, LargestRecordSurvivesRestartAndCheckpoint) {
   const std::string bytes = MakeBytes(1, kMaxRequestBytes);
-  replica_->SetRetainedSeq(0);
+  replica_->GetCheckpointer().SetRetainedSeq(0);
   Write(12345, bytes);
   Restart();
   EXPECT_TRUE(Read({12345, bytes.size()}) == bytes);
-  replica_->SetStableSeq(1);
+  replica_->GetCheckpointer().SetStableSeq(1);
   RunCheckpoint();
   EXPECT_TRUE(Read({12345, bytes.size()}) == bytes);
 }

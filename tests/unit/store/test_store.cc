@@ -73,7 +73,7 @@ Status TestStore::Restart() {
 std::shared_ptr<StoredReplica> TestStore::StartReplica(ChunkId chunk) {
   EXPECT_OK(simulation_.RunUntilDone(store_->CreateReplica(chunk, ReplicaId{1}, 1, 1)));
   std::shared_ptr<StoredReplica> replica = store_->FindReplica(chunk);
-  EXPECT_OK(simulation_.RunUntilDone(replica->Start(1, {}, 0)));
+  EXPECT_OK(simulation_.RunUntilDone(replica->GetRecordLog().Start(1, {}, 0)));
   return replica;
 }
 
@@ -89,9 +89,9 @@ StoreFixture::StoreFixture(StoreOptions options)
     : store_(simulation_, options), replica_(store_.StartReplica(kChunk)) {}
 
 void StoreFixture::Commit(Record record) {
-  EXPECT_OK(Await(replica_->Append(std::move(record))));
-  replica_->Publish(last_seq_);
-  replica_->SetStableSeq(last_seq_);
+  EXPECT_OK(Await(replica_->GetRecordLog().Append(std::move(record))));
+  replica_->GetReader().Publish(last_seq_);
+  replica_->GetCheckpointer().SetStableSeq(last_seq_);
 }
 
 void StoreFixture::Write(uint64_t offset, std::string_view bytes) {
@@ -101,14 +101,14 @@ void StoreFixture::Write(uint64_t offset, std::string_view bytes) {
 void StoreFixture::Discard(ByteRange range) { Commit(MakeDiscard(++last_seq_, range)); }
 
 std::string StoreFixture::Read(ByteRange range) {
-  const Result<Buffer> bytes = Await(replica_->Read(range));
+  const Result<Buffer> bytes = Await(replica_->GetReader().Read(range));
   return std::string(bytes.ok() ? bytes->view() : GetStatusCodeName(bytes.status().code()));
 }
 
 void StoreFixture::Restart() {
   ASSERT_EQ(store_.Restart().message(), "ok");
   replica_ = store_->FindReplica(kChunk);
-  if (replica_) replica_->PublishAll();
+  if (replica_) replica_->GetReader().PublishAll();
 }
 
 void StoreFixture::RunUntilIdle() {

@@ -62,7 +62,7 @@ class StoreFixture : public testing::Test {
   // These two append the next record, publish it and make it stable.
   void Write(uint64_t offset, std::string_view bytes);
   void Discard(ByteRange range);
-  void RunCheckpoint() { EXPECT_OK(Await(replica_->CheckpointNow())); }
+  void RunCheckpoint() { EXPECT_OK(Await(replica_->GetCheckpointer().CheckpointNow())); }
   // Returns the bytes, or the name of the error.
   std::string Read(ByteRange range);
   // Loses power, recovers and publishes all. `replica_` is null if it was not recovered.

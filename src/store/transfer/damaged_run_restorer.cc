@@ -1,13 +1,17 @@
-// What a replica knows of its own damage. The knowledge is a hint for the repair, and never decides
-// what a read returns: so a failed read may add to it.
+#include "store/transfer/damaged_run_restorer.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "base/blocks.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
-#include "store/replica/local_replica.h"
+#include "store/damage_tracker.h"
+#include "store/replica/metadata_writer.h"
+#include "store/replica/record_index.h"
+#include "store/replica/replica_image.h"
 
 namespace cleat {
 namespace {
@@ -33,56 +37,26 @@ void RestoreFragments(ImportedRun& run, const BlockFragments& base) {
 
 }  // namespace
 
-void LocalReplica::ReplaceDamage(std::span<const ByteRange> examined,
-                                 std::span<const ByteRange> damaged) {
-  if (damaged.empty() && state_.damage.IsEmpty()) return;
-  RangeSet damage = state_.damage;
-  for (const ByteRange range : examined) damage.Erase(range);
-  bool has_new_damage = false;
-  for (const ByteRange range : damaged) {
-    has_new_damage |= !state_.damage.Contains(WidenToBlocks(range));
-    damage.Insert(WidenToBlocks(range));
-  }
-  damage.Coarsen(kMaxDamagedRanges);
-  if (damage == state_.damage) return;
-  if (state_.damage.IsEmpty()) {
-    spdlog::warn("the replica of chunk {} is damaged or unreadable at offset {}", durable_.chunk,
-                 damage.GetRanges().front().offset);
-  }
-  if (damage.IsEmpty()) has_bad_sector_ = false;
-  next_.damage = state_.damage = std::move(damage);
-  state_.damage_discovery_count += has_new_damage ? 1 : 0;
-  if (!std::exchange(is_saving_damage_, true)) std::ignore = Detach(SaveDamage());
-}
+DamagedRunRestorer::DamagedRunRestorer(const ReplicaParts& parts, const ReplicaState& state)
+    : metadata_(parts.metadata),
+      records_(parts.records),
+      damage_(parts.damage),
+      image_(parts.image),
+      state_(state) {}
 
-void LocalReplica::AddDamage(std::span<const ByteRange> damaged) { ReplaceDamage({}, damaged); }
-
-// The waiters run from here, and not inside the operation that found the damage.
-Task<Status> LocalReplica::SaveDamage() {
-  Status status;
-  do {
-    co_await image_.GetScheduler().WaitForSlice(WorkClass::kRepair);
-    damage_changed_.NotifyAll();
-    status = co_await SaveMetadata(/*is_requested=*/false);
-  } while (status.ok() && durable_.damage != next_.damage);
-  is_saving_damage_ = false;
-  damage_changed_.NotifyAll();
-  co_return status;
-}
-
-Task<> LocalReplica::RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at) {
+Task<> DamagedRunRestorer::RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at) {
   // Before the start of the source's epoch, the records may be void.
-  if (!state_.IsPartial() || state_.started_epoch != next_.sealed_epoch ||
+  if (!state_.IsPartial() || state_.started_epoch != metadata_.GetNext().sealed_epoch ||
       state_.contiguous_seq < valid_at || std::ranges::none_of(runs, &ImportedRun::is_damaged)) {
     co_return;
   }
-  const OperationBarrier::Token token = reads_.BeginOperation();
+  const OperationBarrier::Token token = image_.BeginRead();
   ExtentMap records;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     const Seq seq = record->header.seq;
     if (seq > state_.floor.seq && seq <= valid_at) records.Insert({record->header.range, record});
   });
-  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+  const ChunkView view = image_.MakeView(records, {WorkClass::kRepair});
   for (const ImportedRun& run : std::exchange(runs, {})) {
     if (!run.is_damaged || records.FindAll(run.range).empty()) {
       runs.push_back(run);
@@ -101,10 +75,10 @@ Task<> LocalReplica::RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq val
   }
 }
 
-Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
-                                              std::optional<DamageScope> scope) {
+Task<Status> DamagedRunRestorer::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
+                                                    std::optional<DamageScope> scope) {
   if (std::ranges::none_of(runs, &ImportedRun::is_damaged)) co_return Status();
-  const OperationBarrier::Token token = reads_.BeginOperation();
+  const OperationBarrier::Token token = image_.BeginRead();
   ExtentMap records;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     if (record->is_durable) records.Insert({record->header.range, record});
@@ -134,10 +108,10 @@ Task<Status> LocalReplica::RestoreDamagedRuns(std::vector<ImportedRun>& runs,
   co_return co_await reads.Drain();
 }
 
-Task<Status> LocalReplica::CheckHasNoIntactData(const ImportedRun& imported,
-                                                const ExtentMap& records, DamageScope scope) {
+Task<Status> DamagedRunRestorer::CheckHasNoIntactData(const ImportedRun& imported,
+                                                      const ExtentMap& records, DamageScope scope) {
   const ByteRange range = imported.range;
-  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+  const ChunkView view = image_.MakeView(records, {WorkClass::kRepair});
   CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
                             co_await view.ScanRuns(range, std::nullopt, kMaxRequestBytes));
   for (const BlockRun& run : scan.runs) {
@@ -155,31 +129,31 @@ Task<Status> LocalReplica::CheckHasNoIntactData(const ImportedRun& imported,
     const Status refusal(StatusCode::kAlreadyExists,
                          "the source of chunk {} has {} damaged bytes at offset {}, where this "
                          "replica or a missing one may have the last good copy",
-                         durable_.chunk, range.length, range.offset);
+                         metadata_.GetChunk(), range.length, range.offset);
     if (!std::exchange(has_refused_damage_, true)) spdlog::error("{}", refusal);
     co_return refusal;
   }
   co_return Status();
 }
 
-Task<bool> LocalReplica::ExtendsFragments(const ImportedRun& run, const ExtentMap& records) {
-  const ChunkView view = MakeView(records, {WorkClass::kRepair});
+Task<bool> DamagedRunRestorer::ExtendsFragments(const ImportedRun& run, const ExtentMap& records) {
+  const ChunkView view = image_.MakeView(records, {WorkClass::kRepair});
   const Result<BlockFragments> local = co_await view.ReadFragments(run.range.offset);
   const auto is_in_fragments = [&run](ByteRange range) { return run.fragments->Contains(range); };
   co_return local.ok() && local->intact_bits != run.fragments->intact_bits&& std::ranges::all_of(
                                                     local->ListIntactRanges(), is_in_fragments);
 }
 
-Task<Status> LocalReplica::CompleteFragments(ImportedRun& run) {
+Task<Status> DamagedRunRestorer::CompleteFragments(ImportedRun& run) {
   const Seq base_seq = run.fragments->base.seq;
-  const MergedSeqs seqs = co_await image_.FindMergedSeqs(run.range.offset);
+  const MergedSeqs seqs = co_await image_.GetBlocks().FindMergedSeqs(run.range.offset);
   const Seq merged_seq = seqs.block_seq;
   const Seq sector_seq = seqs.sector_seq;
-  const Seq final_seq = std::max(GetImageSeq(), std::min(records_.GetFinalSeq(), run.merged_seq));
+  const Seq final_seq = std::max(image_.GetSeq(), std::min(records_.GetFinalSeq(), run.merged_seq));
   const bool has_base = base_seq <= std::max(final_seq, merged_seq);
   const Seq last_seq = has_base ? final_seq : base_seq;
   // A table sector has one merged seq, so a new one would void the proof of its other blocks.
-  if (sector_seq > GetImageSeq() && sector_seq >= base_seq) {
+  if (sector_seq > image_.GetSeq() && sector_seq >= base_seq) {
     run.merged_seq = std::min(run.merged_seq, sector_seq);
   }
   ExtentMap records;
@@ -191,7 +165,7 @@ Task<Status> LocalReplica::CompleteFragments(ImportedRun& run) {
     }
   });
   if (has_base) {
-    const ChunkView view = MakeView(records, {WorkClass::kRepair});
+    const ChunkView view = image_.MakeView(records, {WorkClass::kRepair});
     const Result<VerifiedBytes> block = co_await view.Read(run.range);
     const auto is_in_fragments = [&run](ByteRange range) { return run.fragments->Contains(range); };
     if (block.ok() && std::ranges::all_of(block->corrupt_ranges, is_in_fragments)) {
@@ -204,7 +178,7 @@ Task<Status> LocalReplica::CompleteFragments(ImportedRun& run) {
 }
 
 // The checksum alone decides, so a record may be used even if a later epoch has voided it.
-Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& records) {
+Task<Status> DamagedRunRestorer::RestoreDamagedRun(ImportedRun& run, const ExtentMap& records) {
   const BlockChecksum checksum = run.expected_checksum->GetChecksum();
   const bool is_verified = run.expected_checksum->is_verified != 0;
   if (Buffer zeros = AllocateZeros(kBlockBytes);
@@ -215,7 +189,7 @@ Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& 
   const ExtentMap no_records;
   Status failure;
   for (const ExtentMap* overlay : {&no_records, &records}) {
-    const ChunkView view = MakeView(*overlay, {WorkClass::kRepair});
+    const ChunkView view = image_.MakeView(*overlay, {WorkClass::kRepair});
     const Result<VerifiedBytes> block = co_await view.Read(run.range);
     if (!block.ok() || block->has_read_error) {
       failure = {StatusCode::kUnavailable, "the block at offset {} is unreadable",
@@ -228,57 +202,13 @@ Task<Status> LocalReplica::RestoreDamagedRun(ImportedRun& run, const ExtentMap& 
     }
   }
   if (!is_verified) {
-    const Result<BlockFragments> local = co_await image_.ReadFragments(run.range.offset);
+    const Result<BlockFragments> local =
+        co_await image_.GetBlocks().ReadFragments(run.range.offset);
     if (local.ok() && local->ComputeChecksum().value == checksum.value)
       RestoreFragments(run, *local);
     co_return Status();
   }
-  co_return failure.ok() || scan_errors_.AddError(context_.images.clock.Now()) ? Status() : failure;
-}
-
-LogRuns LocalReplica::ListDamagedRecords() const {
-  LogRuns runs;
-  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
-    const RecordHeader& header = record->header;
-    if (record->is_durable && (record->IsDamaged() || record->has_failed_read))
-      AppendRun(runs, {header.seq, header.seq, header.epoch});
-  });
-  return runs;
-}
-
-Task<Status> LocalReplica::ReplaceDamagedRecord(Record record) {
-  return Detach(LogReplacement(std::move(record)));
-}
-
-// Recovery may find both entries, and prefers the intact one.
-Task<Status> LocalReplica::LogReplacement(Record record) {
-  CLEAT_CO_RETURN_IF_ERROR(CheckUsable());
-  const RecordHeader& header = record.header;
-  const std::shared_ptr<LoggedRecord> logged = records_.FindLive(header.epoch, header.seq);
-  if (!logged || !logged->entry || !logged->is_durable || logged->header != header ||
-      record.is_payload_lost) {
-    co_return Status(StatusCode::kConflict, "record {} replaces none in the log", header.seq);
-  }
-  auto entry = std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{GetImageId(), header}),
-                                          std::move(record.payload), std::move(record.block_crcs));
-  const Promise<Status> appended;
-  context_.log.AppendRecord(
-      {.entry = entry, .is_requested = false, .on_completion = [appended](const Status& status) {
-         appended.Set(status);
-       }});
-  CLEAT_CO_RETURN_IF_ERROR(co_await appended.GetTask());
-  CLEAT_COVER("store_replaced_damaged_record");
-  if (records_.GetLive(header.seq) == logged) std::swap(logged->entry, entry);
-  logged->has_failed_read = false;
-  context_.log.Release(*entry);
-  co_return Status();
-}
-
-void LocalReplica::Retire(const Status& cause) {
-  CLEAT_COVER("store_retired_damaged_replica");
-  spdlog::error("the replica of chunk {} is unusable, and is kept until it is replaced: {}",
-                durable_.chunk, cause);
-  state_.is_damaged = is_retired_ = true;
+  co_return failure.ok() || damage_.AddScanError() ? Status() : failure;
 }
 
 }  // namespace cleat

@@ -1,0 +1,205 @@
+#include "store/block_transfer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/blocks.h"
+#include "base/test_hooks.h"
+#include "store/checkpoint/checkpoint_writer.h"
+#include "store/damage_tracker.h"
+#include "store/replica/metadata_writer.h"
+#include "store/replica/record_index.h"
+#include "store/replica/replica_context.h"
+#include "store/replica/replica_image.h"
+#include "store/replica/replica_owner.h"
+#include "store/transfer/damaged_run_restorer.h"
+
+namespace cleat {
+
+BlockTransfer::BlockTransfer(const ReplicaParts& parts, CheckpointWriter& checkpoints,
+                             DamagedRunRestorer& restorer)
+    : context_(parts.context),
+      owner_(parts.owner),
+      metadata_(parts.metadata),
+      records_(parts.records),
+      damage_(parts.damage),
+      image_(parts.image),
+      checkpoints_(checkpoints),
+      restorer_(restorer) {}
+
+Task<Result<ImageBlocks>> BlockTransfer::ReadImage(ByteRange range,
+                                                   std::optional<Seq> changed_after,
+                                                   uint64_t max_read_bytes, DamagePolicy policy,
+                                                   Seq min_seq) {
+  return owner_.Detach(ExportImage(range, changed_after, max_read_bytes, policy, min_seq));
+}
+
+Task<Result<ImageBlocks>> BlockTransfer::ExportImage(ByteRange range,
+                                                     std::optional<Seq> changed_after,
+                                                     uint64_t max_read_bytes, DamagePolicy policy,
+                                                     Seq min_seq) {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  CLEAT_CO_RETURN_IF_ERROR(ValidateChunkRange(range));
+  const OperationBarrier::Token token = image_.BeginRead();
+  const Seq seq = std::max(image_.GetSeq(), min_seq);
+  const ImageBlocks blocks{.range = WidenToBlocks(range),
+                           .checkpoint_seq = seq,
+                           .valid_at = std::max(seq, next.image_valid_at)};
+  std::shared_ptr<const CheckpointOverlay> overlay =
+      image_.GetApplying() ? image_.GetApplying() : std::make_shared<CheckpointOverlay>();
+  if (seq > image_.GetSeq()) {
+    if (seq > records_.GetFinalSeq() || next.copy_target) {
+      co_return Status(StatusCode::kConflict, "seq {} cannot be checkpointed yet", seq);
+    }
+    const auto extended = std::make_shared<CheckpointOverlay>();
+    CLEAT_CO_RETURN_IF_ERROR(co_await image_.CollectOverlay(blocks.range, seq, *extended));
+    overlay = extended;
+  }
+  const ChunkView view = image_.MakeView(overlay->extents, {WorkClass::kRepair});
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      ExportedBlocks exported,
+      co_await ExportBlocks(view, *overlay, blocks, changed_after, max_read_bytes, policy));
+  if (exported.damage.IsEmpty()) co_return std::move(exported.blocks);
+  damage_.AddDamage(exported.damage.GetRanges());
+  if (policy == DamagePolicy::kMark && (!exported.has_read_error || damage_.AddExportError())) {
+    CLEAT_COVER("store_exported_damaged_blocks");
+    co_return std::move(exported.blocks);
+  }
+  co_return Status(StatusCode::kCorruptData, "the block at offset {} is damaged",
+                   exported.damage.GetRanges().front().offset);
+}
+
+Task<Status> BlockTransfer::BeginCopy(Checkpoint target) {
+  return owner_.Detach(SetCopyTarget(std::move(target)));
+}
+
+void BlockTransfer::SetCopySourceBytes(uint64_t allocated_bytes) {
+  copy_source_bytes_ = std::min(allocated_bytes, kChunkBytes);
+  UpdateCopyGrowth();
+}
+
+void BlockTransfer::UpdateCopyGrowth() {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  if (metadata_.IsDeleted() || (!next.copy_target && next.floor.seq == 0)) copy_source_bytes_ = 0;
+  const uint64_t growth_bytes =
+      copy_source_bytes_ -
+      std::min(copy_source_bytes_, metadata_.GetDurable().image.allocated_bytes);
+  context_.copy_growth_bytes += growth_bytes - std::exchange(copy_growth_bytes_, growth_bytes);
+}
+
+Task<Status> BlockTransfer::AbortCopy() { return owner_.Detach(SetCopyTarget(std::nullopt)); }
+
+Task<Status> BlockTransfer::SetCopyTarget(std::optional<Checkpoint> target) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  const ReplicaImage::Lock lock = co_await image_.AcquireLock();
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  if (!target && !next.copy_target) co_return Status();
+  if (target && target->seq <= next.checkpoint.seq) {
+    co_return Status(StatusCode::kConflict, "checkpoint {} has reached the copy's target {}",
+                     next.checkpoint.seq, target->seq);
+  }
+  next.copy_target = std::move(target);
+  next.copy_offset = 0;
+  co_return co_await metadata_.SaveNext(/*is_requested=*/true);
+}
+
+Task<Status> BlockTransfer::WriteImageBatch(std::vector<ImageBlocks> batch) {
+  return owner_.Detach(ImportImage(std::move(batch), ImportFilter::kAll));
+}
+
+Task<Status> BlockTransfer::WriteIntactBlocks(std::vector<ImageBlocks> batch) {
+  return owner_.Detach(ImportImage(std::move(batch), ImportFilter::kIntact));
+}
+
+Task<Status> BlockTransfer::WriteHoles(ImageBlocks blocks) {
+  return owner_.Detach(ImportImage({std::move(blocks)}, ImportFilter::kHoles));
+}
+
+Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  const bool omits_data = filter == ImportFilter::kHoles;
+  const ReplicaImage::Lock lock = co_await image_.AcquireLock();
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  std::vector<ImportedRun> runs;
+  Seq valid_at = 0;
+  DamageScope scope = DamageScope::kOutdatedOrHole;
+  for (const ImageBlocks& blocks : batch) {
+    CLEAT_CHECK(runs.empty() || runs.back().range.end() <= blocks.range.offset);
+    CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ImportedRun> decoded,
+                              co_await DecodeBlocks(context_.images.scheduler, blocks));
+    const Seq min_seq = next.copy_target ? next.copy_target->seq : image_.GetSeq();
+    if (blocks.checkpoint_seq < min_seq) {
+      co_return Status(StatusCode::kConflict, "blocks of checkpoint {} are older than seq {}",
+                       blocks.checkpoint_seq, min_seq);
+    }
+    std::ranges::move(decoded, std::back_inserter(runs));
+    valid_at = std::max(valid_at, blocks.valid_at);
+    scope = std::max(scope, blocks.damage_scope);
+  }
+  if (omits_data) {
+    std::erase_if(runs, [](const ImportedRun& run) { return run.has_data; });
+    if (runs.empty() || !image_.GetBlocks().HasContents()) co_return Status();
+  }
+  co_await restorer_.RestoreLoggedBlocks(runs, valid_at);
+  CLEAT_CO_RETURN_IF_ERROR(co_await restorer_.RestoreDamagedRuns(
+      runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
+  if (filter == ImportFilter::kIntact && runs.empty()) co_return Status();
+  next.image_valid_at = std::max(next.image_valid_at, valid_at);
+  if (!runs.empty()) {
+    const auto is_repair = [this](const ImportedRun& run) {
+      return damage_.GetRanges().Contains(run.range);
+    };
+    Status status = co_await WriteRuns(runs, omits_data, UpdateMode::kAtomic);
+    // A damaged block has no version to keep, and its own slot needs no space.
+    if (status.code() == StatusCode::kNoSpace && !next.copy_target &&
+        std::ranges::all_of(runs, is_repair)) {
+      status = co_await WriteRuns(runs, omits_data, UpdateMode::kInPlace);
+    }
+    CLEAT_CO_RETURN_IF_ERROR(status);
+  }
+  for (const ImageBlocks& blocks : batch) {
+    if (next.copy_target && filter == ImportFilter::kAll &&
+        blocks.range.offset <= next.copy_offset) {
+      next.copy_offset = std::max(next.copy_offset, blocks.range.end());
+    }
+  }
+  co_return co_await metadata_.SaveNext(/*is_requested=*/true);
+}
+
+Task<Status> BlockTransfer::WriteRuns(const std::vector<ImportedRun>& runs, bool omits_data,
+                                      UpdateMode mode) {
+  ImageUpdate update = image_.MakeUpdate(WorkClass::kRepair);
+  RangeSet replaced;
+  for (const ImportedRun& run : runs) {
+    if (run.has_data || (run.seq > 0 && !omits_data)) update.MarkWritten(run.range);
+    if (!run.has_data) update.MarkDiscarded(run.range);
+    // A failed update may have left blocks there that the table does not list.
+    if (!run.has_data && run.seq > 0 && run.range.length >= kMaxRunBytes) {
+      update.FreeAtCommit(run.range);
+    }
+    if (!run.is_damaged) replaced.Insert(run.range);
+  }
+  for (const ByteRange range : replaced.GetRanges()) update.MarkReplaced(range);
+  Status status = co_await image_.BeginUpdate(update, /*is_requested=*/true);
+  if (status.ok()) status = co_await ImportBlocks(runs, update, mode);
+  if (status.ok()) status = co_await update.Commit();
+  co_return image_.FinishUpdate(update, status, replaced.GetRanges());
+}
+
+Task<Status> BlockTransfer::FinishCopy() { return owner_.Detach(InstallCopyTarget()); }
+
+Task<Status> BlockTransfer::InstallCopyTarget() {
+  ReplicaMetadata& next = metadata_.GetNext();
+  const ReplicaImage::Lock lock = co_await image_.AcquireLock();
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  if (!next.copy_target) co_return Status(StatusCode::kConflict, "no copy is in progress");
+  auto table_file = co_await checkpoints_.StoreRequestTable(*next.copy_target);
+  next.copy_offset = 0;
+  next.stable_epoch = next.sealed_epoch;
+  co_return co_await checkpoints_.InstallCheckpoint(*std::exchange(next.copy_target, {}),
+                                                    std::move(table_file),
+                                                    /*is_requested=*/true);
+}
+
+}  // namespace cleat

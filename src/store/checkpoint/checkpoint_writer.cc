@@ -1,0 +1,168 @@
+#include "store/checkpoint/checkpoint_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/blocks.h"
+#include "base/test_hooks.h"
+#include "base/tuning.h"
+#include "store/checkpoint/overlay_application.h"
+#include "store/damage_tracker.h"
+#include "store/replica/metadata_writer.h"
+#include "store/replica/overflow_creation.h"
+#include "store/replica/record_index.h"
+#include "store/replica/replica_context.h"
+#include "store/replica/replica_image.h"
+
+namespace cleat {
+namespace {
+
+// Returns the blocks of `damage` that `overlay` changes.
+std::vector<ByteRange> ListOverwrittenRanges(const ExtentMap& overlay, const RangeSet& damage) {
+  std::vector<ByteRange> ranges;
+  for (const ByteRange range : damage.GetRanges()) {
+    for (const Extent& extent : overlay.FindAll(range)) {
+      ranges.push_back(WidenToBlocks(extent.range));
+    }
+  }
+  return ranges;
+}
+
+}  // namespace
+
+CheckpointWriter::CheckpointWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer)
+    : context_(parts.context),
+      metadata_(parts.metadata),
+      records_(parts.records),
+      damage_(parts.damage),
+      image_(parts.image),
+      reclaimer_(reclaimer) {}
+
+bool CheckpointWriter::ShouldMergeGenerations() const {
+  constexpr size_t kMaxGenerationChanges = 32;
+  return context_.metadata_charge > context_.log.GetLimits().GetMaxMetadataCharge() / 2 &&
+         image_.GetBlocks().GetSummary().CountGenerationChanges() > kMaxGenerationChanges;
+}
+
+Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charge, bool is_retry) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  CLEAT_CHECK(limit_seq <= records_.GetFinalSeq() && !next.copy_target);
+  ImageUpdate update = image_.MakeUpdate(WorkClass::kCheckpoint);
+  // The log is freed only at the end. A retry may need the disk space for its writes.
+  update.AllowDeferredPunches([&log = context_.log, is_retry] {
+    return !is_retry && log.GetLiveBytes() > log.GetLimits().admission_limit_bytes / 4;
+  });
+  if (!is_retry && ShouldMergeGenerations()) update.MarkTableRewritten();
+  auto overlay = std::make_shared<CheckpointOverlay>();
+  // An interrupted checkpoint is repeated whole: a shorter one could read a block that it tore.
+  const Seq min_seq = std::max(next.applying_seq, is_retry ? records_.GetLastDiscardSeq() : 0);
+  // A digest has cleared the damage, so a later record may overwrite the unreadable block.
+  if (image_.HasUpdateErrors() && damage_.GetRanges().IsEmpty()) max_charge = UINT64_MAX;
+  Checkpoint checkpoint = co_await CollectRecords(max_charge, min_seq, limit_seq, *overlay, update);
+  // A floor that was raised meanwhile releases the other records.
+  if (next.floor.seq != 0 && checkpoint.seq > next.applying_seq) co_return Status();
+  next.stable_epoch = std::max(next.stable_epoch, stable_epoch_);
+  Status status;
+  if (!overlay->extents.IsEmpty()) {
+    image_.SetApplying(overlay, checkpoint.seq);
+    status = co_await image_.BeginUpdate(update, /*is_requested=*/false);
+    // A damaged record becomes damaged blocks, which can be repaired.
+    const ChunkView view = image_.MakeView(overlay->extents, {WorkClass::kCheckpoint});
+    if (status.ok())
+      status = co_await ApplyOverlay(view, update, context_.scheduler.GetSubmissionLock());
+    if (status.ok()) status = co_await update.Commit();
+    if (status.ok()) co_await context_.scheduler.WaitForRound();
+    status = image_.FinishUpdate(update, status,
+                                 ListOverwrittenRanges(overlay->extents, damage_.GetRanges()));
+  }
+  overlay.reset();  // Otherwise it would keep the records, and then free them all in one slice.
+  if (status.ok()) {
+    auto table_file = co_await StoreRequestTable(checkpoint);
+    reclaimer_.AddDeferredRange(update.GetDeferredRange());
+    status = co_await InstallCheckpoint(std::move(checkpoint), std::move(table_file),
+                                        /*is_requested=*/false);
+  }
+  co_return status;
+}
+
+Task<Checkpoint> CheckpointWriter::CollectRecords(uint64_t max_charge, Seq min_seq, Seq limit_seq,
+                                                  CheckpointOverlay& overlay, ImageUpdate& update) {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  Checkpoint checkpoint = next.checkpoint;
+  // Records in files arrive faster than a small log could pass them on.
+  if (next.overflow_seq != 0) max_charge = std::max(max_charge, kMaxRequestBytes);
+  for (uint64_t charge = 0; checkpoint.seq < std::min(limit_seq, records_.GetFinalSeq()) &&
+                            (charge < max_charge || checkpoint.seq < min_seq);) {
+    if (checkpoint.seq % kPrefetchedRecordCount == 0) records_.PrefetchAfter(checkpoint.seq);
+    const std::shared_ptr<LoggedRecord> record = records_.GetLive(++checkpoint.seq);
+    CLEAT_CHECK(record != nullptr);  // P3: only a partial replica lacks a final record.
+    const RecordHeader& header = record->header;
+    checkpoint.request_table.Apply(header);
+    overlay.Insert(record);
+    if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
+    if (header.type == RecordType::kDiscard) update.MarkDiscarded(header.range);
+    charge += record->GetCharge(context_.log) + record->GetOverflowCharge();
+    if (checkpoint.seq % kItemsPerSlice == 0) co_await update.WaitForSlice();
+  }
+  co_return checkpoint;
+}
+
+Task<Status> CheckpointWriter::InstallCheckpoint(Checkpoint checkpoint,
+                                                 std::shared_ptr<OverflowFile> table_file,
+                                                 bool is_requested) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  CLEAT_CHECK(image_.IsLocked());
+  const Seq seq = checkpoint.seq;
+  next.checkpoint = std::move(checkpoint);
+  if (seq >= next.floor.seq || CLEAT_MUTATION("any_copy_clears_floor")) next.floor = {};
+  if (seq >= next.overflow_seq) next.overflow_seq = 0;
+  next.has_request_table_file = table_file != nullptr;
+  const auto old_file = std::exchange(request_table_file_, std::move(table_file));
+  CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(is_requested));
+  if (old_file) old_file->Release();
+  image_.RebuildApplying();
+  co_await image_.WaitForEarlierReads();
+  do {
+    co_await context_.images.scheduler.WaitForSlice(WorkClass::kCheckpoint);
+  } while (records_.DropCheckpointed(seq, kItemsPerSlice));
+  co_return Status();
+}
+
+// The table is the payload of a record of epoch zero, which is never live.
+Task<std::shared_ptr<OverflowFile>> CheckpointWriter::StoreRequestTable(
+    const Checkpoint& checkpoint) {
+  constexpr size_t kMaxSmallTableBytes = 64;
+  if (context_.metadata_charge <= context_.log.GetLimits().GetMaxMetadataCharge() / 4 ||
+      CountEncodedBytes(checkpoint.request_table) <= kMaxSmallTableBytes) {
+    co_return nullptr;
+  }
+  const Buffer payload = Buffer::CopyFrom(checkpoint.request_table.Encode());
+  const RecordHeader header{.chunk = metadata_.GetChunk(),
+                            .seq = checkpoint.seq,
+                            .range = {0, payload.size()},
+                            .request_id = metadata_.GetImageId(),
+                            .type = RecordType::kWrite};
+  const auto file =
+      co_await CreateOverflowFile(context_, metadata_, std::vector<Record>(1, {header, payload}));
+  co_return file.ok() ? *file : nullptr;
+}
+
+Task<> CheckpointWriter::RecoverRequestTable(LoggedRecord record) {
+  const ReplicaMetadata& durable = metadata_.GetDurable();
+  const RecordHeader& header = record.header;
+  if (!durable.has_request_table_file || request_table_file_ ||
+      header.seq != durable.checkpoint.seq || header.request_id != metadata_.GetImageId()) {
+    co_return record.Release(context_.log);
+  }
+  const Result<Buffer> payload = co_await record.ReadPayload(context_.log, header.range);
+  const auto table = payload.ok() ? RequestTable::Decode(payload->view()) : std::nullopt;
+  if (!table) co_return;
+  metadata_.SetRecoveredRequestTable(*table);
+  request_table_file_ = record.overflow_file;
+}
+
+void CheckpointWriter::ReleaseRequestTableFile() {
+  if (request_table_file_) std::exchange(request_table_file_, nullptr)->Release();
+}
+
+}  // namespace cleat

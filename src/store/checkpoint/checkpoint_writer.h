@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "store/checkpoint/slot_reclaimer.h"
+#include "store/image/image_update.h"
+#include "store/replica/chunk_view.h"
+#include "store/replica/replica_parts.h"
+
+namespace cleat {
+
+// Writes one replica's final records into its image, and makes the resulting checkpoint durable.
+class CheckpointWriter {
+ public:
+  CheckpointWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer);
+  CheckpointWriter(const CheckpointWriter&) = delete;
+
+  // The stable seq was last set in this epoch.
+  void SetStableEpoch(Epoch epoch) { stable_epoch_ = epoch; }
+
+  // The next three require the image's lock, and their Tasks must be awaited.
+
+  // See CheckpointSource::RunCheckpoint. It covers no record after `limit_seq`.
+  Task<Status> WriteCheckpoint(Seq limit_seq, uint64_t max_charge, bool is_retry);
+  // Returns null if the table stays in the metadata: the log has room for it, or the disk has none.
+  Task<std::shared_ptr<OverflowFile>> StoreRequestTable(const Checkpoint& checkpoint);
+  // The image covers `checkpoint`. `table_file` is the result of StoreRequestTable.
+  Task<Status> InstallCheckpoint(Checkpoint checkpoint, std::shared_ptr<OverflowFile> table_file,
+                                 bool is_requested);
+
+  // Takes a record of epoch zero from an overflow file, or releases it if it is not needed.
+  Task<> RecoverRequestTable(LoggedRecord record);
+  bool HasRequestTableFile() const { return request_table_file_ != nullptr; }
+  void ReleaseRequestTableFile();
+
+ private:
+  bool ShouldMergeGenerations() const;
+  Task<Checkpoint> CollectRecords(uint64_t max_charge, Seq min_seq, Seq limit_seq,
+                                  CheckpointOverlay& overlay, ImageUpdate& update);
+
+  ReplicaContext& context_;
+  MetadataWriter& metadata_;
+  RecordIndex& records_;
+  DamageTracker& damage_;
+  ReplicaImage& image_;
+  SlotReclaimer& reclaimer_;
+  Epoch stable_epoch_ = 0;
+  std::shared_ptr<OverflowFile> request_table_file_;  // That of the next metadata, if any.
+};
+
+}  // namespace cleat

@@ -1,0 +1,118 @@
+#include "store/replica/replica_image.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/tuning.h"
+#include "store/damage_tracker.h"
+#include "store/replica/metadata_writer.h"
+#include "store/replica/record_index.h"
+#include "store/replica/replica_context.h"
+#include "store/replica/replica_owner.h"
+
+namespace cleat {
+
+ReplicaImage::ReplicaImage(const ReplicaParts& parts, std::string file_name)
+    : context_(parts.context),
+      owner_(parts.owner),
+      metadata_(parts.metadata),
+      records_(parts.records),
+      damage_(parts.damage),
+      blocks_(context_.images, metadata_.GetImageId(), std::move(file_name),
+              metadata_.GetDurable().image, metadata_.GetDurable().is_updating_image) {}
+
+Seq ReplicaImage::GetSeq() const {
+  return std::max(metadata_.GetDurable().checkpoint.seq, metadata_.GetNext().applying_seq);
+}
+
+void ReplicaImage::SetApplying(std::shared_ptr<const CheckpointOverlay> overlay, Seq seq) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  CLEAT_CHECK(is_locked_);
+  applying_ = std::move(overlay);
+  next.applying_seq = std::max(next.applying_seq, seq);
+}
+
+void ReplicaImage::RebuildApplying() {
+  applying_.reset();
+  const Seq applying_seq = metadata_.GetNext().applying_seq;
+  if (applying_seq <= metadata_.GetDurable().checkpoint.seq) return;
+  auto overlay = std::make_shared<CheckpointOverlay>();
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    if (record->header.seq <= applying_seq) overlay->Insert(record);
+  });
+  if (!overlay->extents.IsEmpty()) applying_ = std::move(overlay);
+}
+
+ChunkView ReplicaImage::MakeView(const ExtentMap& overlay, DiskFlow flow) {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  return {blocks_, std::max(next.checkpoint.seq, next.image_valid_at), context_.log, overlay, flow};
+}
+
+Task<Status> ReplicaImage::CollectOverlay(ByteRange range, Seq seq, CheckpointOverlay& overlay) {
+  const ReplicaMetadata& durable = metadata_.GetDurable();
+  const Epoch started_epoch = durable.started_epoch;
+  for (Seq next_seq = durable.checkpoint.seq + 1; next_seq <= seq; ++next_seq) {
+    const std::shared_ptr<LoggedRecord> record = records_.GetLive(next_seq);
+    if (!record || durable.started_epoch != started_epoch) {
+      co_return Status(StatusCode::kConflict, "an epoch started during the scan");
+    }
+    if (record->header.range.Overlaps(range)) overlay.Insert(record);
+    if (next_seq % kItemsPerSlice == 0)
+      co_await context_.images.scheduler.WaitForSlice(WorkClass::kRepair);
+  }
+  co_return Status();
+}
+
+Task<ReplicaImage::Lock> ReplicaImage::AcquireLock() {
+  while (is_locked_) {
+    const CheckpointScheduler::Urgency urgency = context_.scheduler.SuspendPacing();
+    co_await owner_.WaitForChange();
+  }
+  is_locked_ = true;
+  co_return Lock(this, [this, owner = owner_.shared_from_this()](void*) {
+    is_locked_ = false;
+    owner->WakeWaiters();
+  });
+}
+
+Task<Status> ReplicaImage::BeginUpdate(ImageUpdate& update, bool is_requested) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  CLEAT_CHECK(is_locked_);
+  next.is_updating_image = true;
+  blocks_.CountUpdate();
+  next.image = blocks_.GetSummary();
+  CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(is_requested));
+  co_await reads_.WaitForEarlierOperations();
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  const Task<Status> begun = update.Begin();
+  // Paced checkpoints may hold the table pages that a copy needs.
+  CheckpointScheduler::Urgency urgency;
+  if (is_requested && !begun.IsDone()) urgency = context_.scheduler.SuspendPacing();
+  co_return co_await begun;
+}
+
+Status ReplicaImage::FinishUpdate(ImageUpdate& update, const Status& status,
+                                  std::span<const ByteRange> written) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  CLEAT_CHECK(is_locked_ && next.is_updating_image);
+  damage_.ReplaceDamage(status.ok() ? written : written.first(0), update.GetDamage().GetRanges());
+  if (!update.HasReadError()) update_errors_ = {};
+  if (status.ok()) {
+    next.image = blocks_.GetSummary();
+    next.is_updating_image = false;
+    return status;
+  }
+  update.Abort();
+  // No repair has helped, and the records would fill the log that all replicas share.
+  const bool blocks_checkpoints = (applying_ || next.copy_target) && !damage_.IsRetired();
+  if (update.HasReadError() && blocks_checkpoints) {
+    const bool may_be_bad_sector = blocks_.TrackBadSectors();
+    if (update_errors_.AddError(context_.images.clock.Now()) && !may_be_bad_sector)
+      damage_.Retire(status);
+  }
+  if (!IsRetryableWriteError(status) && !metadata_.IsDeleted()) context_.log.Fail(status);
+  CLEAT_RETURN_IF_ERROR(metadata_.CheckUsable());
+  return status;
+}
+
+}  // namespace cleat

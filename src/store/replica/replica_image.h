@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "store/image/image_update.h"
+#include "store/replica/chunk_view.h"
+#include "store/replica/replica_parts.h"
+
+namespace cleat {
+
+// Orders the reads and the updates of one replica's image.
+//
+// Updates exclude each other. Each is bracketed by two metadata entries: the first announces it, so
+// that recovery knows what may be torn, and the second records the result. An update waits for the
+// earlier reads before it overwrites blocks, and a checkpoint again before it drops records.
+class ReplicaImage {
+ public:
+  using Lock = std::shared_ptr<void>;
+
+  ReplicaImage(const ReplicaParts& parts, std::string file_name);
+  ReplicaImage(const ReplicaImage&) = delete;
+
+  Image& GetBlocks() { return blocks_; }
+  // The blocks, overlaid with GetApplying, reflect every record through this seq.
+  Seq GetSeq() const;
+
+  // The records above the checkpoint through ReplicaMetadata::applying_seq, or null. Every read
+  // overlays them.
+  const std::shared_ptr<const CheckpointOverlay>& GetApplying() const { return applying_; }
+  const ExtentMap* FindApplyingExtents() const { return applying_ ? &applying_->extents : nullptr; }
+  // A checkpoint through `seq` is about to write `overlay`.
+  void SetApplying(std::shared_ptr<const CheckpointOverlay> overlay, Seq seq);
+  // Call after recovery, when a new checkpoint is durable, and when the records were dropped.
+  void RebuildApplying();
+
+  // A read holds the token while it uses a view or an overlay.
+  OperationBarrier::Token BeginRead() { return reads_.BeginOperation(); }
+  Task<> WaitForEarlierReads() { return reads_.WaitForEarlierOperations(); }
+  ChunkView MakeView(const ExtentMap& overlay, DiskFlow flow);
+  // Adds the records through `seq` that overlap `range`.
+  Task<Status> CollectOverlay(ByteRange range, Seq seq, CheckpointOverlay& overlay);
+
+  // An update holds it until its result is saved.
+  Task<Lock> AcquireLock();
+  bool IsLocked() const { return is_locked_; }
+  ImageUpdate MakeUpdate(WorkClass work_class) { return {blocks_, reads_, work_class}; }
+  Task<Status> BeginUpdate(ImageUpdate& update, bool is_requested);
+  // `status` is the result of the changes and of their Commit. The caller saves the metadata.
+  Status FinishUpdate(ImageUpdate& update, const Status& status,
+                      std::span<const ByteRange> written);
+  // Whether read errors have failed the last updates that the log waits for.
+  bool HasUpdateErrors() const { return !update_errors_.IsEmpty(); }
+
+ private:
+  ReplicaContext& context_;
+  ReplicaOwner& owner_;
+  MetadataWriter& metadata_;
+  RecordIndex& records_;
+  DamageTracker& damage_;
+  Image blocks_;
+  std::shared_ptr<const CheckpointOverlay> applying_;
+  ReadErrorStreak update_errors_;
+  bool is_locked_ = false;
+  OperationBarrier reads_;
+};
+
+}  // namespace cleat

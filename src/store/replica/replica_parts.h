@@ -1,0 +1,22 @@
+#pragma once
+
+namespace cleat {
+
+class DamageTracker;
+class MetadataWriter;
+class RecordIndex;
+class ReplicaImage;
+class ReplicaOwner;
+struct ReplicaContext;
+
+// The objects on which the components of one replica are built. Each keeps those that it needs.
+struct ReplicaParts {
+  ReplicaContext& context;
+  ReplicaOwner& owner;
+  MetadataWriter& metadata;
+  RecordIndex& records;
+  DamageTracker& damage;
+  ReplicaImage& image;
+};
+
+}  // namespace cleat

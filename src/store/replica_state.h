@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/range_set.h"
+#include "replication/floor.h"
+#include "replication/request_table.h"
+
+namespace cleat {
+
+// A block copy in progress (C3).
+struct CopyProgress {
+  Seq target_seq = 0;        // The source's checkpoint when the copy began.
+  uint64_t next_offset = 0;  // After a crash it may be lower than before.
+};
+
+// What a DamageTracker has found.
+struct DamageState {
+  bool is_damaged = false;  // Beyond what WriteImage can repair. Not durable.
+  // Covers the blocks that were found damaged or unreadable, in the image or in a record, and have
+  // not been overwritten or digested intact since. It becomes durable in the background.
+  RangeSet damage;
+  uint64_t damage_discovery_count = 0;  // Rises whenever `damage` gains a block.
+};
+
+// Its own fields report durable state only.
+struct ReplicaState : DamageState {
+  ReplicaId replica_id;
+  Epoch sealed_epoch = 0;
+  Epoch started_epoch = 0;
+  Seq checkpoint_seq = 0;  // The image and its request table cover all records through this seq.
+  Epoch stable_epoch = 0;  // `checkpoint_seq` became stable in this epoch or an earlier one.
+  Seq image_valid_at = 0;  // The image may hold bytes of records through this seq (C4).
+  Floor floor;             // Zero, or above `checkpoint_seq`.
+  // Every seq through this one is checkpointed, at or below the floor, or live and durable.
+  Seq contiguous_seq = 0;
+  std::optional<CopyProgress> copy;
+  uint64_t allocated_bytes = 0;
+
+  bool IsPartial() const { return floor.seq != 0; }
+};
+
+struct Checkpoint {
+  Seq seq = 0;
+  RequestTable request_table;
+};
+
+// What the store keeps for a replica's roles. A restart may return an earlier value.
+struct ReplicaHints {
+  Floor complete_prefix;  // P1
+  // When the last scrub ended, or else when the replica was first used, in Unix nanoseconds.
+  int64_t scrub_time = 0;
+  uint64_t scrub_offset = 0;  // Everything below it has been digested since then.
+};
+
+}  // namespace cleat

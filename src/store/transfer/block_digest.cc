@@ -1,0 +1,49 @@
+#include "store/transfer/block_digest.h"
+
+#include "base/blocks.h"
+#include "base/crc32c.h"
+
+namespace cleat {
+namespace {
+
+// The finalizer of SplitMix64: a bijection in which every input bit affects every output bit.
+uint64_t MixBits(uint64_t value) {
+  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
+  value = (value ^ value >> 27) * 0x94d049bb133111eb;
+  return value ^ value >> 31;
+}
+
+Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& digest,
+                       RangeSet& damage) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes blocks, co_await view.Read(range));
+  for (const ByteRange corrupt : blocks.corrupt_ranges) damage.Insert(WidenToBlocks(corrupt));
+  digest.has_read_error |= blocks.has_read_error;
+  for (size_t offset = 0; offset < range.length; offset += kBlockBytes) {
+    const std::string_view block = blocks.bytes.view().substr(offset, kBlockBytes);
+    const uint64_t block_number = (range.offset + offset) / kBlockBytes + 1;
+    if (IsAllZeros(block)) continue;
+    digest.digest += HashBlock(block, range.offset + offset);
+    digest.crc_digest += MixBits(block_number << 32 | ComputeCrc32c(block));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
+                                       uint64_t max_read_bytes) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
+                            co_await view.ScanRuns(range, std::nullopt, max_read_bytes));
+  RangeDigest digest{.range = scan.range};
+  RangeSet damage;
+  TaskWindow reads;
+  for (const BlockRun& run : scan.runs) {
+    if (!run.has_data) continue;
+    co_await view.AddRead(reads, run.range.length, DigestRun(view, run.range, digest, damage));
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
+  digest.corrupt_ranges = damage.GetRanges();
+  co_return digest;
+}
+
+}  // namespace cleat

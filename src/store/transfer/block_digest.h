@@ -1,0 +1,12 @@
+#pragma once
+
+#include "store/chunk_reader.h"
+#include "store/replica/chunk_view.h"
+
+namespace cleat {
+
+// See ChunkReader::ComputeDigest. `range` is block-aligned.
+Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
+                                       uint64_t max_read_bytes);
+
+}  // namespace cleat
