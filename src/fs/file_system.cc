@@ -66,14 +66,14 @@ Task<Result<Buffer>> FileSystem::ReadExtents(ByteRange file_range,
   co_return data;
 }
 
-Task<> FileSystem::RefreshVolumeSize(Duration timeout) {
-  if (const Status status = co_await volume_.RefreshSize(timeout); !status.ok()) {
+Task<> RefreshVolumeSize(Volume& volume, Duration timeout) {
+  if (const Status status = co_await volume.RefreshSize(timeout); !status.ok()) {
     spdlog::warn("cannot refresh the volume's size: {}", status);
   }
 }
 
 Task<Usage> FileSystem::GetUsage() {
-  co_await RefreshVolumeSize(kSizeRefreshTimeout);
+  co_await RefreshVolumeSize(volume_, kSizeRefreshTimeout);
   const Metadata& metadata = GetMetadata();
   const uint64_t total_bytes =
       AlignDown(volume_.GetSizeBytes(), kExtentAlignmentBytes) - GetSuperblock().GetDataOffset();

@@ -21,6 +21,9 @@ struct Usage {
   uint64_t free_inode_count = 0;  // An estimate: names and extents use the same space.
 };
 
+// Keeps the last known size if no controller answers within `timeout`.
+Task<> RefreshVolumeSize(Volume& volume, Duration timeout);
+
 // What writers and readers have in common. Operations wait out failovers, without a timeout.
 // Not thread-safe. Destroy its Tasks before it, and it before its volume.
 class FileSystem {
@@ -44,8 +47,6 @@ class FileSystem {
 
  protected:
   Volume& GetVolume() const { return volume_; }
-  // Keeps the last known size if no controller answers within `timeout`.
-  Task<> RefreshVolumeSize(Duration timeout);
 
  private:
   virtual const Superblock& GetSuperblock() const = 0;

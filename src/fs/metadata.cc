@@ -28,6 +28,12 @@ const Inode* Metadata::FindInode(InodeNumber number) const {
   return inode == inodes_.end() ? nullptr : &inode->second;
 }
 
+const Inode& Metadata::GetInode(InodeNumber number) const {
+  const Inode* inode = FindInode(number);
+  CLEAT_CHECK(inode != nullptr);
+  return *inode;
+}
+
 bool Metadata::IsOrphan(InodeNumber number) const {
   const Inode* inode = FindInode(number);
   return inode != nullptr && number != kRootInode && inode->entry_reference_count == 0;

@@ -34,6 +34,8 @@ class Metadata {
  public:
   // Returns null if there is no such inode. The pointer is valid until the inode is deleted.
   const Inode* FindInode(InodeNumber number) const;
+  // As FindInode, for an inode that exists.
+  const Inode& GetInode(InodeNumber number) const;
   const std::map<InodeNumber, Inode>& GetInodes() const { return inodes_; }
   InodeNumber GetNextInodeNumber() const { return next_inode_number_; }
   // Whether the inode exists only because it was in use when its last name was removed.

@@ -308,7 +308,7 @@ def test_waiting_aio_reads_block_healthy_chunk(variant):
     path, _ = start_mount(cluster, "writer")
     for index in range(chunk_count):
         write_and_sync(path / str(index), os.urandom(256 * PAGE_BYTES))
-    # As Writer::ChoosePreferredOffset.
+    # As SpaceAllocator::ChoosePreferredOffset.
     path_by_chunk = {entry.stat().st_ino % chunk_count: entry for entry in path.iterdir()}
     cluster.spawn_process(
         "fio", "--name=scan", f"--filename={path_by_chunk[stalled_index]}", "--ioengine=libaio",

@@ -260,7 +260,7 @@ def test_deletion_on_stalled_chunk_blocks_healthy_chunks():
     paths_by_chunk = [[] for _ in chunks]
     for index in range(70 * chunk_count):
         (path / str(index)).write_bytes(b"x" * 4096)
-        # As Writer::ChoosePreferredOffset.
+        # As SpaceAllocator::ChoosePreferredOffset.
         paths_by_chunk[(path / str(index)).stat().st_ino % chunk_count].append(path / str(index))
     run_program("sync", "-f", path)
     pids = [cluster.get_pid(name) for name in differences[stalled_index][:2]]

@@ -1,8 +1,4 @@
-// The Writer's hole punching. A punch zeroes its range at once. Unmapping it rewrites the file's
-// later extents, because the format can unmap only a tail, and makes concurrent reads repeat. So
-// only the first of a series of holes is unmapped at once, and the others together.
-
-#include "fs/writer.h"
+#include "fs/hole_puncher.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -15,34 +11,29 @@ constexpr int kMaxUnmapDelayCount = 30;
 
 }  // namespace
 
-Task<Errno> Writer::PunchHole(InodeNumber number, ByteRange range) {
-  return RunDataChange(number, [=, this] { return StartPunchHole(number, range); });
-}
-
-Task<Errno> Writer::StartPunchHole(InodeNumber number, ByteRange range) {
-  if (const Errno error = CheckFileRange(number, range)) co_return error;
+void HolePuncher::StartPunchHole(InodeNumber number, ByteRange range) {
   // The bytes past the end of the file are arbitrary.
-  const bool reaches_end = range.end() >= GetInode(number).attributes.size_bytes;
+  const bool reaches_end = range.end() >= metadata_.GetInode(number).attributes.size_bytes;
   const ByteRange units = ByteRange::FromBounds(
       AlignUp(range.offset, kExtentAlignmentBytes),
       std::max(AlignDown(range.end(), kExtentAlignmentBytes),
-               reaches_end ? AlignUp(GetInode(number).attributes.size_bytes, kExtentAlignmentBytes)
+               reaches_end ? AlignUp(metadata_.GetInode(number).attributes.size_bytes,
+                                     kExtentAlignmentBytes)
                            : 0));
-  if (!GetInode(number).extents.FindExtents(units).empty()) {
+  if (!metadata_.GetInode(number).extents.FindExtents(units).empty()) {
     KeepRangeMapped(number, units);
     const auto [file, is_first] = punched_files_.try_emplace(number);
     file->second.begin_by_end.emplace(units.end(), units.offset);
     file->second.has_new_hole = true;
-    if (is_first) reclamations_.Add(UnmapSeriesOfHoles(number));
+    if (is_first) unmappers_.Add(UnmapSeriesOfHoles(number));
   }
-  for (const Extent& extent : GetInode(number).extents.FindExtents(range)) {
+  for (const Extent& extent : metadata_.GetInode(number).extents.FindExtents(range)) {
     queue_.StartDiscard(extent.volume_range, {.inode = number});
   }
-  MarkModified(number);
-  co_return 0;
+  inodes_.MarkModified(number);
 }
 
-void Writer::KeepRangeMapped(InodeNumber number, ByteRange range) {
+void HolePuncher::KeepRangeMapped(InodeNumber number, ByteRange range) {
   const auto file = punched_files_.find(number);
   if (file == punched_files_.end()) return;
   std::map<uint64_t, uint64_t>& holes = file->second.begin_by_end;
@@ -54,11 +45,12 @@ void Writer::KeepRangeMapped(InodeNumber number, ByteRange range) {
   }
 }
 
-Task<> Writer::UnmapSeriesOfHoles(InodeNumber number) {
+Task<> HolePuncher::UnmapSeriesOfHoles(InodeNumber number) {
   PunchedFile& file = punched_files_[number];
-  while (!file.begin_by_end.empty() && GetMetadata().FindInode(number) != nullptr) {
+  while (!file.begin_by_end.empty() && metadata_.FindInode(number) != nullptr) {
     UnmapHoles(number);
-    const auto extent_count = static_cast<int64_t>(GetInode(number).extents.GetExtentCount());
+    const auto extent_count =
+        static_cast<int64_t>(metadata_.GetInode(number).extents.GetExtentCount());
     int delay_count = 0;
     do {
       file.has_new_hole = false;
@@ -68,13 +60,13 @@ Task<> Writer::UnmapSeriesOfHoles(InodeNumber number) {
   punched_files_.erase(number);
 }
 
-void Writer::UnmapAllHoles() {
+void HolePuncher::UnmapAllHoles() {
   for (const auto& [number, file] : punched_files_) UnmapHoles(number);
 }
 
-void Writer::UnmapHoles(InodeNumber number) {
+void HolePuncher::UnmapHoles(InodeNumber number) {
   const std::map<uint64_t, uint64_t> holes = std::exchange(punched_files_[number].begin_by_end, {});
-  const Inode* inode = GetMetadata().FindInode(number);
+  const Inode* inode = metadata_.FindInode(number);
   if (inode == nullptr || holes.empty()) return;
   Transaction transaction;
   const uint64_t tail_offset = holes.begin()->second;
@@ -97,8 +89,8 @@ void Writer::UnmapHoles(InodeNumber number) {
   Attributes attributes = inode->attributes;
   ++attributes.truncation_count;
   transaction.PutInode(number, attributes);
-  Commit(transaction, {number});
-  reclamations_.Add(ReclaimExtents(std::move(freed)));
+  inodes_.Commit(transaction, {number});
+  allocator_.StartReclamation(std::move(freed));
 }
 
 }  // namespace cleat::cleatfs

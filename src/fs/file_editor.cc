@@ -1,11 +1,10 @@
-// The Writer's operations on file contents and attributes.
+#include "fs/file_editor.h"
 
 #include <absl/cleanup/cleanup.h>
 
 #include <bit>
 
 #include "base/product_limits.h"
-#include "fs/writer.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -38,13 +37,6 @@ uint64_t ChooseAllocationUnit(const ExtentMap& extents, uint64_t file_offset,
       std::clamp(volume_bytes / kAllocationUnitsPerVolume, mapped_bytes / 8, file_offset / 8));
 }
 
-Attributes MakeModifiedAttributes(const Inode& inode, uint64_t min_size_bytes) {
-  Attributes attributes = inode.attributes;
-  attributes.size_bytes = std::max(attributes.size_bytes, min_size_bytes);
-  attributes.modification_time_ns = attributes.change_time_ns = GetWallTimeNs();
-  return attributes;
-}
-
 Attributes ApplyChanges(Attributes attributes, const AttributeChanges& changes) {
   attributes.change_time_ns = GetWallTimeNs();
   if (changes.size_bytes) {
@@ -72,8 +64,8 @@ void AppendExtents(std::vector<Extent>& result, const ExtentMap& extents, ByteRa
 
 }  // namespace
 
-Errno Writer::CheckFileRange(InodeNumber number, ByteRange range) const {
-  const Inode* inode = GetMetadata().FindInode(number);
+Errno FileEditor::CheckFileRange(InodeNumber number, ByteRange range) const {
+  const Inode* inode = metadata_.FindInode(number);
   if (inode == nullptr) return ESTALE;
   if (!inode->IsRegularFile()) return inode->IsDirectory() ? EISDIR : EINVAL;
   return range.FitsWithin(kMaxFileBytes) ? 0 : EFBIG;
@@ -81,19 +73,21 @@ Errno Writer::CheckFileRange(InodeNumber number, ByteRange range) const {
 
 // The conditions are tested in the coroutine that runs `change`. A caller would resume only after
 // every other waiter had passed the same test.
-Task<Errno> Writer::RunDataChange(InodeNumber number, DataChange change, ByteRange checked_range) {
+Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
+                                      ByteRange checked_range) {
   const auto may_lack_space = [&] { return !checked_range.empty() && queue_.HasLackedSpace(); };
   while (true) {
     if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) co_return ENOSPC;
     if (!queue_.GetFailure().ok()) co_return EIO;
-    const ChangeNumber truncation = GetInodeState(number).last_partial_truncation;
+    const auto entry = partial_truncations_.find(number);
+    const ChangeNumber truncation = entry == partial_truncations_.end() ? 0 : entry->second;
     if (!queue_.HasCapacity(number)) {
       while (!queue_.HasCapacity(number)) co_await queue_.WaitForAnyCompletion();
     } else if (!journal_.HasCapacity()) {
       co_await journal_.WaitForCapacity();
     } else if (!journal_.IsDurable(truncation)) {
       std::ignore = co_await journal_.WaitUntilDurable(truncation);
-    } else if (GetInodeState(number).is_zeroing) {
+    } else if (zeroing_inodes_.contains(number)) {
       co_await zeroing_finished_.Wait();
     } else {
       break;
@@ -101,18 +95,18 @@ Task<Errno> Writer::RunDataChange(InodeNumber number, DataChange change, ByteRan
   }
   const Task<Errno> result = change();
   if (result.IsDone()) co_return co_await result;
-  inode_states_[number].is_zeroing = true;
-  AddReference(number);
+  zeroing_inodes_.insert(number);
+  inodes_.AddReference(number);
   const absl::Cleanup finish = [&] {
-    inode_states_[number].is_zeroing = false;
+    zeroing_inodes_.erase(number);
     zeroing_finished_.NotifyAll();
-    DropReferences(number, 1);
+    inodes_.DropReferences(number, 1);
   };
   co_return co_await result;
 }
 
-Task<Errno> Writer::RunAllocatingChange(InodeNumber number, DataChange change,
-                                        ByteRange checked_range) {
+Task<Errno> FileEditor::RunAllocatingChange(InodeNumber number, DataChange change,
+                                            ByteRange checked_range) {
   bool has_run = false;
   const DataChange attempt = [&] {
     has_run = true;
@@ -120,12 +114,13 @@ Task<Errno> Writer::RunAllocatingChange(InodeNumber number, DataChange change,
   };
   Errno error = co_await RunDataChange(number, attempt, checked_range);
   if (error != ENOSPC || !has_run) co_return error;
-  co_await RefreshVolumeSize(kNoTimeout);  // ENOSPC stops a database, and waiting does not.
-  ReleaseReplacedInodes();
-  UnmapAllHoles();
+  co_await RefreshVolumeSize(volume_,
+                             kNoTimeout);  // ENOSPC stops a database, and waiting does not.
+  inodes_.ReleaseReplacedInodes();
+  holes_.UnmapAllHoles();
   while (true) {
-    const bool is_last_attempt = reclamation_count_ == 0;
-    const Task<> reclaimed = is_last_attempt ? Task<>() : reclaimed_.Wait();
+    const bool is_last_attempt = !allocator_.IsReclaiming();
+    const Task<> reclaimed = is_last_attempt ? Task<>() : allocator_.WaitForAnyReclamation();
     has_run = false;
     error = co_await RunDataChange(number, attempt, checked_range);
     if (error != ENOSPC || !has_run || is_last_attempt) co_return error;
@@ -133,14 +128,14 @@ Task<Errno> Writer::RunAllocatingChange(InodeNumber number, DataChange change,
   }
 }
 
-Task<Errno> Writer::Write(InodeNumber number, uint64_t offset, Buffer data) {
+Task<Errno> FileEditor::Write(InodeNumber number, uint64_t offset, Buffer data) {
   co_return co_await RunAllocatingChange(number, [&] { return StartWrite(number, offset, data); },
                                          {offset, data.size()});
 }
 
-Task<bool> Writer::LacksClusterSpace(InodeNumber number, ByteRange range) {
+Task<bool> FileEditor::LacksClusterSpace(InodeNumber number, ByteRange range) {
   if (CheckFileRange(number, range) != 0) co_return false;
-  const ExtentMap& extents = GetInode(number).extents;
+  const ExtentMap& extents = metadata_.GetInode(number).extents;
   if (!extents.FindHoles(range).empty()) co_return co_await queue_.IsFull({0, kMaxVolumeBytes});
   for (const Extent& extent : extents.FindExtents(range)) {
     if (co_await queue_.IsFull(extent.volume_range)) co_return true;
@@ -148,23 +143,23 @@ Task<bool> Writer::LacksClusterSpace(InodeNumber number, ByteRange range) {
   co_return false;
 }
 
-Task<Errno> Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data) {
+Task<Errno> FileEditor::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data) {
   const ByteRange range = {offset, data.size()};
   if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) {
     co_return error;
   }
-  KeepRangeMapped(number, AlignOutward(range, kExtentAlignmentBytes));
-  const Inode& inode = GetInode(number);
+  holes_.KeepRangeMapped(number, AlignOutward(range, kExtentAlignmentBytes));
+  const Inode& inode = metadata_.GetInode(number);
   std::vector<Extent> parts = inode.extents.FindExtents(range);
   const bool has_holes = !inode.extents.FindHoles(range).empty();
   const bool changes_metadata = has_holes || range.end() > inode.attributes.size_bytes;
 
   ExtentMap reserved;
   if (has_holes) {
-    const uint64_t unit_bytes =
-        ChooseAllocationUnit(inode.extents, offset, GetVolume().GetSizeBytes());
-    auto extents = ReserveExtents(number, AlignOutward(range, unit_bytes));
-    if (!extents) extents = ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
+    const uint64_t unit_bytes = ChooseAllocationUnit(inode.extents, offset, volume_.GetSizeBytes());
+    auto extents = allocator_.ReserveExtents(number, AlignOutward(range, unit_bytes));
+    if (!extents)
+      extents = allocator_.ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
     if (!extents) co_return ENOSPC;
     reserved = *std::move(extents);
   }
@@ -186,76 +181,52 @@ Task<Errno> Writer::StartWrite(InodeNumber number, uint64_t offset, const Buffer
   }
   if (changes_metadata) {
     transaction.PutInode(number, MakeModifiedAttributes(inode, range.end()));
-    Commit(transaction, {number});
+    inodes_.Commit(transaction, {number});
   } else {
-    MarkModified(number);
+    inodes_.MarkModified(number);
   }
   co_return 0;
 }
 
-Task<Errno> Writer::Allocate(InodeNumber number, ByteRange range, bool keep_size) {
+Task<Errno> FileEditor::Allocate(InodeNumber number, ByteRange range, bool keep_size) {
   return RunAllocatingChange(number, [=, this] { return StartAllocate(number, range, keep_size); });
 }
 
-Task<Errno> Writer::StartAllocate(InodeNumber number, ByteRange range, bool keep_size) {
+Task<Errno> FileEditor::StartAllocate(InodeNumber number, ByteRange range, bool keep_size) {
   if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) {
     co_return error;
   }
-  KeepRangeMapped(number, AlignOutward(range, kExtentAlignmentBytes));
-  const auto extents = ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
+  holes_.KeepRangeMapped(number, AlignOutward(range, kExtentAlignmentBytes));
+  const auto extents =
+      allocator_.ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
   if (!extents) co_return ENOSPC;
   const uint64_t size_bytes =
-      std::max(GetInode(number).attributes.size_bytes, keep_size ? 0 : range.end());
+      std::max(metadata_.GetInode(number).attributes.size_bytes, keep_size ? 0 : range.end());
   std::vector<Extent> exposed = FindExtentsPastEnd(number, size_bytes);
   AppendExtents(exposed, *extents, {0, size_bytes});
   if (const Errno error = co_await ZeroExtents(number, exposed, *extents)) co_return error;
   Transaction transaction;
   AddExtentRecords(transaction, number, *extents);
-  transaction.PutInode(number, MakeModifiedAttributes(GetInode(number), size_bytes));
-  Commit(transaction, {number});
+  transaction.PutInode(number, MakeModifiedAttributes(metadata_.GetInode(number), size_bytes));
+  inodes_.Commit(transaction, {number});
   co_return 0;
 }
 
-std::optional<ExtentMap> Writer::ReserveExtents(InodeNumber number, ByteRange range) {
-  free_space_.GrowToVolumeSize(GetVolume().GetSizeBytes());
-  const std::vector<ByteRange> holes = GetInode(number).extents.FindHoles(range);
-  uint64_t hole_bytes = 0;
-  for (const ByteRange& hole : holes) hole_bytes += hole.length;
-  if (hole_bytes > free_space_.GetFreeBytes()) return std::nullopt;
-
-  ExtentMap extents;
-  for (const ByteRange& hole : holes) {
-    uint64_t preferred_offset = ChoosePreferredOffset(number, hole.offset);
-    for (uint64_t offset = hole.offset; offset < hole.end();) {
-      const ByteRange volume_range =
-          free_space_.AllocateRange(preferred_offset, hole.end() - offset);
-      extents.MapExtent({offset, volume_range});
-      offset += volume_range.length;
-      preferred_offset = volume_range.end();
-    }
-  }
-  if (journal_.HasMetadataSpace(extents.GetExtentCount() * kExtentRecordBytes)) return extents;
-  for (const Extent& extent : extents.FindExtents()) free_space_.FreeRange(extent.volume_range);
-  return std::nullopt;
+Task<Errno> FileEditor::PunchHole(InodeNumber number, ByteRange range) {
+  return RunDataChange(number, [=, this] {
+    const Errno error = CheckFileRange(number, range);
+    if (error == 0) holes_.StartPunchHole(number, range);
+    return MakeCompletedTask(error);
+  });
 }
 
-uint64_t Writer::ChoosePreferredOffset(InodeNumber number, uint64_t file_offset) const {
-  if (file_offset > 0) {
-    const auto previous = GetInode(number).extents.FindExtents({file_offset - 1, 1});
-    if (!previous.empty()) return previous.front().volume_range.end();
-  }
-  // Files start in different chunks, which spreads their load over the primaries.
-  const uint64_t chunk_count = AlignUp(free_space_.GetEndOffset(), kChunkBytes) / kChunkBytes;
-  return number % chunk_count * kChunkBytes;
-}
-
-std::vector<Extent> Writer::FindExtentsPastEnd(InodeNumber number, uint64_t end) const {
-  const Inode& inode = GetInode(number);
+std::vector<Extent> FileEditor::FindExtentsPastEnd(InodeNumber number, uint64_t end) const {
+  const Inode& inode = metadata_.GetInode(number);
   return inode.extents.FindExtents(ByteRange::FromBounds(inode.attributes.size_bytes, end));
 }
 
-Task<Errno> Writer::ZeroExtents(InodeNumber number, const std::vector<Extent>& extents,
-                                const ExtentMap& reserved) {
+Task<Errno> FileEditor::ZeroExtents(InodeNumber number, const std::vector<Extent>& extents,
+                                    const ExtentMap& reserved) {
   uint64_t request_count = 0;
   for (const Extent& extent : extents)
     request_count += 1 + extent.volume_range.length / kChunkBytes;
@@ -264,37 +235,19 @@ Task<Errno> Writer::ZeroExtents(InodeNumber number, const std::vector<Extent>& e
     queue_.StartDiscard(extent.volume_range, {.inode = number, .journal = delays_journal});
   }
   if (delays_journal) co_return 0;
-  absl::Cleanup free_reserved = [&] {
-    for (const Extent& extent : reserved.FindExtents()) free_space_.FreeRange(extent.volume_range);
-  };
+  absl::Cleanup free_reserved = [&] { allocator_.CancelReservation(reserved); };
   if (!(co_await queue_.WaitForInode(number)).ok()) co_return EIO;
   if (!journal_.HasMetadataSpace(reserved.GetExtentCount() * kExtentRecordBytes)) co_return ENOSPC;
   std::move(free_reserved).Cancel();
   co_return 0;
 }
 
-void Writer::MarkModified(InodeNumber number) {
-  Transaction transaction;
-  transaction.PutInode(number, MakeModifiedAttributes(GetInode(number), 0));
-  journal_.ApplyWithoutJournaling(transaction);
-  inode_states_[number].has_unsaved_times = true;
-}
-
-void Writer::SaveTimes(InodeNumber number) {
-  const auto state = inode_states_.find(number);
-  if (state == inode_states_.end() || !state->second.has_unsaved_times) return;
-  state->second.has_unsaved_times = false;
-  Transaction transaction;
-  transaction.PutInode(number, GetInode(number).attributes);
-  state->second.last_time_change = journal_.Commit(transaction);
-}
-
-Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges changes) {
+Task<Errno> FileEditor::ChangeAttributes(InodeNumber number, AttributeChanges changes) {
   return RunDataChange(number, [=, this] { return StartAttributeChange(number, changes); });
 }
 
-Task<Errno> Writer::StartAttributeChange(InodeNumber number, const AttributeChanges& changes) {
-  const Inode* inode = GetMetadata().FindInode(number);
+Task<Errno> FileEditor::StartAttributeChange(InodeNumber number, const AttributeChanges& changes) {
+  const Inode* inode = metadata_.FindInode(number);
   if (inode == nullptr) co_return ESTALE;
   if (changes.size_bytes) {
     if (const Errno error = CheckFileRange(number, {0, *changes.size_bytes})) co_return error;
@@ -313,11 +266,13 @@ Task<Errno> Writer::StartAttributeChange(InodeNumber number, const AttributeChan
   }
   if (shrinks) ++attributes.truncation_count;
   transaction.PutInode(number, attributes);
-  Commit(transaction, {number});
+  inodes_.Commit(transaction, {number});
   if (shrinks && attributes.size_bytes % kExtentAlignmentBytes != 0) {
-    inode_states_[number].last_partial_truncation = journal_.GetLastChange();
+    std::erase_if(partial_truncations_,
+                  [this](const auto& entry) { return journal_.IsDurable(entry.second); });
+    partial_truncations_[number] = journal_.GetLastChange();
   }
-  reclamations_.Add(ReclaimExtents(std::move(freed)));
+  allocator_.StartReclamation(std::move(freed));
   co_return 0;
 }
 

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <unordered_set>
+
+#include "fs/hole_puncher.h"
+
+namespace cleat::cleatfs {
+
+struct AttributeChanges {
+  std::optional<uint64_t> size_bytes;
+  std::optional<uint32_t> permissions;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<int64_t> access_time_ns;
+  std::optional<int64_t> modification_time_ns;
+};
+
+// The Writer's operations on file contents and attributes. Not thread-safe.
+class FileEditor {
+ public:
+  FileEditor(Volume& volume, WriteQueue& queue, JournalWriter& journal, SpaceAllocator& allocator,
+             InodeTable& inodes, HolePuncher& holes)
+      : volume_(volume),
+        queue_(queue),
+        journal_(journal),
+        allocator_(allocator),
+        inodes_(inodes),
+        holes_(holes) {}
+
+  Task<Errno> Write(InodeNumber number, uint64_t offset, Buffer data);
+  Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size);
+  Task<Errno> PunchHole(InodeNumber number, ByteRange range);
+  Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes);
+
+ private:
+  // Suspends only in ZeroExtents, before it has any effect.
+  using DataChange = std::function<Task<Errno>()>;
+
+  Errno CheckFileRange(InodeNumber number, ByteRange range) const;
+  // Runs `change` as soon as the journal and the queue have capacity. It may overwrite truncated
+  // bytes in place, so it also waits until no crash can undo their truncation. Fails with ENOSPC
+  // instead if a write of `checked_range` lacks space in the cluster.
+  Task<Errno> RunDataChange(InodeNumber number, DataChange change, ByteRange checked_range = {});
+  // As RunDataChange. If `change` returns ENOSPC, looks for more space and runs it again.
+  Task<Errno> RunAllocatingChange(InodeNumber number, DataChange change,
+                                  ByteRange checked_range = {});
+  // Whether a write of `range` would go to a chunk that is known to be full.
+  Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
+  Task<Errno> StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
+  Task<Errno> StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
+  Task<Errno> StartAttributeChange(InodeNumber number, const AttributeChanges& changes);
+  // Returns the mapped bytes from the end of the file to `end`, whose contents are arbitrary.
+  std::vector<Extent> FindExtentsPastEnd(InodeNumber number, uint64_t end) const;
+  // Zeroes `extents` before the next journal entry exposes them. Every file's entries would wait
+  // for those discards, so it waits itself if they are many. Frees `reserved` unless it succeeds.
+  Task<Errno> ZeroExtents(InodeNumber number, const std::vector<Extent>& extents,
+                          const ExtentMap& reserved);
+
+  Volume& volume_;
+  WriteQueue& queue_;
+  JournalWriter& journal_;
+  const Metadata& metadata_ = journal_.GetMetadata();
+  SpaceAllocator& allocator_;
+  InodeTable& inodes_;
+  HolePuncher& holes_;
+  // Each file's last truncation that left truncated bytes mapped, at least until it is durable.
+  std::unordered_map<InodeNumber, ChangeNumber> partial_truncations_;
+  std::unordered_set<InodeNumber> zeroing_inodes_;  // Those with a suspended DataChange.
+  Condition zeroing_finished_;
+};
+
+}  // namespace cleat::cleatfs

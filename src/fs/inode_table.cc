@@ -1,0 +1,106 @@
+#include "fs/inode_table.h"
+
+#include "base/product_limits.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+constexpr Duration kReplacedInodeLifetime = 2s;
+
+}  // namespace
+
+Attributes MakeModifiedAttributes(const Inode& inode, uint64_t min_size_bytes) {
+  Attributes attributes = inode.attributes;
+  attributes.size_bytes = std::max(attributes.size_bytes, min_size_bytes);
+  attributes.modification_time_ns = attributes.change_time_ns = GetWallTimeNs();
+  return attributes;
+}
+
+InodeTable::InodeState InodeTable::GetInodeState(InodeNumber number) const {
+  const auto state = inode_states_.find(number);
+  return state == inode_states_.end() ? InodeState() : state->second;
+}
+
+void InodeTable::Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes) {
+  const ChangeNumber change = journal_.Commit(transaction);
+  for (const InodeNumber number : inodes) inode_states_[number].last_change = change;
+}
+
+void InodeTable::MarkModified(InodeNumber number) {
+  Transaction transaction;
+  transaction.PutInode(number, MakeModifiedAttributes(metadata_.GetInode(number), 0));
+  journal_.ApplyWithoutJournaling(transaction);
+  inode_states_[number].has_unsaved_times = true;
+}
+
+void InodeTable::SaveTimes(InodeNumber number) {
+  const auto state = inode_states_.find(number);
+  if (state == inode_states_.end() || !state->second.has_unsaved_times) return;
+  state->second.has_unsaved_times = false;
+  Transaction transaction;
+  transaction.PutInode(number, metadata_.GetInode(number).attributes);
+  state->second.last_time_change = journal_.Commit(transaction);
+}
+
+void InodeTable::AddReference(InodeNumber number) { ++inode_states_[number].reference_count; }
+
+void InodeTable::DropReferences(InodeNumber number, uint64_t count) {
+  const auto state = inode_states_.find(number);
+  if (state == inode_states_.end()) return;
+  state->second.reference_count -= std::min(count, state->second.reference_count);
+  DeleteIfUnused(number);
+}
+
+void InodeTable::DeleteIfUnused(InodeNumber number) {
+  if (!metadata_.IsOrphan(number) || inode_states_[number].reference_count > 0) return;
+  std::vector<Extent> extents = metadata_.GetInode(number).extents.FindExtents();
+  Transaction transaction;
+  transaction.DeleteInode(number);
+  Commit(transaction, {});
+  inode_states_.erase(number);
+  allocator_.StartReclamation(std::move(extents));
+}
+
+void InodeTable::RetainReplacedInode(InodeNumber number) {
+  AddReference(number);
+  replaced_inodes_.emplace_back(clock_.Now() + kReplacedInodeLifetime, number);
+  if (!replaced_inode_releaser_.IsRunning()) {
+    replaced_inode_releaser_ = ReleaseReplacedInodesWhenDue();
+  }
+}
+
+void InodeTable::ReleaseReplacedInodes(Instant max_release_time) {
+  while (!replaced_inodes_.empty() && replaced_inodes_.front().first <= max_release_time) {
+    DropReferences(replaced_inodes_.front().second, 1);
+    replaced_inodes_.pop_front();
+  }
+}
+
+Task<> InodeTable::ReleaseReplacedInodesWhenDue() {
+  while (!replaced_inodes_.empty()) {
+    co_await Sleep(clock_, std::max(replaced_inodes_.front().first - clock_.Now(), Duration()));
+    ReleaseReplacedInodes(clock_.Now());
+  }
+}
+
+Task<Errno> InodeTable::Sync(InodeNumber number) {
+  const ChangeNumber change = GetInodeState(number).last_change;
+  if (!(co_await queue_.WaitForInode(number)).ok()) co_return EIO;
+  co_return (co_await journal_.WaitUntilDurable(change)).ok() ? 0 : EIO;
+}
+
+Task<Errno> InodeTable::SyncWithTimes(InodeNumber number) {
+  SaveTimes(number);
+  const ChangeNumber change = GetInodeState(number).last_time_change;
+  if (const Errno error = co_await Sync(number)) co_return error;
+  co_return (co_await journal_.WaitUntilDurable(change)).ok() ? 0 : EIO;
+}
+
+Task<Status> InodeTable::SyncAll() {
+  for (const auto& [number, state] : inode_states_) SaveTimes(number);
+  const Task<Status> writes = queue_.WaitForRange({0, kMaxVolumeBytes});
+  CLEAT_CO_RETURN_IF_ERROR(co_await journal_.WaitUntilDurable(journal_.GetLastChange()));
+  co_return co_await writes;
+}
+
+}  // namespace cleat::cleatfs
