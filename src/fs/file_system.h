@@ -34,6 +34,8 @@ class FileSystem {
 
   // Makes GetMetadata() reflect every change that was synced before the call.
   virtual Task<Errno> Refresh() = 0;
+  // As Refresh, and also confirms a writer's lease. Must precede every answer from GetMetadata().
+  virtual Task<Errno> ConfirmMetadata() { return Refresh(); }
   // Asks the cluster whether this is a writer that has been fenced.
   virtual Task<Status> CheckNotFenced() = 0;
   // Inode pointers are valid until the caller suspends.

@@ -9,6 +9,8 @@
 
 namespace cleat::cleatfs {
 
+inline constexpr ByteRange kWholeFileLockRange = {0, uint64_t{1} << 63};
+
 enum class LockMode : uint8_t { kUnlocked, kShared, kExclusive };
 
 struct FileLock {

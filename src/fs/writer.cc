@@ -24,9 +24,15 @@ Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_
       journal_(std::move(state), queue_),
       allocator_(volume, clock, queue_, journal_, std::move(free_space)),
       inodes_(clock, queue_, journal_, allocator_),
-      holes_(clock, queue_, journal_, allocator_, inodes_) {}
+      holes_(clock, queue_, journal_, allocator_, inodes_),
+      lease_(*this, clock) {}
 
 Task<Errno> Writer::Refresh() { co_return queue_.GetFailure().ok() ? 0 : EIO; }
+
+Task<Errno> Writer::ConfirmMetadata() {
+  if (const Errno error = co_await lease_.Confirm()) co_return error;
+  co_return co_await Refresh();
+}
 
 Task<Result<Buffer>> Writer::ReadVolume(ByteRange range) {
   CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WaitForRange(range));

@@ -2,8 +2,10 @@
 
 #include <memory>
 
+#include "fs/cache_lease.h"
 #include "fs/directory_editor.h"
 #include "fs/file_editor.h"
+#include "fs/lock_manager.h"
 
 namespace cleat::cleatfs {
 
@@ -20,8 +22,11 @@ class Writer final : public FileSystem {
   Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space);
 
   Task<Errno> Refresh() override;
+  Task<Errno> ConfirmMetadata() override;
   Task<Status> CheckNotFenced() override;
   const Metadata& GetMetadata() const override { return journal_.GetMetadata(); }
+  CacheLease& GetLease() { return lease_; }
+  LockManager& GetLocks() { return locks_; }
 
   Task<Errno> Create(EntryName entry, NewInode inode) {
     return directories_.Create(std::move(entry), std::move(inode));
@@ -86,6 +91,8 @@ class Writer final : public FileSystem {
   HolePuncher holes_;
   DirectoryEditor directories_{queue_, journal_, inodes_};
   FileEditor files_{GetVolume(), queue_, journal_, allocator_, inodes_, holes_};
+  CacheLease lease_;
+  LockManager locks_{*this};
 };
 
 }  // namespace cleat::cleatfs

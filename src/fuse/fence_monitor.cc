@@ -17,16 +17,16 @@ void FenceMonitor::RecordOpen(InodeNumber number) {
 void FenceMonitor::RecordRelease(InodeNumber number) { open_inodes_.extract(number); }
 
 Task<> FenceMonitor::WatchForFence() {
-  while (co_await file_system_.Refresh() == 0) {
+  while (co_await writer_.Refresh() == 0) {
     if (open_inodes_.empty()) co_return;
-    lease_.RenewIfDue();
+    writer_.GetLease().RenewIfDue();
     co_await Sleep(clock_, kLeaseCheckInterval);
   }
   const std::set<InodeNumber> numbers(open_inodes_.begin(), open_inodes_.end());
   for (const InodeNumber number : numbers) notifier_.InvalidateAttributes(number);
   co_await Sleep(clock_, kSizeRaiseDelay);
   for (const InodeNumber number : numbers) {
-    const Inode* inode = file_system_.GetMetadata().FindInode(number);
+    const Inode* inode = writer_.GetMetadata().FindInode(number);
     if (inode != nullptr) co_await notifier_.RaiseSize(number, inode->attributes.size_bytes + 1);
   }
 }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "fs/cache_lease.h"
+#include "fs/writer.h"
 #include "fuse/kernel_notifier.h"
 
 namespace cleat::cleatfs {
@@ -12,8 +12,8 @@ namespace cleat::cleatfs {
 // fence, and then raises their sizes by one byte, which makes those calls fail. Loop thread only.
 class FenceMonitor {
  public:
-  FenceMonitor(KernelNotifier& notifier, Clock& clock, FileSystem& file_system, CacheLease& lease)
-      : notifier_(notifier), clock_(clock), file_system_(file_system), lease_(lease) {}
+  FenceMonitor(KernelNotifier& notifier, Clock& clock, Writer& writer)
+      : notifier_(notifier), clock_(clock), writer_(writer) {}
 
   void RecordOpen(InodeNumber number);
   void RecordRelease(InodeNumber number);
@@ -23,8 +23,7 @@ class FenceMonitor {
 
   KernelNotifier& notifier_;
   Clock& clock_;
-  FileSystem& file_system_;
-  CacheLease& lease_;
+  Writer& writer_;
   std::multiset<InodeNumber> open_inodes_;
   Task<> watcher_;
 };

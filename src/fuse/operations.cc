@@ -1,11 +1,10 @@
-// Converts libfuse's callbacks into calls of RequestHandler's handlers.
+#include "fuse/operations.h"
 
-#include <poll.h>
 #include <sys/file.h>
 
 #include <limits>
 
-#include "fuse/request_handler.h"
+#include "fuse/request_dispatcher.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -13,8 +12,8 @@ namespace {
 // The protocol's maximum. At the limit, later calls pass a FUSE_RELEASE and its unlock.
 constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
 
-RequestHandler& GetHandler(fuse_req_t request) {
-  return **static_cast<RequestHandler**>(fuse_req_userdata(request));
+RequestDispatcher& GetDispatcher(fuse_req_t request) {
+  return **static_cast<RequestDispatcher**>(fuse_req_userdata(request));
 }
 
 ByteRange MakeRange(off_t offset, uint64_t length) {
@@ -67,22 +66,166 @@ void ConfigureConnection(fuse_conn_info* connection, bool is_writer) {
   connection->max_background = kMaxBackgroundRequests;
 }
 
-}  // namespace
+enum class Access : uint8_t { kRead, kWrite };
 
-template <auto Method, RequestHandler::Access RequiredAccess, typename... Arguments>
-void RequestHandler::Dispatch(fuse_req_t request, Arguments&&... arguments) {
-  RequestHandler& handler = GetHandler(request);
-  if (RequiredAccess == Access::kWrite && handler.writer_ == nullptr) {
+template <auto Method, Access RequiredAccess, typename... Arguments>
+void Dispatch(fuse_req_t request, Arguments&&... arguments) {
+  RequestDispatcher& dispatcher = GetDispatcher(request);
+  if (RequiredAccess == Access::kWrite && dispatcher.GetContext().writer == nullptr) {
     fuse_reply_err(request, EROFS);
     return;
   }
-  handler.requests_.Add(handler.CountAsActive(
-      ReplyWithResult(request, (handler.*Method)(request, std::forward<Arguments>(arguments)...))));
+  dispatcher.RunHandler(Method, request, std::forward<Arguments>(arguments)...);
 }
 
-fuse_lowlevel_ops RequestHandler::MakeOperations() {
-  fuse_lowlevel_ops operations{.init = [](void* handler, fuse_conn_info* connection) {
-    ConfigureConnection(connection, (*static_cast<RequestHandler**>(handler))->writer_ != nullptr);
+void AddReadOperations(fuse_lowlevel_ops& operations) {
+  using enum Access;
+  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    Dispatch<&InodeHandler::LookUp, kRead>(request, EntryName{parent, name});
+  };
+  operations.forget = [](fuse_req_t request, fuse_ino_t inode, uint64_t count) {
+    GetDispatcher(request).GetContext().RecordForget(inode, count);
+    fuse_reply_none(request);
+  };
+  operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    Dispatch<&InodeHandler::GetAttributes, kRead>(request, inode, file != nullptr);
+  };
+  operations.readlink = [](fuse_req_t request, fuse_ino_t inode) {
+    Dispatch<&InodeHandler::ReadLink, kRead>(request, inode);
+  };
+  operations.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    Dispatch<&FileHandler::Open, kRead>(request, inode, *file);
+  };
+  operations.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    Dispatch<&FileHandler::Release, kRead>(request, inode, file->fh);
+  };
+  operations.read = [](fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                       fuse_file_info* file) {
+    Dispatch<&FileHandler::Read, kRead>(request, inode, MakeRange(offset, size), *file);
+  };
+  operations.poll = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                       fuse_pollhandle* notification) {
+    fuse_pollhandle_destroy(notification);  // A regular file is always ready.
+    Dispatch<&FileHandler::Poll, kRead>(request, inode, *file);
+  };
+  operations.lseek = [](fuse_req_t request, fuse_ino_t inode, off_t offset, int whence,
+                        fuse_file_info*) {
+    Dispatch<&FileHandler::Seek, kRead>(request, inode, offset, whence);
+  };
+  operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    Dispatch<&DirectoryHandler::OpenDirectory, kRead>(request, *file);
+  };
+  operations.readdir = [](fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                          fuse_file_info* file) {
+    Dispatch<&DirectoryHandler::ReadDirectory, kRead>(request, inode, file->fh, offset, size);
+  };
+  operations.releasedir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    Dispatch<&DirectoryHandler::ReleaseDirectory, kRead>(request, file->fh);
+  };
+  operations.statfs = [](fuse_req_t request, fuse_ino_t) {
+    Dispatch<&InodeHandler::GetUsage, kRead>(request);
+  };
+  operations.fsync = [](fuse_req_t request, fuse_ino_t inode, int is_data_only,
+                        fuse_file_info* file) {
+    Dispatch<&WriteHandler::Sync, kRead>(request, inode, file->fh,
+                                         /*includes_times=*/is_data_only == 0);
+  };
+  operations.fsyncdir = [](fuse_req_t request, fuse_ino_t inode, int is_data_only,
+                           fuse_file_info*) {
+    Dispatch<&WriteHandler::Sync, kRead>(request, inode, /*handle=*/0,
+                                         /*includes_times=*/is_data_only == 0);
+  };
+}
+
+void AddNameOperations(fuse_lowlevel_ops& operations) {
+  using enum Access;
+  operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    Dispatch<&InodeHandler::Create, kWrite>(request, EntryName{parent, name}, mode, "", *file);
+  };
+  operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                        dev_t) {
+    Dispatch<&InodeHandler::Create, kWrite>(request, EntryName{parent, name}, mode, "",
+                                            std::nullopt);
+  };
+  operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
+    Dispatch<&InodeHandler::Create, kWrite>(request, EntryName{parent, name}, S_IFDIR | mode, "",
+                                            std::nullopt);
+  };
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
+                          const char* name) {
+    Dispatch<&InodeHandler::Create, kWrite>(request, EntryName{parent, name}, S_IFLNK | 0777,
+                                            target, std::nullopt);
+  };
+  operations.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t parent, const char* name) {
+    Dispatch<&InodeHandler::Link, kWrite>(request, EntryName{parent, name}, inode);
+  };
+  operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    Dispatch<&InodeHandler::Remove, kWrite>(request, EntryName{parent, name}, false);
+  };
+  operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    Dispatch<&InodeHandler::Remove, kWrite>(request, EntryName{parent, name}, true);
+  };
+  operations.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name,
+                         fuse_ino_t new_parent, const char* new_name, unsigned flags) {
+    Dispatch<&InodeHandler::Rename, kWrite>(request, EntryName{parent, name},
+                                            EntryName{new_parent, new_name}, flags);
+  };
+}
+
+void AddDataOperations(fuse_lowlevel_ops& operations) {
+  using enum Access;
+  operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
+                          fuse_file_info*) {
+    Dispatch<&InodeHandler::ChangeAttributes, kWrite>(request, inode,
+                                                      ConvertToChanges(*values, fields));
+  };
+  operations.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
+                        off_t offset, fuse_file_info* file) {
+    Dispatch<&WriteHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}),
+                                           *file);
+  };
+  operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
+                                  fuse_file_info*, fuse_ino_t target, off_t target_offset,
+                                  fuse_file_info* target_file, size_t length, int) {
+    Dispatch<&WriteHandler::CopyRange, kWrite>(request, source, MakeRange(source_offset, length),
+                                               target, target_offset, target_file->fh);
+  };
+  operations.fallocate = [](fuse_req_t request, fuse_ino_t inode, int mode, off_t offset,
+                            off_t length, fuse_file_info*) {
+    Dispatch<&WriteHandler::Allocate, kWrite>(request, inode, mode, MakeRange(offset, length));
+  };
+}
+
+void AddLockOperations(fuse_lowlevel_ops& operations) {
+  using enum Access;
+  operations.getlk = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                        struct flock* lock) {
+    Dispatch<&LockHandler::TestLock, kRead>(request, ConvertToLock(inode, *file, *lock));
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+                        struct flock* lock, int may_wait) {
+    Dispatch<&LockHandler::SetLock, kRead>(request, ConvertToLock(inode, *file, *lock),
+                                           may_wait != 0);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file, int operation) {
+    FileLock lock = ConvertToLock(inode, *file, {.l_type = F_UNLCK});
+    lock.is_flock = true;
+    if (operation & LOCK_SH) lock.mode = LockMode::kShared;
+    if (operation & LOCK_EX) lock.mode = LockMode::kExclusive;
+    Dispatch<&LockHandler::SetLock, kRead>(request, lock, (operation & LOCK_NB) == 0);
+  };
+  operations.flush = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    Dispatch<&WriteHandler::Flush, kRead>(request, inode, file->fh, file->lock_owner);
+  };
+}
+
+}  // namespace
+
+fuse_lowlevel_ops MakeOperations() {
+  fuse_lowlevel_ops operations{.init = [](void* user_data, fuse_conn_info* connection) {
+    RequestDispatcher& dispatcher = **static_cast<RequestDispatcher**>(user_data);
+    ConfigureConnection(connection, dispatcher.GetContext().writer != nullptr);
   }};
   AddReadOperations(operations);
   AddNameOperations(operations);
@@ -91,158 +234,21 @@ fuse_lowlevel_ops RequestHandler::MakeOperations() {
   return operations;
 }
 
-fuse_lowlevel_ops RequestHandler::MakeBackingFileOperations() {
+fuse_lowlevel_ops MakeBackingFileOperations() {
   fuse_lowlevel_ops operations{};
   operations.init = [](void*, fuse_conn_info* connection) {
     ConfigureConnection(connection, /*is_writer=*/false);
   };
   operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) {
-    GetHandler(request).backing_file_->ReplyToBackingOpen(request);
+    GetDispatcher(request).GetHandler<FileHandler>().GetBackingFile().ReplyToBackingOpen(request);
   };
   operations.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
                        fuse_file_info* file) {
-    const InodeNumber number = GetHandler(request).backing_file_->FindInode(file->fh);
-    Dispatch<&RequestHandler::Read, Access::kRead>(request, number, MakeRange(offset, size), *file);
+    const InodeNumber number =
+        GetDispatcher(request).GetHandler<FileHandler>().GetBackingFile().FindInode(file->fh);
+    Dispatch<&FileHandler::Read, Access::kRead>(request, number, MakeRange(offset, size), *file);
   };
   return operations;
-}
-
-void RequestHandler::AddReadOperations(fuse_lowlevel_ops& operations) {
-  using enum Access;
-  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Dispatch<&RequestHandler::LookUp, kRead>(request, EntryName{parent, name});
-  };
-  operations.forget = [](fuse_req_t request, fuse_ino_t inode, uint64_t count) {
-    GetHandler(request).Forget(inode, count);
-    fuse_reply_none(request);
-  };
-  operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    Dispatch<&RequestHandler::GetAttributes, kRead>(request, inode, file != nullptr);
-  };
-  operations.readlink = [](fuse_req_t request, fuse_ino_t inode) {
-    Dispatch<&RequestHandler::ReadLink, kRead>(request, inode);
-  };
-  operations.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    Dispatch<&RequestHandler::Open, kRead>(request, inode, *file);
-  };
-  operations.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    Dispatch<&RequestHandler::Release, kRead>(request, inode, file->fh);
-  };
-  operations.read = [](fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
-                       fuse_file_info* file) {
-    Dispatch<&RequestHandler::Read, kRead>(request, inode, MakeRange(offset, size), *file);
-  };
-  operations.poll = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
-                       fuse_pollhandle* notification) {
-    fuse_pollhandle_destroy(notification);  // A regular file is always ready.
-    Dispatch<&RequestHandler::Poll, kRead>(request, inode, *file);
-  };
-  operations.lseek = [](fuse_req_t request, fuse_ino_t inode, off_t offset, int whence,
-                        fuse_file_info*) {
-    Dispatch<&RequestHandler::Seek, kRead>(request, inode, offset, whence);
-  };
-  operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    Dispatch<&RequestHandler::OpenDirectory, kRead>(request, *file);
-  };
-  operations.readdir = [](fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
-                          fuse_file_info* file) {
-    Dispatch<&RequestHandler::ReadDirectory, kRead>(request, inode, file->fh, offset, size);
-  };
-  operations.releasedir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    Dispatch<&RequestHandler::ReleaseDirectory, kRead>(request, file->fh);
-  };
-  operations.statfs = [](fuse_req_t request, fuse_ino_t) {
-    Dispatch<&RequestHandler::GetUsage, kRead>(request);
-  };
-  operations.fsync = [](fuse_req_t request, fuse_ino_t inode, int is_data_only,
-                        fuse_file_info* file) {
-    Dispatch<&RequestHandler::Sync, kRead>(request, inode, file->fh,
-                                           /*includes_times=*/is_data_only == 0);
-  };
-  operations.fsyncdir = operations.fsync;
-}
-
-void RequestHandler::AddNameOperations(fuse_lowlevel_ops& operations) {
-  using enum Access;
-  operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
-                         fuse_file_info* file) {
-    Dispatch<&RequestHandler::Create, kWrite>(request, EntryName{parent, name}, mode, "", *file);
-  };
-  operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
-                        dev_t) {
-    Dispatch<&RequestHandler::Create, kWrite>(request, EntryName{parent, name}, mode, "",
-                                              std::nullopt);
-  };
-  operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
-    Dispatch<&RequestHandler::Create, kWrite>(request, EntryName{parent, name}, S_IFDIR | mode, "",
-                                              std::nullopt);
-  };
-  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
-                          const char* name) {
-    Dispatch<&RequestHandler::Create, kWrite>(request, EntryName{parent, name}, S_IFLNK | 0777,
-                                              target, std::nullopt);
-  };
-  operations.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t parent, const char* name) {
-    Dispatch<&RequestHandler::Link, kWrite>(request, EntryName{parent, name}, inode);
-  };
-  operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Dispatch<&RequestHandler::Remove, kWrite>(request, EntryName{parent, name}, false);
-  };
-  operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Dispatch<&RequestHandler::Remove, kWrite>(request, EntryName{parent, name}, true);
-  };
-  operations.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name,
-                         fuse_ino_t new_parent, const char* new_name, unsigned flags) {
-    Dispatch<&RequestHandler::Rename, kWrite>(request, EntryName{parent, name},
-                                              EntryName{new_parent, new_name}, flags);
-  };
-}
-
-void RequestHandler::AddDataOperations(fuse_lowlevel_ops& operations) {
-  using enum Access;
-  operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
-                          fuse_file_info*) {
-    Dispatch<&RequestHandler::ChangeAttributes, kWrite>(request, inode,
-                                                        ConvertToChanges(*values, fields));
-  };
-  operations.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
-                        off_t offset, fuse_file_info* file) {
-    Dispatch<&RequestHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}),
-                                             *file);
-  };
-  operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
-                                  fuse_file_info*, fuse_ino_t target, off_t target_offset,
-                                  fuse_file_info* target_file, size_t length, int) {
-    Dispatch<&RequestHandler::CopyRange, kWrite>(request, source, MakeRange(source_offset, length),
-                                                 target, target_offset, target_file->fh);
-  };
-  operations.fallocate = [](fuse_req_t request, fuse_ino_t inode, int mode, off_t offset,
-                            off_t length, fuse_file_info*) {
-    Dispatch<&RequestHandler::Allocate, kWrite>(request, inode, mode, MakeRange(offset, length));
-  };
-}
-
-void RequestHandler::AddLockOperations(fuse_lowlevel_ops& operations) {
-  using enum Access;
-  operations.getlk = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
-                        struct flock* lock) {
-    Dispatch<&RequestHandler::TestLock, kRead>(request, ConvertToLock(inode, *file, *lock));
-  };
-  operations.setlk = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
-                        struct flock* lock, int may_wait) {
-    Dispatch<&RequestHandler::SetLock, kRead>(request, ConvertToLock(inode, *file, *lock),
-                                              may_wait != 0);
-  };
-  operations.flock = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file, int operation) {
-    FileLock lock = ConvertToLock(inode, *file, {.l_type = F_UNLCK});
-    lock.is_flock = true;
-    if (operation & LOCK_SH) lock.mode = LockMode::kShared;
-    if (operation & LOCK_EX) lock.mode = LockMode::kExclusive;
-    Dispatch<&RequestHandler::SetLock, kRead>(request, lock, (operation & LOCK_NB) == 0);
-  };
-  operations.flush = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    Dispatch<&RequestHandler::Flush, kRead>(request, inode, file->fh, file->lock_owner);
-  };
 }
 
 }  // namespace cleat::cleatfs

@@ -11,8 +11,9 @@
 
 #include "base/parse.h"
 #include "fs/reader.h"
+#include "fuse/operations.h"
 #include "fuse/protocol_extensions.h"
-#include "fuse/request_handler.h"
+#include "fuse/request_dispatcher.h"
 #include "fuse/syncfs_support.h"
 
 namespace cleat::cleatfs {
@@ -70,7 +71,7 @@ bool CloseConnection(fuse_session* session) {
 
 // libfuse prints the cause of a failure.
 fuse_session* CreateSession(const MountOptions& options, const std::string& device_path,
-                            RequestHandler** handler) {
+                            RequestDispatcher** dispatcher) {
   char* flags = nullptr;
   fuse_opt_add_opt(&flags, "subtype=cleat,default_permissions,noatime");
   fuse_opt_add_opt(&flags, options.read_only ? "ro" : "rw");
@@ -82,9 +83,9 @@ fuse_session* CreateSession(const MountOptions& options, const std::string& devi
   for (const char* argument : {"cleat", "-o", static_cast<const char*>(flags)}) {
     fuse_opt_add_arg(&arguments, argument);
   }
-  const fuse_lowlevel_ops operations = RequestHandler::MakeOperations();
+  const fuse_lowlevel_ops operations = MakeOperations();
   fuse_session* session =
-      fuse_session_new(&arguments, &operations, sizeof(operations), static_cast<void*>(handler));
+      fuse_session_new(&arguments, &operations, sizeof(operations), static_cast<void*>(dispatcher));
   fuse_opt_free_args(&arguments);
   std::free(flags);
   return session;
@@ -140,7 +141,7 @@ Status FuseSession::MountOnPlaceholderDevice() {
 }
 
 Status FuseSession::MountOnDevice(const std::string& device_path) {
-  fuse_session* session = CreateSession(options_, device_path, &handler_);
+  fuse_session* session = CreateSession(options_, device_path, &dispatcher_);
   if (session == nullptr || fuse_session_mount(session, options_.directory.c_str()) != 0) {
     if (session != nullptr) fuse_session_destroy(session);
     return {StatusCode::kIoError, "cannot mount on {}", options_.directory.string()};
@@ -188,25 +189,26 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
 
 Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
                                           Callback<> report_ready, Promise<Status> stop) {
-  RequestHandler handler(session_, thread, options_.directory, file_system, writer);
-  handler_ = &handler;
-  const absl::Cleanup detach = [this] { handler_ = nullptr; };
+  RequestContext context(session_, thread, options_.directory, file_system, writer);
+  RequestDispatcher dispatcher(session_, context);
+  dispatcher_ = &dispatcher;
+  const absl::Cleanup detach = [this] { dispatcher_ = nullptr; };
   CLEAT_CO_RETURN_IF_ERROR(
       ProcessInitRequest(session_, /*enables_passthrough=*/options_.read_only));
   Task<> backing_receiver = ServeBackingFile(thread, stop);
   Task<> receiver = ReceiveRequests(thread, session_, stop);
   Task<> startup = ProbeKernel(thread, std::move(report_ready));
   const Status status = co_await stop.GetTask();
-  if (std::exchange(startup, {}).IsRunning()) handler.SetIoUringSupport({});
+  if (std::exchange(startup, {}).IsRunning()) context.checker.SetIoUringSupport({});
   Clock& clock = thread.GetRuntime().clock;
   unmount_deadline_ = clock.Now() + kUnmountTimeout;
-  const Task<> notifications = handler.StopNotifications();
+  const Task<> notifications = dispatcher.StopNotifications();
   co_await WaitWithTimeout(clock, notifications, GetRemainingUnmountTime(clock));
   receiver = {};
   backing_receiver = {};
   // `umount -f` does not abort the reads of the backing file, which the exit does.
   if (backing_file_ && is_unmounted_) co_return status;
-  const Task<> idle = handler.WaitUntilIdle();
+  const Task<> idle = dispatcher.WaitUntilIdle();
   co_await WaitWithTimeout(clock, idle, GetRemainingUnmountTime(clock));
   co_return status;
 }
@@ -217,8 +219,8 @@ Duration FuseSession::GetRemainingUnmountTime(Clock& clock) const {
 
 Task<> FuseSession::ServeBackingFile(IoThread& thread, Promise<Status> stop) {
   if (!options_.read_only) co_return;
-  Result<std::unique_ptr<BackingFile>> backing_file = BackingFile::Create(
-      session_, RequestHandler::MakeBackingFileOperations(), static_cast<void*>(&handler_));
+  Result<std::unique_ptr<BackingFile>> backing_file =
+      BackingFile::Create(session_, MakeBackingFileOperations(), static_cast<void*>(&dispatcher_));
   if (!backing_file.ok()) {
     spdlog::warn(
         "FUSE passthrough is unavailable ({}), so splicing and asynchronous reads without O_DIRECT "
@@ -227,7 +229,7 @@ Task<> FuseSession::ServeBackingFile(IoThread& thread, Promise<Status> stop) {
     co_return;
   }
   backing_file_ = *std::move(backing_file);
-  handler_->SetBackingFile(backing_file_.get());
+  dispatcher_->GetHandler<FileHandler>().SetBackingFile(backing_file_.get());
   co_await ReceiveRequests(thread, backing_file_->GetSession(), stop);
 }
 
@@ -239,7 +241,7 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, fuse_session* session, Pro
     for (int index = 0; index < kMaxRequestBatch; ++index) {
       result = fuse_session_receive_buf(session, &buffer.value);
       if (result <= 0) break;
-      handler_->StartRequest(session, buffer.value);
+      dispatcher_->StartRequest(session, buffer.value);
     }
   } while (result > 0 || result == -EAGAIN || result == -EINTR);
   is_unmounted_ |= result == 0;
@@ -249,19 +251,20 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, fuse_session* session, Pro
 
 Task<> FuseSession::ProbeKernel(IoThread& thread, Callback<> report_ready) {
   const IoUringSupport support = co_await ProbeIoUring(thread, options_.directory);
-  handler_->SetIoUringSupport(support);
+  dispatcher_->GetContext().checker.SetIoUringSupport(support);
   if (!support.without_direct_flag || !support.with_direct_flag) {
     spdlog::info(
         "some io_uring calls will be refused; the kernel advances their offset without O_DIRECT: "
         "{}, with O_DIRECT: {}",
         support.without_direct_flag, support.with_direct_flag);
   }
+  auto& writes = dispatcher_->GetHandler<WriteHandler>();
   if (options_.ignore_syncfs) {
-    handler_->EnableWriteBehind();
+    writes.EnableWriteBehind();
   } else if (!options_.read_only) {
     Status status = device_status_;
     if (status.ok()) status = co_await RunSyncfs(thread, options_.directory);
-    if (!handler_->IsWriteBehind()) {
+    if (!writes.IsWriteBehind()) {
       spdlog::warn(
           "syncfs(2) does not reach this mount ({}), so every change waits until it is durable; "
           "--ignore-syncfs is faster if every program uses fsync",

@@ -13,7 +13,7 @@ struct fuse_session;
 namespace cleat::cleatfs {
 
 class BackingFile;
-class RequestHandler;
+class RequestDispatcher;
 
 struct MountOptions {
   std::filesystem::path directory;
@@ -60,8 +60,8 @@ class FuseSession {
   Task<> ProbeKernel(IoThread& thread, Callback<> report_ready);
 
   const MountOptions options_;
-  Status device_status_;               // Why a writer's mount has no block device, if so.
-  RequestHandler* handler_ = nullptr;  // While ServeFileSystem runs.
+  Status device_status_;                     // Why a writer's mount has no block device, if so.
+  RequestDispatcher* dispatcher_ = nullptr;  // While ServeFileSystem runs.
   fuse_session* session_ = nullptr;
   UniqueFd mount_namespace_;
   dev_t device_number_ = 0;

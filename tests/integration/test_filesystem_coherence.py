@@ -127,6 +127,15 @@ def test_direct_copy_ends_with_partial_block(any_writer: Mount, reader: Mount,
             assert (directory / "copy").read_bytes() == data
 
 
+def test_tar_is_not_mistaken_for_io_uring(any_writer: Mount) -> None:
+    """Both can use O_NONBLOCK without a poll."""
+    root, data = any_writer.path, os.urandom(MIB + 5)
+    (root / "file").write_bytes(data)
+    run_program("tar", "-C", root, "-cf", root / "archive", "--remove-files", "file")
+    run_program("tar", "-C", root, "-xf", root / "archive")
+    assert (root / "file").read_bytes() == data
+
+
 def test_writer_copies_range(writer: Mount, reader: Mount) -> None:
     data = os.urandom(3 * MIB)
     (writer.path / "file").write_bytes(data)

@@ -1,0 +1,186 @@
+#include "fuse/inode_handler.h"
+
+#include <cstdio>
+
+#include "fuse/set_id_bits.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+// The kernel rounds a timeout up by as much as two ticks of 10 ms, and starts it only when the
+// caller's thread runs.
+constexpr Duration kKernelTimeoutMargin = 50ms;
+// A reply may be sent this long after its timeout was computed.
+constexpr Duration kMaxReplyDelay = 10ms;
+
+double ConvertToFuseTimeout(Duration timeout) {
+  return std::chrono::duration<double>(timeout).count();
+}
+
+timespec ConvertToTimespec(int64_t time_ns) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
+  return {seconds.count(), (Duration(time_ns) - seconds).count()};
+}
+
+struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
+  const Inode& inode = *metadata.FindInode(number);
+  const bool is_linked_directory = inode.IsDirectory() && !metadata.IsOrphan(number);
+  struct stat result = {};
+  result.st_ino = number;
+  result.st_nlink =
+      is_linked_directory ? 2 + inode.subdirectory_count : inode.entry_reference_count;
+  result.st_mode = inode.attributes.mode;
+  result.st_uid = inode.attributes.uid;
+  result.st_gid = inode.attributes.gid;
+  result.st_size = static_cast<off_t>(inode.attributes.size_bytes);
+  result.st_blksize = kExtentAlignmentBytes;  // Libraries size their buffers by it.
+  result.st_blocks = static_cast<blkcnt_t>(inode.extents.GetMappedBytes() / S_BLKSIZE);
+  result.st_atim = ConvertToTimespec(inode.attributes.access_time_ns);
+  result.st_mtim = ConvertToTimespec(inode.attributes.modification_time_ns);
+  result.st_ctim = ConvertToTimespec(inode.attributes.change_time_ns);
+  return result;
+}
+
+}  // namespace
+
+Duration InodeHandler::GetCacheTimeout() const {
+  if (context_.writer == nullptr) return {};
+  return std::max(Duration(), context_.writer->GetLease().GetRemainingTime() -
+                                  kKernelTimeoutMargin - kMaxReplyDelay);
+}
+
+void InodeHandler::RevokeIfLate(InodeNumber number, Duration timeout) {
+  if (timeout == Duration() ||
+      timeout + kKernelTimeoutMargin <= context_.writer->GetLease().GetRemainingTime())
+    return;
+  context_.notifier.InvalidateAttributes(number);
+}
+
+InodeNumber InodeHandler::FindEntry(fuse_req_t request, const EntryName& entry) const {
+  const InodeNumber reloaded =
+      context_.size_notifier.FindReloadedInode(GetThreadId(request), entry.name);
+  const Inode* directory = context_.GetMetadata().FindInode(entry.directory);
+  return reloaded != 0 || directory == nullptr ? reloaded : directory->FindEntry(entry.name);
+}
+
+Errno InodeHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
+                                   std::optional<fuse_file_info> file) {
+  if (context_.GetMetadata().FindInode(entry.directory) == nullptr) return ESTALE;
+  const InodeNumber number = FindEntry(request, entry);
+  if (context_.GetMetadata().FindInode(number) == nullptr) return ENOENT;
+  const Duration timeout = GetCacheTimeout();
+  const fuse_entry_param reply{.ino = number,
+                               .attr = MakeStat(context_.GetMetadata(), number),
+                               .attr_timeout = ConvertToFuseTimeout(timeout),
+                               .entry_timeout = ConvertToFuseTimeout(timeout)};
+  const pid_t thread_id = GetThreadId(request);
+  context_.checker.RecordLookup(thread_id, number, entry.name);
+  const int result =
+      file ? files_.ReplyToCreate(request, reply, *file) : fuse_reply_entry(request, &reply);
+  RevokeIfLate(entry.directory, timeout);
+  RevokeIfLate(number, timeout);
+  if (result == 0) context_.RecordLookup(entry, number, thread_id);
+  return kReplied;
+}
+
+Task<Errno> InodeHandler::LookUp(fuse_req_t request, EntryName entry) {
+  if (entry.name.size() > kMaxNameBytes && FindEntry(request, entry) == 0) co_return ENAMETOOLONG;
+  if (const Errno error = co_await context_.Refresh(request)) co_return error;
+  // The caller may hold a lock of the directory that a reload needs, so this must not wait for one.
+  // The kernel asks for the attributes again before it uses them.
+  co_await context_.size_notifier.WaitForBarriers(FindEntry(request, entry));
+  co_return ReplyWithEntry(request, entry);
+}
+
+// The request has a handle for SEEK_END and for a read, but not for fstat(2).
+Task<Errno> InodeHandler::GetAttributes(fuse_req_t request, InodeNumber number, bool has_handle) {
+  if (const Errno error = co_await context_.RefreshInode(request, number)) co_return error;
+  if (const Errno error = co_await context_.size_notifier.PrepareAttributeReply(
+          number, GetThreadId(request), has_handle)) {
+    co_return error;
+  }
+  co_return ReplyWithAttributes(request, number);
+}
+
+Errno InodeHandler::ReplyWithAttributes(fuse_req_t request, InodeNumber number) {
+  if (context_.GetMetadata().FindInode(number) == nullptr) return ESTALE;
+  const struct stat attributes = MakeStat(context_.GetMetadata(), number);
+  if (context_.writer == nullptr)
+    context_.size_notifier.RecordAttributeReply(number, GetThreadId(request));
+  const Duration timeout = GetCacheTimeout();
+  fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(timeout));
+  RevokeIfLate(number, timeout);
+  return kReplied;
+}
+
+Task<Errno> InodeHandler::ReadLink(fuse_req_t request, InodeNumber number) {
+  if (const Errno error = co_await context_.RefreshInode(request, number)) co_return error;
+  fuse_reply_readlink(request, context_.GetMetadata().FindInode(number)->symlink_target.c_str());
+  co_return kReplied;
+}
+
+Task<Errno> InodeHandler::GetUsage(fuse_req_t request) {
+  if (const Errno error = co_await context_.Refresh(request)) co_return error;
+  const Usage usage = co_await context_.file_system.GetUsage();
+  const struct statvfs reply = {.f_bsize = kBlockBytes,
+                                .f_frsize = kBlockBytes,
+                                .f_blocks = usage.total_bytes / kBlockBytes,
+                                .f_bfree = usage.free_bytes / kBlockBytes,
+                                .f_bavail = usage.free_bytes / kBlockBytes,
+                                .f_files = usage.inode_count + usage.free_inode_count,
+                                .f_ffree = usage.free_inode_count,
+                                .f_namemax = kMaxNameBytes};
+  fuse_reply_statfs(request, &reply);
+  co_return kReplied;
+}
+
+Task<Errno> InodeHandler::Create(fuse_req_t request, EntryName entry, uint32_t mode,
+                                 std::string target, std::optional<fuse_file_info> file) {
+  const fuse_ctx& caller = *fuse_req_ctx(request);
+  const NewInode inode{mode, caller.uid, caller.gid, std::move(target)};
+  if (const Errno error =
+          co_await context_.FinishChange(entry.directory, context_.writer->Create(entry, inode))) {
+    co_return error;
+  }
+  co_return ReplyWithEntry(request, entry, file);
+}
+
+Task<Errno> InodeHandler::Link(fuse_req_t request, EntryName entry, InodeNumber number) {
+  if (const Errno error =
+          co_await context_.FinishChange(entry.directory, context_.writer->Link(entry, number))) {
+    co_return error;
+  }
+  co_return ReplyWithEntry(request, entry);
+}
+
+Task<Errno> InodeHandler::Remove(fuse_req_t /*request*/, const EntryName& entry,
+                                 bool is_directory) {
+  return context_.FinishChange(entry.directory, context_.writer->Remove(entry, is_directory));
+}
+
+Task<Errno> InodeHandler::Rename(fuse_req_t /*request*/, const EntryName& source,
+                                 const EntryName& target, unsigned flags) {
+  if (flags != 0 && flags != RENAME_NOREPLACE) return MakeCompletedTask(EINVAL);
+  return context_.FinishChange(source.directory,
+                               context_.writer->Rename(source, target, /*may_replace=*/flags == 0));
+}
+
+Task<Errno> InodeHandler::ChangeAttributes(fuse_req_t request, InodeNumber number,
+                                           AttributeChanges changes) {
+  if (changes.size_bytes || changes.uid || changes.gid) {
+    if (const uint32_t bits = FindRevokedModeBits(context_.GetMetadata(), request, number)) {
+      const uint32_t mode = context_.GetMetadata().FindInode(number)->attributes.mode;
+      changes.permissions = changes.permissions.value_or(mode) & ~bits;
+    }
+  }
+  if (const Errno error = co_await context_.FinishChange(
+          number,
+          context_.CancelIfKilled(request, context_.writer->ChangeAttributes(number, changes)))) {
+    co_return error;
+  }
+  if (const Errno error = co_await context_.Refresh(request); error != 0 && error != EINTR)
+    co_return error;
+  co_return ReplyWithAttributes(request, number);
+}
+
+}  // namespace cleat::cleatfs

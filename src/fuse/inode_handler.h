@@ -1,0 +1,42 @@
+#pragma once
+
+#include "fuse/file_handler.h"
+
+namespace cleat::cleatfs {
+
+// Answers the requests that read or change names and attributes. Loop thread only.
+class InodeHandler {
+ public:
+  InodeHandler(RequestContext& context, FileHandler& files) : context_(context), files_(files) {}
+
+  Task<Errno> LookUp(fuse_req_t request, EntryName entry);
+  Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number, bool has_handle);
+  Task<Errno> ReadLink(fuse_req_t request, InodeNumber number);
+  Task<Errno> GetUsage(fuse_req_t request);
+
+  // Also opens the new file if `file` is set.
+  Task<Errno> Create(fuse_req_t request, EntryName entry, uint32_t mode, std::string target,
+                     std::optional<fuse_file_info> file);
+  Task<Errno> Link(fuse_req_t request, EntryName entry, InodeNumber number);
+  Task<Errno> Remove(fuse_req_t request, const EntryName& entry, bool is_directory);
+  Task<Errno> Rename(fuse_req_t request, const EntryName& source, const EntryName& target,
+                     unsigned flags);
+  Task<Errno> ChangeAttributes(fuse_req_t request, InodeNumber number, AttributeChanges changes);
+
+ private:
+  // Returns 0 if there is no such entry or directory. The inode of a reload may have been deleted.
+  InodeNumber FindEntry(fuse_req_t request, const EntryName& entry) const;
+  Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
+                       std::optional<fuse_file_info> file = std::nullopt);
+  Errno ReplyWithAttributes(fuse_req_t request, InodeNumber number);
+  // How long the kernel may keep a name or attributes that are sent now.
+  Duration GetCacheTimeout() const;
+  // Call after a reply with `timeout`, which the kernel counts from its arrival. If the reply was
+  // delayed, makes the next use of the inode, and of the names in it, a request.
+  void RevokeIfLate(InodeNumber number, Duration timeout);
+
+  RequestContext& context_;
+  FileHandler& files_;
+};
+
+}  // namespace cleat::cleatfs

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <unordered_map>
+
+#include "fs/writer.h"
+#include "fuse/calling_thread.h"
+#include "fuse/size_notifier.h"
+#include "fuse/transfer_checker.h"
+
+namespace cleat::cleatfs {
+
+// Identifies one open file, or one open directory.
+using FileHandle = uint64_t;
+
+// The results of a handler. This one is sent as a reply that carries no more than success.
+inline constexpr Errno kReplyWithSuccess = 0;
+// The handler has sent the reply. Any other result is sent as the reply.
+inline constexpr Errno kReplied = -1;
+
+// Zero if the caller is outside the PID namespace of the mount.
+inline pid_t GetThreadId(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
+
+Task<> ReplyWithResult(fuse_req_t request, Task<Errno> result);
+
+// What the handlers of one mount share. Loop thread only.
+class RequestContext {
+ public:
+  // `writer` is `file_system`, or null for a read-only mount.
+  RequestContext(fuse_session* session, IoThread& thread, const std::filesystem::path& directory,
+                 FileSystem& file_system, Writer* writer);
+
+  const Metadata& GetMetadata() const { return file_system.GetMetadata(); }
+
+  // Returns the result of `task`, or cancels it and returns EINTR if the caller has been killed.
+  // Other signals end no wait, as on a local file system. Not for the wait after a change of a size
+  // or name, which the kernel would miss after an error.
+  template <typename T>
+  Task<T> CancelIfKilled(fuse_req_t request, Task<T> task) {
+    while (!co_await WaitWithTimeout(clock, task, kKillCheckInterval)) {
+      if (fuse_req_interrupted(request) != 0 && IsThreadKilled(GetThreadId(request))) {
+        co_return T{EINTR};
+      }
+    }
+    co_return task.TakeResult();
+  }
+
+  // Must precede every answer from the metadata in memory.
+  Task<Errno> Refresh(fuse_req_t request) {
+    return CancelIfKilled(request, file_system.ConfirmMetadata());
+  }
+  // As Refresh, and fails with ESTALE if the inode has been deleted, or is a directory that has
+  // moved since its last lookup.
+  Task<Errno> RefreshInode(fuse_req_t request, InodeNumber number);
+  // Returns the result of `change`, once it is durable. An unmount may reach the mount only after
+  // its successor has fenced it, so only writes to an open file are ever unsynced.
+  Task<Errno> FinishChange(InodeNumber number, Task<Errno> change) const;
+
+  // These count the kernel's references to an inode.
+  void RecordLookup(const EntryName& entry, InodeNumber number, pid_t thread_id);
+  void RecordForget(InodeNumber number, uint64_t count);
+
+  Executor& executor;
+  Clock& clock;
+  FileSystem& file_system;
+  Writer* const writer;
+  KernelNotifier notifier;
+  TransferChecker checker{notifier, clock};
+  SizeNotifier size_notifier;  // For a reader.
+
+ private:
+  // The kernel reports only the first signal of a request.
+  static constexpr Duration kKillCheckInterval = 100ms;
+
+  // A directory that a reader's kernel has looked up.
+  struct KnownDirectory {
+    InodeNumber parent = 0;  // As of the last lookup.
+    uint64_t lookup_count = 0;
+  };
+
+  std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
+};
+
+}  // namespace cleat::cleatfs
