@@ -1,6 +1,7 @@
 """What a read-only or fenced mount returns."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import json
@@ -378,6 +379,13 @@ def test_directory_lock_is_local():
     check_outcome(holder_count == 1, f"expected 1 holder of an exclusive lock, got {holder_count}")
 
 
+def list_read_errors(descriptor, read_count):
+    """Read the second page repeatedly, through libc because Python would hide EINTR."""
+    page = (ctypes.c_char * 4096).from_buffer(mmap.mmap(-1, 4096))
+    return [errno.errorcode[ctypes.get_errno()] for _ in range(read_count)
+            if LIBC.pread(descriptor, page, 4096, ctypes.c_long(4096)) < 0]
+
+
 TRUNCATION_SOURCE = """
 import os, sys
 descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC)
@@ -400,12 +408,7 @@ def test_direct_read_fails_beside_truncation(variant):
     write_and_sync(writer_path / "table", b"x" * 8192)
     start_python(TRUNCATION_SOURCE, writer_path / "table").stdout.readline()
     reader = os.open(reader_path / "table", os.O_RDONLY | (0 if IS_CONTROL else os.O_DIRECT))
-    page, errors = mmap.mmap(-1, 4096), []
-    for _ in range(2000):
-        try:
-            os.preadv(reader, [page], 4096)
-        except OSError as error:
-            errors.append(errno.errorcode[error.errno])
+    errors = list_read_errors(reader, read_count=2000)
     summary = f"expected no error in 2000 preads, got {len(errors)} {sorted(set(errors))}"
     check_outcome(not errors, summary)
 
@@ -572,12 +575,7 @@ def test_reader_cannot_reload_attributes(variant):
     write_and_sync(writer_path / "table", b"x" * 8192)
     start_python(TRUNCATION_SOURCE, writer_path / "table").stdout.readline()
     descriptor = os.open(reader_path / "table", os.O_RDONLY | os.O_DIRECT)
-    page, errors = mmap.mmap(-1, 4096), []
-    for _ in range(1000):
-        try:
-            os.preadv(descriptor, [page], 4096)
-        except OSError as error:
-            errors.append(errno.errorcode[error.errno])
+    errors = list_read_errors(descriptor, read_count=1000)
     check_outcome(
         not errors, f"expected no error in 1000 preads, got {len(errors)} {sorted(set(errors))}")
 
