@@ -83,3 +83,6 @@ A node that joined and was removed after a backup is new again after its restore
 
 **Tests.** `replace_disk_test.cc`, `test_missing_mounts.py` and `test_empty_directory_waits_for_replace_disk`. In the simulator, it is a violation if an unmounted node is admitted, or a node on its own disk is refused.
 The mutation `admit_any_directory` checks that.
+
+Damage to a node that has never registered (seed 2702) is simulated again. The node exits, and the operator moves its directory away. No seed of 1,500 with these faults reached that, so a temporary change aimed all damage at such nodes.
+18 of 1,200 seeds then failed, because the operator acted only at a fault's restart. It now acts at the exit: none fails, and 136 reach the case.

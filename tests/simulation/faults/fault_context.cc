@@ -118,15 +118,8 @@ void FaultContext::RestartNode(Node& node) {
   const bool has_lost_file =
       code == StatusCode::kNotFound || (code == StatusCode::kCorruptData && has_truncated_file);
   const bool is_damaged = &node == damaged_node || damage_limit == DamageLimit::kAllNodes;
-  // As the error says: a damaged directory of an unknown node may be another cluster's.
-  const bool must_move_directory =
-      is_damaged && !node.has_registered && node.fatal_error.message().ends_with("move it away");
-  if (must_move_directory) {
-    CLEAT_COVER("operator_moved_unknown_directory");
-    node.ReplaceDisk();
-  }
   const bool is_expected =
-      node.fatal_error.ok() || must_move_directory || (has_lost_file && is_damaged) ||
+      node.fatal_error.ok() || (has_lost_file && is_damaged) ||
       (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
       (code == StatusCode::kIoError && (has_failed_drive || (has_failed_reads && !node.is_ready)));
   if (!is_expected) {

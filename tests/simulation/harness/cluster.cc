@@ -190,6 +190,9 @@ void Cluster::StartChunkserver(Node& node) {
             spdlog::info("{} exits: {}", node.GetName(), status);
             node.fatal_error = status;
             ScheduleCrash(simulation_, process);
+            if (!node.has_registered && status.message().ends_with("move it away")) {
+              simulation_.Schedule({}, [this, &node] { RestartOnEmptyDirectory(node); });
+            }
           },
       .on_directory_refused = [this,
                                &node](const Status& refusal) { ObserveRefusal(node, refusal); }};
@@ -209,6 +212,14 @@ void Cluster::StartChunkserver(Node& node) {
     return;
   }
   node.chunkserver = process.Emplace<std::unique_ptr<Chunkserver>>(*std::move(chunkserver)).get();
+}
+
+// The damaged directory of an unknown node may be another cluster's, so its operator must decide.
+void Cluster::RestartOnEmptyDirectory(Node& node) {
+  CLEAT_COVER("operator_moved_unknown_directory");
+  node.machine.CrashProcesses();
+  node.ReplaceDisk();
+  StartNode(node);
 }
 
 void Cluster::ObserveReadiness(Node& node) {

@@ -139,6 +139,7 @@ class Cluster {
  private:
   Node& AddNode(NodeKind kind, std::string_view name_prefix);
   void StartChunkserver(Node& node);
+  void RestartOnEmptyDirectory(Node& node);
   void ObserveReadiness(Node& node);
   void ObserveRefusal(Node& node, const Status& refusal);
   void StartController(Node& node);

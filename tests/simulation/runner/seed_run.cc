@@ -451,8 +451,9 @@ class SeedRun {
       paths.insert(paths.end(), {"blocks_repaired", "store_read_found_corruption"});
     }
     if (faults_->damage_count == 0) {
-      paths.insert(paths.end(), {"store_kept_block_marked_damaged", "lost_record_passed_on",
-                                 "store_exported_damaged_blocks"});
+      paths.insert(paths.end(),
+                   {"store_kept_block_marked_damaged", "lost_record_passed_on",
+                    "store_exported_damaged_blocks", "operator_moved_unknown_directory"});
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_drive)
       paths.emplace_back("store_failed");
