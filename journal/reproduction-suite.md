@@ -49,3 +49,11 @@ No metric says that a checkpoint has ended. So a test waits until each log holds
 
 The slowest tests mostly wait for the product's own timeouts and rate limits, so shortening them would weaken them. Two waited for nothing:
 K139's for a read whose result it ignored (93 s, now 43 s), and K221's for a reserve that was already empty (63 s, now 32 s).
+
+## Expected failures that could pass
+
+22 expected failures were once marked `sometimes`, so they passed whether or not their bug showed. Two of those tests had stopped failing, and the mark would have hidden a regression.
+The mark is gone. A bug that needs exact timing is now a scenario in the simulator, and a latency is a row of the benchmarks.
+
+The simulator's expected failures and the scheduler's mutations each had one seed, which any change could make pass. That seed is now only the first of a search for the same violation.
+Without it, K24's read flood was found after 59 seeds, and `schedule_without_priority` after 12. `check_mutations.sh` already searched: its 43 mutations were all caught by seed 388, of 5,000.

@@ -22,6 +22,6 @@ late replicas. The floors of all restores are now in the cluster summary.
 obsolete replica, with a warning, until its directory is emptied.
 
 **Tests.** `LateNodesRestoreTest`, `HiddenForkRestoreTest.ReplacementOfTheOldMembersDeletesNoLateReplica`, and the three in
-`tests/reproductions/test_restore_with_late_nodes.py`. The original form of `test_late_replica_deleted_after_members_replaced` passed with this fix alone.
+`test_restore_with_late_nodes.py`. The original form of `test_late_replica_deleted_after_members_replaced` passed with this fix alone.
 Its set-up needed the chunk to serve from two removed members while the new ones were stopped, which is the wrong answer of
 [K8](k8-history-before-forced-recovery.md). Since that fix the chunk waits, so the test now checks the wait, and removes the three nodes before it goes on.

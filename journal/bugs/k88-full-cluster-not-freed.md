@@ -25,4 +25,4 @@ to reach a discard.
 **Cost.** A low disk coalesces overwrites for 1 s at most. A full backup falls behind a log's worth earlier, and has its source read the block table for
 a ninth of the time. A source of an earlier release sends the data along with the holes.
 
-**Tests.** `SpaceTest.DiscardFreesLowDiskWhileLogIsNeverIdle`, `FullDiskTest`, and `tests/reproductions/test_freeing_space.py`.
+**Tests.** `SpaceTest.DiscardFreesLowDiskWhileLogIsNeverIdle`, `FullDiskTest`, and `test_freeing_space.py`.

@@ -13,4 +13,4 @@ blocked the rebuild of a dead one, and the dead one blocked its move. The rebuil
 
 **Cost.** On such a node an obsolete replica goes before the third copy exists. A learner on that node has always deleted it as early.
 
-**Tests.** `FullDiskTest.NewNodesReplaceLaggingMemberAndDeadOne`, `FullDiskTest.DamagedReplicaMakesRoomForItsRebuild`, and `tests/reproductions/test_freeing_space.py`.
+**Tests.** `FullDiskTest.NewNodesReplaceLaggingMemberAndDeadOne`, `FullDiskTest.DamagedReplicaMakesRoomForItsRebuild`, and `test_freeing_space.py`.

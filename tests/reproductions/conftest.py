@@ -52,9 +52,8 @@ def pytest_collection_modifyitems(config, items):
             item.add_marker(pytest.mark.skip(reason="needs root"))
         if config.getoption("control") and item.get_closest_marker("no_control"):
             item.add_marker(pytest.mark.skip(reason="has no control form"))
-        if bug := open_bugs.get(item.name) or open_bugs.get(item.originalname):
-            item.add_marker(pytest.mark.xfail(reason=bug.bug_id, raises=BugReproduced,
-                                              strict=bug.is_deterministic))
+        if bug_id := open_bugs.get(item.name) or open_bugs.get(item.originalname):
+            item.add_marker(pytest.mark.xfail(reason=bug_id, raises=BugReproduced, strict=True))
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -25,7 +25,7 @@ def test_only_readme_lists_losses_and_wrong_answers():
 
 def test_known_issues_are_the_marked_bugs():
     listed_ids = set(read_listed_effects(README)) | set(read_listed_effects(KNOWN_ISSUES))
-    marked_ids = {bug.bug_id for bug in read_open_bugs().values()} | BENCHMARKED_IDS
+    marked_ids = set(read_open_bugs().values()) | BENCHMARKED_IDS
     simulated_bugs = (REPOSITORY / "tests/simulation/open_bugs.txt").read_text()
     marked_ids.update(re.findall(r"^K\d+", simulated_bugs, re.MULTILINE))
     assert listed_ids == marked_ids, (f"only in the known issues: {listed_ids - marked_ids}; "
@@ -35,5 +35,5 @@ def test_known_issues_are_the_marked_bugs():
 def test_each_mark_names_a_test_of_its_bug():
     source = "".join(path.read_text() for path in SUITE_DIRECTORY.rglob("test_*.py"))
     ids_by_test = dict(re.findall(r'def (test_\w+)\(.*\):\n +"""(K[K\d, ]+):', source))
-    for name, bug in read_open_bugs().items():
-        assert bug.bug_id in ids_by_test.get(name.partition("[")[0], "").split(", "), name
+    for name, bug_id in read_open_bugs().items():
+        assert bug_id in ids_by_test.get(name.partition("[")[0], "").split(", "), name

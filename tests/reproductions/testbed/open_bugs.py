@@ -1,15 +1,8 @@
 """Reads open_bugs.txt."""
 
-import dataclasses
 from pathlib import Path
 
 SUITE_DIRECTORY = Path(__file__).parents[1]
-
-
-@dataclasses.dataclass(frozen=True)
-class OpenBug:
-    bug_id: str
-    is_deterministic: bool
 
 
 def read_table(file_name: str) -> list[list[str]]:
@@ -18,7 +11,6 @@ def read_table(file_name: str) -> list[list[str]]:
     return [line.split() for line in lines if line and not line.startswith("#")]
 
 
-def read_open_bugs() -> dict[str, OpenBug]:
-    """Return the bug of each marked test, by the name of the test or of one of its variants."""
-    return {name: OpenBug(bug_id, {"always": True, "sometimes": False}[frequency])
-            for bug_id, frequency, name in read_table("open_bugs.txt")}
+def read_open_bugs() -> dict[str, str]:
+    """Return the bug ID of each marked test, by the name of the test or of one of its variants."""
+    return {name: bug_id for bug_id, name in read_table("open_bugs.txt")}
