@@ -18,23 +18,6 @@ constexpr Duration kLatencySampleLifetime = 2s;
 
 }  // namespace
 
-LogEntry::LogEntry(std::string descriptor, Buffer payload, BlockCrcs block_crcs)
-    : descriptor_(std::move(descriptor)),
-      payload_(std::move(payload)),
-      block_crcs_(std::move(block_crcs)),
-      payload_bytes_(static_cast<uint32_t>(payload_.size())) {
-  if (block_crcs_.empty()) ComputeBlockCrcs(payload_.view(), block_crcs_);
-  CLEAT_CHECK(block_crcs_.size() * kBlockBytes == AlignUp(payload_bytes_, kBlockBytes));
-}
-
-bool LogEntry::IsCacheIntact(ByteRange range) const {
-  for (size_t index = range.offset / kBlockBytes; index * kBlockBytes < range.end(); ++index) {
-    const std::string_view block = payload_.view().substr(index * kBlockBytes, kBlockBytes);
-    if (ComputeCrc32c(block) != block_crcs_[index]) return false;
-  }
-  return true;
-}
-
 Log::Log(Runtime& runtime, DiskScheduler& disk, LogFile file, uint64_t cache_bytes,
          std::vector<RecoveredBatch> batches, std::vector<std::shared_ptr<LogEntry>>& recovered,
          Callback<> on_failure)
@@ -47,11 +30,10 @@ Log::Log(Runtime& runtime, DiskScheduler& disk, LogFile file, uint64_t cache_byt
       metadata_lane_{.limit_bytes = limits_.metadata_limit_bytes},
       foreground_lane_{.limit_bytes = limits_.record_limit_bytes},
       backlog_lane_{.limit_bytes = limits_.record_limit_bytes},
-      head_position_(file_.GetSuperblock().durable_position),
-      requested_position_(head_position_),
-      idle_timer_(runtime.clock) {
+      ring_(GetSuperblock().durable_position),
+      requested_position_(ring_.GetHeadPosition()) {
   for (RecoveredBatch& source : batches) {
-    Batch& batch = batches_.emplace_back(Batch{.position = source.position, .is_durable = true});
+    LogBatch& batch = ring_.AddRecoveredBatch(source.position);
     for (RecoveredEntry& found : std::exchange(source.entries, {})) {
       auto entry = std::make_shared<LogEntry>(std::move(found.descriptor), Buffer());
       entry->payload_bytes_ = found.payload_bytes;
@@ -107,7 +89,7 @@ Task<> Log::SubmitAfterYield() {
   co_await runtime_.executor.Yield();
   is_submission_scheduled_ = false;
   for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_}) SubmitLane(*lane);
-  ScheduleReclaim();
+  reclaimer_.ScheduleReclaim();
 }
 
 void Log::RefillBacklogLane() {
@@ -195,7 +177,7 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
 }
 
 Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, const Lane* lane) {
-  BatchHeader header{.durable_position = GetDurablePosition()};
+  BatchHeader header{.durable_position = ring_.GetDurablePosition()};
   for (const BatchItem& item : items) {
     header.directory_bytes += sizeof(EntryHeader) + item.entry->descriptor_.size();
   }
@@ -218,26 +200,22 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, const La
   header.directory_crc = ComputeCrc32c(parts.front().view().substr(sizeof(header)));
   std::ranges::copy(ViewBytes(header), parts.front().data());
 
-  Batch& batch = batches_.emplace_back(Batch{.position = head_position_});
-  unfinished_batches_.push_back(&batch);
-  head_position_ += GetBatchBytes(data_bytes - sizeof(header));
+  const uint64_t batch_bytes = GetBatchBytes(data_bytes - sizeof(header));
+  LogBatch& batch = ring_.BeginBatch(batch_bytes);
   CLEAT_CHECK(GetUsedBytes() <= limits_.capacity_bytes);
   BatchEncoder encoder(GetGeneration(), batch.position, std::move(parts), file_.GetSectorCrcs());
-  const Status status = co_await WriteBlocks(encoder, head_position_ - batch.position, lane);
+  const Status status = co_await WriteBlocks(encoder, batch_bytes, lane);
   if (!status.ok()) Fail(status);
   if (!failure_.ok()) co_return;
 
-  batch.is_durable = true;
-  while (!unfinished_batches_.empty() && unfinished_batches_.front()->is_durable) {
-    unfinished_batches_.pop_front();
-  }
+  ring_.MarkDurable(batch);
   // Stays within a durable batch, so that the head after a restart is never lower.
   if (is_requested) requested_position_ = std::max(requested_position_, batch.position) + 1;
   for (const BatchItem& item : items) {
     if (!item.entry->is_released_) Attach(item.entry, batch, item.payload_offset);
   }
-  StartIdleTimer();
-  ScheduleReclaim();
+  reclaimer_.StartIdleTimer();
+  reclaimer_.ScheduleReclaim();
 }
 
 Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, const Lane* lane) {
@@ -273,7 +251,7 @@ Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, const
       backlog_turn_delay_ += (runtime_.clock.Now() - start_time - backlog_turn_delay_) / 4;
       is_backlog_batch_waiting_ = false;
       SubmitLane(backlog_lane_);
-      ScheduleReclaim();
+      reclaimer_.ScheduleReclaim();
     }
   }
   co_return co_await writes.Drain();
@@ -304,6 +282,25 @@ Task<Status> Log::WriteTimed(uint64_t position, Buffer blocks) {
   co_return status;
 }
 
+bool Log::IsWaitingForSpace() const {
+  return foreground_lane_.is_waiting_for_space || metadata_lane_.is_waiting_for_space ||
+         backlog_lane_.is_waiting_for_space;
+}
+
+Task<> Log::AdvanceTail(uint64_t tail_position) {
+  Superblock superblock = GetSuperblock();
+  CLEAT_CHECK(superblock.tail_position <= tail_position &&
+              tail_position <= ring_.GetDurablePosition());
+  superblock.tail_position = tail_position;
+  superblock.durable_position = ring_.GetDurablePosition();
+  const Status status = co_await RepeatWhileFull([&] { return file_.WriteSuperblock(superblock); });
+  if (!status.ok()) Fail(status);
+  // Submission sets it again if the space is still not enough.
+  for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_})
+    lane->is_waiting_for_space = false;
+  ScheduleSubmission();
+}
+
 Task<Status> Log::RepeatWhileFull(Callback<Task<Status>()> write) {
   while (true) {
     const Status status = co_await write();
@@ -330,7 +327,7 @@ Duration Log::GetQueueDelay() const {
   return GetWriteLatency() * static_cast<int64_t>((queued_bytes_ - writing_bytes_) / round_bytes);
 }
 
-void Log::Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t payload_offset) {
+void Log::Attach(const std::shared_ptr<LogEntry>& entry, LogBatch& batch, uint32_t payload_offset) {
   const bool is_new = entry->batch_ == nullptr;
   if (!is_new) Detach(*entry);
   entry->batch_ = &batch;
@@ -341,7 +338,8 @@ void Log::Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t 
 }
 
 void Log::Detach(LogEntry& entry) {
-  Batch& batch = *std::exchange(entry.batch_, nullptr);
+  LogBatch& batch = *std::exchange(entry.batch_, nullptr);
+  CLEAT_CHECK(batch.is_durable && batch.entry_count > 0);
   if (--batch.entry_count == 0) batch.entries.clear();
 }
 
@@ -361,6 +359,7 @@ void Log::DropPayload(LogEntry& entry) {
 
 void Log::Release(LogEntry& entry) {
   if (std::exchange(entry.is_released_, true)) return;
+  CLEAT_CHECK(live_bytes_ >= GetCharge(entry) && live_bytes_ >= submitted_bytes_);
   live_bytes_ -= GetCharge(entry);
   if (entry.is_submitted_) submitted_bytes_ -= GetCharge(entry);
   if (entry.batch_ != nullptr) {
@@ -368,7 +367,7 @@ void Log::Release(LogEntry& entry) {
     Detach(entry);
   }
   if (IsWaitingForSpace()) ScheduleSubmission();
-  ScheduleReclaim();
+  reclaimer_.ScheduleReclaim();
 }
 
 Task<Result<Buffer>> Log::ReadPayload(const LogEntry& entry, ByteRange range) {
@@ -387,13 +386,13 @@ Task<Result<Buffer>> Log::ReadPayload(const LogEntry& entry, ByteRange range) {
   return ReadFromBatch(*entry.batch_, {entry.payload_offset_ + range.offset, range.length});
 }
 
-Task<Result<Buffer>> Log::ReadFromBatch(Batch& batch, ByteRange data_range) {
+Task<Result<Buffer>> Log::ReadFromBatch(LogBatch& batch, ByteRange data_range) {
   CLEAT_COVER("store_read_payload_from_log");
   ++batch.reader_count;
   Buffer payload = Buffer::AllocateAligned(data_range.length);
   const Status status = co_await file_.ReadBatchData(batch.position, data_range, payload.data());
   --batch.reader_count;
-  ScheduleReclaim();
+  reclaimer_.ScheduleReclaim();
   if (!status.ok()) co_return status;
   co_return payload;
 }
@@ -402,8 +401,7 @@ void Log::Fail(const Status& cause) {
   if (!failure_.ok()) return;
   CLEAT_COVER("store_failed");
   failure_ = Status(StatusCode::kIoError, "the store is out of service: {}", cause);
-  idle_timer_.Cancel();
-  superblock_written_.NotifyAll();
+  reclaimer_.CancelIdleTimer();
   ScheduleSubmission();
   on_failure_();
 }

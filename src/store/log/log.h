@@ -1,74 +1,21 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <cstdint>
 #include <deque>
 #include <list>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "base/callback.h"
-#include "base/crc32c.h"
-#include "base/synchronization.h"
 #include "base/task_group.h"
 #include "io/runtime.h"
 #include "store/disk_scheduler.h"
 #include "store/log/log_file.h"
 #include "store/log/log_limits.h"
+#include "store/log/log_reclaimer.h"
 #include "store/log/log_recovery.h"
-#include "store/read_error_streak.h"
 
 namespace cleat {
-
-// Something that the log keeps until it is released.
-class LogEntry {
- public:
-  // `descriptor` stays in memory and is returned by recovery. `payload` is only cached. Its
-  // `block_crcs` are computed if they are empty.
-  LogEntry(std::string descriptor, Buffer payload, BlockCrcs block_crcs = {});
-
-  std::string_view GetDescriptor() const { return descriptor_; }
-  uint64_t GetPayloadBytes() const { return payload_bytes_; }
-  // In a batch.
-  uint64_t GetEncodedBytes() const {
-    return sizeof(EntryHeader) + descriptor_.size() + payload_bytes_;
-  }
-  // Both are empty if the payload is not cached. The bytes have not been verified.
-  const Buffer& GetCachedPayload() const { return payload_; }
-  const BlockCrcs& GetBlockCrcs() const { return block_crcs_; }
-  bool IsDamaged() const { return is_damaged_; }
-  // Before it is appended: the payload's bytes have no meaning.
-  void MarkDamaged() { is_damaged_ = true; }
-
- private:
-  friend class Log;
-  struct Batch;
-
-  // Verifies the blocks of the cached payload that overlap `range`.
-  bool IsCacheIntact(ByteRange range) const;
-
-  std::string descriptor_;
-  Buffer payload_;
-  BlockCrcs block_crcs_;
-  uint32_t payload_bytes_;
-  uint32_t payload_offset_ = 0;  // In the data of `batch_`.
-  Batch* batch_ = nullptr;       // Set while the entry is durable and not released.
-  std::list<LogEntry*>::iterator cache_position_;  // Valid if `batch_` and `payload_` are set.
-  bool is_submitted_ = false;
-  bool is_superseded_ = false;  // Its successor has a position, so it must not move past that.
-  bool is_released_ = false;
-  bool is_damaged_ = false;
-};
-
-struct LogEntry::Batch {
-  uint64_t position = 0;
-  bool is_durable = false;
-  uint32_t entry_count = 0;  // Entries not yet released or copied forward.
-  uint32_t reader_count = 0;
-  absl::InlinedVector<std::shared_ptr<LogEntry>, 1> entries;
-};
 
 struct LogAppend {
   std::shared_ptr<LogEntry> entry;
@@ -133,22 +80,27 @@ class Log {
   // Estimates how long the entries that wait for a write will take to be submitted.
   Duration GetQueueDelay() const;
 
- private:
-  using Batch = LogEntry::Batch;
+  // ---- Only for the LogReclaimer
 
+  const Superblock& GetSuperblock() const { return file_.GetSuperblock(); }
+  uint64_t GetUsedBytes() const { return ring_.GetHeadPosition() - GetSuperblock().tail_position; }
+  // The part of GetLiveBytes that has a position.
+  uint64_t GetSubmittedBytes() const { return submitted_bytes_; }
+  bool IsWaitingForSpace() const;
+  // Writes a superblock, and then submits the appends that lacked space.
+  Task<> AdvanceTail(uint64_t tail_position);
+  // Moves the entries to a new batch. The caller has checked that it fits.
+  Task<> WriteCopies(std::vector<BatchItem> items) {
+    return WriteBatch(std::move(items), /*is_requested=*/false, /*lane=*/nullptr);
+  }
+
+ private:
   struct Lane {
     uint64_t limit_bytes = 0;
     size_t write_count = 0;
     uint64_t write_bytes = 0;  // The size of the batches in progress.
     bool is_waiting_for_space = false;
     std::deque<LogAppend> queue;
-  };
-
-  // An entry of a batch that is being written.
-  struct BatchItem {
-    std::shared_ptr<LogEntry> entry;
-    Buffer payload;
-    uint32_t payload_offset = 0;
   };
 
   void AccountAppend(const LogAppend& append);
@@ -166,24 +118,11 @@ class Log {
   Task<Status> WriteTimed(uint64_t position, Buffer blocks);
   // A copy-on-write file system may lack space for an overwrite, which is then repeated.
   Task<Status> RepeatWhileFull(Callback<Task<Status>()> write);
-  void Attach(const std::shared_ptr<LogEntry>& entry, Batch& batch, uint32_t payload_offset);
+  void Attach(const std::shared_ptr<LogEntry>& entry, LogBatch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);
   void AddToCache(LogEntry& entry);
   void DropPayload(LogEntry& entry);
-  Task<Result<Buffer>> ReadFromBatch(Batch& batch, ByteRange data_range);
-
-  // In log_reclaim.cc.
-  uint64_t GetDurablePosition() const;
-  uint64_t FindOldestPosition();
-  uint64_t GetUsedBytes() const { return head_position_ - file_.GetSuperblock().tail_position; }
-  bool IsWaitingForSpace() const;
-  bool NeedsSuperblock();
-  bool NeedsCopyForward();
-  void ScheduleReclaim();
-  void StartIdleTimer();
-  Task<> Reclaim();
-  std::vector<BatchItem> SelectOldestEntries() const;
-  Task<bool> CopyForward();
+  Task<Result<Buffer>> ReadFromBatch(LogBatch& batch, ByteRange data_range);
 
   Runtime& runtime_;
   DiskScheduler& disk_;
@@ -197,16 +136,14 @@ class Log {
   Lane foreground_lane_;
   Lane backlog_lane_;  // Its queue holds the next batch, which is taken from `backlog_`.
   FairQueue<std::pair<VolumeId, bool>, LogAppend> backlog_;  // By volume, and whether it is bulk.
-  std::deque<Batch> batches_;              // From the oldest that is still needed.
-  std::deque<Batch*> unfinished_batches_;  // From the oldest that is not durable.
-  std::list<LogEntry*> cached_entries_;    // Oldest first.
-  std::list<Instant> write_start_times_;   // Oldest first.
+  BatchRing ring_;
+  std::list<LogEntry*> cached_entries_;   // Oldest first.
+  std::list<Instant> write_start_times_;  // Oldest first.
   std::list<Instant> write_queue_times_;  // Of writes that have not reached the disk. Oldest first.
 
-  uint64_t head_position_;
   uint64_t requested_position_;
   uint64_t live_bytes_ = 0;
-  uint64_t submitted_bytes_ = 0;  // The part of `live_bytes_` that has a position.
+  uint64_t submitted_bytes_ = 0;
   uint64_t queued_bytes_ = 0;
   uint64_t writing_bytes_ = 0;  // The part of `queued_bytes_` that has a position.
   uint64_t cached_bytes_ = 0;
@@ -216,14 +153,10 @@ class Log {
   Duration average_latency_{};
   Duration backlog_turn_delay_{};
   Instant last_completion_time_;
-  ReadErrorStreak copy_errors_;
   bool is_submission_scheduled_ = false;
   bool is_backlog_batch_waiting_ = false;  // For the DiskScheduler to start its first write.
-  bool is_reclaiming_ = false;
-  bool needs_idle_marker_ = false;
-  Condition superblock_written_;  // Or the log has failed.
 
-  Timer idle_timer_;
+  LogReclaimer reclaimer_{runtime_, *this, ring_};
   TaskGroup tasks_;
 };
 
