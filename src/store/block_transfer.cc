@@ -16,6 +16,8 @@
 
 namespace cleat {
 
+ByteRange GetTableRepairRange(uint64_t offset) { return GetTableSpan(offset); }
+
 BlockTransfer::BlockTransfer(const ReplicaParts& parts, CheckpointWriter& checkpoints,
                              DamagedRunRestorer& restorer)
     : context_(parts.context),

@@ -16,6 +16,10 @@ class DamagedRunRestorer;
 struct ImportedRun;
 enum class UpdateMode : uint8_t;
 
+// Returns the range around `offset` that one WriteImage must cover if the table is unreadable
+// there.
+ByteRange GetTableRepairRange(uint64_t offset);
+
 // Copies blocks out of one replica's image and into it, for catch-up (C3, C4) and repair (V1).
 class BlockTransfer {
  public:

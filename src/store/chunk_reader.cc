@@ -79,19 +79,9 @@ Task<Result<Buffer>> ChunkReader::ReadPublished(ByteRange range, WorkClass work_
 Result<LeadingRun> ChunkReader::FindLeadingRun(ByteRange range) const {
   CLEAT_RETURN_IF_ERROR(ValidateChunkRange(range));
   CLEAT_RETURN_IF_ERROR(metadata_.CheckUsable());
-  const auto is_hole = [this](uint64_t page_index) {
-    const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
-    return !image_.GetBlocks().IsMapped(page_index) && !HasWrite(&records_.GetPublished(), span) &&
-           !HasWrite(image_.FindApplyingExtents(), span);
-  };
-  uint64_t page_index = range.offset / kTablePageSpanBytes;
-  const bool starts_with_hole = is_hole(page_index);
-  do {
-    ++page_index;
-  } while (page_index * kTablePageSpanBytes < range.end() &&
-           is_hole(page_index) == starts_with_hole);
-  return LeadingRun{range.Intersect({0, page_index * kTablePageSpanBytes}).length,
-                    starts_with_hole};
+  return image_.GetBlocks().FindLeadingSpans(range, [this](ByteRange span) {
+    return HasWrite(&records_.GetPublished(), span) || HasWrite(image_.FindApplyingExtents(), span);
+  });
 }
 
 Task<Result<RangeDigest>> ChunkReader::ComputeDigest(ByteRange range, Seq seq,

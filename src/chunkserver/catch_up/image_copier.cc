@@ -4,7 +4,6 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/catch_up/peer_service.h"
-#include "store/image/block_table.h"
 
 namespace cleat {
 namespace {
@@ -115,9 +114,9 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
 Task<Status> ImageCopier::ReplaceTablePages(SyncSource source, ReadImageRequest request) {
   const ByteRange range = std::exchange(refused_range_, {});
   request.includes_unchanged = 1;
-  request.max_read_bytes = 2 * kTablePageSpanBytes;
-  for (request.range = {AlignDown(range.offset, kTablePageSpanBytes), kTablePageSpanBytes};
-       request.range.offset < range.end(); request.range.offset += kTablePageSpanBytes) {
+  for (request.range = GetTableRepairRange(range.offset); request.range.offset < range.end();
+       request.range = GetTableRepairRange(request.range.end())) {
+    request.max_read_bytes = 2 * request.range.length;
     if (!replica_.GetState().damage.Contains(request.range)) continue;
     CLEAT_CO_ASSIGN_OR_RETURN(const ImagePrefetcher::Step step,
                               co_await ReadBlocks(source, request));

@@ -243,8 +243,8 @@ Task<Status> Verifier::CopyIntactBlocks(size_t source, size_t target, RangeSet& 
     auto image = co_await CopyBlocks(source, target, request, &sendable);
     if (image.status().code() == StatusCode::kUnavailable && is_target_unreadable) {
       // An unreadable table page can only be replaced whole.
-      request.range = {AlignDown(first.offset, kTablePageSpanBytes), kTablePageSpanBytes};
-      request.max_read_bytes = 2 * kTablePageSpanBytes;
+      request.range = GetTableRepairRange(first.offset);
+      request.max_read_bytes = 2 * request.range.length;
       image = co_await CopyBlocks(source, target, request);
     }
     CLEAT_CO_RETURN_IF_ERROR(image);

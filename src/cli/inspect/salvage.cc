@@ -3,11 +3,10 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <limits>
+#include <functional>
 
 #include "io/unique_fd.h"
-#include "store/image/block_table.h"
-#include "store/image/image_id.h"
+#include "store/image/image_salvage.h"
 #include "store/transfer/block_encoding.h"
 
 namespace cleat {
@@ -15,7 +14,7 @@ namespace {
 
 constexpr uint64_t kSalvageStepBytes = 8 * kMiB;
 
-class SalvageFile {
+class SalvageFile final : public SalvageOutput {
  public:
   SalvageFile(std::filesystem::path path, std::vector<ByteRange> ranges, RangeSet& damage)
       : path_(std::move(path)), ranges_(std::move(ranges)), damage_(damage) {}
@@ -25,8 +24,7 @@ class SalvageFile {
     return CheckResult(descriptor_.get() >= 0 && ftruncate(descriptor_.get(), kChunkBytes) == 0);
   }
 
-  // Empty `data` stands for zeros.
-  Status WriteRange(ByteRange range, std::string_view data) const {
+  Status WriteRange(ByteRange range, std::string_view data) const override {
     for (const ByteRange selected : ranges_) {
       if (!selected.Overlaps(range)) continue;
       const ByteRange part = selected.Intersect(range);
@@ -41,14 +39,14 @@ class SalvageFile {
     return {};
   }
 
-  Status WriteDamage(ByteRange range) const {
+  Status WriteDamage(ByteRange range) const override {
     for (const ByteRange selected : ranges_) {
       if (selected.Overlaps(range)) damage_.Insert(selected.Intersect(range));
     }
     return WriteRange(range, {});
   }
 
-  Status WriteFragments(const BlockFragments& fragments) const {
+  Status WriteFragments(const BlockFragments& fragments) const override {
     CLEAT_RETURN_IF_ERROR(WriteRange({fragments.offset, kBlockBytes}, fragments.ViewBlock()));
     for (const ByteRange range : fragments.ListMissingRanges()) {
       CLEAT_RETURN_IF_ERROR(WriteDamage(range));
@@ -74,17 +72,6 @@ bool ReadImageBlock(const UniqueFd& image, uint64_t offset, std::string& block) 
                         kBlockBytes);
 }
 
-BlockFragments ReadImageFragments(const UniqueFd& image, uint64_t image_id, uint64_t offset,
-                                  PageGeneration generation) {
-  std::string slots;
-  for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
-    std::string block;
-    ReadImageBlock(image, GetFileOffset(offset, slot), block);  // Unread sectors fail their CRC.
-    slots += block;
-  }
-  return BlockFragments::Decode(slots, image_id, offset, {generation, generation + INT32_MAX});
-}
-
 }  // namespace
 
 Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
@@ -94,39 +81,7 @@ Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
   if (image.get() < 0) return Status::FromErrno(errno, image_path.string());
   SalvageFile file(path, ranges, damage);
   CLEAT_RETURN_IF_ERROR(file.CreateFile());
-  constexpr GenerationRange kAnyGeneration{0, std::numeric_limits<PageGeneration>::max()};
-  TableIds ids{.version1_id = image_id};
-  std::string block;
-  for (uint64_t page_index = 0; page_index < kTablePageCount; ++page_index) {
-    const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
-    const bool is_read = ReadImageBlock(image, page_index * kBlockBytes, block);
-    if (is_read && block.find_first_not_of('\0') == std::string::npos) continue;
-    // Only the log has the random half of the table ID.
-    if (const auto id = TablePage::FindTableId(block);
-        id && ids.table_id == 0 && *id == MakeTableId(image_id, *id)) {
-      ids.table_id = *id;
-    }
-    TablePage table;
-    if (!is_read || !table.Decode(block, ids, page_index, kAnyGeneration).ok()) {
-      CLEAT_RETURN_IF_ERROR(file.WriteDamage(span));
-      continue;
-    }
-    for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
-      const BlockState state = table.GetState(offset);
-      if (state == BlockState::kHole) continue;
-      if (state == BlockState::kFragmented) {
-        CLEAT_RETURN_IF_ERROR(file.WriteFragments(
-            ReadImageFragments(image, image_id, offset, table.GetChecksum(offset).value)));
-        continue;
-      }
-      const bool is_intact = state != BlockState::kDamaged &&
-                             ReadImageBlock(image, GetFileOffset(offset, state), block) &&
-                             table.GetChecksum(offset).Matches(block, offset);
-      CLEAT_RETURN_IF_ERROR(is_intact ? file.WriteRange({offset, kBlockBytes}, block)
-                                      : file.WriteDamage({offset, kBlockBytes}));
-    }
-  }
-  return {};
+  return SalvageImageBlocks(std::bind_front(ReadImageBlock, std::cref(image)), image_id, file);
 }
 
 Task<BlockFragments> SalvageFragments(Runtime& runtime, StoredReplica& replica, uint64_t offset) {

@@ -55,12 +55,12 @@ Task<Status> SlotReclaimer::FreeNextBlocks() {
   TaskWindow loads;
   for (uint64_t block_count = 0;
        status.ok() && !rest.empty() && block_count < kMaxBlocksPerPunch;) {
-    const uint64_t index = rest.offset / kTablePageSpanBytes;
-    rest = ByteRange::FromBounds((index + 1) * kTablePageSpanBytes, rest.end());
-    if (!image_.GetBlocks().IsMapped(index)) continue;
-    block_count += kTablePageSpanBytes / kBlockBytes;
+    const ByteRange span = GetTableSpan(rest.offset);
+    rest = ByteRange::FromBounds(span.end(), rest.end());
+    if (!image_.GetBlocks().IsSpanMapped(span.offset)) continue;
+    block_count += span.length / kBlockBytes;
     co_await update.Schedule(loads, kBlockBytes, [&] {
-      return update.FreeUnusedSlots(index, next.unfreed.changed_after);
+      return update.FreeUnusedSlots(span, next.unfreed.changed_after);
     });
   }
   if (status.ok()) status = co_await loads.Drain();

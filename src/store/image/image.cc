@@ -1,7 +1,6 @@
 #include "store/image/image.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <limits>
 
@@ -62,41 +61,6 @@ std::set<uint64_t> ListPartlyDamagedBlocks(const VerifiedBytes& blocks) {
   return offsets;
 }
 
-void ImageSummary::RecordPageWrite(uint64_t page_index) {
-  auto generation =
-      std::next(page_generations.begin(), static_cast<ptrdiff_t>(CountMappedPages(page_index)));
-  if (!IsMapped(page_index)) {
-    generation = page_generations.emplace(generation);
-    mapped_pages.resize(std::max<size_t>(mapped_pages.size(), page_index / 64 + 1));
-    mapped_pages[page_index / 64] |= uint64_t{1} << page_index % 64;
-  }
-  *generation = update_count;
-}
-
-size_t ImageSummary::CountGenerationChanges() const {
-  size_t change_count = 0;
-  for (size_t index = 1; index < page_generations.size(); ++index) {
-    if (page_generations[index] != page_generations[index - 1]) ++change_count;
-  }
-  return change_count;
-}
-
-uint64_t ImageSummary::FindMappedPage(uint64_t first_index) const {
-  for (uint64_t index = first_index; index < mapped_pages.size() * 64; ++index) {
-    if (IsMapped(index)) return index;
-  }
-  return kTablePageCount;
-}
-
-size_t ImageSummary::CountMappedPages(uint64_t end_index) const {
-  size_t page_count = 0;
-  for (size_t index = 0; index < mapped_pages.size() && index * 64 < end_index; ++index) {
-    const uint64_t bit_count = std::min<uint64_t>(64, end_index - index * 64);
-    page_count += std::popcount(mapped_pages[index] << (64 - bit_count));
-  }
-  return page_count;
-}
-
 ImageContext::ImageContext(Runtime& runtime, Disk& disk, DiskScheduler& scheduler,
                            uint64_t cache_bytes, size_t max_file_count)
     : clock(runtime.clock),
@@ -123,6 +87,28 @@ void Image::CountUpdate() {
 TableIds Image::GetTableIds() const {
   return {summary_.table_id,
           summary_.has_version1_pages ? std::optional(GetImageFileId(id_)) : std::nullopt};
+}
+
+LeadingRun Image::FindLeadingSpans(ByteRange range,
+                                   absl::FunctionRef<bool(ByteRange)> is_written) const {
+  const auto is_hole = [&](uint64_t index) {
+    return !IsMapped(index) && !is_written(GetTableSpan(index * kTablePageSpanBytes));
+  };
+  uint64_t page_index = range.offset / kTablePageSpanBytes;
+  const bool starts_with_hole = is_hole(page_index);
+  do {
+    ++page_index;
+  } while (page_index * kTablePageSpanBytes < range.end() &&
+           is_hole(page_index) == starts_with_hole);
+  return {range.Intersect({0, page_index * kTablePageSpanBytes}).length, starts_with_hole};
+}
+
+ByteRange Image::ClipToMappedSpans(ByteRange range, uint64_t span_count) const {
+  uint64_t index = range.offset / kTablePageSpanBytes;
+  for (; span_count > 0 && index * kTablePageSpanBytes < range.end(); ++index) {
+    if (IsMapped(index)) --span_count;
+  }
+  return range.Intersect({0, index * kTablePageSpanBytes});
 }
 
 void Image::RecordOpenResult(const Status& status) {
@@ -245,6 +231,7 @@ Task<bool> Image::IsBadSector(uint64_t file_offset) {
 }
 
 Task<Result<std::shared_ptr<CachedTablePage>>> Image::LoadPage(uint64_t page_index) {
+  CLEAT_CHECK(IsMapped(page_index));
   std::shared_ptr<CachedTablePage> page = context_.pages.Find({id_, page_index});
   if (!page) {
     page = std::make_shared<CachedTablePage>();
@@ -318,6 +305,7 @@ Task<TablePages> Image::ReloadTablePages(ByteRange range) {
 }
 
 Task<Result<VerifiedBytes>> Image::Read(ByteRange range) {
+  CLEAT_CHECK(range == WidenToBlocks(range) && range.FitsWithin(kChunkBytes));
   ReadTasks reads;
   for (uint64_t offset = range.offset; offset < range.end();) {
     const uint64_t end = std::min(range.end(), AlignUp(offset + 1, kTablePageSpanBytes));

@@ -4,6 +4,7 @@
 // which the rest of the store sees how blocks are laid out.
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <map>
@@ -19,51 +20,12 @@
 #include "store/disk_scheduler.h"
 #include "store/image/block_fragments.h"
 #include "store/image/block_table.h"
+#include "store/image/image_summary.h"
 #include "store/image/lru_cache.h"
+#include "store/image/table_span.h"
 #include "store/read_error_streak.h"
 
 namespace cleat {
-
-// What a replica's metadata holds of its image.
-struct ImageSummary {
-  bool IsMapped(uint64_t page_index) const {
-    return page_index / 64 < mapped_pages.size() &&
-           (mapped_pages[page_index / 64] >> page_index % 64 & 1) != 0;
-  }
-  // The page is mapped.
-  GenerationRange GetGenerations(uint64_t page_index) const {
-    return {page_generations[CountMappedPages(page_index)],
-            static_cast<PageGeneration>(update_count)};
-  }
-  // Maps the page, with the generation of the current update.
-  void RecordPageWrite(uint64_t page_index);
-  // Counts the mapped pages whose generation differs from that of the previous one.
-  size_t CountGenerationChanges() const;
-  // Returns the first mapped page from `first_index` on, or kTablePageCount if there is none.
-  uint64_t FindMappedPage(uint64_t first_index) const;
-  // Counts the mapped pages below `end_index`.
-  size_t CountMappedPages(uint64_t end_index) const;
-
-  uint64_t allocated_bytes = 0;
-  // A bit per table page that has been written. The span of any other page is a hole, whatever the
-  // file holds, so zeros in a written page are damage and never mistaken for holes.
-  std::vector<uint64_t> mapped_pages;
-  // Of each mapped page, in order. A table sector of an earlier generation has missed a write.
-  std::vector<PageGeneration> page_generations;
-  // Of the updates that have begun. It is durable before they write, so no two share a generation.
-  uint64_t update_count = 0;
-  // A page that always has a recent generation, so that one read shows whether the whole file is an
-  // old copy. It need not be mapped before the first committed update.
-  uint64_t witness_page_index = 0;
-  uint64_t table_id = 0;  // See MakeTableId. Zero until the first update of kImageVersion begins.
-  bool has_version1_pages = false;
-};
-
-// Blocks whose unused slots may still have space: those in `range` that changed after the seq.
-struct UnfreedBlocks {
-  ByteRange range;
-  Seq changed_after = 0;
-};
 
 struct VerifiedBytes {
   Buffer bytes;
@@ -128,8 +90,13 @@ class Image {
   const std::string& GetFileName() const { return file_name_; }
   // Whether the file is needed, and so whether its absence is damage.
   bool HasContents() const { return !summary_.mapped_pages.empty(); }
-  // The span of a table page that is not mapped is a hole.
-  bool IsMapped(uint64_t page_index) const { return summary_.IsMapped(page_index); }
+  // A span that is not mapped is a hole.
+  bool IsSpanMapped(uint64_t offset) const { return IsMapped(offset / kTablePageSpanBytes); }
+  // Returns the start of `range` whose spans are all holes, or all not. A span for which
+  // `is_written` holds is no hole. `range` is not empty.
+  LeadingRun FindLeadingSpans(ByteRange range, absl::FunctionRef<bool(ByteRange)> is_written) const;
+  // Returns the start of `range`, through its first `span_count` mapped spans.
+  ByteRange ClipToMappedSpans(ByteRange range, uint64_t span_count) const;
 
   // `range` is block-aligned. During an update, a block that is written with kReplayable may be
   // reported as corrupt; any other block is returned in its old or its new version.
@@ -171,6 +138,7 @@ class Image {
     Instant since;
   };
 
+  bool IsMapped(uint64_t page_index) const { return summary_.IsMapped(page_index); }
   TableIds GetTableIds() const;
   void RecordOpenResult(const Status& status);
   // Fails if every attempt to open or create the file has failed for some seconds.

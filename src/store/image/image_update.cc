@@ -64,13 +64,6 @@ Task<Status> CountBlocks(Task<TablePages> load, uint64_t& block_count) {
 
 }  // namespace
 
-void ImageUpdate::MarkWritten(ByteRange range) {
-  for (uint64_t index = range.offset / kTablePageSpanBytes;
-       index * kTablePageSpanBytes < range.end(); ++index) {
-    written_pages_.set(index);
-  }
-}
-
 void ImageUpdate::MarkDiscarded(ByteRange range) {
   for (uint64_t index = range.offset / kTablePageSpanBytes;
        index * kTablePageSpanBytes < range.end(); ++index) {
@@ -99,9 +92,9 @@ Status ImageUpdate::FailOnReadError(ByteRange range) {
 }
 
 Task<Status> ImageUpdate::Begin() {
-  if (!image_.HasContents() && written_pages_.none()) co_return Status();
-  page_permit_ =
-      co_await image_.context_.pinned_pages.Acquire((written_pages_ | discarded_pages_).count());
+  if (!image_.HasContents() && written_spans_.GetPages().none()) co_return Status();
+  page_permit_ = co_await image_.context_.pinned_pages.Acquire(
+      (written_spans_.GetPages() | discarded_pages_).count());
   auto file = co_await image_.OpenFile(OpenMode::kCreate);
   if (!file.ok()) {
     const bool is_full = file.status().code() == StatusCode::kNoSpace;
@@ -181,6 +174,7 @@ void ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockState state,
 
 Task<Status> ImageUpdate::WriteBlocks(uint64_t offset, VerifiedBytes blocks, Seq seq,
                                       UpdateMode mode) {
+  CLEAT_CHECK(offset % kBlockBytes == 0 && blocks.bytes.size() % kBlockBytes == 0);
   const Buffer bytes = AlignBuffer(std::move(blocks.bytes));
   needs_data_before_table_ |= mode == UpdateMode::kAtomic;
   for (ByteRange rest{offset, bytes.size()}; !rest.empty();) {
@@ -282,6 +276,7 @@ Task<Status> ImageUpdate::MarkDamaged(ByteRange range, BlockChecksum expected_ch
 }
 
 Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq) {
+  CLEAT_CHECK(offset + blocks.crcs.size() * kBlockBytes <= GetTableSpan(offset).end());
   CLEAT_COVER("store_reused_block_checksums");
   CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
                             co_await GetTable(offset / kTablePageSpanBytes));
@@ -337,12 +332,12 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, TaskWindow* pu
   co_return Status();
 }
 
-Task<Status> ImageUpdate::FreeUnusedSlots(uint64_t page_index, Seq changed_after) {
-  const auto page = co_await image_.LoadPage(page_index);
+Task<Status> ImageUpdate::FreeUnusedSlots(ByteRange span, Seq changed_after) {
+  CLEAT_CHECK(span == GetTableSpan(span.offset));
+  const auto page = co_await image_.LoadPage(span.offset / kTablePageSpanBytes);
   // The repair of an unreadable page frees its slots.
   if (!page.ok()) co_return page.status().code() == StatusCode::kIoError ? Status() : page.status();
   const TablePage& table = (*page)->table;
-  const ByteRange span{page_index * kTablePageSpanBytes, kTablePageSpanBytes};
   for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
     const BlockState state = table.GetState(offset);
     if (table.GetSeq(offset) <= changed_after || MayUseBothSlots(state)) continue;

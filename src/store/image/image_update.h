@@ -46,7 +46,7 @@ class ImageUpdate {
 
   // Declares that `range` has been written, before any change to it. From then on, discards in it
   // are remembered for replicas that still hold what was written.
-  void MarkWritten(ByteRange range);
+  void MarkWritten(ByteRange range) { written_spans_.Insert(range); }
   // Declares that `range` will be discarded.
   void MarkDiscarded(ByteRange range);
   // Declares that Commit writes every mapped table page, so that they all have one generation.
@@ -60,9 +60,9 @@ class ImageUpdate {
     old_primary_slots_.push_back(range);
     old_alternate_slots_.push_back(range);
   }
-  // Commit frees the unused slots of those blocks of a table page that changed after that seq. The
-  // page counts as one change.
-  Task<Status> FreeUnusedSlots(uint64_t page_index, Seq changed_after);
+  // Commit frees the unused slots of those blocks of a mapped span that changed after that seq. The
+  // span counts as one change.
+  Task<Status> FreeUnusedSlots(ByteRange span, Seq changed_after);
   // DiscardBlocks calls `should_defer` after each kMaxBlocksPerPunch blocks. Once it has returned
   // true, further discards keep their space, and GetDeferredRange covers them.
   void AllowDeferredPunches(Callback<bool()> should_defer) {
@@ -108,7 +108,7 @@ class ImageUpdate {
   using Pages = TablePages;
 
   bool IsTracked(uint64_t page_index) const {
-    return written_pages_[page_index] || image_.IsMapped(page_index);
+    return written_spans_.GetPages()[page_index] || image_.IsMapped(page_index);
   }
   // Reads concurrently the table pages that DiscardBlocks would read one at a time.
   Task<Status> LoadDiscardedPages();
@@ -132,7 +132,7 @@ class ImageUpdate {
   OperationBarrier& readers_;
   const WorkClass work_class_;
   std::shared_ptr<File> file_;
-  std::bitset<kTablePageCount> written_pages_;
+  TableSpanSet written_spans_;
   std::bitset<kTablePageCount> discarded_pages_;
   std::bitset<kTablePageCount> replaced_pages_;
   Semaphore::Permit page_permit_;

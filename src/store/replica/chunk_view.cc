@@ -42,15 +42,6 @@ Task<Status> CopyParts(Task<Result<VerifiedBytes>> read, std::span<const ByteRan
   co_return Status();
 }
 
-// Returns the start of `range` that lies in the spans of its first `page_count` mapped pages.
-ByteRange ClipToMappedPages(const Image& image, ByteRange range, uint64_t page_count) {
-  uint64_t index = range.offset / kTablePageSpanBytes;
-  for (; page_count > 0 && index * kTablePageSpanBytes < range.end(); ++index) {
-    if (image.IsMapped(index)) --page_count;
-  }
-  return range.Intersect({0, index * kTablePageSpanBytes});
-}
-
 }  // namespace
 
 Status ValidateChunkRange(ByteRange range) {
@@ -62,25 +53,14 @@ Status ValidateChunkRange(ByteRange range) {
 void CheckpointOverlay::Insert(const std::shared_ptr<const LoggedRecord>& record) {
   const ByteRange range = record->header.range;
   extents.Insert({range, record});
-  if (record->header.type != RecordType::kWrite) return;
-  for (uint64_t index = range.offset / kTablePageSpanBytes;
-       index * kTablePageSpanBytes < range.end(); ++index) {
-    written_pages.set(index);
-  }
+  if (record->header.type == RecordType::kWrite) written_spans.Insert(range);
 }
 
-BlockRun ChunkView::ClipToPages(BlockRun run,
-                                const std::bitset<kTablePageCount>& written_pages) const {
-  const auto has_page = [&](uint64_t index) {
-    return written_pages[index] || image_.IsMapped(index);
-  };
-  uint64_t index = run.range.offset / kTablePageSpanBytes;
-  const bool starts_with_page = has_page(index);
-  while (index * kTablePageSpanBytes < run.range.end() && has_page(index) == starts_with_page) {
-    ++index;
-  }
-  run.range = run.range.Intersect({0, index * kTablePageSpanBytes});
-  return starts_with_page ? run : BlockRun{run.range};
+BlockRun ChunkView::ClipToSpans(BlockRun run, const TableSpanSet& written_spans) const {
+  const LeadingRun spans = image_.FindLeadingSpans(
+      run.range, [&](ByteRange span) { return written_spans.Contains(span.offset); });
+  run.range.length = spans.length;
+  return spans.is_hole ? BlockRun{run.range} : run;
 }
 
 Task<> ChunkView::WaitForSlice() const {
@@ -127,7 +107,7 @@ Task<Result<VerifiedBytes>> ChunkView::ReadImageBytes(ByteRange range) const {
   const ByteRange blocks = WidenToBlocks(range);
   const bool needs_permit =
       (flow_.work_class == WorkClass::kBacklog || flow_.work_class == WorkClass::kRepair) &&
-      image_.IsMapped(blocks.offset / kTablePageSpanBytes);
+      image_.IsSpanMapped(blocks.offset);
   DiskScheduler& scheduler = image_.GetScheduler();
   DiskScheduler::Permit permit;
   if (needs_permit) permit = co_await scheduler.Acquire(flow_, blocks.length);
@@ -184,7 +164,7 @@ std::optional<OverlayRun> ChunkView::FindOverlayRun(uint64_t offset) const {
   if (const ByteRange hole = GetDiscardedBlocks(*extent); hole.Overlaps({begin, kBlockBytes})) {
     return OverlayRun{{ByteRange::FromBounds(begin, hole.end()), extent->GetSeq()}};
   }
-  const uint64_t limit = std::min(begin + kMaxRunBytes, AlignUp(begin + 1, kTablePageSpanBytes));
+  const uint64_t limit = std::min(begin + kMaxRunBytes, GetTableSpan(begin).end());
   uint64_t covered_end = begin;
   for (; extent != nullptr && extent->range.offset <= covered_end && covered_end < limit;
        extent = overlay_.FindNext(covered_end)) {
@@ -250,9 +230,9 @@ Task<Result<BlockFragments>> ChunkView::ReadFragments(uint64_t offset) const {
   co_return fragments;
 }
 
-Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(
-    ByteRange range, std::optional<Seq> changed_after, uint64_t max_read_bytes,
-    const std::bitset<kTablePageCount>* written_pages) const {
+Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(ByteRange range, std::optional<Seq> changed_after,
+                                                  uint64_t max_read_bytes,
+                                                  const TableSpanSet* written_spans) const {
   Scan scan{.range = {range.offset, 0}};
   max_read_bytes = std::clamp<uint64_t>(max_read_bytes, 1, kMaxRequestBytes);
   uint64_t read_bytes = 0;
@@ -268,17 +248,17 @@ Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(
     BlockRun run;
     if (changed && changed->range.offset == rest.offset) {
       run = {changed->range.Intersect(rest), changed->seq, changed->has_data};
-      if (written_pages != nullptr) run = ClipToPages(run, *written_pages);
+      if (written_spans != nullptr) run = ClipToSpans(run, *written_spans);
     } else {
-      if (rest.offset >= loaded_page_end && image_.IsMapped(rest.offset / kTablePageSpanBytes)) {
+      if (rest.offset >= loaded_page_end && image_.IsSpanMapped(rest.offset)) {
         if (rest.offset >= read_ahead_end) {
-          const ByteRange span = ClipToMappedPages(
-              image_, rest, std::min(read_ahead_count, remaining_bytes / kBlockBytes));
+          const ByteRange span = image_.ClipToMappedSpans(
+              rest, std::min(read_ahead_count, remaining_bytes / kBlockBytes));
           pinned_pages = co_await image_.ReloadTablePages(span);
           read_ahead_end = span.end();
           read_ahead_count = std::min(8 * read_ahead_count, kSequentialIoBytes / kBlockBytes);
         }
-        loaded_page_end = AlignUp(rest.offset + 1, kTablePageSpanBytes);
+        loaded_page_end = GetTableSpan(rest.offset).end();
         read_bytes += kBlockBytes;
       }
       const ByteRange unchanged = changed ? rest.Intersect({0, changed->range.offset}) : rest;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <optional>
 
 #include "base/concurrency.h"
@@ -25,8 +24,8 @@ struct CheckpointOverlay {
   void Insert(const std::shared_ptr<const LoggedRecord>& record);
 
   ExtentMap extents;
-  // The table pages that a record writes, even if a later one discards those bytes.
-  std::bitset<kTablePageCount> written_pages;
+  // The spans that a record writes, even if a later one discards those bytes.
+  TableSpanSet written_spans;
 };
 
 // An image overlaid with log records. The caller keeps the records in the log, and keeps updates
@@ -64,15 +63,15 @@ class ChunkView {
   };
   // Lists the runs of the block-aligned `range` that changed after `changed_after`, or all of them,
   // until reading them would take about `max_read_bytes`. Reads the block table from disk.
-  // With `written_pages` of the overlay, a discard is no change to a page that was never written.
+  // With `written_spans` of the overlay, a discard is no change to a span that was never written.
   Task<Result<Scan>> ScanRuns(ByteRange range, std::optional<Seq> changed_after,
                               uint64_t max_read_bytes,
-                              const std::bitset<kTablePageCount>* written_pages = nullptr) const;
+                              const TableSpanSet* written_spans = nullptr) const;
 
  private:
   Task<> WaitForSlice() const;
-  // Returns the start of `run`. It is an unchanged hole if its pages will not exist.
-  BlockRun ClipToPages(BlockRun run, const std::bitset<kTablePageCount>& written_pages) const;
+  // Returns the start of `run`. It is an unchanged hole if its spans will not be mapped.
+  BlockRun ClipToSpans(BlockRun run, const TableSpanSet& written_spans) const;
   Task<Result<VerifiedBytes>> ReadPiece(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadPieces(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadImageBytes(ByteRange range) const;

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
-#include <span>
+
+#include "store/log/run_encoding.h"
 
 namespace cleat {
 namespace {
@@ -89,97 +90,6 @@ std::optional<Descriptor> DecodeRecord(std::string_view bytes) {
   const bool is_valid = header.range.FitsWithin(kChunkBytes) && IsValidSeq(header.seq) &&
                         has_range != header.range.empty();
   return is_valid ? record : std::nullopt;
-}
-
-// The update count, the witness page, and the bitmap without its zero words. Before each eight
-// words, a byte tells which of them are present.
-void AppendImageFields(const ImageSummary& image, std::string& bytes) {
-  bytes += ViewBytes(image.update_count);
-  bytes += ViewBytes(static_cast<uint16_t>(image.witness_page_index));
-  size_t mask_offset = 0;
-  for (size_t index = 0; index < image.mapped_pages.size(); ++index) {
-    if (index % 8 == 0) mask_offset = (bytes += '\0').size() - 1;
-    if (image.mapped_pages[index] == 0) continue;
-    bytes[mask_offset] = static_cast<char>(bytes[mask_offset] | 1 << index % 8);
-    bytes += ViewBytes(image.mapped_pages[index]);
-  }
-}
-
-bool ConsumeImageFields(std::string_view& bytes, size_t word_count, ImageSummary& image) {
-  const auto update_count = ConsumeStruct<uint64_t>(bytes);
-  const auto witness_page_index = ConsumeStruct<uint16_t>(bytes);
-  if (!update_count || !witness_page_index) return false;
-  image.update_count = *update_count;
-  image.witness_page_index = *witness_page_index;
-  std::optional<uint8_t> mask;
-  for (size_t index = 0; index < word_count; ++index) {
-    if (index % 8 == 0) mask = ConsumeStruct<uint8_t>(bytes);
-    if (!mask) return false;
-    const auto word = (*mask >> index % 8 & 1) != 0 ? ConsumeStruct<uint64_t>(bytes) : 0;
-    if (!word) return false;
-    image.mapped_pages.push_back(*word);
-  }
-  return image.witness_page_index < kTablePageCount;
-}
-
-void AppendVarint(uint64_t value, std::string& bytes) {
-  for (; value >= 0x80; value >>= 7) bytes += static_cast<char>(value | 0x80);
-  bytes += static_cast<char>(value);
-}
-
-std::optional<uint64_t> ConsumeVarint(std::string_view& bytes) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
-    const uint64_t byte = *ConsumeStruct<uint8_t>(bytes);
-    value |= (byte & 0x7f) << shift;
-    if (byte < 0x80) return value;
-  }
-  return std::nullopt;
-}
-
-// For each run of equal values: the value, and its length if that is not one. A varint has the
-// value's low 32 bits and two flags: whether the length follows, and whether the high bits do.
-void AppendRuns(std::span<const uint64_t> values, std::string& bytes) {
-  for (size_t index = 0, end_index = 0; index < values.size(); index = end_index) {
-    while (end_index < values.size() && values[end_index] == values[index]) ++end_index;
-    const bool has_length = end_index - index > 1;
-    const bool has_high_bits = values[index] > UINT32_MAX;
-    AppendVarint(
-        uint64_t{has_high_bits} << 33 | (values[index] & UINT32_MAX) << 1 | uint64_t{has_length},
-        bytes);
-    if (has_length) AppendVarint(end_index - index, bytes);
-    if (has_high_bits) AppendVarint(values[index] >> 32, bytes);
-  }
-}
-
-bool ConsumeRuns(std::string_view& bytes, std::span<uint64_t> values) {
-  while (!values.empty()) {
-    const std::optional<uint64_t> code = ConsumeVarint(bytes);
-    if (!code) return false;
-    const uint64_t length = *code % 2 == 0 ? 1 : ConsumeVarint(bytes).value_or(0);
-    const std::optional<uint64_t> high_bits = *code >> 33 == 0 ? 0 : ConsumeVarint(bytes);
-    if (!high_bits || length == 0 || length > values.size()) return false;
-    std::ranges::fill(values.first(length), *high_bits << 32 | (*code >> 1 & UINT32_MAX));
-    values = values.subspan(length);
-  }
-  return true;
-}
-
-// The age of each generation, in updates.
-void AppendGenerationRuns(const ImageSummary& image, std::string& bytes) {
-  std::vector<uint64_t> ages(image.page_generations.size());
-  std::ranges::transform(image.page_generations, ages.begin(), [&](PageGeneration generation) {
-    return static_cast<PageGeneration>(image.update_count - generation);
-  });
-  AppendRuns(ages, bytes);
-}
-
-bool ConsumeGenerationRuns(std::string_view& bytes, ImageSummary& image) {
-  std::vector<uint64_t> ages(image.page_generations.size());
-  if (!ConsumeRuns(bytes, ages)) return false;
-  std::ranges::transform(ages, image.page_generations.begin(),
-                         [&](uint64_t age) { return image.update_count - age; });
-  return true;
 }
 
 // The number of words in RequestTable::Encode, and the difference of each to the previous one.

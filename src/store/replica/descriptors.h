@@ -10,7 +10,7 @@
 
 #include "replication/log_runs.h"
 #include "replication/record.h"
-#include "store/image/image.h"
+#include "store/image/image_summary.h"
 #include "store/replica_state.h"
 
 namespace cleat {

@@ -72,6 +72,7 @@ void RecordIndex::Insert(RecordPointer record) {
 }
 
 void RecordIndex::AddCharge(int64_t charge) {
+  CLEAT_CHECK(charge >= 0 || std::cmp_greater_equal(charge_, -charge));
   charge_ += charge;
   const auto total = totals_.volume_charges.try_emplace(metadata_.chunk.volume).first;
   total->second += charge;
@@ -82,6 +83,7 @@ void RecordIndex::SetUnstable(LoggedRecord& record, bool is_unstable) {
   if (std::exchange(record.is_unstable, is_unstable) == is_unstable) return;
   const uint64_t charge = record.GetCharge(log_);
   uint64_t& total = totals_.unstable_bytes;
+  CLEAT_CHECK(is_unstable || total >= charge);
   total = is_unstable ? total + charge : total - charge;
 }
 

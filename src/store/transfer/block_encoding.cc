@@ -186,7 +186,7 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
                                           uint64_t max_read_bytes, DamagePolicy policy) {
   CLEAT_CO_ASSIGN_OR_RETURN(
       const ChunkView::Scan scan,
-      co_await view.ScanRuns(blocks.range, changed_after, max_read_bytes, &overlay.written_pages));
+      co_await view.ScanRuns(blocks.range, changed_after, max_read_bytes, &overlay.written_spans));
   std::vector<TransferRun> runs;
   runs.reserve(scan.runs.size());
   for (const BlockRun& run : scan.runs) {
@@ -204,7 +204,7 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
   for (; run != runs.end(); ++run) {
     if (run->type == RunType::kHole || reads.HasFailed()) continue;
     // The repair of an unreadable table page needs its whole span.
-    if (output != data.data() && scan.range.length > kTablePageSpanBytes &&
+    if (output != data.data() && scan.range.length > GetTableSpan(scan.range.offset).length &&
         view.GetClock().Now() > deadline)
       break;
     co_await view.AddRead(reads, run->range.length, ExportRun(view, *run, output, exported));

@@ -1,0 +1,93 @@
+#include "store/image/image_summary.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "store/log/run_encoding.h"
+
+namespace cleat {
+
+void ImageSummary::RecordPageWrite(uint64_t page_index) {
+  auto generation =
+      std::next(page_generations.begin(), static_cast<ptrdiff_t>(CountMappedPages(page_index)));
+  if (!IsMapped(page_index)) {
+    generation = page_generations.emplace(generation);
+    mapped_pages.resize(std::max<size_t>(mapped_pages.size(), page_index / 64 + 1));
+    mapped_pages[page_index / 64] |= uint64_t{1} << page_index % 64;
+  }
+  *generation = update_count;
+}
+
+size_t ImageSummary::CountGenerationChanges() const {
+  size_t change_count = 0;
+  for (size_t index = 1; index < page_generations.size(); ++index) {
+    if (page_generations[index] != page_generations[index - 1]) ++change_count;
+  }
+  return change_count;
+}
+
+uint64_t ImageSummary::FindMappedPage(uint64_t first_index) const {
+  for (uint64_t index = first_index; index < mapped_pages.size() * 64; ++index) {
+    if (IsMapped(index)) return index;
+  }
+  return kTablePageCount;
+}
+
+size_t ImageSummary::CountMappedPages(uint64_t end_index) const {
+  size_t page_count = 0;
+  for (size_t index = 0; index < mapped_pages.size() && index * 64 < end_index; ++index) {
+    const uint64_t bit_count = std::min<uint64_t>(64, end_index - index * 64);
+    page_count += std::popcount(mapped_pages[index] << (64 - bit_count));
+  }
+  return page_count;
+}
+
+// The update count, the witness page, and the bitmap without its zero words. Before each eight
+// words, a byte tells which of them are present.
+void AppendImageFields(const ImageSummary& image, std::string& bytes) {
+  bytes += ViewBytes(image.update_count);
+  bytes += ViewBytes(static_cast<uint16_t>(image.witness_page_index));
+  size_t mask_offset = 0;
+  for (size_t index = 0; index < image.mapped_pages.size(); ++index) {
+    if (index % 8 == 0) mask_offset = (bytes += '\0').size() - 1;
+    if (image.mapped_pages[index] == 0) continue;
+    bytes[mask_offset] = static_cast<char>(bytes[mask_offset] | 1 << index % 8);
+    bytes += ViewBytes(image.mapped_pages[index]);
+  }
+}
+
+bool ConsumeImageFields(std::string_view& bytes, size_t word_count, ImageSummary& image) {
+  const auto update_count = ConsumeStruct<uint64_t>(bytes);
+  const auto witness_page_index = ConsumeStruct<uint16_t>(bytes);
+  if (!update_count || !witness_page_index) return false;
+  image.update_count = *update_count;
+  image.witness_page_index = *witness_page_index;
+  std::optional<uint8_t> mask;
+  for (size_t index = 0; index < word_count; ++index) {
+    if (index % 8 == 0) mask = ConsumeStruct<uint8_t>(bytes);
+    if (!mask) return false;
+    const auto word = (*mask >> index % 8 & 1) != 0 ? ConsumeStruct<uint64_t>(bytes) : 0;
+    if (!word) return false;
+    image.mapped_pages.push_back(*word);
+  }
+  return image.witness_page_index < kTablePageCount;
+}
+
+// The age of each generation, in updates.
+void AppendGenerationRuns(const ImageSummary& image, std::string& bytes) {
+  std::vector<uint64_t> ages(image.page_generations.size());
+  std::ranges::transform(image.page_generations, ages.begin(), [&](PageGeneration generation) {
+    return static_cast<PageGeneration>(image.update_count - generation);
+  });
+  AppendRuns(ages, bytes);
+}
+
+bool ConsumeGenerationRuns(std::string_view& bytes, ImageSummary& image) {
+  std::vector<uint64_t> ages(image.page_generations.size());
+  if (!ConsumeRuns(bytes, ages)) return false;
+  std::ranges::transform(ages, image.page_generations.begin(),
+                         [&](uint64_t age) { return image.update_count - age; });
+  return true;
+}
+
+}  // namespace cleat
