@@ -11,16 +11,12 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "store/image/image_id.h"
-#include "store/replica/capacity_claims.h"
+#include "store/replica/admission_control.h"
 #include "store/replica/local_replica.h"
 
 namespace cleat {
 namespace {
 
-// A low disk must still take the 32 MiB of writes that a mount has accepted, however small its log.
-constexpr uint64_t kMinLowSpaceBytes = 48 * kMiB;
-// After a volume below its share of the log has lacked space, the others keep to theirs this long.
-constexpr Duration kSharingDuration = 10s;
 constexpr std::string_view kImageSuffix = ".image";
 
 std::string GetFilePrefix(uint64_t shard_index) {
@@ -66,12 +62,18 @@ class LocalStore final : public Store {
   Task<Status> SetAssignmentVersion(uint64_t version) override;
   uint64_t GetAssignmentVersion() const override { return assignment_version_; }
   uint64_t GetCreationVersion(ChunkId chunk) const override;
-  Status CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const override;
+  Status CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const override {
+    return admission_.CheckCapacity(payload_bytes, extends_prefix);
+  }
   Status RequestCapacity(ChunkId chunk, uint64_t payload_bytes, bool extends_prefix,
-                         LogPriority priority) override;
-  bool HasReserveFor(uint64_t payload_bytes) const override;
-  bool IsLowOnSpace() const override;
-  bool IsOutOfSpace() const override { return scheduler_.LacksSpace() && IsLowOnSpace(); }
+                         LogPriority priority) override {
+    return admission_.RequestCapacity(chunk, payload_bytes, extends_prefix, priority);
+  }
+  bool HasReserveFor(uint64_t payload_bytes) const override {
+    return admission_.HasReserveFor(payload_bytes);
+  }
+  bool IsLowOnSpace() const override { return admission_.IsLowOnSpace(); }
+  bool IsOutOfSpace() const override { return admission_.IsOutOfSpace(); }
   StoreStats GetStats() const override;
   std::vector<uint64_t> GetPositionOffsets() const override { return position_offsets_; }
   Task<Status> CheckFiles() override;
@@ -89,14 +91,6 @@ class LocalStore final : public Store {
   Task<Status> RecoverOverflowFile(std::string name);
   Task<> RemoveUnusableFiles();
   Task<> RemoveUnneededFile(std::string name);
-  uint64_t GetRecordCharge(uint64_t payload_bytes) const {
-    return log_.GetLimits().GetCharge(payload_bytes + sizeof(RecordDescriptor));
-  }
-  // As CheckCapacity, with `claimed_bytes` left free.
-  Status CheckCapacityBeside(uint64_t claimed_bytes, uint64_t payload_bytes,
-                             bool extends_prefix) const;
-  // See LogPriority.
-  Status RequestHeadroom(VolumeId volume, LogPriority priority, Instant now);
   void HandleFailure();
 
   Runtime runtime_;
@@ -106,8 +100,7 @@ class LocalStore final : public Store {
   ImageContext images_;
   CheckpointScheduler scheduler_;
   ReplicaContext context_;
-  CapacityClaims claims_;
-  Instant sharing_end_time_ = Instant::min();
+  AdmissionControl admission_{context_};
   absl::btree_map<ChunkId, std::shared_ptr<LocalReplica>> replicas_;
   std::vector<std::string> unusable_files_;  // Overflow files that recovery found no entries in.
   uint64_t last_image_id_;
@@ -117,10 +110,6 @@ class LocalStore final : public Store {
   std::shared_ptr<LogEntry> assignment_entry_;  // The last one appended.
   std::vector<uint64_t> shard_versions_;        // See AssignmentDescriptor.
   std::vector<uint64_t> position_offsets_;
-  mutable std::optional<Instant> space_sample_time_;
-  mutable uint64_t space_sample_written_bytes_ = 0;
-  mutable uint64_t low_space_bytes_ = log_.GetLimits().capacity_bytes;
-  mutable bool is_low_on_space_ = false;
   Callback<void(const Status&)> failure_handler_;
   Timer failure_timer_;
   TaskGroup tasks_;
@@ -322,115 +311,6 @@ uint64_t LocalStore::GetCreationVersion(ChunkId chunk) const {
   return shard_versions_[GetShardIndex(chunk, static_cast<uint32_t>(shard_versions_.size()))];
 }
 
-Status LocalStore::CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const {
-  return CheckCapacityBeside(0, payload_bytes, extends_prefix);
-}
-
-Status LocalStore::RequestCapacity(ChunkId chunk, uint64_t payload_bytes, bool extends_prefix,
-                                   LogPriority priority) {
-  const Instant now = runtime_.clock.Now();
-  const uint64_t charge = GetRecordCharge(payload_bytes);
-  const uint64_t claimed_bytes =
-      payload_bytes == 0 ? 0 : claims_.GetClaimedBytes(chunk, charge, now);
-  Status status = CheckCapacityBeside(claimed_bytes, payload_bytes, extends_prefix);
-  if (status.ok()) claims_.RecordAdmission(chunk, charge);
-  if (status.code() == StatusCode::kUnavailable) {
-    claims_.RecordRefusal(chunk, charge, now);
-    if (log_.GetLiveBytes() + charge > log_.GetLimits().admission_limit_bytes)
-      scheduler_.FreeLogSpace();
-  }
-  Status headroom = RequestHeadroom(chunk.volume, priority, now);
-  return status.ok() && headroom.code() == StatusCode::kUnavailable ? headroom : status;
-}
-
-Status LocalStore::RequestHeadroom(VolumeId volume, LogPriority priority, Instant now) {
-  const LogLimits& limits = log_.GetLimits();
-  const uint64_t headroom_bytes = limits.max_payload_bytes / 2;
-  if (priority == LogPriority::kRequired ||
-      (priority == LogPriority::kForeground && now >= sharing_end_time_)) {
-    return {};
-  }
-  Status status = CheckCapacity(headroom_bytes, /*extends_prefix=*/true);
-  if (status.ok()) return status;
-  // Without new records, the waiting checkpoints would not become due.
-  if (log_.GetLiveBytes() + GetRecordCharge(headroom_bytes) > limits.admission_limit_bytes) {
-    scheduler_.FreeLogSpace();
-  }
-  const auto& charges = context_.totals.volume_charges;
-  const auto own = charges.find(volume);
-  const uint64_t shared_bytes = limits.admission_limit_bytes - GetRecordCharge(headroom_bytes);
-  if (own != charges.end() &&
-      (charges.size() == 1 || own->second >= shared_bytes / charges.size())) {
-    return charges.size() == 1 && priority == LogPriority::kForeground ? Status() : status;
-  }
-  if (priority == LogPriority::kForeground) return {};
-  status = CheckCapacity(headroom_bytes / 4, /*extends_prefix=*/true);
-  if (!status.ok()) sharing_end_time_ = now + kSharingDuration;
-  return status;
-}
-
-Status LocalStore::CheckCapacityBeside(uint64_t claimed_bytes, uint64_t payload_bytes,
-                                       bool extends_prefix) const {
-  const LogLimits& limits = log_.GetLimits();
-  CLEAT_RETURN_IF_ERROR(log_.GetFailure());
-  CLEAT_RETURN_IF_ERROR(limits.CheckPayloadBytes(payload_bytes));
-  const uint64_t charge = GetRecordCharge(payload_bytes);
-  // Records without a payload get further, so that a discard can free a full disk.
-  const uint64_t extra_bytes =
-      payload_bytes == 0 ? (IsLowOnSpace() ? 3 : 1) * (limits.capacity_bytes / 32) : 0;
-  if (log_.GetLiveBytes() + charge > limits.admission_limit_bytes + extra_bytes) {
-    CLEAT_COVER("store_log_full");
-    if (IsOutOfSpace()) return {StatusCode::kNoSpace, "the disk is full"};
-    return {StatusCode::kUnavailable, "the log is full"};
-  }
-  // With no checkpoint to wait for, a small record may be what lets others be checkpointed.
-  const bool may_wait = scheduler_.HasWork() || (payload_bytes > kMaxSmallPayloadBytes &&
-                                                 context_.totals.unstable_bytes != 0);
-  if (claimed_bytes != 0 && may_wait &&
-      log_.GetLiveBytes() + charge + claimed_bytes > limits.admission_limit_bytes) {
-    CLEAT_COVER("store_kept_space_for_larger_record");
-    return {StatusCode::kUnavailable, "a larger record is waiting for log space"};
-  }
-  if (!extends_prefix &&
-      context_.totals.unstable_bytes + charge + claimed_bytes > limits.gap_admission_limit_bytes) {
-    return {StatusCode::kUnavailable, "the log holds {} bytes that cannot be checkpointed yet",
-            context_.totals.unstable_bytes};
-  }
-  // Bulk records cannot take the whole queue from small ones.
-  const uint64_t small_bytes =
-      payload_bytes <= kMaxSmallPayloadBytes ? limits.max_queued_bytes / 4 : 0;
-  if (log_.GetQueuedBytes() + payload_bytes > limits.max_queued_bytes + small_bytes) {
-    return {StatusCode::kUnavailable, "{} bytes are waiting for the disk", log_.GetQueuedBytes()};
-  }
-  return {};
-}
-
-bool LocalStore::HasReserveFor(uint64_t payload_bytes) const {
-  const LogLimits& limits = log_.GetLimits();
-  // Copy-forward leaves up to 1/32 of the log unreclaimed. A full disk keeps as much for discards.
-  const uint64_t kept_bytes =
-      (payload_bytes != 0 && IsLowOnSpace() ? 2 : 1) * (limits.capacity_bytes / 32);
-  return log_.GetLiveBytes() + GetRecordCharge(payload_bytes) + kept_bytes <=
-         limits.record_limit_bytes;
-}
-
-bool LocalStore::IsLowOnSpace() const {
-  const Instant now = runtime_.clock.Now();
-  const uint64_t capacity_bytes = log_.GetLimits().capacity_bytes;
-  if (!space_sample_time_ || now - *space_sample_time_ >= kSpaceSampleLifetime ||
-      images_.written_bytes - space_sample_written_bytes_ >= capacity_bytes / 16) {
-    const Result<DiskSpace> space = images_.disk.GetSpace();
-    if (space.ok()) {
-      low_space_bytes_ =
-          std::max(capacity_bytes, std::min(kMinLowSpaceBytes, space->total_bytes / 6));
-      is_low_on_space_ = space->available_bytes < low_space_bytes_;
-    }
-    space_sample_written_bytes_ = images_.written_bytes;
-    space_sample_time_ = now;
-  }
-  return is_low_on_space_;
-}
-
 StoreStats LocalStore::GetStats() const {
   const Duration write_latency = log_.GetWriteLatency();
   return {.position = log_.GetRequestedPosition(),
@@ -445,7 +325,7 @@ StoreStats LocalStore::GetStats() const {
           .cached_table_bytes = images_.pages.GetEntryCount() * kBlockBytes,
           .max_payload_bytes = log_.GetLimits().max_payload_bytes,
           .max_replica_count = log_.GetLimits().GetMaxReplicaCount(),
-          .low_space_bytes = low_space_bytes_};
+          .low_space_bytes = admission_.GetLowSpaceBytes()};
 }
 
 Task<Status> LocalStore::CheckFiles() {
