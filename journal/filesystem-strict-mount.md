@@ -39,7 +39,8 @@ Without `FUSE_ASYNC_DIO`, a kernel may not advance the offset of an io_uring cal
 
 The first version refused on every kernel, because the entry on K199 says that the position stayed 0 with `FUSE_ASYNC_DIO` off too. Then a test that was meant to show the remaining fault passed: with the
 refusal disabled, all 18 combinations of mount, flags and method were right on this build of Linux 7.3. A version number evidently does not tell, so a child process reads one byte at the position -1 from a file that only the probe can name.
-If the probe cannot run, the mount refuses, which is also how the tests reach that path. No test has run on a kernel that has the fault.
+If the probe cannot run, the mount refuses, which is also how the tests reach that path. In virtual machines, Debian's 6.12.124 failed the probe with `O_DIRECT`, and its 7.3.11 also without ([K345](bugs/k345-mariadb-refused-io-uring.md)).
+The tests of the file position have not run on those kernels.
 
 **Open.** On such a kernel, a request from io_uring equals any other. The mount recognizes it by a preceding poll, or from `/proc`. With neither, as for `O_NONBLOCK` from outside the mount's PID namespace, no process of Cleat can see the call.
 Refusing all such callers would refuse `tar`. The mount still fails a read that looks like the continuation of a short one with `EINTR`, so that only the offset -1 can be wrong.
