@@ -9,3 +9,5 @@
 **Fix.** It counts from the first registration since the node's last heartbeat. It costs nothing.
 
 **Test.** `DiskHistoryTest.MemberThatCrashesAfterEachRegistrationDelaysOneGrantOnly`.
+
+The [witness](k2-undetected-rollback.md#the-witness) has since replaced that wait. The test is now `MemberThatCrashesAfterEachRegistrationDelaysNoGrant`.

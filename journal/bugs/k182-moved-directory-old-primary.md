@@ -9,3 +9,5 @@
 **Fix.** Without it, the follower uses the probe's expected seq. That can be two polls behind, but such a primary does not distrust copies at all.
 
 **Test.** `RejoinTest.LogIsConfirmedUnderAPrimaryOfAnEarlierRelease`.
+
+The fix and its test went when primaries of 0.1.0 ceased to be supported.

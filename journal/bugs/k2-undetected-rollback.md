@@ -9,6 +9,10 @@ back to B's last start if the controllers had stopped too.
 
 **Cause.** The only evidence was B's log position, in the memory of its peers and of the leader. The leader stored it only when B registered or went down.
 
+## First fix, in 0.2.0
+
+The [witness](#the-witness) has replaced the second layer and most of the third.
+
 **Fix.** Three layers (M3, M5).
 
 1. The leader stores each node's advanced positions about once a second, so they survive a power loss of the whole cluster.
@@ -19,7 +23,7 @@ back to B's last start if the controllers had stopped too.
 3. If a merge includes a member that has restarted and not caught up since, it waits up to 300 ms for the third reply. The leader delays
    such a grant for up to 3 s while the third node may be starting. A first version waited only for a member that answered pings, and so missed one that was 10 ms slower to start.
 
-**What remains, and why.** A rollback *in place* (a block-level snapshot, or a disk that drops synced writes) is still missed if it removes only
+**What remained, and why.** A rollback *in place* (a block-level snapshot, or a disk that drops synced writes) is still missed if it removes only
 about the last 200 ms, or 2 s when the leader stops too, and if A stays away until B and C have merged. Compare two runs. In the first, A and B
 acknowledge a write, both crash, and B's disk returns to the moment before. In the second, both crash just before the write arrives.
 B's disk, C and etcd are the same in both, bit for bit, because an acknowledgment waits for two disks only. In the second run two intact replicas
@@ -42,6 +46,54 @@ an earlier one that waited for log space, and take that space. It now queues beh
 The first version never left a damaged replica out of a merge that had a copy. If the copy was the damaged one, the chunk then changed epochs for good. The simulator found that
 in one of 1,500 seeds with both faults (`MergeRulesTest.MergeExcludesDamagedReplicaThatIsACopy`).
 
-**Tests.** `DiskHistoryTest.RollbackIsDetectedAfterAllProcessesHaveStoppedTogether` and `RecentRollbackTest`. The simulator's
-`restore_copied_directory` rolls back by as little as a few microseconds among all other faults, and catches the mutation `copied_replica_votes`.
-`test_undetected_rollback_loses_write[in-place]` shows what remains, and is expected to fail.
+## The witness
+
+The argument above was wrong in one point. A merge can wait for the writer, provided that the third member or an operator can end the wait too.
+Requiring all three members after every restart also ends the loss, but it broke 27 of 65 recovery scenarios and the stall bound.
+
+**Rule.** A merge of two members, one of which has crashed and not caught up since, needs a [witness](../../src/replication/README.md#witnesses).
+`spec/rollback.pml` checks it in 2,382,105 states. `MERGE_WITHOUT_WITNESS` shows the loss. `LATE_ACKNOWLEDGMENT` shows that the writer's report must
+work as a seal: an acknowledgment that is still in transit has to be refused. The model has one writer, and no clean stop or surviving primary.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What the writer remembers | The `seq` values acknowledged in the latest epoch, as runs. Each response also has the committed prefix, so there is at most one run for each write in flight | The highest `seq` alone: an ordinary gap would stop a failover. Request IDs: a later record's `completed_below` hides a missing one |
+| How the primary gets it | Through the leader, which knows the open writers, and which idle writers already call every 10 s | Directly: the primary cannot call an idle writer, and cannot tell whether a rollback has removed a later writer's fence |
+| A closed writer | The close stores an epoch and a `seq` for each chunk, in the transaction that it already needs | Waiting for the stored log positions: a crash just after the close would need an operator |
+| A witness proves a loss, and the third member is gone | `cleat volume force-recover`, which fences the writer | Serving after `cleat node remove`: a wrong answer, given knowingly |
+
+**Deleted.** The detection of copied directories, with its flag, task and status message, and the leader's delay of 3 s for a starting member.
+The stored log positions stay. They limit what a removal can lose to the last seconds, and they are the only evidence for a closed client of 0.2.0.
+
+**Cost.**
+
+- The response to a write grows from 0 or 8 bytes to 32. A write needs no further I/O, message, allocation or timer.
+- A failover beside a crashed member needs one report of the writer and two heartbeats. The longest stall was 1.3 s in seven power-loss scenarios of the
+  outside check, on a busy machine. If the writer is idle, readers wait for up to 10 s.
+- If the writer has died with the volume open, a member has crashed, and another stays down, the chunk waits for that member or for `cleat node remove`.
+  A client of 0.2.0 counts as such a writer while it is open.
+
+**Idle chunks.** A chunk without an open writer waits for nobody, and a live idle writer answers by itself. The idle chunk of a *dead* writer does wait.
+Compare two runs. In the first, the writer ends a long idle period with one write to A and B, all three crash, and B is rolled back. In the second they crash
+just before that write. B, C and etcd are the same in both. A marker of idleness in B's log is no help, since the rollback restores it. Only a third durable
+copy of "no longer idle" would differ, in C or etcd, before the first acknowledgment. That puts the slowest replica or the controller on the write path.
+
+**What remains.**
+
+- K320. A reader may see a committed write whose acknowledgment has not reached the writer. After a rollback the merge lacks it, and the writer repeats it.
+  Reads of its range wait for that. If the writer closes, is fenced or dies first, or needs over 5 s, the write disappears although it was read. The writer cannot
+  know that it was committed, and the primary that knew is down. A reader knows, but may have ended too, and no record lists the readers.
+- A restore loses the list of open writers. Each adds itself with its next report, and for 20 s a new leader accepts only evidence from after the restore.
+  A writer that opened after the backup and has never reached the restored leader is not asked.
+
+**Wrong guesses.**
+
+- Holding all reads until every unanswered write was repeated made `IsBoundedWhileSlowDiskRestarts` stall for 3,180 ms, against its bound of 3,000. Only overlapping reads wait now.
+- The wait for a witness first counted towards the 400 ms after which a floor is offered. A lagging member then gave up the last good copy of a block
+  before the primary had found its own damaged.
+- The volume's record listed four open writers. A dead one and several attempts to open could displace the live one, so it lists 16.
+- `cleat node remove` was refused in a cluster of three racks, so the command that the status gave did not work there.
+- A damaged third member could be left out although only it had a record that a retry had made acknowledged. That needs four epochs, and the model has three.
+
+**Tests.** `WitnessTest`, `WitnessRulesTest`, `UnansweredWriteTest` and `test_undetected_rollback_loses_write`. The simulator's `roll_back_last_writes` rolls back
+in place or from a copy, among all other faults, and sometimes kills the writer. It catches `merge_without_witness` and `witness_checks_only_epoch` with its first seed.

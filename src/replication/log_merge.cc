@@ -56,9 +56,12 @@ std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogR
     return std::nullopt;
   }
   LogRuns records = ClipRuns(damaged.records, log.checkpoint_seq + 1, kMaxSeq);
-  std::erase_if(records, [&](const LogRun& run) { return run.epoch != log.merged_epoch; });
-  return LogSummary{.started_epoch = log.merged_epoch,
-                    .records = SubtractRuns(SubtractRuns(records, log.records), dispensable)};
+  records = SubtractRuns(SubtractRuns(records, log.records), dispensable);
+  const size_t older_run_count =
+      std::erase_if(records, [&](const LogRun& run) { return run.epoch != log.merged_epoch; });
+  // Its own epoch has kept records that the merged one dropped, and may have acknowledged a retry.
+  if (older_run_count > 0 && damaged.started_epoch > log.merged_epoch) return std::nullopt;
+  return LogSummary{.started_epoch = log.merged_epoch, .records = std::move(records)};
 }
 
 StartPlan PlanStart(const MergedLog& log, const LogSummary& local, Seq image_valid_at) {

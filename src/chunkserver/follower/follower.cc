@@ -115,8 +115,6 @@ void Follower::HandleProbe(const std::shared_ptr<Channel>& channel,
     if (const std::optional<RejoinTarget> target = ConsumeStruct<RejoinTarget>(trailer);
         target && target->boot_count == replica_.GetContext().options.boot_count) {
       rejoin_seq_ = target->last_seq;
-    } else if (!target) {
-      rejoin_seq_ = expected_seq_;  // A primary of an earlier release tells no more.
     }
     const Seq received_seq = AdvanceReceivedSeq();
     sync_.SetAwaited(expected_seq_ > replica_.GetStableSeq() &&

@@ -24,17 +24,29 @@ class Connectivity:
         return any(self.are_connected(name, target) for target in targets)
 
 
-def has_quorum(cluster: Cluster, chunks: list[Chunk], cut_links: Iterable[Link]) -> bool:
-    """Return whether every site is promised progress on every chunk. etcd has three members."""
+def has_quorum(cluster: Cluster, chunks: list[Chunk], cut_links: Iterable[Link],
+               restarted_names: set[str]) -> bool:
+    """Return whether every site is promised progress on every chunk. etcd has three members.
+    The nodes of `restarted_names` may not have caught up since a crash."""
     connectivity = Connectivity(frozenset(cut_links))
     etcd_members = set(itertools.chain(
         *connectivity.list_connected_pairs(cluster.list_names(ETCD))))
     controllers = [name for name in cluster.list_names(CONTROLLER)
                    if connectivity.reaches_any(name, etcd_members)]
 
+    def has_witness(chunk: Chunk, pair: tuple[str, str], leader: str) -> bool:
+        """The third member, or a writer that reaches the leader, perhaps through a standby."""
+        relays = [name for name in controllers
+                  if name == leader or connectivity.are_connected(name, leader)]
+        return (restarted_names.isdisjoint(pair) or
+                len(connectivity.list_connected_pairs(chunk.replicas)) > 1 or
+                all(connectivity.reaches_any(site, relays) for site in SITES))
+
     def can_serve(chunk: Chunk, site: str, controller: str) -> bool:
         return any(
-            connectivity.reaches_any(controller, pair) and connectivity.reaches_any(site, pair)
+            connectivity.reaches_any(controller, pair) and connectivity.reaches_any(site, pair) and
+            all(has_witness(chunk, pair, leader) for leader in controllers
+                if connectivity.reaches_any(leader, pair))
             for pair in connectivity.list_connected_pairs(chunk.replicas))
 
     return (all(connectivity.reaches_any(site, controllers) for site in SITES) and

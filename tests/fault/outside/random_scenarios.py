@@ -17,6 +17,7 @@ from outside.scenario import register_scenario
 class Fault:
     context: contextlib.AbstractContextManager[None]
     cut_links: set[Link]
+    is_crash: bool = False
 
 
 class RandomFaults:
@@ -27,6 +28,7 @@ class RandomFaults:
         self._likely_names = [*nemesis.cluster.nodes, *nemesis.pick_chunk().replicas * 3]
         self._chunks = nemesis.list_chunks()
         self._outage: contextlib.ExitStack | None = None
+        self._restarted_names: set[str] = set()
         self.active: dict[str, Fault] = {}
 
     def draw_fault(self) -> tuple[str, Fault]:
@@ -38,12 +40,14 @@ class RandomFaults:
         all_links = nemesis.list_links_to_rest(name)
         partitions = [pick_direction(nemesis, name, links) for links in (all_links, some_links)]
         return name, nemesis.random.choice([
-            Fault(nemesis.stop_nodes(name), all_links), Fault(nemesis.pause_nodes(name), all_links),
+            Fault(nemesis.stop_nodes(name), all_links, is_crash=True),
+            Fault(nemesis.pause_nodes(name), all_links),
             *(Fault(nemesis.cut_links(links), links) for links in partitions)])
 
     def has_quorum(self, added_faults: Iterable[Fault] = ()) -> bool:
         return has_quorum(self._nemesis.cluster, self._chunks, itertools.chain(
-            *(fault.cut_links for fault in (*self.active.values(), *added_faults))))
+            *(fault.cut_links for fault in (*self.active.values(), *added_faults))),
+            self._restarted_names)
 
     def begin_fault(self, name: str, fault: Fault) -> None:
         self.active[name] = fault
@@ -53,6 +57,8 @@ class RandomFaults:
         fault.context.__enter__()
 
     def end_fault(self, name: str) -> None:
+        if self.active[name].is_crash:
+            self._restarted_names.add(name)
         self.active.pop(name).context.__exit__(None, None, None)
         if self._outage is not None and self.has_quorum():
             self._outage.close()

@@ -303,18 +303,5 @@ TEST_F(SealRulesTest, GrantIsReleasedIfTheDiskHangsDuringTheReplicasCreation) {
   EXPECT_THAT(first_peer.starts, testing::IsEmpty());
 }
 
-using RejoinTest = ScriptedShardTest;
-
-// Such a primary sends no RejoinTarget.
-TEST_F(RejoinTest, LogIsConfirmedUnderAPrimaryOfAnEarlierRelease) {
-  StartBackup(2);
-  RestartAfterPowerLoss();
-  AssignBackup(1);
-  SendProbe(1, {}, /*expected_seq=*/2);
-  const auto response = simulation.RunUntilDone(first_peer.Call(kSeal, {MakeAddress(2)}));
-  std::string_view payload = response->payload.view();
-  EXPECT_EQ(ConsumeStruct<LogTrust>(payload), LogTrust::kConfirmed);
-}
-
 }  // namespace
 }  // namespace cleat

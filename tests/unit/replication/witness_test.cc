@@ -55,5 +55,13 @@ TEST(HasAcknowledgedRecordsTest, AllowsOnlyGapsThatWereNotAcknowledged) {
   EXPECT_FALSE(HasAcknowledgedRecords(log, {{1, 1, 3}}));
 }
 
+// One member has started epoch 2 alone, without the record. The other was rolled back from epoch 3.
+TEST(DamagedWitnessTest, IsKeptIfItsEpochRevivedARecord) {
+  const LogSummary damaged{.started_epoch = 3, .records = {{1, 1, 1}}, .stable_epoch = 1};
+  const std::vector<LogSummary> others = {{.started_epoch = 2}, {.started_epoch = 1}};
+  EXPECT_FALSE(ReduceDamagedLog(damaged, {}, others));
+  EXPECT_TRUE(ReduceDamagedLog(damaged, damaged.records, others));
+}
+
 }  // namespace
 }  // namespace cleat
