@@ -60,7 +60,9 @@ std::optional<proto::WitnessReport> CombineReports(const LeaderContext& context,
   if (std::max(id.volume.value, GetAcknowledgedEpoch(acknowledged)) < restore_floor) {
     is_complete &= context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay;
   }
-  if (!is_complete) {
+  if (restore_floor != 0 && CLEAT_MUTATION("trust_quorum_after_restore")) {
+    acknowledged.clear();
+  } else if (!is_complete) {
     // No witness exists once the member is lost and the writer has ended.
     if (!is_member_lost || context.Now() < wait.started_at + kWriterReportTimeout) {
       return std::nullopt;
