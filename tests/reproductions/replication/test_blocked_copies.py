@@ -29,6 +29,7 @@ def create_blocked_replica():
     volume.write_checked(0, expected)
     wait_for_checkpoint(cluster, 0, expected)
     cluster.stop_node(partial)
+    volume.write_checked(MIB, expected)  # A copy skips a table page that has not changed.
     write_past_log(volume, GIB)
     wait_for_idle_disks(cluster)
     cluster.kill_nodes([primary, outdated])
@@ -37,6 +38,8 @@ def create_blocked_replica():
     cluster.start_child_node(primary)
     cluster.start_child_node(partial)
     write_past_log(volume, 2 * GIB)
+    assert IS_CONTROL or poll_until(lambda: cluster.get_status_field("damaged_chunk_count") == 1), (
+        "the copy has not reached the damage")
     return cluster, volume, expected, partial, outdated
 
 

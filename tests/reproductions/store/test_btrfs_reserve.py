@@ -35,6 +35,7 @@ def fill_small_disk(is_first_lap=False, is_copied=False):
         for path in (disk / "data").iterdir():
             path.unlink()
         run_program("sync", "-f", disk)
+        cluster.allow_new_disk(SMALL_NODE)
         cluster.start_node(SMALL_NODE)
         cluster.wait_until_healthy()
     cluster.create_volume(size="40GiB")

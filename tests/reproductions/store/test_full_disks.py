@@ -223,6 +223,7 @@ def test_replaced_disk_of_same_size_is_never_rebuilt():
     cluster.stop_node(CHUNKSERVERS[2])
     for path in (disks[2] / "data").iterdir():
         path.unlink()
+    cluster.allow_new_disk(CHUNKSERVERS[2])
     cluster.start_node(CHUNKSERVERS[2])
     is_healthy = poll_until(cluster.is_healthy, 30, 1)
     check_outcome(
