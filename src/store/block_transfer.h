@@ -79,7 +79,7 @@ class BlockTransfer {
 
   ReplicaContext& context_;
   ReplicaOwner& owner_;
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageTracker& damage_;
   ReplicaImage& image_;

@@ -51,7 +51,7 @@ class Checkpointer final : private CheckpointSource {
 
   ReplicaContext& context_;
   ReplicaOwner& owner_;
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageTracker& damage_;
   ReplicaImage& image_;

@@ -53,7 +53,7 @@ class ChunkReader {
   Task<Result<RangeDigest>> DigestAt(ByteRange range, Seq seq, uint64_t max_read_bytes);
 
   ReplicaOwner& owner_;
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageTracker& damage_;
   ReplicaImage& image_;

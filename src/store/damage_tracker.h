@@ -55,7 +55,7 @@ class DamageTracker {
 
   ReplicaContext& context_;
   ReplicaOwner& owner_;
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageState& state_;
   ReadErrorStreak scan_errors_;

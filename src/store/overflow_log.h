@@ -42,7 +42,7 @@ class OverflowLog {
 
   ReplicaContext& context_;
   ReplicaOwner& owner_;
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   RecordLog& record_log_;
   RecordSpiller& spiller_;

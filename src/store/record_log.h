@@ -71,7 +71,7 @@ class RecordLog {
 
   ReplicaContext& context_;
   ReplicaOwner& owner_;
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageTracker& damage_;
 };

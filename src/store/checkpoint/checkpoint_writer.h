@@ -39,7 +39,7 @@ class CheckpointWriter {
                                   CheckpointOverlay& overlay, ImageUpdate& update);
 
   ReplicaContext& context_;
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageTracker& damage_;
   ReplicaImage& image_;

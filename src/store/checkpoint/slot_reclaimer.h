@@ -24,7 +24,7 @@ class SlotReclaimer {
 
   ReplicaContext& context_;
   ReplicaOwner& owner_;
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   DamageTracker& damage_;
   ReplicaImage& image_;
   // The rest of this pass, and what was deferred since it began.

@@ -22,7 +22,7 @@ class ImageUpgrader {
   const std::string& GetFileName() const;
 
  private:
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   DamageTracker& damage_;
   ReplicaImage& image_;
 };

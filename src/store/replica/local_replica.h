@@ -59,7 +59,7 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   // Each uses only those above it.
   ReplicaContext& context_;
   ReplicaState state_;
-  MetadataWriter metadata_;
+  ReplicaMetadataWriter metadata_;
   RecordIndex records_{context_.log, metadata_.GetDurable(), context_.totals};
   DamageTracker damage_{GetParts(), state_};
   ReplicaImage image_;

@@ -23,8 +23,9 @@ void CheckTransition(const ReplicaMetadata& durable, const ReplicaMetadata& next
 
 }  // namespace
 
-MetadataWriter::MetadataWriter(ReplicaContext& context, ReplicaOwner& owner,
-                               ReplicaMetadata metadata, std::shared_ptr<LogEntry> entry)
+ReplicaMetadataWriter::ReplicaMetadataWriter(ReplicaContext& context, ReplicaOwner& owner,
+                                             ReplicaMetadata metadata,
+                                             std::shared_ptr<LogEntry> entry)
     : context_(context),
       owner_(owner),
       durable_(std::move(metadata)),
@@ -32,13 +33,13 @@ MetadataWriter::MetadataWriter(ReplicaContext& context, ReplicaOwner& owner,
       entry_(std::move(entry)),
       is_created_(entry_ != nullptr) {}
 
-Status MetadataWriter::CheckUsable() const {
+Status ReplicaMetadataWriter::CheckUsable() const {
   CLEAT_RETURN_IF_ERROR(context_.log.GetFailure());
   if (!is_deleted_) return {};
   return {StatusCode::kNotFound, "the replica of chunk {} was deleted", durable_.chunk};
 }
 
-Task<Status> MetadataWriter::SaveNext(bool is_requested) {
+Task<Status> ReplicaMetadataWriter::SaveNext(bool is_requested) {
   if (Status status = CheckUsable(); !status.ok()) return MakeCompletedTask(std::move(status));
   CheckTransition(durable_, next_);
   auto entry = std::make_shared<LogEntry>(EncodeDescriptor(next_), Buffer());
@@ -56,7 +57,7 @@ Task<Status> MetadataWriter::SaveNext(bool is_requested) {
   return promise.GetTask();
 }
 
-void MetadataWriter::InstallMetadata(ReplicaMetadata metadata) {
+void ReplicaMetadataWriter::InstallMetadata(ReplicaMetadata metadata) {
   const bool has_new_log = metadata.floor.seq > durable_.floor.seq ||
                            metadata.started_epoch != durable_.started_epoch ||
                            metadata.started_last_seq != durable_.started_last_seq ||
@@ -66,7 +67,7 @@ void MetadataWriter::InstallMetadata(ReplicaMetadata metadata) {
   owner_.HandleSavedMetadata(has_new_log);
 }
 
-void MetadataWriter::SetHints(const ReplicaHints& hints) {
+void ReplicaMetadataWriter::SetHints(const ReplicaHints& hints) {
   // After a restart, a lagging member fetches the records above the stored `complete_prefix`.
   constexpr uint64_t kSaveIntervalBytes = 8 * kMiB;
   const ReplicaHints previous = std::exchange(next_.hints, hints);
@@ -79,12 +80,12 @@ void MetadataWriter::SetHints(const ReplicaHints& hints) {
   }
 }
 
-void MetadataWriter::SetRecoveredRequestTable(const RequestTable& table) {
+void ReplicaMetadataWriter::SetRecoveredRequestTable(const RequestTable& table) {
   CLEAT_CHECK(durable_.has_request_table_file);
   next_.checkpoint.request_table = durable_.checkpoint.request_table = table;
 }
 
-Task<Status> MetadataWriter::AppendDeletion(std::shared_ptr<LogEntry> deletion) {
+Task<Status> ReplicaMetadataWriter::AppendDeletion(std::shared_ptr<LogEntry> deletion) {
   CLEAT_CHECK(is_deleted_);
   const Promise<Status> logged;
   context_.log.AppendMetadata(
@@ -95,7 +96,7 @@ Task<Status> MetadataWriter::AppendDeletion(std::shared_ptr<LogEntry> deletion) 
   return logged.GetTask();
 }
 
-void MetadataWriter::UpdateCharge() {
+void ReplicaMetadataWriter::UpdateCharge() {
   CLEAT_CHECK(context_.metadata_charge >= charge_);
   const uint64_t charge = entry_ ? context_.log.GetCharge(*entry_) : 0;
   context_.metadata_charge += charge - std::exchange(charge_, charge);

@@ -9,12 +9,12 @@
 namespace cleat {
 
 // Keeps the ReplicaMetadata of one replica in the log, from its creation to its deletion.
-class MetadataWriter {
+class ReplicaMetadataWriter {
  public:
   // `entry` is null for a new replica.
-  MetadataWriter(ReplicaContext& context, ReplicaOwner& owner, ReplicaMetadata metadata,
-                 std::shared_ptr<LogEntry> entry);
-  MetadataWriter(const MetadataWriter&) = delete;
+  ReplicaMetadataWriter(ReplicaContext& context, ReplicaOwner& owner, ReplicaMetadata metadata,
+                        std::shared_ptr<LogEntry> entry);
+  ReplicaMetadataWriter(const ReplicaMetadataWriter&) = delete;
 
   ChunkId GetChunk() const { return durable_.chunk; }
   uint64_t GetImageId() const { return durable_.image_id; }

@@ -6,9 +6,8 @@
 
 namespace cleat {
 
-Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(ReplicaContext& context,
-                                                               const MetadataWriter& metadata,
-                                                               std::vector<Record> records) {
+Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(
+    ReplicaContext& context, const ReplicaMetadataWriter& metadata, std::vector<Record> records) {
   CLEAT_CO_RETURN_IF_ERROR(metadata.CheckUsable());
   CLEAT_COVER("store_wrote_overflow_file");
   std::string name = fmt::format("{}{:x}-{:x}{}", context.file_prefix, context.log.GetGeneration(),

@@ -8,8 +8,7 @@
 namespace cleat {
 
 // As OverflowFile::Create, with a new name. An error that may not be retried fails the log.
-Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(ReplicaContext& context,
-                                                               const MetadataWriter& metadata,
-                                                               std::vector<Record> records);
+Task<Result<std::shared_ptr<OverflowFile>>> CreateOverflowFile(
+    ReplicaContext& context, const ReplicaMetadataWriter& metadata, std::vector<Record> records);
 
 }  // namespace cleat

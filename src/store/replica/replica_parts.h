@@ -3,7 +3,7 @@
 namespace cleat {
 
 class DamageTracker;
-class MetadataWriter;
+class ReplicaMetadataWriter;
 class RecordIndex;
 class ReplicaImage;
 class ReplicaOwner;
@@ -13,7 +13,7 @@ struct ReplicaContext;
 struct ReplicaParts {
   ReplicaContext& context;
   ReplicaOwner& owner;
-  MetadataWriter& metadata;
+  ReplicaMetadataWriter& metadata;
   RecordIndex& records;
   DamageTracker& damage;
   ReplicaImage& image;

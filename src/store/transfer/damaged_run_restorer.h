@@ -33,7 +33,7 @@ class DamagedRunRestorer {
   Task<Status> CheckHasNoIntactData(const ImportedRun& imported, const ExtentMap& records,
                                     DamageScope scope);
 
-  MetadataWriter& metadata_;
+  ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageTracker& damage_;
   ReplicaImage& image_;
