@@ -92,6 +92,8 @@ copy of "no longer idle" would differ, in C or etcd, before the first acknowledg
 - The wait for a witness first counted towards the 400 ms after which a floor is offered. A lagging member then gave up the last good copy of a block
   before the primary had found its own damaged.
 - The volume's record listed four open writers. A dead one and several attempts to open could displace the live one, so it lists 16.
+- The answer to a retry first claimed every `seq` through the highest committed one. In 2 of 5,500 seeds an uncommitted record among them then looked lost, and stopped
+  a failover. The primary now searches its open records for the request. A close still stores one `seq` for a chunk, so after a close with writes in flight, a gap can cost such a wait.
 - `cleat node remove` was refused in a cluster of three racks, so the command that the status gave did not work there.
 - A damaged third member could be left out although only it had a record that a retry had made acknowledged. That needs four epochs, and the model has three.
 

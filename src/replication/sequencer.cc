@@ -40,8 +40,7 @@ Sequencer::Sequencer(Host& host, ByteBudget& waiting_budget, Epoch epoch, Seq la
       epoch_(epoch),
       requests_(std::move(requests)),
       highest_fence_(requests_.GetWriterEpoch()),
-      commits_(last_seq),
-      highest_committed_seq_(last_seq) {}
+      commits_(last_seq) {}
 
 void Sequencer::Submit(Submission submission) {
   const RecordHeader& header = submission.record.header;
@@ -128,16 +127,28 @@ Status Sequencer::CheckFenceOwner(const Submission& fence) const {
   return {StatusCode::kFenced, "writer epoch {} belongs to another writer", writer_epoch};
 }
 
+Seq Sequencer::GetCommittedPrefix() const {
+  return HasUncommitted() ? uncommitted_.begin()->first - 1 : GetLastSeq();
+}
+
+Acknowledgment Sequencer::FindAcknowledgment(RequestKey key) const {
+  const Seq prefix_seq = GetCommittedPrefix();
+  for (Seq seq = prefix_seq + 1; seq <= GetLastSeq(); ++seq) {
+    const std::optional<RecordHeader> header = host_.FindHeader(epoch_, seq);
+    if (!header) return {.epoch = epoch_, .prefix_seq = GetLastSeq()};
+    if (GetKey(*header) == key && !uncommitted_.contains(seq)) return {epoch_, seq, prefix_seq};
+  }
+  return {.epoch = epoch_, .prefix_seq = prefix_seq};
+}
+
 std::optional<Result<Acknowledgment>> Sequencer::FindResult(const RecordHeader& header) const {
-  // The request table does not keep the seq of a request.
-  const Acknowledgment earlier_record{.epoch = epoch_, .prefix_seq = highest_committed_seq_};
   const WriterEpoch current = requests_.GetWriterEpoch();
   if (header.writer_epoch < highest_fence_) {
     return Status(StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}",
                   header.writer_epoch, highest_fence_);
   }
   if (header.type == RecordType::kFence) {
-    if (header.writer_epoch == current) return earlier_record;
+    if (header.writer_epoch == current) return FindAcknowledgment(GetKey(header));
     return std::nullopt;
   }
   if (header.writer_epoch > current) {
@@ -146,7 +157,7 @@ std::optional<Result<Acknowledgment>> Sequencer::FindResult(const RecordHeader& 
   }
   if (requests_.Contains(header.request_id) && !CLEAT_MUTATION("no_deduplication")) {
     CLEAT_COVER("retry_found_result");
-    return earlier_record;
+    return FindAcknowledgment(GetKey(header));
   }
   // Bounds the table against a client that advances `completed_below` too slowly or never.
   if (requests_.GetEntryCount() > 2 * kMaxRequestSpan &&
@@ -212,9 +223,7 @@ void Sequencer::Commit(Seq seq) {
   window_.Erase(GetConflictRange(record.header));
   requests_.Apply(record.header);
   host_.Publish(seq);
-  highest_committed_seq_ = std::max(highest_committed_seq_, seq);
-  const Seq prefix_seq = HasUncommitted() ? uncommitted_.begin()->first - 1 : GetLastSeq();
-  record.waiters.Finish(Acknowledgment{epoch_, seq, prefix_seq});
+  record.waiters.Finish(Acknowledgment{epoch_, seq, GetCommittedPrefix()});
 }
 
 }  // namespace cleat

@@ -41,6 +41,8 @@ class Sequencer {
     virtual void Replicate(const Record& record) = 0;
     // Makes a committed record visible to reads. It is acknowledged next.
     virtual void Publish(Seq seq) = 0;
+    // For a record of this epoch that is not stable. Returns nothing if the disk has failed.
+    virtual std::optional<RecordHeader> FindHeader(Epoch epoch, Seq seq) const = 0;
   };
 
   // `requests` covers the committed log through `last_seq`. Held requests use `waiting_budget`.
@@ -96,6 +98,10 @@ class Sequencer {
   static RequestKey GetKey(const RecordHeader& header);
   // Fails if the fence has the highest writer epoch, which another open may have brought (W7).
   Status CheckFenceOwner(const Submission& fence) const;
+  // Every record through the result is committed.
+  Seq GetCommittedPrefix() const;
+  // For a retry. The request table does not keep the seq of a request.
+  Acknowledgment FindAcknowledgment(RequestKey key) const;
   // Returns the result of a request that needs no new record.
   std::optional<Result<Acknowledgment>> FindResult(const RecordHeader& header) const;
   // Returns why the request cannot be admitted yet, if other records are the reason.
@@ -112,7 +118,6 @@ class Sequencer {
   WriterEpoch highest_fence_;
   uint64_t fence_token_ = 0;  // Of the fence that raised `highest_fence_` in this epoch, if any.
   CommitTracker commits_;
-  Seq highest_committed_seq_;
   InFlightWindow window_;
   absl::btree_map<Seq, Uncommitted> uncommitted_;
   absl::flat_hash_map<RequestKey, Seq> uncommitted_by_key_;

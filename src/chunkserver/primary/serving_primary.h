@@ -58,6 +58,9 @@ class ServingPrimary final : private Sequencer::Host {
   Status CheckAdmission(Record& record) override;
   void Replicate(const Record& record) override;
   void Publish(Seq seq) override;
+  std::optional<RecordHeader> FindHeader(Epoch epoch, Seq seq) const override {
+    return replica_.GetStored().GetRecordLog().FindHeader(epoch, seq);
+  }
 
   // Each answers `reply` and returns false if the request is refused.
   bool CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply);

@@ -17,7 +17,13 @@ using ::testing::IsEmpty;
 class SequencerTest : public ::testing::Test, public Sequencer::Host {
  public:
   Status CheckAdmission(Record& /*record*/) override { return admission; }
-  void Replicate(const Record& record) override { replicated.push_back(record.header.request_id); }
+  void Replicate(const Record& record) override {
+    replicated.push_back(record.header.request_id);
+    headers.push_back(record.header);
+  }
+  std::optional<RecordHeader> FindHeader(Epoch /*epoch*/, Seq seq) const override {
+    return headers.at(seq - 1);
+  }
   void Publish(Seq seq) override { published.push_back(seq); }
 
   void SubmitWrite(RequestId id, ByteRange range, const std::vector<RequestId>& depends_on = {},
@@ -48,6 +54,7 @@ class SequencerTest : public ::testing::Test, public Sequencer::Host {
                       {depends_on.begin(), depends_on.end()},
                       [this, id = header.request_id](const Result<Acknowledgment>& result) {
                         results[id].push_back(result.status().code());
+                        if (result.ok()) EXPECT_TRUE(acknowledged.AddAcknowledgment(*result));
                       }});
   }
 
@@ -58,7 +65,9 @@ class SequencerTest : public ::testing::Test, public Sequencer::Host {
 
   Status admission;
   std::vector<RequestId> replicated;
+  std::vector<RecordHeader> headers;
   std::vector<Seq> published;
+  AcknowledgedRecords acknowledged;
   std::map<RequestId, std::vector<StatusCode>> results;
   std::map<uint64_t, std::vector<StatusCode>> fence_results;  // By token.
   ByteBudget budget{4 * kKiB};
@@ -116,6 +125,15 @@ TEST_F(SequencerTest, RetryIsAppliedOnce) {
   SubmitWrite(1, {0, 100});
   EXPECT_THAT(replicated, ElementsAre(1, 2));
   EXPECT_THAT(results[1], ElementsAre(StatusCode::kOk, StatusCode::kOk, StatusCode::kOk));
+}
+
+TEST_F(SequencerTest, AcknowledgmentOfARetryNamesNoUncommittedRecord) {
+  for (const RequestId id : {1, 2, 3}) SubmitWrite(id, {id * 100, 100});
+  CommitOnBackups(1);
+  CommitOnBackups(3);
+  acknowledged = {};
+  SubmitWrite(3, {300, 100});
+  EXPECT_EQ(acknowledged.GetRuns(), (LogRuns{{1, 1, 1}, {3, 3, 1}}));
 }
 
 TEST_F(SequencerTest, FenceWaitsForUncommittedWritesAndRefusesLaterOnes) {

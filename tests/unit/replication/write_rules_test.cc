@@ -17,6 +17,7 @@ class SequencerRulesTest : public testing::Test, public Sequencer::Host {
   Status CheckAdmission(Record& /*record*/) override { return {}; }
   void Replicate(const Record& /*record*/) override {}
   void Publish(Seq /*seq*/) override {}
+  std::optional<RecordHeader> FindHeader(Epoch /*epoch*/, Seq /*seq*/) const override { return {}; }
 
   void Submit(RequestId id, ByteRange range, WriterEpoch writer_epoch = 1, Buffer payload = {}) {
     const RecordType type = payload.empty() ? RecordType::kDiscard : RecordType::kWrite;
