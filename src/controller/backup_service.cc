@@ -278,10 +278,11 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, NodeNames 
   // The metadata that is replaced may know of later nodes and forced recoveries.
   if (backup.cluster.record.cluster_id() == marker.cluster_id()) {
     for (const NodeState* node : state.GetNodes()) {
-      if (node->IsRemoved()) continue;
-      entries.try_emplace(
-          MakeNodeKey(node->id),
-          StoredValue{MakeAwaitedNode(backup, node->id, node->record.name()).SerializeAsString()});
+      if (node->IsRemoved() || backup.FindNode(node->id) != nullptr) continue;
+      proto::NodeRecord record = MakeAwaitedNode(backup, node->id, node->record.name());
+      // A disk that has missed the response to its first registration cannot show its admission.
+      record.set_disk_id(node->record.disk_id());
+      entries[MakeNodeKey(node->id)].value = record.SerializeAsString();
     }
     backup.cluster.record.set_forced_recovery_version(std::max(
         backup.cluster.record.forced_recovery_version(), marker.forced_recovery_version()));

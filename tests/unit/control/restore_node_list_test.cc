@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/metadata_keys.h"
 #include "unit/control/restore_fixture.h"
 
 namespace cleat {
@@ -81,6 +82,22 @@ TEST_F(NodeListRestoreTest, ListedNodeThatTheBackupHasAsRemovedIsAwaited) {
   ExpectWaitFor("spare");
   StartNode(spare);
   EXPECT_TRUE(EachChunkContains("old"));
+}
+
+TEST_F(NodeListRestoreTest, NodeThatMissedItsFirstRegistrationResponseIsAdmitted) {
+  TestNode& node = AddNode("new", "rack0");
+  etcds_.back().SetCommitObserver([&](const Transaction& commit) {
+    for (const auto& put : commit.puts) {
+      if (put.key != MakeNodeKey(ComputeNodeId(node.name))) continue;
+      simulation_.Schedule(0s, [&] { node.machine->LosePower(); });
+    }
+  });
+  StartNode(node);
+  ASSERT_TRUE(WaitUntil([&] { return !node.process->IsRunning(); }));
+  etcds_.back().SetCommitObserver(nullptr);
+  ASSERT_TRUE(RestoreWithNodes({"node0", "node1", "node2", "new"}).ok());
+  StartNode(node);
+  EXPECT_TRUE(WaitUntilHealthy());
 }
 
 TEST_F(NodeListRestoreTest, InvalidListChangesNothing) {
