@@ -264,11 +264,17 @@ class SeedRun {
     faults_->RestartNode(*node);
   }
 
+  bool IsStartingOnIntactDisk(const std::string& node_name) {
+    const Node* node = cluster_.FindNode(node_name);
+    return !node->is_ready && node != faults_->damaged_node;
+  }
+
   // Restored chunks also wait if several nodes have new disks, or if they lack replicas. Every node
   // runs on its real disk by now. The checks accept no loss of a write to the forced recovery.
   Status FollowRestoreAdvice() {
     const std::regex advice("may have later writes: ([a-z0-9/]+)");
-    const std::regex recovery_advice("force-recover ([a-z0-9-]+) --accept-data-loss");
+    const std::regex recovery_advice(
+        "lost its replica on node ([a-z0-9/]+),[^`]*`cleat volume force-recover ([a-z0-9-]+)");
     const std::regex deletion_advice(
         "((temporary|recovered)-[0-9a-f]+)( was deleted| has fewer|[^()]*[)] have lost)");
     const Duration deadline = simulation_.GetTime() + kVerificationTimeout;
@@ -286,8 +292,9 @@ class SeedRun {
         request.set_name(match[1]);
         request.set_force(true);
         std::ignore = cluster_.RunTask(administrator_.Call(kDeleteVolume, request));
-      } else if (std::regex_search(text, match, recovery_advice)) {
-        std::ignore = cluster_.RunTask(AbandonLostMembers(*faults_, match[1]));
+      } else if (std::regex_search(text, match, recovery_advice) &&
+                 !IsStartingOnIntactDisk(match[1])) {
+        std::ignore = cluster_.RunTask(AbandonLostMembers(*faults_, match[2]));
       } else if (std::regex_search(text, match, advice)) {
         CLEAT_COVER("operator_excused_replaced_disk");
         faults_->has_removed_node = true;
