@@ -49,9 +49,12 @@ std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogR
   // no-op, so two have also started that record's epoch. The others lack either only after a
   // rollback.
   const LogRuns checkpointed = ClipRuns(log.records, 1, damaged.checkpoint_seq);
+  // It may have reached the others' checkpoint in an epoch that it started alone.
+  const bool has_later_checkpoint =
+      damaged.checkpoint_seq > log.checkpoint_seq &&
+      std::min(damaged.stable_epoch, damaged.started_epoch) > log.merged_epoch;
   if (log.last_seq < damaged.checkpoint_seq ||
-      std::ranges::count(checkpointed, kGapEpoch, &LogRun::epoch) > 0 ||
-      std::min(damaged.stable_epoch, damaged.started_epoch) > log.merged_epoch ||
+      std::ranges::count(checkpointed, kGapEpoch, &LogRun::epoch) > 0 || has_later_checkpoint ||
       (!damaged.records.empty() && damaged.records.back().epoch > log.merged_epoch)) {
     return std::nullopt;
   }

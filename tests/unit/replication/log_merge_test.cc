@@ -74,5 +74,15 @@ TEST(DecodeRunsTest, RejectsOverlappingRuns) {
   EXPECT_EQ(DecodeRuns(ViewBytes(runs[0])), LogRuns{runs[0]});
 }
 
+TEST(ReduceDamagedLogTest, StableEpochShowsARollbackOnlyWithALaterCheckpoint) {
+  const std::vector<LogSummary> others = {{5, 140, {{141, 143, 5}}, 5},
+                                          {5, 134, {{135, 143, 5}}, 5}};
+  const LogRuns dispensable = {{144, 144, 5}};
+  const auto reduced = ReduceDamagedLog({9, 140, {{141, 144, 5}}, 8}, dispensable, others);
+  ASSERT_TRUE(reduced.has_value());
+  EXPECT_TRUE(reduced->records.empty());
+  EXPECT_FALSE(ReduceDamagedLog({9, 141, {{142, 144, 5}}, 8}, dispensable, others).has_value());
+}
+
 }  // namespace
 }  // namespace cleat
