@@ -160,12 +160,13 @@ class Cluster(harness.cluster.Cluster):
             self.try_start_node(name)
             self.wait_until_healthy()
 
-    def start_child_node(self, name: str, launcher: Sequence[Argument] = ()) -> None:
+    def start_child_node(self, name: str, launcher: Sequence[Argument] = (),
+                         program: Argument = CLEAT) -> None:
         """Start a node in the group `get_group_id(name)`, and do not wait for it."""
         role, directory = name.partition("-")[0], self.directory / name
         command: list[Argument] = (
             ["etcd", "--config-file", directory / "config.yaml"] if role == "etcd"
-            else [CLEAT, role, "--config", directory / "config.toml"])
+            else [program, role, "--config", directory / "config.toml"])
         self.child_nodes[name] = LoggedProcess([*launcher, *command], directory / "log",
                                                cwd=directory, group=get_group_id(name))
 
