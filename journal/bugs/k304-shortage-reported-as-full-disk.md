@@ -8,4 +8,9 @@
 a lack of inodes, a quota and `RLIMIT_FSIZE` give that code too. A failed `statfs` no longer counts as a full disk either.
 In all these cases writes wait, and `cleat status` names the resource.
 
+**It explains the failure of `test_descriptors_exhausted`.** Confined to one core of a busy machine, 0.2.0 failed one of five runs, with `ENOSPC`. With the fix, all six runs passed.
+
+**Failure.** The first fix also stopped the periodic start of all waiting checkpoints while one lacks a descriptor. That test then took 221 to 286 s
+on one core, against 134 to 154 s with 0.2.0. With that start restored, for any stalled checkpoint, it took 131 s (one run).
+
 **Test.** `FullLogTest`.

@@ -329,7 +329,7 @@ StoreStats LocalStore::GetStats() const {
 }
 
 Task<Status> LocalStore::CheckFiles() {
-  if (IsLowOnSpace() || scheduler_.LacksSpace()) scheduler_.FreeDiskSpace();
+  if (IsLowOnSpace() || scheduler_.IsStalled()) scheduler_.FreeDiskSpace();
   // A record that extends its prefix is admitted beyond this limit, and may then lose its quorum.
   if (context_.totals.unstable_bytes > log_.GetLimits().gap_admission_limit_bytes) {
     for (const auto& [chunk, replica] : replicas_) replica->SpillIfStalled();
