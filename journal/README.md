@@ -30,6 +30,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [store-log](store-log.md) | How the log is framed, and its space reused |
 | [store-image](store-image.md) | How block checksums survive a crash |
 | [log-writer](log-writer.md) | Why each disk has one log and one thread |
+| [store-structure](store-structure.md) | Why the store is split by its callers |
 | [log-migration](log-migration.md) | How the several logs of release 0.1.0 become one |
 | [group-commit](group-commit.md) | How large a batch is, and how many are in progress |
 | [store-checkpoint-pacing](store-checkpoint-pacing.md) | How fast checkpoints run (partly replaced by the disk scheduler) |
