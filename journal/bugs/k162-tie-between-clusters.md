@@ -14,11 +14,27 @@ controller returns, opens and commands time out with both IDs.
 poll. A client now pins the cluster of its first open, and every caller pins one that most configured controllers have named. An open carries the pinned ID,
 so that a controller which has replaced another since the last poll refuses it. `metadata restore` does not pin, since it can change the ID.
 
-**Open.** A new process whose only answering controller is foreign uses it. Its file lists that address, and trusts that cluster's authority or none; nothing
-else names a cluster, and a volume's credential is refused there. Requiring a majority would end service with one controller of three.
-Only a cluster ID in the client's file could close this, and none was added. `test_new_client_uses_only_answering_cluster` is expected to fail.
+## The remainder: the only controller that answers is foreign
 
-**Cost.** A client with an administrator's credential must connect anew after a reinstallation.
+A new process used such a controller, since nothing in its file named a cluster.
 
-**Tests.** `ClusterIdentityTest.TieBetweenClustersWithVolumesOpensNeither`, `ClientKeepsTheClusterOfItsFirstOpen` and
-`ClientKeepsTheClusterOfTheMajorityWhileOnlyAnotherAnswers`.
+| Option | Result |
+| --- | --- |
+| An optional `cluster_id` key | Ends the bug only for those who add the key, so the default stays wrong |
+| A required key | Right, but every existing client stops at its upgrade, and `credentials create` runs before the cluster has an ID |
+| The ID in the certificate | Plaintext clusters have none, and the first bundle has the same problem |
+| The key, and without it a majority of the listed controllers (chosen) | Right by default. Only a file without the key, while most controllers are down, is refused, and the error gives the line to add |
+
+`dev up` and `credentials issue` write the key. `ClusterSelector` has the rule for clients, commands and new disks, and replaces the ranking of clusters.
+
+**Wrong guess.** At first `status` and `metadata restore` needed a majority too. Three reproductions restore through the one controller that survived, as
+an operator would. Both commands now accept a cluster that is the only one served. The status is then unhealthy and says why, and the leader refuses a
+backup of another cluster if its own has data. A pin on an empty cluster follows the restore that replaces it.
+
+The changed timing also showed a race: a damaged store was erased on reports from before another member's death.
+
+**Cost.** No further message: the ID arrives with the revocation list. A new disk joins only while a majority of its controllers answers. After a
+reinstallation, each client needs the new ID. After a loss of etcd, commands other than those two fail until the restore.
+
+**Tests.** `ClusterIdentityTest.NewPinnedClientRefusesTheOnlyAnsweringCluster`, `NewUnpinnedClientRefusesTheClusterOfAMinority`,
+`TieBetweenClustersWithVolumesOpensNeither`, and `test_new_client_uses_only_answering_cluster` on real processes.

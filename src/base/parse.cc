@@ -113,6 +113,18 @@ std::string FormatApproximateSize(uint64_t bytes) {
                      bytes % largest->multiplier == 0 ? 0 : 1, largest->name);
 }
 
+Result<uint64_t> ParseHexadecimalId(std::string_view text) {
+  uint64_t id = 0;
+  const char* end = std::from_chars(text.begin(), text.end(), id, 16).ptr;
+  if (text.size() != 16 || end != text.end()) {
+    return Status(StatusCode::kInvalidArgument, "'{}' is not 16 hexadecimal digits", text);
+  }
+  if (id == 0) return Status(StatusCode::kInvalidArgument, "an ID cannot be zero");
+  return id;
+}
+
+std::string FormatHexadecimalId(uint64_t id) { return fmt::format("{:016x}", id); }
+
 Status ValidateAddress(std::string_view address) {
   const size_t colon_index = address.rfind(':');
   if (colon_index != std::string_view::npos && colon_index > 0) {

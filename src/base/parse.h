@@ -22,6 +22,11 @@ std::string FormatDuration(Duration duration);
 // Rounded to one decimal place, as in "1.5GiB".
 std::string FormatApproximateSize(uint64_t bytes);
 
+// Cluster and credential IDs are nonzero, and have exactly 16 hexadecimal digits, so that a
+// truncated one is refused.
+Result<uint64_t> ParseHexadecimalId(std::string_view text);
+std::string FormatHexadecimalId(uint64_t id);
+
 // Checks that `address` is HOST:PORT or [IPV6]:PORT, with a port from 1 to 65535.
 Status ValidateAddress(std::string_view address);
 

@@ -11,13 +11,22 @@ Result<std::unique_ptr<AdminSession>> AdminSession::Open(const std::filesystem::
   auto session = std::make_unique<AdminSession>();
   session->thread_ = std::move(thread);
   session->thread_->RunAndWait(
-      [&] { session->context_.emplace(session->thread_->GetRuntime(), config.controllers); });
+      [&] { session->context_.emplace(session->thread_->GetRuntime(), config); });
   session->Run([](Context& context) { return context.revocations.WaitForFirstLists(); });
   return session;
 }
 
 AdminSession::~AdminSession() {
   thread_->RunAndWait([this] { context_.reset(); });
+}
+
+void AdminSession::AllowOtherCluster() {
+  thread_->RunAndWait([this] { context_->revocations.GetClusterSelector().AllowOtherCluster(); });
+}
+
+ClusterSelector AdminSession::CopyClusterSelector() {
+  return Run(
+      [](Context& context) { return MakeCompletedTask(context.revocations.GetClusterSelector()); });
 }
 
 uint64_t GenerateRequestToken() {

@@ -19,11 +19,12 @@ class AdminSession {
 
   // State of the I/O thread.
   struct Context {
-    Context(Runtime& thread_runtime, std::vector<std::string> addresses)
+    Context(Runtime& thread_runtime, const ClientConfig& config)
         : runtime(thread_runtime),
-          controller_addresses(std::move(addresses)),
+          controller_addresses(config.controllers),
           rpc(runtime),
-          controllers(runtime, rpc, controller_addresses) {
+          controllers(runtime, rpc, controller_addresses),
+          revocations(runtime.clock, rpc, controllers.GetChannels(), config.cluster_id) {
       controllers.SetControllerCheck([this](size_t index, Duration timeout) {
         return revocations.CheckController(index, timeout);
       });
@@ -33,11 +34,15 @@ class AdminSession {
     const std::vector<std::string> controller_addresses;
     Rpc rpc;
     ControllerClient controllers;
-    RevocationPoller revocations{runtime.clock, rpc, controllers.GetChannels()};
+    RevocationPoller revocations;
   };
 
   static Result<std::unique_ptr<AdminSession>> Open(const std::filesystem::path& config_path);
   ~AdminSession();
+
+  // See ClusterSelector.
+  void AllowOtherCluster();
+  ClusterSelector CopyClusterSelector();
 
   // `start` has the signature Task<T>(Context&), and runs on the I/O thread.
   template <typename Start>

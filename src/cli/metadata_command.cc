@@ -152,10 +152,7 @@ Status BackUpMetadata(const GlobalOptions& global, const MetadataOptions& option
 Status RestoreMetadata(const GlobalOptions& global, const MetadataOptions& options) {
   CLEAT_ASSIGN_OR_RETURN(proto::BackupPage backup, ReadBackupFile(options.file));
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
-  session->Run([](AdminSession::Context& context) {
-    context.revocations.DisablePinning();
-    return MakeCompletedTask(Empty());
-  });
+  session->AllowOtherCluster();
   // Upgraded chunkservers have these too, so a failure must not prevent the recovery.
   if (const Status status = AddRecordedRevocations(global, backup); !status.ok()) {
     fmt::print(stderr, "cleat: not using the revocations in the authority's directory: {}\n",

@@ -14,9 +14,10 @@ struct ControllerProbe {
   Result<Packet<proto::ControllerState>> response;
 };
 
-ReportRows DescribeStatus(const proto::ClusterStatus& status) {
+ReportRows DescribeStatus(const proto::ClusterStatus& status, const std::string& cluster_id) {
   ReportRows rows = {
       {"Health:", status.healthy() ? "healthy" : "UNHEALTHY"},
+      {"Cluster ID:", cluster_id},
       {"Controller leader:", status.controller_leader()},
       {"Chunkservers:", fmt::format("{} of {} up, in {} usable racks", status.live_node_count(),
                                     status.node_count(), status.live_rack_count())},
@@ -89,10 +90,9 @@ std::vector<std::string> InspectControlPlane(AdminSession& session) {
   });
   if (own) AddCredential(certificates, "this administrator", own->expiration);
   std::vector<std::string> messages = DescribeControlPlane(probes);
+  const ClusterSelector selector = session.CopyClusterSelector();
   for (size_t index = 0; index < probes.size(); ++index) {
-    const Status status = session.Run([index](AdminSession::Context& context) {
-      return MakeCompletedTask(context.revocations.CompareClusters(index));
-    });
+    const Status status = selector.CheckController(index);
     if (!status.ok())
       messages.push_back(fmt::format("controller {}: {}", probes[index].address, status));
   }
@@ -111,6 +111,7 @@ void PrintOutage(const GlobalOptions& global, std::vector<std::string> reasons) 
 
 Status ShowStatus(const GlobalOptions& global, bool check, Duration timeout) {
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
+  session->AllowOtherCluster();
   // The probes come first, so that the cluster's status is as recent as possible when printed.
   std::vector<std::string> warnings = InspectControlPlane(*session);
   const Result<proto::ClusterStatus> response = session->Call(kGetClusterStatus, {}, timeout);
@@ -119,7 +120,16 @@ Status ShowStatus(const GlobalOptions& global, bool check, Duration timeout) {
   }
   CLEAT_ASSIGN_OR_RETURN(proto::ClusterStatus status, response);
   for (std::string& warning : warnings) status.add_warnings(std::move(warning));
-  PrintReport(global, ConvertToJson(status), DescribeStatus(status));
+  const ClusterSelector selector = session->CopyClusterSelector();
+  const std::string cluster_id = FormatHexadecimalId(selector.GetAcceptedClusterId());
+  if (const Status mismatch = selector.CheckCluster(selector.GetAcceptedClusterId());
+      !mismatch.ok()) {
+    status.set_healthy(false);
+    status.add_reasons(fmt::format("controller {}: {}", status.controller_leader(), mismatch));
+  }
+  ReportJson report = ConvertToJson(status);
+  report["cluster_id"] = cluster_id;
+  PrintReport(global, report, DescribeStatus(status, cluster_id));
   if (check && !status.healthy()) return {StatusCode::kUnavailable, "the cluster is unhealthy"};
   return {};
 }

@@ -12,9 +12,10 @@
 namespace cleat {
 
 Client::Client(Runtime& runtime, const std::vector<std::string>& controller_addresses,
-               std::string description)
+               std::string description, uint64_t cluster_id)
     : description_(std::move(description)),
-      connections_(std::make_unique<ClusterConnections>(runtime, controller_addresses)) {}
+      connections_(
+          std::make_unique<ClusterConnections>(runtime, controller_addresses, cluster_id)) {}
 
 Client::~Client() = default;
 

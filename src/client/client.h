@@ -18,9 +18,10 @@ enum class AccessMode : uint8_t { kReader, kWriter };
 class Client {
  public:
   // `controller_addresses` (HOST:PORT) is not empty. Connects on first use. `description` names
-  // this process to an administrator who tries to delete one of its open volumes.
+  // this process to an administrator who tries to delete one of its open volumes. `cluster_id` is
+  // as in ClientConfig.
   Client(Runtime& runtime, const std::vector<std::string>& controller_addresses,
-         std::string description = "an unnamed process");
+         std::string description = "an unnamed process", uint64_t cluster_id = 0);
   Client(const Client&) = delete;
   ~Client();
 

@@ -10,6 +10,13 @@ Result<ClientConfig> LoadClientConfig(const std::filesystem::path& path) {
   CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path resolved_path, ResolveConfigPath(path));
   CLEAT_ASSIGN_OR_RETURN(const ConfigTable file, ConfigTable::Load(resolved_path));
   ClientConfig config{ReadAddresses(file, "controllers"), ReadNetworkOptions(file)};
+  if (file.Contains("cluster_id")) {
+    std::string text;
+    file.Read("cluster_id", text);
+    const Result<uint64_t> cluster_id = ParseHexadecimalId(text);
+    file.RejectIfError("cluster_id", cluster_id.status());
+    if (cluster_id.ok()) config.cluster_id = *cluster_id;
+  }
   file.Read("polling", config.io.polling);
   file.Read("poll_time", config.io.poll_time);
   CLEAT_RETURN_IF_ERROR(file.Finish().WithContext("client configuration"));

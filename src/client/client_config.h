@@ -13,6 +13,7 @@ namespace cleat {
 struct ClientConfig {
   std::vector<std::string> controllers;  // HOST:PORT. Not empty.
   IoOptions io;
+  uint64_t cluster_id = 0;  // If zero, a majority of `controllers` must agree on the cluster.
 };
 
 // If `path` is empty, reads the file that the environment variable CLEAT_CONFIG names.

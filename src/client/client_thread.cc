@@ -23,14 +23,14 @@ std::string DescribeOwnProcess() {
 
 Result<std::unique_ptr<ClientThread>> ClientThread::Start(const ClientConfig& config) {
   CLEAT_ASSIGN_OR_RETURN(auto thread, IoThread::Start("cleat-client", config.io));
-  return std::make_unique<ClientThread>(std::move(thread), config.controllers);
+  return std::make_unique<ClientThread>(std::move(thread), config);
 }
 
-ClientThread::ClientThread(std::unique_ptr<IoThread> thread,
-                           const std::vector<std::string>& controllers)
+ClientThread::ClientThread(std::unique_ptr<IoThread> thread, const ClientConfig& config)
     : thread_(std::move(thread)) {
   thread_->RunAndWait([&] {
-    client_ = std::make_unique<Client>(thread_->GetRuntime(), controllers, DescribeOwnProcess());
+    client_ = std::make_unique<Client>(thread_->GetRuntime(), config.controllers,
+                                       DescribeOwnProcess(), config.cluster_id);
   });
 }
 

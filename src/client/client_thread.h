@@ -12,7 +12,7 @@ namespace cleat {
 class ClientThread {
  public:
   static Result<std::unique_ptr<ClientThread>> Start(const ClientConfig& config);
-  ClientThread(std::unique_ptr<IoThread> thread, const std::vector<std::string>& controllers);
+  ClientThread(std::unique_ptr<IoThread> thread, const ClientConfig& config);
   ClientThread(const ClientThread&) = delete;
   ~ClientThread();
 

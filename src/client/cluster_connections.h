@@ -40,8 +40,11 @@ class ShardConnection {
 // What the volumes of one Client share. Not thread-safe.
 class ClusterConnections {
  public:
-  ClusterConnections(Runtime& runtime, const std::vector<std::string>& controller_addresses)
-      : runtime_(runtime), rpc_(runtime), route_source_(runtime, rpc_, controller_addresses) {}
+  ClusterConnections(Runtime& runtime, const std::vector<std::string>& controller_addresses,
+                     uint64_t cluster_id = 0)
+      : runtime_(runtime),
+        rpc_(runtime),
+        route_source_(runtime, rpc_, controller_addresses, cluster_id) {}
 
   Clock& GetClock() { return runtime_.clock; }
   Executor& GetExecutor() { return runtime_.executor; }

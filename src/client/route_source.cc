@@ -27,8 +27,9 @@ struct RouteSource::LeaderCall {
   }
 };
 
-RouteSource::RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::string>& addresses)
-    : clock_(runtime.clock), rpc_(rpc), addresses_(addresses) {
+RouteSource::RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::string>& addresses,
+                         uint64_t cluster_id)
+    : clock_(runtime.clock), rpc_(rpc), addresses_(addresses), configured_cluster_id_(cluster_id) {
   CLEAT_CHECK(!addresses.empty());
   for (const std::string& address : addresses) {
     channels_.push_back(runtime.network.Connect({address}, Role::kController));
@@ -37,17 +38,17 @@ RouteSource::RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::stri
 
 Task<Result<proto::VolumeRoutes>> RouteSource::OpenVolume(proto::OpenVolumeRequest request,
                                                           Duration timeout) {
-  if (!revocations_) revocations_.emplace(clock_, rpc_, channels_);
+  if (!revocations_) revocations_.emplace(clock_, rpc_, channels_, configured_cluster_id_);
   const auto send = [this, &request](const auto& channel, Duration attempt_timeout) {
     // The controller at an address may have changed since it was last polled.
-    request.set_cluster_id(revocations_->GetPinnedClusterId());
+    request.set_cluster_id(revocations_->GetClusterSelector().GetSelectedClusterId());
     return rpc_.Call(channel, kOpenVolume, {request}, attempt_timeout);
   };
   CLEAT_CO_ASSIGN_OR_RETURN(proto::VolumeRoutes routes,
                             co_await CallLeader(CallKind::kOpen, send, timeout));
-  revocations_->PinCluster(routes.cluster_id());
-  CLEAT_CO_RETURN_IF_ERROR(
-      CheckSameCluster(revocations_->GetPinnedClusterId(), routes.cluster_id()));
+  ClusterSelector& selector = revocations_->GetClusterSelector();
+  selector.PinCluster(routes.cluster_id());
+  CLEAT_CO_RETURN_IF_ERROR(CheckSameCluster(selector.GetPinnedClusterId(), routes.cluster_id()));
   co_return routes;
 }
 

@@ -17,7 +17,8 @@ namespace cleat {
 // Calls are repeated until a leader answers or `timeout` elapses. Not thread-safe.
 class RouteSource {
  public:
-  RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::string>& addresses);
+  RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::string>& addresses,
+              uint64_t cluster_id);
 
   // Fails with kPermissionDenied if every controller's handshake is rejected. From the first call
   // on, the revocation list is kept current. All opens that succeed are in one cluster.
@@ -46,6 +47,7 @@ class RouteSource {
   Clock& clock_;
   Rpc& rpc_;
   const std::vector<std::string> addresses_;
+  const uint64_t configured_cluster_id_;
   std::vector<std::shared_ptr<Channel>> channels_;
   size_t leader_index_ = 0;
   std::optional<RevocationPoller> revocations_;

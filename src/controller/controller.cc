@@ -142,6 +142,7 @@ class ElectedController final : public Controller {
     const proto::ClusterRecord& cluster =
         IsLeader() ? leader_->GetContext().state.cluster.record : standby_cluster_;
     served.set_cluster_id(cluster.cluster_id());
+    *served.mutable_replaced_cluster_ids() = cluster.replaced_cluster_ids();
     served.set_has_had_volumes(!HasNeverHadVolumes(cluster));
     return served;
   }

@@ -35,10 +35,10 @@ constexpr FilePolicy kNewPublicFile = {0644, RENAME_NOREPLACE};
 constexpr FilePolicy kReplacedPrivateFile = {0600, 0};
 constexpr FilePolicy kReplacedPublicFile = {0644, 0};
 
-// Writes the contents of the memory BIO `pem` to `path`, atomically and durably.
-Status WritePemFile(const fs::path& path, BIO& pem, FilePolicy policy) {
+// Writes the memory BIO `contents` to `path`, atomically and durably.
+Status WriteBioToFile(const fs::path& path, BIO& contents, FilePolicy policy) {
   char* data = nullptr;
-  const long size = BIO_get_mem_data(&pem, &data);
+  const long size = BIO_get_mem_data(&contents, &data);
   std::string temporary = path.string() + ".XXXXXX";
   const UniqueFd file(mkostemp(temporary.data(), O_CLOEXEC));
   if (!file) return Status::FromErrno(errno, "create " + path.string());
@@ -191,8 +191,9 @@ Status CreateAuthority(const AuthorityFiles& files, const std::string& name,
   CLEAT_RETURN_IF_ERROR(SignCertificate(*certificate, *certificate, *key));
   const OpenSslPtr<BIO> pem = CreateMemoryBio();
   CLEAT_CHECK(PEM_write_bio_X509(pem.get(), certificate.get()) == 1);
-  CLEAT_RETURN_IF_ERROR(WritePemFile(files.private_key, *EncodePrivateKey(*key), kNewPrivateFile));
-  Status status = WritePemFile(files.certificate, *pem, kNewPublicFile);
+  CLEAT_RETURN_IF_ERROR(
+      WriteBioToFile(files.private_key, *EncodePrivateKey(*key), kNewPrivateFile));
+  Status status = WriteBioToFile(files.certificate, *pem, kNewPublicFile);
   if (!status.ok()) unlink(files.private_key.c_str());
   return status;
 }
@@ -233,7 +234,7 @@ Result<CertificateInfo> IssueCredential(const AuthorityFiles& authority, const C
     if (X509_self_signed(ancestor.get(), 0) == 1) continue;  // Peers have the root already.
     CLEAT_CHECK(PEM_write_bio_X509(pem.get(), ancestor.get()) == 1);
   }
-  CLEAT_RETURN_IF_ERROR(WritePemFile(output, *pem, kReplacedPrivateFile));
+  CLEAT_RETURN_IF_ERROR(WriteBioToFile(output, *pem, kReplacedPrivateFile));
   return GetCertificateInfo(*certificate);
 }
 
@@ -252,8 +253,8 @@ Status CreateSigningRequest(const CredentialSpec& spec, const fs::path& private_
               X509_REQ_sign(contents.get(), key.get(), EVP_sha256()) > 0 &&
               PEM_write_bio_X509_REQ(pem.get(), contents.get()) == 1);
   sk_X509_EXTENSION_pop_free(extensions, X509_EXTENSION_free);
-  CLEAT_RETURN_IF_ERROR(WritePemFile(private_key, *EncodePrivateKey(*key), kNewPrivateFile));
-  return WritePemFile(request, *pem, kReplacedPublicFile);
+  CLEAT_RETURN_IF_ERROR(WriteBioToFile(private_key, *EncodePrivateKey(*key), kNewPrivateFile));
+  return WriteBioToFile(request, *pem, kReplacedPublicFile);
 }
 
 Status WriteRevocationList(const AuthorityFiles& authority,
@@ -278,15 +279,18 @@ Status WriteRevocationList(const AuthorityFiles& authority,
   if (X509_CRL_sign(list.get(), issuer_key.get(), nullptr) <= 0) {
     return TakeOpenSslError(StatusCode::kInvalidArgument, "sign the revocation list");
   }
-  const OpenSslPtr<BIO> pem = CreateMemoryBio();
-  CLEAT_CHECK(PEM_write_bio_X509_CRL(pem.get(), list.get()) == 1);
-  return WritePemFile(output, *pem, kReplacedPrivateFile);
+  const OpenSslPtr<BIO> der = CreateMemoryBio();
+  CLEAT_CHECK(i2d_X509_CRL_bio(der.get(), list.get()) == 1);
+  return WriteBioToFile(output, *der, kReplacedPrivateFile);
 }
 
 Result<std::vector<uint64_t>> ReadRevocationList(const fs::path& path) {
   const OpenSslPtr<BIO> file(BIO_new_file(path.c_str(), "re"));
-  const OpenSslPtr<X509_CRL> list(
-      file ? PEM_read_bio_X509_CRL(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  OpenSslPtr<X509_CRL> list(file ? d2i_X509_CRL_bio(file.get(), nullptr) : nullptr);
+  if (!list && file && BIO_reset(file.get()) == 0) {
+    ERR_clear_error();
+    list.reset(PEM_read_bio_X509_CRL(file.get(), nullptr, nullptr, nullptr));
+  }
   if (!list) {
     return TakeOpenSslError(StatusCode::kInvalidArgument,
                             "read a revocation list from " + path.string());

@@ -54,12 +54,14 @@ Result<CertificateInfo> IssueCredential(const AuthorityFiles& authority, const C
 Status CreateSigningRequest(const CredentialSpec& spec, const std::filesystem::path& private_key,
                             const std::filesystem::path& request);
 
-// Writes a certificate revocation list of these serial numbers, replacing any existing file.
+// Writes a certificate revocation list of these serial numbers, replacing any existing file. It is
+// in DER, the only encoding that etcd 3.6 accepts.
 Status WriteRevocationList(const AuthorityFiles& authority,
                            std::span<const uint64_t> serial_numbers,
                            const std::filesystem::path& output);
 
-// Returns the low 64 bits of each of its serial numbers. Does not verify it.
+// Returns the low 64 bits of each of its serial numbers. Does not verify it. Also reads PEM, which
+// release 0.2.0 stored.
 Result<std::vector<uint64_t>> ReadRevocationList(const std::filesystem::path& path);
 
 // Reads the first certificate of a PEM file. Does not verify it.

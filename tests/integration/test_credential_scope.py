@@ -143,9 +143,25 @@ def test_restore_keeps_a_revocation_that_no_daemon_has(start_cluster, directory)
         shutil.rmtree(node.data_directory)
     for node in members + controllers:
         cluster.start_node(node.name)
-    wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0, "a leader")
+    wait_until(lambda: cluster.run("status", check=False).returncode == 0, "a leader")
     cluster.run("metadata", "restore", directory / "backup", cluster.get_nodes_flag())
     assert cluster.get_report("credentials", "list-revoked")["credential_ids"] == [credential_id]
+
+
+def test_etcd_revocation_list_is_der_and_keeps_the_ids_of_a_pem_list(start_cluster, directory):
+    """K305: etcd 3.6 accepts only DER, and release 0.2.0 stored PEM."""
+    def read_der_list(path):
+        assert not path.read_bytes().startswith(b"-----BEGIN")
+        return run_program("openssl", "crl", "-inform", "DER", "-in", path, "-text").stdout
+
+    cluster = start_cluster("--controllers", 1)
+    report = cluster.get_report("credentials", "revoke", "--id", "1234567812345678")
+    path = Path(report["etcd_revocation_list"])
+    path.write_text(read_der_list(path))
+    cluster.run("credentials", "issue", "--role", "etcd", "--hosts", "127.0.0.1",
+                "--output", directory / "member")
+    for list_path in (path, directory / "member" / path.name):
+        assert "Serial Number: 1234567812345678" in read_der_list(list_path)
 
 
 def test_replaced_etcd_authority_keeps_ids_in_use(directory):

@@ -4,6 +4,7 @@
 
 #include "base/config_table.h"
 #include "base/files.h"
+#include "base/parse.h"
 #include "io/authority_trust.h"
 
 namespace cleat {
@@ -45,11 +46,12 @@ Status CredentialDirectory::CreateMissingAuthorities() const {
     const AuthorityFiles authority = GetAuthority(files);
     if (!FileExists(authority.certificate)) CLEAT_RETURN_IF_ERROR(CreateAuthority(authority, name));
   }
-  return CreateMissingEtcdRevocationList();
+  return RewriteEtcdRevocationList();
 }
 
-Status CredentialDirectory::CreateMissingEtcdRevocationList() const {
-  return FileExists(GetEtcdRevocationList()) ? Status() : WriteEtcdRevocationList({});
+Status CredentialDirectory::RewriteEtcdRevocationList() const {
+  CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> credential_ids, ReadRevokedIds());
+  return WriteEtcdRevocationList(credential_ids);
 }
 
 Status CredentialDirectory::WriteEtcdRevocationList(
@@ -96,7 +98,7 @@ Result<CertificateInfo> CredentialDirectory::IssueEtcdBundle(const std::vector<s
       CertificateInfo info,
       IssueFiles(kEtcdFiles, {{.role = Role::kController, .name = "etcd"}, hosts, lifetime},
                  bundle));
-  CLEAT_RETURN_IF_ERROR(CreateMissingEtcdRevocationList());
+  CLEAT_RETURN_IF_ERROR(RewriteEtcdRevocationList());
   CLEAT_ASSIGN_OR_RETURN(const std::string list,
                          ReadWholeFile(GetEtcdRevocationList(), kMaxRevocationListBytes));
   CLEAT_RETURN_IF_ERROR(WriteWholeFile(bundle / kEtcdRevocationListName, list));
@@ -136,11 +138,18 @@ std::string FormatStringArray(const std::vector<std::string>& elements) {
   return fmt::format("[{}]", absl::StrJoin(elements, ", ", quote));
 }
 
-Status WriteBundleConfig(const fs::path& bundle, const std::vector<std::string>& controllers) {
-  return WriteWholeFile(
-      bundle / kClientConfigName,
-      fmt::format("version = 1\ncontrollers = {}\n{}", FormatStringArray(controllers),
-                  FormatTlsKeys("tls", "", kClusterFiles)));
+std::string FormatClusterKeys(const std::vector<std::string>& controllers, uint64_t cluster_id) {
+  std::string text = fmt::format("controllers = {}\n", FormatStringArray(controllers));
+  if (cluster_id != 0)
+    text += fmt::format("cluster_id = \"{}\"\n", FormatHexadecimalId(cluster_id));
+  return text;
+}
+
+Status WriteBundleConfig(const fs::path& bundle, const std::vector<std::string>& controllers,
+                         uint64_t cluster_id) {
+  return WriteWholeFile(bundle / kClientConfigName,
+                        fmt::format("version = 1\n{}{}", FormatClusterKeys(controllers, cluster_id),
+                                    FormatTlsKeys("tls", "", kClusterFiles)));
 }
 
 }  // namespace cleat

@@ -51,7 +51,8 @@ class CredentialDirectory {
                                           const std::filesystem::path& bundle) const;
 
  private:
-  Status CreateMissingEtcdRevocationList() const;
+  // Creates a missing list, and converts one that release 0.2.0 stored.
+  Status RewriteEtcdRevocationList() const;
   AuthorityFiles GetAuthority(const BundleFiles& files) const;
   Result<CertificateInfo> IssueFiles(const BundleFiles& files, const CredentialSpec& spec,
                                      const std::filesystem::path& bundle) const;
@@ -63,8 +64,10 @@ class CredentialDirectory {
 std::string FormatTlsKeys(std::string_view table, const std::filesystem::path& bundle,
                           const BundleFiles& files);
 std::string FormatStringArray(const std::vector<std::string>& elements);
+// Returns the lines of a client's configuration that select its cluster. `cluster_id` may be zero.
+std::string FormatClusterKeys(const std::vector<std::string>& controllers, uint64_t cluster_id);
 // Writes `bundle`/client.toml.
 Status WriteBundleConfig(const std::filesystem::path& bundle,
-                         const std::vector<std::string>& controllers);
+                         const std::vector<std::string>& controllers, uint64_t cluster_id);
 
 }  // namespace cleat

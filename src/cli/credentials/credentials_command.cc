@@ -1,4 +1,3 @@
-#include <absl/strings/numbers.h>
 #include <fmt/chrono.h>
 
 #include <algorithm>
@@ -40,20 +39,11 @@ struct CredentialOptions {
   }
 };
 
-// As in the daemons' errors and in `openssl x509 -serial`.
-std::string FormatId(uint64_t credential_id) { return fmt::format("{:016x}", credential_id); }
-
-Status ParseId(const std::string& text, uint64_t& credential_id) {
-  // Other lengths are refused, so that a truncated ID does not silently revoke nothing.
-  if (text.size() == 16 && absl::SimpleHexAtoi(text, &credential_id)) return {};
-  return {StatusCode::kInvalidArgument, "'{}' is not 16 hexadecimal digits", text};
-}
-
 void PrintCredential(const GlobalOptions& global, const CertificateInfo& info,
                      const ReportJson& other_ids = ReportJson::object()) {
   const PeerIdentity& identity = info.identity;
   ReportJson report = {
-      {"credential_id", FormatId(identity.credential_id)},
+      {"credential_id", FormatHexadecimalId(identity.credential_id)},
       {"role", GetRoleName(identity.role)},
       {"name", identity.name},
       {"expires",
@@ -134,7 +124,7 @@ Status IssueClusterBundles(const CredentialOptions& options, const fs::path& pat
   };
   const fs::path administrator = directory.GetAdministratorBundle();
   CLEAT_RETURN_IF_ERROR(issue(Role::kAdministrator, "administrator", administrator));
-  CLEAT_RETURN_IF_ERROR(WriteBundleConfig(administrator, options.controllers));
+  CLEAT_RETURN_IF_ERROR(WriteBundleConfig(administrator, options.controllers, /*cluster_id=*/0));
   for (size_t index = 0; index < options.controllers.size(); ++index) {
     const std::string name = fmt::format("controller-{}", index + 1);
     CLEAT_RETURN_IF_ERROR(issue(Role::kController, name, path / name));
@@ -180,7 +170,9 @@ Status CreateCredentials(const GlobalOptions& global, const CredentialOptions& o
   return {};
 }
 
-Result<CredentialSpec> MakeSpec(const GlobalOptions& global, const CredentialOptions& options) {
+// For a volume's credential, sets `cluster_id` to the cluster that has the volume.
+Result<CredentialSpec> MakeSpec(const GlobalOptions& global, const CredentialOptions& options,
+                                uint64_t* cluster_id = nullptr) {
   constexpr std::array kRoles = {Role::kAdministrator, Role::kController, Role::kChunkserver,
                                  Role::kWriter, Role::kReader};
   const auto role = std::ranges::find(kRoles, options.role, GetRoleName);
@@ -201,7 +193,9 @@ Result<CredentialSpec> MakeSpec(const GlobalOptions& global, const CredentialOpt
   if (!options.volume.empty()) {
     proto::GetVolumeRequest request;
     request.set_name(options.volume);
-    CLEAT_ASSIGN_OR_RETURN(const auto info, CallController(global, kGetVolume, request));
+    CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
+    CLEAT_ASSIGN_OR_RETURN(const auto info, session->Call(kGetVolume, request));
+    if (cluster_id != nullptr) *cluster_id = session->CopyClusterSelector().GetSelectedClusterId();
     spec.identity.volume = {info.volume().volume_id()};
     if (options.name.empty()) spec.identity.name = options.volume;
   }
@@ -238,15 +232,15 @@ Status IssueNewBundle(const GlobalOptions& arguments, const CredentialOptions& o
     PrintCredential(global, info);
     return {};
   }
-  CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
+  CLEAT_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(global.config));
   // The volume's ID must come from the cluster whose authority signs.
   if (!options.volume.empty() && config.io.tls) {
     CLEAT_RETURN_IF_ERROR(directory.CheckOwnsCredential(kClusterFiles, config.io.tls->certificate));
   }
-  CLEAT_ASSIGN_OR_RETURN(const CredentialSpec spec, MakeSpec(global, options));
+  CLEAT_ASSIGN_OR_RETURN(const CredentialSpec spec, MakeSpec(global, options, &config.cluster_id));
   CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, directory.IssueBundle(spec, options.bundle));
   if (kReaders.Contains(spec.identity.role)) {
-    CLEAT_RETURN_IF_ERROR(WriteBundleConfig(options.bundle, config.controllers));
+    CLEAT_RETURN_IF_ERROR(WriteBundleConfig(options.bundle, config.controllers, config.cluster_id));
   }
   PrintCredential(global, info);
   return {};
@@ -266,8 +260,9 @@ Status RotateBundle(const GlobalOptions& global, const CredentialOptions& option
           ? directory.IssueEtcdBundle(previous.hosts, options.GetLifetime(), options.bundle)
           : directory.IssueBundle({previous.identity, previous.hosts, options.GetLifetime()},
                                   options.bundle));
-  ReportJson other_ids = {{"previous_credential_id", FormatId(previous_ids[0])}};
-  if (previous_ids.size() > 1) other_ids["previous_etcd_credential_id"] = FormatId(previous_ids[1]);
+  ReportJson other_ids = {{"previous_credential_id", FormatHexadecimalId(previous_ids[0])}};
+  if (previous_ids.size() > 1)
+    other_ids["previous_etcd_credential_id"] = FormatHexadecimalId(previous_ids[1]);
   PrintCredential(global, info, other_ids);
   return {};
 }
@@ -317,7 +312,7 @@ Status RevokeCredential(const GlobalOptions& arguments, const CredentialOptions&
     request.set_credential_id(id);
     CLEAT_RETURN_IF_ERROR(CallController(global, kRevokeCredential, request));
   }
-  const std::string id = FormatId(ids[0]);
+  const std::string id = FormatHexadecimalId(ids[0]);
   ReportJson report = {{"credential_id", id}, {"revoked", true}};
   ReportRows rows = {{fmt::format("Credential {} was revoked", id)}};
   // Only a bundle shows whether the credential opens etcd.
@@ -344,8 +339,8 @@ Status ListRevokedCredentials(const GlobalOptions& global, const CredentialOptio
   ReportJson ids = ReportJson::array();
   ReportRows rows;
   for (const uint64_t id : list.credential_ids()) {
-    ids.push_back(FormatId(id));
-    rows.push_back({FormatId(id)});
+    ids.push_back(FormatHexadecimalId(id));
+    rows.push_back({FormatHexadecimalId(id)});
   }
   PrintReport(global, {{"credential_ids", ids}}, rows);
   return {};
@@ -355,7 +350,7 @@ Status ShowCredential(const GlobalOptions& global, const CredentialOptions& opti
   CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, ReadCredential(options.bundle));
   CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ReadCredentialIds(options.bundle));
   ReportJson other_ids = ReportJson::object();
-  if (ids.size() > 1) other_ids["etcd_credential_id"] = FormatId(ids[1]);
+  if (ids.size() > 1) other_ids["etcd_credential_id"] = FormatHexadecimalId(ids[1]);
   PrintCredential(global, info, other_ids);
   return {};
 }
@@ -406,7 +401,11 @@ void DefineCredentials(Command cleat) {
   revoke.AddOption("PATH", options.bundle, "Bundle or PEM file");
   revoke.AddOption("--dir", options.directory, "Directory that holds the authority");
   revoke.AddParsedOption(
-      "--id", [&](const std::string& text) { return ParseId(text, options.credential_id); },
+      "--id",
+      [&](const std::string& text) -> Status {
+        CLEAT_ASSIGN_OR_RETURN(options.credential_id, ParseHexadecimalId(text));
+        return {};
+      },
       "Credential ID");
   add_command("list-revoked", "List the revoked credential IDs", ListRevokedCredentials);
   add_command("show", "Show a credential's ID, role and expiration time", ShowCredential)

@@ -130,13 +130,13 @@ std::vector<DevNode> ListStoppedNodes(const DevCluster& cluster) {
   return nodes;
 }
 
-Status WaitUntilServing(const DevCluster& cluster, const NodeLauncher& launcher) {
-  CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(cluster.GetClientConfigPath()));
+Status WaitUntilServing(const DevCluster& cluster, const NodeLauncher& launcher,
+                        AdminSession& session) {
   const Duration timeout = kReadyTimeout + cluster.settings.controller.options.lease_duration;
   auto deadline = std::chrono::steady_clock::now() + timeout;
   for (;; std::this_thread::sleep_for(20ms)) {
     CLEAT_RETURN_IF_ERROR(launcher.CheckProcesses());
-    const Result<proto::ClusterStatus> status = session->Call(kGetClusterStatus, {}, 2s);
+    const Result<proto::ClusterStatus> status = session.Call(kGetClusterStatus, {}, 2s);
     if (!status.ok() && !ControllerClient::IsRetryable(status.status())) return status.status();
     const auto now = std::chrono::steady_clock::now();
     const bool is_serving = status.ok() && status->unavailable_chunk_count() == 0;
@@ -156,7 +156,8 @@ Status WaitUntilServing(const DevCluster& cluster, const NodeLauncher& launcher)
 
 Status LaunchNodes(const DevCluster& cluster, const std::vector<DevNode>& nodes,
                    NodeLauncher& launcher) {
-  CLEAT_RETURN_IF_ERROR(WriteClientFiles(cluster));
+  const Result<ClientConfig> config = LoadClientConfig(cluster.GetClientConfigPath());
+  CLEAT_RETURN_IF_ERROR(WriteClientFiles(cluster, config.ok() ? config->cluster_id : 0));
   for (const DevNode& node : nodes) {
     CLEAT_RETURN_IF_ERROR(WriteNodeFiles(cluster, node));
     CLEAT_RETURN_IF_ERROR(launcher.StartNode(node));
@@ -199,7 +200,11 @@ Result<DevCluster> StartCluster(const fs::path& directory, const std::vector<Set
     CLEAT_RETURN_IF_ERROR(RollBack(cluster, nodes, stored).WithContext(status.message()));
     return status;
   }
-  CLEAT_RETURN_IF_ERROR(WaitUntilServing(cluster, launcher));
+  CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(cluster.GetClientConfigPath()));
+  session->AllowOtherCluster();  // The stored data may have been replaced.
+  CLEAT_RETURN_IF_ERROR(WaitUntilServing(cluster, launcher, *session));
+  CLEAT_RETURN_IF_ERROR(
+      WriteClientFiles(cluster, session->CopyClusterSelector().GetAcceptedClusterId()));
   return cluster;
 }
 

@@ -22,11 +22,6 @@ std::string FormatNetworkKeys(const DevSettings& settings, const fs::path& bundl
       QuoteTomlString(FormatDuration(settings.network_latency)));
 }
 
-std::string FormatControllersKey(const DevCluster& cluster) {
-  return fmt::format("controllers = {}\n",
-                     FormatStringArray(cluster.ListAddresses(NodeRole::kController)));
-}
-
 std::string FormatEtcdConfig(const DevCluster& cluster, const DevNode& node) {
   const auto format_url = [&](uint32_t port) {
     return (cluster.settings.plaintext ? "http://" : "https://") + FormatLoopbackAddress(port);
@@ -90,10 +85,11 @@ std::string FormatDaemonConfig(const DevCluster& cluster, const DevNode& node) {
         settings.plaintext ? "etcd.plaintext = true\n" : FormatTlsKeys("etcd.tls", "", kEtcdFiles),
         FormatSettings(ListSettings(settings.controller)));
   } else {
-    text +=
-        fmt::format("rack = {}\n{}allow_volatile_storage = true\n{}{}", QuoteTomlString(node.rack),
-                    FormatDataDirectoryKey(cluster, node), FormatControllersKey(cluster),
-                    FormatSettings(ListSettings(settings.chunkserver)));
+    text += fmt::format(
+        "rack = {}\n{}allow_volatile_storage = true\n{}{}", QuoteTomlString(node.rack),
+        FormatDataDirectoryKey(cluster, node),
+        FormatClusterKeys(cluster.ListAddresses(NodeRole::kController), /*cluster_id=*/0),
+        FormatSettings(ListSettings(settings.chunkserver)));
   }
   return text + FormatNetworkKeys(settings, "");
 }
@@ -112,7 +108,8 @@ Status IssueMissingBundle(const DevCluster& cluster, const DevNode& node) {
 
 }  // namespace
 
-Status WriteClientFiles(const DevCluster& cluster) {
+Status WriteClientFiles(const DevCluster& cluster, uint64_t cluster_id) {
+  const std::vector<std::string> controllers = cluster.ListAddresses(NodeRole::kController);
   const CredentialDirectory credentials(cluster.directory / kCredentialDirectoryName);
   const fs::path bundle = credentials.GetAdministratorBundle();
   if (!cluster.settings.plaintext) {
@@ -121,12 +118,12 @@ Status WriteClientFiles(const DevCluster& cluster) {
       CLEAT_RETURN_IF_ERROR(credentials.IssueBundle(
           {{.role = Role::kAdministrator, .name = "administrator"}}, bundle));
     }
-    CLEAT_RETURN_IF_ERROR(WriteBundleConfig(bundle, cluster.ListAddresses(NodeRole::kController)));
+    CLEAT_RETURN_IF_ERROR(WriteBundleConfig(bundle, controllers, cluster_id));
   }
   return WriteWholeFile(
       cluster.GetClientConfigPath(),
       fmt::format(
-          "{}version = 1\n{}{}", kFileHeader, FormatControllersKey(cluster),
+          "{}version = 1\n{}{}", kFileHeader, FormatClusterKeys(controllers, cluster_id),
           FormatNetworkKeys(cluster.settings, bundle.lexically_relative(cluster.directory))));
 }
 

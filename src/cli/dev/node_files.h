@@ -5,7 +5,8 @@
 namespace cleat {
 
 // Each writes configuration files, and creates the credentials that are missing.
-Status WriteClientFiles(const DevCluster& cluster);
+// `cluster_id` is zero until the cluster has served.
+Status WriteClientFiles(const DevCluster& cluster, uint64_t cluster_id);
 // Call WriteClientFiles first: it creates the authorities.
 Status WriteNodeFiles(const DevCluster& cluster, const DevNode& node);
 

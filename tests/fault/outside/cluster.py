@@ -111,6 +111,7 @@ class Cluster:
         for name in self.nodes:
             self.start_node(name)
         self.deployment.wait_for_all_chunkservers()
+        self.deployment.pin_cluster()
 
     def run_command(self, *arguments: Argument,
                     check: bool = True) -> subprocess.CompletedProcess[str]:

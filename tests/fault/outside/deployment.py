@@ -84,6 +84,12 @@ class Deployment:
         wait_until(lambda: count_live_nodes() == len(self.list_nodes(CHUNKSERVER)),
                    "the chunkservers to register", timeout_s)
 
+    def pin_cluster(self) -> None:
+        """Add `cluster_id` to the administrator's configuration, as the deployment guide does."""
+        status = json.loads(run_cleat("status", "--json", "--config", self.client_config).stdout)
+        with self.client_config.open("a") as file:
+            file.write(f'cluster_id = "{status["cluster_id"]}"\n')
+
     def _build_daemon_config(self, node: Node) -> dict[str, object]:
         config: dict[str, object] = {
             "version": 1, "name": node.name, "listen": node.address,

@@ -429,7 +429,8 @@ def test_drill_disk_marks_live_volume_deleted():
     check_outcome(first_read == second_read == "'live'", outcome)
 
 
-def test_new_client_uses_only_answering_cluster():
+@pytest.mark.parametrize("variant", ["pinned", "unpinned"])
+def test_new_client_uses_only_answering_cluster(variant):
     """K162: a client's configuration also lists the controller of another plaintext cluster, and
     its own controller is down. Control: the configuration does not list the other one."""
     own, other = (start_cluster("--plaintext", "--log-size", "16MiB", *DRILL_FLAGS)
@@ -437,6 +438,8 @@ def test_new_client_uses_only_answering_cluster():
     for cluster, text in ((other, "other"), (own, "own")):
         cluster.select_config()
         write_and_close({0: text}, cluster.create_volume())
+    if variant == "unpinned":
+        own.config.write_text(re.sub(r"(?m)^cluster_id = .*", "", own.config.read_text()))
     if not IS_CONTROL:
         address = other.get_node("controller-1").address
         own.config.write_text(
@@ -444,3 +447,5 @@ def test_new_client_uses_only_answering_cluster():
     own.kill_node("controller-1")
     result = read_first_block()
     check_outcome(result != "'other'", f"expected an error; got {result}")
+    created = own.run("volume", "create", "new", "--size", "10GiB", check=False)
+    check_outcome(created.returncode != 0, "a command created a volume in the other cluster")

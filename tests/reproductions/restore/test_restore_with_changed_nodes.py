@@ -134,7 +134,7 @@ def test_chunkserver_exits_before_restore():
         cluster.wipe_node("chunkserver-1")
     cluster.start_child_node("chunkserver-1")
     if not IS_CONTROL:
-        assert poll_until(cluster.get_node_states)
+        assert poll_until(lambda: cluster.get_status_field("node_count") == 1)
     cluster.start_child_node("chunkserver-2")
     has_exited = poll_until(lambda: cluster.child_nodes["chunkserver-2"].poll() is not None, 15)
     check_outcome(not has_exited, "expected chunkserver-2 to wait for the restore; got"

@@ -56,11 +56,12 @@ class ClusterIdentityTest : public RestoreTest {
     controller_addresses_ = all_addresses;
   }
 
-  Client& StartNewClient() {
+  Client& StartNewClient(uint64_t cluster_id = 0) {
     SimulatedProcess& process =
         simulation_.AddMachine("new-client")
             .StartProcess({.identity = {.role = Role::kAdministrator, .credential_id = 9}});
-    return process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+    return process.Emplace<Client>(process.GetRuntime(), controller_addresses_, "new-client",
+                                   cluster_id);
   }
 
   Status TryOpenWriter(Client& client, const std::string& name = "v") {
@@ -284,14 +285,31 @@ TEST_F(ClusterIdentityTest, ClientKeepsTheClusterOfTheMajorityWhileOnlyAnotherAn
   EXPECT_TRUE(TryOpenWriter(client).ok());
 }
 
-TEST_F(ClusterIdentityTest, ClientKeepsTheClusterOfItsFirstOpen) {
+TEST_F(ClusterIdentityTest, PinnedClientNeedsOneControllerAndKeepsItsCluster) {
   StartWithVolume(3, 3);
+  const uint64_t cluster_id = OpenReaderRoutes().cluster_id();
   for (const size_t index : {1, 2}) controllers_[index].machine->CrashProcesses();
   simulation_.RunFor(30s);
-  Client& client = StartNewClient();
+  Client& client = StartNewClient(cluster_id);
   ASSERT_TRUE(TryOpenWriter(client).ok());
   StartOtherCluster();
   EXPECT_THAT(TryOpenWriter(client).message(), HasSubstr("it serves cluster"));
+}
+
+TEST_F(ClusterIdentityTest, NewPinnedClientRefusesTheOnlyAnsweringCluster) {
+  StartWithVolume(3, 3);
+  const uint64_t cluster_id = OpenReaderRoutes().cluster_id();
+  StartOtherCluster();
+  controller_addresses_.resize(1);
+  EXPECT_THAT(TryOpenWriter(StartNewClient(cluster_id)).message(),
+              HasSubstr("but this process uses cluster"));
+}
+
+TEST_F(ClusterIdentityTest, NewUnpinnedClientRefusesTheClusterOfAMinority) {
+  StartWithVolume(3, 3);
+  StartOtherCluster();
+  for (const size_t index : {1, 2}) controllers_[index].machine->CrashProcesses();
+  EXPECT_THAT(TryOpenWriter(StartNewClient()).message(), HasSubstr("only 1 of 3 controllers"));
 }
 
 TEST_F(ClusterIdentityTest, CopyOfARunningNodeIsRefusedBeforeAnyWrite) {

@@ -35,7 +35,7 @@ class EtcdStoreTest : public ::testing::Test {
     cluster_.AddNode(NodeRole::kController);
     ASSERT_TRUE(AssignPortsAndSave(cluster_).ok());
     members_.assign(cluster_.nodes.begin(), cluster_.nodes.end() - 1);
-    ASSERT_TRUE(WriteClientFiles(cluster_).ok());
+    ASSERT_TRUE(WriteClientFiles(cluster_, /*cluster_id=*/0).ok());
     for (const DevNode& node : cluster_.nodes) ASSERT_TRUE(WriteNodeFiles(cluster_, node).ok());
     StartMembers(members_);
     thread_ = *IoThread::Start("test", {.polling = false});
