@@ -5,11 +5,11 @@ PYTHON := /usr/bin/python3
 # Each integration test runs a whole cluster, but waits most of the time.
 PYTEST := $(PYTHON) -m pytest --numprocesses $(shell echo $$(( $(JOBS) / 3 + 2 ))) tests/integration
 CONFIGURE := cmake -DCLEAT_UNITY_BUILD=ON --preset
-TEST_PRESETS := release simulation asan tsan fuzz
+TEST_PRESETS := simulation asan tsan fuzz
 
 .NOTPARALLEL:
 .PHONY: build package test demo lint packages test-model test-fault test-reproductions \
-	$(TEST_PRESETS:%=test-%)
+	test-unit test-integration $(TEST_PRESETS:%=test-%)
 
 build: packages
 	$(CONFIGURE) release
@@ -21,8 +21,8 @@ package: build
 demo: build
 	$(PYTHON) -u tools/demo.py build/bin/cleat
 
-test: test-release test-fault test-reproductions lint test-model test-simulation test-asan \
-	test-tsan test-fuzz
+test: lint test-unit test-integration test-fault test-reproductions test-model test-simulation \
+	test-asan test-tsan test-fuzz
 
 lint: build
 	tools/lint.sh $(JOBS)
@@ -40,8 +40,11 @@ cmake --build $(2) --parallel $(JOBS) --target $(3)all
 ctest --test-dir $(2)/$(3) --parallel $(JOBS) --output-on-failure --no-tests=error
 endef
 
-test-release: packages
+test-unit: packages
 	$(call run_ctest,release,build)
+
+test-integration: build
+	cmake --build build --parallel $(JOBS)
 	CLEAT_BUILD_DIRECTORY=build $(PYTEST)
 
 test-fault: build

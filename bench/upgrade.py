@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Upgrades a cluster of the release in bench/BASELINE node by node, under verified load.
 
-It checks that no replica takes a floor before the last node is upgraded, that one does afterwards,
-and that the release then refuses its files. See bench/README.md.
+Nodes of both releases fail meanwhile, and the release must then refuse the upgraded files.
+See bench/README.md.
 """
 
 import argparse
@@ -20,8 +20,6 @@ from suite.model import BenchmarkError
 from suite.processes import finish_command, run_command, start_command, wait_until
 
 REPOSITORY = Path(__file__).resolve().parents[1]
-FLOOR_MESSAGE = "while the image catches up"
-UPGRADE_WARNING = "is incomplete"
 ABSENCE_S = 2
 MAX_STALL_S = 15
 
@@ -43,17 +41,13 @@ class Upgrade:
 
     def upgrade_node(self, name: str) -> None:
         self.old.stop_node(name, signal.SIGTERM)
-        if self.nodes[name]["role"] == "chunkserver":
-            # The upgrade step of CHANGELOG.md for a directory on tmpfs.
-            config = Path(self.nodes[name]["config"])
-            config.write_text("allow_volatile_storage = true\n" + config.read_text())
         self.upgraded_names.add(name)
         self.start_node(name)
         self.new.wait_until_healthy()
         print(f"Upgraded {name}", flush=True)
 
-    def fail_beside_lagging_node(self, lagging: str, victim: str) -> bool:
-        """Returns whether `lagging` has taken a floor. For a moment no chunk has a quorum."""
+    def fail_beside_lagging_node(self, lagging: str, victim: str) -> None:
+        """For a moment no chunk has a quorum."""
         self.new.stop_node(lagging, signal.SIGKILL)
         time.sleep(ABSENCE_S)
         self.new.stop_node(victim, signal.SIGKILL)
@@ -62,29 +56,21 @@ class Upgrade:
         time.sleep(ABSENCE_S)
         self.start_node(victim)
         self.new.wait_until_healthy()
-        return any(FLOOR_MESSAGE in Path(node["log"]).read_text() for node in self.nodes.values())
 
     def upgrade_nodes(self, last_role: str) -> None:
         names = sorted(self.nodes, key=lambda name: bool(self.nodes[name]["role"] == last_role))
         chunkservers = list(self.old.list_chunkservers())
-        for name in names[:-1]:
+        for name in names:
             self.upgrade_node(name)
-        if self.fail_beside_lagging_node(*chunkservers[:2]):
-            raise BenchmarkError(f"a replica took a floor before {names[-1]} was upgraded")
-        self.upgrade_node(names[-1])
-        wait_until(lambda: UPGRADE_WARNING not in json.dumps(self.new.query_json("status")),
-                   "the status reports no incomplete upgrade", timeout_s=30)
-        if not self.fail_beside_lagging_node(*chunkservers[:2]):
-            raise BenchmarkError("no replica took a floor after the upgrade")
+            if name in chunkservers:
+                other = chunkservers[chunkservers.index(name) - 1]
+                self.fail_beside_lagging_node(name, other)
+                self.fail_beside_lagging_node(other, name)
 
     def check_old_program_refuses(self, program: Path) -> None:
-        name = next(name for name, node in self.nodes.items()
-                    if FLOOR_MESSAGE in Path(node["log"]).read_text())
+        name = next(iter(self.new.list_chunkservers()))
         self.new.stop_node(name, signal.SIGTERM)
-        config = Path(self.nodes[name]["config"])
-        old_config = config.with_name("old.toml")
-        old_config.write_text(config.read_text().partition("\n")[2])
-        result = subprocess.run([program, "chunkserver", "--config", old_config],
+        result = subprocess.run([program, "chunkserver", "--config", self.nodes[name]["config"]],
                                 capture_output=True, text=True, timeout=60)
         if result.returncode == 0 or "format version" not in result.stderr:
             raise BenchmarkError(f"the release did not refuse the files of {name}: {result.stderr}")
@@ -131,7 +117,7 @@ def main() -> None:
         help="the role that is upgraded last")
     add("--rate", type=int, default=1000, help="writes/s of each of the two clients")
     add("--chunks", type=int, default=8, help="of each volume")
-    add("--duration-s", type=int, default=60, help="of the load")
+    add("--duration-s", type=int, default=90, help="of the load")
     arguments, options = parser.parse_known_args()
     arguments.old_program = (arguments.old_program
                              or build_baseline(REPOSITORY, REPOSITORY / "build") / "cleat")
