@@ -46,21 +46,19 @@ Task<> Connector::RunAttempt(Endpoint endpoint, Role expected_role, Duration con
 Task<Result<EstablishedSocket>> Connector::Establish(const Endpoint& endpoint, Role expected_role,
                                                      Duration connect_timeout) {
   MemoryReserve::EnsureHeadroom();
-  uint16_t version = kTransportVersion;
   Result<EstablishedSocket> socket =
-      co_await EstablishWithVersion(endpoint, expected_role, connect_timeout, version);
+      co_await EstablishOnce(endpoint, expected_role, connect_timeout);
   // A refusal fails requests for good, and no checksum covers it, so it counts only if it repeats.
   const StatusCode code = socket.status().code();
   const bool is_refused =
       code == StatusCode::kUnsupportedVersion || code == StatusCode::kPermissionDenied;
-  if (version == kTransportVersion && !is_refused) co_return socket;
-  co_return co_await EstablishWithVersion(endpoint, expected_role, connect_timeout, version);
+  if (!is_refused) co_return socket;
+  co_return co_await EstablishOnce(endpoint, expected_role, connect_timeout);
 }
 
-Task<Result<EstablishedSocket>> Connector::EstablishWithVersion(const Endpoint& endpoint,
-                                                                Role expected_role,
-                                                                Duration connect_timeout,
-                                                                uint16_t& version) {
+Task<Result<EstablishedSocket>> Connector::EstablishOnce(const Endpoint& endpoint,
+                                                         Role expected_role,
+                                                         Duration connect_timeout) {
   const Addresses addresses = co_await Resolve(endpoint.address);
   if (!addresses.ok()) co_return Status(StatusCode::kUnavailable, "{}", addresses.status());
   Status status;
@@ -77,8 +75,7 @@ Task<Result<EstablishedSocket>> Connector::EstablishWithVersion(const Endpoint& 
       status = {StatusCode::kTimeout, "connect timed out after {} ms", connect_timeout / 1ms};
     }
     if (!status.ok()) continue;
-    co_return co_await RunClientHandshake(socket, tls_, endpoint, expected_role, limits_.is_server,
-                                          version);
+    co_return co_await RunClientHandshake(socket, tls_, endpoint, expected_role, limits_.is_server);
   }
   co_return status;
 }

@@ -37,9 +37,8 @@ class Connector {
                     ResultHandler handler);
   Task<Result<EstablishedSocket>> Establish(const Endpoint& endpoint, Role expected_role,
                                             Duration connect_timeout);
-  // See RunClientHandshake for `version`.
-  Task<Result<EstablishedSocket>> EstablishWithVersion(const Endpoint& endpoint, Role expected_role,
-                                                       Duration connect_timeout, uint16_t& version);
+  Task<Result<EstablishedSocket>> EstablishOnce(const Endpoint& endpoint, Role expected_role,
+                                                Duration connect_timeout);
   Task<Addresses> Resolve(const std::string& address);
 
   const std::unique_ptr<EventLoop> loop_;

@@ -25,16 +25,7 @@ Status CheckPreambles(const Preamble& client, const Preamble& server) {
   return {};
 }
 
-bool IsSupportedVersion(uint16_t version) {
-  return version >= kOldestTransportVersion && version <= kTransportVersion;
-}
-
-ClusterSelection MakeClusterSelection(const Preamble& client, uint64_t cluster_id) {
-  return {cluster_id, ComputeCrc32c(ViewBytes(cluster_id), ComputeCrc32c(ViewBytes(client)))};
-}
-
 Task<Result<uint64_t>> ReceiveClusterId(AsyncSocket& socket, Preamble client) {
-  if (client.version == kOldestTransportVersion) co_return uint64_t{0};
   CLEAT_CO_ASSIGN_OR_RETURN(const std::string bytes,
                             co_await socket.ReceiveExactly(sizeof(ClusterSelection)));
   std::string_view view = bytes;
@@ -43,10 +34,6 @@ Task<Result<uint64_t>> ReceiveClusterId(AsyncSocket& socket, Preamble client) {
     co_return selection.cluster_id;
   }
   co_return Status(StatusCode::kCorruptData, "the preamble does not match its checksum");
-}
-
-void EnableChecksums(EstablishedSocket& socket, uint16_t version) {
-  if (!socket.tls && version != kOldestTransportVersion) socket.checksums.emplace();
 }
 
 Status MakeCertificateError(std::string_view cause) {
@@ -139,6 +126,10 @@ Task<Result<EstablishedSocket>> EstablishSocket(AsyncSocket& socket, TlsContext*
 
 }  // namespace
 
+ClusterSelection MakeClusterSelection(const Preamble& client, uint64_t cluster_id) {
+  return {cluster_id, ComputeCrc32c(ViewBytes(cluster_id), ComputeCrc32c(ViewBytes(client)))};
+}
+
 Task<Result<Preamble>> ReceivePreamble(AsyncSocket& socket) {
   CLEAT_CO_ASSIGN_OR_RETURN(const std::string bytes,
                             co_await socket.ReceiveExactly(sizeof(Preamble)));
@@ -150,23 +141,17 @@ Task<Result<Preamble>> ReceivePreamble(AsyncSocket& socket) {
 
 Task<Result<EstablishedSocket>> RunClientHandshake(AsyncSocket& socket, TlsContext* tls,
                                                    const Endpoint& endpoint, Role expected_role,
-                                                   bool is_server, uint16_t& version) {
-  const Preamble client = {.version = version,
-                           .uses_tls = tls != nullptr,
-                           .is_server = is_server,
-                           .thread_index = endpoint.thread_index};
+                                                   bool is_server) {
+  const Preamble client = {
+      .uses_tls = tls != nullptr, .is_server = is_server, .thread_index = endpoint.thread_index};
   CLEAT_CO_RETURN_IF_ERROR(co_await socket.SendAll(std::string(ViewBytes(client))));
   CLEAT_CO_ASSIGN_OR_RETURN(const Preamble server, co_await ReceivePreamble(socket));
-  if (IsSupportedVersion(server.version)) version = std::min(version, server.version);
   CLEAT_CO_RETURN_IF_ERROR(CheckPreambles(client, server));
-  if (version != kOldestTransportVersion) {
-    const ClusterSelection selection = MakeClusterSelection(client, endpoint.cluster_id);
-    CLEAT_CO_RETURN_IF_ERROR(co_await socket.SendAll(std::string(ViewBytes(selection))));
-  }
+  const ClusterSelection selection = MakeClusterSelection(client, endpoint.cluster_id);
+  CLEAT_CO_RETURN_IF_ERROR(co_await socket.SendAll(std::string(ViewBytes(selection))));
   CLEAT_CO_ASSIGN_OR_RETURN(
       EstablishedSocket established,
       co_await EstablishSocket(socket, tls, SSL_set_connect_state, endpoint.thread_index));
-  EnableChecksums(established, version);
   if (tls != nullptr && established.peer.role != expected_role) {
     co_return Status(StatusCode::kPermissionDenied, "the server has the role {}; expected {}",
                      GetRoleName(established.peer.role), GetRoleName(expected_role));
@@ -181,10 +166,8 @@ Task<Result<EstablishedSocket>> AcceptTls(AsyncSocket& socket, TlsContext& tls,
 
 Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble client,
                                                    std::span<TlsContext* const> tls_by_thread) {
-  const Preamble server = {
-      .version = IsSupportedVersion(client.version) ? client.version : kTransportVersion,
-      .uses_tls = tls_by_thread.front() != nullptr,
-      .thread_index = static_cast<uint32_t>(tls_by_thread.size() - 1)};
+  const Preamble server = {.uses_tls = tls_by_thread.front() != nullptr,
+                           .thread_index = static_cast<uint32_t>(tls_by_thread.size() - 1)};
   CLEAT_CO_RETURN_IF_ERROR(co_await socket.SendAll(std::string(ViewBytes(server))));
   CLEAT_CO_RETURN_IF_ERROR(CheckPreambles(client, server));
   CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t cluster_id, co_await ReceiveClusterId(socket, client));
@@ -192,7 +175,6 @@ Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble
                             co_await EstablishSocket(socket, tls_by_thread[client.thread_index],
                                                      SSL_set_accept_state, client.thread_index));
   established.peer.cluster_id = cluster_id;
-  EnableChecksums(established, client.version);
   co_return established;
 }
 

@@ -20,8 +20,6 @@
 namespace cleat {
 
 inline constexpr uint16_t kTransportVersion = 2;
-// It has no ClusterSelection and no ChecksumStream. A rolling upgrade needs it.
-inline constexpr uint16_t kOldestTransportVersion = 1;
 
 // Its size, `magic` and `version` are the same in every version.
 struct Preamble {
@@ -37,11 +35,13 @@ struct ClusterSelection {
   uint64_t crc = 0;         // Of the client's Preamble and `cluster_id`.
 };
 
+ClusterSelection MakeClusterSelection(const Preamble& client, uint64_t cluster_id);
+
 // An authenticated connection that is ready for frames. It may move to another thread.
 struct EstablishedSocket {
   UniqueFd fd;
-  std::unique_ptr<TlsStream> tls;           // Null in plaintext mode.
-  std::optional<ChecksumStream> checksums;  // Only in plaintext mode.
+  std::unique_ptr<TlsStream> tls;  // Null in plaintext mode.
+  ChecksumStream checksums;        // Used only in plaintext mode.
   PeerIdentity peer = {.role = Role::kUnrestricted};
   // When the first certificate of the peer's chain expires.
   std::optional<std::chrono::sys_seconds> expiration_time;
@@ -50,11 +50,10 @@ struct EstablishedSocket {
 
 Task<Result<Preamble>> ReceivePreamble(AsyncSocket& socket);
 
-// `tls` is null in plaintext mode, in which `expected_role` is not checked. A server that has
-// only an earlier supported version closes the connection: this then lowers `version` and fails.
+// `tls` is null in plaintext mode, in which `expected_role` is not checked.
 Task<Result<EstablishedSocket>> RunClientHandshake(AsyncSocket& socket, TlsContext* tls,
                                                    const Endpoint& endpoint, Role expected_role,
-                                                   bool is_server, uint16_t& version);
+                                                   bool is_server);
 // `tls_by_thread` has one entry for each thread index. Either all are null or none is.
 Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble client,
                                                    std::span<TlsContext* const> tls_by_thread);

@@ -9,21 +9,12 @@ import socket
 import struct
 import threading
 
+from crc32c import crc32c
+
 from harness.command import get_error, wait_until
 from harness.prometheus import get_page
 from harness.stored_cluster import read_metadata, write_metadata
 from harness.volume_data import assert_pattern, write_pattern
-
-CRC32C_POLYNOMIAL = 0x82F63B78
-
-
-def compute_crc32c(data):
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (CRC32C_POLYNOMIAL if crc & 1 else 0)
-    return crc ^ 0xFFFFFFFF
 
 
 def test_later_data_directory_is_refused_and_kept(cluster):
@@ -33,7 +24,7 @@ def test_later_data_directory_is_refused_and_kept(cluster):
     original = path.read_bytes()
     [length] = struct.unpack_from("<Q", original, 8)
     body = struct.pack("<I", 2) + original[8:16 + length]
-    later = (struct.pack("<I", compute_crc32c(body)) + body).ljust(len(original), b"\0")
+    later = (struct.pack("<I", crc32c(body)) + body).ljust(len(original), b"\0")
     path.write_bytes(later)
     assert "format version 2, not 1" in get_error("chunkserver", "--config", node.config)
     assert path.read_bytes() == later

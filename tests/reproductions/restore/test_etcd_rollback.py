@@ -15,6 +15,7 @@ from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output
 from testbed.timing import poll_until
 from testbed.units import PAGE_SIZE
+from testbed.transport import encode_first_record, exchange_preambles
 
 PAGE_COUNT = 20
 
@@ -163,15 +164,16 @@ def encode_varint(value):
 
 def send_heartbeat(port, known_version):
     with socket.create_connection(("127.0.0.1", port), timeout=5) as connection:
-        connection.sendall(b"CLEATNET" + struct.pack("<HBBI", 1, 0, 0, 0))
-        connection.recv(16)
+        exchange_preambles(connection, uses_tls=False, thread_index=0)
         header = (
             struct.pack("<HHHBBQ", HEARTBEAT_METHOD_ID, REQUEST_KIND, 0, 0, 0, 1)
             + bytes([KNOWN_VERSION_TAG])
             + encode_varint(known_version)
         )
-        connection.sendall(struct.pack("<II", len(header), 0) + header)
-        log_step(connection.recv(4096)[24:])
+        connection.sendall(encode_first_record(struct.pack("<II", len(header), 0) + header))
+        response = connection.recv(4096)
+        assert response, "the controller closed the connection"
+        log_step(response)
 
 
 def test_high_version_freezes_controller():

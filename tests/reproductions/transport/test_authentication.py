@@ -24,6 +24,7 @@ from testbed.processes import get_output, run_in_child
 from testbed.proxy import TcpProxy
 from testbed.timing import poll_until
 from testbed.units import PAGE_SIZE
+from testbed.transport import exchange_preambles
 
 
 def test_plaintext_header_bit_flip():
@@ -307,8 +308,7 @@ def test_revoked_controller_keeps_etcd_access(variant):
 def open_connection(context, port):
     """Return an authenticated connection to the shard thread of a chunkserver."""
     connection = socket.create_connection(("127.0.0.1", port), timeout=20)
-    connection.sendall(b"CLEATNET" + struct.pack("<HBBI", 1, True, False, 1))
-    connection.recv(16, socket.MSG_WAITALL)
+    exchange_preambles(connection, uses_tls=True, thread_index=1)
     return context.wrap_socket(connection)
 
 

@@ -81,22 +81,6 @@ TEST(PlaintextTransportTest, DamagedHeaderEndsTheConnectionAndIsNotDelivered) {
   EXPECT_EQ(server.CountPendingMessages(), 0);
 }
 
-TEST(PlaintextTransportTest, ClientFallsBackToTheOldestVersion) {
-  TestNode client({});
-  const RawServer server;
-  client.Send(client.Connect(server.GetEndpoint()), MakeMessage("header"));
-  const Preamble answer = {.version = kOldestTransportVersion};
-  UniqueFd connection;
-  for (const uint16_t version : {kTransportVersion, kOldestTransportVersion}) {
-    connection = server.AcceptConnection();
-    EXPECT_EQ(ReceiveBytes(connection.get(), sizeof(Preamble)),
-              ViewBytes(Preamble{.version = version}));
-    ASSERT_EQ(write(connection.get(), &answer, sizeof(answer)), sizeof(answer));
-  }
-  EXPECT_EQ(ReceiveBytes(connection.get(), sizeof(FramePrefix) + 6),
-            fmt::format("{}header", ViewBytes(FramePrefix{6, 0})));
-}
-
 TEST(PlaintextTransportTest, ServerLearnsTheClusterThatItsClientExpects) {
   TestNode server({});
   TestNode client({});

@@ -164,10 +164,11 @@ TEST_F(NetworkThreadTest, BacklogIsDeliveredBeforeTheDisconnect) {
     std::this_thread::sleep_for(100us);
   });
   {
-    const RawClient client(server.Listen());
-    client.ExchangePreambles();
-    client.Send(ViewBytes(FramePrefix{0, kBulkPayloadBytes}));
-    client.Send(std::string(kBulkPayloadBytes + (kMessageCount - 1) * sizeof(FramePrefix), '\0'));
+    RawClient client(server.Listen());
+    client.CompleteHandshake();
+    client.SendRecords(ViewBytes(FramePrefix{0, kBulkPayloadBytes}));
+    client.SendRecords(
+        std::string(kBulkPayloadBytes + (kMessageCount - 1) * sizeof(FramePrefix), '\0'));
   }
   EXPECT_THAT(server.WaitForDisconnect(), HasError(StatusCode::kUnavailable, "closed"));
   EXPECT_EQ(server.CountPendingMessages(), kMessageCount);
@@ -175,9 +176,9 @@ TEST_F(NetworkThreadTest, BacklogIsDeliveredBeforeTheDisconnect) {
 
 TEST_F(NetworkThreadTest, UnreadResponsesCountTowardsTheQueueLimits) {
   TestNode server({.network_thread_count = 1, .limits = {.max_inbound_queue_bytes = kMiB}});
-  const RawClient client(server.Listen());
-  client.ExchangePreambles();
-  client.Send(ViewBytes(FramePrefix()));
+  RawClient client(server.Listen());
+  client.CompleteHandshake();
+  client.SendRecords(ViewBytes(FramePrefix()));
   Channel& channel = *server.WaitForMessage().channel;
   const auto& network = static_cast<TcpNetwork&>(server.GetThread().GetRuntime().network);
   ASSERT_TRUE(server.Send(channel, {.payload = MakeRandomBuffer(kMaxRequestBytes, 1)}));

@@ -25,13 +25,27 @@ class RawClient {
     ASSERT_EQ(send(fd_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
   }
 
-  // Returns the server's preamble. In the default version, bare frames follow.
-  Preamble ExchangePreambles(const Preamble& preamble = {
-                                 .version = kOldestTransportVersion}) const {
+  // Returns the server's preamble.
+  Preamble ExchangePreambles(const Preamble& preamble) const {
     Send(ViewBytes(preamble));
     Preamble answer = {.magic = {}};
     EXPECT_EQ(recv(fd_.get(), &answer, sizeof(answer), MSG_WAITALL), sizeof(answer));
     return answer;
+  }
+
+  void CompleteHandshake() const {
+    ExchangePreambles({});
+    Send(ViewBytes(MakeClusterSelection({}, /*cluster_id=*/0)));
+  }
+
+  // Sends the bytes of frames in the records of a plaintext connection.
+  void SendRecords(std::string_view bytes) {
+    for (size_t offset = 0; offset < bytes.size(); offset += kSocketSliceBytes) {
+      std::string record(sizeof(ChecksumStream::RecordHeader), '\0');
+      record += bytes.substr(offset, kSocketSliceBytes);
+      checksums_.SealRecord(record);
+      Send(record);
+    }
   }
 
   // Discards what arrives. Returns false on timeout.
@@ -44,6 +58,7 @@ class RawClient {
 
  private:
   UniqueFd fd_;
+  ChecksumStream checksums_;
 };
 
 }  // namespace cleat

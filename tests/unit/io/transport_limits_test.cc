@@ -28,9 +28,9 @@ TEST(TransportLimitsTest, MalformedInputClosesOnlyItsConnection) {
   EXPECT_EQ(wrong_version.ExchangePreambles({.version = 99}).version, kTransportVersion);
   EXPECT_TRUE(wrong_version.WaitForClose());
 
-  const RawClient oversized(endpoint);
-  oversized.ExchangePreambles();
-  oversized.Send(ViewBytes(FramePrefix{0, UINT32_MAX}));
+  RawClient oversized(endpoint);
+  oversized.CompleteHandshake();
+  oversized.SendRecords(ViewBytes(FramePrefix{0, UINT32_MAX}));
   EXPECT_TRUE(oversized.WaitForClose());
   EXPECT_THAT(server.WaitForDisconnect(), HasError(StatusCode::kTooLarge, "4294967295"));
   ExpectDelivery(client, channel, server);
@@ -134,10 +134,10 @@ TEST(TransportLimitsTest, StalledBulkFrameIsEvictedFromTheReceiveBudget) {
   TestNode server({.limits = {.max_receive_bytes = kMiB}});
   TestNode client({});
   const Endpoint endpoint = server.Listen();
-  const RawClient stalled(endpoint);
-  stalled.ExchangePreambles();
+  RawClient stalled(endpoint);
+  stalled.CompleteHandshake();
   // Delivery of the empty frame shows that the server has parsed the prefix that follows it.
-  stalled.Send(ViewBytes(std::array{FramePrefix{}, FramePrefix{0, kMaxRequestBytes}}));
+  stalled.SendRecords(ViewBytes(std::array{FramePrefix{}, FramePrefix{0, kMaxRequestBytes}}));
   server.WaitForMessage();
 
   ExpectDelivery(client, client.Connect(endpoint), server, 200 * kKiB);
@@ -149,9 +149,9 @@ TEST(TransportLimitsTest, PeerThatStopsReadingIsNotReadAndIsEventuallyClosed) {
   TestNode server({}, TransportLimits().send_timeout);
   const Message response = MakeMessage("response", kMaxRequestBytes);
   server.SetHandler([&](Channel& channel, const Message&) { channel.Send(response); });
-  const RawClient client(server.Listen());
-  client.ExchangePreambles();
-  client.Send(ViewBytes(FramePrefix()));
+  RawClient client(server.Listen());
+  client.CompleteHandshake();
+  client.SendRecords(ViewBytes(FramePrefix()));
   server.WaitForMessage();
   client.Send(ViewBytes(FramePrefix()));
   EXPECT_THAT(server.WaitForDisconnect(), HasError(StatusCode::kUnavailable, "timed out"));
