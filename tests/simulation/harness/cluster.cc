@@ -8,6 +8,7 @@
 #include "chunkserver/node/exit_report.h"
 #include "controller/metadata_keys.h"
 #include "rpc/heartbeat.pb.h"
+#include "rpc/metadata.pb.h"
 #include "rpc/node_name.h"
 #include "simulation/harness/message_decoding.h"
 
@@ -264,6 +265,10 @@ void Cluster::StartController(Node& node) {
 
 void Cluster::ObserveTransaction(const Transaction& transaction) {
   for (const Put& put : transaction.puts) {
+    if (proto::ClusterRecord cluster; cluster_id_ == 0 && put.key == kClusterKey) {
+      CLEAT_CHECK(cluster.ParseFromString(put.value));
+      cluster_id_ = cluster.cluster_id();
+    }
     if (!put.key.starts_with(kChunkKeyPrefix)) continue;
     const ChunkRecord record = DecodeChunkRecords(put.value)->front();
     if (spdlog::should_log(spdlog::level::info)) spdlog::info("etcd: {}", DescribeRecord(record));

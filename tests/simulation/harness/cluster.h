@@ -82,6 +82,8 @@ class Cluster {
   Verdict& GetVerdict() { return verdict_; }
   ProtocolMonitor& GetMonitor() { return monitor_; }
   ReplicaMonitor& GetReplicaMonitor() { return replica_monitor_; }
+  // The first cluster in etcd, which clients pin as issued bundles do.
+  uint64_t GetClusterId() const { return cluster_id_; }
   SimulatedEtcd& GetEtcd() { return etcd_; }
   Administrator& GetAdministrator() { return *administrator_; }
   const std::vector<std::string>& GetControllerAddresses() const { return controller_addresses_; }
@@ -156,6 +158,7 @@ class Cluster {
   ReplicaMonitor replica_monitor_{verdict_};
   FloorMonitor floor_monitor_{verdict_};
   SimulatedEtcd etcd_{simulation_};
+  uint64_t cluster_id_ = 0;
   std::deque<Node> nodes_;
   std::vector<std::string> controller_addresses_;
   Administrator* administrator_ = nullptr;

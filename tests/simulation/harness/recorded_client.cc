@@ -38,7 +38,8 @@ RecordedClient::RecordedClient(Cluster& cluster, Node& node, CheckedVolume& volu
       name_(node.GetName()),
       volume_(volume),
       mode_(mode),
-      client_(node.process->GetRuntime(), cluster.GetControllerAddresses()) {
+      client_(node.process->GetRuntime(), cluster.GetControllerAddresses(), name_,
+              cluster.GetClusterId()) {
   if (mode == AccessMode::kWriter) ++volume.writer_count;
 }
 
