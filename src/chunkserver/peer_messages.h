@@ -79,13 +79,8 @@ struct ProbeMessage {
 // The answer to kAppend, kStart and kProbe. `address` is that of the message it answers. It may
 // have the trailer of rpc/disk_latency.h.
 struct StatusMessage {
-  // Release 0.1.0 sends 0 or 1, and only compares `can_vote` with zero.
-  static constexpr uint8_t kVoterWithFloors = 2;
-
-  bool SupportsFloors() const { return can_vote == kVoterWithFloors; }
-  // Release 0.1.0 uses that byte for another purpose.
-  bool HasDamagedBlocks() const { return SupportsFloors() && has_damaged_blocks != 0; }
-  bool IsBlockedByDamage() const { return SupportsFloors() && is_blocked_by_damage != 0; }
+  bool HasDamagedBlocks() const { return has_damaged_blocks != 0; }
+  bool IsBlockedByDamage() const { return is_blocked_by_damage != 0; }
 
   ReplicaAddress address;
   Epoch sealed_epoch = 0;
@@ -97,8 +92,9 @@ struct StatusMessage {
   uint64_t max_payload_bytes = 0;  // The limit for a record in the follower's log.
   uint32_t sync_step_count = 0;    // Changes while catch-up makes progress.
   uint8_t is_copying : 1 = 0;
-  uint8_t is_partial : 7 = 0;  // Release 0.1.0 takes it for `is_copying`.
-  uint8_t can_vote = 0;        // See ChunkAssignment::can_vote.
+  uint8_t is_partial : 7 = 0;
+  uint8_t reserved_bit : 1 = 0;
+  uint8_t can_vote : 7 = 0;  // See ChunkAssignment::can_vote.
   uint8_t is_low_on_space = 0;
   uint8_t has_damaged_blocks : 1 = 0;    // kListDamage would return some.
   uint8_t is_blocked_by_damage : 7 = 0;  // See ImageCopier::IsBlockedByDamage.

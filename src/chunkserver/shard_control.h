@@ -94,7 +94,6 @@ struct AssignmentUpdate {
   Instant lease_expiry;                       // Applies to every grant, less the drift margin (L2).
   uint32_t extra_copy_rate_percent = 0;       // Raises ShardOptions::copy_bytes_per_second.
   uint64_t restore_floor = 0;                 // See proto::ClusterRecord.
-  bool allows_floors = false;                 // The whole cluster has been upgraded (P2).
   std::vector<uint64_t> revoked_credentials;  // Those that no earlier update had.
   std::vector<ReplicaId> lost_replicas;       // The lost members of ShardReport::damaged_chunks.
   std::vector<ReplicaId> detached_replicas;   // Those of them whose disk may return.
@@ -178,10 +177,9 @@ struct ShardOptions {
   uint64_t scrub_bytes_per_second = 32 * kMiB;
   // The wall clock, which schedules the scrubs. The simulator has none.
   std::chrono::system_clock::time_point (*get_wall_time)() = nullptr;
-  // Only for the simulator, which offers floors sooner, and runs members that are not upgraded yet.
+  // Only for the simulator, which offers floors sooner.
   Duration floor_delay = kFloorDelay;
   int max_rounds_without_floor = kMaxRoundsWithoutFloor;
-  bool supports_floors = true;
   // Skips the backup's confirmation of each read (D2), which saves up to one network round trip.
   // Off, because a primary whose clock stops or runs slow could then return stale data. Turn it on
   // only if that round trip dominates reads and the machines are never suspended or migrated.

@@ -74,11 +74,6 @@ class ElectedController final : public Controller {
     rpc_.Serve(kGetControllerState, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendResponse(Packet<proto::ControllerState>{DescribeState()});
     });
-    if (options_.supports_floors || CLEAT_MUTATION("floor_before_controller_upgrade")) {
-      rpc_.Serve(kCheckFloorSupport, [](const Packet<Empty>&, const Responder& responder) {
-        responder.SendStatus({});
-      });
-    }
     rpc_.Serve(kAddSummaries, [this](const auto& list, const Responder& responder) {
       if (!IsLeader()) return responder.SendStatus(Status(StatusCode::kNotLeader));
       for (const std::string& summary : list.body.summaries())

@@ -31,8 +31,6 @@ struct ControllerOptions {
   Duration balance_interval = 10s;
   // The wall clock, against which a restore checks the command's. The simulator has none.
   std::chrono::system_clock::time_point (*get_wall_time)() = nullptr;
-  // Only for the simulator, which runs controllers that are not upgraded yet.
-  bool supports_floors = true;
 };
 
 }  // namespace cleat

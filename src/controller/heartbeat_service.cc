@@ -318,13 +318,6 @@ Status HandleExitReport(LeaderContext& context, const proto::ExitReport& report,
   return {};
 }
 
-const NodeState* FindOutdatedNode(const ClusterState& state) {
-  const auto outdated = std::ranges::find_if(state.GetNodes(), [](const NodeState* node) {
-    return (node->is_up || !node->chunks.empty()) && !node->session.stats.is_upgrade_complete();
-  });
-  return outdated == state.GetNodes().end() ? nullptr : *outdated;
-}
-
 Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, RestoreVerifier& verifier,
                                                  const proto::HeartbeatRequest& request,
                                                  const std::shared_ptr<Channel>& channel) {
@@ -371,7 +364,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_lease_duration_ns(context.options.lease_duration.count());
   response.set_extra_copy_rate_percent(context.extra_copy_rate_percent);
   response.set_restore_floor(context.state.cluster.record.restore_floor());
-  response.set_allows_floors(context.state.cluster.record.allows_floors());
+  response.set_allows_floors(true);
   response.set_is_lease_renewed(is_served && RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
   response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));

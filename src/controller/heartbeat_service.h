@@ -16,10 +16,6 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
 Status HandleExitReport(LeaderContext& context, const proto::ExitReport& report,
                         const PeerIdentity& peer);
 
-// Returns a node that is up or has replicas, and has not reported that it and its controllers know
-// floors, or null.
-const NodeState* FindOutdatedNode(const ClusterState& state);
-
 // Checks the credential and the cluster of a chunkserver's request. If the node has seen a version
 // that this leader lacks, the metadata store was rolled back: this freezes the metadata. `disk` is
 // that of a node which has not registered yet.

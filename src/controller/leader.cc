@@ -54,7 +54,6 @@ Task<> Leader::BeginTerm() {
     cluster.set_format_version(kMetadataFormatVersion);
     cluster.set_cluster_id(context_.GenerateId());
     cluster.set_next_volume_id(1);
-    cluster.set_allows_floors(context_.options.supports_floors);
   }
   cluster.clear_leader_address();
   cluster.clear_minority_node_count();
@@ -151,7 +150,7 @@ void Leader::CheckOwnClock() {
                            disagreeing_count, up_count});
 }
 
-// Stores a freeze, the end of an upgrade, the version of a forced recovery, the term's age, and a
+// Stores a freeze, the version of a forced recovery, the term's age, and a
 // shorter lease duration once the longer leases have expired.
 Task<> Leader::UpdateClusterRecord() {
   const proto::ClusterRecord& stored = state_->cluster.record;
@@ -160,14 +159,11 @@ Task<> Leader::UpdateClusterRecord() {
     co_await Sleep(context_.runtime.clock, NodeMonitor::kTickInterval);
     const bool has_shorter_leases = stored.lease_duration_ns() != lease_duration_ns &&
                                     context_.Now() >= context_.inherited_lease_expiry;
-    const bool is_upgraded = !stored.allows_floors() && !context_.is_frozen &&
-                             std::ranges::any_of(state_->GetNodes(), &NodeState::is_up) &&
-                             FindOutdatedNode(*state_) == nullptr;
     const bool has_forced_recovery =
         stored.forced_recovery_version() < state_->forced_recovery_version;
     const bool is_term_recent =
         stored.is_term_recent() && context_.Now() < context_.elected_at + kShortTermDuration;
-    if (!context_.is_frozen && !has_shorter_leases && !is_upgraded && !has_forced_recovery &&
+    if (!context_.is_frozen && !has_shorter_leases && !has_forced_recovery &&
         is_term_recent == stored.is_term_recent()) {
       continue;
     }
@@ -178,11 +174,6 @@ Task<> Leader::UpdateClusterRecord() {
     cluster.set_is_term_recent(is_term_recent);
     cluster.set_forced_recovery_version(state_->forced_recovery_version);
     if (has_shorter_leases) cluster.set_lease_duration_ns(lease_duration_ns);
-    if (is_upgraded) {
-      CLEAT_COVER("floors_allowed_after_upgrade");
-      spdlog::info("every chunkserver and controller is upgraded: allowing partial replicas");
-      cluster.set_allows_floors(true);
-    }
     co_await writer_.WriteCluster(std::move(cluster));
   }
 }

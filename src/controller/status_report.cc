@@ -387,16 +387,6 @@ void AddDiskFaults(const ClusterState& state, proto::ClusterStatus& status) {
   }
 }
 
-void AddUpgrade(const ClusterState& state, proto::ClusterStatus& status) {
-  if (state.cluster.record.allows_floors()) return;
-  if (const NodeState* node = FindOutdatedNode(state)) {
-    status.add_warnings(fmt::format(
-        "the upgrade from 0.1.0 is incomplete, so a failover may wait for a lagging replica's "
-        "copy; upgrade and start node {} and every controller in its configuration",
-        node->record.name()));
-  }
-}
-
 void AddExpirations(const ClusterState& state, proto::ClusterStatus& status) {
   CertificateList certificates;
   for (const NodeState* node : state.GetNodes()) {
@@ -441,7 +431,6 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   if (std::string warning = DescribeUnusableMembers(context); !warning.empty()) {
     status.add_warnings(std::move(warning));
   }
-  AddUpgrade(state, status);
   AddExpirations(state, status);
   status.set_heartbeat_count(context.heartbeat_count);
   status.set_transaction_count(context.transactions.GetTransactionCount());

@@ -17,8 +17,6 @@ inline constexpr Method<proto::RegisterRequest, proto::RegisterResponse> kRegist
 // kNotFound: register again. kFenced: a later process has registered under this name.
 inline constexpr Method<proto::HeartbeatRequest, proto::HeartbeatResponse> kHeartbeat{
     51, kChunkservers};
-// Any controller that knows floors answers it, leader or not.
-inline constexpr Method<Empty, Empty> kCheckFloorSupport{56, kChunkservers};
 inline constexpr Method<proto::RegisterRequest, Empty> kCheckNodeIsNotRunning{104, kChunkservers};
 // Succeeds without an effect if the process is not the node's registered one.
 inline constexpr Method<proto::ExitReport, Empty> kReportExit{57, kChunkservers};

@@ -11,11 +11,6 @@
 namespace cleat {
 namespace {
 
-uint8_t EncodeVote(const Replica& replica) {
-  if (!replica.CanVote()) return 0;
-  return replica.GetContext().options.supports_floors ? StatusMessage::kVoterWithFloors : 1;
-}
-
 // V4. A floor would release records, which may be good copies of the primary's damaged blocks.
 Floor SelectOffer(const Replica& replica, const Buffer& payload) {
   const FloorTerms terms = DecodeFloorTerms(payload);
@@ -45,7 +40,7 @@ StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
           .boot_count = context.options.boot_count,
           .max_payload_bytes = context.max_payload_bytes,
           .is_partial = replica.GetState().IsPartial(),
-          .can_vote = EncodeVote(replica),
+          .can_vote = replica.CanVote(),
           .is_low_on_space = context.store.IsLowOnSpace(),
           .has_damaged_blocks = replica.HasDamagedImage()};
 }

@@ -189,10 +189,6 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   peers_.ApplyReleases(response);
   summary_.Apply(response);
   if (response.is_removed()) conditions_.set_was_removed(true);
-  if (!response.allows_floors() && context_.options.shard.supports_floors &&
-      !release_check_.IsRunning()) {
-    release_check_ = CheckControllerReleases();
-  }
 
   const ClockRateMonitor::Sample sample{sent_at, context_.Now(),
                                         Instant(Duration(response.clock_ns()))};
@@ -247,19 +243,6 @@ Instant HeartbeatLoop::FenceLease(uint64_t term) {
     fence_expiry_ = context_.Now() + kLeaseFenceDuration;
   }
   return lease_expiry_;
-}
-
-// A standby of 0.1.0 leaves no trace in etcd, so only the nodes know which controllers exist.
-Task<> HeartbeatLoop::CheckControllerReleases() {
-  bool are_upgraded = true;
-  for (const std::shared_ptr<Channel>& channel : context_.controllers.GetChannels()) {
-    const auto response =
-        co_await context_.rpc.Call(channel, kCheckFloorSupport, {}, kHeartbeatTimeout);
-    are_upgraded = response.ok();
-    if (!are_upgraded) break;
-  }
-  conditions_.set_is_upgrade_complete(are_upgraded);
-  co_await Sleep(context_.runtime.clock, interval_ / 2);
 }
 
 Task<Status> HeartbeatLoop::UpdateShard(AssignmentUpdate update) {

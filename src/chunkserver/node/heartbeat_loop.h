@@ -42,7 +42,6 @@ class HeartbeatLoop {
   void UpdateTimeout(Duration round_trip);
   // See PeerProbeService.
   Instant FenceLease(uint64_t term);
-  Task<> CheckControllerReleases();
   Task<Status> UpdateShard(AssignmentUpdate update);
   Task<> WaitForNextHeartbeat(Instant sent_at);
   bool IsControllerUnreachable() const;
@@ -75,7 +74,6 @@ class HeartbeatLoop {
   Instant next_periodic_at_;
   Promise<> heartbeat_requested_;
   Condition heartbeat_finished_;
-  Task<> release_check_;
   Task<> round_trip_probe_;
   std::shared_ptr<StartupRelayChannel> startup_relay_;  // Until the first assignment.
   TaskGroup relayed_calls_;

@@ -32,11 +32,6 @@ bool FollowerLink::IsAvailable(Instant now) const {
          member_.support_expiry->load() >= now - kStallTimeout;
 }
 
-bool FollowerLink::SupportsFloor() const {
-  return is_voter_ && context_.options.supports_floors &&
-         (status_.SupportsFloors() || CLEAT_MUTATION("floor_before_upgrade"));
-}
-
 bool FollowerLink::IsCongested(Lane lane, Instant now) {
   LaneMonitor& monitor = lanes_->GetMonitor(lane);
   if (monitor.GetDelay(now) <= kCongestedLaneDelay) return false;
@@ -174,7 +169,7 @@ bool FollowerLink::IsSettled(Seq last_seq, CheckpointLimits limits) const {
 
 Seq FollowerLink::GetCompleteSeq() const {
   const Floor prefix = primary_.GetCompletePrefix();
-  return prefix.epoch == address_.epoch && SupportsFloor() ? prefix.seq : 0;
+  return prefix.epoch == address_.epoch && MayTakeFloor() ? prefix.seq : 0;
 }
 
 bool FollowerLink::KnowsLimits(CheckpointLimits limits) const {

@@ -39,8 +39,7 @@ class FollowerLink {
   // Whether it is in sync and can be expected to answer. An idle follower is asked nothing, so it
   // stays in sync and responsive after its death.
   bool IsAvailable(Instant now) const;
-  // Whether it is a voter, and both its release and the local one know floors.
-  bool SupportsFloor() const;
+  bool MayTakeFloor() const { return is_voter_ && status_.can_vote != 0; }
   // The prefix that it has held without a floor in this epoch.
   Seq GetFloorlessSeq() const { return floorless_seq_; }
   // The gap-free prefix in its latest status, whichever epoch it has started.

@@ -380,9 +380,7 @@ Floor Primary::UpdateFloorOffer(Instant now) {
   return FindFloor();
 }
 
-bool Primary::AllowsFloors() const {
-  return context_.options.supports_floors && is_membership_stored_ && !has_required_seals_;
-}
+bool Primary::AllowsFloors() const { return is_membership_stored_ && !has_required_seals_; }
 
 Floor Primary::FindFloor() const {
   Floor offer = replica_.GetCompletePrefix();
@@ -399,10 +397,7 @@ FloorTerms Primary::MakeFloorTerms(const FollowerLink& link, Floor offer) const 
   const bool tolerates_damage =
       (link.GetStatus().IsBlockedByDamage() || link.GetStatus().is_partial != 0) &&
       group_.HasMissingVoter(context_.Now());
-  // A learner does not report its release. One that knows no floors ignores the offer.
-  const bool is_upgraded = (context_.allows_floors || CLEAT_MUTATION("floor_before_upgrade")) &&
-                           (link.SupportsFloor() || !link.IsVoter());
-  if (!is_upgraded) offer = {};
+  if (link.IsVoter() && !link.MayTakeFloor()) offer = {};
   if (!replica_.HasDamagedImage() || tolerates_damage) {
     return {.offer = offer, .allows_floor = link.IsVoter()};
   }

@@ -165,7 +165,7 @@ Floor ReplicaGroup::FindCompletePrefix() const {
   std::array<Seq, kReplicaCount> seqs = {replica_.GetState().contiguous_seq};
   for (size_t index = 1; index < kReplicaCount; ++index) {
     const FollowerLink& voter = *GetVoters()[index - 1];
-    seqs[index] = voter.SupportsFloor() ? voter.GetFloorlessSeq() : 0;
+    seqs[index] = voter.MayTakeFloor() ? voter.GetFloorlessSeq() : 0;
   }
   std::ranges::sort(seqs, std::greater());
   return {seqs[kQuorumSize - 1], epoch_};

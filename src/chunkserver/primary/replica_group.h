@@ -55,7 +55,7 @@ class ReplicaGroup {
   Duration GetQuorumDiskLatency(Instant now) const;
   // The lowest seq after which a follower needs records that the local log still has.
   Seq GetRetainedSeq() const;
-  // P1. Only members whose release knows floors count, so no floor exists before all are upgraded.
+  // P1.
   Floor FindCompletePrefix() const;
   // Whether no voter is in sync, but a partial one and the other could form the log without this
   // replica's image (P4).

@@ -67,7 +67,6 @@ struct ShardContext {
   Instant lease_expiry = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
   uint64_t restore_floor = 0;                        // See AssignmentUpdate.
-  bool allows_floors = false;                        // See AssignmentUpdate.
   absl::flat_hash_set<ReplicaId> lost_replicas;      // See AssignmentUpdate.
   absl::flat_hash_set<ReplicaId> detached_replicas;  // See AssignmentUpdate.
   bool is_disk_stalled = false;                      // See StallDetectingDisk.

@@ -1,7 +1,6 @@
 #include "simulation/checks/floor_monitor.h"
 
 #include <algorithm>
-#include <span>
 
 #include "simulation/harness/message_decoding.h"
 
@@ -10,12 +9,10 @@ namespace cleat {
 void FloorMonitor::ObserveMessage(const Message& message) {
   if (const auto packet = MatchMessage(message, kStatus)) {
     const StatusMessage& status = packet->body;
-    Seq& contiguous_seq = contiguous_seqs_[status.address.replica_id];
-    contiguous_seq = std::max(contiguous_seq, status.contiguous_seq);
     if (status.started_epoch != status.address.epoch || status.is_partial != 0) {
       return;
     }
-    Seq& complete_seq = chunks_[status.address.chunk].complete_seq;
+    Seq& complete_seq = complete_seqs_[status.address.chunk];
     complete_seq = std::max(complete_seq, status.contiguous_seq);
   } else if (const auto start = MatchMessage(message, kStart)) {
     CheckOffer(start->body.address, start->payload);
@@ -24,40 +21,14 @@ void FloorMonitor::ObserveMessage(const Message& message) {
   }
 }
 
-void FloorMonitor::ObserveRelease(NodeId node, bool is_controller, bool supports_floors) {
-  std::set<NodeId>& outdated = is_controller ? outdated_controllers_ : outdated_nodes_;
-  if (supports_floors) {
-    outdated.erase(node);
-  } else {
-    outdated.insert(node);
-  }
-}
-
 void FloorMonitor::CheckOffer(const ReplicaAddress& address, const Buffer& terms) {
   const FloorTerms decoded = DecodeFloorTerms(terms);
   const Seq floor_seq = std::max(decoded.offer.seq, decoded.offer_beside_damage.seq);
-  const ChunkHistory& chunk = chunks_[address.chunk];
-  if (floor_seq > chunk.complete_seq) {
+  const Seq complete_seq = complete_seqs_[address.chunk];
+  if (floor_seq > complete_seq) {
     verdict_.ReportViolation(
         "chunk {} has an offer of floor {}, but two complete members have held only seq {}",
-        address.chunk, floor_seq, chunk.complete_seq);
-  }
-  if (floor_seq != 0 && !outdated_controllers_.empty()) {
-    verdict_.ReportViolation(
-        "chunk {} has an offer of floor {} before all controllers are upgraded", address.chunk,
-        floor_seq);
-  }
-  // A replica ignores an offer that it has reached.
-  if (floor_seq <= contiguous_seqs_[address.replica_id] || chunk.record.epoch != address.epoch)
-    return;
-  const auto members = std::span(chunk.record.replicas).first(kReplicaCount);
-  // A learner takes part in no merge.
-  if (std::ranges::count(members, address.replica_id, &ReplicaRecord::id) == 0) return;
-  if (std::ranges::any_of(members, [&](const ReplicaRecord& member) {
-        return outdated_nodes_.contains(member.node);
-      })) {
-    verdict_.ReportViolation("chunk {} has an offer of floor {} before all members are upgraded",
-                             address.chunk, floor_seq);
+        address.chunk, floor_seq, complete_seq);
   }
 }
 

@@ -8,7 +8,6 @@ std::span<const FaultType> ListFaultTypes() {
   static constexpr auto kTypes = std::to_array<FaultType>({
       {"disable_server", DisableServer, 0.7, 3},
       {"stop_gracefully", StopServerGracefully, 0.3, 1},
-      {"upgrade_servers", UpgradeServers, 0.7, 1},
       {"delay_exit_report", DelayExitReport, 0.2, 1},
       {"cut_power_of_several", CutPowerOfSeveral, 0.3, 0.7},
       {"interrupt_protocol_step", InterruptProtocolStep, 0.6, 3},

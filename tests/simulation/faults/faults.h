@@ -25,8 +25,6 @@ Task<> IsolateNode(FaultContext& context, Node& node, std::vector<Node*> others,
 void KillNode(FaultContext& context, Node& node);
 Task<> DisableServer(FaultContext& context);
 Task<> StopServerGracefully(FaultContext& context);
-// Restarts most of the servers that act as the release before floors, one after another.
-Task<> UpgradeServers(FaultContext& context);
 // Kills and restarts a primary. The report of its exit may arrive after the next registration.
 Task<> DelayExitReport(FaultContext& context);
 Task<> CutPowerOfSeveral(FaultContext& context);

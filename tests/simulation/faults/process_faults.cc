@@ -79,18 +79,6 @@ Task<> StopServerGracefully(FaultContext& context) {
   context.RestartNode(node);
 }
 
-Task<> UpgradeServers(FaultContext& context) {
-  std::vector<Node*> nodes = context.cluster.ListAllNodes();
-  while (!nodes.empty()) {
-    Node* node = nodes[context.random.DrawIndex(nodes.size())];
-    std::erase(nodes, node);
-    if (!node->is_outdated || context.random.DrawBool(0.15)) continue;
-    spdlog::info("fault: upgrading {}", node->GetName());
-    co_await KillAndRestart(context, *node, context.random.DrawDuration({1ms, 200ms}));
-    co_await context.simulation.Sleep(context.random.DrawDuration({1ms, 300ms}));
-  }
-}
-
 Task<> DelayExitReport(FaultContext& context) {
   co_await context.WaitForLoad();
   Node& node = context.DrawPrimary();

@@ -127,9 +127,6 @@ void Cluster::StartNode(Node& node) {
   spdlog::info("starting {}", node.GetName());
   node.is_ready = false;
   node.fatal_error = {};
-  node.is_outdated = !options_.first_boot_supports_floors && node.process == nullptr;
-  floor_monitor_.ObserveRelease(ComputeNodeId(node.GetName()), node.kind == NodeKind::kController,
-                                !node.is_outdated);
   if (node.kind == NodeKind::kChunkserver) StartChunkserver(node);
   if (node.kind == NodeKind::kController) StartController(node);
 }
@@ -177,7 +174,6 @@ Node& Cluster::AddNode(NodeKind kind, std::string_view name_prefix) {
 
 void Cluster::StartChunkserver(Node& node) {
   ShardOptions shard_options = options_.shard;
-  shard_options.supports_floors = !node.is_outdated;
   node.exit_token = ++chunkserver_process_count_;
   const PeerIdentity identity = {.role = Role::kChunkserver,
                                  .name = std::string(GetChunkserverName(node.GetName()))};
@@ -248,7 +244,6 @@ void Cluster::StartController(Node& node) {
   node.process = &process;
   ControllerOptions options = options_.controller;
   options.name = node.GetName();
-  options.supports_floors = !node.is_outdated;
   SummaryStorage storage{.initial_contents = node.summary_file};
   if (options_.has_controller_disks)
     storage.save_contents = [&node](std::string contents) {
@@ -273,7 +268,6 @@ void Cluster::ObserveTransaction(const Transaction& transaction) {
     const ChunkRecord record = DecodeChunkRecords(put.value)->front();
     if (spdlog::should_log(spdlog::level::info)) spdlog::info("etcd: {}", DescribeRecord(record));
     replica_monitor_.ObserveRecord(record);
-    floor_monitor_.ObserveRecord(record);
     if (record.IsForcedRecovery() && record.version == record.GetForcedVersion() &&
         record.is_unverified == 0) {
       unsealed_forced_records_[record.chunk] = record;

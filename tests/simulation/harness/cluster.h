@@ -30,8 +30,6 @@ struct ClusterOptions {
   ControllerOptions controller;
   StoreOptions store = {.log_bytes = 8 * kMiB, .cache_bytes = 1 * kMiB};
   ShardOptions shard;
-  // If false, each server acts as the release before floors until it restarts.
-  bool first_boot_supports_floors = true;
 };
 
 enum class NodeKind : uint8_t { kChunkserver, kController, kClient };
@@ -62,7 +60,6 @@ struct Node {
   std::string summary_file;  // Of a controller.
   bool is_ready = false;
   bool has_registered = false;  // In any of its processes.
-  bool is_outdated = false;     // It acts as the release before floors.
   uint64_t exit_token = 0;
   Status fatal_error;
   Chunkserver* chunkserver = nullptr;

@@ -29,7 +29,6 @@ ClusterOptions DrawClusterOptions(Random& random) {
   options.shard.scrub_interval = random.DrawChoice<Duration>({4s, 24h, 24h});
   options.shard.floor_delay = random.DrawChoice<Duration>({0ms, 20ms, kFloorDelay});
   options.shard.max_rounds_without_floor = random.DrawChoice({0, 1, kMaxRoundsWithoutFloor});
-  options.first_boot_supports_floors = random.DrawBool(0.85);
   return options;
 }
 
@@ -120,8 +119,7 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
     plan.workload.short_timeout_probability = 0;
     plan.has_lagging_survivor = has_slowest_survivor || random.DrawBool(0.37);
     if (plan.has_lagging_survivor) {
-      // The bound excludes an upgrade or a membership change that is in progress.
-      plan.cluster.first_boot_supports_floors = true;
+      // The bound excludes a membership change that is in progress.
       plan.cluster.controller.rebuild_delay = plan.cluster.controller.rack_rebuild_delay = 10min;
       if (random.DrawBool())
         plan.survivor_disk_latency = random.DrawChoice<Duration>({20ms, 50ms, 200ms});

@@ -73,22 +73,6 @@ TEST_F(FloorRulesTest, PartialReplicaCopiesFirstUnlessThePrimaryAllowsItsFloor) 
   EXPECT_THAT(first_peer.image_requests, testing::Not(testing::IsEmpty()));
 }
 
-// Release 0.1.0 would take those bits for a flag.
-TEST_F(FloorRulesTest, FollowerOfEarlierReleaseIsInSyncAndIsSentNoCompleteSeq) {
-  StartPrimary();
-  for (RequestId id = 1; id <= 4; ++id) {
-    auto write = StartWrite(id);
-    Acknowledge(first_peer, id);
-    second_peer.status->can_vote = StatusMessage::kVoterWithFloors;
-    Acknowledge(second_peer, id);
-    ASSERT_EQ(PollCode(write), StatusCode::kOk);
-  }
-  EXPECT_EQ(first_peer.appends.back().complete_seq, 0);
-  EXPECT_EQ(second_peer.appends.back().complete_seq, 3);
-  EXPECT_THAT(shard->BuildReport().primaries.front().in_sync,
-              testing::Contains(testing::Field(&InSyncReplica::replica_id, first_peer.GetId())));
-}
-
 TEST_F(FloorRulesTest, GrantHolderWithFloorReleasesItsEpochOnce) {
   StartBackup();
   OfferFloorAndSeal(5);

@@ -347,64 +347,6 @@ TEST_F(FillingBackupTest, DISABLED_RestartedPrimaryServesReads) {
   CheckReadNeedsNoSpace();
 }
 
-// The parameter is the kind of the server that is upgraded last: a member, or a standby.
-class FloorUpgradeTest : public PartialReplicaTest, public testing::WithParamInterface<NodeKind> {
- protected:
-  void Restart(Node& node) {
-    node.machine.CrashProcesses();
-    cluster->StartNode(node);
-    simulation.RunFor(5s);
-    WaitUntilHealthy();
-    primary = &FindPrimary();
-    current = FindBackups()[0];
-    lagging = FindBackups()[1];
-  }
-
-  Node& FindStandby() {
-    const std::vector<Node*> nodes = cluster->ListNodes(NodeKind::kController);
-    return *nodes[nodes[0]->controller->IsLeader() ? 1 : 0];
-  }
-
-  bool HasUpgradeWarning() {
-    return testing::Value(
-        cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {}))->warnings(),
-        testing::Contains(testing::HasSubstr("the upgrade from 0.1.0 is incomplete")));
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(, FloorUpgradeTest,
-                         testing::Values(NodeKind::kChunkserver, NodeKind::kController),
-                         [](const auto& entry) {
-                           return entry.param == NodeKind::kController ? "Standby" : "Member";
-                         });
-
-TEST_P(FloorUpgradeTest, FloorWaitsForTheLastServer) {
-  StartMembers({.controller_count = 2, .first_boot_supports_floors = false});
-  Node& last = GetParam() == NodeKind::kController ? FindStandby() : *primary;
-  for (Node* node : cluster->ListAllNodes()) {
-    if (node->is_outdated && node != &last) Restart(*node);
-  }
-  if (lagging == &last) std::swap(lagging, current);
-  MissWrites();
-  (current == &last ? primary : current)->machine.LosePower();
-  writes.push_back(writer->Write({0, 1}));
-  simulation.RunFor(2 * kPartialStallBound);
-  EXPECT_FALSE(has_seen_floor);
-  EXPECT_TRUE(HasUpgradeWarning());
-  RepairAndCheck();
-
-  Restart(last);
-  EXPECT_FALSE(HasUpgradeWarning());
-  // The switch is durable: it needs no answer from a controller that is lost later.
-  FindStandby().machine.LosePower();
-  for (Node* node : cluster->ListAllNodes()) {
-    if (node->kind != NodeKind::kClient && node->IsRunning()) Restart(*node);
-  }
-  MissWrites();
-  ExpectBoundedStall(*current);
-  RepairAndCheck();
-}
-
 TEST_F(PartialReplicaTest, RestartedPrimaryOffersAFloor) {
   StartMembers();
   MissWrites();
