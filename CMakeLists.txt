@@ -23,7 +23,7 @@ endforeach()
 
 add_subdirectory(bench/common)
 add_subdirectory(bench/fleet)
-add_subdirectory(bench/floor)
+add_subdirectory(bench/roofline)
 add_subdirectory(bench/load)
 add_subdirectory(bench/store)
 

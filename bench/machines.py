@@ -15,12 +15,12 @@ sys.path += [str(Path(__file__).resolve().parents[1] / "tests" / name)
 
 # These need the search path above.
 from multihost.fleet import Machine, build_deployment  # noqa: E402
-from multihost.measurement import Schedule, measure_floor, measure_load  # noqa: E402
+from multihost.measurement import Schedule, measure_roofline, measure_load  # noqa: E402
 from multihost.summary import summarize_results  # noqa: E402
 from outside.deployment import CHUNKSERVER, CONTROLLER  # noqa: E402
 from suite.model import BenchmarkError  # noqa: E402
 
-MEASUREMENTS = {"floor": measure_floor, "load": measure_load}
+MEASUREMENTS = {"roofline": measure_roofline, "load": measure_load}
 
 
 def parse_arguments() -> argparse.Namespace:

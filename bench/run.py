@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures Cleat's performance targets beside its baseline, the hardware floor and peers.
+"""Measures Cleat's performance targets beside its baseline, the hardware roofline and peers.
 
 Writes table.md, latency.png, results.json and reports.jsonl. See bench/README.md.
 """
@@ -18,18 +18,18 @@ from pathlib import Path
 from suite.baseline import build_baseline
 from suite.ceph_cluster import CephCluster
 from suite.cleat_system import CleatSystem
-from suite.floor import HardwareFloor
+from suite.roofline import HardwareRoofline
 from suite.model import (BASELINE_NAME, CLEAT_NAME, PROFILES, BenchmarkError, Profile, RunSettings,
                          System)
 from suite.results import Results, format_table, save_plot
 from suite.rows import Row
 from suite.scripted_peer import start_scripted_peer
 from suite.session import Session
-from suite.targets import FLOOR_ID, list_floor_metrics, list_rows
+from suite.targets import ROOFLINE_ID, list_roofline_metrics, list_rows
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = REPOSITORY / "build"
-SYSTEM_NAMES = ("cleat", "baseline", "ceph", "floor")
+SYSTEM_NAMES = ("cleat", "baseline", "ceph", "roofline")
 PROFILE_PREFIXES = ("memory", "emulated", "reference", "disk")
 
 
@@ -66,7 +66,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(name, type=parse, default=default, metavar="N",
                             help=f"{description} (default {default})")
     for name, path, description in (
-            ("--bin-directory", BUILD_DIRECTORY / "bin", "holds cleat, cleat-load and cleat-floor"),
+            ("--bin-directory", BUILD_DIRECTORY / "bin",
+             "holds cleat, cleat-load and cleat-roofline"),
             ("--memory-directory", Path("/dev/shm"), "a tmpfs with about 80 GiB free"),
             ("--disk-directory", Path("/var/tmp"), "on the disk under test, with 50 GiB free"),
             ("--output-directory", BUILD_DIRECTORY / "benchmark", "receives the results")):
@@ -98,9 +99,9 @@ def list_launchers(arguments: argparse.Namespace, profile: Profile, rows: Sequen
         for index, (name, script) in enumerate(arguments.peer):
             yield start_scripted_peer(name, Path(script).resolve(), load_program,
                                       directory / f"peer-{index}", settings)
-    if "floor" in arguments.systems:
-        yield nullcontext(HardwareFloor(arguments.bin_directory / "cleat-floor", directory,
-                                        settings))
+    if "roofline" in arguments.systems:
+        yield nullcontext(HardwareRoofline(arguments.bin_directory / "cleat-roofline", directory,
+                                           settings))
 
 
 def measure_profile(arguments: argparse.Namespace, profile: Profile, rows: Sequence[Row],
@@ -128,8 +129,8 @@ def measure_profiles(arguments: argparse.Namespace, results: Results) -> None:
     session = Session(results, report_log, arguments.repeats)
     for profile in PROFILES:
         if rows := [row for row in selected_rows if row.load.profile == profile]:
-            if FLOOR_ID not in arguments.targets:
-                rows += [row for row in list_floor_metrics() if row.load.profile == profile]
+            if ROOFLINE_ID not in arguments.targets:
+                rows += [row for row in list_roofline_metrics() if row.load.profile == profile]
             measure_profile(arguments, profile, rows, session)
 
 

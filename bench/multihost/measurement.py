@@ -76,7 +76,7 @@ def measure_cpu(schedule: Schedule, server_pid: int | None) -> Result:
     return result
 
 
-def measure_floor(machine: Machine, schedule: Schedule) -> Result:
+def measure_roofline(machine: Machine, schedule: Schedule) -> Result:
     hosts = [node.host for node in machine.deployment.list_nodes(CHUNKSERVER)]
     index = hosts.index(machine.host)
     peers = (hosts[index + 1:] + hosts[:index])[:MAX_RELAY_PEER_COUNT]

@@ -9,8 +9,8 @@ from . import cleat_faults
 from .cleat_cluster import CHUNK_GIB, CleatCluster
 from .cleat_load import LoadProcess, start_load_process
 from .fio_peer import FioPeer
-from .model import (BASELINE_NAME, FLOOR_PRESET, BenchmarkError, Fault, Interface, Load, RunResult,
-                    RunSettings, VolumeSet)
+from .model import (BASELINE_NAME, ROOFLINE_PRESET, BenchmarkError, Fault, Interface, Load,
+                    RunResult, RunSettings, VolumeSet)
 from .mounts import run_fuse_program
 from .processes import (Command, measure_cores, read_cpu_seconds, read_disk_request_counts,
                         read_disk_usage_mib, read_max_resident_mib, run_command, start_command,
@@ -46,7 +46,8 @@ class CleatSystem:
             yield self
 
     def supports_load(self, load: Load) -> bool:
-        return load.preset != FLOOR_PRESET and (load.runs_on_baseline or self.name != BASELINE_NAME)
+        return (load.preset != ROOFLINE_PRESET
+                and (load.runs_on_baseline or self.name != BASELINE_NAME))
 
     def prepare_volumes(self, load: Load) -> None:
         volumes, settings = load.volumes, self._settings.scale_to_load(load)

@@ -31,8 +31,8 @@ EMULATED_MEMORY = Profile("emulated memory", False, ("--bulk-write-latency", "1n
 PROFILES = (MEMORY, EMULATED_MEMORY, REFERENCE, SLOW_BULK, DISK)
 
 
-# In place of a `cleat bench` preset, selects the measurements of `cleat-floor`.
-FLOOR_PRESET = "floor"
+# In place of a `cleat bench` preset, selects the measurements of `cleat-roofline`.
+ROOFLINE_PRESET = "roofline"
 
 
 class Fault(enum.Enum):
@@ -88,11 +88,12 @@ class Load:
     time_fraction: float = 1.0  # Of the warm-up and the measured time.
     idle_s: float = 0.0  # The volumes are left idle for this long first, and get no warm-up.
     runs_on_baseline: bool = True
-    runs_on_bare_log: bool = False  # The floor makes as many durable writes, as its "commit" class.
+    # The roofline makes as many durable writes, as its "commit" class.
+    runs_on_bare_log: bool = False
 
     @property
     def runs_on_peers(self) -> bool:
-        return self.preset not in (None, FLOOR_PRESET) and not self.profile.injection_options
+        return self.preset not in (None, ROOFLINE_PRESET) and not self.profile.injection_options
 
     @property
     def runs_on_fio_peers(self) -> bool:

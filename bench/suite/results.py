@@ -8,7 +8,7 @@ from pathlib import Path
 from .model import BASELINE_NAME, CLEAT_NAME, MEMORY, BenchmarkError
 from .processes import install_packages
 from .rows import LATENCY_LIMIT_MS
-from .targets import list_rows, make_write_floor_metric
+from .targets import list_rows, make_write_roofline_metric
 
 FORMAT_VERSION = 2
 
@@ -96,9 +96,9 @@ def save_plot(results: Results, path: Path) -> None:
                           label=name)
         axes.vlines(achieved, [min(step) for step in latencies], [max(step) for step in latencies],
                     color=line.get_color(), alpha=0.4)
-    for values in results.values.get(make_write_floor_metric(MEMORY).key, {}).values():
+    for values in results.values.get(make_write_roofline_metric(MEMORY).key, {}).values():
         axes.axhline(statistics.median(values), color="black", linestyle=":",
-                     label="Floor, memory (p50 at depth 1)")
+                     label="Roofline, memory (p50 at depth 1)")
     axes.axhline(LATENCY_LIMIT_MS, color="gray", linestyle="--")
     axes.set(xscale="log", yscale="log", xlabel="Achieved 16 KiB writes/s", ylabel="p99, ms")
     axes.xaxis.set_major_locator(ticker.LogLocator(subs=(1, 2, 5)))

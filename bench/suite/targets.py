@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from .model import (DISK, EMULATED_MEMORY, FLOOR_PRESET, MEMORY, REFERENCE, SLOW_BULK, Fault,
+from .model import (DISK, EMULATED_MEMORY, ROOFLINE_PRESET, MEMORY, REFERENCE, SLOW_BULK, Fault,
                     Interface, Load, Profile, RunResult, Stream, VolumeSet)
 from .rows import Curve, Metric, RateSearch, Row, select_field, select_optional_field
 
-FLOOR_ID = "FLOOR"
+ROOFLINE_ID = "ROOFLINE"
 KIB = 1 << 10
 MIB = 1 << 20
 PAGE_BYTES = 16 * KIB
@@ -183,7 +183,8 @@ def list_closed_loop_metrics() -> list[Metric]:
     return [
         *(Metric("T5", "16 KiB at depth 1, p50, ms",
                  replace(make_page_load(profile, "t5"), time_fraction=0.5), get_p50,
-                 target=f"{factor} × floor") for profile, factor in ((MEMORY, 1.5), (DISK, 1.25))),
+                 target=f"{factor} × roofline")
+          for profile, factor in ((MEMORY, 1.5), (DISK, 1.25))),
         *(Metric("T8", "4 KiB p99 beside a 512 KiB writer, ms", replace(mixed, profile=profile),
                  select_field("small", "p99_ms"), target=target)
           for profile, target in ((MEMORY, "0.3"), (DISK, "1.5"))),
@@ -277,26 +278,26 @@ def list_size_metrics() -> list[Metric]:
                lambda run: run.server_resident_mib, target="512")]
 
 
-def make_write_floor_metric(profile: Profile) -> Metric:
+def make_write_roofline_metric(profile: Profile) -> Metric:
     return Metric(
-        FLOOR_ID, "2 round trips + 1 durable write, p50, ms", Load(profile, FLOOR_PRESET),
+        ROOFLINE_ID, "2 round trips + 1 durable write, p50, ms", Load(profile, ROOFLINE_PRESET),
         lambda run: 2 * run.classes["round_trip"].p50_ms + run.classes["durable_write"].p50_ms)
 
 
-def list_floor_metrics() -> list[Metric]:
+def list_roofline_metrics() -> list[Metric]:
     metrics = []
     for profile in (MEMORY, REFERENCE, DISK):
-        load = Load(profile, FLOOR_PRESET)
+        load = Load(profile, ROOFLINE_PRESET)
         metrics += [
-            Metric(FLOOR_ID, f"16 KiB {label} {percentile}, ms", load,
+            Metric(ROOFLINE_ID, f"16 KiB {label} {percentile}, ms", load,
                    select_field(class_name, f"{percentile}_ms"))
             for class_name, label in (("round_trip", "TLS round trip"),
                                       ("durable_write", "durable write"),
                                       ("fleet_rate_write", "durable write, 3 logs at 6,000/s,"))
             for percentile in ("p50", "p99")]
         metrics += [
-            make_write_floor_metric(profile),
-            Metric(FLOOR_ID, "durable 16 KiB writes/s, one thread at depth 64", load,
+            make_write_roofline_metric(profile),
+            Metric(ROOFLINE_ID, "durable 16 KiB writes/s, one thread at depth 64", load,
                    select_field("durable_write_peak", "requests_per_second"),
                    higher_is_better=True)]
     return metrics
@@ -316,7 +317,7 @@ def list_rows() -> list[Row]:
         *list_sweeps(),
         *list_nbd_metrics(),
         *list_size_metrics(),
-        *list_floor_metrics()]
+        *list_roofline_metrics()]
     rows += [replace(row, load=replace(row.load, profile=EMULATED_MEMORY), target="")
              for row in rows
              if row.load.profile == MEMORY and row.target_id in BASELINE_COMPARISON_IDS]

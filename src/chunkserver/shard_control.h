@@ -93,7 +93,7 @@ struct AssignmentUpdate {
   std::vector<ReplicaDeletion> deletions;     // Obeyed only for unassigned replicas.
   Instant lease_expiry;                       // Applies to every grant, less the drift margin (L2).
   uint32_t extra_copy_rate_percent = 0;       // Raises ShardOptions::copy_bytes_per_second.
-  uint64_t restore_floor = 0;                 // See proto::ClusterRecord.
+  uint64_t restore_version = 0;               // See proto::ClusterRecord.
   std::vector<uint64_t> revoked_credentials;  // Those that no earlier update had.
   std::vector<ReplicaId> lost_replicas;       // The lost members of ShardReport::damaged_chunks.
   std::vector<ReplicaId> detached_replicas;   // Those of them whose disk may return.

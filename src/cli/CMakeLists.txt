@@ -15,4 +15,4 @@ set_target_properties(cleat_program PROPERTIES OUTPUT_NAME cleat)
 install(TARGETS cleat_program)
 
 # What `make build` builds.
-add_custom_target(cleat_products DEPENDS cleat_program cleat_shared cleat-guard cleat-floor)
+add_custom_target(cleat_products DEPENDS cleat_program cleat_shared cleat-guard cleat-roofline)

@@ -23,7 +23,7 @@ constexpr Duration kForeignNodeLifetime = 30s;
 
 // No epoch, ID or version rises faster than once a transaction, and etcd commits far fewer than
 // this many a second. So the time multiplied by it is above all of them, and below 2^53 for JSON.
-constexpr uint64_t kFloorStepsPerSecond = uint64_t{1} << 20;
+constexpr uint64_t kVersionsPerSecond = uint64_t{1} << 20;
 constexpr uint64_t kMaxUnixTimeSeconds = uint64_t{1} << 33;
 constexpr Duration kMaxRestoreClockSkew = 10min;
 
@@ -57,7 +57,7 @@ RestorePhase GetRestorePhase(const ClusterState& backup) {
 }
 
 // Returns a value as it is restored. It has been validated.
-std::string ConvertValue(std::string_view key, std::string value, uint64_t floor,
+std::string ConvertValue(std::string_view key, std::string value, uint64_t restore_version,
                          RestorePhase phase) {
   if (key.starts_with(kChunkKeyPrefix)) {
     // It keeps its version, which is compared with those of the nodes' records.
@@ -79,19 +79,20 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t floor
   if (!key.starts_with(kVolumeKeyPrefix)) return value;
   proto::VolumeRecord volume;
   CLEAT_CHECK(volume.ParseFromString(value));
-  AddCheckedWriterEpochs(volume, floor);
+  AddCheckedWriterEpochs(volume, restore_version);
   volume.mutable_checked_epochs()->clear_size_bytes();
   SetRecoveredChunkCount(volume, GetChunkCount(volume.size_bytes()));
   return volume.SerializeAsString();
 }
 
-proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t floor, uint64_t token) {
+proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t restore_version,
+                                    uint64_t token) {
   proto::IdRange& unknown = *cluster.add_unknown_volume_ids();
   unknown.set_begin(cluster.next_volume_id());
-  unknown.set_end(floor);
-  cluster.set_version(floor);
-  cluster.set_next_volume_id(floor);
-  cluster.set_restore_floor(floor);
+  unknown.set_end(restore_version);
+  cluster.set_version(restore_version);
+  cluster.set_next_volume_id(restore_version);
+  cluster.set_restore_version(restore_version);
   cluster.set_restore_token(token);
   cluster.set_needs_restore(false);
   return cluster;
@@ -257,15 +258,16 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, NodeNames 
   context_.is_frozen = true;
   const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
-  const uint64_t floor =
-      kFloorStepsPerSecond +
-      std::max({unix_time_seconds * kFloorStepsPerSecond, backup_version, transactions.GetVersion(),
+  const uint64_t restore_version =
+      kVersionsPerSecond +
+      std::max({unix_time_seconds * kVersionsPerSecond, backup_version, transactions.GetVersion(),
                 context_.highest_reported_version, backup.cluster.record.next_volume_id()});
-  spdlog::warn("restoring {} metadata keys; epochs continue from {}", entries.size(), floor);
+  spdlog::warn("restoring {} metadata keys; epochs continue from {}", entries.size(),
+               restore_version);
 
   // A leader that finds this marker serves nothing but another restore.
   proto::ClusterRecord marker = state.cluster.record;
-  marker.set_version(floor - 1);
+  marker.set_version(restore_version - 1);
   marker.set_needs_restore(true);
   marker.set_is_partly_restored(true);
   marker.set_forced_recovery_version(state.forced_recovery_version);
@@ -289,15 +291,16 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, NodeNames 
   }
   proto::RevocationRecord& revocations = backup.revocations.record;
   MergeRevocations(context_.rpc.GetRevocations(), revocations);
-  revocations.set_version(floor);
+  revocations.set_version(restore_version);
   entries[std::string(kRevocationKey)].value = revocations.SerializeAsString();
   const RestorePhase phase = GetRestorePhase(backup);
   for (auto& [key, stored] : entries) {
-    std::ignore = WriteEntry(key, 0, ConvertValue(key, std::move(stored.value), floor, phase));
+    std::ignore =
+        WriteEntry(key, 0, ConvertValue(key, std::move(stored.value), restore_version, phase));
     if (transactions.GetWaitingCount() >= kMaxWaitingWrites) co_await transactions.WaitForCommit();
   }
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
-  proto::ClusterRecord cluster = ConvertCluster(backup.cluster.record, floor, token);
+  proto::ClusterRecord cluster = ConvertCluster(backup.cluster.record, restore_version, token);
   // A backup from during a verification knows no more of the disks than the one before it.
   if (phase != RestorePhase::kVerifying) cluster.set_backup_version(backup_version);
   if (marker.cluster_id() == cluster.cluster_id()) {

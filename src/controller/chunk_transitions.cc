@@ -16,7 +16,7 @@ ReplicaRecord MakeReplica(LeaderContext& context, const NodeState& node) {
 // A restored record may be out of date, so only its chunk's ID is kept.
 ChunkRecord GetTrustedRecord(const LeaderContext& context, const ChunkState& chunk) {
   if (!chunk.record.is_unverified) return chunk.record;
-  return {.chunk = chunk.record.chunk, .epoch = context.state.cluster.record.restore_floor()};
+  return {.chunk = chunk.record.chunk, .epoch = context.state.cluster.record.restore_version()};
 }
 
 // A forced recovery has compared the replicas on the running nodes, and gives up those that differ.
@@ -67,8 +67,8 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
   // The volume's size was stored first, so a writer that opens later fences this chunk too (W7).
   ChunkRecord record = GetTrustedRecord(context, chunk);
   // A restored volume may have had this chunk after its backup, and an epoch is granted only once.
-  const uint64_t restore_floor = context.state.cluster.record.restore_floor();
-  if (record.chunk.volume.value < restore_floor) record.epoch = restore_floor;
+  const uint64_t restore_version = context.state.cluster.record.restore_version();
+  if (record.chunk.volume.value < restore_version) record.epoch = restore_version;
   const proto::VolumeRecord& volume = context.state.FindVolume(record.chunk.volume)->record;
   record.initial_writer_epoch =
       chunk.record.is_unverified ? volume.writer_epoch() : GetWriterEpochOfNewChunks(volume);

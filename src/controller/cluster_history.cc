@@ -8,7 +8,8 @@ namespace {
 // Above the IDs that a cluster counted from 1, and below those that a restore takes from the time.
 constexpr uint64_t kMinRandomVolumeId = uint64_t{1} << 32;
 constexpr uint64_t kRandomVolumeIdCount = uint64_t{1} << 48;
-// A term skips less than twice this, so versions still rise far more slowly than a restore's floor.
+// A term skips less than twice this, so versions still rise far more slowly than a restore's
+// restore version.
 constexpr uint64_t kMinSkippedVersionCount = uint64_t{1} << 16;
 constexpr int kMaxSkippedRangeCount = 64;
 
@@ -25,7 +26,7 @@ void RandomizeVolumeIds(proto::ClusterRecord& cluster, std::mt19937_64& random) 
 
 bool HasNeverHadVolumes(const proto::ClusterRecord& cluster) {
   const auto& ranges = cluster.unknown_volume_ids();
-  return cluster.restore_floor() == 0 && ranges.size() == 1 && ranges[0].begin() == 1 &&
+  return cluster.restore_version() == 0 && ranges.size() == 1 && ranges[0].begin() == 1 &&
          ranges[0].end() == cluster.next_volume_id();
 }
 
@@ -62,8 +63,8 @@ bool HasHistoryDiverged(
 bool IsVersionLost(const proto::ClusterRecord& cluster, uint64_t current_version,
                    uint64_t version) {
   if (version > current_version) return true;
-  // A restore accounts for everything below its floor.
-  return version >= cluster.restore_floor() &&
+  // A restore accounts for everything below its restore version.
+  return version >= cluster.restore_version() &&
          std::ranges::any_of(cluster.skipped_versions(), [&](const proto::IdRange& range) {
            return range.begin() <= version && version < range.end();
          });

@@ -33,7 +33,7 @@ class ClusterState {
   SingletonState<proto::RevocationRecord> revocations;
 
   // From the summaries that nodes have reported. The first two include the metadata's own.
-  absl::btree_set<uint64_t> restore_floors;
+  absl::btree_set<uint64_t> restore_versions;
   uint64_t forced_recovery_version = 0;
   absl::btree_set<std::string> unlisted_node_names;  // Each until it has a record.
   absl::btree_map<VolumeId, uint64_t> reported_sizes;
@@ -66,9 +66,9 @@ class ClusterState {
   void NoteSummaryChange(SummaryChange change) {
     summary_change = std::max(summary_change, change);
   }
-  // See NodeRecord::reconciled_floor. True if there was no restore.
+  // See NodeRecord::reconciled_restore_version. True if there was no restore.
   bool IsReconciled(const NodeState& node) const {
-    return node.record.reconciled_floor() == cluster.record.restore_floor();
+    return node.record.reconciled_restore_version() == cluster.record.restore_version();
   }
 
   // ---- Committed records

@@ -153,7 +153,7 @@ class ElectedController final : public Controller {
     if (is_current && cluster != nullptr && standby_cluster_.ParseFromString(cluster->value)) {
       standby_cluster_seen_at_ = runtime_.clock.Now();
       relay_.SetLeader(standby_cluster_.leader_address(), standby_cluster_.cluster_id());
-      if (standby_cluster_.restore_floor() != 0 &&
+      if (standby_cluster_.restore_version() != 0 &&
           std::exchange(summary_leader_revision_, leader_key.mod_revision) !=
               leader_key.mod_revision) {
         summary_sender_ = SendSummariesToLeader();
@@ -334,7 +334,7 @@ class ElectedController final : public Controller {
     const bool is_own = holder.ParseFromString(key.value) && holder.name() == options_.name &&
                         (holder.process_token() == own_record_.process_token() ||
                          key.mod_revision == *first_seen_revision_);
-    monitor_->RecordHolder(holder, standby_cluster_.restore_floor());
+    monitor_->RecordHolder(holder, standby_cluster_.restore_version());
     const bool is_held = key.mod_revision != 0 && !is_own;
     if (is_held && !ShouldPreempt(holder)) co_return false;
     own_record_.set_preemption_count(is_held ? monitor_->GetNextPreemptionCount() : 0);

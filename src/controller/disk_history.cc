@@ -43,7 +43,7 @@ bool PassesRollbackChecks(const proto::DiskRecord& disk, const proto::RegisterRe
 // so a rollback is harmless.
 bool IsDiskFromBeforeRestore(const ClusterState& state, const proto::RegisterRequest& request) {
   return request.identity().registered_boot_count() != 0 &&
-         request.known_version() < state.cluster.record.restore_floor() &&
+         request.known_version() < state.cluster.record.restore_version() &&
          state.HasUnverifiedChunks();
 }
 

@@ -22,7 +22,7 @@ namespace {
 constexpr Duration kClockBlameDelay = 3500ms;
 // A node that has missed every response for this long is not served by this leader.
 constexpr Duration kLostResponseTimeout = 2s;
-// More than the floor of any restore, and little enough that no version overflows.
+// More than the restore version of any restore, and little enough that no version overflows.
 constexpr uint64_t kMaxVersionLead = uint64_t{1} << 53;
 // Versions advance this far only in a restore, or in weeks of the highest load.
 constexpr uint64_t kRestoreVersionLead = uint64_t{1} << 30;
@@ -363,7 +363,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_clock_ns(context.Now().time_since_epoch().count());
   response.set_lease_duration_ns(context.options.lease_duration.count());
   response.set_extra_copy_rate_percent(context.extra_copy_rate_percent);
-  response.set_restore_floor(context.state.cluster.record.restore_floor());
+  response.set_restore_version(context.state.cluster.record.restore_version());
   response.set_allows_floors(true);
   response.set_is_lease_renewed(is_served && RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));

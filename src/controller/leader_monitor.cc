@@ -44,10 +44,10 @@ void LeaderMonitor::RecordRefusedHeartbeat(NodeId node, uint64_t cluster_id) {
   if (now > std::exchange(refusals.last_at, now) + kMaxRefusalInterval) refusals.first_at = now;
 }
 
-void LeaderMonitor::RecordHolder(const proto::LeaderRecord& holder, uint64_t restore_floor) {
+void LeaderMonitor::RecordHolder(const proto::LeaderRecord& holder, uint64_t restore_version) {
   const Instant now = clock_.Now();
   if (now > std::exchange(holder_read_at_, now) + kMaxReadInterval ||
-      holder.name() != holder_.name() || restore_floor != restore_floor_) {
+      holder.name() != holder_.name() || restore_version != restore_version_) {
     tenure_started_at_ = now;
     holder_restarted_at_ = Instant::min();
     is_holder_crashing_ = false;
@@ -55,7 +55,7 @@ void LeaderMonitor::RecordHolder(const proto::LeaderRecord& holder, uint64_t res
     is_holder_crashing_ = now < std::exchange(holder_restarted_at_, now) + kCrashLoopInterval;
   }
   holder_ = holder;
-  restore_floor_ = restore_floor;
+  restore_version_ = restore_version;
 }
 
 Status LeaderMonitor::CheckHolder(const proto::ClusterRecord& cluster) const {

@@ -19,7 +19,7 @@ class LeaderMonitor {
   // stands for the registration of a new disk, which counts while the cluster has no node.
   void RecordRefusedHeartbeat(NodeId node, uint64_t cluster_id);
   // Call after each read of the leader key. `holder` is empty if the key is absent.
-  void RecordHolder(const proto::LeaderRecord& holder, uint64_t restore_floor);
+  void RecordHolder(const proto::LeaderRecord& holder, uint64_t restore_version);
   // Fails, with the reason, if this standby should take the key from its holder.
   Status CheckHolder(const proto::ClusterRecord& cluster) const;
   // The LeaderRecord::preemption_count of the holder's successor.
@@ -39,7 +39,7 @@ class LeaderMonitor {
   const MetadataCache& cache_;
   proto::LeaderRecord holder_;
   Instant holder_read_at_ = Instant::min();
-  uint64_t restore_floor_ = 0;
+  uint64_t restore_version_ = 0;
   // Since when one controller has held the key, without a restore or an outage of etcd.
   Instant tenure_started_at_;
   Instant holder_restarted_at_ = Instant::min();

@@ -48,7 +48,7 @@ bool IsNextClusterRecord(const std::string& first_value, const std::string& seco
   const uint64_t term = GetTerm(second, 0);
   const bool begins_term = term != GetTerm(first, 0) && second.version() == term;
   return first.cluster_id() == second.cluster_id() &&
-         first.restore_floor() == second.restore_floor() &&
+         first.restore_version() == second.restore_version() &&
          GetTerm(first, 0) == GetTerm(second, begins_term ? 1 : 0);
 }
 

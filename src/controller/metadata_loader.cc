@@ -25,7 +25,7 @@ Result<uint64_t> LoadCluster(const StoredValue& stored, ClusterState& state) {
                   state.cluster.record.format_version(), kMetadataFormatVersion);
   }
   state.forced_recovery_version = state.cluster.record.forced_recovery_version();
-  state.restore_floors.insert(state.cluster.record.restore_floor());
+  state.restore_versions.insert(state.cluster.record.restore_version());
   return version;
 }
 

@@ -173,13 +173,14 @@ void NodeMonitor::UpdateCopyRate() {
 }
 
 void NodeMonitor::StoreFirstReport(NodeState& node) {
-  const uint64_t floor = context_.state.cluster.record.restore_floor();
-  if (IsFirstReportStored(context_.state, node) || node.session.reported_version < floor ||
+  const uint64_t restore_version = context_.state.cluster.record.restore_version();
+  if (IsFirstReportStored(context_.state, node) ||
+      node.session.reported_version < restore_version ||
       node.session.stats.is_saving_version_gap() || context_.writer.HasPendingWrite(node.id)) {
     return;
   }
   proto::NodeRecord record = node.record;
-  record.set_reported_floor(floor);
+  record.set_reported_restore_version(restore_version);
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 
@@ -196,7 +197,8 @@ void NodeMonitor::StoreReconciliation(NodeState& node) {
     return;
   }
   proto::NodeRecord record = node.record;
-  if (becomes_reconciled) record.set_reconciled_floor(state.cluster.record.restore_floor());
+  if (becomes_reconciled)
+    record.set_reconciled_restore_version(state.cluster.record.restore_version());
   record.clear_superseded_replica_ids();
   for (const ReplicaId id : node.superseded_replicas | std::views::take(count)) {
     record.add_superseded_replica_ids(id.value);

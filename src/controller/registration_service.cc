@@ -121,10 +121,10 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   record.set_rack(request.rack());
   record.set_address(request.address());
   record.set_shard_count(request.has_one_shard() ? 1 : identity.shard_count());
-  const uint64_t floor = state.cluster.record.restore_floor();
-  if (floor != 0 &&
-      (record.registered_floor() != floor || record.disk_id() != identity.disk_id())) {
-    record.set_registered_floor(floor);
+  const uint64_t restore_version = state.cluster.record.restore_version();
+  if (restore_version != 0 && (record.registered_restore_version() != restore_version ||
+                               record.disk_id() != identity.disk_id())) {
+    record.set_registered_restore_version(restore_version);
     proto::DiskRecord& boot = *record.mutable_boot_before_restore();
     boot.set_disk_id(identity.disk_id());
     boot.set_boot_count(identity.registered_boot_count());
@@ -132,8 +132,8 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
     *boot.mutable_positions() = request.positions();
   }
   if (record.disk_id() != identity.disk_id()) {
-    record.clear_reconciled_floor();
-    record.clear_reported_floor();
+    record.clear_reconciled_restore_version();
+    record.clear_reported_restore_version();
     record.set_is_on_first_disk(node == nullptr && identity.registered_boot_count() == 0 &&
                                 request.erased_disk_id() == 0);
   }
@@ -156,7 +156,7 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
 // Whether nodes that joined after a restored backup may still be unknown.
 bool MayLackNodes(const LeaderContext& context) {
   const ClusterState& state = context.state;
-  return state.cluster.record.restore_floor() != 0 &&
+  return state.cluster.record.restore_version() != 0 &&
          (context.Now() < context.inherited_lease_expiry || state.HasUnverifiedChunks() ||
           !state.unlisted_node_names.empty() || state.GetNodes().empty() ||
           FindUnreportedNode(state) != nullptr);

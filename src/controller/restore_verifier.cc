@@ -39,11 +39,12 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   }
   if (HasHistoryDiverged(state.cluster.record, summary.skipped_versions())) return;
   state.NoteSummaryChange(SummaryChange::kUrgent);
-  state.restore_floors.insert(summary.restore_floors().begin(), summary.restore_floors().end());
+  state.restore_versions.insert(summary.restore_versions().begin(),
+                                summary.restore_versions().end());
   state.forced_recovery_version =
       std::max(state.forced_recovery_version, summary.forced_recovery_version());
-  const uint64_t floor = state.cluster.record.restore_floor();
-  if (floor == 0) {
+  const uint64_t restore_version = state.cluster.record.restore_version();
+  if (restore_version == 0) {
     summary_digests_.insert(ComputeSummaryDigest(bytes));
     return;
   }
@@ -58,11 +59,12 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
       state.unlisted_node_names.insert(name);
     }
   }
-  const bool is_from_before_restore = std::ranges::count(summary.restore_floors(), floor) == 0;
+  const bool is_from_before_restore =
+      std::ranges::count(summary.restore_versions(), restore_version) == 0;
   for (const proto::VolumeSize& volume : summary.volumes()) {
     // A later size is in the metadata, or is that of a resize which did not take effect.
     if (!is_from_before_restore && !volume.is_from_before_restore()) continue;
-    if (volume.volume_id() >= floor || volume.size_bytes() > kMaxVolumeBytes) continue;
+    if (volume.volume_id() >= restore_version || volume.size_bytes() > kMaxVolumeBytes) continue;
     uint64_t& size_bytes = state.reported_sizes[{volume.volume_id()}];
     size_bytes = std::max(size_bytes, volume.size_bytes());
     uint64_t& stored_bytes = state.reported_stored_sizes[{volume.volume_id()}];
@@ -72,11 +74,11 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   }
   // A disk that was first used after another restore of this backup may be from a rehearsal in a
   // separate cluster. It can make chunks wait and volumes grow, but takes nothing away.
-  const auto is_rehearsal = [&](uint64_t other_floor) {
-    return state.cluster.record.backup_version() < other_floor && other_floor < floor &&
-           other_floor <= disk_version;
+  const auto is_rehearsal = [&](uint64_t other_restore_version) {
+    return state.cluster.record.backup_version() < other_restore_version &&
+           other_restore_version < restore_version && other_restore_version <= disk_version;
   };
-  if (std::ranges::any_of(summary.restore_floors(), is_rehearsal)) return Tick();
+  if (std::ranges::any_of(summary.restore_versions(), is_rehearsal)) return Tick();
   summary_digests_.insert(ComputeSummaryDigest(bytes));
   const auto add_boots = [&](const auto& boots) {
     for (const proto::NodeBoot& boot : boots) {
@@ -102,13 +104,13 @@ bool RestoreVerifier::HasRejoinedSinceBackup(const NodeState& node) const {
   const ClusterState& state = context_.state;
   const auto boot = state.reported_boots.find(node.id);
   return undone_removals_.contains({node.id, node.record.removal_token()}) ||
-         (node.IsRemoved() && node.record.version() < state.cluster.record.restore_floor() &&
+         (node.IsRemoved() && node.record.version() < state.cluster.record.restore_version() &&
           boot != state.reported_boots.end() &&
           boot->second.boot_count() > node.record.boot_count());
 }
 
 void RestoreVerifier::Tick() {
-  if (!context_.CanChangeMetadata() || context_.state.cluster.record.restore_floor() == 0) return;
+  if (!context_.CanChangeMetadata() || context_.state.cluster.record.restore_version() == 0) return;
   UpdatePendingNodes();
   for (const NodeState* node : context_.state.GetNodes()) {
     if (HasRejoinedSinceBackup(*node))
@@ -131,16 +133,17 @@ void RestoreVerifier::AddUnassignedReplica(NodeState& node,
                                            const proto::IrregularReplica& replica) {
   const ChunkId id{{replica.volume_id()}, replica.chunk_index()};
   node.session.unassigned_replicas[id] = {replica.replica_id()};
-  const uint64_t floor = context_.state.cluster.record.restore_floor();
-  if (id.volume.value >= floor) return;
+  const uint64_t restore_version = context_.state.cluster.record.restore_version();
+  if (id.volume.value >= restore_version) return;
   const Result<std::vector<ChunkRecord>> decoded = DecodeChunkRecords(replica.last_record());
   const bool has_record = decoded.ok() && decoded->size() == 1 && decoded->front().chunk == id;
   const ChunkRecord record = has_record ? decoded->front() : ChunkRecord();
   AddEvidence(id, record);
   // A replica that was never sealed has no writes. Earlier releases do not report the seal.
   const bool is_from_before_restore =
-      replica.has_sealed_epoch() ? replica.sealed_epoch() != 0 && replica.sealed_epoch() < floor
-                                 : record.version < floor;
+      replica.has_sealed_epoch()
+          ? replica.sealed_epoch() != 0 && replica.sealed_epoch() < restore_version
+          : record.version < restore_version;
   if (is_from_before_restore) node.session.records_before_restore[id] = record;
 }
 
@@ -151,7 +154,7 @@ Status RestoreVerifier::CheckCanEraseStore(NodeState& node, std::string_view chu
   Status status;
   for (const ChunkRecord& record : records) {
     const auto own = std::ranges::find(record.replicas, node.id, &ReplicaRecord::node);
-    if (own == record.replicas.end() || record.version >= state.cluster.record.restore_floor() ||
+    if (own == record.replicas.end() || record.version >= state.cluster.record.restore_version() ||
         state.IsVolumeDeleted(record.chunk.volume)) {
       continue;
     }
@@ -228,11 +231,11 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     record.required_member_mask |= (1U << kReplicaCount) - 1;
   }
   record.primary_index = record.successor_index = kNoIndex;
-  record.epoch = context_.state.cluster.record.restore_floor();
+  record.epoch = context_.state.cluster.record.restore_version();
   // A writer that opened since the restore has not fenced a chunk that the backup lacked (W7).
   const WriterEpoch writer_epoch = GetWriterEpochOfRecoveredChunk(
       context_.state.FindVolume(record.chunk.volume)->record, record.chunk.index);
-  if (!chunk.IsStored() && writer_epoch > context_.state.cluster.record.restore_floor()) {
+  if (!chunk.IsStored() && writer_epoch > context_.state.cluster.record.restore_version()) {
     record.initial_writer_epoch = std::max(record.initial_writer_epoch, writer_epoch);
   }
   // F4. A forced recovery fences every chunk, but only its own nodes are sure to have saved that.
@@ -248,7 +251,7 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
 
 Status RestoreVerifier::CheckCanAddChunks(const VolumeState& volume) {
   ClusterState& state = context_.state;
-  if (volume.GetId().value >= state.cluster.record.restore_floor()) return {};
+  if (volume.GetId().value >= state.cluster.record.restore_version()) return {};
   // A volume that has grown since the restore has passed this check before.
   const bool has_grown = volume.chunks.size() > volume.record.recovered_chunk_count();
   const ChunkId next_chunk{volume.GetId(), volume.chunks.size()};
@@ -274,7 +277,7 @@ Status RestoreVerifier::CheckCanAddChunks(const VolumeState& volume) {
 
 Status RestoreVerifier::CheckSizeIsKnown(const VolumeState& volume) {
   ClusterState& state = context_.state;
-  if (volume.GetId().value >= state.cluster.record.restore_floor()) return {};
+  if (volume.GetId().value >= state.cluster.record.restore_version()) return {};
   const NodeState* awaited_node = FindUnreportedNode(state);
   bool is_known =
       !volumes_.IsBusy() && state.GetReportedSize(volume.GetId()) <= volume.record.size_bytes();

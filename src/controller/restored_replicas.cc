@@ -24,9 +24,10 @@ bool IsSuccessorMember(const ClusterState& state, const ReplicaRecord& member,
         std::span(record.replicas).first(kReplicaCount),
         [&](const ReplicaRecord& other) { return other.added_version <= member.added_version; });
   }
-  const auto next_floor = state.restore_floors.upper_bound(record.version);
+  const auto next_restore_version = state.restore_versions.upper_bound(record.version);
   return member.added_version > record.version &&
-         (next_floor == state.restore_floors.end() || member.added_version < *next_floor);
+         (next_restore_version == state.restore_versions.end() ||
+          member.added_version < *next_restore_version);
 }
 
 }  // namespace
@@ -34,7 +35,7 @@ bool IsSuccessorMember(const ClusterState& state, const ReplicaRecord& member,
 bool HasReportedReplicas(const ClusterState& state, const NodeState& node) {
   const NodeSession& session = node.session;
   return session.has_complete_report && !session.stats.has_stopped_shards() &&
-         session.reported_version >= state.cluster.record.restore_floor();
+         session.reported_version >= state.cluster.record.restore_version();
 }
 
 const NodeState* FindUnreportedNode(const ClusterState& state) {
@@ -46,11 +47,11 @@ const NodeState* FindUnreportedNode(const ClusterState& state) {
 }
 
 bool IsFirstReportStored(const ClusterState& state, const NodeState& node) {
-  return node.record.reported_floor() == state.cluster.record.restore_floor();
+  return node.record.reported_restore_version() == state.cluster.record.restore_version();
 }
 
 bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node) {
-  if (state.cluster.record.restore_floor() == 0) return false;
+  if (state.cluster.record.restore_version() == 0) return false;
   if (!HasReportedReplicas(state, node)) return !state.IsReconciled(node);
   return node.session.is_replica_list_truncated ||
          std::ranges::any_of(node.session.unassigned_replicas, [&](const auto& entry) {
@@ -77,7 +78,7 @@ bool IsRolledBackAcrossRestore(const ClusterState& state, const NodeState& node)
   const auto reported = state.reported_boots.find(node.id);
   const proto::DiskRecord& own = node.record.boot_before_restore();
   if (reported == state.reported_boots.end() || own.disk_id() != reported->second.disk_id() ||
-      node.record.registered_floor() != state.cluster.record.restore_floor()) {
+      node.record.registered_restore_version() != state.cluster.record.restore_version()) {
     return false;
   }
   const proto::NodeBoot& boot = reported->second;
@@ -103,7 +104,7 @@ size_t CountSupersededReplicasToStore(const ClusterState& state, const NodeState
 
 bool SupersedeExplainedReplicas(const ClusterState& state, const ChunkState& chunk) {
   const ChunkId id = chunk.record.chunk;
-  if (id.volume.value >= state.cluster.record.restore_floor()) return true;
+  if (id.volume.value >= state.cluster.record.restore_version()) return true;
   bool are_stored = true;
   const auto supersede_replica = [&](NodeState& node, ReplicaId replica) {
     node.superseded_replicas.insert(replica);
@@ -150,7 +151,7 @@ std::vector<ChunkId> ListRetainedReplicas(ClusterState& state, const NodeState& 
 bool CanPlaceReplica(const ClusterState& state, const NodeState& node, const ChunkState& chunk) {
   const ChunkId id = chunk.record.chunk;
   if (!IsFirstReportStored(state, node)) return false;
-  if (id.volume.value >= state.cluster.record.restore_floor()) return true;
+  if (id.volume.value >= state.cluster.record.restore_version()) return true;
   const bool is_listed = HasReportedReplicas(state, node) && node.session.CoversChunk(id);
   return (is_listed || state.IsReconciled(node)) && !RetainsReplica(state, node, chunk);
 }

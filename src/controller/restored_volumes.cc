@@ -58,7 +58,7 @@ void RestoredVolumes::AdoptReportedSizes() {
 bool RestoredVolumes::PrepareNewChunks(const VolumeState& volume) {
   // Every open fences the first chunk, so none has succeeded if that one was never created.
   const ChunkState& first = volume.chunks.front();
-  if (volume.GetId().value >= context_.state.cluster.record.restore_floor() ||
+  if (volume.GetId().value >= context_.state.cluster.record.restore_version() ||
       !NeedsWriterEpochQuery(volume.record) || (!first.IsStored() && !first.record.is_unverified)) {
     return true;
   }
@@ -138,7 +138,7 @@ Task<> RestoredVolumes::RecoverVolume(VolumeId id) {
   while (state.FindVolumeByName(name) != nullptr) name += '_';
   spdlog::warn("volume {} was created after the backup; it is now named {}", id, name);
   record.set_name(name);
-  AddCheckedWriterEpochs(record, state.cluster.record.restore_floor());
+  AddCheckedWriterEpochs(record, state.cluster.record.restore_version());
   proto::ClusterRecord cluster = state.cluster.record;
   IdSet unknown_ids(cluster.unknown_volume_ids());
   unknown_ids.RemoveRange(id.value, id.value + 1);

@@ -21,7 +21,7 @@ bool IsFull(const proto::RevocationRecord& record) {
 
 RevocationService::RevocationService(LeaderContext& context) : context_(context) {
   const proto::RevocationRecord& record = context.state.revocations.record;
-  if (record.collected_floor() != context.state.cluster.record.restore_floor()) return;
+  if (record.collected_restore_version() != context.state.cluster.record.restore_version()) return;
   collected_names_.insert(record.collected_names().begin(), record.collected_names().end());
 }
 
@@ -93,7 +93,7 @@ Task<> RevocationService::FetchList(Reporter& reporter, std::shared_ptr<Channel>
 }
 
 bool RevocationService::IsListAwaited(const std::string& name) const {
-  return context_.state.cluster.record.restore_floor() != 0 && !collected_names_.contains(name);
+  return context_.state.cluster.record.restore_version() != 0 && !collected_names_.contains(name);
 }
 
 void RevocationService::RecordCollection(const std::string& name) {
@@ -122,7 +122,7 @@ Task<> RevocationService::StoreList() {
     co_return;
   }
   has_unstored_names_ = false;
-  record.set_collected_floor(context_.state.cluster.record.restore_floor());
+  record.set_collected_restore_version(context_.state.cluster.record.restore_version());
   record.mutable_collected_names()->Assign(collected_names_.begin(), collected_names_.end());
   co_await context_.writer.WriteRevocations(std::move(record));
 }

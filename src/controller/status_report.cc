@@ -99,7 +99,7 @@ void AddLostRequiredMember(const VolumeState& volume, proto::ClusterStatus& stat
 }
 
 void AddRestoredVolumes(ClusterState& state, proto::ClusterStatus& status) {
-  if (state.cluster.record.restore_floor() == 0) return;
+  if (state.cluster.record.restore_version() == 0) return;
   const NodeState* node = FindUnreportedNode(state);
   for (const auto& [name, volume] : state.GetVolumesByName()) {
     if (state.IsRevived(*volume)) {

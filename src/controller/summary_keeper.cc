@@ -76,7 +76,7 @@ void SummaryKeeper::SetCurrentSummary(ClusterState& state, const std::string& ex
   // A standby discards no complete copy during a restore over the live metadata.
   if (proto::ClusterSummary last; last.ParseFromString(current_) &&
                                   last.cluster_id() == cluster.cluster_id() &&
-                                  last.own_restore_floor() < cluster.restore_floor()) {
+                                  last.own_restore_version() < cluster.restore_version()) {
     AddEarlierSummary(current_);
   }
   current_ = std::move(summary);
@@ -85,7 +85,7 @@ void SummaryKeeper::SetCurrentSummary(ClusterState& state, const std::string& ex
     proto::ClusterSummary earlier;
     return earlier.ParseFromString(bytes) && earlier.is_from_earlier_process() &&
            earlier.cluster_id() == cluster.cluster_id() && !cluster.needs_restore() &&
-           earlier.own_restore_floor() >= cluster.restore_floor();
+           earlier.own_restore_version() >= cluster.restore_version();
   });
   SaveSummaries();
 }

@@ -58,7 +58,8 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
   unknown_ids.RemoveSet(state.reported_deletions);
   *summary.mutable_unknown_volume_ids() = unknown_ids.Encode();
   summary.set_forced_recovery_version(state.forced_recovery_version);
-  summary.mutable_restore_floors()->Add(state.restore_floors.begin(), state.restore_floors.end());
+  summary.mutable_restore_versions()->Add(state.restore_versions.begin(),
+                                          state.restore_versions.end());
 
   absl::btree_set<std::string> names = state.unlisted_node_names;
   for (const NodeState* node : state.GetNodes()) {
@@ -71,7 +72,7 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
   if (has_positions) {
     summary.set_version(GetHighestRecordVersion(state));
     *summary.mutable_skipped_versions() = state.cluster.record.skipped_versions();
-    summary.set_own_restore_floor(state.cluster.record.restore_floor());
+    summary.set_own_restore_version(state.cluster.record.restore_version());
   }
 
   absl::btree_map<VolumeId, uint64_t> sizes;

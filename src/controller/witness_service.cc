@@ -56,8 +56,8 @@ std::optional<proto::WitnessReport> CombineReports(const LeaderContext& context,
     }
   }
   // A restored record lacks a writer that opened after the backup, until that has reported.
-  const uint64_t restore_floor = context.state.cluster.record.restore_floor();
-  if (std::max(id.volume.value, GetAcknowledgedEpoch(acknowledged)) < restore_floor) {
+  const uint64_t restore_version = context.state.cluster.record.restore_version();
+  if (std::max(id.volume.value, GetAcknowledgedEpoch(acknowledged)) < restore_version) {
     is_complete &= context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay;
   }
   if (restore_floor != 0 && CLEAT_MUTATION("trust_quorum_after_restore")) {

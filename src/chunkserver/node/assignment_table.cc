@@ -30,7 +30,7 @@ Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& 
 
   AssignmentUpdate update{.version = response.assignment_version(),
                           .is_complete = response.is_complete()};
-  update.restore_floor = response.restore_floor();
+  update.restore_version = response.restore_version();
   for (const uint64_t id : response.lost_replica_ids()) update.lost_replicas.push_back({id});
   for (const uint64_t id : response.detached_replica_ids()) {
     update.detached_replicas.push_back({id});

@@ -34,7 +34,7 @@ Task<> LoadKnownVersion(NodeContext& context) {
 
 void VersionArchive::ApplyResponse(const proto::HeartbeatResponse& response) {
   context_.known_version = std::max(context_.known_version, response.metadata_version());
-  RecordGap(response.restore_floor());
+  RecordGap(response.restore_version());
   if (!saver_.IsRunning() && saved_version_ < context_.known_version) saver_ = Save();
 }
 
@@ -47,8 +47,8 @@ void VersionArchive::AddStats(proto::NodeStats& stats) const {
   }
 }
 
-void VersionArchive::RecordGap(uint64_t restore_floor) {
-  const VersionGap gap = {context_.shard.GetStoredVersion() + 1, restore_floor};
+void VersionArchive::RecordGap(uint64_t restore_version) {
+  const VersionGap gap = {context_.shard.GetStoredVersion() + 1, restore_version};
   std::vector<VersionGap>& gaps = context_.version_gaps;
   if (gap.begin >= gap.end || (!gaps.empty() && gaps.back() == gap)) return;
   std::erase_if(gaps, [&](const VersionGap& earlier) { return earlier.end > gap.begin; });

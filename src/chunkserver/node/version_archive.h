@@ -24,7 +24,7 @@ class VersionArchive {
   void AddStats(proto::NodeStats& stats) const;
 
  private:
-  void RecordGap(uint64_t restore_floor);
+  void RecordGap(uint64_t restore_version);
   Task<> Save();
 
   NodeContext& context_;

@@ -56,7 +56,7 @@ Status ChunkTable::ApplyAssignment(AssignmentUpdate update) {
   }
   applied_version_ = update.version;
   context_.lease_expiry = update.lease_expiry;
-  context_.restore_floor = update.restore_floor;
+  context_.restore_version = update.restore_version;
   context_.lost_replicas = {update.lost_replicas.begin(), update.lost_replicas.end()};
   context_.detached_replicas = {update.detached_replicas.begin(), update.detached_replicas.end()};
   context_.extra_copy_rate_percent = update.extra_copy_rate_percent;

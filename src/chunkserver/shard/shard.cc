@@ -117,7 +117,7 @@ class Shard final : public ShardControl {
       const uint64_t open_token = ConsumeStruct<uint64_t>(trailer).value_or(0);
       // W7. The metadata has forgotten this open, and its client would miss a resize.
       if (open_token == 0 && std::max(request.body.writer_epoch, request.body.chunk.volume.value) <
-                                 context_.restore_floor) {
+                                 context_.restore_version) {
         return Submit(Status(StatusCode::kFenced, "the open began before a metadata restore"),
                       std::move(responder));
       }

@@ -66,7 +66,7 @@ struct ShardContext {
   VolumeTable volumes;
   Instant lease_expiry = Instant::min();
   uint64_t extra_copy_rate_percent = 0;
-  uint64_t restore_floor = 0;                        // See AssignmentUpdate.
+  uint64_t restore_version = 0;                      // See AssignmentUpdate.
   absl::flat_hash_set<ReplicaId> lost_replicas;      // See AssignmentUpdate.
   absl::flat_hash_set<ReplicaId> detached_replicas;  // See AssignmentUpdate.
   bool is_disk_stalled = false;                      // See StallDetectingDisk.

@@ -1,10 +1,10 @@
-"""The cost of a loopback round trip and of a durable write, measured with `cleat-floor`."""
+"""The cost of a loopback round trip and of a durable write, measured with `cleat-roofline`."""
 
 import json
 import math
 from pathlib import Path
 
-from .model import FLOOR_PRESET, ClassResult, Load, RunResult, RunSettings
+from .model import ROOFLINE_PRESET, ClassResult, Load, RunResult, RunSettings
 from .processes import run_command
 
 # The name of each class, its benchmark and its load. Polling is the fastest way to wait.
@@ -14,8 +14,8 @@ BENCHMARKS = (("round_trip", "round_trip_tls_polling", "--depth 1"),
               ("fleet_rate_write", "durable_write_polling", "--loops 3 --rate 6000 --duration 3s"))
 
 
-class HardwareFloor:
-    name = "Floor"
+class HardwareRoofline:
+    name = "Roofline"
 
     def __init__(self, program: Path, directory: Path, settings: RunSettings) -> None:
         self._settings = settings
@@ -23,13 +23,13 @@ class HardwareFloor:
         self._directory = directory
 
     def supports_load(self, load: Load) -> bool:
-        return load.preset == FLOOR_PRESET or load.runs_on_bare_log
+        return load.preset == ROOFLINE_PRESET or load.runs_on_bare_log
 
     def prepare_volumes(self, load: Load) -> None:
-        """`cleat-floor` creates its own file."""
+        """`cleat-roofline` creates its own file."""
 
     def release_volumes(self) -> None:
-        """`cleat-floor` removes its own file."""
+        """`cleat-roofline` removes its own file."""
 
     def run_load(self, load: Load) -> RunResult:
         classes, reports = {}, {}

@@ -5,7 +5,7 @@
 
 #include "base/parse.h"
 #include "common/program.h"
-#include "floor.h"
+#include "roofline.h"
 
 namespace cleat {
 namespace {
@@ -15,14 +15,14 @@ using Json = nlohmann::ordered_json;
 struct Benchmark {
   std::string name;
   bool polling;
-  std::function<Result<Measurement>(const FloorOptions&)> measure;
+  std::function<Result<Measurement>(const RooflineOptions&)> measure;
 };
 
 std::vector<Benchmark> ListBenchmarks() {
-  const auto plaintext = [](const FloorOptions& options) {
+  const auto plaintext = [](const RooflineOptions& options) {
     return MeasureRoundTrip(options, false);
   };
-  const auto tls = [](const FloorOptions& options) { return MeasureRoundTrip(options, true); };
+  const auto tls = [](const RooflineOptions& options) { return MeasureRoundTrip(options, true); };
   return {{"round_trip_blocking", false, MeasureBlockingRoundTrip},
           {"round_trip_plaintext_sleeping", false, plaintext},
           {"round_trip_plaintext_polling", true, plaintext},
@@ -51,7 +51,7 @@ Json Summarize(Measurement measurement, Duration duration) {
            std::llround(static_cast<double>(measurement.bulk_bytes) / kMiB / seconds)}};
 }
 
-Result<Json> RunBenchmarks(FloorOptions options, const std::string& filter) {
+Result<Json> RunBenchmarks(RooflineOptions options, const std::string& filter) {
   Json report;
   for (const Benchmark& benchmark : ListBenchmarks()) {
     if (benchmark.name.find(filter) == std::string::npos) continue;
@@ -63,12 +63,12 @@ Result<Json> RunBenchmarks(FloorOptions options, const std::string& filter) {
   return Status(StatusCode::kInvalidArgument, "no benchmark name contains \"{}\"", filter);
 }
 
-Result<Json> RunInTemporaryDirectory(FloorOptions options, const std::string& filter) {
+Result<Json> RunInTemporaryDirectory(RooflineOptions options, const std::string& filter) {
   if (options.payload_bytes == 0 || options.payload_bytes > kMaxRequestBytes) {
     return Status(StatusCode::kInvalidArgument, "--size is {} bytes; expected 1 to {}",
                   options.payload_bytes, kMaxRequestBytes);
   }
-  std::string directory = options.directory / "cleat-floor-XXXXXX";
+  std::string directory = options.directory / "cleat-roofline-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) return Status::FromErrno(errno, "create " + directory);
   options.directory = directory;
   Result<Json> report = RunBenchmarks(std::move(options), filter);
@@ -90,7 +90,7 @@ void AddParsedOption(CLI::App& app, const std::string& name, T& value,
 }  // namespace
 
 Status RunProgram(CLI::App& app, int argc, char** argv) {
-  FloorOptions options = {.directory = "/dev/shm"};
+  RooflineOptions options = {.directory = "/dev/shm"};
   std::string filter;
   app.description(
       "Measures loopback round trips and durable writes, and prints JSON. The *_blocking "

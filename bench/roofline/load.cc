@@ -1,8 +1,8 @@
 #include <ctime>
 #include <future>
 
-#include "floor.h"
 #include "io/run_task.h"
+#include "roofline.h"
 
 namespace cleat {
 namespace {
@@ -18,7 +18,7 @@ Duration GetProcessCpuTime() {
 
 class LoadGenerator {
  public:
-  LoadGenerator(const FloorOptions& options, WorkloadLoop& loop)
+  LoadGenerator(const RooflineOptions& options, WorkloadLoop& loop)
       : options_(options), runtime_(loop.thread->GetRuntime()), workload_(*loop.workload) {}
 
   Task<Result<Measurement>> Run(Duration duration) {
@@ -73,7 +73,7 @@ class LoadGenerator {
     }
   }
 
-  const FloorOptions& options_;
+  const RooflineOptions& options_;
   Runtime& runtime_;
   Workload& workload_;
   Instant end_time_;
@@ -81,7 +81,7 @@ class LoadGenerator {
   Measurement measurement_;
 };
 
-Result<Measurement> RunLoops(const FloorOptions& options, std::span<WorkloadLoop> loops,
+Result<Measurement> RunLoops(const RooflineOptions& options, std::span<WorkloadLoop> loops,
                              Duration duration) {
   const Duration start_cpu_time = GetProcessCpuTime();
   std::vector<std::future<Result<Measurement>>> results;
@@ -116,12 +116,12 @@ Result<Measurement> RunCalls(const std::function<Status()>& operation, Duration 
 
 }  // namespace
 
-Result<Measurement> MeasureLoops(const FloorOptions& options, std::span<WorkloadLoop> loops) {
+Result<Measurement> MeasureLoops(const RooflineOptions& options, std::span<WorkloadLoop> loops) {
   CLEAT_RETURN_IF_ERROR(RunLoops(options, loops, kWarmupTime));
   return RunLoops(options, loops, options.duration);
 }
 
-Result<Measurement> MeasureCalls(const FloorOptions& options,
+Result<Measurement> MeasureCalls(const RooflineOptions& options,
                                  const std::function<Status()>& operation) {
   CLEAT_RETURN_IF_ERROR(RunCalls(operation, kWarmupTime));
   return RunCalls(operation, options.duration);

@@ -1,4 +1,4 @@
-// cleat-relay: the floor of a replicated write between machines. Every machine runs one, as both
+// cleat-relay: the roofline of a replicated write between machines. Every machine runs one, as both
 // client and server. A write goes to one machine, which forwards it to two more and answers when
 // two of the three have written it durably. There is no TLS, checksum, ordering or checkpoint.
 
@@ -9,7 +9,7 @@
 #include "base/synchronization.h"
 #include "base/task_group.h"
 #include "common/program.h"
-#include "floor.h"
+#include "roofline.h"
 
 namespace cleat {
 namespace {
@@ -100,7 +100,7 @@ class Relay final : public Workload, public MessageReceiver {
 };
 
 struct RelayOptions {
-  FloorOptions floor = {.io = {.polling = false}};
+  RooflineOptions roofline = {.io = {.polling = false}};
   std::string listen_address;
   std::vector<std::string> peers;
   int64_t start_unix_seconds = 0;
@@ -111,23 +111,23 @@ Result<Measurement> RunRelay(const RelayOptions& options) {
     loop.thread->RunAndWait([&] {
       loop.workload =
           std::make_unique<Relay>(loop.thread->GetRuntime(), options.peers,
-                                  options.floor.payload_bytes, std::move(loop.workload));
+                                  options.roofline.payload_bytes, std::move(loop.workload));
     });
   };
   WorkloadLoop server;
-  CLEAT_RETURN_IF_ERROR(StartLogWriter(options.floor, "relay-log", server));
+  CLEAT_RETURN_IF_ERROR(StartLogWriter(options.roofline, "relay-log", server));
   install_relay(server);
   CLEAT_ASSIGN_OR_RETURN(const auto listener,
                          Listener::Start(options.listen_address, std::array{server.thread.get()}));
   std::array<WorkloadLoop, 1> client;
-  CLEAT_ASSIGN_OR_RETURN(client[0].thread, IoThread::Start("relay-client", options.floor.io));
+  CLEAT_ASSIGN_OR_RETURN(client[0].thread, IoThread::Start("relay-client", options.roofline.io));
   install_relay(client[0]);
 
   std::this_thread::sleep_until(std::chrono::system_clock::from_time_t(options.start_unix_seconds));
-  FloorOptions warmup = options.floor;
+  RooflineOptions warmup = options.roofline;
   warmup.duration = kWarmupTime;
   std::ignore = MeasureLoops(warmup, client);
-  Result<Measurement> measurement = MeasureLoops(options.floor, client);
+  Result<Measurement> measurement = MeasureLoops(options.roofline, client);
   std::this_thread::sleep_for(kLingerTime);
   return measurement;
 }
@@ -140,14 +140,14 @@ Status RunProgram(CLI::App& app, int argc, char** argv) {
   app.description("Relays 16 KiB writes between machines, and prints each latency in nanoseconds");
   app.add_option("--listen", options.listen_address, "HOST:PORT")->required();
   app.add_option("--peers", options.peers, "HOST:PORT of other relays")->required();
-  app.add_option("--directory", options.floor.directory, "Receives the log")->required();
+  app.add_option("--directory", options.roofline.directory, "Receives the log")->required();
   app.add_option("--start-time", options.start_unix_seconds, "Unix time of the warm-up");
   app.add_option("--duration-s", duration_seconds, "Measured time")->required();
-  app.add_option("--rate", options.floor.rate_per_second, "Poisson writes per second")
+  app.add_option("--rate", options.roofline.rate_per_second, "Poisson writes per second")
       ->check(CLI::PositiveNumber)
       ->required();
   app.parse(argc, argv);
-  options.floor.duration = std::chrono::seconds(duration_seconds);
+  options.roofline.duration = std::chrono::seconds(duration_seconds);
 
   CLEAT_ASSIGN_OR_RETURN(const Measurement measurement, RunRelay(options));
   for (const Duration latency : measurement.latencies) fmt::print("{}\n", latency.count());

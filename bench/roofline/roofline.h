@@ -11,7 +11,7 @@
 
 namespace cleat {
 
-struct FloorOptions {
+struct RooflineOptions {
   std::filesystem::path directory;  // Exists, and is private to this run.
   uint64_t payload_bytes = 16 * kKiB;
   Duration duration = 1s;
@@ -48,20 +48,20 @@ struct WorkloadLoop {
 };
 
 // Runs all loops at once, after a warm-up.
-Result<Measurement> MeasureLoops(const FloorOptions& options, std::span<WorkloadLoop> loops);
+Result<Measurement> MeasureLoops(const RooflineOptions& options, std::span<WorkloadLoop> loops);
 // Calls a blocking `operation` repeatedly on this thread, after a warm-up.
-Result<Measurement> MeasureCalls(const FloorOptions& options,
+Result<Measurement> MeasureCalls(const RooflineOptions& options,
                                  const std::function<Status()>& operation);
 
 // A request with the payload and a 64-byte response, on loopback.
-Result<Measurement> MeasureBlockingRoundTrip(const FloorOptions& options);
-Result<Measurement> MeasureRoundTrip(const FloorOptions& options, bool uses_tls);
+Result<Measurement> MeasureBlockingRoundTrip(const RooflineOptions& options);
+Result<Measurement> MeasureRoundTrip(const RooflineOptions& options, bool uses_tls);
 // Starts a loop whose operation is a durable overwrite of the prewritten file `name`.
-Status StartLogWriter(const FloorOptions& options, const std::string& name, WorkloadLoop& loop);
+Status StartLogWriter(const RooflineOptions& options, const std::string& name, WorkloadLoop& loop);
 // A new TLS connection and one round trip. All loops connect to one listener.
-Result<Measurement> MeasureHandshake(const FloorOptions& options);
+Result<Measurement> MeasureHandshake(const RooflineOptions& options);
 // A durable overwrite of a prewritten file.
-Result<Measurement> MeasureBlockingWrite(const FloorOptions& options);
-Result<Measurement> MeasureDurableWrite(const FloorOptions& options);
+Result<Measurement> MeasureBlockingWrite(const RooflineOptions& options);
+Result<Measurement> MeasureDurableWrite(const RooflineOptions& options);
 
 }  // namespace cleat

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <deque>
 
-#include "floor.h"
 #include "io/run_task.h"
 #include "io/unique_fd.h"
+#include "roofline.h"
 
 namespace cleat {
 namespace {
@@ -34,7 +34,7 @@ class OffsetSequence {
 
 class LogWriter final : public Workload {
  public:
-  explicit LogWriter(const FloorOptions& options)
+  explicit LogWriter(const RooflineOptions& options)
       : payload_(MakeAlignedBuffer(options.payload_bytes)), group_commit_(options.group_commit) {}
 
   Task<Status> PrewriteFile(IoThread& thread, std::filesystem::path directory, std::string name) {
@@ -80,8 +80,8 @@ class LogWriter final : public Workload {
 
 }  // namespace
 
-Status StartLogWriter(const FloorOptions& options, const std::string& name, WorkloadLoop& loop) {
-  CLEAT_ASSIGN_OR_RETURN(loop.thread, IoThread::Start("floor-writer", options.io));
+Status StartLogWriter(const RooflineOptions& options, const std::string& name, WorkloadLoop& loop) {
+  CLEAT_ASSIGN_OR_RETURN(loop.thread, IoThread::Start("roofline-writer", options.io));
   return RunTaskAndWait(*loop.thread, [&] {
     auto writer = std::make_unique<LogWriter>(options);
     Task<Status> task = writer->PrewriteFile(*loop.thread, options.directory, name);
@@ -90,7 +90,7 @@ Status StartLogWriter(const FloorOptions& options, const std::string& name, Work
   });
 }
 
-Result<Measurement> MeasureBlockingWrite(const FloorOptions& options) {
+Result<Measurement> MeasureBlockingWrite(const RooflineOptions& options) {
   WorkloadLoop prewriter;
   CLEAT_RETURN_IF_ERROR(StartLogWriter(options, "log-0", prewriter));
   const std::string path = options.directory / "log-0";
@@ -110,7 +110,7 @@ Result<Measurement> MeasureBlockingWrite(const FloorOptions& options) {
   });
 }
 
-Result<Measurement> MeasureDurableWrite(const FloorOptions& options) {
+Result<Measurement> MeasureDurableWrite(const RooflineOptions& options) {
   std::vector<WorkloadLoop> writers(options.loop_count);
   for (size_t index = 0; index < writers.size(); ++index) {
     CLEAT_RETURN_IF_ERROR(StartLogWriter(options, fmt::format("log-{}", index), writers[index]));

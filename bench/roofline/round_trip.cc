@@ -6,9 +6,9 @@
 #include <map>
 #include <thread>
 
-#include "floor.h"
 #include "io/credentials.h"
 #include "io/socket.h"
+#include "roofline.h"
 
 namespace cleat {
 namespace {
@@ -26,7 +26,7 @@ class EchoServer final : public MessageReceiver {
   }
 
   Result<Endpoint> Start(const IoOptions& options) {
-    CLEAT_ASSIGN_OR_RETURN(thread_, IoThread::Start("floor-server", options));
+    CLEAT_ASSIGN_OR_RETURN(thread_, IoThread::Start("roofline-server", options));
     thread_->RunAndWait([this] { thread_->GetRuntime().network.SetReceiver(this); });
     CLEAT_ASSIGN_OR_RETURN(listener_, Listener::Start("127.0.0.1:0", std::array{thread_.get()}));
     return Endpoint{fmt::format("127.0.0.1:{}", listener_->GetPort())};
@@ -119,7 +119,7 @@ Result<TlsFiles> CreateTlsFiles(const std::filesystem::path& directory) {
   const AuthorityFiles authority = {directory / "authority.crt", directory / "authority.key"};
   const std::filesystem::path credential = directory / "node.pem";
   if (!std::filesystem::exists(credential)) {
-    CLEAT_RETURN_IF_ERROR(CreateAuthority(authority, "cleat-floor"));
+    CLEAT_RETURN_IF_ERROR(CreateAuthority(authority, "cleat-roofline"));
     CLEAT_RETURN_IF_ERROR(
         IssueCredential(authority, {.identity = {.role = Role::kChunkserver}}, credential));
   }
@@ -156,7 +156,7 @@ bool ReceiveAll(const UniqueFd& fd, std::span<char> bytes) {
 
 }  // namespace
 
-Result<Measurement> MeasureBlockingRoundTrip(const FloorOptions& options) {
+Result<Measurement> MeasureBlockingRoundTrip(const RooflineOptions& options) {
   CLEAT_ASSIGN_OR_RETURN(auto sockets, ConnectBlockingSockets());
   const std::jthread server([&options, fd = std::move(sockets[1])] {
     std::vector<char> bytes(kHeaderBytes + options.payload_bytes);
@@ -170,7 +170,7 @@ Result<Measurement> MeasureBlockingRoundTrip(const FloorOptions& options) {
   });
 }
 
-Result<Measurement> MeasureRoundTrip(const FloorOptions& options, bool uses_tls) {
+Result<Measurement> MeasureRoundTrip(const RooflineOptions& options, bool uses_tls) {
   IoOptions io = options.io;
   if (uses_tls) {
     CLEAT_ASSIGN_OR_RETURN(io.tls, CreateTlsFiles(options.directory));
@@ -180,7 +180,7 @@ Result<Measurement> MeasureRoundTrip(const FloorOptions& options, bool uses_tls)
   for (size_t index = 0; index < options.loop_count; ++index) {
     CLEAT_ASSIGN_OR_RETURN(const Endpoint endpoint, servers[index].Start(io));
     WorkloadLoop& client = clients[index];
-    CLEAT_ASSIGN_OR_RETURN(client.thread, IoThread::Start("floor-client", io));
+    CLEAT_ASSIGN_OR_RETURN(client.thread, IoThread::Start("roofline-client", io));
     client.thread->RunAndWait([&] {
       client.workload = std::make_unique<EchoClient>(client.thread->GetRuntime().network, endpoint,
                                                      options.payload_bytes);
@@ -189,14 +189,14 @@ Result<Measurement> MeasureRoundTrip(const FloorOptions& options, bool uses_tls)
   return MeasureLoops(options, clients);
 }
 
-Result<Measurement> MeasureHandshake(const FloorOptions& options) {
+Result<Measurement> MeasureHandshake(const RooflineOptions& options) {
   IoOptions io = options.io;
   CLEAT_ASSIGN_OR_RETURN(io.tls, CreateTlsFiles(options.directory));
   EchoServer server;
   CLEAT_ASSIGN_OR_RETURN(const Endpoint endpoint, server.Start(io));
   std::vector<WorkloadLoop> clients(options.loop_count);
   for (WorkloadLoop& client : clients) {
-    CLEAT_ASSIGN_OR_RETURN(client.thread, IoThread::Start("floor-client", io));
+    CLEAT_ASSIGN_OR_RETURN(client.thread, IoThread::Start("roofline-client", io));
     client.thread->RunAndWait([&] {
       client.workload =
           std::make_unique<ConnectingClient>(client.thread->GetRuntime().network, endpoint);
