@@ -6,8 +6,8 @@
 #include <map>
 #include <thread>
 
-#include "io/credentials.h"
-#include "io/socket.h"
+#include "io/net/socket.h"
+#include "io/tls/credentials.h"
 #include "roofline.h"
 
 namespace cleat {

@@ -3,7 +3,7 @@
 #include "cli/admin_session.h"
 #include "cli/credentials/recorded_revocations.h"
 #include "cli/report.h"
-#include "controller/metadata_keys.h"
+#include "controller/metadata/metadata_keys.h"
 #include "rpc/admin_methods.h"
 #include "rpc/chunk_record.h"
 #include "rpc/metadata.pb.h"

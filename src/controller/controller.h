@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "controller/controller_options.h"
-#include "controller/metadata_store.h"
+#include "controller/metadata/metadata_store.h"
 #include "io/runtime.h"
 #include "rpc/admin.pb.h"
 

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
-#include "controller/cluster_history.h"
-#include "controller/heartbeat_service.h"
-#include "controller/leader_advertisement.h"
-#include "controller/metadata_keys.h"
-#include "controller/metadata_loader.h"
+#include "controller/election/leader_advertisement.h"
+#include "controller/metadata/cluster_history.h"
+#include "controller/metadata/metadata_keys.h"
+#include "controller/metadata/metadata_loader.h"
+#include "controller/nodes/heartbeat_service.h"
 #include "controller/status_report.h"
 #include "replication/lease.h"
 

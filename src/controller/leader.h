@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "controller/backup_service.h"
-#include "controller/balancer.h"
-#include "controller/node_monitor.h"
-#include "controller/peer_prober.h"
-#include "controller/reconciler.h"
+#include "controller/nodes/node_monitor.h"
+#include "controller/nodes/peer_prober.h"
+#include "controller/placement/balancer.h"
+#include "controller/placement/reconciler.h"
+#include "controller/restore/backup_service.h"
 #include "controller/revocation_service.h"
 #include "controller/sliced_queue.h"
 

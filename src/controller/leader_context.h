@@ -1,10 +1,10 @@
 #pragma once
 
 #include "controller/controller_options.h"
-#include "controller/metadata_writer.h"
-#include "controller/report_scheduler.h"
-#include "controller/summary_publisher.h"
-#include "controller/volume_users.h"
+#include "controller/metadata/metadata_writer.h"
+#include "controller/nodes/report_scheduler.h"
+#include "controller/restore/summary_publisher.h"
+#include "controller/volumes/volume_users.h"
 #include "rpc/rpc.h"
 
 namespace cleat {

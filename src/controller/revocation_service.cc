@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "controller/cluster_history.h"
+#include "controller/metadata/cluster_history.h"
 #include "rpc/node_name.h"
 #include "rpc/revocation_exchange.h"
 

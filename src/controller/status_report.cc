@@ -3,16 +3,16 @@
 #include <fmt/ranges.h>
 
 #include "base/parse.h"
-#include "controller/chunk_rules.h"
-#include "controller/cluster_history.h"
-#include "controller/disk_history.h"
-#include "controller/heartbeat_service.h"
-#include "controller/leader_relay.h"
-#include "controller/placement.h"
-#include "controller/restored_replicas.h"
-#include "controller/startup_relay_service.h"
-#include "controller/unusable_primaries.h"
-#include "controller/witness_service.h"
+#include "controller/election/leader_relay.h"
+#include "controller/metadata/cluster_history.h"
+#include "controller/nodes/disk_history.h"
+#include "controller/nodes/heartbeat_service.h"
+#include "controller/nodes/startup_relay_service.h"
+#include "controller/placement/chunk_rules.h"
+#include "controller/placement/placement.h"
+#include "controller/placement/unusable_primaries.h"
+#include "controller/restore/restored_replicas.h"
+#include "controller/volumes/witness_service.h"
 #include "rpc/expiration_report.h"
 
 namespace cleat {

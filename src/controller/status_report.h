@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/leader_context.h"
-#include "controller/restore_verifier.h"
+#include "controller/restore/restore_verifier.h"
 #include "rpc/admin.pb.h"
 
 namespace cleat {

@@ -13,8 +13,8 @@
 #include "base/status.h"
 #include "base/tuning.h"
 #include "base/work_class.h"
-#include "io/certificate_expiration.h"
 #include "io/peer_identity.h"
+#include "io/tls/certificate_expiration.h"
 
 namespace cleat {
 

@@ -2,9 +2,9 @@
 
 #include "base/cores.h"
 #include "base/tuning.h"
-#include "io/emulated_disk.h"
+#include "io/disk/emulated_disk.h"
+#include "io/disk/uring_disk.h"
 #include "io/run_task.h"
-#include "io/uring_disk.h"
 
 namespace cleat {
 namespace {

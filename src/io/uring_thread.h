@@ -3,9 +3,9 @@
 #include <memory>
 #include <random>
 
-#include "io/copy_thread.h"
+#include "io/disk/copy_thread.h"
 #include "io/io_thread.h"
-#include "io/tcp_network.h"
+#include "io/net/tcp_network.h"
 
 namespace cleat {
 

@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
-#include "io/socket.h"
+#include "io/net/socket.h"
 #include "nbd/socket_stream.h"
 
 namespace cleat::nbd {

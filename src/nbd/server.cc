@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "io/handshake.h"
+#include "io/net/handshake.h"
 #include "nbd/transmission.h"
 #include "rpc/access.h"
 

@@ -12,7 +12,7 @@
 #include <algorithm>
 
 #include "base/crc32c.h"
-#include "io/handshake.h"
+#include "io/net/handshake.h"
 
 namespace cleat::nbd {
 namespace {

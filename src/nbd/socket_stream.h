@@ -8,8 +8,8 @@
 #include <string>
 
 #include "io/io_thread.h"
-#include "io/tls_context.h"
-#include "io/tls_stream.h"
+#include "io/tls/tls_context.h"
+#include "io/tls/tls_stream.h"
 #include "io/unique_fd.h"
 
 namespace cleat::nbd {

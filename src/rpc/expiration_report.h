@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "io/certificate_expiration.h"
+#include "io/tls/certificate_expiration.h"
 #include "rpc/admin.pb.h"
 
 namespace cleat {

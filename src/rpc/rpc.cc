@@ -5,7 +5,7 @@
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
-#include "io/identity_uri.h"
+#include "io/tls/identity_uri.h"
 
 namespace cleat {
 namespace {

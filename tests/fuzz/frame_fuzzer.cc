@@ -3,7 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "io/frame.h"
+#include "io/net/frame.h"
 
 namespace cleat {
 namespace {

@@ -1,6 +1,6 @@
 // Parses arbitrary bytes as an identity URI. An accepted identity must survive a round trip.
 
-#include "io/identity_uri.h"
+#include "io/tls/identity_uri.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string text(reinterpret_cast<const char*>(data), size);

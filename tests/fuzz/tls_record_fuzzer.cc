@@ -4,7 +4,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 #include <openssl/ssl.h>
 
-#include "io/tls_stream.h"
+#include "io/tls/tls_stream.h"
 
 namespace cleat {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/metadata_store.h"
+#include "controller/metadata/metadata_store.h"
 
 namespace cleat {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/metadata_store.h"
+#include "controller/metadata/metadata_store.h"
 #include "support/revision_store.h"
 #include "support/simulation.h"
 

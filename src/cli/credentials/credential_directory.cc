@@ -5,7 +5,7 @@
 #include "base/config_table.h"
 #include "base/files.h"
 #include "base/parse.h"
-#include "io/authority_trust.h"
+#include "io/tls/authority_trust.h"
 
 namespace cleat {
 namespace {

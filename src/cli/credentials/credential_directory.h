@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "io/credentials.h"
+#include "io/tls/credentials.h"
 
 namespace cleat {
 

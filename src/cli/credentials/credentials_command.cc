@@ -8,8 +8,8 @@
 #include "cli/admin_session.h"
 #include "cli/credentials/credential_directory.h"
 #include "cli/report.h"
-#include "io/authority_trust.h"
-#include "io/identity_uri.h"
+#include "io/tls/authority_trust.h"
+#include "io/tls/identity_uri.h"
 #include "rpc/admin_methods.h"
 #include "rpc/chunk_record.h"
 

@@ -4,7 +4,7 @@
 
 #include "cli/credentials/credential_directory.h"
 #include "client/client_config.h"
-#include "controller/metadata_keys.h"
+#include "controller/metadata/metadata_keys.h"
 #include "controller/revocation_service.h"
 
 namespace cleat {

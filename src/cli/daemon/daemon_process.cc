@@ -10,8 +10,8 @@
 
 #include "base/files.h"
 #include "cli/log_sink.h"
-#include "io/credentials.h"
-#include "io/identity_uri.h"
+#include "io/tls/credentials.h"
+#include "io/tls/identity_uri.h"
 #include "io/unique_fd.h"
 
 namespace cleat {

@@ -4,8 +4,8 @@
 
 #include "base/parse.h"
 #include "cli/command.h"
-#include "io/credentials.h"
 #include "io/run_task.h"
+#include "io/tls/credentials.h"
 
 namespace cleat {
 namespace {

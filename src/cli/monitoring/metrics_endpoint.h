@@ -5,7 +5,7 @@
 #include <string>
 
 #include "io/io_thread.h"
-#include "io/tls_context.h"
+#include "io/tls/tls_context.h"
 #include "metrics/metrics_server.h"
 
 namespace cleat {

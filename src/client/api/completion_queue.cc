@@ -10,7 +10,7 @@
 #include "base/product_limits.h"
 #include "base/spin_lock.h"
 #include "base/tuning.h"
-#include "io/preemption.h"
+#include "io/loop/preemption.h"
 
 namespace cleat {
 namespace {

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "controller/metadata_store.h"
+#include "controller/metadata/metadata_store.h"
 
 namespace cleat {
 

@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "base/thread.h"
-#include "io/name_resolver.h"
-#include "io/openssl_support.h"
-#include "io/tls_file_cache.h"
+#include "io/net/name_resolver.h"
+#include "io/tls/openssl_support.h"
+#include "io/tls/tls_file_cache.h"
 
 namespace cleat {
 namespace {

@@ -7,9 +7,9 @@
 
 #include "base/callback.h"
 #include "base/status.h"
-#include "io/certificate_expiration.h"
 #include "io/executor.h"
 #include "io/io_thread.h"
+#include "io/tls/certificate_expiration.h"
 
 namespace cleat {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "controller/metadata_keys.h"
+#include "controller/metadata/metadata_keys.h"
 #include "rpc/chunk_record.h"
 #include "rpc/client_messages.h"
 #include "rpc/metadata.pb.h"

@@ -6,7 +6,7 @@
 #include "chunkserver/node/checked_file.h"
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/exit_report.h"
-#include "controller/metadata_keys.h"
+#include "controller/metadata/metadata_keys.h"
 #include "rpc/heartbeat.pb.h"
 #include "rpc/metadata.pb.h"
 #include "rpc/node_name.h"

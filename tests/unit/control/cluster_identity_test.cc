@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/metadata_keys.h"
+#include "controller/metadata/metadata_keys.h"
 #include "rpc/client_messages.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/routing_methods.h"

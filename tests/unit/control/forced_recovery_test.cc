@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "chunkserver/node/record_archive.h"
-#include "controller/replica_survey.h"
+#include "controller/restore/replica_survey.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/metadata_keys.h"
+#include "controller/metadata/metadata_keys.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/metadata.pb.h"
 #include "rpc/startup_relay.h"

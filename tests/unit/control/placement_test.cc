@@ -1,4 +1,4 @@
-#include "controller/placement.h"
+#include "controller/placement/placement.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "chunkserver/node/record_archive.h"
-#include "controller/metadata_keys.h"
+#include "controller/metadata/metadata_keys.h"
 #include "rpc/chunk_record.h"
 #include "unit/control/restore_fixture.h"
 

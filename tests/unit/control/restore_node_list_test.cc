@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/metadata_keys.h"
+#include "controller/metadata/metadata_keys.h"
 #include "unit/control/restore_fixture.h"
 
 namespace cleat {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/volume_users.h"
+#include "controller/volumes/volume_users.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {

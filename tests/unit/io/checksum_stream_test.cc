@@ -1,4 +1,4 @@
-#include "io/checksum_stream.h"
+#include "io/net/checksum_stream.h"
 
 #include "unit/io/raw_client.h"
 #include "unit/io/test_node.h"

@@ -1,4 +1,4 @@
-#include "io/connection.h"
+#include "io/net/connection.h"
 
 #include <sys/socket.h>
 

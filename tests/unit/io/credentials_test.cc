@@ -1,9 +1,9 @@
-#include "io/credentials.h"
+#include "io/tls/credentials.h"
 
 #include <fstream>
 
-#include "io/identity_uri.h"
-#include "io/openssl_support.h"
+#include "io/tls/identity_uri.h"
+#include "io/tls/openssl_support.h"
 #include "unit/io/io_test_support.h"
 
 namespace cleat {

@@ -1,11 +1,11 @@
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>
 
 #include <array>
 
-#include "io/polling_policy.h"
+#include "io/loop/polling_policy.h"
 #include "io/unique_fd.h"
 #include "unit/io/io_test_support.h"
 

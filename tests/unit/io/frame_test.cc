@@ -1,4 +1,4 @@
-#include "io/frame.h"
+#include "io/net/frame.h"
 
 #include "unit/io/io_test_support.h"
 

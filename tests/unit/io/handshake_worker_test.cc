@@ -1,4 +1,4 @@
-#include "io/handshake_worker.h"
+#include "io/net/handshake_worker.h"
 
 #include <sys/socket.h>
 

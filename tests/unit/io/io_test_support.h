@@ -9,8 +9,8 @@
 #include <string>
 #include <thread>
 
-#include "io/credentials.h"
 #include "io/run_task.h"
+#include "io/tls/credentials.h"
 
 namespace cleat {
 

@@ -1,4 +1,4 @@
-#include "io/socket.h"
+#include "io/net/socket.h"
 #include "unit/io/test_node.h"
 
 namespace cleat {

@@ -1,6 +1,6 @@
 #include <future>
 
-#include "io/tcp_network.h"
+#include "io/net/tcp_network.h"
 #include "unit/io/raw_client.h"
 #include "unit/io/test_node.h"
 

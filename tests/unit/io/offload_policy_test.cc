@@ -1,4 +1,4 @@
-#include "io/offload_policy.h"
+#include "io/net/offload_policy.h"
 
 #include <gtest/gtest.h>
 

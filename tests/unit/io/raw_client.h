@@ -1,7 +1,7 @@
 #pragma once
 
-#include "io/frame.h"
-#include "io/handshake.h"
+#include "io/net/frame.h"
+#include "io/net/handshake.h"
 #include "unit/io/io_test_support.h"
 
 namespace cleat {

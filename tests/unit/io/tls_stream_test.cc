@@ -1,6 +1,6 @@
-#include "io/tls_stream.h"
+#include "io/tls/tls_stream.h"
 
-#include "io/tls_context.h"
+#include "io/tls/tls_context.h"
 #include "unit/io/io_test_support.h"
 
 namespace cleat {

@@ -1,6 +1,6 @@
 #include <poll.h>
 
-#include "io/source_queue.h"
+#include "io/net/source_queue.h"
 #include "unit/io/raw_client.h"
 #include "unit/io/test_node.h"
 

@@ -1,0 +1,241 @@
+#include "controller/restore/forced_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/placement/chunk_rules.h"
+#include "controller/placement/chunk_transitions.h"
+#include "controller/restore/replica_survey.h"
+#include "controller/volumes/volume_service.h"
+#include "controller/volumes/witness_service.h"
+
+namespace cleat {
+namespace {
+
+// A stopped node may be about to start on the disk that has the replica.
+bool IsMemberLostForGood(const ChunkState& chunk, uint8_t index) {
+  const NodeState& node = *chunk.nodes[index];
+  return IsDeclaredLost(node) || node.has_damaged_store ||
+         (node.is_up && !node.is_being_replaced && !IsReplicaIntact(chunk, index));
+}
+
+// Returns the index of the chunk's only member that is not lost for good.
+std::optional<uint8_t> FindSoleSurvivor(const ChunkState& chunk) {
+  if (!chunk.IsStored() || chunk.record.is_unverified) return std::nullopt;
+  std::optional<uint8_t> survivor;
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (IsMemberLostForGood(chunk, index)) continue;
+    if (survivor) return std::nullopt;
+    survivor = index;
+  }
+  if (survivor && !IsReplicaIntact(chunk, *survivor)) return std::nullopt;
+  // A new replica of an unfinished forced recovery has no data.
+  if (survivor && chunk.record.IsForcedRecovery() && *survivor != chunk.record.GetSurvivorIndex()) {
+    return std::nullopt;
+  }
+  return survivor;
+}
+
+// F1 then leaves the chunk without a primary.
+bool HasLostSurvivor(const ChunkState& chunk) {
+  return !chunk.record.is_unverified && chunk.record.IsForcedRecovery() &&
+         IsMemberLostForGood(chunk, chunk.record.GetSurvivorIndex());
+}
+
+// Once a new member has started, the chunk may have served, and the two new members are a quorum.
+bool HasQuorumWithoutSurvivor(const ChunkState& chunk, const ReplicaSurvey& survey) {
+  if (!HasLostSurvivor(chunk)) return false;
+  Epoch started_epoch = 0;
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (index == chunk.record.GetSurvivorIndex()) continue;
+    const std::optional<Epoch> epoch = survey.FindStartedEpoch(chunk, index);
+    if (!epoch || !IsReplicaOnline(chunk, index)) return false;
+    started_epoch = std::max(started_epoch, *epoch);
+  }
+  return started_epoch != 0;
+}
+
+// Whether all members are lost, and the node of one runs, as on a disk that counts as rolled back.
+bool MayHaveOnlyRolledBackReplicas(const ChunkState& chunk) {
+  if (!chunk.IsStored() || chunk.record.is_unverified) return false;
+  bool has_running_node = false;
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (!IsMemberLostForGood(chunk, index)) return false;
+    has_running_node |= chunk.nodes[index]->HasRunningShards();
+  }
+  return has_running_node;
+}
+
+// Returns the index of a lost member without which the other two do not merge.
+std::optional<uint8_t> FindMemberToAbandon(const ChunkState& chunk) {
+  const std::optional<uint8_t> index = FindLostRequiredMember(chunk);
+  return index ? index : FindLostRecordHolder(chunk);
+}
+
+bool IsRecoverable(RestoreVerifier& verifier, const ChunkState& chunk) {
+  return FindSoleSurvivor(chunk) || HasLostSurvivor(chunk) || FindMemberToAbandon(chunk) ||
+         MayHaveOnlyRolledBackReplicas(chunk) || verifier.LacksReplicas(chunk);
+}
+
+// Returns the members that the chunk would get, and changes nothing.
+Result<Copyset> CheckRecovery(LeaderContext& context, const ChunkState& chunk,
+                              const RecoverySource& source) {
+  if (source.node == nullptr) {
+    if (const std::optional<Copyset> copyset = SelectCopyset(context.state, chunk)) return *copyset;
+    return Status(StatusCode::kConflict, "chunk {} needs nodes on three racks; add them first",
+                  chunk.record.chunk.index);
+  }
+  NodeState& node = *source.node;
+  if (!node.HasRunningShards()) {
+    return Status(StatusCode::kConflict, "start node {}, which has the last replica of chunk {}",
+                  node.record.name(), chunk.record.chunk.index);
+  }
+  if (chunk.has_pending_write ||
+      (GetGrantStatus(chunk) == GrantStatus::kHeld && chunk.GetPrimary() != &node)) {
+    return Status(StatusCode::kUnavailable, "waiting for the epoch of chunk {} to end",
+                  chunk.record.chunk.index);
+  }
+  if (const std::optional<Copyset> copyset = SelectNewCopyset(context.state, chunk, node)) {
+    return *copyset;
+  }
+  return Status(StatusCode::kConflict,
+                "chunk {} needs two nodes on racks other than {}; add them first. A node with a "
+                "damaged store counts once its data directory is saved and emptied",
+                chunk.record.chunk.index, node.record.rack());
+}
+
+struct Recovery {
+  ChunkState* chunk = nullptr;
+  RecoverySource source;
+  std::optional<Copyset> copyset;  // Absent if the chunk keeps its members.
+  std::optional<uint8_t> abandoned_index;
+};
+
+void RecoverChunk(LeaderContext& context, const Recovery& recovery) {
+  ChunkState& chunk = *recovery.chunk;
+  if (recovery.abandoned_index) return AbandonMember(context, chunk, *recovery.abandoned_index);
+  if (!recovery.copyset) return EndForcedRecovery(context, chunk);
+  // A new selection counts the replicas that the earlier recoveries have placed.
+  const Result<Copyset> balanced = CheckRecovery(context, chunk, recovery.source);
+  const Copyset& copyset = balanced.ok() ? *balanced : *recovery.copyset;
+  if (recovery.source.node == nullptr) {
+    spdlog::warn("creating chunk {} again, as no running node has data of it", chunk.record.chunk);
+    return CreateChunk(context, chunk, copyset);
+  }
+  spdlog::warn("forcing the recovery of chunk {} from node {}: acknowledged writes may be lost",
+               chunk.record.chunk, recovery.source.node->record.name());
+  ReplaceLostMembers(context, chunk, recovery.source.replica_id, copyset);
+}
+
+// F4. The verification of a restored chunk fences the writer too.
+void FenceOtherChunks(LeaderContext& context, VolumeState& volume,
+                      const absl::btree_map<uint64_t, Recovery>& recoveries) {
+  for (ChunkState& chunk : volume.chunks) {
+    if (chunk.IsStored() && !chunk.record.is_unverified &&
+        !recoveries.contains(chunk.record.chunk.index)) {
+      FenceWriters(context, chunk);
+    }
+  }
+  // For the chunks that a resize adds.
+  proto::VolumeRecord record = volume.record;
+  record.set_writer_epoch(record.writer_epoch() + 1);
+  for (const auto& [index, recovery] : recoveries) ClearFinalAcknowledgments(record, index);
+  std::ignore = context.writer.WriteVolume(std::move(record));
+}
+
+proto::ForcedRecoveryPlan::Chunk PlanMergeWithout(const ChunkState& chunk, uint8_t lost_index) {
+  proto::ForcedRecoveryPlan::Chunk entry;
+  entry.set_index(chunk.record.chunk.index);
+  entry.set_source(chunk.nodes[(lost_index + 1) % kReplicaCount]->record.name());
+  entry.set_second_source(chunk.nodes[(lost_index + 2) % kReplicaCount]->record.name());
+  return entry;
+}
+
+// With no `chunk_indexes`, only lists the chunks.
+Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreVerifier& verifier,
+                                                VolumeState& volume,
+                                                const proto::ForceRecoveryRequest& request,
+                                                const ReplicaSurvey& survey) {
+  const absl::btree_set<uint64_t> accepted(request.chunk_indexes().begin(),
+                                           request.chunk_indexes().end());
+  const absl::btree_set<std::string> discarded_nodes(request.discarded_nodes().begin(),
+                                                     request.discarded_nodes().end());
+  proto::ForcedRecoveryPlan plan;
+  plan.set_volume_id(volume.record.volume_id());
+  absl::btree_map<uint64_t, Recovery> recoveries;
+  for (ChunkState& chunk : volume.chunks) {
+    if (!IsRecoverable(verifier, chunk)) continue;
+    if (const auto lost = FindMemberToAbandon(chunk); lost && !FindSoleSurvivor(chunk)) {
+      *plan.add_chunks() = PlanMergeWithout(chunk, *lost);
+      const uint64_t index = chunk.record.chunk.index;
+      if (accepted.contains(index)) recoveries[index] = {.chunk = &chunk, .abandoned_index = lost};
+      continue;
+    }
+    CLEAT_ASSIGN_OR_RETURN(const RecoverySource source,
+                           survey.SelectSource(chunk, FindSoleSurvivor(chunk), discarded_nodes));
+    if (source.node == nullptr && !chunk.record.is_unverified) continue;
+    proto::ForcedRecoveryPlan::Chunk& entry = *plan.add_chunks();
+    entry.set_index(chunk.record.chunk.index);
+    if (source.node != nullptr) entry.set_source(source.node->record.name());
+    if (HasQuorumWithoutSurvivor(chunk, survey)) {
+      if (accepted.contains(entry.index())) recoveries[entry.index()] = {.chunk = &chunk};
+      continue;
+    }
+    if (source.blocking_node != nullptr) {
+      entry.set_blocking_node(source.blocking_node->record.name());
+      entry.set_refusal(fmt::format(
+          "node {0} may have writes to chunk {1} that {2} lacks, and cannot be the source "
+          "({3}); save its copy with `cleat inspect --export` while it is stopped, and then pass "
+          "--discard-replicas-on {0} to give them up",
+          entry.blocking_node(), entry.index(),
+          source.node == nullptr ? "an empty chunk" : "node " + entry.source(), source.obstacle));
+    }
+    if (!accepted.contains(entry.index())) continue;
+    if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
+    CLEAT_ASSIGN_OR_RETURN(const Copyset copyset, CheckRecovery(context, chunk, source));
+    recoveries.emplace(entry.index(), Recovery{&chunk, source, copyset});
+  }
+  if (recoveries.empty()) return plan;
+  if (volume.pending_chunk_write_count > 0) {
+    return Status(StatusCode::kUnavailable, "a chunk of volume {} is being changed",
+                  request.name());
+  }
+  // Nothing fails from here on, so a refusal has changed no chunk.
+  FenceOtherChunks(context, volume, recoveries);
+  for (const auto& [index, recovery] : recoveries) RecoverChunk(context, recovery);
+  return plan;
+}
+
+}  // namespace
+
+Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
+                                                      RestoreVerifier& verifier,
+                                                      proto::ForceRecoveryRequest request) {
+  // A new leader has not heard yet which of the removed nodes still run.
+  if (context.Now() < context.inherited_lease_expiry) {
+    co_await Sleep(context.runtime.clock, context.inherited_lease_expiry - context.Now());
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(VolumeState * volume, FindWritableVolume(context, request.name()));
+  std::vector<const ChunkState*> chunks;
+  for (const ChunkState& chunk : volume->chunks) {
+    if (IsRecoverable(verifier, chunk)) chunks.push_back(&chunk);
+  }
+  ReplicaSurvey survey(context);
+  co_await survey.QueryNodes(std::move(chunks));
+  CLEAT_CO_ASSIGN_OR_RETURN(volume, FindWritableVolume(context, request.name()));
+  const VolumeId id = volume->GetId();
+  if (!request.chunk_indexes().empty() && request.volume_id() != id.value) {
+    co_return Status(StatusCode::kConflict, "volume {} has ID {}, not {}", request.name(), id,
+                     request.volume_id());
+  }
+  Result<proto::ForcedRecoveryPlan> plan =
+      RecoverChunks(context, verifier, *volume, request, survey);
+  for (; volume != nullptr && volume->pending_chunk_write_count > 0;
+       volume = context.state.FindVolume(id)) {
+    co_await context.transactions.WaitForCommit();
+  }
+  co_return plan;
+}
+
+}  // namespace cleat

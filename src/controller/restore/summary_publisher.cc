@@ -1,0 +1,129 @@
+#include "controller/restore/summary_publisher.h"
+
+#include <algorithm>
+
+#include "rpc/cluster_summary.pb.h"
+#include "rpc/summary_digest.h"
+
+namespace cleat {
+namespace {
+
+// Bounds what a burst of new volumes or nodes costs every node in traffic and syncs.
+constexpr Duration kRoutinePublicationInterval = 1s;
+constexpr size_t kMaxRecentDigests = 1024;
+
+uint64_t GetStoredSize(ClusterState& state, VolumeId id) {
+  const VolumeState* volume = state.FindVolume(id);
+  const uint64_t own_bytes = volume == nullptr ? 0 : volume->record.size_bytes();
+  return state.GetReportedSize(id) == 0 ? own_bytes
+                                        : std::max(own_bytes, state.reported_stored_sizes[id]);
+}
+
+uint64_t GetHighestRecordVersion(const ClusterState& state) {
+  uint64_t version = state.cluster.record.version();
+  for (const NodeState* node : state.GetNodes())
+    version = std::max(version, node->record.version());
+  for (const auto& [name, volume] : state.GetVolumesByName())
+    version = std::max(version, volume->record.version());
+  return version;
+}
+
+void AddBoots(const ClusterState& state, bool has_positions, proto::ClusterSummary& summary) {
+  std::vector<NodeState*> nodes = state.GetNodes();
+  std::ranges::sort(nodes, {}, &NodeState::id);
+  for (const NodeState* node : nodes) {
+    if (node->IsRemoved()) continue;
+    proto::NodeBoot& boot = *summary.add_boots();
+    boot.set_node_id(node->id.value);
+    boot.set_disk_id(node->record.disk_id());
+    boot.set_boot_count(node->record.boot_count());
+    boot.set_boot_token(node->record.boot_token());
+    if (!node->IsBeingRemoved()) boot.set_undone_removal_token(node->record.removal_token());
+    if (has_positions)
+      boot.mutable_positions()->Assign(node->positions.begin(), node->positions.end());
+  }
+  for (const auto& [id, boot] : state.reported_boots) {
+    const NodeState* node = state.FindNode(id);
+    if (node == nullptr || !state.IsReconciled(*node)) *summary.add_boots_before_restore() = boot;
+  }
+}
+
+}  // namespace
+
+std::string EncodeSummary(ClusterState& state, bool has_positions) {
+  proto::ClusterSummary summary;
+  summary.set_cluster_id(state.cluster.record.cluster_id());
+  summary.set_next_volume_id(state.cluster.record.next_volume_id());
+  IdSet unknown_ids(state.cluster.record.unknown_volume_ids());
+  unknown_ids.RemoveSet(state.reported_deletions);
+  *summary.mutable_unknown_volume_ids() = unknown_ids.Encode();
+  summary.set_forced_recovery_version(state.forced_recovery_version);
+  summary.mutable_restore_versions()->Add(state.restore_versions.begin(),
+                                          state.restore_versions.end());
+
+  absl::btree_set<std::string> names = state.unlisted_node_names;
+  for (const NodeState* node : state.GetNodes()) {
+    // A node that only a chunk's record has named has a name that is not its own.
+    const std::string& name = node->record.name();
+    if (!node->IsRemoved() && ComputeNodeId(name) == node->id) names.insert(name);
+  }
+  for (const std::string& name : names) summary.add_node_names(name);
+  AddBoots(state, has_positions, summary);
+  if (has_positions) {
+    summary.set_version(GetHighestRecordVersion(state));
+    *summary.mutable_skipped_versions() = state.cluster.record.skipped_versions();
+    summary.set_own_restore_version(state.cluster.record.restore_version());
+  }
+
+  absl::btree_map<VolumeId, uint64_t> sizes;
+  for (const auto& [id, size_bytes] : state.reported_sizes) {
+    if (unknown_ids.Contains(id.value)) sizes[id] = size_bytes;
+  }
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (state.IsRevived(*volume)) continue;
+    sizes[volume->GetId()] = std::max({volume->record.size_bytes(), volume->announced_size_bytes,
+                                       state.GetReportedSize(volume->GetId())});
+  }
+  for (const auto& [id, size_bytes] : sizes) {
+    proto::VolumeSize& volume = *summary.add_volumes();
+    volume.set_volume_id(id.value);
+    volume.set_size_bytes(size_bytes);
+    const uint64_t stored_bytes = GetStoredSize(state, id);
+    if (stored_bytes < size_bytes) volume.set_stored_size_bytes(stored_bytes);
+    volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
+  }
+  return summary.SerializeAsString();
+}
+
+void SummaryPublisher::AddToResponse(const NodeState& node, Instant now,
+                                     proto::HeartbeatResponse& response) {
+  // The complete report has the node's summary, which this one then includes.
+  const proto::NodeStats& stats = node.session.stats;
+  if (!node.session.has_complete_report || !stats.has_summary_digest()) return;
+  if (state_.summary_change == SummaryChange::kUrgent ||
+      now >= published_at_ + kRoutinePublicationInterval) {
+    Publish(now);
+  }
+  if (stats.summary_digest() != digests_.front()) response.set_cluster_summary(summary_);
+}
+
+uint64_t SummaryPublisher::Publish(Instant now) {
+  if (std::exchange(state_.summary_change, SummaryChange::kNone) == SummaryChange::kNone) {
+    return sequence_;
+  }
+  summary_ = EncodeSummary(state_, /*has_positions=*/false);
+  published_at_ = now;
+  digests_.push_front(ComputeSummaryDigest(summary_));
+  if (digests_.size() > kMaxRecentDigests) digests_.pop_back();
+  return ++sequence_;
+}
+
+bool SummaryPublisher::HasSaved(const NodeState& node, uint64_t sequence) const {
+  if (!node.HasRunningShards()) return false;
+  const proto::NodeStats& stats = node.session.stats;
+  const auto saved = std::ranges::find(digests_, stats.saved_summary_digest());
+  return !stats.has_summary_digest() ||
+         (saved != digests_.end() && sequence_ - (saved - digests_.begin()) >= sequence);
+}
+
+}  // namespace cleat

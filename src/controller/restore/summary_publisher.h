@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "controller/metadata/cluster_state.h"
+
+namespace cleat {
+
+// Returns the proto::ClusterSummary of `state`. It includes what nodes have reported and the
+// metadata does not reflect yet, so it can replace their summaries.
+std::string EncodeSummary(ClusterState& state, bool has_positions = true);
+
+// Sends the summary to every node whenever it changes. Not thread-safe.
+class SummaryPublisher {
+ public:
+  explicit SummaryPublisher(ClusterState& state) : state_(state) {}
+
+  // Adds the summary if the node has reported another one.
+  void AddToResponse(const NodeState& node, Instant now, proto::HeartbeatResponse& response);
+  // Brings the summary up to date, and returns its sequence number.
+  uint64_t Publish(Instant now);
+  // Whether the running node has saved summary `sequence` or a later one. True for a node of a
+  // release that saves none.
+  bool HasSaved(const NodeState& node, uint64_t sequence) const;
+
+ private:
+  ClusterState& state_;
+  std::string summary_;
+  Instant published_at_ = Instant::min();
+  uint64_t sequence_ = 0;
+  std::deque<uint64_t> digests_;  // Of the recent summaries, the latest first.
+};
+
+}  // namespace cleat

@@ -1,0 +1,603 @@
+#include "controller/volumes/volume_service.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/parse.h"
+#include "controller/metadata/cluster_history.h"
+#include "controller/placement/chunk_rules.h"
+#include "controller/placement/placement.h"
+#include "controller/placement/unusable_primaries.h"
+#include "controller/volumes/witness_service.h"
+#include "controller/volumes/writer_epochs.h"
+#include "rpc/heartbeat_methods.h"
+#include "rpc/volume_limits.h"
+
+namespace cleat {
+namespace {
+
+constexpr int kMaxDeletionTokens = 256;
+constexpr size_t kMaxListedUsers = 8;
+// A new leader has heard from every running node by then.
+constexpr Duration kNodeDiscoveryDelay = 2500ms;
+constexpr Duration kFirstProbeTimeout = 3s;  // See PeerProber.
+constexpr Duration kChunkCreationTimeout = 30s;
+constexpr Duration kSizeSaveTimeout = 5s;
+constexpr Duration kPollInterval = 20ms;
+
+Result<VolumeState*> FindVolume(ClusterState& state, std::string_view name) {
+  CLEAT_RETURN_IF_ERROR(ValidateName("volume", name));
+  if (state.cluster.record.is_partly_restored()) {
+    return Status(StatusCode::kUnavailable, "a restore of the metadata has not finished");
+  }
+  // The client tries the other controllers: this one may be on the wrong etcd, or an emptied one.
+  if (state.GetNodes().empty() && HasNeverHadVolumes(state.cluster.record)) {
+    return Status(StatusCode::kUnavailable, "its metadata is empty: no chunkserver has joined it");
+  }
+  if (state.has_refused_foreign_node && HasNeverHadVolumes(state.cluster.record)) {
+    return Status(StatusCode::kUnavailable,
+                  "its metadata has no volumes, and chunkservers belong to another cluster");
+  }
+  VolumeState* volume = state.FindVolumeByName(name);
+  if (volume == nullptr) return Status(StatusCode::kNotFound, "volume {} does not exist", name);
+  return volume;
+}
+
+Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,
+                                         const PeerIdentity& peer) {
+  CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(state, name));
+  CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, volume->GetId()));
+  return volume;
+}
+
+Status ValidateSize(uint64_t size_bytes) {
+  if (size_bytes >= kMinVolumeBytes && size_bytes <= kMaxVolumeBytes) return {};
+  return {StatusCode::kInvalidArgument, "the size must be from {} to {}, not {}",
+          FormatSize(kMinVolumeBytes), FormatSize(kMaxVolumeBytes), FormatSize(size_bytes)};
+}
+
+bool MayBeRestarting(const NodeState& node, Instant now) {
+  constexpr Duration kRestartTimeout = 3s;
+  return node.IsActive() && !node.is_up && now < node.liveness_changed_at + kRestartTimeout;
+}
+
+Status CheckCapacity(const LeaderContext& context, uint64_t chunk_count) {
+  const ClusterState& state = context.state;
+  absl::btree_map<uint32_t, uint64_t> free_slots_by_rack;
+  bool has_full_node = false;
+  int64_t max_count = 0;
+  // Those of earlier requests that have no nodes yet.
+  int64_t unplaced_count = 0;
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (volume->stored_chunk_count == volume->chunks.size()) continue;
+    unplaced_count += std::ranges::count_if(volume->chunks, [](const ChunkState& chunk) {
+      return chunk.plan.members[0] == nullptr && !chunk.record.is_unverified;
+    });
+  }
+  for (const NodeState* node : state.GetNodes()) {
+    const int64_t free_count = GetMaxReplicaCount(*node) - node->usage.replica_count;
+    has_full_node |= node->is_up && (node->IsFull() || free_count <= 0);
+    if (!AcceptsReplicas(*node)) continue;
+    free_slots_by_rack[node->rack_index] += free_count;
+    max_count = std::max(max_count, GetMaxReplicaCount(*node));
+  }
+  if (free_slots_by_rack.size() < kReplicaCount) {
+    const bool should_retry = std::ranges::any_of(state.GetNodes(), [&](const NodeState* node) {
+      return MayBeRestarting(*node, context.Now());
+    });
+    const StatusCode code = should_retry ? StatusCode::kUnavailable : StatusCode::kConflict;
+    return {has_full_node ? StatusCode::kNoSpace : code,
+            "a chunk needs chunkservers on {} racks, but only {} racks have one that is up, is not "
+            "draining and has space",
+            kReplicaCount, free_slots_by_rack.size()};
+  }
+  const uint64_t total_count = chunk_count + unplaced_count;
+  uint64_t usable_slots = 0;
+  for (const auto& [rack, slots] : free_slots_by_rack) usable_slots += std::min(slots, total_count);
+  if (usable_slots >= kReplicaCount * total_count) return {};
+  return {StatusCode::kNoSpace, "{} more chunks would exceed the limit of {} replicas per node{}",
+          chunk_count, max_count,
+          std::cmp_less(max_count, kMaxReplicasPerNode) ? ", which follows from log_size" : ""};
+}
+
+// Otherwise the first nodes to reach a new leader would get every chunk.
+Task<> WaitForNodes(LeaderContext& context) {
+  const auto is_awaited = [](const NodeState* node) { return node->IsActive() && !node->is_up; };
+  while (context.Now() < context.elected_at + kNodeDiscoveryDelay &&
+         std::ranges::any_of(context.state.GetNodes(), is_awaited)) {
+    co_await Sleep(context.runtime.clock, kPollInterval);
+  }
+  const auto is_unprobed = [](const NodeState* node) {
+    return AcceptsReplicas(*node) && !node->session.is_reachable.has_value();
+  };
+  const Instant deadline = context.Now() + kFirstProbeTimeout;
+  while (context.Now() < deadline && std::ranges::any_of(context.state.GetNodes(), is_unprobed)) {
+    co_await Sleep(context.runtime.clock, kPollInterval);
+  }
+}
+
+// No writer can open a volume while one of its chunks lacks a quorum.
+Status CheckReachableRacks(const ClusterState& state) {
+  absl::btree_set<uint32_t> racks;
+  for (const NodeState* node : state.GetNodes()) {
+    if (AcceptsReplicas(*node) && !node->IsUnreachable()) racks.insert(node->rack_index);
+  }
+  if (racks.size() >= kQuorumSize) return {};
+  return {StatusCode::kConflict,
+          "a new chunk needs reachable nodes with free space on {} racks, and there are {}; see "
+          "`cleat status`",
+          kQuorumSize, racks.size()};
+}
+
+// Waits until the volume's record may be written, or the volume is gone.
+Task<> WaitUntilWritable(LeaderContext& context, std::string name) {
+  for (;;) {
+    const VolumeState* volume = context.state.FindVolumeByName(name);
+    if (volume == nullptr || !(volume->has_pending_write || volume->is_being_deleted)) co_return;
+    co_await context.transactions.WaitForCommit();
+  }
+}
+
+proto::VolumeSummary Summarize(const VolumeState& volume) {
+  proto::VolumeSummary summary;
+  summary.set_volume_id(volume.record.volume_id());
+  summary.set_name(volume.record.name());
+  summary.set_size_bytes(volume.record.size_bytes());
+  summary.set_writer_epoch(volume.record.writer_epoch());
+  summary.set_chunk_count(volume.chunks.size());
+  EncodeLimits(DecodeLimits(volume.record), summary);
+  return summary;
+}
+
+Task<Result<proto::VolumeSummary>> WaitForChunks(LeaderContext& context, VolumeId id) {
+  const Instant deadline = context.Now() + kChunkCreationTimeout;
+  for (;;) {
+    const VolumeState* volume = context.state.FindVolume(id);
+    if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
+    if (volume->stored_chunk_count == volume->chunks.size()) co_return Summarize(*volume);
+    if (context.Now() >= deadline) {
+      co_return Status(StatusCode::kTimeout, "{} of {} chunks are placed; the others will follow",
+                       volume->stored_chunk_count, volume->chunks.size());
+    }
+    co_await Sleep(context.runtime.clock, context.state.HasCreations() ? kPollInterval : 2ms);
+  }
+}
+
+Status CheckCanResize(LeaderContext& context, RestoreVerifier& verifier, const VolumeState& volume,
+                      uint64_t size_bytes) {
+  if (size_bytes < volume.record.size_bytes()) {
+    return {StatusCode::kInvalidArgument, "volume {} has {} and can only grow, not shrink to {}",
+            volume.record.name(), FormatSize(volume.record.size_bytes()), FormatSize(size_bytes)};
+  }
+  if (const uint64_t count = GetChunkCount(size_bytes) - volume.chunks.size()) {
+    CLEAT_RETURN_IF_ERROR(verifier.CheckCanAddChunks(volume));
+    CLEAT_RETURN_IF_ERROR(CheckCapacity(context, count));
+    CLEAT_RETURN_IF_ERROR(CheckReachableRacks(context.state));
+  }
+  return verifier.CheckSizeIsKnown(volume);
+}
+
+// Nothing shows whether the open of an earlier release's client has failed or is still fencing.
+Status CheckWriterSurvives(const LeaderContext& context, const VolumeState& volume,
+                           const proto::VolumeRecord& resized,
+                           std::optional<WriterEpoch> fenced_epoch) {
+  if (!fenced_epoch || *fenced_epoch == 0 || *fenced_epoch >= GetWriterEpochOfNewChunks(resized) ||
+      GetChunkCount(resized.size_bytes()) == volume.chunks.size() ||
+      resized.open_writers().empty() ||
+      (context.volume_users.List(volume.GetId(), context.Now()).empty() &&
+       context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay)) {
+    return {};
+  }
+  return {StatusCode::kConflict,
+          "new chunks would fence the writer of volume {}, because a later open through an earlier "
+          "release has not finished; reopen the writer, and repeat the resize",
+          resized.name()};
+}
+
+// No client may use a new size that a restore could undo. A restored volume is opened only after
+// two members of its last chunk have reported, so two of them must have saved the size.
+Task<Status> SaveSizeOnNodes(LeaderContext& context, VolumeState& announced_volume,
+                             uint64_t size_bytes) {
+  const VolumeId id = announced_volume.GetId();
+  announced_volume.announced_size_bytes =
+      std::max(announced_volume.announced_size_bytes, size_bytes);
+  context.state.NoteSummaryChange(SummaryChange::kUrgent);
+  const uint64_t sequence = context.summaries.Publish(context.Now());
+  for (NodeState* node : announced_volume.chunks.back().nodes) {
+    if (node != nullptr && node->is_up) context.state.RequestHeartbeat(*node);
+  }
+  const auto has_saved = [&](const NodeState* node) {
+    return node != nullptr && context.summaries.HasSaved(*node, sequence);
+  };
+  for (const Instant deadline = context.Now() + kSizeSaveTimeout;;) {
+    VolumeState* volume = context.state.FindVolume(id);
+    if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
+    const ChunkState& chunk = volume->chunks.back();
+    if (!chunk.record.is_unverified &&
+        std::ranges::count_if(std::span(chunk.nodes).first(kReplicaCount), has_saved) >=
+            static_cast<ptrdiff_t>(kQuorumSize)) {
+      co_return Status();
+    }
+    if (context.Now() >= deadline) {
+      co_return Status(StatusCode::kTimeout,
+                       "two nodes of chunk {} of volume {} must save the new size, and have not; "
+                       "see `cleat status`",
+                       chunk.record.chunk.index, volume->record.name());
+    }
+    co_await Sleep(context.runtime.clock, 2ms);
+  }
+}
+
+Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolumeRequest request) {
+  ClusterState& state = context.state;
+  const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
+  CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
+  if (const VolumeState* existing = state.FindVolumeByName(request.name())) {
+    if (request.request_token() != 0 &&
+        existing->record.creation_token() == request.request_token()) {
+      co_return existing->GetId();
+    }
+    co_return Status(StatusCode::kAlreadyExists, "volume {} already exists", request.name());
+  }
+  CLEAT_CO_RETURN_IF_ERROR(CheckCapacity(context, GetChunkCount(request.size_bytes())));
+  proto::ClusterRecord cluster = state.cluster.record;
+  const VolumeId id{cluster.next_volume_id()};
+  cluster.set_next_volume_id(id.value + 1);
+  proto::VolumeRecord volume;
+  volume.set_volume_id(id.value);
+  volume.set_name(request.name());
+  volume.set_size_bytes(request.size_bytes());
+  volume.set_creation_token(request.request_token());
+  EncodeLimits(DecodeLimits(request), volume);
+  co_await context.writer.CreateVolume(std::move(cluster), std::move(volume));
+  state.FindVolume(id)->is_created_in_term = true;
+  spdlog::info("created volume {} with ID {}", request.name(), id);
+  co_return id;
+}
+
+Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
+  std::vector<std::string> users = context.volume_users.List(volume.GetId(), context.Now());
+  if (const size_t user_count = users.size(); user_count > 0) {
+    users.resize(std::min(user_count, kMaxListedUsers));
+    return {StatusCode::kConflict,
+            "volume {} is in use by {} open handles: {}. Close them, wait up to {} s for a reader "
+            "that has died, or pass --force",
+            volume.record.name(),
+            user_count,
+            absl::StrJoin(users, "; "),
+            VolumeUsers::kExpiry / 1s};
+  }
+  if (!volume.is_created_in_term &&
+      context.Now() < context.elected_at + VolumeUsers::kDiscoveryDelay) {
+    return {StatusCode::kUnavailable,
+            "the new leader does not yet know whether volume {} is in use", volume.record.name()};
+  }
+  if (!volume.record.open_writers().empty()) {
+    return {StatusCode::kConflict,
+            "volume {} may be in use by {}, which has not closed it. It may be paused or cut off; "
+            "if it has ended, pass --force",
+            volume.record.name(), volume.record.open_writers().rbegin()->description()};
+  }
+  return {};
+}
+
+// The primary that a client should try, or null.
+const NodeState* GetRoutablePrimary(const ChunkState& chunk) {
+  return GetGrantStatus(chunk) == GrantStatus::kEnded ? nullptr : chunk.GetPrimary();
+}
+
+void DescribeChunk(const ChunkState& chunk, proto::ChunkInfo& info) {
+  info.set_index(chunk.record.chunk.index);
+  info.set_epoch(chunk.record.epoch);
+  info.set_healthy(ComputeHealth(chunk) == ChunkHealth::kHealthy);
+  info.set_allocated_bytes(chunk.allocated_bytes);
+  if (const NodeState* primary = GetRoutablePrimary(chunk))
+    info.set_primary(primary->record.name());
+  for (uint8_t index = 0; index < kReplicaSlotCount; ++index) {
+    if (chunk.nodes[index] == nullptr) continue;
+    const std::string& name = chunk.nodes[index]->record.name();
+    *(index == kLearnerIndex ? info.add_learners() : info.add_replicas()) = name;
+    if (IsReplicaInSync(chunk, index)) info.add_in_sync(name);
+  }
+}
+
+// Covers all nodes, because a chunk can move to any. Returns zero if none has reported its limit.
+uint64_t FindMaxWriteBytes(const ClusterState& state) {
+  uint64_t limit_bytes = UINT64_MAX;
+  for (const NodeState* node : state.GetNodes()) {
+    const uint64_t node_bytes = node->session.stats.max_write_bytes();
+    if (node_bytes != 0 && !node->IsRemoved()) limit_bytes = std::min(limit_bytes, node_bytes);
+  }
+  return limit_bytes == UINT64_MAX ? 0 : limit_bytes;
+}
+
+// The routes of `relayed_indexes` also list the backups.
+proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint64_t> indexes,
+                                const absl::btree_set<uint64_t>& relayed_indexes = {}) {
+  proto::VolumeRoutes routes;
+  routes.set_volume_id(volume.record.volume_id());
+  routes.set_size_bytes(volume.record.size_bytes());
+  routes.set_writer_epoch(volume.record.writer_epoch());
+  EncodeLimits(DecodeLimits(volume.record), routes);
+  absl::flat_hash_map<NodeId, int> server_indexes;
+  const auto add_server = [&](const NodeState& node) {
+    const auto [entry, is_new] = server_indexes.try_emplace(node.id, routes.servers_size());
+    if (is_new) {
+      proto::ServerRoute& server = *routes.add_servers();
+      server.set_address(node.record.address());
+      server.set_shard_count(node.record.shard_count());
+    }
+    return entry->second;
+  };
+  const auto add_route = [&](const ChunkState& chunk) {
+    proto::ChunkRoute& route = *routes.add_chunks();
+    route.set_index(chunk.record.chunk.index);
+    route.set_epoch(chunk.record.epoch);
+    const NodeState* primary = GetRoutablePrimary(chunk);
+    route.set_is_unavailable(primary == nullptr || !IsServing(chunk));
+    route.set_needs_witness(chunk.witness_wait != nullptr);
+    if (primary == nullptr) return;
+    route.set_server_index(add_server(*primary));
+    if (!relayed_indexes.contains(route.index())) return;
+    for (uint8_t index = 0; index < kReplicaCount; ++index) {
+      if (CanRelayRequests(chunk, index)) route.add_relay_indexes(add_server(*chunk.nodes[index]));
+    }
+  };
+  if (indexes.empty()) std::ranges::for_each(volume.chunks, add_route);
+  for (const uint64_t index : indexes) {
+    if (index < volume.chunks.size()) add_route(volume.chunks[index]);
+  }
+  return routes;
+}
+
+// Returns the indexes of the chunks for which the client should use a relay.
+absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeState& volume,
+                                                 const proto::GetRoutesRequest& request,
+                                                 const PeerIdentity& peer) {
+  for (const uint64_t index : request.stalled_chunk_indexes()) {
+    if (index >= volume.chunks.size()) continue;
+    for (NodeState* node : volume.chunks[index].nodes) {
+      if (node != nullptr) node->session.has_stalled_chunk = true;
+    }
+  }
+  absl::btree_set<uint64_t> relayed_indexes;
+  for (const proto::ChunkEpoch& report : request.unanswered_chunks()) {
+    if (report.index() >= volume.chunks.size()) continue;
+    ChunkState& chunk = volume.chunks[report.index()];
+    if (!chunk.IsStored() || chunk.record.epoch != report.epoch() || !IsServing(chunk)) continue;
+    if ((request.is_writer() && kWriters.Contains(peer.role)) || ConfirmPrimaryFault(chunk)) {
+      MarkPrimaryUnusable(context, chunk);
+    }
+    if (IsPrimaryStaying(chunk) || IsHandoverOverdue(chunk, context.Now()))
+      relayed_indexes.insert(report.index());
+  }
+  return relayed_indexes;
+}
+
+}  // namespace
+
+Result<VolumeState*> FindWritableVolume(LeaderContext& context, std::string_view name) {
+  CLEAT_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
+  CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(context.state, name));
+  if (volume->has_pending_write || volume->is_being_deleted) {
+    return Status(StatusCode::kUnavailable, "another request is changing volume {}", name);
+  }
+  return volume;
+}
+
+Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
+                                                proto::CreateVolumeRequest request) {
+  CLEAT_CO_RETURN_IF_ERROR(ValidateName("volume", request.name()));
+  CLEAT_CO_RETURN_IF_ERROR(ValidateSize(request.size_bytes()));
+  CLEAT_CO_RETURN_IF_ERROR(DecodeLimits(request).Validate());
+  co_await WaitForNodes(context);
+  CLEAT_CO_ASSIGN_OR_RETURN(const VolumeId id, co_await StoreNewVolume(context, request));
+  co_return co_await WaitForChunks(context, id);
+}
+
+Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreVerifier& verifier,
+                                                proto::ResizeVolumeRequest request) {
+  CLEAT_CO_RETURN_IF_ERROR(ValidateSize(request.size_bytes()));
+  co_await WaitForNodes(context);
+  std::vector<VolumeId> counted_volumes;
+  absl::Cleanup end_resize = [&] {
+    for (const VolumeId id : counted_volumes) {
+      VolumeState* volume = context.state.FindVolume(id);
+      if (volume == nullptr || --volume->pending_resize_count > 0) continue;
+      if (std::exchange(volume->announced_size_bytes, 0) > volume->record.size_bytes()) {
+        context.state.NoteSummaryChange(SummaryChange::kUrgent);
+      }
+    }
+  };
+  std::optional<WriterEpoch> fenced_epoch;
+  // The last chunk whose members have saved the size. The volume may change meanwhile.
+  for (ChunkId saved_chunk;;) {
+    co_await WaitUntilWritable(context, request.name());
+    CLEAT_CO_ASSIGN_OR_RETURN(VolumeState* const volume,
+                              FindWritableVolume(context, request.name()));
+    CLEAT_CO_RETURN_IF_ERROR(CheckCanResize(context, verifier, *volume, request.size_bytes()));
+    const ChunkId last_chunk = volume->chunks.back().record.chunk;
+    if (request.size_bytes() > volume->record.size_bytes()) {
+      if (std::exchange(saved_chunk, last_chunk) != last_chunk) {
+        ++volume->pending_resize_count;
+        counted_volumes.push_back(last_chunk.volume);
+        CLEAT_CO_RETURN_IF_ERROR(co_await SaveSizeOnNodes(context, *volume, request.size_bytes()));
+        CLEAT_CO_ASSIGN_OR_RETURN(fenced_epoch, co_await QueryWriterEpoch(context, last_chunk));
+        continue;
+      }
+      proto::VolumeRecord record = volume->record;
+      SetVolumeSize(record, request.size_bytes(), fenced_epoch);
+      CLEAT_CO_RETURN_IF_ERROR(CheckWriterSurvives(context, *volume, record, fenced_epoch));
+      co_await context.writer.WriteVolume(std::move(record));
+    }
+    std::move(end_resize).Invoke();
+    co_return co_await WaitForChunks(context, last_chunk.volume);
+  }
+}
+
+Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
+                                               proto::LimitVolumeRequest request) {
+  CLEAT_CO_RETURN_IF_ERROR(DecodeLimits(request).Validate());
+  co_await WaitUntilWritable(context, request.name());
+  CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume, FindWritableVolume(context, request.name()));
+  proto::VolumeRecord record = volume->record;
+  if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
+  if (request.has_bandwidth_limit()) record.set_bandwidth_limit(request.bandwidth_limit());
+  record.set_has_changed_limits(true);
+  proto::VolumeSummary summary = Summarize(*volume);
+  EncodeLimits(DecodeLimits(record), summary);
+  co_await context.writer.WriteVolume(std::move(record));
+  co_return summary;
+}
+
+Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequest request) {
+  ClusterState& state = context.state;
+  const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
+  CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
+  proto::ClusterRecord cluster = state.cluster.record;
+  auto& tokens = *cluster.mutable_deletion_tokens();
+  if (std::ranges::find(tokens, request.request_token()) != tokens.end()) co_return Empty{};
+  CLEAT_CO_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(state, request.name()));
+  if (request.volume_id() != 0 && request.volume_id() != volume->GetId().value) {
+    co_return Status(StatusCode::kNotFound, "volume {} with ID {} no longer exists", request.name(),
+                     request.volume_id());
+  }
+  if (!request.force()) CLEAT_CO_RETURN_IF_ERROR(CheckNotInUse(context, *volume));
+  volume->is_being_deleted = true;
+  while (volume->has_pending_write || volume->pending_chunk_write_count > 0) {
+    co_await context.transactions.WaitForCommit();
+  }
+  if (request.request_token() != 0) tokens.Add(request.request_token());
+  if (tokens.size() > kMaxDeletionTokens) tokens.erase(tokens.begin());
+  co_await context.writer.DeleteVolume(std::move(cluster), volume->GetId());
+  spdlog::info("deleted volume {}", request.name());
+  co_return Empty{};
+}
+
+proto::VolumeList ListVolumes(const ClusterState& state) {
+  proto::VolumeList list;
+  for (const auto& [name, volume] : state.GetVolumesByName())
+    *list.add_volumes() = Summarize(*volume);
+  return list;
+}
+
+Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view name,
+                                         const PeerIdentity& peer) {
+  CLEAT_ASSIGN_OR_RETURN(const VolumeState* volume, FindPermittedVolume(state, name, peer));
+  proto::VolumeInfo info;
+  *info.mutable_volume() = Summarize(*volume);
+  for (const ChunkState& chunk : volume->chunks) DescribeChunk(chunk, *info.add_chunks());
+  return info;
+}
+
+Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVerifier& verifier,
+                                             proto::OpenVolumeRequest request, PeerIdentity peer) {
+  if (request.as_writer()) {
+    if (!kWriters.Contains(peer.role)) {
+      co_return Status(StatusCode::kPermissionDenied,
+                       "a reader's credential cannot open a volume for writing");
+    }
+    co_await WaitUntilWritable(context, request.name());
+  }
+  if (request.is_size_check()) CLEAT_CO_RETURN_IF_ERROR(co_await ConfirmLeadership(context));
+  CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
+                            FindPermittedVolume(context.state, request.name(), peer));
+  if (volume->is_being_deleted) {
+    co_return Status(StatusCode::kUnavailable, "volume {} is being deleted", request.name());
+  }
+  if (request.is_size_check() && volume->pending_resize_count > 0) {
+    co_return Status(StatusCode::kUnavailable, "volume {} is being resized", request.name());
+  }
+  CLEAT_CO_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
+  if (request.has_user()) {
+    context.volume_users.Record(volume->GetId(), request.user(), peer, context.Now());
+  }
+  if (!request.as_writer()) co_return BuildRoutes(*volume, {});
+  CLEAT_CO_RETURN_IF_ERROR(FindWritableVolume(context, request.name()));
+  const VolumeId id = volume->GetId();
+  const WriterEpoch writer_epoch = volume->record.writer_epoch() + 1;
+  proto::VolumeRecord record = volume->record;
+  if (request.obeys_size_check()) AddCheckedWriterEpochs(record, writer_epoch);
+  record.set_writer_epoch(writer_epoch);
+  if (request.has_user()) AddOpenWriter(record, request.user(), writer_epoch, peer);
+  co_await context.writer.WriteVolume(std::move(record));
+  volume = context.state.FindVolume(id);
+  if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
+  proto::VolumeRoutes routes = BuildRoutes(*volume, {});
+  routes.set_writer_epoch(writer_epoch);
+  routes.set_needs_size_check(request.obeys_size_check());
+  routes.set_max_write_bytes(FindMaxWriteBytes(context.state));
+  co_return routes;
+}
+
+Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
+                 const PeerIdentity& peer) {
+  const VolumeId id{request.volume_id()};
+  CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, id));
+  if (request.is_closed()) {
+    context.volume_users.Remove(id, request.user().handle_id());
+  } else {
+    context.volume_users.Record(id, request.user(), peer, context.Now());
+  }
+  return {};
+}
+
+Task<Result<proto::ReportUseResponse>> StoreUse(LeaderContext& context,
+                                                proto::ReportUseRequest request,
+                                                PeerIdentity peer) {
+  VolumeState* volume = nullptr;
+  while ((volume = context.state.FindVolume({request.volume_id()})) != nullptr &&
+         (volume->has_pending_write || volume->is_being_deleted)) {
+    co_await context.transactions.WaitForCommit();
+  }
+  if (volume == nullptr) co_return proto::ReportUseResponse();
+  proto::VolumeRecord record = volume->record;
+  const bool has_new_acknowledgments = AddFinalAcknowledgments(record, request);
+  if (!UpdateOpenWriters(record, request, peer) && !has_new_acknowledgments) {
+    co_return ExchangeWitnessReports(context.state, *volume, request);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
+  co_await context.writer.WriteVolume(std::move(record));
+  co_return proto::ReportUseResponse();
+}
+
+Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& verifier,
+                                      const proto::GetRoutesRequest& request,
+                                      const PeerIdentity& peer) {
+  ClusterState& state = context.state;
+  const VolumeId id{request.volume_id()};
+  CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, id));
+  const auto& revoked = state.revocations.record.credential_ids();
+  if (request.has_client_credential_id() &&
+      std::ranges::find(revoked, request.client_credential_id()) != revoked.end()) {
+    return Status(StatusCode::kPermissionDenied, "credential {:016x} is revoked",
+                  request.client_credential_id());
+  }
+  const auto& indexes = request.chunk_indexes();
+  const uint64_t listed_count = std::max(indexes.size(), request.unanswered_chunks_size());
+  if (listed_count > GetChunkCount(kMaxVolumeBytes)) {
+    return Status(StatusCode::kTooLarge, "the request lists {} chunks", listed_count);
+  }
+  if (VolumeState* volume = state.FindVolume(id)) {
+    if (request.required_size_bytes() > volume->record.size_bytes()) {
+      CLEAT_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
+    }
+    proto::VolumeRoutes routes =
+        BuildRoutes(*volume, {indexes.data(), static_cast<size_t>(indexes.size())},
+                    HandleUnansweredChunks(context, *volume, request, peer));
+    if (request.needs_max_write_bytes()) routes.set_max_write_bytes(FindMaxWriteBytes(state));
+    return routes;
+  }
+  // kNotFound ends the client's handle for good. An ID that this metadata never allocated was not
+  // deleted: etcd has lost data, and a restore may follow.
+  if (state.IsVolumeUnknown(id) || id.value >= state.cluster.record.next_volume_id()) {
+    return Status(StatusCode::kUnavailable,
+                  "the volume with ID {} is newer than the controller's metadata", id);
+  }
+  return Status(StatusCode::kNotFound, "the volume with ID {} does not exist", id);
+}
+
+}  // namespace cleat

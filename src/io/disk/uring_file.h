@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <sys/uio.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/disk.h"
+#include "io/disk/space_reserve.h"
+#include "io/loop/event_loop.h"
+
+namespace cleat {
+
+// A File whose operations all go through the loop's ring, on every file system. Each operation
+// holds a reference, so the descriptor stays open until the last one completes. Loop thread only,
+// destruction included.
+class UringFile : public File, public std::enable_shared_from_this<UringFile> {
+ public:
+  // `path` is for error messages.
+  UringFile(EventLoop& loop, UniqueFd fd, std::string path)
+      : loop_(loop), fd_(std::move(fd)), path_(std::move(path)) {}
+  ~UringFile() override;
+
+  // `reserve` is shared by the files of a disk.
+  void SetReserve(std::shared_ptr<SpaceReserve> reserve) { reserve_ = std::move(reserve); }
+
+  Task<Result<Buffer>> Read(ByteRange range) override;
+  Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override;
+  Task<Status> Sync() override;
+  Task<Status> Allocate(ByteRange range) override;
+  Task<Status> PunchHole(ByteRange range) override;
+  Task<Result<uint64_t>> GetSize() override;
+
+ protected:
+  // The state of one read or write, which may take several system calls.
+  struct Transfer {
+    std::optional<Durability> durability;  // Absent for a read.
+    ByteRange remaining;
+    std::vector<Buffer> buffers;
+    Callback<void(Status)> finish;
+    size_t buffer_index = 0;
+    size_t buffer_offset = 0;
+    absl::InlinedVector<iovec, 4> vectors;
+
+    bool IsRead() const { return !durability; }
+    // Points `vectors` at up to `max_bytes` of the remaining range.
+    void FillVectors(uint64_t max_bytes);
+    void Advance(uint64_t byte_count);
+  };
+
+  // A sync or a fallocate.
+  struct Operation {
+    const char* verb;
+    std::function<void(io_uring_sqe*)> prepare;
+    Promise<Status> promise;
+  };
+
+  // Only the emulated disk overrides these.
+  virtual void StartTransfer(std::unique_ptr<Transfer> transfer) {
+    ContinueTransfer(std::move(transfer));
+  }
+  virtual void ContinueTransfer(std::unique_ptr<Transfer> transfer);
+  virtual void StartOperation(Operation operation) { SubmitOperation(std::move(operation)); }
+
+  void SubmitOperation(Operation operation);
+  // `result` is a byte count or a negated error number.
+  void HandleTransferResult(std::unique_ptr<Transfer> transfer, int64_t result);
+
+  EventLoop& GetLoop() const { return loop_; }
+  int GetDescriptor() const { return fd_.get(); }
+  bool HasRingOperations() const { return ring_operation_count_ > 0; }
+
+ private:
+  Task<Status> RunOperation(const char* verb, std::function<void(io_uring_sqe*)> prepare);
+  Task<Status> RunFallocate(const char* verb, int mode, ByteRange range);
+  void RunTransfer(std::optional<Durability> durability, uint64_t offset,
+                   std::vector<Buffer> buffers, Callback<void(Status)> finish);
+
+  EventLoop& loop_;
+  UniqueFd fd_;
+  const std::string path_;
+  size_t ring_operation_count_ = 0;
+  std::shared_ptr<SpaceReserve> reserve_;  // May be null.
+};
+
+}  // namespace cleat

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/task_group.h"
+#include "io/io_thread.h"
+#include "io/net/handshake.h"
+#include "io/net/name_resolver.h"
+
+namespace cleat {
+
+// Establishes outbound connections on a thread of its own, so that name lookups, file reads and the
+// TLS handshake's public-key operations never delay the data path.
+class Connector {
+ public:
+  using ResultHandler = Callback<void(Result<EstablishedSocket>)>;
+
+  // `tls` is null in plaintext mode, and otherwise must outlive the connector.
+  static Result<std::unique_ptr<Connector>> Start(TlsContext* tls, const TransportLimits& limits);
+  // Cancels the attempts in progress without calling their handlers.
+  ~Connector();
+
+  // Makes one attempt. `handler` runs on the connector's thread. Thread-safe.
+  void Connect(Endpoint endpoint, Role expected_role, Duration connect_timeout,
+               ResultHandler handler);
+  // Requires TLS. `handler` runs on the connector's thread. Thread-safe.
+  void ReadOwnCredential(Callback<void(OwnCredential)> handler);
+
+ private:
+  using Addresses = NameResolver::Addresses;
+
+  Connector(std::unique_ptr<EventLoop> loop, TlsContext* tls, const TransportLimits& limits)
+      : loop_(std::move(loop)), tls_(tls), limits_(limits) {}
+
+  Task<> RunAttempt(Endpoint endpoint, Role expected_role, Duration connect_timeout,
+                    ResultHandler handler);
+  Task<Result<EstablishedSocket>> Establish(const Endpoint& endpoint, Role expected_role,
+                                            Duration connect_timeout);
+  Task<Result<EstablishedSocket>> EstablishOnce(const Endpoint& endpoint, Role expected_role,
+                                                Duration connect_timeout);
+  Task<Addresses> Resolve(const std::string& address);
+
+  const std::unique_ptr<EventLoop> loop_;
+  TlsContext* const tls_;
+  const TransportLimits limits_;
+  NameResolver resolver_;
+  Semaphore start_semaphore_{1};
+  TaskGroup attempts_;
+};
+
+}  // namespace cleat

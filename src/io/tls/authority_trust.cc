@@ -1,0 +1,48 @@
+#include "io/tls/authority_trust.h"
+
+#include <openssl/err.h>
+
+#include <algorithm>
+
+namespace cleat {
+namespace {
+
+using Certificates = std::vector<OpenSslPtr<X509>>;
+
+bool HasSigned(const X509& issuer, X509& certificate) {
+  const bool has_signed = X509_verify(&certificate, X509_get0_pubkey(&issuer)) == 1;
+  ERR_clear_error();
+  return has_signed;
+}
+
+}  // namespace
+
+Result<Certificates> LoadOwnAuthorities(const std::filesystem::path& authority_file) {
+  CLEAT_ASSIGN_OR_RETURN(Certificates listed, LoadCertificates(authority_file));
+  for (auto authority = listed.end(); authority != listed.begin();) {
+    --authority;
+    const auto is_issued = [&](const OpenSslPtr<X509>& other) {
+      // A renewed certificate has the same key.
+      return EVP_PKEY_eq(X509_get0_pubkey(authority->get()), X509_get0_pubkey(other.get())) != 1 &&
+             HasSigned(**authority, *other);
+    };
+    if (std::any_of(listed.begin(), authority, is_issued)) authority = listed.erase(authority);
+  }
+  return listed;
+}
+
+Result<std::string> ExportOwnAuthorities(const std::filesystem::path& authority_file) {
+  CLEAT_ASSIGN_OR_RETURN(const Certificates authorities, LoadOwnAuthorities(authority_file));
+  return FormatCertificates(authorities);
+}
+
+Result<bool> IsSignedByOwnAuthority(const std::filesystem::path& credential_file,
+                                    const std::filesystem::path& authority_file) {
+  CLEAT_ASSIGN_OR_RETURN(const Certificates chain, LoadCertificates(credential_file));
+  CLEAT_ASSIGN_OR_RETURN(const Certificates authorities, LoadOwnAuthorities(authority_file));
+  return std::ranges::any_of(authorities, [&](const OpenSslPtr<X509>& authority) {
+    return HasSigned(*authority, *chain.front());
+  });
+}
+
+}  // namespace cleat
