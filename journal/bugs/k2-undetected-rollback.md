@@ -94,6 +94,7 @@ copy of "no longer idle" would differ, in C or etcd, before the first acknowledg
 - The volume's record listed four open writers. A dead one and several attempts to open could displace the live one, so it lists 16.
 - The answer to a retry first claimed every `seq` through the highest committed one. In 2 of 5,500 seeds an uncommitted record among them then looked lost, and stopped
   a failover. The primary now searches its open records for the request. A close still stores one `seq` for a chunk, so after a close with writes in flight, a gap can cost such a wait.
+- An open whose answer or close was lost stayed listed, and looked like a dead writer (2 of 3,000 seeds with network faults). A client now repeats such a close for as long as it runs.
 - `cleat node remove` was refused in a cluster of three racks, so the command that the status gave did not work there.
 - A damaged third member could be left out although only it had a record that a retry had made acknowledged. That needs four epochs, and the model has three.
 

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "client/cluster_connections.h"
 #include "client/remote_volume.h"
+#include "rpc/controller_client.h"
 
 namespace cleat {
 
@@ -49,8 +50,14 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   use.mutable_user()->set_description(
       fmt::format("a {} in {}", request.as_writer() ? "writer" : "reader", description_));
   *request.mutable_user() = use.user();
-  CLEAT_CO_ASSIGN_OR_RETURN(const proto::VolumeRoutes routes,
-                            co_await connections_->GetRouteSource().OpenVolume(request, timeout));
+  const auto response = co_await connections_->GetRouteSource().OpenVolume(request, timeout);
+  // The leader may have listed this writer, although its answer has not arrived.
+  if (request.as_writer() && ControllerClient::IsRetryable(response.status())) {
+    use.set_volume_name(request.name());
+    connections_->GetUseReporter().RepeatClose(use);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(response.status());
+  const proto::VolumeRoutes& routes = *response;
   use.set_volume_id(routes.volume_id());
   use.set_cluster_id(routes.cluster_id());
   if (mode == AccessMode::kWriter) use.set_writer_epoch(routes.writer_epoch());

@@ -71,9 +71,24 @@ Task<Status> UseReporter::SendClose(size_t controller_index, proto::ReportUseReq
       has_found_standby |= status.code() == StatusCode::kNotLeader;
     }
     if (!request.has_fenced() || !has_found_standby || runtime_.clock.Now() >= deadline) {
+      if (request.writer_epoch() != 0) RepeatClose(std::move(request));
       co_return status;
     }
     election_deadline_ = std::max(election_deadline_, deadline);
+  }
+}
+
+void UseReporter::RepeatClose(proto::ReportUseRequest request) {
+  request.set_is_closed(true);
+  repeated_closes_.Add(SendUntilAnswered(std::move(request)));
+}
+
+Task<> UseReporter::SendUntilAnswered(proto::ReportUseRequest request) {
+  const Semaphore::Permit lock = co_await repetition_lock_.Acquire();
+  for (size_t index = route_source_.GetLeaderIndex();; ++index) {
+    co_await Sleep(runtime_.clock, kMaxRetryDelay);
+    const auto response = co_await SendReport(index % route_source_.GetControllerCount(), request);
+    if (!ControllerClient::IsRetryable(response.status())) co_return;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/task_group.h"
 #include "client/route_source.h"
 #include "client/witness_requests.h"
 
@@ -28,11 +29,14 @@ class UseReporter {
   Task<> ReportUntilClosed(Source& source);
   // Completes once each close so far is acknowledged or has timed out.
   Task<> WaitForCloseReports();
+  // Repeats the close of a writer in the background. A merge may wait for it (M5).
+  void RepeatClose(proto::ReportUseRequest request);
 
  private:
   Task<Result<proto::ReportUseResponse>> SendReport(size_t controller_index,
                                                     proto::ReportUseRequest request);
   Task<Status> SendClose(size_t controller_index, proto::ReportUseRequest request);
+  Task<> SendUntilAnswered(proto::ReportUseRequest request);
   void ReportClose(size_t controller_index, proto::ReportUseRequest request);
 
   Runtime& runtime_;
@@ -40,6 +44,8 @@ class UseReporter {
   RouteSource& route_source_;
   Instant election_deadline_ = Instant::min();  // Until then a close may wait for a leader.
   std::list<Task<Status>> close_reports_;
+  Semaphore repetition_lock_{1};
+  TaskGroup repeated_closes_;
 };
 
 }  // namespace cleat

@@ -533,8 +533,11 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   co_return routes;
 }
 
-Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
+Status ReportUse(LeaderContext& context, proto::ReportUseRequest& request,
                  const PeerIdentity& peer) {
+  if (const VolumeState* volume = context.state.FindVolumeByName(request.volume_name())) {
+    request.set_volume_id(volume->GetId().value);
+  }
   const VolumeId id{request.volume_id()};
   CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, id));
   if (request.is_closed()) {

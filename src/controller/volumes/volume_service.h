@@ -26,7 +26,8 @@ Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view n
 
 Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVerifier& verifier,
                                              proto::OpenVolumeRequest request, PeerIdentity peer);
-Status ReportUse(LeaderContext& context, const proto::ReportUseRequest& request,
+// Sets `request.volume_id` if the request names its volume.
+Status ReportUse(LeaderContext& context, proto::ReportUseRequest& request,
                  const PeerIdentity& peer);
 // Follows the ReportUse of a credential that may write.
 Task<Result<proto::ReportUseResponse>> StoreUse(LeaderContext& context,

@@ -149,6 +149,14 @@ TEST_F(WitnessTest, LiveWriterFailsOverWithinTheBoundAfterADeadPredecessor) {
   EXPECT_TRUE(WriteText("end", 5s).ok());
 }
 
+TEST_F(WitnessTest, UnansweredOpenDoesNotBlockTheLiveWriter) {
+  EXPECT_FALSE(simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kWriter, 300us)).ok());
+  WriteWithoutLaggingNode();
+  ASSERT_GT(DescribeVolume().volume().writer_epoch(), (*writer_)->GetWriterEpoch());
+  RestartWithoutPrimary();
+  EXPECT_TRUE(WriteText("end", 5s).ok());
+}
+
 TEST_F(WitnessTest, IdleWriterLetsReadersContinue) {
   WriteWithoutLaggingNode();
   RestartWithoutPrimary();
