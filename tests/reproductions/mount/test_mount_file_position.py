@@ -66,6 +66,23 @@ def test_io_uring_keeps_file_position(variant):
 
 
 @pytest.mark.no_control
+def test_supported_io_uring_call_is_not_refused():
+    """K199: if the kernel advances the offset, every call at the file position must succeed."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, writer = start_mount(cluster, "writer")
+    reader_path, reader = start_mount(cluster, "reader", "--read-only")
+    if any("without O_DIRECT: false" in mount.read_log() for mount in (writer, reader)):
+        pytest.skip("needs a kernel that advances the offset of io_uring calls")
+    methods = ["position", "vectored", "worker", "registered"]
+    calls = [(writer_path, os.O_WRONLY | os.O_CREAT, "write"), (writer_path, os.O_RDONLY, "read"),
+             (reader_path, os.O_RDONLY, "read")]
+    for length, (path, flags, operation) in itertools.product((4096, 3 * MIB), calls):
+        results = run_transfers(path / str(length), flags, operation, length, methods)
+        assert results == [(length, value) for value in (1, 2, 3, 4)], (path, operation, results)
+
+
+@pytest.mark.no_control
 def test_unsupported_io_uring_call_is_refused():
     """K199: where the kernel may lose its offset, io_uring needs the writer and O_DIRECT."""
     paths = start_writer_and_reader(WITHOUT_IO_URING_SUPPORT)
