@@ -23,8 +23,8 @@ def reformat_with_large_logs(cluster: Cluster, nodes: list[Node]) -> None:
             re.sub(r"log_size *=.*", 'log_size = "64MiB"', node.config.read_text()))
         for path in node.data_directory.iterdir():
             path.unlink()
-        cluster.start_node(node.name)
-    cluster.wait_until_healthy()
+        cluster.allow_new_disk(node.name)
+        cluster.start_node_and_wait_until_healthy(node.name)
 
 
 @pytest.fixture

@@ -27,6 +27,7 @@ def test_killed_chunkserver_holds_its_lock_until_its_writes_end(start_cluster, d
     with (mount_ext4(directory / "image", "600M", backing),
           mount_ext4(backing / "image", "500M", node.data_directory)):
         (node.data_directory / "lost+found").rmdir()
+        cluster.allow_new_disk(node.name)
         cluster.start_node_and_wait_until_healthy(node.name)
         with serve_nbd(cluster.config, cluster.create_volume("data")) as server:
             handle = server.connect()
