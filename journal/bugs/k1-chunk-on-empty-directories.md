@@ -39,7 +39,7 @@ A first version established a disk whose chunks had all been rebuilt elsewhere, 
 
 The fix costs a repair: while two nodes of a chunk lack their mounts, the chunk stays on two copies unless another node can take one. Three copies of
 which two will be hidden are worth less. One case has no evidence: a directory that never was on a mount, is emptied and rebuilt, and is later covered.
-Up to the mount, that is a wiped disk, which must be rebuilt. The variant `renamed` shows it, and is expected to fail.
+Up to the mount, that is a wiped disk, which must be rebuilt. The variant `renamed` showed it, and was expected to fail until the third fix.
 Emptying a provisional directory in place at first counted as evidence too, which failed 3 of 300 simulations.
 
 Tests: `NewChunksDoNotEstablishEmptyDirectories`, `ChunkIsNotRebuiltOntoSecondMissingMount`, `ClusterWithoutVolumesIsEmptiedInPlaceAllAtOnce` and

@@ -9,7 +9,8 @@ frozen or killed.
 
 **Fix.** The watchdog drops all pages whenever 64 MiB have been loaded.
 
-**Open.** With both processes stopped, [nothing makes the kernel ask](../filesystem-lease.md): a load from a mapped page does not enter the kernel at all.
+**Superseded** by the [strict mount](../filesystem-strict-mount.md). This was open in 0.2.0:
+With both processes stopped, [nothing makes the kernel ask](../filesystem-lease.md): a load from a mapped page does not enter the kernel at all.
 So either no page is mapped, or something outlives both processes.
 
 | Attempt | Result |
@@ -29,6 +30,6 @@ writes, and an append would start at the backing file's size.
 **Cost.** A mapping whose working set exceeds 64 MiB reads its pages again. While the mount is paused, each changed page of an `-shm` file takes a thread of the watchdog:
 4,371 to 6,173 threads for 16 MiB, which end after the pause. Only the lock that such a thread holds in `fuse_launder_folio` keeps a fault from mapping the page again, so a limit would leave pages in use.
 
-**Tests.** `test_large_cache_outlasts_lease`. `test_frozen_mount_serves_stale_pages` is expected to fail.
+**Tests.** `test_large_cache_outlasts_lease`. `test_frozen_mount_serves_stale_pages` was expected to fail in 0.2.0.
 
 **Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

@@ -17,7 +17,8 @@ reads the page with `process_vm_readv` and writes it whole. The later parts then
 | Counting the request's pages through `splice` | The kernel copies user pages into full pipe buffers |
 | `fs.fuse.max_pages_limit` | A setting of the whole machine, which Linux 6.1 and 6.12 lack |
 
-**Open.** The mount cannot see the buffers of AIO, io_uring or `splice`, the offset of an append, or a caller that it may not trace. And
+**Superseded** by the [strict mount](../filesystem-strict-mount.md). This was open in 0.2.0:
+The mount cannot see the buffers of AIO, io_uring or `splice`, the offset of an append, or a caller that it may not trace. And
 `fuse_dir_operations` has neither `flock` nor `lock`, so the kernel grants a directory's lock without a request. Refusing it would mean refusing `opendir`.
 
 **Cost.** One read of `/proc` for each aligned write of under 16 KiB, and a wait until its caller sleeps. On a machine with twice as many runnable threads as
@@ -25,6 +26,6 @@ cores, that was within the noise: three alternating runs of `bench/database_load
 before and 4,797 to 8,576 after. It was not measured on an idle machine.
 
 **Tests.** `test_vectored_write_tears_page` and `test_vectored_write_changes_only_its_range`. `test_directory_lock_is_local`, which was the second
-half of the former, is expected to fail.
+half of the former, was expected to fail in 0.2.0.
 
 **Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

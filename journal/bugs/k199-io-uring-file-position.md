@@ -25,8 +25,9 @@ The later requests of a long refused write were also applied (`test_refused_long
 
 **Cost.** Up to 64 such checks for each open file. A program that calls `lseek` between such calls, to repeat a range on purpose, gets `EINVAL` too.
 
-**Open.** docs/filesystem.md lists where the mount does not find the entry. One with a registered file names no inode, so a socket's would fail a valid call. An entry that was reused is gone, so no complete fix is possible.
+**Superseded** by the [strict mount](../filesystem-strict-mount.md). This was open in 0.2.0:
+docs/filesystem.md lists where the mount does not find the entry. One with a registered file names no inode, so a socket's would fail a valid call. An entry that was reused is gone, so no complete fix is possible.
 
-**Tests.** `test_io_uring_keeps_file_position`, whose `registered` variant is expected to fail, and `test_position_entry_refuses_no_other_call`. The former replaced a test of two reads that accepted no error.
+**Tests.** `test_io_uring_keeps_file_position`, whose `registered` variant was expected to fail in 0.2.0, and `test_position_entry_refuses_no_other_call`. The former replaced a test of two reads that accepted no error.
 
 **Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

@@ -19,7 +19,8 @@ the closing thread is not the caller. If that thread unmounts, it gets its reply
 
 **Cost.** A thread start for each read and write of a descriptor whose duplicate was closed by another thread of the process, or outside the mount's PID namespace.
 
-**Open.** That instant remains, and `test_kill_during_last_aio_completion_hangs_mount` is expected to fail. A descriptor table of its own, as for [K245](k245-blocked-proc-read.md), does not help the replying thread:
+**Superseded** by the [strict mount](../filesystem-strict-mount.md). This was open in 0.2.0:
+That instant remains, and `test_kill_during_last_aio_completion_hangs_mount` was expected to fail in 0.2.0. A descriptor table of its own, as for [K245](k245-blocked-proc-read.md), does not help the replying thread:
 it needs `/dev/fuse` for its `writev`, and blocks before that call returns.
 
 **Tests.** `test_last_aio_completion_deadlocks_unmount` and `test_close_during_aio_submission_deadlocks_unmount`.

@@ -13,9 +13,10 @@ frees its share once it is applied.
 
 **Cost.** At that limit, other calls wait behind the AIO.
 
-**Open.** A mount without root can still reach the kernel's limit. With 256 slots, `flock` gave `EAGAIN` in 1,264 of 1,616 attempts. `FUSE_FLUSH` does not say whether a close is the last, so releasing the lock there
+**Superseded** by the [strict mount](../filesystem-strict-mount.md). This was open in 0.2.0:
+A mount without root can still reach the kernel's limit. With 256 slots, `flock` gave `EAGAIN` in 1,264 of 1,616 attempts. `FUSE_FLUSH` does not say whether a close is the last, so releasing the lock there
 would give it to two holders. Making the lock request wait for a slot would block `LOCK_NB` for a whole outage.
 
-**Tests.** `test_full_background_queue_keeps_closed_lock` is expected to fail. The fix has `test_deep_aio_queue_keeps_closed_lock`. `test_deep_aio_queue_starves_page_faults` guards the limit, and also passes with 256 slots.
+**Tests.** `test_full_background_queue_keeps_closed_lock` was expected to fail in 0.2.0. The fix has `test_deep_aio_queue_keeps_closed_lock`. `test_deep_aio_queue_starves_page_faults` guards the limit, and also passes with 256 slots.
 
 **Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.

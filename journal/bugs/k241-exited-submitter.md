@@ -14,9 +14,10 @@ So a write also fails if its thread ID is in `execve`, and a process in that cal
 
 **Cost.** A read of `/proc` for each open for writing, one more for each small asynchronous write of a process with one or two threads, and a scan of it if the thread has exited. Where a kill cannot be ruled out, the write still fails with `EINTR`; docs/filesystem.md lists the cases.
 
-**Open.** `execve` does not wait for another thread's io_uring write. Once the new program runs, that request equals one of its own: the thread ID, the lock owner and the descriptor are the same.
+**Superseded** by the [strict mount](../filesystem-strict-mount.md). This was open in 0.2.0:
+`execve` does not wait for another thread's io_uring write. Once the new program runs, that request equals one of its own: the thread ID, the lock owner and the descriptor are the same.
 Refusing it would fail `program > file`, and requiring a mapped ring would fail one with `IORING_SETUP_NO_MMAP`. Likewise, a thread that has exited cannot be told from one that an inheriting child's `execve` killed.
-`test_exec_hides_killed_ring_submitter` and `test_write_of_exited_thread_fails[inheriting-child]` are expected to fail.
+`test_exec_hides_killed_ring_submitter` and `test_write_of_exited_thread_fails[inheriting-child]` were expected to fail in 0.2.0.
 
 **Tests.** `test_write_of_exited_thread_fails`, `test_exec_hides_killed_submitter`, and the `-exit` and `-exec` variants of `test_killed_pwrite_tears_page`, which is probabilistic. Without the fix, 133 calls of `execve` tore 15 pages.
 

@@ -15,6 +15,6 @@ It also hung plain reads while the mount could not start a thread. The check is 
 
 **Cost.** Up to 64 reads of `/proc` for an open file without such calls. A thread that polls first paid two scheduler ticks for each, and so 5 to 7 ms a read. It now pays them once.
 
-**Open**, as part of K15: calls that the mount cannot inspect, and a file's first such call after that limit.
+**Superseded** by the [strict mount](../filesystem-strict-mount.md). Open in 0.2.0, as part of K15: calls that the mount cannot inspect, and a file's first such call after that limit.
 
-**Tests.** `test_vectored_read_returns_torn_page`, whose `unchecked` variant is expected to fail, and `test_vectored_read_keeps_nothing_for_next_call`.
+**Tests.** `test_vectored_read_returns_torn_page`, whose `unchecked` variant was expected to fail in 0.2.0, and `test_vectored_read_keeps_nothing_for_next_call`.

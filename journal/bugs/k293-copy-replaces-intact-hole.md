@@ -13,6 +13,11 @@ After a torn write the bound can be that of the previous version, which is safe:
 
 A prototype stored a 32-bit float, to keep the format version. K292 raises it anyway, and a float is inexact above 16.8 million records.
 
-**Limit.** If the page changed while the member lagged, or all eight sectors are damaged, nothing proves that the hole is current. The block then gives an error.
+**Open.** If the page changed while the member lagged, or all eight sectors are damaged, nothing proves that the hole is current. The block then gives an error.
+An independent test (model-run) showed both, and the variants `changed-page` and `all-sectors` are expected to fail.
+
+The receiver cannot just keep its hole. Had the block been written during its absence, only the garbled sector would say so, and a read would return zeros for an acknowledged write.
+A bound for each sector, stored in the other seven, would narrow `changed-page` from 2 MiB to 256 KiB, and needs another page layout. It does nothing for `all-sectors`,
+which needs the `seq` values outside the page. Neither was built.
 
 **Tests.** `test_copy_replaces_intact_hole_with_damage`, `ImageUpgradeTest.CatchUpOmitsDamagedSectorOnlyIfItsPageIsUnchanged`.

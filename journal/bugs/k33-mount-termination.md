@@ -15,7 +15,8 @@ A waiting call now ends if its caller is killed. `FUSE_INTERRUPT` does not say w
 PostgreSQL takes `EINTR` from `fsync` for a failure. So after one, the mount looks for `SIGKILL` in `/proc` every 100 ms. A call that has changed a size or
 a name [still waits](k197-killed-submitter.md) for its sync.
 
-**Open.** The watchdog still waits for a locked page of an `-shm` file, whose pages the mount does not all know, and for one that was evicted and is
+**Superseded** by the [strict mount](../filesystem-strict-mount.md). This was open in 0.2.0:
+The watchdog still waits for a locked page of an `-shm` file, whose pages the mount does not all know, and for one that was evicted and is
 loaded again. In Linux 6.1 and 6.12 that wait cannot be killed and holds `/dev/fuse` open, so killing both processes can still need `umount -f`. On the
 7.3 kernel of the last tests, the wait was killable, and the hang did not show even without the fix.
 A descriptor table of its own, as for [K245](k245-blocked-proc-read.md), cannot help: the thread waits inside its `write` to `/dev/fuse`, which holds that file.
