@@ -81,6 +81,9 @@ is refused on any directory but its own, until `cleat node replace-disk`. Provis
 **Limits.** A stale copy of the node's current disk under the mount point is a rollback, and is rebuilt without the command. A node's first registration defines its disk; a disk that is mounted over it later is refused.
 A node that joined and was removed after a backup is new again after its restore, unless `--nodes` lists it. Three of 1,500 aimed seeds showed that before the restore took a list, and none of 2,500 afterwards.
 
+**Open.** Such stale copies on two nodes in turn both become members, and the real disks are then refused as foreign (`test_stale_copies_under_mount_points_hide_write`, expected to fail).
+Unmounting the disks again brought back the last write. `cleat node replace-disk`, which the status offers, and a forced recovery lost it, since the third member had lagged (one run each).
+
 **Tests.** `replace_disk_test.cc`, `test_missing_mounts.py` and `test_empty_directory_waits_for_replace_disk`. In the simulator, it is a violation if an unmounted node is admitted, or a node on its own disk is refused.
 The mutation `admit_any_directory` checks that.
 

@@ -7,6 +7,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Volume
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.conditions import wait_until_out_of_sync
 from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.units import BLOCK_SIZE, CHUNK_SIZE
@@ -99,3 +100,39 @@ def test_chunk_created_before_late_mount(variant):
     lost_indexes = [index for index in range(chunk_count)
                     if writer.read_range(index * CHUNK_SIZE, BLOCK_SIZE) != ("ok", expected)]
     check_outcome(not lost_indexes, f"expected every write; chunks {lost_indexes} are unreadable")
+
+
+def test_stale_copies_under_mount_points_hide_write():
+    """K1: two nodes restart in turn without their mounts, on stale copies of their own disks. They
+    acknowledge a write while the third is stopped, and restart on their disks.
+    Control: the disks stay mounted."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "16MiB", "--lease-duration", "3s")
+    (*names, lagging_member), expected = CHUNKSERVERS, os.urandom(BLOCK_SIZE)
+    cluster.create_volume()
+    for name in names:
+        cluster.stop_node(name)
+        run_program("cp", "-aT", cluster.get_data_directory(name), cluster.root / name)
+        mount_disk(cluster, name)
+        cluster.start_node(name)
+        cluster.wait_until_healthy()
+    writer = Volume(is_writer=True)
+    writer.write_checked(0, os.urandom(BLOCK_SIZE))
+    for name in names:
+        cluster.stop_node(name)
+        wait_until_out_of_sync(cluster, name)
+        if not IS_CONTROL:
+            run_program("umount", "--lazy", cluster.get_data_directory(name))
+        cluster.start_node(name)
+        cluster.wait_until_healthy()
+    cluster.stop_node(lagging_member)
+    writer.write_checked(0, expected)
+    writer.close_volume()
+    cluster.stop_nodes(names)
+    for name in [] if IS_CONTROL else names:
+        mount_disk(cluster, name)
+    cluster.try_start_nodes(CHUNKSERVERS)
+    status, data = Volume(timeout_s=15).read_range(0, BLOCK_SIZE)
+    check_outcome(
+        status == "ok" and data == expected,
+        f"expected the acknowledged write; got '{status[:100]}'; {cluster.get_status_text()}",
+    )
