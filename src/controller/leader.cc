@@ -44,8 +44,8 @@ Leader::Leader(Runtime& runtime, Rpc& rpc, MetadataStore& store, const Controlle
       transactions_(runtime, store, leadership, last_version),
       writer_(*state_, transactions_),
       context_{runtime, rpc, store, options, leadership, *state_, transactions_, writer_},
-      verifier_(context_),
-      backups_(context_),
+      verifier_(context_, history_),
+      backups_(context_, history_),
       assignment_answers_(runtime.clock, kAssignmentsPerSlice, kMaxWaitingAssignments) {}
 
 Task<> Leader::BeginTerm() {
@@ -92,7 +92,9 @@ Task<Result<proto::ClusterStatus>> Leader::GetClusterStatus() {
   co_return BuildStatus();
 }
 
-proto::ClusterStatus Leader::BuildStatus() const { return BuildClusterStatus(context_, verifier_); }
+proto::ClusterStatus Leader::BuildStatus() const {
+  return BuildClusterStatus(context_, verifier_, history_);
+}
 
 void Leader::ServeHeartbeat(proto::HeartbeatRequest request, const Responder& responder) {
   // A starting node's check of the cluster names no disk and has no digest.
@@ -116,7 +118,7 @@ void Leader::ServeHeartbeat(proto::HeartbeatRequest request, const Responder& re
 
 void Leader::AnswerHeartbeat(const proto::HeartbeatRequest& request, const Responder& responder) {
   Result<proto::HeartbeatResponse> response =
-      HandleHeartbeat(context_, verifier_, request, responder.GetChannel());
+      HandleHeartbeat(context_, verifier_, history_, summaries_, request, responder.GetChannel());
   if (response.ok()) {
     responder.SendResponse(Packet<proto::HeartbeatResponse>{*std::move(response)});
   } else if (response.status().code() != StatusCode::kCancelled) {

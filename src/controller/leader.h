@@ -7,6 +7,8 @@
 #include "controller/placement/balancer.h"
 #include "controller/placement/reconciler.h"
 #include "controller/restore/backup_service.h"
+#include "controller/restore/reported_history.h"
+#include "controller/restore/summary_publisher.h"
 #include "controller/revocation_service.h"
 #include "controller/sliced_queue.h"
 
@@ -23,6 +25,8 @@ class Leader {
                                                      MetadataSnapshot snapshot);
 
   LeaderContext& GetContext() { return context_; }
+  ReportedHistory& GetReportedHistory() { return history_; }
+  SummaryPublisher& GetSummaryPublisher() { return summaries_; }
   RestoreVerifier& GetRestoreVerifier() { return verifier_; }
   BackupService& GetBackupService() { return backups_; }
   RevocationService& GetRevocationService() { return revocations_; }
@@ -53,6 +57,8 @@ class Leader {
   TransactionQueue transactions_;
   MetadataWriter writer_;
   LeaderContext context_;
+  ReportedHistory history_;
+  SummaryPublisher summaries_{*state_};
   RestoreVerifier verifier_;
   BackupService backups_;
   RevocationService revocations_{context_};

@@ -3,7 +3,6 @@
 #include "controller/controller_options.h"
 #include "controller/metadata/metadata_writer.h"
 #include "controller/nodes/report_scheduler.h"
-#include "controller/restore/summary_publisher.h"
 #include "controller/volumes/volume_users.h"
 #include "rpc/rpc.h"
 
@@ -25,7 +24,6 @@ struct LeaderContext {
   MetadataWriter& writer;
 
   ReportScheduler reports{state};
-  SummaryPublisher summaries{state};
   VolumeUsers volume_users{};
   // The chunks with an `unusable_member_mask`, in order of the time at which that is cleared.
   std::deque<std::pair<Instant, ChunkId>> unusable_member_expiries{};
@@ -36,11 +34,7 @@ struct LeaderContext {
   bool follows_short_term = false;  // See ClusterRecord::is_term_recent.
   // The metadata is out of date or is being restored: only a restore may change it.
   bool is_frozen = false;
-  uint64_t highest_reported_version = 0;
-  uint32_t extra_copy_rate_percent = 0;                      // See HeartbeatResponse.
-  Instant foreign_node_refused_at = Instant::min();          // Its disk belongs to another cluster.
-  absl::btree_map<uint64_t, Instant> foreign_cluster_ids{};  // With the time of the last refusal.
-  absl::btree_set<uint64_t> earlier_cluster_ids{};  // Those that this controller has served.
+  uint32_t extra_copy_rate_percent = 0;  // See HeartbeatResponse.
   uint64_t heartbeat_count = 0;
   uint64_t grant_count = 0;
   uint64_t failover_count = 0;  // Grants after a primary was lost or gave up.

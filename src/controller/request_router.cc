@@ -200,14 +200,17 @@ class Router {
 void ServeNodeMethods(Router& router) {
   router.ServeTask(kCheckNodeIsNotRunning,
                    [](Leader& leader, proto::RegisterRequest request, const auto& peer) {
-                     return CheckNodeIsNotRunning(leader.GetContext(), std::move(request), peer);
+                     return CheckNodeIsNotRunning(leader.GetContext(), leader.GetReportedHistory(),
+                                                  std::move(request), peer);
                    });
   router.ServeTask(kRegister, [](Leader& leader, proto::RegisterRequest request, const auto& peer) {
-    return RegisterNode(leader.GetContext(), leader.GetRestoreVerifier(), std::move(request), peer);
+    return RegisterNode(leader.GetContext(), leader.GetRestoreVerifier(),
+                        leader.GetReportedHistory(), std::move(request), peer);
   });
   router.ServeOnLeader(
       kReportExit, [](Leader& leader, const auto& report, const Responder& responder) {
-        responder.SendStatus(HandleExitReport(leader.GetContext(), report, responder.GetPeer()));
+        responder.SendStatus(HandleExitReport(leader.GetContext(), leader.GetReportedHistory(),
+                                              report, responder.GetPeer()));
       });
   router.ServeOnLeader(kRelaySealedMessage,
                        [](Leader& leader, const auto& message, const Responder& responder) {
@@ -237,7 +240,8 @@ void ServeVolumeMethods(Router& router) {
   });
   router.ServeChange(kCreateVolume, CreateVolume);
   router.ServeTask(kResizeVolume, [](Leader& leader, const auto& request, const auto&) {
-    return ResizeVolume(leader.GetContext(), leader.GetRestoreVerifier(), request);
+    return ResizeVolume(leader.GetContext(), leader.GetRestoreVerifier(),
+                        leader.GetSummaryPublisher(), request);
   });
   router.ServeChange(kLimitVolume, LimitVolume);
   router.ServeChange(kDeleteVolume, DeleteVolume);

@@ -260,8 +260,9 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
   return {};
 }
 
-void AddForeignNodes(const LeaderContext& context, proto::ClusterStatus& status) {
-  if (context.Now() >= context.foreign_node_refused_at + kRefusalReportDuration) return;
+void AddForeignNodes(const LeaderContext& context, const ReportedHistory& history,
+                     proto::ClusterStatus& status) {
+  if (history.ListForeignClusterIds(context.Now() - kRefusalReportDuration).empty()) return;
   if (context.state.GetNodes().empty() || HasNeverHadVolumes(context.state.cluster.record)) {
     status.add_reasons(
         "etcd has no volumes, and chunkservers that connect belong to another cluster; if etcd's "
@@ -404,7 +405,8 @@ void AddExpirations(const ClusterState& state, proto::ClusterStatus& status) {
 }  // namespace
 
 proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
-                                        const RestoreVerifier& verifier) {
+                                        const RestoreVerifier& verifier,
+                                        const ReportedHistory& history) {
   const ClusterState& state = context.state;
   proto::ClusterStatus status;
   status.set_controller_leader(context.options.name);
@@ -416,7 +418,7 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   const MetadataSpace space = context.store.GetSpace();
   if (!space.alarm.empty()) status.add_reasons(space.alarm);
   if (!space.warning.empty()) status.add_warnings(space.warning);
-  AddForeignNodes(context, status);
+  AddForeignNodes(context, history, status);
   AddChunkHealth(context.state, verifier, status);
   AddRestoredVolumes(context.state, status);
   status.set_healthy(status.reasons().empty());

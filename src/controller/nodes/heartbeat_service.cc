@@ -263,8 +263,8 @@ bool IsHandoverFinished(const NodeState& node) {
 
 }  // namespace
 
-Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId node,
-                        uint64_t cluster_id, uint64_t known_version, DiskId disk) {
+Status CheckNodeRequest(LeaderContext& context, ReportedHistory& history, const PeerIdentity& peer,
+                        NodeId node, uint64_t cluster_id, uint64_t known_version, DiskId disk) {
   if (!CanActAsNode(peer, node)) {
     return {StatusCode::kPermissionDenied, "the credential is for another node, \"{}\"", peer.name};
   }
@@ -277,16 +277,15 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
                                !context.is_frozen && IsVersionLost(cluster, version, known_version);
   if (is_version_lost)
     CLEAT_RETURN_IF_ERROR(CheckIsRollbackWitness(context, node, disk, known_version));
-  context.highest_reported_version = std::max(context.highest_reported_version, known_version);
+  history.RecordVersion(known_version);
   if (HasReplacedCluster(cluster, cluster_id)) return context.CheckCanChangeMetadata();
   if (const uint64_t own_id = cluster.cluster_id(); cluster_id != 0 && cluster_id != own_id) {
-    context.foreign_node_refused_at = context.Now();
     context.state.has_refused_foreign_node = true;
-    context.foreign_cluster_ids[cluster_id] = context.Now();
+    history.RecordForeignNode(cluster_id, context.Now());
     // The node then waits for the restore. New disks may have joined the empty etcd.
     const bool is_metadata_lost =
         context.state.GetNodes().empty() ||
-        (HasNeverHadVolumes(cluster) && context.earlier_cluster_ids.contains(cluster_id));
+        (HasNeverHadVolumes(cluster) && history.IsEarlierCluster(cluster_id));
     return {is_metadata_lost ? StatusCode::kUnavailable : StatusCode::kConflict,
             "the data directory belongs to cluster {:016x}, but the controllers serve cluster "
             "{:016x}; if their metadata was lost, run `cleat metadata restore`",
@@ -300,9 +299,9 @@ Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId
   return context.CheckCanChangeMetadata();
 }
 
-Status HandleExitReport(LeaderContext& context, const proto::ExitReport& report,
-                        const PeerIdentity& peer) {
-  CLEAT_RETURN_IF_ERROR(CheckNodeRequest(context, peer, {report.node_id()}, 0, 0));
+Status HandleExitReport(LeaderContext& context, ReportedHistory& history,
+                        const proto::ExitReport& report, const PeerIdentity& peer) {
+  CLEAT_RETURN_IF_ERROR(CheckNodeRequest(context, history, peer, {report.node_id()}, 0, 0));
   NodeState* node = context.state.FindNode({report.node_id()});
   // A registration resets the session, so its token is that of the process that holds the grants.
   if (node == nullptr || report.exit_token() == 0 ||
@@ -319,13 +318,15 @@ Status HandleExitReport(LeaderContext& context, const proto::ExitReport& report,
 }
 
 Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, RestoreVerifier& verifier,
+                                                 ReportedHistory& history,
+                                                 SummaryPublisher& summaries,
                                                  const proto::HeartbeatRequest& request,
                                                  const std::shared_ptr<Channel>& channel) {
   if (request.cluster_id() == 0 && request.known_version() != 0) {
     return Status(StatusCode::kInvalidArgument,
                   "a heartbeat with a known_version needs a cluster_id");
   }
-  CLEAT_RETURN_IF_ERROR(CheckNodeRequest(context, channel->GetPeer(), {request.node_id()},
+  CLEAT_RETURN_IF_ERROR(CheckNodeRequest(context, history, channel->GetPeer(), {request.node_id()},
                                          request.cluster_id(), request.known_version(),
                                          {request.disk_id()}));
   if (HasReplacedCluster(context.state.cluster.record, request.cluster_id())) {
@@ -369,7 +370,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
   response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));
   response.set_is_removed(node.IsRemoved());
-  context.summaries.AddToResponse(node, context.Now(), response);
+  summaries.AddToResponse(node, context.Now(), response);
   AddLostMembers(context.state, request.stats(), response);
   AnswerWitnessRequests(context, node, response);
   BuildAssignment(context.state, node, request.assignment_version(), response);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "controller/leader_context.h"
+#include "controller/restore/reported_history.h"
 #include "controller/restore/restore_verifier.h"
+#include "controller/restore/summary_publisher.h"
 
 namespace cleat {
 
@@ -9,17 +11,19 @@ namespace cleat {
 // writes nothing to the metadata store, and its work is proportional to what changed.
 // Fails with kCancelled for a duplicate or late heartbeat, which must get no response.
 Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, RestoreVerifier& verifier,
+                                                 ReportedHistory& history,
+                                                 SummaryPublisher& summaries,
                                                  const proto::HeartbeatRequest& request,
                                                  const std::shared_ptr<Channel>& channel);
 
 // Ends every grant of the process that `report` names (L6).
-Status HandleExitReport(LeaderContext& context, const proto::ExitReport& report,
-                        const PeerIdentity& peer);
+Status HandleExitReport(LeaderContext& context, ReportedHistory& history,
+                        const proto::ExitReport& report, const PeerIdentity& peer);
 
 // Checks the credential and the cluster of a chunkserver's request. If the node has seen a version
 // that this leader lacks, the metadata store was rolled back: this freezes the metadata. `disk` is
 // that of a node which has not registered yet.
-Status CheckNodeRequest(LeaderContext& context, const PeerIdentity& peer, NodeId node,
-                        uint64_t cluster_id, uint64_t known_version, DiskId disk = {});
+Status CheckNodeRequest(LeaderContext& context, ReportedHistory& history, const PeerIdentity& peer,
+                        NodeId node, uint64_t cluster_id, uint64_t known_version, DiskId disk = {});
 
 }  // namespace cleat

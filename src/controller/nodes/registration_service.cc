@@ -239,10 +239,11 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
 
 }  // namespace
 
-Task<Result<Empty>> CheckNodeIsNotRunning(LeaderContext& context, proto::RegisterRequest request,
-                                          PeerIdentity peer) {
+Task<Result<Empty>> CheckNodeIsNotRunning(LeaderContext& context, ReportedHistory& history,
+                                          proto::RegisterRequest request, PeerIdentity peer) {
   const NodeId id = ComputeNodeId(request.identity().node_name());
-  CLEAT_CO_RETURN_IF_ERROR(CheckNodeRequest(context, peer, id, request.identity().cluster_id(), 0));
+  CLEAT_CO_RETURN_IF_ERROR(
+      CheckNodeRequest(context, history, peer, id, request.identity().cluster_id(), 0));
   NodeState* node = context.state.FindNode(id);
   // An ordinary restart must not wait for its predecessor twice.
   if (node != nullptr && node->record.address() != request.address()) {
@@ -253,13 +254,14 @@ Task<Result<Empty>> CheckNodeIsNotRunning(LeaderContext& context, proto::Registe
 
 Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
                                                    RestoreVerifier& verifier,
+                                                   ReportedHistory& history,
                                                    proto::RegisterRequest request,
                                                    PeerIdentity peer) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateRequest(request));
   const NodeId id = ComputeNodeId(request.identity().node_name());
-  CLEAT_CO_RETURN_IF_ERROR(CheckNodeRequest(context, peer, id, request.identity().cluster_id(),
-                                            request.known_version(),
-                                            {request.identity().disk_id()}));
+  CLEAT_CO_RETURN_IF_ERROR(
+      CheckNodeRequest(context, history, peer, id, request.identity().cluster_id(),
+                       request.known_version(), {request.identity().disk_id()}));
   proto::RegisterResponse response;
   response.set_cluster_id(context.state.cluster.record.cluster_id());
 

@@ -98,15 +98,6 @@ proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t resto
   return cluster;
 }
 
-// The clusters of the chunkservers that have recently been refused.
-std::vector<uint64_t> ListForeignClusterIds(const LeaderContext& context) {
-  std::vector<uint64_t> ids;
-  for (const auto& [id, refused_at] : context.foreign_cluster_ids) {
-    if (context.Now() < refused_at + kForeignNodeLifetime) ids.push_back(id);
-  }
-  return ids;
-}
-
 // Returns BackupPage::deficiency.
 std::string DescribeDeficiency(const LeaderContext& context) {
   ClusterState& state = context.state;
@@ -128,7 +119,8 @@ std::string DescribeDeficiency(const LeaderContext& context) {
 
 // Another cluster's backup replaces only metadata that describes no known data, such as that of an
 // empty etcd or of a restore of the wrong file.
-Status CheckClusterId(const LeaderContext& context, uint64_t backup_cluster_id) {
+Status CheckClusterId(const LeaderContext& context, const ReportedHistory& history,
+                      uint64_t backup_cluster_id) {
   const ClusterState& state = context.state;
   if (backup_cluster_id == state.cluster.record.cluster_id()) return {};
   const auto has_verified_chunk = [](const auto& entry) {
@@ -143,7 +135,8 @@ Status CheckClusterId(const LeaderContext& context, uint64_t backup_cluster_id) 
         "nothing was changed",
         backup_cluster_id, state.cluster.record.cluster_id()};
   }
-  const std::vector<uint64_t> ids = ListForeignClusterIds(context);
+  const std::vector<uint64_t> ids =
+      history.ListForeignClusterIds(context.Now() - kForeignNodeLifetime);
   if (ids.empty() || std::ranges::count(ids, backup_cluster_id) > 0) return {};
   return {StatusCode::kInvalidArgument,
           "it is of cluster {:016x}, but the chunkservers that connect belong to cluster {:016x}; "
@@ -158,7 +151,8 @@ Task<Result<proto::BackupPage>> BackupService::BackUp(proto::BackupRequest reque
     co_return Status(StatusCode::kConflict, "a restore has not finished");
   }
   if (context_.state.GetNodes().empty() ||
-      (context_.state.GetVolumesByName().empty() && !ListForeignClusterIds(context_).empty())) {
+      (context_.state.GetVolumesByName().empty() &&
+       !history_.ListForeignClusterIds(context_.Now() - kForeignNodeLifetime).empty())) {
     co_return Status(StatusCode::kConflict,
                      "etcd has no volumes, and no chunkservers or those of another cluster; if its "
                      "data was lost, run `cleat metadata restore` with the last backup");
@@ -240,7 +234,7 @@ Task<Result<uint64_t>> BackupService::LoadBackup(const MetadataSnapshot& entries
   if (backup.cluster.revision == 0 || backup.cluster.record.is_partly_restored()) {
     co_return Status(StatusCode::kCorruptData, "it has no complete cluster record");
   }
-  CLEAT_CO_RETURN_IF_ERROR(CheckClusterId(context_, backup.cluster.record.cluster_id()));
+  CLEAT_CO_RETURN_IF_ERROR(CheckClusterId(context_, history_, backup.cluster.record.cluster_id()));
   co_return version;
 }
 
@@ -261,7 +255,7 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, NodeNames 
   const uint64_t restore_version =
       kVersionsPerSecond +
       std::max({unix_time_seconds * kVersionsPerSecond, backup_version, transactions.GetVersion(),
-                context_.highest_reported_version, backup.cluster.record.next_volume_id()});
+                history_.GetHighestVersion(), backup.cluster.record.next_volume_id()});
   spdlog::warn("restoring {} metadata keys; epochs continue from {}", entries.size(),
                restore_version);
 

@@ -2,6 +2,7 @@
 
 #include "controller/leader_context.h"
 #include "controller/metadata/metadata_cache.h"
+#include "controller/restore/reported_history.h"
 #include "controller/restore/restored_nodes.h"
 #include "rpc/admin.pb.h"
 
@@ -10,7 +11,8 @@ namespace cleat {
 // Copies the metadata store out at one revision, and replaces it by such a copy. Not thread-safe.
 class BackupService {
  public:
-  explicit BackupService(LeaderContext& context) : context_(context) {}
+  BackupService(LeaderContext& context, const ReportedHistory& history)
+      : context_(context), history_(history) {}
 
   Task<Result<proto::BackupPage>> BackUp(proto::BackupRequest request);
   // After the last page the leadership ends, and the next leader loads the restored metadata.
@@ -35,6 +37,7 @@ class BackupService {
   Task<> EndLeadership();
 
   LeaderContext& context_;
+  const ReportedHistory& history_;
   Upload upload_;
   bool is_restoring_ = false;
   Task<> ending_;

@@ -34,7 +34,7 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
     return;
   }
   if (summary.cluster_id() != state.cluster.record.cluster_id()) {
-    context_.earlier_cluster_ids.insert(summary.cluster_id());
+    history_.AddEarlierCluster(summary.cluster_id());
     return;
   }
   if (HasHistoryDiverged(state.cluster.record, summary.skipped_versions())) return;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "controller/leader_context.h"
+#include "controller/restore/reported_history.h"
 #include "controller/restore/restored_volumes.h"
 
 namespace cleat {
@@ -21,7 +22,8 @@ namespace cleat {
 // or lost, and it waits for those nodes or for a forced recovery. Not thread-safe.
 class RestoreVerifier {
  public:
-  explicit RestoreVerifier(LeaderContext& context) : context_(context) {}
+  RestoreVerifier(LeaderContext& context, ReportedHistory& history)
+      : context_(context), history_(history) {}
 
   // `bytes` is a proto::ClusterSummary that a node or this controller has kept, and may be empty.
   // `disk_version` is the node's DiskIdentity::replacement_version.
@@ -76,6 +78,7 @@ class RestoreVerifier {
   Task<> WritePlaceholderNode(NodeId id, std::string name);
 
   LeaderContext& context_;
+  ReportedHistory& history_;
   absl::btree_map<ChunkId, ChunkRecord> latest_records_;
   RestoredVolumes volumes_{context_};
   absl::btree_set<uint64_t> summary_digests_;                     // Of those that have been added.

@@ -199,18 +199,18 @@ Status CheckWriterSurvives(const LeaderContext& context, const VolumeState& volu
 
 // No client may use a new size that a restore could undo. A restored volume is opened only after
 // two members of its last chunk have reported, so two of them must have saved the size.
-Task<Status> SaveSizeOnNodes(LeaderContext& context, VolumeState& announced_volume,
-                             uint64_t size_bytes) {
+Task<Status> SaveSizeOnNodes(LeaderContext& context, SummaryPublisher& summaries,
+                             VolumeState& announced_volume, uint64_t size_bytes) {
   const VolumeId id = announced_volume.GetId();
   announced_volume.announced_size_bytes =
       std::max(announced_volume.announced_size_bytes, size_bytes);
   context.state.NoteSummaryChange(SummaryChange::kUrgent);
-  const uint64_t sequence = context.summaries.Publish(context.Now());
+  const uint64_t sequence = summaries.Publish(context.Now());
   for (NodeState* node : announced_volume.chunks.back().nodes) {
     if (node != nullptr && node->is_up) context.state.RequestHeartbeat(*node);
   }
   const auto has_saved = [&](const NodeState* node) {
-    return node != nullptr && context.summaries.HasSaved(*node, sequence);
+    return node != nullptr && summaries.HasSaved(*node, sequence);
   };
   for (const Instant deadline = context.Now() + kSizeSaveTimeout;;) {
     VolumeState* volume = context.state.FindVolume(id);
@@ -399,6 +399,7 @@ Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
 }
 
 Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreVerifier& verifier,
+                                                SummaryPublisher& summaries,
                                                 proto::ResizeVolumeRequest request) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateSize(request.size_bytes()));
   co_await WaitForNodes(context);
@@ -424,7 +425,8 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreV
       if (std::exchange(saved_chunk, last_chunk) != last_chunk) {
         ++volume->pending_resize_count;
         counted_volumes.push_back(last_chunk.volume);
-        CLEAT_CO_RETURN_IF_ERROR(co_await SaveSizeOnNodes(context, *volume, request.size_bytes()));
+        CLEAT_CO_RETURN_IF_ERROR(
+            co_await SaveSizeOnNodes(context, summaries, *volume, request.size_bytes()));
         CLEAT_CO_ASSIGN_OR_RETURN(fenced_epoch, co_await QueryWriterEpoch(context, last_chunk));
         continue;
       }

@@ -4,6 +4,7 @@
 
 #include "controller/leader_context.h"
 #include "controller/restore/restore_verifier.h"
+#include "controller/restore/summary_publisher.h"
 #include "rpc/admin.pb.h"
 #include "rpc/routing.pb.h"
 
@@ -16,6 +17,7 @@ Result<VolumeState*> FindWritableVolume(LeaderContext& context, std::string_view
 Task<Result<proto::VolumeSummary>> CreateVolume(LeaderContext& context,
                                                 proto::CreateVolumeRequest request);
 Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreVerifier& verifier,
+                                                SummaryPublisher& summaries,
                                                 proto::ResizeVolumeRequest request);
 Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
                                                proto::LimitVolumeRequest request);
