@@ -101,7 +101,7 @@ void Primary::HandleStatus(const Packet<StatusMessage>& message) {
   if (group_.GetLinks()[*index]->HandleStatus(message, now) && is_voter) progress_time_ = now;
   if (serving_ && is_voter && status.started_epoch == epoch_ && status.can_vote != 0) {
     serving_->HandleVoterStatus(*index, status.durable_seq, status.contiguous_seq);
-    if (status.HasDamagedBlocks()) serving_->GetVerifier().HandleDamagedVoter(*index);
+    if (status.HasDamagedBlocks()) serving_->GetDamageRepairer().HandleDamagedVoter(*index);
   }
   AdvancePhase();
 }
@@ -155,7 +155,7 @@ void Primary::HandleDamagedImage(uint64_t offset) {
 }
 
 void Primary::CheckpointDamage() {
-  if (serving_) return serving_->GetVerifier().CheckpointDamage();
+  if (serving_) return serving_->GetDamageRepairer().CheckpointDamage();
   // No follower can fetch a damaged record, whereas a copy can skip its blocks.
   if (log_ && AllowsFloors() && group_.HasMissingVoter(context_.Now())) {
     replica_.RaiseStableSeq(FindFloor().seq);
@@ -164,14 +164,14 @@ void Primary::CheckpointDamage() {
 }
 
 void Primary::ScheduleRepairs() {
-  if (serving_) serving_->GetVerifier().ScheduleRepairs();
+  if (serving_) serving_->GetDamageRepairer().ScheduleRepairs();
 }
 
 std::optional<DamageScope> Primary::FindDamageScope() const {
   if (!log_) return std::nullopt;
   const Instant now = context_.Now();
   if (serving_ && group_.HasAvailableVoter(now)) {
-    if (!serving_->GetVerifier().HasExhaustedSources()) return std::nullopt;
+    if (!serving_->GetDamageRepairer().HasExhaustedSources()) return std::nullopt;
     return DamageScope::kOutdatedOrHole;
   }
   // A voter that returns with a good copy can prove that only by its checksum.

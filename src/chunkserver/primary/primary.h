@@ -36,7 +36,7 @@ class Primary {
   Seq PrepareCopy(ReplicaId follower);
   // A follower could not catch up from the local replica.
   void HandleDamagedImage(uint64_t offset);
-  // See Verifier.
+  // See DamageRepairer.
   void CheckpointDamage();
   void ScheduleRepairs();
   // Returns nothing unless a follower may copy the local replica's damage as such (V3).

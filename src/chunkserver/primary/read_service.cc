@@ -127,7 +127,7 @@ Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work
     if (status.code() == StatusCode::kCorruptData && !replica_.GetState().is_damaged &&
         attempts_left > 0) {
       CLEAT_COVER("read_found_damage");
-      status = co_await verifier_.RepairLocal(range);
+      status = co_await repairer_.RepairLocal(range);
       if (status.ok()) continue;
       // The block stays damaged, but the repair may have brought these bytes as fragments (V5).
       if (status.code() == StatusCode::kCorruptData && attempts_left > 1 &&

@@ -5,7 +5,7 @@
 #include "base/tuning.h"
 #include "chunkserver/primary/client_reply.h"
 #include "chunkserver/primary/read_confirmer.h"
-#include "chunkserver/scrub/verifier.h"
+#include "chunkserver/scrub/damage_repairer.h"
 
 namespace cleat {
 
@@ -14,12 +14,12 @@ namespace cleat {
 class ReadService {
  public:
   ReadService(Replica& replica, const ReplicaGroup& group, const Sequencer& sequencer,
-              Verifier& verifier)
+              DamageRepairer& repairer)
       : replica_(replica),
         context_(replica.GetContext()),
         group_(group),
         sequencer_(sequencer),
-        verifier_(verifier),
+        repairer_(repairer),
         confirmer_(context_.runtime.executor, group) {}
 
   // The caller has checked the lease.
@@ -50,7 +50,7 @@ class ReadService {
   ShardContext& context_;
   const ReplicaGroup& group_;
   const Sequencer& sequencer_;
-  Verifier& verifier_;
+  DamageRepairer& repairer_;
   ReadConfirmer confirmer_;
   Status failure_;
   // Disk reads in progress, by the parity of the period in which they began.

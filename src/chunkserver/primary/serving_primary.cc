@@ -24,14 +24,14 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
       group_(group),
       sequencer_(*this, context_.waiting_requests, epoch, last_seq,
                  BuildFencedRequestTable(replica, min_writer_epoch)),
-      verifier_(replica, epoch, group, sequencer_),
+      members_(replica, epoch, group, sequencer_),
       health_(context_.Now()),
       next_expiry_time_(context_.Now() + kStallTimeout),
       scrubs_(verifier_.RunScrubs()),
-      reads_(replica, group, sequencer_, verifier_) {
+      reads_(replica, group, sequencer_, damage_repairer_) {
   replica_.GetReader().PublishAll();
   UpdateCheckpointLimits();
-  verifier_.ScheduleRepairs();
+  damage_repairer_.ScheduleRepairs();
 }
 
 void ServingPrimary::Submit(Submission submission, ClientReply reply) {
@@ -172,7 +172,7 @@ bool ServingPrimary::IsBusy() const {
 CheckpointLimits ServingPrimary::UpdateCheckpointLimits() {
   const Seq stable_seq =
       CLEAT_MUTATION("checkpoint_past_stable") ? GetLastSeq() : sequencer_.GetStableSeq();
-  const CheckpointLimits limits{std::min(stable_seq, verifier_.GetCheckpointLimit()),
+  const CheckpointLimits limits{std::min(stable_seq, members_.GetCheckpointLimit()),
                                 group_.GetRetainedSeq()};
   replica_.SetCheckpointLimits(limits);
   Floor complete_prefix = group_.FindCompletePrefix();

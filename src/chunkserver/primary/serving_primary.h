@@ -5,6 +5,7 @@
 #include "chunkserver/primary/client_reply.h"
 #include "chunkserver/primary/commit_timer.h"
 #include "chunkserver/primary/read_service.h"
+#include "chunkserver/scrub/damage_repairer.h"
 #include "chunkserver/scrub/verifier.h"
 #include "replication/primary_health.h"
 #include "rpc/client_messages.h"
@@ -37,7 +38,7 @@ class ServingPrimary final : private Sequencer::Host {
   void HandleConfirmed(const ConfirmMessage& message) {
     reads_.GetConfirmer().HandleConfirmed(message);
   }
-  Verifier& GetVerifier() { return verifier_; }
+  DamageRepairer& GetDamageRepairer() { return damage_repairer_; }
 
   // Call periodically. Retries, expires and repeats what is waiting. Returns why another replica
   // would be a better primary, if this one has made no progress for too long.
@@ -47,7 +48,9 @@ class ServingPrimary final : private Sequencer::Host {
   // For a planned handover: admits no more writes.
   void StopAdmitting() { is_admitting_ = false; }
   bool HasUncommitted() const { return sequencer_.HasUncommitted(); }
-  bool HasUnrepairableData() const { return verifier_.HasUnrepairableData(); }
+  bool HasUnrepairableData() const {
+    return damage_repairer_.HasUnrepairableData() || verifier_.HasUnrepairedDifference();
+  }
 
   Seq GetLastSeq() const { return sequencer_.GetLastSeq(); }
   Seq GetStableSeq() const { return sequencer_.GetStableSeq(); }
@@ -77,7 +80,10 @@ class ServingPrimary final : private Sequencer::Host {
   ShardContext& context_;
   const ReplicaGroup& group_;
   Sequencer sequencer_;
-  Verifier verifier_;
+  MemberAccess members_;
+  BlockRepairer block_repairer_{replica_, group_, members_};
+  DamageRepairer damage_repairer_{replica_, group_, members_, block_repairer_};
+  Verifier verifier_{replica_, members_, block_repairer_};
   PrimaryHealth health_;
   const Instant start_time_ = context_.Now();
   WaitTimes<PrimaryWait>& waits_ = replica_.GetVolume().waits.primary;

@@ -19,43 +19,25 @@ std::optional<size_t> FindOutlier(std::span<const uint64_t, kReplicaCount> diges
 
 }  // namespace
 
-Verifier::Verifier(Replica& replica, Epoch epoch, const ReplicaGroup& group,
-                   const Sequencer& sequencer)
-    : replica_(replica), epoch_(epoch), group_(group), sequencer_(sequencer) {
-  for (size_t index = 1; index < kReplicaCount; ++index) {
-    has_reported_damage_[index] = group.GetVoters()[index - 1]->GetStatus().HasDamagedBlocks();
-  }
-}
-
-bool Verifier::HasUnrepairableData() const {
-  for (size_t index = 1; index < kReplicaCount; ++index) {
-    if (has_failed_repair_[index] && IsAvailable(index)) return true;
-  }
-  return replica_.HasDamagedImage() || difference_offset_;
-}
-
-bool Verifier::IsAvailable(size_t index) const {
-  return index == 0 || group_.GetVoters()[index - 1]->IsAvailable(replica_.GetContext().Now());
-}
-
 Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_read_bytes) {
   const Semaphore::Permit permit = co_await replica_.GetContext().verify_steps.Acquire();
-  const Semaphore::Permit hold = co_await HoldCheckpoints();
+  const Semaphore::Permit hold = co_await members_.HoldCheckpoints();
   CLEAT_CO_ASSIGN_OR_RETURN(
       const Digests digests,
       co_await ComputeDigests(ByteRange::FromBounds(offset, kChunkBytes), max_read_bytes));
   const ByteRange range = digests[0].range;
   Step step{.next_offset = range.end()};
   Status repair;
-  const bool uses_crc = std::ranges::any_of(digests, &Digest::has_only_crc_digest);
+  const bool uses_crc = std::ranges::any_of(digests, &MemberDigest::has_only_crc_digest);
   std::array<uint64_t, kReplicaCount> values{};
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    const Digest& digest = digests[index];
+    const MemberDigest& digest = digests[index];
     values[index] = uses_crc ? digest.crc_digest : digest.digest;
     if (digest.corrupt_ranges.empty()) continue;
     step.finding = Status(StatusCode::kCorruptData, "a replica of chunk {} is damaged at offset {}",
                           replica_.GetChunk(), digest.corrupt_ranges.front().offset);
-    if (const Status status = co_await RepairBlocks(index, digest); !status.ok()) repair = status;
+    if (const Status status = co_await blocks_.RepairBlocks(index, digest); !status.ok())
+      repair = status;
   }
   if (step.finding.ok()) {
     if (std::ranges::count(values, values[0]) != kReplicaCount) {
@@ -66,7 +48,7 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
                  replica_.GetChunk(), range.offset, range.end());
       const std::optional<size_t> outlier = FindOutlier(values);
       repair = step.finding;
-      if (outlier) repair = co_await RepairDifference(*outlier, range);
+      if (outlier) repair = co_await blocks_.RepairDifference(*outlier, range);
     }
     RecordDifference(range, /*is_unrepaired=*/!repair.ok());
   }
@@ -85,11 +67,12 @@ Task<> Verifier::RunScrubs() {
   while (true) {
     co_await Sleep(context.runtime.clock, std::max(replica_.GetScrubDelay(), min_delay));
     min_delay = retry_delay;
-    if (replica_.GetScrubDelay() > 0s || !IsAvailable(1) || !IsAvailable(2)) continue;
+    if (replica_.GetScrubDelay() > 0s || !members_.IsAvailable(1) || !members_.IsAvailable(2))
+      continue;
     for (uint64_t offset = replica_.GetScrubOffset(); !(co_await ScrubOnce(offset)).ok();) {
       do {
         co_await Sleep(context.runtime.clock, retry_delay);
-      } while (!IsAvailable(1) || !IsAvailable(2));
+      } while (!members_.IsAvailable(1) || !members_.IsAvailable(2));
     }
   }
 }
@@ -109,44 +92,12 @@ Task<Status> Verifier::ScrubOnce(uint64_t& offset) {
   co_return Status();
 }
 
-Task<Semaphore::Permit> Verifier::HoldCheckpoints() {
-  Semaphore::Permit lock = co_await lock_.Acquire();
-  checkpoint_limit_ = sequencer_.GetLastSeq();
-  co_return Semaphore::Permit(
-      this, [this, lock = std::move(lock)](void*) { checkpoint_limit_ = UINT64_MAX; });
-}
-
-Task<Result<Verifier::Digest>> Verifier::ComputeDigest(size_t index, ByteRange range,
-                                                       uint64_t max_read_bytes) {
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const Packet<DigestResponse> response,
-      co_await Call(index, kDigest, ServeDigest, {{{}, range, checkpoint_limit_, max_read_bytes}}));
-  std::string_view payload = response.payload.view();
-  const std::optional<DigestDetails> details = ConsumeStruct<DigestDetails>(payload);
-  Digest digest{{.range = response.body.range, .crc_digest = response.body.crc_digest},
-                /*has_only_crc_digest=*/!details};
-  if (details) {
-    digest.digest = details->digest;
-    digest.has_read_error = details->has_read_error != 0;
-    digest.has_recent_read_error = details->has_recent_read_error != 0;
-  }
-  std::string_view damage = response.trailer.view();
-  while (const auto damaged = ConsumeStruct<ByteRange>(damage)) {
-    digest.corrupt_ranges.push_back(damaged->Intersect(range));
-  }
-  if (digest.range.offset != range.offset || digest.range.empty() ||
-      digest.range.length > range.length) {
-    co_return Status(StatusCode::kInvalidArgument, "a replica digested another range");
-  }
-  co_return digest;
-}
-
 Task<Result<Verifier::Digests>> Verifier::ComputeDigests(ByteRange range, uint64_t max_read_bytes) {
   // Replicas allocate space differently, so their steps may end at different offsets.
   while (true) {
-    std::array<Task<Result<Digest>>, kReplicaCount> calls;
+    std::array<Task<Result<MemberDigest>>, kReplicaCount> calls;
     for (size_t index = 0; index < kReplicaCount; ++index) {
-      calls[index] = ComputeDigest(index, range, max_read_bytes);
+      calls[index] = members_.ComputeDigest(index, range, max_read_bytes);
     }
     Digests digests;
     for (size_t index = 0; index < kReplicaCount; ++index) {

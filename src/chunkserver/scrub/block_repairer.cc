@@ -1,0 +1,158 @@
+#include "chunkserver/scrub/block_repairer.h"
+
+#include "base/test_hooks.h"
+#include "base/tuning.h"
+#include "store/transfer/block_encoding.h"
+
+namespace cleat {
+namespace {
+
+// V4. A blocked voter can serve its blocks only together with the other one.
+bool MayBecomeSource(const ReplicaGroup& group, size_t voter_index) {
+  const FollowerLink& voter = *group.GetVoters()[voter_index];
+  return !voter.IsLost() &&
+         !(voter.GetStatus().IsBlockedByDamage() && group.GetVoters()[1 - voter_index]->IsLost());
+}
+
+// `ranges` is not empty.
+ByteRange GetBounds(const RangeSet& ranges) {
+  return ByteRange::FromBounds(ranges.GetRanges().front().offset, ranges.GetRanges().back().end());
+}
+
+}  // namespace
+
+Task<Status> BlockRepairer::RepairBlocks(size_t target, RangeDigest damage) {
+  // The source must be as new as any checkpoint that the target may take meanwhile.
+  members_.LowerCheckpointLimitToStableSeq();
+  RangeSet ranges;
+  for (const ByteRange range : damage.corrupt_ranges) ranges.Insert(range);
+  Status failure;
+  size_t absent_count = 0;
+  for (size_t step = 1; step < kReplicaCount && !ranges.IsEmpty(); ++step) {
+    const size_t source = (target + step) % kReplicaCount;
+    const Status status = co_await CopyIntactBlocks(source, target, ranges, damage.has_read_error);
+    if (status.ok()) continue;
+    if (members_.IsAvailable(source)) {
+      failure = status;
+    } else if (MayBecomeSource(group_, source - 1)) {
+      ++absent_count;
+    }
+  }
+  if (!ranges.IsEmpty() && failure.ok()) failure = co_await MergeFragments(target, ranges);
+  if (ranges.IsEmpty()) {
+    CLEAT_COVER("blocks_repaired");
+    ++replica_.GetContext().metrics.repair_count;
+    co_return Status();
+  }
+  const Status damaged(StatusCode::kCorruptData, "chunk {} is damaged at offset {}",
+                       replica_.GetChunk(), ranges.GetRanges().front().offset);
+  if (!failure.ok()) co_return Status(StatusCode::kUnavailable, "{}: {}", damaged, failure);
+  if (damage.has_recent_read_error || absent_count == kReplicaCount - 1) {
+    co_return Status(StatusCode::kUnavailable, "{}, and no replica has a good copy yet", damaged);
+  }
+  if (absent_count == 0) co_return damaged;
+  co_return Status(StatusCode::kNotFound,
+                   "{}, and only a replica that is not in sync may have a good copy", damaged);
+}
+
+Task<Status> BlockRepairer::CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
+                                             bool is_target_unreadable) {
+  Status failure;
+  RangeSet sendable = ranges;
+  RangeSet intact;
+  for (ByteRange rest = GetBounds(ranges); !rest.empty();) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const MemberDigest digest,
+                              co_await members_.ComputeDigest(source, rest, kCopyStepBytes));
+    rest = ByteRange::FromBounds(digest.range.end(), rest.end());
+    intact.Insert(digest.range);
+    for (const ByteRange corrupt : digest.corrupt_ranges) {
+      intact.Erase(corrupt);
+      sendable.Erase(corrupt);
+    }
+    if (digest.has_recent_read_error && sendable != ranges) {
+      failure = {StatusCode::kIoError, "a source is unreadable"};
+    }
+  }
+  // An image update takes many round trips to the disk, so each has as many ranges as possible.
+  while (!sendable.IsEmpty()) {
+    const ByteRange first = sendable.GetRanges().front();
+    intact.Erase({0, first.offset});
+    ReadImageRequest request{.range = GetBounds(sendable).Intersect(intact.GetRanges().front()),
+                             .includes_unchanged = 1,
+                             .max_read_bytes = kCopyStepBytes};
+    auto image = co_await members_.CopyBlocks(source, target, request, &sendable);
+    if (image.status().code() == StatusCode::kUnavailable && is_target_unreadable) {
+      // An unreadable table page can only be replaced whole.
+      request.range = GetTableRepairRange(first.offset);
+      request.max_read_bytes = 2 * request.range.length;
+      image = co_await members_.CopyBlocks(source, target, request);
+    }
+    CLEAT_CO_RETURN_IF_ERROR(image);
+    const ByteRange copied = image->body.range;
+    if (!copied.Overlaps(first)) co_return Status(StatusCode::kUnavailable, "no block was sent");
+    sendable.Erase(copied);
+    ranges.Erase(copied);
+  }
+  co_return failure;
+}
+
+Task<Status> BlockRepairer::MergeFragments(size_t target, RangeSet& ranges) {
+  const Seq image_valid_at = replica_.GetState().image_valid_at;
+  for (size_t source = 0; source < kReplicaCount && !ranges.IsEmpty(); ++source) {
+    if (source == target || !members_.IsAvailable(source)) continue;
+    for (ByteRange rest = GetBounds(ranges); !rest.empty();) {
+      const auto image = co_await members_.CopyBlocks(source, target,
+                                                      {.range = rest,
+                                                       .includes_unchanged = 1,
+                                                       .includes_damage = 1,
+                                                       .max_read_bytes = kCopyStepBytes},
+                                                      &ranges);
+      if (image.status().code() == StatusCode::kCorruptData) break;
+      CLEAT_CO_RETURN_IF_ERROR(image);
+      CLEAT_CO_ASSIGN_OR_RETURN(
+          const MemberDigest digest,
+          co_await members_.ComputeDigest(target, image->body.range, kCopyStepBytes));
+      ranges.Erase(digest.range);
+      for (const ByteRange corrupt : digest.corrupt_ranges) ranges.Insert(corrupt);
+      rest = ByteRange::FromBounds(digest.range.end(), rest.end());
+    }
+  }
+  if (ranges.IsEmpty() || replica_.GetState().image_valid_at == image_valid_at) co_return Status();
+  co_return Status(StatusCode::kUnavailable,
+                   "a damaged record may hide the merged bytes until its checkpoint");
+}
+
+// Two replicas may agree because one was copied from the other, which had lost a write. Where they
+// have never been written, the outlier's data is provably later.
+Task<Status> BlockRepairer::RepairDifference(size_t outlier, ByteRange range) {
+  members_.LowerCheckpointLimitToStableSeq();
+  const size_t first = (outlier + 1) % kReplicaCount;
+  const size_t second = (outlier + 2) % kReplicaCount;
+  CLEAT_CO_ASSIGN_OR_RETURN(const RangeSet unwritten,
+                            co_await CopyWrittenBlocks(first, outlier, range));
+  for (const ByteRange gap : unwritten.GetRanges()) {
+    for (const size_t target : {first, second}) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await CopyWrittenBlocks(outlier, target, gap));
+    }
+  }
+  CLEAT_COVER("blocks_repaired");
+  ++replica_.GetContext().metrics.repair_count;
+  co_return Status();
+}
+
+Task<Result<RangeSet>> BlockRepairer::CopyWrittenBlocks(size_t source, size_t target,
+                                                        ByteRange range) {
+  RangeSet unwritten;
+  unwritten.Insert(range);
+  while (!range.empty()) {
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const Packet<ImageHeader> image,
+        co_await members_.CopyBlocks(source, target,
+                                     {.range = range, .max_read_bytes = kRepairStepBytes}));
+    for (const ByteRange copied : ListExportedRanges(image.payload.view())) unwritten.Erase(copied);
+    range = ByteRange::FromBounds(image.body.range.end(), range.end());
+  }
+  co_return unwritten;
+}
+
+}  // namespace cleat

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "chunkserver/scrub/block_repairer.h"
+
+namespace cleat {
+
+// Tracks which of a serving primary's replicas have known damage, and repairs it (V1, V2). Indexes
+// are those of MemberAccess.
+class DamageRepairer {
+ public:
+  DamageRepairer(Replica& replica, const ReplicaGroup& group, MemberAccess& members,
+                 BlockRepairer& blocks);
+
+  // Whether the local replica has damage, or a voter's could not be repaired.
+  bool HasUnrepairableData() const;
+  // Whether every voter that is in sync has been found to lack the local replica's damaged blocks.
+  bool HasExhaustedSources() const {
+    return exhausted_discovery_count_ == replica_.GetState().damage_discovery_count;
+  }
+
+  // Repairs the first damaged blocks of the local replica in `range`. Fails as
+  // BlockRepairer::RepairBlocks.
+  Task<Status> RepairLocal(ByteRange range);
+  // Repairs the damage that the replicas know of, in the background, until none is left (V2).
+  void ScheduleRepairs();
+  // Checkpoints the local replica in the background, once its damaged records have been fetched.
+  void CheckpointDamage();
+  // `voter_index` is into ReplicaGroup::GetVoters.
+  void HandleDamagedVoter(size_t voter_index);
+
+ private:
+  bool HasKnownDamage(size_t index) const;
+  Task<> RunRepairs();
+  // Replaces the local records in `ranges` whose payload is damaged, as far as a voter has them. A
+  // checkpoint would damage whole blocks, of which no replica may then have a good copy. Returns
+  // whether it replaced any.
+  Task<bool> RepairRecords(std::vector<ByteRange> ranges);
+  Task<Status> ReplaceRecord(RecordHeader header, ReplicaGroup::Link voter);
+  Task<> RepairRecordsAndCheckpoint();
+  Task<Status> RepairKnownDamage(size_t index);
+  // Examines the beginning of `range` and removes it from `range`, and repairs its damaged blocks.
+  // Returns whether there was any. Fails as RepairLocal.
+  Task<Result<bool>> RepairStep(size_t index, ByteRange& range);
+
+  Replica& replica_;
+  const ReplicaGroup& group_;
+  MemberAccess& members_;
+  BlockRepairer& blocks_;
+  std::array<bool, kReplicaCount> has_reported_damage_{};
+  std::array<bool, kReplicaCount> has_failed_repair_{};
+  std::optional<uint64_t> exhausted_discovery_count_;
+  Task<> repairs_;
+  Task<> damage_checkpoint_;
+};
+
+}  // namespace cleat

@@ -1,0 +1,110 @@
+#include "chunkserver/scrub/member_access.h"
+
+#include "base/blocks.h"
+#include "base/tuning.h"
+#include "store/transfer/block_encoding.h"
+
+namespace cleat {
+namespace {
+
+// A call may wait for one image update, and then make another.
+constexpr int kMaxCallDiskRoundTrips = 32;
+
+}  // namespace
+
+template <typename Request, typename Body>
+Response<Body> MemberAccess::Call(size_t index, Method<Request, Body> method,
+                                  Response<Body> (*serve)(Replica&, Packet<Request>),
+                                  Packet<Request> request) {
+  if (index == 0) {
+    request.body.address = {replica_.GetChunk(), replica_.GetId(), epoch_};
+    co_return co_await serve(replica_, std::move(request));
+  }
+  const FollowerLink& voter = *group_.GetVoters()[index - 1];
+  // A replica that has not started holds an older log, so it is no source of blocks.
+  if (!IsAvailable(index)) {
+    co_return Status(StatusCode::kUnavailable, "the replica of chunk {} at {} is not in sync",
+                     replica_.GetChunk(), voter.GetMember().endpoint.address);
+  }
+  request.body.address = voter.GetAddress();
+  ShardContext& context = replica_.GetContext();
+  const Response<Body> call =
+      context.rpc.Call(voter.GetChannel(Lane::kRepair), method, std::move(request),
+                       kQueuedCallTimeout + kMaxCallDiskRoundTrips * voter.GetDiskLatency());
+  // Checkpoints are held during the call, so waiting out its timeout could fill the logs.
+  while (!co_await WaitWithTimeout(context.runtime.clock, call, kMaxProbeInterval)) {
+    if (IsAvailable(index)) continue;
+    co_return Status(StatusCode::kUnavailable, "the replica at {} does not answer",
+                     voter.GetMember().endpoint.address);
+  }
+  co_return co_await call;
+}
+
+Task<Semaphore::Permit> MemberAccess::HoldCheckpoints() {
+  Semaphore::Permit lock = co_await lock_.Acquire();
+  checkpoint_limit_ = sequencer_.GetLastSeq();
+  co_return Semaphore::Permit(
+      this, [this, lock = std::move(lock)](void*) { checkpoint_limit_ = UINT64_MAX; });
+}
+
+bool MemberAccess::IsAvailable(size_t index) const {
+  return index == 0 || group_.GetVoters()[index - 1]->IsAvailable(replica_.GetContext().Now());
+}
+
+Task<Result<std::vector<ByteRange>>> MemberAccess::ListDamage(size_t index) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const Packet<Empty> response,
+                            co_await Call(index, kListDamage, ServeListDamage, {}));
+  std::vector<ByteRange> ranges;
+  std::string_view trailer = response.trailer.view();
+  while (const auto range = ConsumeStruct<ByteRange>(trailer)) {
+    if (range->FitsWithin(kChunkBytes)) ranges.push_back(WidenToBlocks(*range));
+  }
+  co_return ranges;
+}
+
+Task<Result<MemberDigest>> MemberAccess::ComputeDigest(size_t index, ByteRange range,
+                                                       uint64_t max_read_bytes) {
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const Packet<DigestResponse> response,
+      co_await Call(index, kDigest, ServeDigest, {{{}, range, checkpoint_limit_, max_read_bytes}}));
+  std::string_view payload = response.payload.view();
+  const std::optional<DigestDetails> details = ConsumeStruct<DigestDetails>(payload);
+  MemberDigest digest{{.range = response.body.range, .crc_digest = response.body.crc_digest},
+                      /*has_only_crc_digest=*/!details};
+  if (details) {
+    digest.digest = details->digest;
+    digest.has_read_error = details->has_read_error != 0;
+    digest.has_recent_read_error = details->has_recent_read_error != 0;
+  }
+  std::string_view damage = response.trailer.view();
+  while (const auto damaged = ConsumeStruct<ByteRange>(damage)) {
+    digest.corrupt_ranges.push_back(damaged->Intersect(range));
+  }
+  if (digest.range.offset != range.offset || digest.range.empty() ||
+      digest.range.length > range.length) {
+    co_return Status(StatusCode::kInvalidArgument, "a replica digested another range");
+  }
+  co_return digest;
+}
+
+Task<Result<Packet<ImageHeader>>> MemberAccess::CopyBlocks(size_t source, size_t target,
+                                                           ReadImageRequest request,
+                                                           const RangeSet* selection) {
+  request.min_checkpoint_seq = checkpoint_limit_;
+  CLEAT_CO_ASSIGN_OR_RETURN(Packet<ImageHeader> image,
+                            co_await Call(source, kReadImage, ServeReadImage, {request}));
+  if (image.body.range.offset != request.range.offset || image.body.range.empty()) {
+    co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
+  }
+  if (selection != nullptr && !selection->Contains(image.body.range)) {
+    CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks, DecodeImage(image.body, image.payload));
+    CLEAT_CO_ASSIGN_OR_RETURN(blocks, SelectBlocks(std::move(blocks), *selection));
+    image.payload = std::move(blocks.encoded);
+    image.body.payload_crc = ComputeCrc32c(image.payload.view());
+  }
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, image.payload}));
+  co_return image;
+}
+
+}  // namespace cleat
