@@ -175,10 +175,10 @@ struct DigestRequest {
 // The trailer is the corrupt ranges, as ByteRange values. See RangeDigest.
 struct DigestResponse {
   ByteRange range;
-  uint64_t crc_digest = 0;
+  uint64_t reserved = 0;
 };
 
-// The payload of a DigestResponse. Earlier releases send none.
+// The payload of a DigestResponse.
 struct DigestDetails {
   uint64_t digest = 0;
   uint32_t has_read_error = 0;

@@ -140,9 +140,7 @@ Task<> Router::ChargeChunk(uint64_t chunk_index, Packet<ChargeRequest> request,
   const Status status = co_await CallPrimaryUnthrottled(chunk_index, {}, [&](const auto& channel) {
     return SendCharge(chunk_index, request, channel, response);
   });
-  // A fallback that an earlier release refuses is like one that is not answered.
-  if (first_result.IsSet() || (chunk_index > 0 && status.code() == StatusCode::kInvalidArgument))
-    co_return;
+  if (first_result.IsSet()) co_return;
   first_result.Set(status.ok() ? Result<ChargeResponse>(response) : status);
 }
 

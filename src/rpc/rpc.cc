@@ -20,7 +20,7 @@ struct ListOpenCallsRequest {
 constexpr Method<ListOpenCallsRequest, Empty> kListOpenCalls{
     19, {Role::kAdministrator, Role::kWriter, Role::kReader, Role::kChunkserver}};
 
-// The sender works, but does not read the connection. Earlier releases ignore it.
+// The sender works, but does not read the connection.
 constexpr Notification<Empty> kReceiveDelayed{18, kChunkservers};
 
 void ListOpenCalls(const Packet<ListOpenCallsRequest>& request, const Responder& responder) {
@@ -143,8 +143,6 @@ Task<Status> Rpc::FailLostCalls(std::shared_ptr<Channel> channel, Duration timeo
   if (response.ok()) {
     std::string_view trailer = response->trailer.view();
     while (const auto id = ConsumeStruct<uint64_t>(trailer)) open_ids.push_back(*id);
-  } else if (response.status().code() == StatusCode::kInvalidArgument) {
-    co_await Sleep(runtime_.clock, kQueuedCallTimeout);  // An earlier release lacks the method.
   } else if (response.status().code() != StatusCode::kPermissionDenied) {
     co_return response.status();
   }

@@ -21,7 +21,6 @@ struct RangeDigest {
   // have not lasted for kReadErrorTimeout.
   bool has_read_error = false;
   bool has_recent_read_error = false;
-  uint64_t crc_digest = 0;  // The weaker digest that earlier releases compute.
 };
 
 // Reads the contents of one replica. Read first waits for a checkpoint through `image_valid_at`.

@@ -197,7 +197,7 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
           request.range, request.seq, std::min(request.max_read_bytes, kMaxDigestStepBytes)));
   replica.RecordDigest(digest.range);
   co_return Packet<DigestResponse>{
-      .body = {digest.range, digest.crc_digest},
+      .body = {digest.range},
       .payload = Buffer::CopyFrom(ViewBytes(
           DigestDetails{digest.digest, digest.has_read_error, digest.has_recent_read_error})),
       .trailer = Buffer::CopyFrom(ViewArrayBytes<ByteRange>(digest.corrupt_ranges))};

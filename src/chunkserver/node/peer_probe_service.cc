@@ -25,10 +25,7 @@ Task<Result<Packet<proto::PeerProbeResponse>>> PeerProbeService::ProbePeer(
     co_return response;
   }
   if (response.status().code() == StatusCode::kTimeout) peers_.SendPaddedPings();
-  Packet<proto::PeerProbeResponse> failure;
-  // A node of an earlier release does not know the method.
-  failure.body.set_is_reachable(response.status().code() == StatusCode::kInvalidArgument);
-  co_return failure;
+  co_return Packet<proto::PeerProbeResponse>();  // `is_reachable` is false.
 }
 
 void PeerProbeService::AnswerProbe(const proto::PeerProbeRequest& request,

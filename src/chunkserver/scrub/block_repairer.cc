@@ -61,7 +61,7 @@ Task<Status> BlockRepairer::CopyIntactBlocks(size_t source, size_t target, Range
   RangeSet sendable = ranges;
   RangeSet intact;
   for (ByteRange rest = GetBounds(ranges); !rest.empty();) {
-    CLEAT_CO_ASSIGN_OR_RETURN(const MemberDigest digest,
+    CLEAT_CO_ASSIGN_OR_RETURN(const RangeDigest digest,
                               co_await members_.ComputeDigest(source, rest, kCopyStepBytes));
     rest = ByteRange::FromBounds(digest.range.end(), rest.end());
     intact.Insert(digest.range);
@@ -110,7 +110,7 @@ Task<Status> BlockRepairer::MergeFragments(size_t target, RangeSet& ranges) {
       if (image.status().code() == StatusCode::kCorruptData) break;
       CLEAT_CO_RETURN_IF_ERROR(image);
       CLEAT_CO_ASSIGN_OR_RETURN(
-          const MemberDigest digest,
+          const RangeDigest digest,
           co_await members_.ComputeDigest(target, image->body.range, kCopyStepBytes));
       ranges.Erase(digest.range);
       for (const ByteRange corrupt : digest.corrupt_ranges) ranges.Insert(corrupt);

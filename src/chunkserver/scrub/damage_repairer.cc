@@ -160,7 +160,7 @@ Task<Status> DamageRepairer::ReplaceRecord(RecordHeader header, ReplicaGroup::Li
 
 Task<Result<bool>> DamageRepairer::RepairStep(size_t index, ByteRange& range) {
   const Semaphore::Permit hold = co_await members_.HoldCheckpoints();
-  CLEAT_CO_ASSIGN_OR_RETURN(MemberDigest digest,
+  CLEAT_CO_ASSIGN_OR_RETURN(RangeDigest digest,
                             co_await members_.ComputeDigest(index, range, kRepairStepBytes));
   // Also for a voter's damage, because the local replica checkpoints to be its source.
   if (!digest.corrupt_ranges.empty() && co_await RepairRecords(digest.corrupt_ranges)) {

@@ -62,20 +62,19 @@ Task<Result<std::vector<ByteRange>>> MemberAccess::ListDamage(size_t index) {
   co_return ranges;
 }
 
-Task<Result<MemberDigest>> MemberAccess::ComputeDigest(size_t index, ByteRange range,
-                                                       uint64_t max_read_bytes) {
+Task<Result<RangeDigest>> MemberAccess::ComputeDigest(size_t index, ByteRange range,
+                                                      uint64_t max_read_bytes) {
   CLEAT_CO_ASSIGN_OR_RETURN(
       const Packet<DigestResponse> response,
       co_await Call(index, kDigest, ServeDigest, {{{}, range, checkpoint_limit_, max_read_bytes}}));
   std::string_view payload = response.payload.view();
   const std::optional<DigestDetails> details = ConsumeStruct<DigestDetails>(payload);
-  MemberDigest digest{{.range = response.body.range, .crc_digest = response.body.crc_digest},
-                      /*has_only_crc_digest=*/!details};
-  if (details) {
-    digest.digest = details->digest;
-    digest.has_read_error = details->has_read_error != 0;
-    digest.has_recent_read_error = details->has_recent_read_error != 0;
-  }
+  if (!details)
+    co_return Status(StatusCode::kInvalidArgument, "a DigestResponse lacks its DigestDetails");
+  RangeDigest digest{.range = response.body.range,
+                     .digest = details->digest,
+                     .has_read_error = details->has_read_error != 0,
+                     .has_recent_read_error = details->has_recent_read_error != 0};
   std::string_view damage = response.trailer.view();
   while (const auto damaged = ConsumeStruct<ByteRange>(damage)) {
     digest.corrupt_ranges.push_back(damaged->Intersect(range));

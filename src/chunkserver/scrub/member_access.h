@@ -9,10 +9,6 @@
 
 namespace cleat {
 
-struct MemberDigest : RangeDigest {
-  bool has_only_crc_digest = false;  // The replica runs an earlier release.
-};
-
 // A serving primary's access to the contents of its three replicas as of one seq, at which
 // checkpoints wait. Index 0 is the local replica, and the voters follow.
 class MemberAccess {
@@ -31,7 +27,7 @@ class MemberAccess {
   void LowerCheckpointLimitToStableSeq() {
     checkpoint_limit_ = std::min(checkpoint_limit_, sequencer_.GetStableSeq());
   }
-  Task<Result<MemberDigest>> ComputeDigest(size_t index, ByteRange range, uint64_t max_read_bytes);
+  Task<Result<RangeDigest>> ComputeDigest(size_t index, ByteRange range, uint64_t max_read_bytes);
   // Copies the beginning of `request.range`, and returns what the target has written. With a
   // `selection`, it writes only those ranges.
   Task<Result<Packet<ImageHeader>>> CopyBlocks(size_t source, size_t target,

@@ -28,11 +28,10 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
   const ByteRange range = digests[0].range;
   Step step{.next_offset = range.end()};
   Status repair;
-  const bool uses_crc = std::ranges::any_of(digests, &MemberDigest::has_only_crc_digest);
   std::array<uint64_t, kReplicaCount> values{};
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    const MemberDigest& digest = digests[index];
-    values[index] = uses_crc ? digest.crc_digest : digest.digest;
+    const RangeDigest& digest = digests[index];
+    values[index] = digest.digest;
     if (digest.corrupt_ranges.empty()) continue;
     step.finding = Status(StatusCode::kCorruptData, "a replica of chunk {} is damaged at offset {}",
                           replica_.GetChunk(), digest.corrupt_ranges.front().offset);
@@ -95,7 +94,7 @@ Task<Status> Verifier::ScrubOnce(uint64_t& offset) {
 Task<Result<Verifier::Digests>> Verifier::ComputeDigests(ByteRange range, uint64_t max_read_bytes) {
   // Replicas allocate space differently, so their steps may end at different offsets.
   while (true) {
-    std::array<Task<Result<MemberDigest>>, kReplicaCount> calls;
+    std::array<Task<Result<RangeDigest>>, kReplicaCount> calls;
     for (size_t index = 0; index < kReplicaCount; ++index) {
       calls[index] = members_.ComputeDigest(index, range, max_read_bytes);
     }

@@ -28,7 +28,7 @@ class Verifier {
   Task<> RunScrubs();
 
  private:
-  using Digests = std::array<MemberDigest, kReplicaCount>;  // By the index of MemberAccess.
+  using Digests = std::array<RangeDigest, kReplicaCount>;  // By the index of MemberAccess.
 
   Task<Result<Digests>> ComputeDigests(ByteRange range, uint64_t max_read_bytes);
   // Advances `offset` to the end of the chunk, or to the step that fails.

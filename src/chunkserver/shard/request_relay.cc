@@ -15,7 +15,6 @@ Status RequestRelay::TranslateError(const Status& status) {
     case StatusCode::kOverloaded:
       return status;
     default:
-      // A primary of an earlier release answers kInvalidArgument to the relayed methods.
       return {StatusCode::kUnavailable, "the relay to the primary failed: {}", status};
   }
 }

@@ -146,12 +146,6 @@ Task<std::optional<proto::PeerProbeResponse>> PeerProber::CallNode(const NodeSta
   auto response =
       co_await context_.rpc.Call(caller.session.channel, kProbePeer, {std::move(request)},
                                  kPeerProbeTimeout + kProbeRetryDelay);
-  if (response.status().code() == StatusCode::kInvalidArgument) {
-    // A node of an earlier release does not know the method.
-    proto::PeerProbeResponse presumed;
-    presumed.set_is_reachable(true);
-    co_return presumed;
-  }
   if (!response.ok()) co_return std::nullopt;
   co_return std::move(response->body);
 }

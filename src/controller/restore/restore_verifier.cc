@@ -139,11 +139,9 @@ void RestoreVerifier::AddUnassignedReplica(NodeState& node,
   const bool has_record = decoded.ok() && decoded->size() == 1 && decoded->front().chunk == id;
   const ChunkRecord record = has_record ? decoded->front() : ChunkRecord();
   AddEvidence(id, record);
-  // A replica that was never sealed has no writes. Earlier releases do not report the seal.
+  // A replica that was never sealed has no writes.
   const bool is_from_before_restore =
-      replica.has_sealed_epoch()
-          ? replica.sealed_epoch() != 0 && replica.sealed_epoch() < restore_version
-          : record.version < restore_version;
+      replica.sealed_epoch() != 0 && replica.sealed_epoch() < restore_version;
   if (is_from_before_restore) node.session.records_before_restore[id] = record;
 }
 

@@ -76,7 +76,7 @@ Task<> RestoredVolumes::StoreWriterEpoch(VolumeId id, uint64_t size_bytes) {
     co_return;
   }
   proto::VolumeRecord record = volume->record;
-  SetVolumeSize(record, size_bytes, epoch->value_or(record.writer_epoch()));
+  SetVolumeSize(record, size_bytes, *epoch);
   co_await context_.writer.WriteVolume(std::move(record));
 }
 

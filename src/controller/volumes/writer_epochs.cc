@@ -25,7 +25,7 @@ void AddCheckedWriterEpochs(proto::VolumeRecord& volume, WriterEpoch epoch) {
   volume.set_writer_epoch(epoch);
 }
 
-Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context, ChunkId id) {
+Task<Result<WriterEpoch>> QueryWriterEpoch(LeaderContext& context, ChunkId id) {
   const ChunkState* chunk = context.state.FindChunk(id);
   const Status unavailable(StatusCode::kUnavailable,
                            "chunk {} has not told its writer epoch; see `cleat status`", id.index);
@@ -46,13 +46,9 @@ Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context
   bool has_primary_answered = false;
   for (auto& [replica, call] : calls) {
     const auto response = co_await call;
-    // Release 0.1.0 lacks the method.
-    if (response.status().code() == StatusCode::kInvalidArgument)
-      co_return std::optional<WriterEpoch>();
     if (!response.ok() || response->body.replicas_size() != 1) continue;
     const proto::ReplicaLog& log = response->body.replicas(0);
-    if (log.replica_id() != replica.value || log.is_damaged()) continue;
-    if (!log.has_writer_epoch()) co_return std::optional<WriterEpoch>();
+    if (log.replica_id() != replica.value || log.is_damaged() || !log.has_writer_epoch()) continue;
     // The log of an earlier epoch may have a fence that is void.
     if (log.started_epoch() != record.epoch) continue;
     has_primary_answered |= replica == record.replicas[record.primary_index].id;
@@ -64,7 +60,7 @@ Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context
       epochs.size() < kQuorumSize || epochs[0] != epochs[kQuorumSize - 1]) {
     co_return unavailable;
   }
-  co_return std::optional(epochs[0]);
+  co_return epochs[0];
 }
 
 void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,

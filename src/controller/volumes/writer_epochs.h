@@ -15,10 +15,10 @@ namespace cleat {
 // Sets the volume's writer epoch to `epoch`, and notes that no open can succeed with one of the
 // added epochs unless it checks the size.
 void AddCheckedWriterEpochs(proto::VolumeRecord& volume, WriterEpoch epoch);
-// Returns the epoch of the last committed fence of `chunk`, or nothing if a member runs an earlier
-// release. Fails with kUnavailable unless the serving primary answers, and two members agree.
+// Returns the epoch of the last committed fence of `chunk`. Fails with kUnavailable unless the
+// serving primary answers, and two members agree.
 // The volume must count as being resized from before the call until its new size is stored.
-Task<Result<std::optional<WriterEpoch>>> QueryWriterEpoch(LeaderContext& context, ChunkId chunk);
+Task<Result<WriterEpoch>> QueryWriterEpoch(LeaderContext& context, ChunkId chunk);
 // Sets the size, and notes the result of QueryWriterEpoch for the chunks that this adds.
 void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,
                    std::optional<WriterEpoch> fenced_epoch);

@@ -1,17 +1,9 @@
 #include "store/transfer/block_digest.h"
 
 #include "base/blocks.h"
-#include "base/crc32c.h"
 
 namespace cleat {
 namespace {
-
-// The finalizer of SplitMix64: a bijection in which every input bit affects every output bit.
-uint64_t MixBits(uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
 
 Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& digest,
                        RangeSet& damage) {
@@ -20,10 +12,8 @@ Task<Status> DigestRun(const ChunkView& view, ByteRange range, RangeDigest& dige
   digest.has_read_error |= blocks.has_read_error;
   for (size_t offset = 0; offset < range.length; offset += kBlockBytes) {
     const std::string_view block = blocks.bytes.view().substr(offset, kBlockBytes);
-    const uint64_t block_number = (range.offset + offset) / kBlockBytes + 1;
     if (IsAllZeros(block)) continue;
     digest.digest += HashBlock(block, range.offset + offset);
-    digest.crc_digest += MixBits(block_number << 32 | ComputeCrc32c(block));
   }
   co_return Status();
 }

@@ -21,6 +21,11 @@ class CheckpointRulesTest : public ScriptedShardTest {
                                          Buffer::CopyFrom(ViewBytes(receiver))});
   }
 
+  static Packet<DigestResponse> BuildDigestResponse(uint64_t digest) {
+    const DigestDetails details{.digest = digest};
+    return {.body = {.range = kFirstMiB}, .payload = Buffer::CopyFrom(ViewBytes(details))};
+  }
+
   Task<Result<Packet<DigestResponse>>> ComputeDigest(Epoch epoch, Seq seq) {
     return second_peer.Call(
         kDigest,
@@ -291,7 +296,7 @@ TEST_F(CheckpointRulesTest, RepairAsksItsSourceForExactlyTheStableSeq) {
   const auto first_write = StartWrite(1);
   for (ScriptedPeer* peer : {&first_peer, &second_peer}) Acknowledge(*peer, 1);
   const auto second_write = StartWrite(2);
-  Packet<DigestResponse> digest = {{.range = kFirstMiB}};
+  Packet<DigestResponse> digest = BuildDigestResponse(0);
   second_peer.digest_response = digest;
   digest.trailer = Buffer::CopyFrom(ViewBytes(kFirstMiB));
   first_peer.digest_response = digest;
@@ -303,8 +308,8 @@ TEST_F(CheckpointRulesTest, RepairAsksItsSourceForExactlyTheStableSeq) {
 
 TEST_F(CheckpointRulesTest, ThreeDifferentReplicasAreNotRepaired) {
   StartPrimary();
-  first_peer.digest_response = Packet<DigestResponse>{{.range = kFirstMiB, .crc_digest = 1}};
-  second_peer.digest_response = Packet<DigestResponse>{{.range = kFirstMiB, .crc_digest = 2}};
+  first_peer.digest_response = BuildDigestResponse(1);
+  second_peer.digest_response = BuildDigestResponse(2);
   EXPECT_EQ(PollCode(client.Call(kVerify, {{.chunk = kChunkId}})), StatusCode::kCorruptData);
   EXPECT_THAT(first_peer.image_requests, testing::IsEmpty());
   EXPECT_THAT(second_peer.image_requests, testing::IsEmpty());
