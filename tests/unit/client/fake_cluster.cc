@@ -61,7 +61,12 @@ void FakeClusterTest::StartController(size_t index) {
                     .credential_id = kFirstControllerCredentialId + index}});
   Rpc& rpc = controllers[index]->Emplace<Rpc>(controllers[index]->GetRuntime());
   controller_rpcs[index] = &rpc;
-  ServeRevocations(rpc, kGetRevocations);
+  ServeRevocations(rpc, kGetRevocations, [] {
+    proto::ServedCluster cluster;
+    cluster.set_cluster_id(kClusterId);
+    cluster.set_has_had_volumes(true);
+    return cluster;
+  });
   rpc.Serve(kOpenVolume, [=, this](const auto& packet, const Responder& responder) {
     if (index != leader_index) return responder.SendStatus(Status(StatusCode::kNotLeader));
     if (packet.body.as_writer()) ++writer_epoch_;
@@ -107,6 +112,7 @@ void FakeClusterTest::SendRoutes(const Responder& responder,
                                  const proto::GetRoutesRequest& request) const {
   if (is_deleted) return responder.SendStatus(Status(StatusCode::kNotFound));
   proto::VolumeRoutes routes;
+  routes.set_cluster_id(kClusterId);
   routes.set_volume_id(kVolumeId);
   routes.set_size_bytes(size_bytes);
   routes.set_writer_epoch(writer_epoch_);

@@ -28,6 +28,7 @@ struct ReceivedWrite {
 // A Client with three scripted controllers and two scripted chunkservers on a simulated network.
 class FakeClusterTest : public testing::Test {
  protected:
+  static constexpr uint64_t kClusterId = 5;
   static constexpr uint64_t kVolumeId = 7;
   static constexpr uint64_t kFirstControllerCredentialId = 10;
   static constexpr uint64_t kFirstServerCredentialId = 20;
