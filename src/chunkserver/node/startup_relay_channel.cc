@@ -35,7 +35,8 @@ Task<> StartupRelayChannel::CallThroughPeers(Buffer header) {
   const bool expects_reconnections =
       context_.applied_version == 0 && context_.rpc.GetClusterId() != 0;
   const Instant deadline = context_.Now() + (expects_reconnections ? kStallTimeout : Duration());
-  for (size_t count = 0; count < peers_.size() || context_.Now() < deadline; ++count) {
+  for (size_t count = 0; count < peers_.size() || (!peers_.empty() && context_.Now() < deadline);
+       ++count) {
     if (count >= peers_.size()) {
       co_await Sleep(context_.runtime.clock, kSharedRetryDelay / std::ssize(peers_));
     }

@@ -1,7 +1,8 @@
 // An LD_PRELOAD library that lets tests/fault/clocks.py change the clocks of a running process.
 //
-// CLOCK_BOOTTIME changes rate and steps forward, but never goes back. The wall clock also steps
-// back. Kernel timeouts keep the real rate, so a deadline can be noticed late.
+// CLOCK_BOOTTIME changes rate and steps forward, and at a slow rate goes back by under 1 us. The
+// wall clock also steps back. Kernel timeouts keep the real rate, so a deadline can be noticed
+// late.
 
 #include <dlfcn.h>
 #include <fcntl.h>
