@@ -1,6 +1,7 @@
 """Clusters whose stored state release 0.1.0 wrote."""
 
 import json
+import re
 from pathlib import Path
 
 from harness.command import Argument
@@ -20,4 +21,6 @@ def load_fixture(name: str, *flags: Argument) -> Cluster:
     contents.mkdir()
     replace_stored_state(cluster, get_fixture_path(name), contents)
     write_metadata(cluster, json.loads((contents / "etcd.json").read_text()))
+    # The fixture has another cluster ID, and its release wrote none into the configuration.
+    cluster.config.write_text(re.sub(r"(?m)^cluster_id = .*", "", cluster.config.read_text()))
     return cluster
