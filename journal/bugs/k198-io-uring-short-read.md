@@ -19,3 +19,7 @@ fails if its thread is exiting on a signal, or has exited and its process is not
 A killed process waits for its AIO, as on a local disk.
 
 **Tests.** That test, and `test_killed_pwrite_tears_page`. Without the check, each of its asynchronous variants tore 15 pages within 330 kills.
+
+**A regression of the strict mount.** An independent test (model-run) on Linux 6.12 set `O_DIRECT` with `fcntl` on a reader, and io_uring repeated bytes again. The kernel chooses its path by the caller's flags,
+but a passthrough request has the backing file's, which are those of `open`. Such a file now counts as having `O_DIRECT`, so that kernel's reader refuses io_uring without the flag too.
+Reading the flags from `/proc` was rejected, because a request names no descriptor. The test is `test_reader_repeats_no_bytes_after_setting_direct_flag`, in the guest.

@@ -11,3 +11,5 @@ A volume has no state in which a write is visible but not durable, so nothing ch
 With `FOPEN_PARALLEL_DIRECT_WRITES`, eight threads reach about 7,700, against 3,400 before.
 
 **Tests.** `test_reader_sees_direct_write_at_once`. The outside check writes every other page of its mount with `O_DIRECT` and no sync.
+
+**Copies.** The request of `copy_file_range` has no flags, so it missed an `O_DIRECT` from `fcntl` (`test_copy_ignores_direct_flag_of_fcntl`). Every copy now waits, once for each MiB. That cost is not measured.

@@ -30,7 +30,7 @@ void FileHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   file.direct_io = (file.flags & O_DIRECT) == 0 || backing_file_ != nullptr ||
                    (context_.writer != nullptr && context_.checker.SupportsIoUring(file.flags));
   open_files_[file.fh] = {.flags = file.flags, .uses_direct_io = file.direct_io != 0};
-  if (file.direct_io) context_.checker.RecordDirectIoOpen(file.fh);
+  if (file.direct_io) context_.checker.RecordDirectIoOpen(file.fh, UsesPassthrough(file.flags));
   if (context_.writer == nullptr) {
     context_.size_notifier.RecordOpen(number);
   } else {

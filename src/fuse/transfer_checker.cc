@@ -74,6 +74,7 @@ void TransferChecker::RecordPoll(pid_t thread_id, const fuse_file_info& file) {
   if (entry == direct_io_files_.end()) return;
   if (file.poll_events == POLLIN || file.poll_events == POLLOUT) {
     entry->second.io_uring_polls.emplace(thread_id, file.poll_events == POLLOUT);
+    entry->second.has_write_poll |= file.poll_events == POLLOUT;
   }
 }
 
@@ -116,7 +117,8 @@ Task<Errno> TransferChecker::CheckTransfer(Transfer transfer) {
 Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& file) {
   if (!io_uring_support_) co_await probed_.Wait();
   const std::pair poll = {transfer.thread_id, transfer.is_write};
-  if (SupportsIoUring(transfer.file.flags)) {
+  if (SupportsIoUring(transfer.file.flags) &&
+      (!file.uses_passthrough || SupportsIoUring(O_DIRECT))) {
     file.io_uring_polls.erase(poll);
     co_return 0;
   }
@@ -146,6 +148,12 @@ Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& fi
   // io_uring then returns the bytes that it has, and any other caller repeats its call.
   file.continuations.erase(continuation);
   co_return EINTR;
+}
+
+bool TransferChecker::IsIoUringWrite(const Transfer& write) {
+  if (write.thread_id != 0) return IsFromIoUringWorker(write);
+  const auto entry = direct_io_files_.find(write.file.fh);
+  return entry != direct_io_files_.end() && entry->second.has_write_poll;
 }
 
 bool TransferChecker::IsFromIoUringWorker(const Transfer& transfer) {

@@ -38,7 +38,9 @@ class TransferChecker {
   bool SupportsIoUring(int open_flags) const;
 
   // For an open file whose transfers use FOPEN_DIRECT_IO.
-  void RecordDirectIoOpen(uint64_t handle) { direct_io_files_.try_emplace(handle); }
+  void RecordDirectIoOpen(uint64_t handle, bool uses_passthrough) {
+    direct_io_files_[handle].uses_passthrough = uses_passthrough;
+  }
   void RecordRelease(uint64_t handle);
   void RecordPoll(pid_t thread_id, const fuse_file_info& file);
   void RecordReadResult(const Transfer& read, uint64_t result_bytes);
@@ -47,6 +49,8 @@ class TransferChecker {
 
   // Returns the error with which to refuse `transfer`, or 0.
   Task<Errno> CheckTransfer(Transfer transfer);
+  // For a write without O_DIRECT. That of an unknown caller counts if io_uring has polled the file.
+  bool IsIoUringWrite(const Transfer& write);
 
  private:
   struct DirectIoFile {
@@ -55,6 +59,9 @@ class TransferChecker {
     // The ranges with which io_uring would continue the last short reads.
     std::deque<ByteRange> continuations;
     uint64_t refused_write_count = 0;
+    bool has_write_poll = false;
+    // Its requests have the flags of open(2), even if fcntl(2) has set O_DIRECT since.
+    bool uses_passthrough = false;
   };
 
   Task<Errno> CheckNotIoUring(Transfer transfer, DirectIoFile& file);

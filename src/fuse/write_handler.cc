@@ -26,11 +26,21 @@ Task<Errno> WriteHandler::Write(fuse_req_t request, InodeNumber number, uint64_t
       if (const Errno error = co_await context_.notifier.DropPages(number, pages)) co_return error;
     }
   }
+  // No FUSE_FLUSH may follow: the kernel sends none when io_uring closes a direct descriptor.
+  if (!IsDurableOnReturn(file.flags) && context_.checker.IsIoUringWrite(write)) {
+    file.flags |= O_DSYNC;
+  }
   if (const Errno error = co_await WriteData(request, number, offset, std::move(data), file)) {
     co_return error;
   }
   fuse_reply_write(request, range.length);
   co_return kReplied;
+}
+
+// With `direct_io`, the kernel sends no fsync for O_DSYNC, whose bit O_SYNC includes. A database
+// on shared storage expects its other nodes to see a write with O_DIRECT that has returned.
+bool WriteHandler::IsDurableOnReturn(int flags) const {
+  return !is_write_behind_ || (flags & (O_DSYNC | O_DIRECT)) != 0;
 }
 
 Task<Errno> WriteHandler::WriteData(fuse_req_t request, InodeNumber number, uint64_t offset,
@@ -42,9 +52,7 @@ Task<Errno> WriteHandler::WriteData(fuse_req_t request, InodeNumber number, uint
   const Task<Errno> write =
       context_.CancelIfKilled(request, context_.writer->Write(number, offset, std::move(data)));
   if (const Errno error = co_await write) co_return error;
-  // With `direct_io`, the kernel sends no fsync for O_DSYNC, whose bit O_SYNC includes. A database
-  // on shared storage expects its other nodes to see a write with O_DIRECT that has returned.
-  if (!is_write_behind_ || (file.flags & (O_DSYNC | O_DIRECT)) != 0) {
+  if (IsDurableOnReturn(file.flags)) {
     // Without write-behind, no syncfs(2) arrives that would save the times.
     Task<Errno> sync = SyncInode(number, !is_write_behind_ || (file.flags & O_SYNC) == O_SYNC);
     if (!extends_file) sync = context_.CancelIfKilled(request, std::move(sync));
@@ -68,7 +76,8 @@ Task<Errno> WriteHandler::CopyRange(fuse_req_t request, InodeNumber source, Byte
       request,
       context_.file_system.Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)}));
   if (result.error != 0) co_return result.error;
-  const fuse_file_info file = {.flags = files_.GetOpenFile(target_handle).flags,
+  // The request has no flags, and fcntl(2) may have set O_DIRECT since open(2).
+  const fuse_file_info file = {.flags = files_.GetOpenFile(target_handle).flags | O_DSYNC,
                                .fh = target_handle};
   if (const Errno error = co_await WriteData(request, target, target_offset, result.data, file)) {
     co_return error;

@@ -28,6 +28,7 @@ class WriteHandler {
   Task<Errno> Flush(fuse_req_t request, InodeNumber number, FileHandle handle, uint64_t lock_owner);
 
  private:
+  bool IsDurableOnReturn(int flags) const;
   // Writes, and syncs as the flags of `file` require.
   Task<Errno> WriteData(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
                         fuse_file_info file);

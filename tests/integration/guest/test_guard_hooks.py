@@ -160,9 +160,20 @@ def test_other_file_systems_are_unaffected(directory):
                     mmap.mmap(descriptor, len(PAGE), mmap.MAP_PRIVATE).close()
 
 
-def read_asynchronously(method, descriptor, offset):
-    command = [BUILD_DIRECTORY / "bin/read_asynchronously", method, descriptor, offset, len(PAGE)]
+def read_asynchronously(method, descriptor, offset, length=len(PAGE)):
+    command = [BUILD_DIRECTORY / "bin/read_asynchronously", method, descriptor, offset, length]
     return subprocess.check_output(list(map(str, command)), pass_fds=[descriptor])
+
+
+def test_reader_repeats_no_bytes_after_setting_direct_flag(reader, file_name):
+    """K198: only with O_DIRECT does the guest's kernel lose the offset of an io_uring call."""
+    with open_descriptor(reader.path / file_name, os.O_RDONLY) as descriptor:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        for method in ("io_uring", "io_uring_worker"):
+            with pytest.raises(subprocess.CalledProcessError) as failure:
+                read_asynchronously(method, descriptor, 0, 2 * len(PAGE))
+            assert failure.value.returncode == errno.EINVAL
+        assert read_asynchronously("aio", descriptor, 0, 2 * len(PAGE)) == PAGE
 
 
 def check_supported_reads(path: Path, target: Path):

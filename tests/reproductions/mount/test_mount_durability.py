@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import os
 import signal
 import subprocess
@@ -13,7 +14,7 @@ from harness.command import run_program
 from harness.files import sync_path
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import restart_on_disk
-from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.mounts import OWN_PID_NAMESPACE, create_file_system, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, BugReproduced, check_outcome
 from testbed.processes import get_program, pause_processes, resume_processes, start_python
 from testbed.timing import poll_until
@@ -157,6 +158,53 @@ def test_unmount_returns_before_sync(variant):
         intact_count == len(contents),
         f"expected {len(contents)} intact files, got {intact_count} ({state})",
     )
+
+
+def start_throttled_mount(launcher=()):
+    """The mount writes behind on any kernel, and its queue drains at 8 MiB/s."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    cluster.run("volume", "limit", "db", "--bandwidth", "8MiB")
+    return cluster, *start_mount(cluster, "old", "--ignore-syncfs", launcher=launcher)
+
+
+def check_size_after_kill(cluster, mount, name, expected_bytes):
+    mount.kill()
+    mount.wait()
+    size_bytes = (start_mount(cluster, "new")[0] / name).stat().st_size
+    check_outcome(size_bytes == expected_bytes,
+                  f"expected {expected_bytes} bytes in {name}, got {size_bytes}")
+
+
+@pytest.mark.parametrize("variant", ["known-caller", "known-worker", "unknown-caller",
+                                     "unknown-worker"])
+def test_closed_direct_descriptor_loses_writes(variant):
+    """K340: io_uring writes through a direct descriptor, and the mount is killed after its close.
+    An unknown caller is outside the mount's PID namespace. A worker variant has O_NONBLOCK, and so
+    no poll. Control: the process also closes an ordinary descriptor after the write."""
+    cluster, path, mount = start_throttled_mount(
+        OWN_PID_NAMESPACE if variant.startswith("unknown") else ())
+    flags = os.O_WRONLY | os.O_CREAT | (os.O_NONBLOCK if variant.endswith("worker") else 0)
+    output = run_program(get_program("transfer_at_position"), path / "file", flags, "write",
+                         12 * MIB, *([] if IS_CONTROL else ["close"]), "registered").stdout
+    result = int(output.split()[-2])
+    if result == -errno.EINVAL and "without O_DIRECT: false" in mount.read_log():
+        pytest.skip("needs a kernel that advances the offset of io_uring calls")
+    assert result == 12 * MIB
+    check_size_after_kill(cluster, mount, "file", result)
+
+
+def test_copy_ignores_direct_flag_of_fcntl():
+    """K300: the mount is killed after `copy_file_range` to a descriptor that got O_DIRECT from
+    `fcntl`. Control: from `open`."""
+    cluster, path, mount = start_throttled_mount()
+    write_and_sync(path / "source", os.urandom(4 * MIB))
+    source = os.open(path / "source", os.O_RDONLY)
+    target = os.open(path / "target", os.O_WRONLY | os.O_CREAT | (os.O_DIRECT if IS_CONTROL else 0))
+    fcntl.fcntl(target, fcntl.F_SETFL, os.O_DIRECT)
+    while os.copy_file_range(source, target, 4 * MIB):
+        pass
+    check_size_after_kill(cluster, mount, "target", 4 * MIB)
 
 
 @pytest.mark.parametrize("variant", ["overwrite", "punch"])

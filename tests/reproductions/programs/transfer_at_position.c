@@ -6,6 +6,7 @@
 //   short: as position, with 4 KiB
 //   explicit: io_uring with the offset that the position should have
 //   rewind, aio, synchronous: io_uring, Linux AIO, or pread(2) or pwrite(2), with the offset 0
+//   set-direct, close: no transfer; sets O_DIRECT, or closes all but the registered descriptor
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
@@ -37,6 +38,8 @@ static long run_aio_transfer(struct iovec buffer) {
 }
 
 static long run_transfer(const char* method, struct iovec buffer, long position) {
+  if (strcmp(method, "set-direct") == 0) return fcntl(descriptor, F_SETFL, O_DIRECT);
+  if (strcmp(method, "close") == 0) return close(descriptor);
   if (strcmp(method, "aio") == 0) return run_aio_transfer(buffer);
   if (strcmp(method, "short") == 0) buffer.iov_len = 4096;
   if (strcmp(method, "synchronous") == 0) {
