@@ -31,6 +31,10 @@ A new process used such a controller, since nothing in its file named a cluster.
 an operator would. Both commands now accept a cluster that is the only one served. The status is then unhealthy and says why, and the leader refuses a
 backup of another cluster if its own has data. A pin on an empty cluster follows the restore that replaces it.
 
+That check was too weak: an independent test (model-run) replaced a running cluster whose last volume had been deleted. The leader now also refuses while
+a chunkserver is up, if its cluster has ever had a volume. One that never had any looks like an empty etcd that new disks have joined. It is protected if it runs on
+three racks and no chunkserver of the backup's cluster connects (`TwoClustersRestoreTest`).
+
 The changed timing also showed a race: a damaged store was erased on reports from before another member's death.
 
 **Cost.** No further message: the ID arrives with the revocation list. A new disk joins only while a majority of its controllers answers. After a

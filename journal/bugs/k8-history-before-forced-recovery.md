@@ -36,6 +36,11 @@ The controller refuses a list that is empty, repeats a name, or lacks a node of 
 
 **Cost.** One stopped node holds back every restored chunk, and every open, until it is started or removed.
 
+**Fourth fix.** After a mistaken `replace-disk` of both later members, the old history was verified, and waited for a forced recovery. That merged the two old members
+even after the later ones had returned (independent test, model-run). It is now refused while a node retains an unexplained replica of the chunk, until `--discard-replicas-on`.
+Comparing all logs, as for a sole survivor, was rejected: a learner's uncommitted record would refuse an ordinary merge. The later replicas can only be exported
+(`MergeOfTheOldMembersIsRefusedWhileALaterHistoryIsRetained`).
+
 **What remains.** A forced recovery or a deletion is still undone if every disk that saw it is rolled back, or is given up by the operator, and no controller has it in its state directory. No process then holds the evidence.
 Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns.
 A deletion is also missed if its only witness is a disk that joined after an earlier restore of the same backup, since a disk from a rehearsal has the same contents.

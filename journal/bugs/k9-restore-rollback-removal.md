@@ -36,5 +36,13 @@ A member whose rollback was detected counts as lost, so it needs the command too
 
 The boot counts in the summaries stay: only they reveal that two members were rolled back.
 
-**Tests.** `RollbackRestoreTest.RemovalOfTheThirdMemberNeedsAForcedRecovery`, `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`.
-The simulator now combines a restore with a removal and a rollback on different machines.
+**Mistakes in the advice.** An independent test (model-run) followed the status literally.
+
+- The command also forced the volume's chunks that had lost two members, and one returned stale data without any rollback. The simulator's operator had
+  filtered the plan, which no real operator could do. The status now gives `--merge-only`, which applies that filter in the command. A chunk that loses a second member
+  between the command's two requests is still forced, since the request names only chunk indexes.
+- `cleat node remove` waited for the forced recovery without saying so. The status now gives `--no-wait`, and the progress line reports unavailable chunks.
+
+**Tests.** `test_command_from_status_forces_sole_survivor`, `test_removal_waits_silently_for_forced_recovery`,
+`RollbackRestoreTest.RemovalOfTheThirdMemberNeedsAForcedRecovery`, `RestoredBootCountTest` and `test_restore_with_rollback_and_removal_loses_write`.
+The simulator now combines a restore with a removal and a rollback on different machines, and fails if a replica counts as lost in a run without damage or a removal.

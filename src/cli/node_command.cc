@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kProgressInterval = 200ms;
 // A drain outlasts controller failovers and short etcd outages.
 constexpr Duration kProgressTimeout = 60s;
+constexpr Duration kStatusInterval = 2s;
 
 struct NodeOptions {
   std::string name;
@@ -45,6 +46,16 @@ Result<std::vector<std::string>> SelectNodeNames(AdminSession& session,
   }
   if (!names.empty()) return names;
   return Status(StatusCode::kNotFound, "chunkserver {} does not exist", options.name);
+}
+
+// Returns a suffix for the progress line, which is empty if every chunk serves.
+Result<std::string> DescribeUnavailableChunks(AdminSession& session) {
+  CLEAT_ASSIGN_OR_RETURN(const auto status, session.Call(kGetClusterStatus, {}, kProgressTimeout));
+  if (status.unavailable_chunk_count() == 0) return std::string();
+  return fmt::format(
+      "; {} chunks are unavailable, and their replicas cannot move; `cleat status` says whether "
+      "they need a node or `cleat volume force-recover`",
+      status.unavailable_chunk_count());
 }
 
 template <typename Request>
@@ -84,8 +95,14 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
   };
   request.set_is_poll(true);
   ProgressPrinter printer;
+  std::string obstacle;
+  auto status_time = std::chrono::steady_clock::now();
   while (!progress.done() && !options.no_wait && !options.cancel) {
-    printer.Update(describe_progress());
+    if (std::chrono::steady_clock::now() >= status_time + kStatusInterval) {
+      CLEAT_ASSIGN_OR_RETURN(obstacle, DescribeUnavailableChunks(*session));
+      status_time = std::chrono::steady_clock::now();
+    }
+    printer.Update(describe_progress() + obstacle);
     std::this_thread::sleep_for(kProgressInterval);
     CLEAT_ASSIGN_OR_RETURN(progress, call_for_all_nodes(kProgressTimeout));
   }

@@ -13,6 +13,7 @@ constexpr Duration kRecoveryTimeout = 60s;
 struct ForceRecoverOptions {
   std::string name;
   bool accepts_data_loss = false;
+  bool merges_only = false;
   std::vector<std::string> discarded_nodes;
 };
 
@@ -34,12 +35,24 @@ void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& pla
   PrintReport(global, report, rows);
 }
 
+Status RestrictPlanToMerges(const std::string& volume_name, proto::ForcedRecoveryPlan& plan) {
+  auto& chunks = *plan.mutable_chunks();
+  const auto lacks_second_source = [](const auto& chunk) { return chunk.second_source().empty(); };
+  chunks.erase(std::remove_if(chunks.begin(), chunks.end(), lacks_second_source), chunks.end());
+  if (!chunks.empty()) return {};
+  return {StatusCode::kConflict,
+          "no chunk of volume {0} waits for a merge of two remaining replicas; `cleat volume "
+          "force-recover {0}` lists those with fewer",
+          volume_name};
+}
+
 Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& options) {
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
   proto::ForceRecoveryRequest request;
   request.set_name(options.name);
   for (const std::string& node : options.discarded_nodes) request.add_discarded_nodes(node);
-  CLEAT_ASSIGN_OR_RETURN(const auto plan, session->Call(kForceRecovery, request, kRecoveryTimeout));
+  CLEAT_ASSIGN_OR_RETURN(auto plan, session->Call(kForceRecovery, request, kRecoveryTimeout));
+  if (options.merges_only) CLEAT_RETURN_IF_ERROR(RestrictPlanToMerges(options.name, plan));
   if (plan.chunks().empty()) {
     return {StatusCode::kConflict,
             "no chunk of volume {} has exactly one replica left; a replica on a stopped node "
@@ -75,6 +88,8 @@ void DefineForceRecover(const Command& volume) {
   command.AddOption("NAME", options.name, "Volume name").Require();
   command.AddOption("--accept-data-loss", options.accepts_data_loss,
                     "Proceed although acknowledged writes may be lost; otherwise only list");
+  command.AddOption("--merge-only", options.merges_only,
+                    "Recover only the chunks that keep two replicas");
   command.AddOption("--discard-replicas-on", options.discarded_nodes,
                     "Proceed although this node may have writes that the source lacks");
 }

@@ -53,8 +53,9 @@ std::string DescribeVerification(const RestoreVerifier& verifier) {
   std::string text = "were restored from a backup and wait for their replicas to be reported";
   if (const NodeState* node = verifier.GetAwaitedNode();
       node != nullptr && !node->is_up && !IsDeclaredLost(*node) && !node->has_damaged_store) {
-    return fmt::format("{0}; start node {1}, or run `cleat node remove {1}` if it is lost", text,
-                       node->record.name());
+    return fmt::format(
+        "{0}; start node {1}, or run `cleat node remove {1} --no-wait` if it is lost", text,
+        node->record.name());
   }
   std::vector<std::string_view> names;
   for (const NodeState* node : verifier.GetNodesOnOtherDisks()) {
@@ -91,8 +92,8 @@ void AddLostRequiredMember(const VolumeState& volume, proto::ClusterStatus& stat
         *status.mutable_reasons(),
         fmt::format("restored chunk {0} of {1} has lost its replica on node {2}, without which a "
                     "rollback of another member would go unnoticed; start that node on its disk, "
-                    "or run `cleat volume force-recover {1} --accept-data-loss`, which loses "
-                    "writes only if such a disk was rolled back",
+                    "or run `cleat volume force-recover {1} --accept-data-loss --merge-only`, "
+                    "which loses writes only if such a disk was rolled back",
                     chunk.record.chunk.index, volume.record.name(),
                     chunk.nodes[*index]->record.name()));
   }

@@ -1,5 +1,6 @@
 #include "controller/restore/backup_service.h"
 
+#include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -117,6 +118,14 @@ std::string DescribeDeficiency(const LeaderContext& context) {
   return {};
 }
 
+size_t CountRunningRacks(const ClusterState& state) {
+  absl::btree_set<std::string_view> racks;
+  for (const NodeState* node : state.GetNodes()) {
+    if (node->is_up) racks.insert(node->record.rack());
+  }
+  return racks.size();
+}
+
 // Another cluster's backup replaces only metadata that describes no known data, such as that of an
 // empty etcd or of a restore of the wrong file.
 Status CheckClusterId(const LeaderContext& context, const ReportedHistory& history,
@@ -137,7 +146,18 @@ Status CheckClusterId(const LeaderContext& context, const ReportedHistory& histo
   }
   const std::vector<uint64_t> ids =
       history.ListForeignClusterIds(context.Now() - kForeignNodeLifetime);
-  if (ids.empty() || std::ranges::count(ids, backup_cluster_id) > 0) return {};
+  const bool has_nodes_of_backup = std::ranges::count(ids, backup_cluster_id) > 0;
+  // New disks can join an empty etcd. On three racks, they may be a new installation instead.
+  const size_t rack_count = CountRunningRacks(state);
+  if (HasNeverHadVolumes(state.cluster.record) ? rack_count >= kReplicaCount && !has_nodes_of_backup
+                                               : rack_count > 0) {
+    return {StatusCode::kInvalidArgument,
+            "it is of cluster {:016x}, but the controllers serve cluster {:016x}, whose "
+            "chunkservers are running; nothing was changed; check the controllers' addresses, or "
+            "stop those chunkservers to replace that cluster",
+            backup_cluster_id, state.cluster.record.cluster_id()};
+  }
+  if (ids.empty() || has_nodes_of_backup) return {};
   return {StatusCode::kInvalidArgument,
           "it is of cluster {:016x}, but the chunkservers that connect belong to cluster {:016x}; "
           "nothing was changed",

@@ -7,6 +7,7 @@
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/chunk_transitions.h"
 #include "controller/restore/replica_survey.h"
+#include "controller/restore/restored_replicas.h"
 #include "controller/volumes/volume_service.h"
 #include "controller/volumes/witness_service.h"
 
@@ -144,11 +145,39 @@ void FenceOtherChunks(LeaderContext& context, VolumeState& volume,
   std::ignore = context.writer.WriteVolume(std::move(record));
 }
 
-proto::ForcedRecoveryPlan::Chunk PlanMergeWithout(const ChunkState& chunk, uint8_t lost_index) {
+void SetRefusal(const NodeState& blocking_node, std::string_view obstacle,
+                proto::ForcedRecoveryPlan::Chunk& entry) {
+  entry.set_blocking_node(blocking_node.record.name());
+  entry.set_refusal(fmt::format(
+      "node {0} may have writes to chunk {1} that {2} lacks, and cannot be the source "
+      "({3}); save its copy with `cleat inspect --export` while it is stopped, and then pass "
+      "--discard-replicas-on {0} to give them up",
+      entry.blocking_node(), entry.index(),
+      entry.source().empty() ? "an empty chunk" : "node " + entry.source(), obstacle));
+}
+
+using NodesByChunk = absl::btree_map<ChunkId, const NodeState*>;
+
+// Returns a node for each restored chunk that may have a later history than that of its members.
+NodesByChunk FindRetainingNodes(ClusterState& state,
+                                const absl::btree_set<std::string>& discarded_nodes) {
+  NodesByChunk nodes;
+  for (const NodeState* node : state.GetNodes()) {
+    if (discarded_nodes.contains(node->record.name())) continue;
+    for (const ChunkId id : ListRetainedReplicas(state, *node)) nodes.emplace(id, node);
+  }
+  return nodes;
+}
+
+proto::ForcedRecoveryPlan::Chunk PlanMergeWithout(const ChunkState& chunk, uint8_t lost_index,
+                                                  const NodesByChunk& retaining_nodes) {
   proto::ForcedRecoveryPlan::Chunk entry;
   entry.set_index(chunk.record.chunk.index);
   entry.set_source(chunk.nodes[(lost_index + 1) % kReplicaCount]->record.name());
   entry.set_second_source(chunk.nodes[(lost_index + 2) % kReplicaCount]->record.name());
+  if (const auto node = retaining_nodes.find(chunk.record.chunk); node != retaining_nodes.end()) {
+    SetRefusal(*node->second, "it started too late for the restore", entry);
+  }
   return entry;
 }
 
@@ -161,15 +190,17 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
                                            request.chunk_indexes().end());
   const absl::btree_set<std::string> discarded_nodes(request.discarded_nodes().begin(),
                                                      request.discarded_nodes().end());
+  const NodesByChunk retaining_nodes = FindRetainingNodes(context.state, discarded_nodes);
   proto::ForcedRecoveryPlan plan;
   plan.set_volume_id(volume.record.volume_id());
   absl::btree_map<uint64_t, Recovery> recoveries;
   for (ChunkState& chunk : volume.chunks) {
     if (!IsRecoverable(verifier, chunk)) continue;
     if (const auto lost = FindMemberToAbandon(chunk); lost && !FindSoleSurvivor(chunk)) {
-      *plan.add_chunks() = PlanMergeWithout(chunk, *lost);
-      const uint64_t index = chunk.record.chunk.index;
-      if (accepted.contains(index)) recoveries[index] = {.chunk = &chunk, .abandoned_index = lost};
+      const auto& entry = *plan.add_chunks() = PlanMergeWithout(chunk, *lost, retaining_nodes);
+      if (!accepted.contains(entry.index())) continue;
+      if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
+      recoveries[entry.index()] = {.chunk = &chunk, .abandoned_index = lost};
       continue;
     }
     CLEAT_ASSIGN_OR_RETURN(const RecoverySource source,
@@ -182,15 +213,7 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
       if (accepted.contains(entry.index())) recoveries[entry.index()] = {.chunk = &chunk};
       continue;
     }
-    if (source.blocking_node != nullptr) {
-      entry.set_blocking_node(source.blocking_node->record.name());
-      entry.set_refusal(fmt::format(
-          "node {0} may have writes to chunk {1} that {2} lacks, and cannot be the source "
-          "({3}); save its copy with `cleat inspect --export` while it is stopped, and then pass "
-          "--discard-replicas-on {0} to give them up",
-          entry.blocking_node(), entry.index(),
-          source.node == nullptr ? "an empty chunk" : "node " + entry.source(), source.obstacle));
-    }
+    if (source.blocking_node != nullptr) SetRefusal(*source.blocking_node, source.obstacle, entry);
     if (!accepted.contains(entry.index())) continue;
     if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
     CLEAT_ASSIGN_OR_RETURN(const Copyset copyset, CheckRecovery(context, chunk, source));

@@ -38,7 +38,7 @@ def abandon_lost_members(nemesis: Nemesis) -> None:
     def follow_status() -> bool:
         status = nemesis.cluster.get_status()
         for load in nemesis.loads:
-            command = f"volume force-recover {load.volume} --accept-data-loss"
+            command = f"volume force-recover {load.volume} --accept-data-loss --merge-only"
             if command in str(status):
                 nemesis.count_fault("abandon_lost_member", load.volume)
                 load.record_outside_fence()

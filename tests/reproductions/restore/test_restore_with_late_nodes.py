@@ -1,11 +1,12 @@
 """Restores during which the nodes with the newest data are absent."""
 
+import re
 import shutil
 import time
 
 import pytest
 
-from harness.command import run_program
+from harness.command import CLEAT, run_program
 from testbed.client import OpenError, Volume, describe_page, make_page, write_and_close, write_pages
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_replica_deletion
@@ -275,6 +276,63 @@ def test_restore_with_rollback_and_removal_loses_write(variant):
         data == make_page("new") or (status != "ok" and not IS_CONTROL),
         f"expected 'new' or no answer; {outcome}",
     )
+
+
+def test_command_from_status_forces_sole_survivor():
+    """K9: after a restore, chunk 0 has only a lagging member left, and another chunk has lost one
+    member. The operator runs the command that the status gives. Control: no member lags."""
+    cluster = start_cluster("--chunkservers", "6", "--balance-interval", "1h")
+    cluster.create_volume("db", "80GiB")
+    cluster.wait_until_healthy()
+    copysets = [set(chunk["replicas"]) for chunk in cluster.list_chunks()]
+    index, copyset = next(entry for entry in enumerate(copysets)
+                          if 0 < len(entry[1] & copysets[0]) < 3)
+    lost_names = {min(copysets[0] & copyset), min(copysets[0] - copyset)}
+    write_and_close({0: "old", index * CHUNK_SIZE: "merged"})
+    backup_path = back_up_metadata(cluster)
+    if not IS_CONTROL:
+        cluster.kill_nodes(copysets[0] - lost_names)
+    write_and_close({0: "new"})
+    names = set(cluster.list_names("chunkserver"))
+    cluster.kill_nodes(names)
+    replace_etcd(cluster)
+    restore_metadata(cluster, backup_path)
+    for name in lost_names:
+        cluster.run("node", "remove", name, "--no-wait")
+    cluster.try_start_nodes(names - lost_names)
+
+    def list_planned_chunks():
+        plan = cluster.run("volume", "force-recover", "db", check=False).stdout
+        return set(map(int, re.findall(r"(?m)^ *(\d+) ", plan)))
+
+    assert poll_until(lambda: {0, index} <= list_planned_chunks()), cluster.get_status_text()
+    command = re.search("`cleat ([^`]*)`, which loses writes only", cluster.get_status_text())[1]
+    cluster.run(*command.split())
+    assert Volume().read_range(index * CHUNK_SIZE, PAGE_SIZE) == ("ok", make_page("merged"))
+    status, data = read_first_page(timeout_s=5)
+    check_outcome(data == make_page("new") or status != "ok",
+                  f"expected 'new' or no answer; the read gave {describe_page(data)}")
+
+
+def test_removal_waits_silently_for_forced_recovery():
+    """K9: after a restore, `node remove` waits for a chunk that needs a forced recovery. Control:
+    the other members have not restarted, so the chunk needs none."""
+    cluster = start_cluster("--balance-interval", "1h")
+    cluster.create_volume()
+    write_and_close({0: "old"})
+    removed, *others = CHUNKSERVERS
+    cluster.add_chunkserver(cluster.get_node(removed).rack)
+    backup_path = back_up_metadata(cluster)
+    cluster.kill_nodes([removed] if IS_CONTROL else CHUNKSERVERS)
+    replace_etcd(cluster)
+    restore_metadata(cluster, backup_path)
+    cluster.try_start_nodes([] if IS_CONTROL else others)
+    removal = cluster.spawn_process(CLEAT, "node", "remove", removed)
+    if not IS_CONTROL:
+        check_outcome(poll_until(lambda: "force-recover" in removal.read_log()),
+                      f"expected a mention of force-recover; got {removal.read_log()}")
+        abandon_lost_member(cluster)
+    assert removal.wait(60) == 0, removal.read_log()
 
 
 def test_restore_serves_history_before_empty_recreation():

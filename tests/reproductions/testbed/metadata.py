@@ -10,7 +10,7 @@ from harness.command import Argument, run_program
 from testbed.cluster import Cluster
 from testbed.timing import poll_until
 
-FORCED_RECOVERY_COMMAND = "volume force-recover db --accept-data-loss"
+FORCED_RECOVERY_COMMAND = "volume force-recover db --accept-data-loss --merge-only"
 
 
 def back_up_metadata(cluster: Cluster, file_name: str = "metadata.backup") -> Path:

@@ -218,6 +218,8 @@ Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name) 
   Administrator& administrator = context.cluster.GetAdministrator();
   proto::ForceRecoveryRequest request;
   request.set_name(volume_name);
+  // A damaged drive may have lost the records that would explain its replicas after a restore.
+  if (context.damaged_node != nullptr) request.add_discarded_nodes(context.damaged_node->GetName());
   CLEAT_CO_ASSIGN_OR_RETURN(const auto plan, co_await administrator.Call(kForceRecovery, request));
   request.set_volume_id(plan.volume_id());
   for (const auto& chunk : plan.chunks()) {

@@ -294,6 +294,10 @@ class SeedRun {
         std::ignore = cluster_.RunTask(administrator_.Call(kDeleteVolume, request));
       } else if (std::regex_search(text, match, recovery_advice) &&
                  !IsStartingOnIntactDisk(match[1])) {
+        if (faults_->damage_count == 0 && !faults_->has_removed_node) {
+          return {StatusCode::kCorruptData, "node {} lost a replica without damage or a removal",
+                  match[1].str()};
+        }
         std::ignore = cluster_.RunTask(AbandonLostMembers(*faults_, match[2]));
       } else if (std::regex_search(text, match, advice)) {
         CLEAT_COVER("operator_excused_replaced_disk");

@@ -233,6 +233,32 @@ TEST_F(TwoClustersRestoreTest, BackupOfAnotherClusterIsRefused) {
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
+TEST_F(TwoClustersRestoreTest, RunningClusterIsNotReplacedAfterItsLastVolumeIsDeleted) {
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("own");
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  for (TestNode& node : nodes_) {
+    ASSERT_THAT(Restore(other_backup_).message(), HasSubstr("whose chunkservers are running"));
+    node.machine->LosePower();
+    simulation_.RunFor(10s);
+  }
+  EXPECT_TRUE(Restore(other_backup_).ok());
+}
+
+TEST_F(TwoClustersRestoreTest, NewDisksPreventARestoreOnlyOnThreeRacks) {
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  LoseEtcd();
+  for (TestNode& node : nodes_) {
+    node.ReplaceDisk();
+    StartNode(node);
+  }
+  simulation_.RunFor(10s);
+  ASSERT_THAT(Restore(own_backup_).message(), HasSubstr("whose chunkservers are running"));
+  nodes_[0].machine->LosePower();
+  simulation_.RunFor(10s);
+  EXPECT_TRUE(Restore(own_backup_).ok());
+}
+
 TEST_F(TwoClustersRestoreTest, RestoreOfTheWrongFileCanBeCorrected) {
   for (TestNode& node : nodes_) node.machine->LosePower();
   LoseEtcd();

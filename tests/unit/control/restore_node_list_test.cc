@@ -30,7 +30,7 @@ class NodeListRestoreTest : public RestoreTest {
     EXPECT_FALSE(simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kReader)).ok());
     EXPECT_EQ(ForceRecovery().chunks_size(), 0);
     EXPECT_THAT(GetStatusText(),
-                testing::ContainsRegex("`cleat node remove " + name_pattern + "`"));
+                testing::ContainsRegex("`cleat node remove " + name_pattern + " --no-wait`"));
   }
 
   proto::RestoreRequest backup_;

@@ -70,7 +70,8 @@ TEST_F(RollbackRestoreTest, RemovalOfTheThirdMemberNeedsAForcedRecovery) {
   simulation_.RunFor(30s);
   RemoveNode("node2");
   EXPECT_FALSE(simulation_.RunUntilDone(volume_->Read({0, 3}, 60s)).ok());
-  EXPECT_THAT(GetStatusText(), HasSubstr("`cleat volume force-recover v --accept-data-loss`"));
+  EXPECT_THAT(GetStatusText(),
+              HasSubstr("`cleat volume force-recover v --accept-data-loss --merge-only`"));
 
   ASSERT_EQ(ForceRecovery().chunks_size(), 1);
   EXPECT_TRUE(WaitUntil([&] { return GetClusterStatus().degraded_chunk_count() == 1; }));
@@ -166,6 +167,35 @@ TEST_F(HiddenForkRestoreTest, ReplacementOfTheOldMembersDeletesNoLateReplica) {
   }
   EXPECT_THAT(GetStatusText(), testing::AllOf(HasSubstr("node0-next started too late"),
                                               HasSubstr("node1-next started too late")));
+}
+
+TEST_F(RestoreTest, MergeOfTheOldMembersIsRefusedWhileALaterHistoryIsRetained) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  ForkHistory();
+  ASSERT_TRUE(WaitUntilHealthy());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  RemoveNode("node2");
+  for (const size_t index : {0, 1}) StartNode(nodes_[index]);
+  simulation_.RunFor(30s);
+  ASSERT_THAT(GetStatusText(), HasSubstr("has lost its replica on node node2"));
+  for (const size_t index : {3, 4}) StartNode(nodes_[index]);
+  simulation_.RunFor(10s);
+
+  proto::ForceRecoveryRequest request;
+  request.set_name("v");
+  request.set_volume_id(Call(kForceRecovery, request)->volume_id());
+  request.add_chunk_indexes(0);
+  for (const size_t index : {3, 4}) {
+    ASSERT_THAT(Call(kForceRecovery, request).status().message(),
+                HasSubstr("-next to give them up"));
+    request.add_discarded_nodes(nodes_[index].name);
+  }
+  ASSERT_TRUE(Call(kForceRecovery, request).ok());
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
 }
 
 TEST_F(RestoreTest, EarlierMemberThatStartsAfterVerificationDeletesItsReplica) {
