@@ -11,6 +11,8 @@ namespace {
 
 // A writer that runs and reaches the leader has answered by then, even if it is idle.
 constexpr Duration kWriterReportTimeout = kUseReportInterval + kUnusableServerTimeout;
+// Bounds a volume's record. A further gap counts as acknowledged, which can only delay a merge.
+constexpr int kMaxAcknowledgmentGaps = 1024;
 
 std::optional<uint8_t> FindAbsentIndex(const ChunkState& chunk) {
   for (uint8_t index = 0; chunk.witness_wait && index < kReplicaCount; ++index) {
@@ -24,7 +26,26 @@ LogRuns GetFinalAcknowledgments(const proto::VolumeRecord& volume, int chunk_ind
       volume.acknowledged_seqs(chunk_index) == 0) {
     return {};
   }
-  return {{1, volume.acknowledged_seqs(chunk_index), volume.acknowledged_epochs(chunk_index)}};
+  const Epoch epoch = volume.acknowledged_epochs(chunk_index);
+  LogRuns runs = {{1, volume.acknowledged_seqs(chunk_index), epoch}};
+  for (const auto& gap : volume.acknowledgment_gaps()) {
+    if (std::cmp_not_equal(gap.chunk_index(), chunk_index)) continue;
+    runs = SubtractRuns(runs, LogRuns{{gap.first_seq(), gap.last_seq(), epoch}});
+  }
+  return runs;
+}
+
+void SetAcknowledgmentGaps(proto::VolumeRecord& volume, uint64_t chunk_index, const LogRuns& gaps) {
+  auto& entries = *volume.mutable_acknowledgment_gaps();
+  const auto is_replaced = [&](const auto& entry) { return entry.chunk_index() == chunk_index; };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_replaced), entries.end());
+  for (const LogRun& gap : gaps) {
+    if (entries.size() >= kMaxAcknowledgmentGaps) break;
+    auto& entry = *entries.Add();
+    entry.set_chunk_index(chunk_index);
+    entry.set_first_seq(gap.first_seq);
+    entry.set_last_seq(gap.last_seq);
+  }
 }
 
 // Returns nothing while the report of a writer is awaited.
@@ -177,6 +198,8 @@ bool AddFinalAcknowledgments(proto::VolumeRecord& volume, const proto::ReportUse
     volume.mutable_acknowledged_seqs()->Resize(chunk_count, 0);
     volume.set_acknowledged_epochs(index, united.back().epoch);
     volume.set_acknowledged_seqs(index, united.back().last_seq);
+    SetAcknowledgmentGaps(volume, report.chunk_index(),
+                          FindGaps(united, 1, united.back().last_seq, united.back().epoch));
     has_changed = true;
   }
   return has_changed;
@@ -185,6 +208,7 @@ bool AddFinalAcknowledgments(proto::VolumeRecord& volume, const proto::ReportUse
 void ClearFinalAcknowledgments(proto::VolumeRecord& volume, uint64_t chunk_index) {
   if (std::cmp_less(chunk_index, volume.acknowledged_seqs_size())) {
     volume.set_acknowledged_seqs(static_cast<int>(chunk_index), 0);
+    SetAcknowledgmentGaps(volume, chunk_index, {});
   }
 }
 
