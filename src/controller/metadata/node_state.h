@@ -118,6 +118,7 @@ struct NodeState {
   Instant damaged_store_reported_at = Instant::min();
   std::string erasure_obstacle;                   // Why it does not get that permission.
   Instant directory_refused_at = Instant::min();  // See IsOwnDirectory.
+  Instant disk_reset_at = Instant::min();         // When its directory was told to take a new ID.
   // Replicas from before a restore that a chunk's members have explained, which later members may
   // not, and those that a forced recovery has surveyed and not chosen.
   absl::btree_set<ReplicaId> superseded_replicas;

@@ -216,6 +216,7 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   const uint64_t boot_count = node->record.boot_count();
   if (request.is_damaged() || !IsDiskCurrent(context.state, *node, request, peer_positions)) {
     CLEAT_COVER("disk_reset");
+    node->disk_reset_at = context.Now();
     spdlog::warn(
         "the disk of node {} is empty, rolled back or damaged: its replicas will be rebuilt",
         identity.node_name());
@@ -292,6 +293,11 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   // The sender may be dead, and the process that has registered meanwhile its successor.
   if (node != nullptr && node->record.boot_count() != inspected_boot_count) {
     co_return Status(StatusCode::kUnavailable, "another process has just registered as node {}",
+                     node->record.name());
+  }
+  // Nor may a dead sender take the boot count that is reserved for its successor.
+  if (node != nullptr && node->disk_reset_at > request_time) {
+    co_return Status(StatusCode::kUnavailable, "the disk of node {} has just been reset",
                      node->record.name());
   }
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());

@@ -18,6 +18,10 @@ bool HasRecords(const LogSummary& log, const LogRuns& runs) {
   return SubtractRuns(ClipRuns(runs, log.checkpoint_seq + 1, UINT64_MAX), log.records).empty();
 }
 
+bool IsRunningOnDamagedStore(const NodeState& node, Instant now) {
+  return node.has_damaged_store && now < node.damaged_store_reported_at + kDamagedProcessTimeout;
+}
+
 }  // namespace
 
 bool CoversLog(const LogSummary& log, const LogSummary& other, Seq floor_seq) {
@@ -78,8 +82,7 @@ Task<> ReplicaSurvey::QueryNode(NodeState& node, proto::ReplicaLogsRequest reque
 }
 
 Result<std::string> ReplicaSurvey::DescribeUnknownReplicas(const NodeState& node) const {
-  if (node.has_damaged_store &&
-      context_.Now() < node.damaged_store_reported_at + kDamagedProcessTimeout) {
+  if (IsRunningOnDamagedStore(node, context_.Now())) {
     return std::string("part of its store is damaged");
   }
   const auto answer = answers_.find(node.id);
@@ -109,6 +112,7 @@ Result<RecoverySource> ReplicaSurvey::SelectSource(
   }
   // Without a last member, any replica may be the latest, so none is left out.
   for (const NodeState* node : context_.state.GetNodes()) {
+    if (IsRunningOnDamagedStore(*node, context_.Now())) continue;  // It blocks the source below.
     const bool has_replica =
         chunk.record.is_unverified
             ? node->session.unassigned_replicas.contains(chunk.record.chunk)
