@@ -93,10 +93,13 @@ copy of "no longer idle" would differ, in C or etcd, before the first acknowledg
   before the primary had found its own damaged.
 - The volume's record listed four open writers. A dead one and several attempts to open could displace the live one, so it lists 16.
 - The answer to a retry first claimed every `seq` through the highest committed one. In 2 of 5,500 seeds an uncommitted record among them then looked lost, and stopped
-  a failover. The primary now searches its open records for the request. A close still stores one `seq` for a chunk, so after a close with writes in flight, a gap can cost such a wait.
+  a failover. The primary now searches its open records for the request. A close with writes in flight had the same fault ([K360](k360-close-claims-uncommitted-write.md)).
 - An open whose answer or close was lost stayed listed, and looked like a dead writer (2 of 3,000 seeds with network faults). A client now repeats such a close for as long as it runs.
 - `cleat node remove` was refused in a cluster of three racks, so the command that the status gave did not work there.
 - A damaged third member could be left out although only it had a record that a retry had made acknowledged. That needs four epochs, and the model has three.
 
 **Tests.** `WitnessTest`, `WitnessRulesTest`, `UnansweredWriteTest` and `test_undetected_rollback_loses_write`. The simulator's `roll_back_last_writes` rolls back
 in place or from a copy, among all other faults, and sometimes kills the writer. It catches `merge_without_witness` and `witness_checks_only_epoch` with its first seed.
+
+Seeds 29908 and 35362 of commit 1d2cdb5 reached the wait for a dead writer in the check with one node impaired. A writer had crashed during its open, and the check used
+its predecessor, which is no witness for it. The simulator now also opens a new writer first. The members may still be unconfirmed when one is impaired.

@@ -62,6 +62,8 @@ class SeedRun {
       // M5. After crashes, a chunk needs either its writer or all three members.
       if (workload_->HasLostLastWriter()) {
         CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress after the writer's crash"));
+        // That may have used a predecessor of the dead writer, which is no witness for it.
+        CLEAT_RETURN_IF_ERROR(CheckProgressOf(nullptr).WithContext("no progress of a new writer"));
       }
       ImpairNode(*faults_, faults_->DrawChunkserver());
       CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
@@ -352,7 +354,11 @@ class SeedRun {
 
   // Every write of the last writer completes, and every chunk takes a new write and is readable.
   Status CheckProgress() {
-    RecordedClient* writer = final_writer_ ? final_writer_ : workload_->FindWriter();
+    return CheckProgressOf(final_writer_ ? final_writer_ : workload_->FindWriter());
+  }
+
+  // Opens a new writer if `writer` is null.
+  Status CheckProgressOf(RecordedClient* writer) {
     // Each earlier writer, forced recovery or restore can fence one attempt. So can the forced
     // recovery of each chunk that is still to come.
     const size_t max_retry_count =
