@@ -18,4 +18,7 @@ the disk's queue after 250 ms changed nothing, because they never waited there.
 
 **Cost.** A primary that another member could replace with less delay may keep its epoch for up to 13 s instead of 3.
 
+**With 32 MiB.** Seed 31772 of commit 1d2cdb5 exceeds the bound too. The slow follower fetched its one missing record at once, but had not started the epoch 3 s later, so the primary
+released it. Writes resumed after 5.4 s, within that seed's lease + 5 s of 7 s. The wait inside the store was not traced.
+
 **Tests.** `SmallLogTest.LargestWritesCompleteBesideSlowSurvivor` and `test_slow_survivor_starves_write`.
