@@ -13,3 +13,6 @@ after the placement. The status names unplaced chunks.
 **Cost.** Such a chunk begins with two copies.
 
 **Test.** `PartialPartitionTest.InterruptedResizeIsFinishedWithARackDown`.
+
+**What remains (K363).** Placement does not use a node that is being removed. In seed 86081, a restore interrupted a resize, and the only node of the third rack was removed before
+the chunk was placed. The status asks for another chunkserver. `InterruptedResizeTest` is expected to fail.

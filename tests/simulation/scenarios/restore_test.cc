@@ -51,5 +51,30 @@ TEST_F(UncreatedReplicaTest, VotesBesideACopiedDirectoryAfterTwoRestores) {
   CheckContents();
 }
 
+using InterruptedResizeTest = ScenarioTest;
+
+// K363
+TEST_F(InterruptedResizeTest, DISABLED_ChunkIsPlacedBesideARemovedNode) {
+  StartCluster({}, /*cell_count=*/1);
+  const std::vector<Node*> members = FindMembers();
+  const auto backup = *cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  proto::ResizeVolumeRequest request;
+  request.set_name(volume->name);
+  request.set_size_bytes(2 * kChunkBytes);
+  {
+    const auto resize = GetAdministrator().Call(kResizeVolume, request);
+    ASSERT_EQ(simulation.RunUntilDone(cluster->WaitForChunkRecord()).chunk.index, 1);
+  }
+  for (Node* node : members) node->machine.LosePower();
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(backup, 1))));
+  for (Node* node : {members[1], members[2]}) cluster->StartNode(*node);
+  simulation.RunFor(5s);
+  ASSERT_TRUE(cluster->RunTask(GetAdministrator().RemoveNode(members[0]->GetName())).ok());
+  cluster->StartNode(*members[0]);
+  simulation.RunFor(60s);
+  const auto status = *cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {}));
+  EXPECT_EQ(status.unavailable_chunk_count(), 0) << status.DebugString();
+}
+
 }  // namespace
 }  // namespace cleat
