@@ -11,7 +11,7 @@ back to B's last start if the controllers had stopped too.
 
 ## First fix, in 0.2.0
 
-The [witness](#the-witness) has replaced the second layer and most of the third.
+The [witness](#the-witness) has replaced most of the third layer.
 
 **Fix.** Three layers (M3, M5).
 
@@ -62,7 +62,7 @@ work as a seal: an acknowledgment that is still in transit has to be refused. Th
 | A closed writer | The close stores an epoch and a `seq` for each chunk, in the transaction that it already needs | Waiting for the stored log positions: a crash just after the close would need an operator |
 | A witness proves a loss, and the third member is gone | `cleat volume force-recover`, which fences the writer | Serving after `cleat node remove`: a wrong answer, given knowingly |
 
-**Deleted.** The detection of copied directories, with its flag, task and status message, and the leader's delay of 3 s for a starting member.
+**Deleted.** The leader's delay of 3 s for a starting member.
 The stored log positions stay. They limit what a removal can lose to the last seconds, and they are the only evidence for a closed client of 0.2.0.
 
 **Cost.**
@@ -103,3 +103,19 @@ in place or from a copy, among all other faults, and sometimes kills the writer.
 
 Seeds 29908 and 35362 of commit 1d2cdb5 reached the wait for a dead writer in the check with one node impaired. A writer had crashed during its open, and the check used
 its predecessor, which is no witness for it. The simulator now also opens a new writer first. The members may still be unconfirmed when one is impaired.
+
+## Copies, and programs of 0.2.0
+
+Deleting the detection of copied directories was a mistake. Tests with real processes of both releases lost an acknowledged write in two ways that 0.2.0 prevents.
+A client of 0.2.0 closes without acknowledgments, so the merge waited for nobody. A primary of 0.2.0 waits for the third member only for the trust value 2, which
+no upgraded node sent. The deletion had also extended K320 to copies.
+
+The detection is back. A merge with a copy now asks as one that lacks records, and the leader answers that only if the third member is lost. So the status and the
+remedy are those of the witness. Unlike in 0.2.0, a removal then suffices unless the writer proves a loss. Rejected: sending 2 after every crash, and keeping an old
+writer listed after its close. Both stop failovers after ordinary crashes, and neither narrows K320.
+
+**What remains.** K321: beside those programs, a rollback in place has no witness, and no longer gets the delay of 3 s. K322: a chunkserver of 0.2.0 identifies
+no record, so a writer cannot report on a chunk until an upgraded one has acknowledged a write. Repeating the fence would end that, and was not built. A leader of
+0.2.0 relays no reports. The upgrade order (controllers, chunkservers, clients) avoids both waits.
+
+**Tests.** `WitnessUpgradeTest`. For a copy, the simulator again requires every committed record.

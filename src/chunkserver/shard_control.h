@@ -169,6 +169,7 @@ struct ShardOptions {
   uint64_t cluster_id = 0;
   uint64_t boot_count = 0;
   bool has_unconfirmed_replicas = false;  // The last process did not record a clean stop (M5).
+  bool is_unconfirmed_copy = false;       // See DiskIdentity.
   // This shard's budget for receiving block copies. Copies that restore a write quorum ignore it.
   uint64_t copy_bytes_per_second = 512 * kMiB;
   uint32_t copy_step_bytes = kCopyStepBytes;  // The simulator lowers it for its small chunks.

@@ -57,6 +57,7 @@ class RunningChunkserver final : public Chunkserver {
     }
     const bool has_failed_disk = context_.is_stopping_shards;
     co_await StopShard();
+    copy_confirmation_ = {};
     if (is_serving && runner_.IsRunning()) {
       const Task<> report = ReportGracefulStop(has_failed_disk);
       co_await WaitWithTimeout(clock, report, kFinalHeartbeatTimeout);
@@ -77,6 +78,7 @@ class RunningChunkserver final : public Chunkserver {
     if (status.ok()) status = co_await StartNode(context_, std::move(events_.on_directory_refused));
     if (status.ok()) {
       disk_checks_ = MonitorDisk();
+      copy_confirmation_ = ConfirmCopy(context_);
       status = co_await heartbeats_->Run(std::move(events_.on_ready));
     }
     co_await StopShard();
@@ -149,6 +151,7 @@ class RunningChunkserver final : public Chunkserver {
   Task<> runner_;
   Task<> failure_handler_;
   Task<> disk_checks_;
+  Task<> copy_confirmation_;
   Task<> exit_;
 };
 

@@ -48,7 +48,7 @@ struct NodeContext {
   ControllerClient controllers;
   ShardHost shard;
 
-  proto::DiskIdentity identity;             // Constant after the registration.
+  proto::DiskIdentity identity;             // After the registration, only ConfirmCopy changes it.
   uint64_t known_version = 0;               // The highest metadata version seen.
   std::vector<VersionGap> version_gaps{};   // Of the last restores, the oldest first.
   uint64_t term = 0;                        // The highest seen.

@@ -93,6 +93,7 @@ struct ShardHost::Remote {
     if (!shard) return {};
     ShardReport report = shard->BuildReport();
     position = report.store.position;
+    has_unconfirmed_replicas = report.has_unconfirmed_replicas;
     stored_version = store->GetAssignmentVersion();
     return report;
   }

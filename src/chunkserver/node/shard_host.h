@@ -30,7 +30,7 @@ class ShardHost {
 
   // Whether the shard has signalled a change, or applied a new version, since the last report.
   bool HasReportChanged() const;
-  // As of Stop, and true before it.
+  // As of the last ShardReport or Stop, and true before the first.
   bool HasUnconfirmedReplicas() const;
   // StoreStats::position, at most one ping interval old.
   uint64_t GetPosition() const;

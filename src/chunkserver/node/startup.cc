@@ -73,6 +73,7 @@ class Startup {
     options.cluster_id = identity_.cluster_id();
     options.boot_count = identity_.boot_count();
     options.has_unconfirmed_replicas = has_unconfirmed_replicas_;
+    options.is_unconfirmed_copy = identity_.is_unconfirmed_copy();
     context_.rpc.SetClusterId(identity_.cluster_id());
     co_await context_.shard.StartShard(options);
     co_return Status();
@@ -145,6 +146,22 @@ class Startup {
     return response.has_latest_boot_count() && !identity_.is_unconfirmed_copy() &&
            identity_.stopped_boot_count() == identity_.registered_boot_count() &&
            context_.shard.GetPosition() >= identity_.stopped_position();
+  }
+
+  // M5. Tools that copy files create new ones, so a restored backup has another log file.
+  Status DetectCopy() {
+    CLEAT_ASSIGN_OR_RETURN(const FileAttributes log,
+                           context_.disk.GetAttributes(GetLogFileName(0)));
+    const bool is_copy = identity_.is_unconfirmed_copy() ||
+                         (identity_.log_file_id() != 0 && identity_.log_file_id() != log.id);
+    identity_.set_is_unconfirmed_copy(is_copy && has_unconfirmed_replicas_);
+    identity_.set_log_file_id(log.id);
+    if (!identity_.is_unconfirmed_copy()) return {};
+    CLEAT_COVER("copied_directory_detected");
+    spdlog::warn(
+        "the data directory is a copy, which may lack acknowledged writes: each replica votes only "
+        "together with both other members until it has caught up");
+    return {};
   }
 
   Task<Status> FormatStore() {
@@ -253,7 +270,7 @@ class Startup {
         } else {
           has_unconfirmed_replicas_ = !HasStoppedCleanly(*response);
         }
-        identity_.clear_is_unconfirmed_copy();
+        CLEAT_CO_RETURN_IF_ERROR(DetectCopy());
         break;
       }
     }
@@ -296,6 +313,21 @@ class Startup {
 Task<Status> StartNode(NodeContext& context, Callback<void(const Status&)> on_directory_refused) {
   Startup startup(context, std::move(on_directory_refused));
   co_return co_await startup.Run();
+}
+
+Task<> ConfirmCopy(NodeContext& context) {
+  if (!context.identity.is_unconfirmed_copy()) co_return;
+  while (context.shard.HasUnconfirmedReplicas()) {
+    co_await Sleep(context.runtime.clock, kPingInterval);
+  }
+  context.identity.set_is_unconfirmed_copy(false);
+  while (true) {
+    const Status status = co_await WriteIdentityFile(context.disk, context.identity);
+    if (status.ok()) break;
+    spdlog::warn("{}", status);
+    co_await Sleep(context.runtime.clock, kDiskFailureTimeout);
+  }
+  spdlog::info("every replica of the copied data directory has caught up");
 }
 
 Task<> RecordGracefulStop(NodeContext& context) {

@@ -12,6 +12,9 @@ Task<Status> StartNode(NodeContext& context, Callback<void(const Status&)> on_di
 // Registers the running process once more, with a controller whose metadata was restored.
 Task<Status> RegisterAgain(NodeContext& context);
 
+// Clears DiskIdentity::is_unconfirmed_copy once every replica has caught up. After StartNode.
+Task<> ConfirmCopy(NodeContext& context);
+
 // Lets the next process prove that no replica is rolled back (M5). After the shard has stopped.
 Task<> RecordGracefulStop(NodeContext& context);
 

@@ -112,7 +112,10 @@ Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& rou
   if (context.Now() < absent.support_expiry->load()) {
     co_await WaitForAllReplies(context.runtime.clock, round);
   }
-  for (bool lacks_records = false; IsWitnessAwaited(round, grant);) {
+  // A copy is presumed to lack records: a report omits those that only a reader has seen, and those
+  // of a closed writer of release 0.2.0. The controller then answers only if `absent` is lost.
+  const bool has_copy = std::ranges::count(round.replies, LogTrust::kCopied, &SealReply::trust) > 0;
+  for (bool lacks_records = has_copy; IsWitnessAwaited(round, grant);) {
     if (witness.report) {
       const MergedLog log = MergeReplies(round.replies, replica.GetSealedEpoch());
       if (HasAcknowledgedRecords(log, witness.report->acknowledged)) {
@@ -159,6 +162,7 @@ void ExcludeReply(const Grant& grant, SealRound& round, ReplicaId id) {
   bool may_be_rolled_back = false;
   for (const SealReply& reply : round.replies) {
     if (reply.replica_id == id) continue;
+    if (reply.trust == LogTrust::kCopied && !grant.is_forced_recovery) return;  // M5
     others.push_back(reply.log);
     may_be_rolled_back |= !grant.is_forced_recovery && MayBeRolledBack(reply.trust);
   }

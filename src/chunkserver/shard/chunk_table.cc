@@ -252,7 +252,7 @@ bool ChunkTable::HasUnconfirmedReplicas() const {
   if (!context_.options.has_unconfirmed_replicas) return false;
   const auto is_unconfirmed = [](const auto& item) {
     const Entry& entry = item.second;
-    return entry.chunk ? entry.chunk->GetReplica().GetLogTrust() == LogTrust::kUnconfirmed
+    return entry.chunk ? MayBeRolledBack(entry.chunk->GetReplica().GetLogTrust())
                        : entry.creation.IsRunning();
   };
   // After a metadata restore, a replica is unassigned until its chunk is verified.

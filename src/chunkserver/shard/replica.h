@@ -82,7 +82,9 @@ class Replica {
   }
 
   LogTrust GetLogTrust() const {
-    if (!is_confirmed_) return LogTrust::kUnconfirmed;
+    if (!is_confirmed_) {
+      return context_.options.is_unconfirmed_copy ? LogTrust::kCopied : LogTrust::kUnconfirmed;
+    }
     return IsPreviousEpoch(served_epoch_) ? LogTrust::kLastPrimary : LogTrust::kConfirmed;
   }
   void SetConfirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }

@@ -101,18 +101,17 @@ std::string DescribeWitnessWait(const VolumeState& volume, const ChunkState& chu
                                 uint8_t absent_index) {
   const std::string& node_name = chunk.nodes[absent_index]->record.name();
   const bool is_lost = IsMemberLost(chunk, absent_index);
-  const bool lacks_records = chunk.witness_wait->lacks_acknowledged_records;
-  if (is_lost && lacks_records) {
+  if (is_lost && chunk.witness_wait->lacks_acknowledged_records) {
     return fmt::format(
-        "have lost acknowledged writes that only node {} had; bring back its disk, "
+        "may have lost acknowledged writes that only node {} had; bring back its disk, "
         "or run `cleat volume force-recover {} --accept-data-loss`",
         node_name, volume.record.name());
   }
   if (is_lost) return fmt::format("wait up to {} s for their writer", kWriterReportTimeout / 1s);
   return fmt::format(
-      "wait for node {0}, which {1} acknowledged writes that the other members lack "
+      "wait for node {0}, which may have acknowledged writes that the other members lack "
       "since a crash; start it, or run `cleat node remove {0} --no-wait` if it is lost",
-      node_name, lacks_records ? "has" : "may have");
+      node_name);
 }
 
 }  // namespace
@@ -148,6 +147,7 @@ void AnswerWitnessRequests(LeaderContext& context, const NodeState& node,
       wait.lacks_acknowledged_records = false;
     }
     wait.lacks_acknowledged_records |= request.lacks_acknowledged_records();
+    if (request.lacks_acknowledged_records() && !FindLostRecordHolder(*chunk)) continue;
     if (std::optional<proto::WitnessReport> report = CombineReports(context, *chunk)) {
       *response.add_witness_reports() = *std::move(report);
     }

@@ -349,9 +349,12 @@ Task<> RollBackLastWrites(FaultContext& context) {
   if (rolls_back) {
     spdlog::info("fault: rolling back the last writes of {}", node.GetName());
     context.cluster.GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
-    context.cluster.GetMonitor().ObserveRollback();
-    SimulatedDrive& drive = node.machine.GetDrive();
-    context.random.DrawBool() ? drive.RestoreSnapshot(snapshot) : drive.RestoreCopy(snapshot);
+    if (context.random.DrawBool()) {
+      context.cluster.GetMonitor().ObserveRollback();
+      node.machine.GetDrive().RestoreSnapshot(snapshot);
+    } else {
+      node.machine.GetDrive().RestoreCopy(snapshot);
+    }
   }
   co_await RestartWitnessLast(context, witness);
   if (rolls_back) co_await ReleaseDamagedNode(context, node, damage_count + 1);

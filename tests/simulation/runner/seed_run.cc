@@ -455,11 +455,12 @@ class SeedRun {
   Status CheckRepairsHadCause() const {
     std::vector<std::string_view> paths = {"replicas_differ"};
     if (faults_->damage_count == 0) {
-      paths.insert(paths.end(), {"replica_lost", "disk_identity_replaced",
-                                 "store_retired_damaged_replica", "store_recovered_damaged_record",
-                                 "store_found_damaged_table_sector", "lost_file_detected",
-                                 "store_found_truncated_image", "store_could_not_open_image",
-                                 "store_found_damaged_tail", "merge_lacked_acknowledged_record"});
+      paths.insert(paths.end(),
+                   {"replica_lost", "disk_identity_replaced", "store_retired_damaged_replica",
+                    "store_recovered_damaged_record", "store_found_damaged_table_sector",
+                    "lost_file_detected", "store_found_truncated_image",
+                    "store_could_not_open_image", "store_found_damaged_tail",
+                    "merge_lacked_acknowledged_record", "copied_directory_detected"});
     }
     if (faults_->damage_count == 0 && !(faults_->has_failed_reads && faults_->has_fast_clock)) {
       paths.emplace_back("disk_found_unreadable");

@@ -1,2 +1,2 @@
 set(test_shard_count 6)
-cleat_add_test(control_test cleat_controller cleat_chunkserver cleat_client cleat_test_support)
+cleat_add_test(control_test cleat_simulation)

@@ -157,6 +157,17 @@ TEST_F(WitnessTest, UnansweredOpenDoesNotBlockTheLiveWriter) {
   EXPECT_TRUE(WriteText("end", 5s).ok());
 }
 
+TEST_F(WitnessTest, CloseDuringAControllerOutageIsRepeated) {
+  WriteWithoutLaggingNode();
+  for (TestController& controller : controllers_) controller.machine->LosePower();
+  writer_->reset();
+  simulation_.RunFor(30s);
+  RestartControllers();
+  simulation_.RunFor(15s);
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(5s), "new");
+}
+
 TEST_F(WitnessTest, IdleWriterLetsReadersContinue) {
   WriteWithoutLaggingNode();
   RestartWithoutPrimary();
