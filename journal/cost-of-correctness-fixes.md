@@ -44,3 +44,20 @@ The fix for [K28](bugs/k28-loop-blocks-in-journal.md) sends every disk operation
 | CPU time of all three commands, s | 187, 188, 185 | 204, 203, 202 |
 
 The median write takes about 160 µs, or 28%, longer, and the CPU time is 9% higher. The other ranges overlap. In the first run of `7f6536e`, the virtual CPUs waited 10 s for the host.
+
+## The witness, the strict mount and the divided store
+
+Three alternating runs on a separate 32-core virtual machine, with default settings. The first load is `cleat bench v --workload database --rate 6000
+--duration 15s` on one 200 GiB volume, on the reference profile. The second is `bench/database_load.py --storages cleat --databases postgresql
+--postgresql-scale 4 --duration-s 4`, on the disk.
+
+| Measure | `c0b4e74` | `ea7e3af` |
+| --- | --- | --- |
+| Commit p50, ms | 0.71, 0.55, 0.55 | 1.11, 0.61, 0.57 |
+| Commit p99, ms | 36, 12, 15 | 58, 20, 47 |
+| pgbench on a mount, transactions/s | 2,082, 2,380, 2,193 | 766, 2,145, 2,106 |
+| Single inserts on a mount, transactions/s | 11,673, 14,091, 11,632 | 5,750, 9,209, 13,424 |
+| Time that the virtual CPUs waited for the host, s | 20, 9, 1 | 81, 12, 2 |
+
+The later commit had the higher p99 and the lower pgbench rate in every pair, but it also waited longer for the host in each. A regression is neither shown nor
+excluded. The first load was a poor choice: it puts 3,000 commits/s on one commit log, and its p99 is far above that of the mix on 20 volumes in both versions.
