@@ -69,9 +69,3 @@ in [src/scheduling/README.md](../src/scheduling/README.md). That of reads has a 
 - My first bounds omitted four terms, which failures pointed out: the share of a link that other connections take, the foreground's
   part in the disk's idle latency, the log's wait for its turn, and the reads of the log while a replica lags. Each was added as a
   formula, with no fitted factor. The last also halves the rate that S4 requires of a disk.
-
-## A mutation that the sweep stopped catching
-
-After the witness rule changed every seed's execution, no seed of `seeds.txt` violated S6 with `schedule_forgets_long_iterations`. Why it no longer
-does was not traced. `SliceQueueTest.SlicesGetAThirdOfAThreadWithLongIterations` asserts that rule exactly, and fails with the mutated value, so it replaces
-the mutation. The sweep still checks S6, and `schedule_starves_repair` shows that this check can fail.

@@ -31,7 +31,10 @@ class SliceQueue {
   // Accounts for foreground work that has just run.
   void ChargeForeground(Duration time) {
     // A longer time is a pause of the whole thread. One busy iteration may take many milliseconds.
-    foreground_lead_ = std::min(foreground_lead_ + time, kTargetQueueDelay);
+    const Duration max_lead = CLEAT_MUTATION("schedule_forgets_long_iterations")
+                                  ? 2 * kMaxForegroundLead
+                                  : kTargetQueueDelay;
+    foreground_lead_ = std::min(foreground_lead_ + time, max_lead);
   }
   // Call after all foreground work and after each slice, also if the queue is empty.
   bool PollSlice(bool has_foreground_work) {
