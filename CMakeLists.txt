@@ -21,6 +21,7 @@ foreach(directory base metrics scheduling io rpc replication store chunkserver c
   add_subdirectory(src/${directory})
 endforeach()
 
+add_subdirectory(bench/allocation_counter)
 add_subdirectory(bench/common)
 add_subdirectory(bench/fleet)
 add_subdirectory(bench/roofline)

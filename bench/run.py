@@ -18,6 +18,7 @@ from pathlib import Path
 from suite.baseline import build_baseline
 from suite.ceph_cluster import CephCluster
 from suite.cleat_system import CleatSystem
+from suite.costs import enable_call_counting
 from suite.roofline import HardwareRoofline
 from suite.model import (BASELINE_NAME, CLEAT_NAME, PROFILES, BenchmarkError, Profile, RunSettings,
                          System)
@@ -77,6 +78,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="the same for the baseline (default: build bench/BASELINE from Git)")
     parser.add_argument("--dev-options", type=shlex.split, default=[], metavar="TEXT",
                         help="further options of `cleat dev up`, as in --dev-options='--disks 2'")
+    parser.add_argument("--count-calls", action="store_true", help=enable_call_counting.__doc__)
     parser.add_argument("--merge", nargs="+", type=Path, metavar="RESULTS_JSON",
                         help="run nothing; combine the results of earlier runs")
     return parser.parse_args()
@@ -153,8 +155,11 @@ def main() -> int:
         arguments.output_directory.mkdir(parents=True, exist_ok=True)
         for path in arguments.merge or []:
             results.merge_file(path)
-        if not arguments.merge:
-            measure_profiles(arguments, results)
+        with tempfile.TemporaryDirectory() as counter_directory:
+            if arguments.count_calls:
+                enable_call_counting(arguments.bin_directory, Path(counter_directory))
+            if not arguments.merge:
+                measure_profiles(arguments, results)
     except (BenchmarkError, OSError, KeyboardInterrupt) as error:
         results.failures.append(str(error) or "interrupted")
         print(f"run.py: {results.failures[-1]}", file=sys.stderr)

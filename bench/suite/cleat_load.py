@@ -70,8 +70,11 @@ class LoadProcess:
             lateness_p99_ms=report["generator_lateness_us"]["p99"] / 1000,
             timeline=report["timeline"], details=report)
 
+    def get_pid(self) -> int:
+        return self._process.pid
+
     def list_worker_pids(self) -> list[int]:
-        pid = self._process.pid
+        pid = self.get_pid()
         return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
 
     def read_back(self) -> None:

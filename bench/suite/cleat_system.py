@@ -2,19 +2,20 @@
 
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from . import cleat_faults
 from .cleat_cluster import CHUNK_GIB, CleatCluster
 from .cleat_load import LoadProcess, start_load_process
+from .costs import measure_cost_rates
 from .fio_peer import FioPeer
-from .model import (BASELINE_NAME, ROOFLINE_PRESET, BenchmarkError, Fault, Interface, Load,
+from .model import (BASELINE_NAME, ROOFLINE_PRESET, BenchmarkError, Cost, Fault, Interface, Load,
                     RunResult, RunSettings, VolumeSet)
 from .mounts import run_fuse_program
-from .processes import (Command, measure_cores, read_cpu_seconds, read_disk_request_counts,
-                        read_disk_usage_mib, read_max_resident_mib, run_command, start_command,
-                        wait_until)
+from .processes import (Command, read_cpu_seconds, read_disk_request_counts, read_disk_usage_mib,
+                        read_max_resident_mib, run_command, start_command, wait_until)
 from .recovery import compute_recovery_seconds
 
 # The load generator is paused for this long, so that the requests of that time are due at once.
@@ -88,11 +89,16 @@ class CleatSystem:
         sampled_s = 0.9 * settings.duration_s
         disk_counts = [read_disk_request_counts(self._directory)] if load.runs_on_bare_log else []
         gateway_cpu_s = -read_cpu_seconds(self._gateway_pids)
-        server_cores = measure_cores(pids, sampled_s)
+        with ThreadPoolExecutor() as executor:
+            server_costs, client_costs = executor.map(
+                lambda group: measure_cost_rates(group, sampled_s),
+                (pids, [client.get_pid(), *client.list_worker_pids(), *self._gateway_pids]))
         gateway_cpu_s += read_cpu_seconds(self._gateway_pids)
         disk_counts += [read_disk_request_counts(self._directory) for _ in disk_counts]
         result = client.finish_load()
-        result.server_cores, result.server_resident_mib = server_cores, read_max_resident_mib(pids)
+        result.server_costs, result.client_costs = server_costs, client_costs
+        result.server_cores = server_costs[Cost.CPU_SECONDS]
+        result.server_resident_mib = read_max_resident_mib(pids)
         result.gateway_cores = gateway_cpu_s / sampled_s
         if disk_counts:
             result.disk_writes_per_second, result.disk_flushes_per_second = (

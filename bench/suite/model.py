@@ -120,11 +120,24 @@ class ClassResult:
     worst_volume_p99_ms: float
 
 
+class Cost(enum.Enum):
+    CPU_SECONDS = "CPU seconds"
+    CONTEXT_SWITCHES = "switches"
+    PACKETS = "packets"  # TCP segments that were sent, bare acknowledgments included.
+    ALLOCATIONS = "allocations"  # Calls of `operator new`.
+    SYSTEM_CALLS = "syscalls"
+
+
+CostRates = dict[Cost, float]  # Per second.
+
+
 @dataclass
 class RunResult:
     classes: dict[str, ClassResult]  # By stream name; for Cleat also "small_writes" and others.
     server_cores: float = 0.0
     gateway_cores: float = 0.0
+    server_costs: CostRates = field(default_factory=dict)
+    client_costs: CostRates = field(default_factory=dict)  # With the generator and any gateway.
     server_resident_mib: float = 0.0
     longest_write_stall_ms: float = 0.0
     lateness_p99_ms: float | None = None

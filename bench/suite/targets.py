@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from .model import (DISK, EMULATED_MEMORY, ROOFLINE_PRESET, MEMORY, REFERENCE, SLOW_BULK, Fault,
-                    Interface, Load, Profile, RunResult, Stream, VolumeSet)
+from .model import (DISK, EMULATED_MEMORY, ROOFLINE_PRESET, MEMORY, REFERENCE, SLOW_BULK, Cost,
+                    Fault, Interface, Load, Profile, RunResult, Stream, VolumeSet)
 from .rows import Curve, Metric, RateSearch, Row, select_field, select_optional_field
 
 ROOFLINE_ID = "ROOFLINE"
@@ -13,7 +13,7 @@ MIB = 1 << 20
 PAGE_BYTES = 16 * KIB
 REPLICA_COUNT = 3
 # The fleet has 4,000 volumes and 80,000 chunks on 600 machines, so three serve 20 and 400.
-FLEET_VOLUMES = VolumeSet(20, 20, layout_preset="t2")
+FLEET_VOLUMES = VolumeSet(20, 20, layout_preset="database", working_set_fraction=1 / 4)
 # Runs of a few seconds miss checkpoints, so the mix runs for 30 s by default.
 MIX_TIME_FRACTION = 3
 PEAK_CLIENT_COUNT = 4
@@ -60,8 +60,13 @@ def list_fleet_rate_metrics(target_id: str, profile: Profile, p99_target: str) -
 
 
 def make_mix_load(profile: Profile, rate: int) -> Load:
-    return Load(profile, "t2", FLEET_VOLUMES, rate=rate, time_fraction=MIX_TIME_FRACTION,
+    return Load(profile, "database", FLEET_VOLUMES, rate=rate, time_fraction=MIX_TIME_FRACTION,
                 runs_on_bare_log=profile.uses_disk)
+
+
+def divide_by_writes(cost: Cost) -> Callable[[RunResult], float | None]:
+    return lambda run: (run.server_costs[cost] / run.classes["writes"].requests_per_second
+                        if cost in run.server_costs else None)
 
 
 def list_mix_metrics(target_id: str, load: Load, p99_target: str,
@@ -78,6 +83,8 @@ def list_mix_metrics(target_id: str, load: Load, p99_target: str,
               ("worst volume's small writes p99", "small_writes", "worst_volume_p99_ms", ""),
               *((f"{name} p99", name, "p99_ms", "") for name in ("page", "batch", "reads")))),
         Metric(target_id, f"{label} server cores", load, get_server_cores),
+        *(Metric(target_id, f"{label} server {cost.value} per write", load, divide_by_writes(cost))
+          for cost in Cost if cost is not Cost.CPU_SECONDS),
         Metric(target_id, f"{label} generator lateness p99, ms", load,
                lambda run: run.lateness_p99_ms)]
 
@@ -103,7 +110,7 @@ def list_disk_mix_metrics() -> list[Metric]:
     return metrics + [
         Metric("T17", f"cores of three servers, database mix at {rate:,}/s",
                make_mix_load(DISK, rate), get_server_cores, target=target)
-        for rate, target in ((2000, "3"), (200, "1.5"))]
+        for rate, target in ((2000, "3"), (200, "1"))]
 
 
 def list_front_end_metrics() -> list[Metric]:
@@ -138,7 +145,7 @@ def list_bulk_writer_metrics() -> list[Metric]:
                 fault=Fault.LIGHT_VOLUME, time_fraction=0.5)
     return [
         Metric("T18", "1 MiB writer beside a light volume, % of alone", load,
-               compute_bulk_percentage, target="70", higher_is_better=True),
+               compute_bulk_percentage, target="90", higher_is_better=True),
         Metric("T18", "that writer, MiB/s", load, select_field("bulk", "mib_per_second"),
                higher_is_better=True)]
 
@@ -147,9 +154,10 @@ def list_reference_mix_metrics() -> list[Metric]:
     load = make_mix_load(REFERENCE, 6000)
     return [
         *list_mix_metrics("T2", load, "0.5", "1"),
+        *list_mix_metrics("T20", make_mix_load(REFERENCE, 24000), "1"),
         *(Metric("T19", f"time until the usual p99 after {label}, s",
                  replace(load, fault=fault, time_fraction=1.5), lambda run: run.recovery_s,
-                 target="1 + drain time")
+                 target="0.25 + drain time")
           for label, fault in (("a burst", Fault.BURST), ("a primary is killed", Fault.KILL))),
         *(Metric("T11", f"small writes p99 {label}, ms",
                  replace(load, fault=fault, time_fraction=1),
@@ -169,7 +177,7 @@ def list_peak_metrics(client_count: int) -> list[Metric]:
     return [
         *(Metric("T6", f"16 KiB writes/s, {depth}", replace(writes, profile=profile), get_rate,
                  target=target, higher_is_better=True)
-          for profile, target in ((MEMORY, "100,000"), (DISK, "20,000"))),
+          for profile, target in ((MEMORY, "120,000"), (DISK, "20,000"))),
         Metric("T7", f"server CPU per write, {depth}, µs", writes,
                lambda run: 1e6 * run.server_cores / get_rate(run), target="100"),
         Metric("T10", f"16 KiB reads/s, {depth}", reads, get_rate, target="350,000",
@@ -196,8 +204,8 @@ def list_closed_loop_metrics() -> list[Metric]:
                target="0.07"),
         *(Metric("T12", f"longest write stall, primary {label}, s", replace(peak, fault=fault),
                  lambda run: run.longest_write_stall_ms / 1000, target=target)
-          for label, fault, target in (("killed", Fault.KILL, "0.15"),
-                                       ("paused", Fault.PAUSE, "0.5")))]
+          for label, fault, target in (("killed", Fault.KILL, "0.03"),
+                                       ("paused", Fault.PAUSE, "0.25")))]
 
 
 def list_head_of_line_metrics() -> list[Metric]:
@@ -222,9 +230,9 @@ def list_sweeps() -> list[Row]:
         *(RateSearch("T4", f"highest 16 KiB writes/s with p99 under 1 ms, {label}",
                      Load(REFERENCE, "t4", volumes, time_fraction=2 / 3), rates, target=target,
                      higher_is_better=True)
-          for label, volumes, target in (("8 volumes", VolumeSet(8), "60,000"),
-                                         ("one volume", VolumeSet(), "30,000"),
-                                         ("one chunk", VolumeSet(1, 1), "15,000"))),
+          for label, volumes, target in (("8 volumes", VolumeSet(8), "80,000"),
+                                         ("one volume", VolumeSet(), "40,000"),
+                                         ("one chunk", VolumeSet(1, 1), "20,000"))),
         Curve("PLOT", "p99 against load", plotted,
               (3000, 6000, 12000, 24000, 48000, 72000, 96000, 144000))]
 

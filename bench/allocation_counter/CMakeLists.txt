@@ -1,0 +1,2 @@
+add_library(cleat_allocation_counter MODULE allocation_counter.cc)
+add_dependencies(cleat_products cleat_allocation_counter)
