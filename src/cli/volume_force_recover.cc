@@ -35,15 +35,13 @@ void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& pla
   PrintReport(global, report, rows);
 }
 
-Status RestrictPlanToMerges(const std::string& volume_name, proto::ForcedRecoveryPlan& plan) {
-  auto& chunks = *plan.mutable_chunks();
-  const auto lacks_second_source = [](const auto& chunk) { return chunk.second_source().empty(); };
-  chunks.erase(std::remove_if(chunks.begin(), chunks.end(), lacks_second_source), chunks.end());
-  if (!chunks.empty()) return {};
-  return {StatusCode::kConflict,
-          "no chunk of volume {0} waits for a merge of two remaining replicas; `cleat volume "
-          "force-recover {0}` lists those with fewer",
-          volume_name};
+// The controller selects the sources again when it recovers the chunks.
+void UpdateSources(const proto::ForcedRecoveryPlan& executed, proto::ForcedRecoveryPlan& plan) {
+  using Chunk = proto::ForcedRecoveryPlan::Chunk;
+  for (Chunk& chunk : *plan.mutable_chunks()) {
+    const auto entry = std::ranges::find(executed.chunks(), chunk.index(), &Chunk::index);
+    if (entry != executed.chunks().end()) chunk = *entry;
+  }
 }
 
 Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& options) {
@@ -51,8 +49,14 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   proto::ForceRecoveryRequest request;
   request.set_name(options.name);
   for (const std::string& node : options.discarded_nodes) request.add_discarded_nodes(node);
-  CLEAT_ASSIGN_OR_RETURN(auto plan, session->Call(kForceRecovery, request, kRecoveryTimeout));
-  if (options.merges_only) CLEAT_RETURN_IF_ERROR(RestrictPlanToMerges(options.name, plan));
+  const auto method = options.merges_only ? kForceMerge : kForceRecovery;
+  CLEAT_ASSIGN_OR_RETURN(auto plan, session->Call(method, request, kRecoveryTimeout));
+  if (plan.chunks().empty() && options.merges_only) {
+    return {StatusCode::kConflict,
+            "no chunk of volume {0} waits for a merge of two remaining replicas; `cleat volume "
+            "force-recover {0}` lists those with fewer",
+            options.name};
+  }
   if (plan.chunks().empty()) {
     return {StatusCode::kConflict,
             "no chunk of volume {} has exactly one replica left; a replica on a stopped node "
@@ -73,7 +77,8 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   }
   request.set_volume_id(plan.volume_id());
   for (const auto& chunk : plan.chunks()) request.add_chunk_indexes(chunk.index());
-  CLEAT_RETURN_IF_ERROR(session->Call(kForceRecovery, request, kRecoveryTimeout));
+  CLEAT_ASSIGN_OR_RETURN(const auto executed, session->Call(method, request, kRecoveryTimeout));
+  UpdateSources(executed, plan);
   PrintPlan(global, plan, /*is_forced=*/true);
   return {};
 }

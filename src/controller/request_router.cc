@@ -236,7 +236,12 @@ void ServeVolumeMethods(Router& router) {
   });
   router.ServeUseReports();
   router.ServeTask(kForceRecovery, [](Leader& leader, const auto& request, const auto&) {
-    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request);
+    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request,
+                         RecoveryScope::kAllChunks);
+  });
+  router.ServeTask(kForceMerge, [](Leader& leader, const auto& request, const auto&) {
+    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request,
+                         RecoveryScope::kMergesOnly);
   });
   router.ServeChange(kCreateVolume, CreateVolume);
   router.ServeTask(kResizeVolume, [](Leader& leader, const auto& request, const auto&) {

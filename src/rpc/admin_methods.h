@@ -19,6 +19,11 @@ inline constexpr Method<proto::LimitVolumeRequest, proto::VolumeSummary> kLimitV
     85, kAdministrators};
 inline constexpr Method<proto::ForceRecoveryRequest, proto::ForcedRecoveryPlan> kForceRecovery{
     86, kAdministrators};
+// As kForceRecovery, but only for chunks that keep two replicas: it lists no other chunk, and fails
+// with kConflict if `chunk_indexes` has one. It is a method and not a field of the request, because
+// an older controller would ignore a field.
+inline constexpr Method<proto::ForceRecoveryRequest, proto::ForcedRecoveryPlan> kForceMerge{
+    87, kAdministrators};
 // A per-volume credential may ask about its own volume.
 inline constexpr Method<proto::GetVolumeRequest, proto::VolumeInfo> kGetVolume{84, kReaders};
 

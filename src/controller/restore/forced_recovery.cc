@@ -185,7 +185,7 @@ proto::ForcedRecoveryPlan::Chunk PlanMergeWithout(const ChunkState& chunk, uint8
 Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreVerifier& verifier,
                                                 VolumeState& volume,
                                                 const proto::ForceRecoveryRequest& request,
-                                                const ReplicaSurvey& survey) {
+                                                RecoveryScope scope, const ReplicaSurvey& survey) {
   const absl::btree_set<uint64_t> accepted(request.chunk_indexes().begin(),
                                            request.chunk_indexes().end());
   const absl::btree_set<std::string> discarded_nodes(request.discarded_nodes().begin(),
@@ -202,6 +202,12 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
       if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
       recoveries[entry.index()] = {.chunk = &chunk, .abandoned_index = lost};
       continue;
+    }
+    if (scope == RecoveryScope::kMergesOnly) {
+      if (!accepted.contains(chunk.record.chunk.index)) continue;
+      return Status(StatusCode::kConflict,
+                    "nothing was changed: chunk {} no longer has two replicas to merge",
+                    chunk.record.chunk.index);
     }
     CLEAT_ASSIGN_OR_RETURN(const RecoverySource source,
                            survey.SelectSource(chunk, FindSoleSurvivor(chunk), discarded_nodes));
@@ -234,7 +240,8 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
 
 Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
                                                       RestoreVerifier& verifier,
-                                                      proto::ForceRecoveryRequest request) {
+                                                      proto::ForceRecoveryRequest request,
+                                                      RecoveryScope scope) {
   // A new leader has not heard yet which of the removed nodes still run.
   if (context.Now() < context.inherited_lease_expiry) {
     co_await Sleep(context.runtime.clock, context.inherited_lease_expiry - context.Now());
@@ -253,7 +260,7 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
                      request.volume_id());
   }
   Result<proto::ForcedRecoveryPlan> plan =
-      RecoverChunks(context, verifier, *volume, request, survey);
+      RecoverChunks(context, verifier, *volume, request, scope, survey);
   for (; volume != nullptr && volume->pending_chunk_write_count > 0;
        volume = context.state.FindVolume(id)) {
     co_await context.transactions.WaitForCommit();

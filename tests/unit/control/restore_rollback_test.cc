@@ -86,6 +86,53 @@ TEST_F(RollbackRestoreTest, RemovalOfTheThirdMemberNeedsAForcedRecovery) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+class MergeOnlyRecoveryTest : public RollbackRestoreTest {
+ protected:
+  // Removes node2, and returns the request that merges the logs of node0 and node1.
+  proto::ForceRecoveryRequest PlanMerge() {
+    for (TestNode& node : nodes_) StartNode(node);
+    simulation_.RunFor(30s);
+    RemoveNode("node2");
+    simulation_.RunFor(60s);
+    proto::ForceRecoveryRequest request;
+    request.set_name("v");
+    const proto::ForcedRecoveryPlan plan = *Call(kForceMerge, request);
+    EXPECT_EQ(plan.chunks_size(), 1);
+    request.set_volume_id(plan.volume_id());
+    request.add_chunk_indexes(0);
+    return request;
+  }
+};
+
+TEST_F(MergeOnlyRecoveryTest, ChunkWithTwoReplicasIsMerged) {
+  ASSERT_TRUE(Call(kForceMerge, PlanMerge()).ok());
+  EXPECT_TRUE(WaitUntil([&] { return GetClusterStatus().degraded_chunk_count() == 1; }));
+}
+
+// K326.
+TEST_F(MergeOnlyRecoveryTest, ChunkThatLosesSecondReplicaAfterPlanIsNotForced) {
+  proto::ForceRecoveryRequest request = PlanMerge();
+  nodes_[1].machine->LosePower();
+  for (const size_t index : {1, 2}) {
+    StartNode(AddNode(nodes_[index].name + "-next", nodes_[index].rack));
+  }
+  simulation_.RunFor(5s);
+  RemoveNode("node1");
+  simulation_.RunFor(15s);
+  const uint64_t epoch = DescribeFirstChunk().epoch();
+
+  EXPECT_THAT(Call(kForceMerge, request).status().message(),
+              HasSubstr("chunk 0 no longer has two replicas"));
+  EXPECT_EQ(DescribeFirstChunk().epoch(), epoch);
+  proto::ForceRecoveryRequest listing = request;
+  listing.clear_chunk_indexes();
+  EXPECT_EQ(Call(kForceMerge, listing)->chunks_size(), 0);
+
+  // Without the restriction, the same request forces the chunk.
+  ASSERT_TRUE(Call(kForceRecovery, request).ok());
+  EXPECT_GT(DescribeFirstChunk().epoch(), epoch);
+}
+
 TEST_F(RestoreTest, ForcedRecoveryAfterTheLossOfOneMemberMergesBothOtherLogs) {
   StartWithVolume(3, 3);
   const proto::RestoreRequest backup = BackUp();
