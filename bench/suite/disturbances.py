@@ -1,0 +1,87 @@
+"""The conditions under which bench/tail.py measures the database mix."""
+
+import os
+import re
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from dataclasses import dataclass
+from functools import partial
+
+from .cleat_cluster import CleatCluster
+from .cleat_faults import pause_processes
+from .processes import run_command, start_command
+
+# T11 applies from this long after a machine has become slow.
+DETECTION_TIME_S = 5
+
+
+@dataclass(frozen=True)
+class Disturbance:
+    """Both functions take the cluster, and the name of the busiest commit log's primary."""
+
+    # The context is entered under load, and exited after the measurement.
+    start: Callable[[CleatCluster, str], AbstractContextManager[object]]
+    # The first `settle_s` after the start are reported separately.
+    settle_s: float = 0
+    # Runs before the measured load.
+    prepare: Callable[[CleatCluster, str], None] = lambda cluster, name: None
+
+
+@contextmanager
+def drop_packets(cluster: CleatCluster, name: str, loss_percent: int) -> Iterator[None]:
+    """Affects both directions of the node's connections. Needs a private network namespace."""
+    owner = f"pid={cluster.get_node(name)['pid']},"
+    sockets = run_command("ss", "--tcp", "--all", "--numeric", "--processes").splitlines()
+    ports = ",".join({re.findall(r":(\d+) ", line)[0] for line in sockets if owner in line})
+    rules = "".join(f"tcp {field} {{ {ports} }} numgen random mod 100 < {loss_percent} drop; "
+                    for field in ("sport", "dport"))
+    chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
+    run_command("nft", f"table inet loss {{ {chain}; }}")
+    try:
+        yield
+    finally:
+        run_command("nft", "delete table inet loss")
+
+
+@contextmanager
+def compete_for_cpu(cluster: CleatCluster, name: str, competitor_count: int) -> Iterator[None]:
+    """Confines the node to one core, which it shares with `competitor_count` busy processes."""
+    core = max(os.sched_getaffinity(0))
+    run_command("taskset", "--all-tasks", "--pid", "--cpu-list", core,
+                cluster.get_node(name)["pid"])
+    with ExitStack() as competitors:
+        for _ in range(competitor_count):
+            competitors.enter_context(
+                start_command(["taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done"]))
+        yield
+
+
+@contextmanager
+def pause_periodically(cluster: CleatCluster, name: str, pause_s: float,
+                       period_s: float) -> Iterator[None]:
+    pid, is_stopped = cluster.get_node(name)["pid"], threading.Event()
+
+    def repeat_pauses() -> None:
+        while not is_stopped.wait(period_s - pause_s):
+            with pause_processes([pid]):
+                time.sleep(pause_s)
+
+    thread = threading.Thread(target=repeat_pauses)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        thread.join()
+
+
+DISTURBANCES = {
+    "none": Disturbance(lambda cluster, name: nullcontext()),
+    "loss": Disturbance(partial(drop_packets, loss_percent=2), DETECTION_TIME_S),
+    "cpu": Disturbance(partial(compete_for_cpu, competitor_count=2), DETECTION_TIME_S),
+    # As under a CPU quota that is exhausted in each period.
+    "pauses": Disturbance(partial(pause_periodically, pause_s=0.02, period_s=0.1),
+                          DETECTION_TIME_S),
+}
