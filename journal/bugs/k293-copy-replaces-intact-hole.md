@@ -7,17 +7,25 @@ By the code, one garbled sector and a lost third member do the same.
 
 **Cause.** Since the fix of [K278](k278-garbled-entry-taken-for-hole.md), a hole in such a sector is damage without a checksum, and V3 lets that replace a receiver's hole.
 
-**Fix.** A damaged sector counted as changed after every `seq`, so every catch-up sent it. Each sector now has the highest `seq` of its page, in eight
-bytes that were always zero. A damaged sector takes it from the intact ones. That adds no I/O. The upgrade of [K292](k292-old-images-share-an-id.md) adds it to older pages.
-After a torn write the bound can be that of the previous version, which is safe: the interrupted update is repeated.
+**Fix.** A damaged sector counted as changed after every `seq`, so every catch-up sent it. Its last change is now known from two other places, with no further I/O:
 
-A prototype stored a 32-bit float, to keep the format version. K292 raises it anyway, and a float is inexact above 16.8 million records.
+- Each sector has the highest `seq` of the one half a page away, in eight bytes that were always zero. That is exact for any contiguous damage of up to half a page.
+- The state entry in the log has up to 16 pairs of an update's number and its highest `seq`, about 60 bytes. A page's generation selects its pair. That survives the whole page, and covers an unreadable one.
 
-**Open.** If the page changed while the member lagged, or all eight sectors are damaged, nothing proves that the hole is current. The block then gives an error.
-An independent test (model-run) showed both, and the variants `changed-page` and `all-sectors` are expected to fail.
+The upgrade of [K292](k292-old-images-share-an-id.md) adds both to older pages. After a torn write the bound can be that of the previous version, which is safe: the interrupted update is repeated.
 
-The receiver cannot just keep its hole. Had the block been written during its absence, only the garbled sector would say so, and a read would return zeros for an acknowledged write.
-A bound for each sector, stored in the other seven, would narrow `changed-page` from 2 MiB to 256 KiB, and needs another page layout. It does nothing for `all-sectors`,
-which needs the `seq` values outside the page. Neither was built.
+**Rejected.**
 
-**Tests.** `test_copy_replaces_intact_hole_with_damage`, `ImageUpgradeTest.CatchUpOmitsDamagedSectorOnlyIfItsPageIsUnchanged`.
+| Option | Why |
+| --- | --- |
+| The receiver keeps its hole | Had the block been written during its absence, only the garbled sector would say so, and a read would return zeros for an acknowledged write |
+| The page's highest `seq` in each sector | The first fix. An independent test (model-run) broke it with a write elsewhere in the page, and with all eight sectors garbled |
+| The same as a 32-bit float | Inexact above 16.8 million records |
+| The sum of the sectors' values, as parity | A torn write mixes two sums, and the difference can then be too low |
+| A `seq` for each page in the state entry | Up to 20 KiB more for a full chunk, in each of a checkpoint's log entries |
+| A second copy of the table | Doubles the table writes of every checkpoint |
+
+**Limit.** Old updates share a pair, so a page that was written up to about twice the absence before it can still count as changed. That needs both sectors of a pair destroyed
+on every current member, which is beyond the guarantee of one destroyed copy. The holes then give an error, never wrong data.
+
+**Tests.** `test_copy_replaces_intact_hole_with_damage`, `SeqBoundTest`, `ImageUpgradeTest.CatchUpOmitsDamagedPageOnlyIfItIsUnchanged`.

@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <limits>
 #include <span>
 #include <utility>
 #include <vector>
@@ -69,13 +68,14 @@ std::optional<uint64_t> TablePage::FindTableId(std::string_view bytes) {
 }
 
 Status TablePage::Decode(std::string_view bytes, const TableIds& ids, uint64_t page_index,
-                         GenerationRange generations) {
-  constexpr Seq kUnknownSeq = std::numeric_limits<Seq>::max();
-  uint64_t sector_index = page_index * kSectorsPerTablePage;
-  std::optional<Seq> page_seq;
-  std::vector<Sector*> damaged_sectors;
+                         GenerationRange generations, Seq page_seq) {
+  std::array<Seq, kSectorsPerTablePage> sector_seqs{};
+  sector_seqs.fill(page_seq);
+  std::vector<size_t> damaged_indices;
   is_foreign_ = true;
-  for (Sector& sector : sectors_) {
+  for (size_t index = 0; index < kSectorsPerTablePage; ++index) {
+    const uint64_t sector_index = page_index * kSectorsPerTablePage + index;
+    Sector& sector = sectors_[index];
     sector = *ConsumeStruct<Sector>(bytes);
     const bool has_valid_crc = sector.crc == ComputeSectorCrc(sector);
     const bool is_own = has_valid_crc && sector.HasId(ids);
@@ -86,43 +86,42 @@ Status TablePage::Decode(std::string_view bytes, const TableIds& ids, uint64_t p
               sector.version, kImageVersion};
     }
     if (is_own) generation_ = std::max(generation_.value_or(0), sector.generation);
-    const bool has_own_index = sector.sector_index == sector_index++;
+    const bool has_own_index = sector.sector_index == sector_index;
     if (is_own && has_own_index && generations.Contains(sector.generation)) {
-      const Seq seq = Seq{sector.page_seq_high} << 32 | sector.page_seq_low;
-      page_seq = std::max(page_seq.value_or(0), sector.version == 1 ? kUnknownSeq : seq);
+      if (sector.version != 1) {
+        sector_seqs[GetPairedIndex(index)] = Seq{sector.pair_seq_high} << 32 | sector.pair_seq_low;
+      }
       continue;
     }
     CLEAT_COVER("store_found_damaged_table_sector");
     had_damaged_sector_ = true;
     Sector damaged = std::exchange(sector, {});
     sector.states.fill(BlockState::kDamaged);
-    damaged_sectors.push_back(&sector);
+    damaged_indices.push_back(index);
     // Beside a sector that has missed a write, the slots may have missed it too.
     const bool is_garbled =
         !has_valid_crc && (damaged.HasId(ids) || (damaged.HasKnownVersion() && has_own_index));
     if (!is_garbled) continue;
-    const bool is_corrected = CorrectFlippedBit(damaged) &&
-                              damaged.sector_index == sector_index - 1 && damaged.HasId(ids);
+    const bool is_corrected =
+        CorrectFlippedBit(damaged) && damaged.sector_index == sector_index && damaged.HasId(ids);
     if (generations.Contains(damaged.generation)) SalvageEntries(damaged, is_corrected, sector);
   }
-  for (Sector* sector : damaged_sectors) sector->seqs.fill(page_seq.value_or(kUnknownSeq));
+  for (const size_t index : damaged_indices) sectors_[index].seqs.fill(sector_seqs[index]);
   return {};
 }
 
 void TablePage::Encode(uint64_t table_id, uint64_t page_index, PageGeneration generation,
                        char* output) const {
   CLEAT_CHECK(table_id != 0);
-  Seq page_seq = 0;
-  for (const Sector& sector : sectors_)
-    page_seq = std::max(page_seq, std::ranges::max(sector.seqs));
-  auto sector_index = static_cast<uint32_t>(page_index * kSectorsPerTablePage);
-  for (Sector sector : sectors_) {
+  for (size_t index = 0; index < kSectorsPerTablePage; ++index) {
+    Sector sector = sectors_[index];
+    const Seq pair_seq = std::ranges::max(sectors_[GetPairedIndex(index)].seqs);
     sector.version = kImageVersion;
     sector.id = table_id;
-    sector.sector_index = sector_index++;
+    sector.sector_index = static_cast<uint32_t>(page_index * kSectorsPerTablePage + index);
     sector.generation = generation;
-    sector.page_seq_high = static_cast<uint32_t>(page_seq >> 32);
-    sector.page_seq_low = static_cast<uint32_t>(page_seq);
+    sector.pair_seq_high = static_cast<uint32_t>(pair_seq >> 32);
+    sector.pair_seq_low = static_cast<uint32_t>(pair_seq);
     sector.crc = ComputeSectorCrc(sector);
     output = std::ranges::copy(ViewBytes(sector), output).out;
   }
@@ -132,6 +131,12 @@ BlockChecksum TablePage::GetChecksum(uint64_t offset) const {
   const Sector& sector = GetSector(offset);
   const size_t index = GetIndex(offset);
   return {sector.crcs[index], (sector.hashed_blocks >> index & 1) != 0};
+}
+
+Seq TablePage::GetHighestSeq() const {
+  Seq seq = 0;
+  for (const Sector& sector : sectors_) seq = std::max(seq, std::ranges::max(sector.seqs));
+  return seq;
 }
 
 void TablePage::SetBlock(uint64_t offset, BlockState state, BlockChecksum checksum, Seq seq) {

@@ -15,7 +15,7 @@
 
 namespace cleat {
 
-// Of table sectors. Those of version 1 have the image's ID instead of a table ID, and no page seq.
+// Of table sectors. Those of version 1 have the image's ID instead of a table ID, and no pair seq.
 inline constexpr uint32_t kImageVersion = 2;
 
 inline constexpr uint64_t kBlocksPerTableSector = 64;
@@ -64,6 +64,9 @@ struct GenerationRange {
   PageGeneration last = 0;
 };
 
+// Later than every seq.
+inline constexpr Seq kUnknownSeq = UINT64_MAX;
+
 // Identifies the sectors of one image's table.
 struct TableIds {
   uint64_t table_id = 0;
@@ -107,10 +110,10 @@ class TablePage {
   static std::optional<uint64_t> FindTableId(std::string_view bytes);
 
   // A sector is damaged if it fails its checksum, has another ID or index, or has missed a write,
-  // as its generation shows. Its blocks are kDamaged. They get the page's highest seq from the
-  // other sectors, or else count as modified after every seq. Fails with kUnsupportedVersion.
+  // as its generation shows. Its blocks are kDamaged. They get their seq from the paired sector, or
+  // `page_seq` if that is damaged too. Fails with kUnsupportedVersion.
   Status Decode(std::string_view bytes, const TableIds& ids, uint64_t page_index,
-                GenerationRange generations);
+                GenerationRange generations, Seq page_seq = kUnknownSeq);
   // For a new page that replaces an unreadable one: no block is a hole until SetBlock says so.
   void MarkAllDamaged();
   // Writes kBlockBytes to `output`.
@@ -129,6 +132,7 @@ class TablePage {
   Seq GetSeq(uint64_t offset) const {
     return GetSector(offset).seqs[GetIndex(offset) / kBlocksPerSeq];
   }
+  Seq GetHighestSeq() const;
   // The block's seq only rises.
   void SetBlock(uint64_t offset, BlockState state, BlockChecksum checksum, Seq seq);
   // Records that the block reflects every record through `seq`, until SetBlock. A sector does so
@@ -155,9 +159,9 @@ class TablePage {
     uint32_t version = 0;
     uint64_t id = 0;
     uint32_t sector_index = 0;
-    uint32_t page_seq_high = 0;  // The highest seq in the page, in two halves.
+    uint32_t pair_seq_high = 0;  // The highest seq in the paired sector, in two halves.
     PageGeneration generation = 0;
-    uint32_t page_seq_low = 0;
+    uint32_t pair_seq_low = 0;
     uint64_t hashed_blocks = 0;  // A bit for each block: BlockChecksum::has_hash.
     uint64_t lost_entries = 0;   // A bit for each block: see HasLostEntry.
     uint64_t merged_blocks = 0;  // A bit for each block to which `merged_seq` applies.
@@ -173,6 +177,8 @@ class TablePage {
   static bool CorrectFlippedBit(Sector& sector);
   // See HasLostEntry.
   static void SalvageEntries(const Sector& damaged, bool is_corrected, Sector& sector);
+  // Half a page away, since damage tends to be contiguous.
+  static size_t GetPairedIndex(size_t index) { return index ^ kSectorsPerTablePage / 2; }
   static size_t GetIndex(uint64_t offset) { return offset / kBlockBytes % kBlocksPerTableSector; }
   static size_t GetSectorIndex(uint64_t offset) {
     return offset % kTablePageSpanBytes / (kBlocksPerTableSector * kBlockBytes);

@@ -284,7 +284,8 @@ Task<> Image::ReadPages(uint64_t first_index, TablePages pages) {
     }
     page->load_status =
         bytes.ok() ? page->table.Decode(bytes->view().substr(position * kBlockBytes, kBlockBytes),
-                                        GetTableIds(), index, summary_.GetGenerations(index))
+                                        GetTableIds(), index, summary_.GetGenerations(index),
+                                        summary_.GetSeqBound(index))
                    : bytes.status();
     // An update may have replaced the page meanwhile.
     if (!page->load_status->ok() && context_.pages.Find({id_, index}) == page) {
@@ -478,7 +479,7 @@ Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
   const uint64_t end = std::min(range.end(), (page_index + 1) * kTablePageSpanBytes);
   auto loaded = co_await LoadPage(page_index);
   if (loaded.status().code() == StatusCode::kIoError) {
-    co_return BlockRun{ByteRange::FromBounds(range.offset, end), std::numeric_limits<Seq>::max(),
+    co_return BlockRun{ByteRange::FromBounds(range.offset, end), summary_.GetSeqBound(page_index),
                        /*has_data=*/true};
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));

@@ -6,8 +6,42 @@
 #include "store/log/run_encoding.h"
 
 namespace cleat {
+namespace {
 
-void ImageSummary::RecordPageWrite(uint64_t page_index) {
+// Merges the two adjacent bounds that together span the fewest updates for their age.
+void MergeSeqBounds(std::vector<SeqBound>& bounds) {
+  const auto compute_relative_span = [&bounds](auto bound) {
+    const uint64_t start = std::prev(bound)->update_count;
+    return static_cast<double>(std::next(bound)->update_count - start) /
+           static_cast<double>(bounds.back().update_count - start);
+  };
+  auto merged = std::next(bounds.begin());
+  for (auto bound = merged; bound != std::prev(bounds.end()); ++bound) {
+    if (compute_relative_span(bound) < compute_relative_span(merged)) merged = bound;
+  }
+  std::next(merged)->seq = std::max(std::next(merged)->seq, merged->seq);
+  bounds.erase(merged);
+}
+
+}  // namespace
+
+Seq ImageSummary::GetSeqBound(uint64_t page_index) const {
+  const auto [first, last] = GetGenerations(page_index);
+  const auto bound = std::ranges::lower_bound(seq_bounds, update_count - (last - first), {},
+                                              &SeqBound::update_count);
+  return bound == seq_bounds.end() ? kUnknownSeq : bound->seq;
+}
+
+void ImageSummary::RecordPageWrite(uint64_t page_index, Seq highest_seq) {
+  CLEAT_CHECK(update_count > 0);
+  // An earlier release wrote those pages.
+  if (seq_bounds.empty() && !mapped_pages.empty()) seq_bounds = {{update_count - 1, kUnknownSeq}};
+  if (seq_bounds.empty() || seq_bounds.back().update_count != update_count) {
+    seq_bounds.push_back({update_count});
+  }
+  seq_bounds.back().seq = std::max(seq_bounds.back().seq, highest_seq);
+  if (seq_bounds.size() > kMaxSeqBounds) MergeSeqBounds(seq_bounds);
+
   auto generation =
       std::next(page_generations.begin(), static_cast<ptrdiff_t>(CountMappedPages(page_index)));
   if (!IsMapped(page_index)) {
@@ -71,6 +105,28 @@ bool ConsumeImageFields(std::string_view& bytes, size_t word_count, ImageSummary
     image.mapped_pages.push_back(*word);
   }
   return image.witness_page_index < kTablePageCount;
+}
+
+// The count, and each bound's difference to the previous one.
+void AppendSeqBounds(const ImageSummary& image, std::string& bytes) {
+  AppendVarint(image.seq_bounds.size(), bytes);
+  for (SeqBound previous; const SeqBound bound : image.seq_bounds) {
+    AppendVarint(bound.update_count - previous.update_count, bytes);
+    AppendVarint(bound.seq - previous.seq, bytes);
+    previous = bound;
+  }
+}
+
+bool ConsumeSeqBounds(std::string_view& bytes, ImageSummary& image) {
+  const std::optional<uint64_t> count = ConsumeVarint(bytes);
+  if (!count || *count > kMaxSeqBounds) return false;
+  for (SeqBound bound; image.seq_bounds.size() < *count; image.seq_bounds.push_back(bound)) {
+    const std::optional<uint64_t> update_difference = ConsumeVarint(bytes);
+    const std::optional<uint64_t> seq_difference = ConsumeVarint(bytes);
+    if (!update_difference || !seq_difference) return false;
+    bound = {bound.update_count + *update_difference, bound.seq + *seq_difference};
+  }
+  return true;
 }
 
 // The age of each generation, in updates.

@@ -9,6 +9,15 @@
 
 namespace cleat {
 
+// No page has a block above `seq` if it was last written by an update through `update_count`, and
+// after that of the previous bound.
+struct SeqBound {
+  uint64_t update_count = 0;
+  Seq seq = 0;
+};
+
+inline constexpr size_t kMaxSeqBounds = 16;
+
 // What a replica's metadata holds of its image.
 struct ImageSummary {
   bool IsMapped(uint64_t page_index) const {
@@ -20,8 +29,10 @@ struct ImageSummary {
     return {page_generations[CountMappedPages(page_index)],
             static_cast<PageGeneration>(update_count)};
   }
+  // No committed update has put a higher seq in the page, which is mapped.
+  Seq GetSeqBound(uint64_t page_index) const;
   // Maps the page, with the generation of the current update.
-  void RecordPageWrite(uint64_t page_index);
+  void RecordPageWrite(uint64_t page_index, Seq highest_seq);
   // Counts the mapped pages whose generation differs from that of the previous one.
   size_t CountGenerationChanges() const;
   // Returns the first mapped page from `first_index` on, or kTablePageCount if there is none.
@@ -35,6 +46,8 @@ struct ImageSummary {
   std::vector<uint64_t> mapped_pages;
   // Of each mapped page, in order. A table sector of an earlier generation has missed a write.
   std::vector<PageGeneration> page_generations;
+  // Ascending by update. Recent updates have one each, and older ones share them.
+  std::vector<SeqBound> seq_bounds;
   // Of the updates that have begun. It is durable before they write, so no two share a generation.
   uint64_t update_count = 0;
   // A page that always has a recent generation, so that one read shows whether the whole file is an
@@ -44,9 +57,11 @@ struct ImageSummary {
   bool has_version1_pages = false;
 };
 
-// The two parts of its encoding. A Consume function returns false if `bytes` is malformed.
+// The parts of its encoding. A Consume function returns false if `bytes` is malformed.
 void AppendImageFields(const ImageSummary& image, std::string& bytes);
 bool ConsumeImageFields(std::string_view& bytes, size_t word_count, ImageSummary& image);
+void AppendSeqBounds(const ImageSummary& image, std::string& bytes);
+bool ConsumeSeqBounds(std::string_view& bytes, ImageSummary& image);
 void AppendGenerationRuns(const ImageSummary& image, std::string& bytes);
 // `image.page_generations` has its final size.
 bool ConsumeGenerationRuns(std::string_view& bytes, ImageSummary& image);

@@ -469,8 +469,8 @@ void ImageUpdate::InstallPages() {
   }
   for (auto& [index, page] : std::exchange(changed_pages_, {})) {
     if (page->table.HadDamagedSector()) CollectDamage(index, page->table);
-    if (!image_.IsMapped(index)) image_.context_.pages.Insert({image_.id_, index}, std::move(page));
-    image_.summary_.RecordPageWrite(index);
+    if (!image_.IsMapped(index)) image_.context_.pages.Insert({image_.id_, index}, page);
+    image_.summary_.RecordPageWrite(index, page->table.GetHighestSeq());
   }
 }
 

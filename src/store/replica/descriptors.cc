@@ -29,6 +29,7 @@ constexpr uint32_t kHasCompactRequestTables = 1 << 17;
 constexpr uint32_t kHasRequestTableFile = 1 << 18;
 constexpr uint32_t kHasTableId = 1 << 19;  // From log version 5 on. It follows the unfreed blocks.
 constexpr uint32_t kHasNoVersion1Pages = 1 << 20;
+constexpr uint32_t kHasSeqBounds = 1 << 21;  // They follow the generations.
 
 // Far more than a primary admits.
 constexpr uint64_t kMaxRequestTableWords = 1 << 20;
@@ -190,6 +191,7 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
             ? ConsumeImageFields(bytes, header->bitmap_word_count, metadata.image)
             : ConsumeArray(bytes, header->bitmap_word_count, metadata.image.mapped_pages)) ||
       !ConsumeGenerations(bytes, header->flags, metadata.image) ||
+      ((header->flags & kHasSeqBounds) != 0 && !ConsumeSeqBounds(bytes, metadata.image)) ||
       ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, metadata)) ||
       header->request_table_bytes > bytes.size()) {
     return std::nullopt;
@@ -281,6 +283,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
           (has_image_fields ? kHasImageFields : 0) |
           (metadata.image.table_id != 0 ? kHasTableId : 0) |
           (metadata.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
+          (metadata.image.seq_bounds.empty() ? 0 : kHasSeqBounds) |
           (metadata.has_request_table_file ? kHasRequestTableFile : 0),
       .run_count = static_cast<uint32_t>(metadata.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(metadata.image.mapped_pages.size()),
@@ -294,6 +297,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
   bytes += ViewArrayBytes<LogRun>(metadata.started_runs);
   if (has_image_fields) AppendImageFields(metadata.image, bytes);
   AppendGenerationRuns(metadata.image, bytes);
+  if (!metadata.image.seq_bounds.empty()) AppendSeqBounds(metadata.image, bytes);
   if (has_damage_fields) AppendDamageFields(metadata, bytes);
   bytes += table;
   if (metadata.copy_target) bytes += EncodeRequestTable(metadata.copy_target->request_table);

@@ -184,10 +184,12 @@ TEST_F(ImageUpgradeTest, DamagedSectorStaysDamagedAndIsReported) {
 }
 
 // K293
-TEST_F(ImageUpgradeTest, CatchUpOmitsDamagedSectorOnlyIfItsPageIsUnchanged) {
+TEST_F(ImageUpgradeTest, CatchUpOmitsDamagedPageOnlyIfItIsUnchanged) {
   OpenFixture();
   RunUntilIdle();
-  for (const uint64_t offset : {100, 101}) drive_.CorruptByte(store_.GetImageFileName(), offset);
+  for (uint64_t offset = 100; offset < kBlockBytes; offset += kSectorBytes / 2) {
+    drive_.CorruptByte(store_.GetImageFileName(), offset);
+  }
   Restart();
   EXPECT_OK(Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, kFixtureSeq, kMiB)));
   EXPECT_EQ(Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, kFixtureSeq - 1, kMiB))
