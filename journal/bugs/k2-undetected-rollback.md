@@ -119,3 +119,23 @@ no record, so a writer cannot report on a chunk until an upgraded one has acknow
 0.2.0 relays no reports. The upgrade order (controllers, chunkservers, clients) avoids both waits.
 
 **Tests.** `WitnessUpgradeTest`. For a copy, the simulator again requires every committed record.
+
+## K321: wait where the evidence is missing
+
+The section above kept two losses in order to keep failovers after ordinary double crashes. That was the wrong trade, and one of them was a regression.
+Restoring the delay of 3 s would only have moved the limit. One rule replaces it: without evidence, a merge waits for the third member or for `cleat node remove`.
+
+| Missing evidence | Choice | Rejected |
+| --- | --- | --- |
+| A closed writer identified no records | The volume's record says that its acknowledgments are *complete*. A record of 0.2.0 lacks that mark, which also covers a close under a leader of 0.2.0 | Keeping the writer listed: it would block a deletion. An expiry once the stored positions cover the close: a member that is down reports none |
+| A primary of 0.2.0 asks for no witness | The leader withholds its grant. An upgraded member can take it | `required_member_mask`: status, backups and removals all take it for a restore |
+| A restore has lost the list of writers (the rest of K2) | Evidence from before the restore never suffices | The limit of 20 s, which is deleted |
+
+**Cost.** After two members crash and one stays down, more chunks wait: those of a volume that no upgraded writer has opened, and those
+without a write or an open since a restore. A failover after one crash waits for nothing.
+
+**What remains.** A primary of 0.2.0 that already has its grant merges without a member that stops at that moment, and a leader of 0.2.0 applies only its own
+delay. Both are the behavior of that release, and have no test. K320 is unchanged: the same rule would disqualify every writer with an unanswered write,
+which after a crash under load is every writer.
+
+**Tests.** `WitnessUpgradeTest` and `RestoreTest.RollbackKeepsTheWriteOfAnUnlistedWriter`.

@@ -23,6 +23,10 @@ void AcknowledgedRecords::AddUnidentifiedAcknowledgment(Epoch epoch) {
 
 bool AcknowledgedRecords::SealEpoch(Epoch epoch) {
   sealed_epoch_ = std::max(sealed_epoch_, epoch);
+  return IsComplete();
+}
+
+bool AcknowledgedRecords::IsComplete() const {
   return !unidentified_epoch_ || *unidentified_epoch_ < GetAcknowledgedEpoch(runs_);
 }
 

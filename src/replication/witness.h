@@ -45,6 +45,7 @@ class AcknowledgedRecords {
   void AddUnidentifiedAcknowledgment(Epoch epoch);
   // Makes the runs final for the merge of `epoch`. Returns false if they are incomplete.
   bool SealEpoch(Epoch epoch);
+  bool IsComplete() const;
   const LogRuns& GetRuns() const { return runs_; }
 
  private:

@@ -137,6 +137,7 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
     record.set_is_on_first_disk(node == nullptr && identity.registered_boot_count() == 0 &&
                                 request.erased_disk_id() == 0);
   }
+  record.set_has_restarted(identity.registered_boot_count() != 0);
   record.set_disk_id(identity.disk_id());
   record.set_boot_count(identity.boot_count());
   record.set_boot_token(identity.boot_token());

@@ -48,6 +48,8 @@ GrantStatus GetGrantStatus(const ChunkState& chunk);
 bool IsServing(const ChunkState& chunk);
 ChunkHealth ComputeHealth(const ChunkState& chunk);
 
+// Returns a member without which a chunkserver of release 0.2.0 may not get the next epoch (M5).
+std::optional<uint8_t> FindAwaitedWitness(const ChunkState& chunk);
 // Returns the member that should get the next epoch, or nothing if no quorum could serve it.
 std::optional<uint8_t> SelectPrimary(const ChunkState& chunk, Instant now,
                                      uint8_t excluded_index = kNoIndex);

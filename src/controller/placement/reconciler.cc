@@ -7,6 +7,7 @@
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/chunk_transitions.h"
 #include "controller/restore/restored_replicas.h"
+#include "controller/volumes/witness_service.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -200,6 +201,9 @@ void Reconciler::Review(ChunkState& chunk) {
     AdvanceGrant(chunk);
   } else if (!GrantNextEpoch(context_, chunk)) {
     if (const NodeState* node = FindAwaitedMember(chunk)) verifier_.SetAwaitedNode(*node);
+    if (const std::optional<uint8_t> index = FindAwaitedWitness(chunk)) {
+      StartWitnessWait(chunk, chunk.record.replicas[*index].id, context_.Now());
+    }
     Defer(chunk);
   }
 }

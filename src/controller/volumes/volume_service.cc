@@ -251,6 +251,7 @@ Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolum
   volume.set_name(request.name());
   volume.set_size_bytes(request.size_bytes());
   volume.set_creation_token(request.request_token());
+  volume.set_has_all_acknowledgments(true);
   EncodeLimits(DecodeLimits(request), volume);
   co_await context.writer.CreateVolume(std::move(cluster), std::move(volume));
   state.FindVolume(id)->is_created_in_term = true;

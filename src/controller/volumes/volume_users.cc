@@ -56,6 +56,11 @@ bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseReques
   const auto writer =
       std::ranges::find(writers, report.user().handle_id(), &proto::OpenWriter::handle_id);
   if (writer == writers.end()) return false;
+  // Its fences follow the records of its predecessors, so its report replaces theirs.
+  if (report.has_fenced()) {
+    volume.set_has_all_acknowledgments(!report.witness_reports().empty() &&
+                                       !report.has_unidentified_acknowledgments());
+  }
   writers.erase(report.has_fenced() ? writers.begin() : writer, writer + 1);
   return true;
 }

@@ -59,6 +59,7 @@ std::optional<proto::WitnessReport> CombineReports(const LeaderContext& context,
   const bool is_member_lost = absent_index && IsMemberLost(chunk, *absent_index);
   proto::WitnessReport combined;
   bool is_complete = true;
+  bool covers_closed_writers = volume.has_all_acknowledgments();
   for (int index = volume.open_writers_size() - 1; index >= 0; --index) {
     const proto::OpenWriter& writer = volume.open_writers(index);
     // F4. A forced recovery has fenced the writer, and given up its records.
@@ -73,14 +74,14 @@ std::optional<proto::WitnessReport> CombineReports(const LeaderContext& context,
     acknowledged = UniteAcknowledgments(acknowledged, *DecodeRuns(report.acknowledged()));
     if (has_fenced) {
       combined = report;
+      covers_closed_writers = true;
       break;
     }
   }
+  is_complete &= covers_closed_writers;
   // A restored record lacks a writer that opened after the backup, until that has reported.
   const uint64_t restore_version = context.state.cluster.record.restore_version();
-  if (std::max(id.volume.value, GetAcknowledgedEpoch(acknowledged)) < restore_version) {
-    is_complete &= context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay;
-  }
+  is_complete &= std::max(id.volume.value, GetAcknowledgedEpoch(acknowledged)) >= restore_version;
   if (restore_version != 0 && CLEAT_MUTATION("trust_quorum_after_restore")) {
     acknowledged.clear();
   } else if (!is_complete) {
@@ -130,6 +131,14 @@ std::optional<uint8_t> FindLostRecordHolder(const ChunkState& chunk) {
   return has_lost_records ? index : std::nullopt;
 }
 
+WitnessWait& StartWitnessWait(ChunkState& chunk, ReplicaId absent_id, Instant now) {
+  if (!chunk.witness_wait) chunk.witness_wait = std::make_unique<WitnessWait>(WitnessWait{now});
+  WitnessWait& wait = *chunk.witness_wait;
+  if (std::exchange(wait.absent_id, absent_id) != absent_id)
+    wait.lacks_acknowledged_records = false;
+  return wait;
+}
+
 void AnswerWitnessRequests(LeaderContext& context, const NodeState& node,
                            proto::HeartbeatResponse& response) {
   for (const proto::WitnessRequest& request : node.session.stats.witness_requests()) {
@@ -138,14 +147,7 @@ void AnswerWitnessRequests(LeaderContext& context, const NodeState& node,
         chunk->record.epoch != request.epoch()) {
       continue;
     }
-    if (!chunk->witness_wait) {
-      chunk->witness_wait = std::make_unique<WitnessWait>(WitnessWait{context.Now()});
-    }
-    WitnessWait& wait = *chunk->witness_wait;
-    if (wait.absent_id.value != request.absent_replica_id()) {
-      wait.absent_id = {request.absent_replica_id()};
-      wait.lacks_acknowledged_records = false;
-    }
+    WitnessWait& wait = StartWitnessWait(*chunk, {request.absent_replica_id()}, context.Now());
     wait.lacks_acknowledged_records |= request.lacks_acknowledged_records();
     if (request.lacks_acknowledged_records() && !FindLostRecordHolder(*chunk)) continue;
     if (std::optional<proto::WitnessReport> report = CombineReports(context, *chunk)) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "controller/metadata/metadata_keys.h"
+#include "rpc/routing_methods.h"
+#include "simulation/harness/message_decoding.h"
 #include "store/store_files.h"
 #include "unit/control/restore_fixture.h"
 
@@ -300,6 +302,32 @@ TEST_F(RestoreTest, OldCopyOfAnErasedDiskDoesNotVote) {
   StartNode(erased);
   EXPECT_FALSE(simulation_.RunUntilDone(volume_->Read({0, 3}, 30s)).ok()) << lagging.name;
   EXPECT_THAT(GetStatusText(), testing::Not(HasSubstr("has started on another disk")));
+}
+
+TEST_F(RestoreTest, RollbackKeepsTheWriteOfAnUnlistedWriter) {
+  StartWithVolume(3, 3);
+  volume_.reset();
+  simulation_.RunFor(1s);
+  const proto::RestoreRequest backup = BackUp();
+  OpenWriter();
+  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
+    return MatchMessage(message, kReportUse) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+
+  TestNode &primary = GetPrimary(), &rolled_back = GetBackup(0), &lagging = GetBackup(1);
+  lagging.machine->LosePower();
+  simulation_.RunFor(2s);
+  const DriveSnapshot snapshot = rolled_back.machine->GetDrive().TakeSnapshot();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  rolled_back.machine->GetDrive().RestoreSnapshot(snapshot);
+  for (TestNode* node : {&rolled_back, &lagging}) StartNode(*node);
+  simulation_.RunFor(40s);
+  StartNode(primary);
+  EXPECT_TRUE(EachChunkContains("new"));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "chunkserver/peer_messages.h"
 #include "rpc/client_messages.h"
+#include "rpc/heartbeat_methods.h"
 #include "rpc/routing_methods.h"
 #include "simulation/harness/message_decoding.h"
 #include "unit/control/test_cluster.h"
@@ -42,13 +43,13 @@ class WitnessUpgradeTest : public ClusterTest {
   }
 
   // Leaves "new" on the primary and the backup only. Returns the backup's disk from before that.
-  DriveSnapshot WriteAndCrash() {
+  DriveSnapshot WriteAndCrash(bool closes_writer = true) {
     lagging_->machine->LosePower();
     simulation_.RunFor(2s);
     DriveSnapshot snapshot = backup_->machine->GetDrive().TakeSnapshot();
     EXPECT_TRUE(WriteToEachChunk("new").ok());
     for (TestNode& node : nodes_) node.machine->LosePower();
-    CloseWithoutAcknowledgments();
+    if (closes_writer) CloseWithoutAcknowledgments();
     return snapshot;
   }
 
@@ -57,6 +58,52 @@ class WitnessUpgradeTest : public ClusterTest {
     StartNode(*backup_);
   }
 
+  void ReopenAsReader() {
+    volume_ = *simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kReader));
+    simulation_.RunFor(1s);
+  }
+
+  void OpenWriterWithUnidentifiedFence() {
+    simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
+      if (MatchResponse(message, kFence)) {
+        constexpr size_t kAddedBytes = sizeof(WriteResponse) - offsetof(WriteResponse, epoch);
+        std::string header(message.header.view());
+        std::fill(header.end() - kAddedBytes, header.end(), '\0');
+        const_cast<Message&>(message).header = Buffer::CopyFrom(header);
+      }
+      return FilterAction::kDeliver;
+    });
+    OpenWriter();
+    simulation_.GetNetwork().SetFilter(nullptr);
+  }
+
+  // Gives the heartbeats of `nodes` the field that identifies release 0.2.0.
+  void StartAsOldChunkservers(const std::vector<TestNode*>& nodes) {
+    std::set<uint64_t> node_ids;
+    for (const TestNode* node : nodes) node_ids.insert(ComputeNodeId(node->name).value);
+    simulation_.GetNetwork().SetFilter([=, this](const auto&, const auto&, const Message& message) {
+      if (MatchMessage(message, kSeal)) ++seal_count_;
+      auto heartbeat = MatchMessage(message, kHeartbeat);
+      if (heartbeat && node_ids.contains(heartbeat->body.node_id())) {
+        heartbeat->body.mutable_stats()->set_stored_version(0);
+        const_cast<Message&>(message).header = EncodeHeader(GetEnvelope(message), heartbeat->body);
+      }
+      return FilterAction::kDeliver;
+    });
+    for (TestNode* node : nodes) StartNode(*node);
+  }
+
+  void ExpectWaitUntilRemoval() {
+    EXPECT_FALSE(IsReadable());
+    EXPECT_THAT(GetStatusText(), HasSubstr("wait for node " + primary_->name));
+    proto::RemoveNodeRequest removal;
+    removal.set_name(primary_->name);
+    ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+    EXPECT_TRUE(IsReadable());
+    EXPECT_TRUE(EachChunkContains("new"));
+  }
+
+  int seal_count_ = 0;
   TestNode* primary_ = nullptr;
   TestNode* backup_ = nullptr;
   TestNode* lagging_ = nullptr;
@@ -114,8 +161,7 @@ TEST_F(WitnessUpgradeTest, RemovalEndsTheWaitOfACopy) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
-// K321, which tests/simulation/open_bugs.txt runs as an expected failure.
-TEST_F(WitnessUpgradeTest, DISABLED_RollbackInPlaceKeepsTheWriteOfAClosedWriter) {
+TEST_F(WitnessUpgradeTest, RollbackInPlaceKeepsTheWriteOfAClosedWriter) {
   backup_->machine->GetDrive().RestoreSnapshot(WriteAndCrash());
   for (TestNode* node : {backup_, lagging_}) StartNode(*node);
   simulation_.RunFor(10s);
@@ -124,19 +170,57 @@ TEST_F(WitnessUpgradeTest, DISABLED_RollbackInPlaceKeepsTheWriteOfAClosedWriter)
   EXPECT_TRUE(EachChunkContains("new")) << "the acknowledged write is lost";
 }
 
-// K322, likewise.
-TEST_F(WitnessUpgradeTest, DISABLED_WriterThatOpenedBeforeTheUpgradeIsAWitness) {
-  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
-    if (MatchResponse(message, kFence)) {
-      constexpr size_t kAddedBytes = sizeof(WriteResponse) - offsetof(WriteResponse, epoch);
-      std::string header(message.header.view());
-      std::fill(header.end() - kAddedBytes, header.end(), '\0');
-      const_cast<Message&>(message).header = Buffer::CopyFrom(header);
-    }
-    return FilterAction::kDeliver;
-  });
-  OpenWriter();
+TEST_F(WitnessUpgradeTest, RemovalEndsTheWaitForAClosedWriter) {
+  WriteAndCrash();
+  for (TestNode* node : {backup_, lagging_}) StartNode(*node);
+  ExpectWaitUntilRemoval();
+}
+
+TEST_F(WitnessUpgradeTest, CloseWithUnidentifiedAcknowledgmentsIsNoWitness) {
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  OpenWriterWithUnidentifiedFence();
+  ReopenAsReader();
+  for (TestNode* node : {primary_, backup_}) node->machine->LosePower();
+  StartNode(*backup_);
+  ExpectWaitUntilRemoval();
+}
+
+TEST_F(WitnessUpgradeTest, UpgradedWriterIsAWitnessForItsPredecessor) {
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  CloseWithoutAcknowledgments();
   simulation_.GetNetwork().SetFilter(nullptr);
+  OpenWriter();
+  ReopenAsReader();
+  for (TestNode* node : {primary_, backup_}) node->machine->LosePower();
+  StartNode(*backup_);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(WitnessUpgradeTest, OldChunkserverGetsNoGrantWithoutTheThirdMember) {
+  backup_->machine->GetDrive().RestoreSnapshot(WriteAndCrash(/*closes_writer=*/false));
+  StartAsOldChunkservers({backup_, lagging_});
+  EXPECT_FALSE(IsReadable());
+  EXPECT_EQ(seal_count_, 0);
+  StartNode(*primary_);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(WitnessUpgradeTest, RemovalEndsTheWaitOfOldChunkservers) {
+  WriteAndCrash(/*closes_writer=*/false);
+  StartAsOldChunkservers({backup_, lagging_});
+  ExpectWaitUntilRemoval();
+}
+
+TEST_F(WitnessUpgradeTest, UpgradedChunkserverServesBesideAnOldOne) {
+  WriteAndCrash(/*closes_writer=*/false);
+  StartAsOldChunkservers({backup_});
+  StartNode(*lagging_);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+// K322, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(WitnessUpgradeTest, DISABLED_WriterThatOpenedBeforeTheUpgradeIsAWitness) {
+  OpenWriterWithUnidentifiedFence();
   for (TestNode& node : nodes_) {
     node.machine->LosePower();
     StartNode(node);
