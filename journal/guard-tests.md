@@ -313,15 +313,15 @@ the order in which the programs ran; a program's name stands for an abort.
 | M3 | `startup` | A boot draws a new token | `RollbackToAnEarlierBootIsDetectedAfterRestartsWithoutAController` |  |
 | M3 | `startup` | The boot count is stored before registration | Seed 1 |  |
 | M3 | `startup` | A reset disk gets a new ID | Seed 2 |  |
-| M3 | `registration_service` | The boot count has risen | Seed 89 | `DiskThatRepeatsABootCountIsReset` |
+| M3 | `registration_service` | The boot count has risen | Seed 89 | `DiskThatRepeatsABootCountIsRefused` |
 | M3 | `registration_service` | The disk ID is the registered one | **Nothing** | `DiskWithAnUnknownIdIsReset` |
-| M3 | `registration_service` | The disk knows its last registration | `RollbackToAnEarlierBootIsDetectedAfterRestartsWithoutAController` | `DiskFromBeforeTheLastRegistrationIsReset` |
-| M3 | `registration_service` | The log positions have not fallen | `PeersWitnessARollbackWithinOneBoot` | `DiskBelowThePositionOfItsLastHeartbeatIsReset` |
+| M3 | `registration_service` | The disk knows its last registration | `RollbackToAnEarlierBootIsDetectedAfterRestartsWithoutAController` | `DiskFromBeforeTheLastRegistrationIsRefused` |
+| M3 | `registration_service` | The log positions have not fallen | `PeersWitnessARollbackWithinOneBoot` | `DiskBelowThePositionOfItsLastHeartbeatIsRefused` |
 | M3 | `registration_service` | A new leader waits for witnesses | `DamagedDirectoryIsErasedOnlyOnceTwoOtherCopiesExist` | `NewLeaderWaitsForWitnessesBeforeItAdmitsADisk` |
 | M3 | `registration_service` | Witnesses are asked for positions | `PeersWitnessARollbackWithinOneBoot` | `NewLeaderWaitsForWitnessesBeforeItAdmitsADisk` |
 | M3 | `registration_service` | A copy of a running directory is refused | `CopyOfARunningDirectoryIsRefused` |  |
 | M3 | `heartbeat_service` | An earlier process's heartbeat is refused | `DirectoryMovedToAnotherMachineWaitsForTheOldLeases` | `HeartbeatOfAnEarlierProcessIsRefused` |
-| M3 | `heartbeat_service` | Heartbeats raise the positions | **Nothing** | `DiskBelowThePositionOfItsLastHeartbeatIsReset` |
+| M3 | `heartbeat_service` | Heartbeats raise the positions | **Nothing** | `DiskBelowThePositionOfItsLastHeartbeatIsRefused` |
 | M3 | `startup` | The registration is stored on the disk | `DirectoryOfAnotherClusterIsRefused` |  |
 | M3 | `log` | The position rises with each requested change | `PositionRisesOnlyWithRequestedChanges` |  |
 | M4 | `local_replica` | A missing image drops its replica | `MissingImageDropsOnlyItsReplica` |  |

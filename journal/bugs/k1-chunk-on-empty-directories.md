@@ -81,7 +81,7 @@ is refused on any directory but its own, until `cleat node replace-disk`. Provis
 **Limits.** A stale copy of the node's current disk under the mount point is a rollback, and is rebuilt without the command. A node's first registration defines its disk; a disk that is mounted over it later is refused.
 A node that joined and was removed after a backup is new again after its restore, unless `--nodes` lists it. Three of 1,500 aimed seeds showed that before the restore took a list, and none of 2,500 afterwards.
 
-**Open.** Such stale copies on two nodes in turn both become members, and the real disks are then refused as foreign (`test_stale_copies_under_mount_points_hide_write`, expected to fail).
+**Left open, until the [fourth fix](#fourth-fix-a-rollback-needs-the-command-too).** Such stale copies on two nodes in turn both become members, and the real disks are then refused as foreign (`test_stale_copies_under_mount_points_hide_write`, expected to fail).
 Unmounting the disks again brought back the last write. `cleat node replace-disk`, which the status offers, and a forced recovery lost it, since the third member had lagged (one run each).
 
 **Tests.** `replace_disk_test.cc`, `test_missing_mounts.py` and `test_empty_directory_waits_for_replace_disk`. In the simulator, it is a violation if an unmounted node is admitted, or a node on its own disk is refused.
@@ -89,3 +89,22 @@ The mutation `admit_any_directory` checks that.
 
 Damage to a node that has never registered (seed 2702) is simulated again. The node exits, and the operator moves its directory away. No seed of 1,500 with these faults reached that, so a temporary change aimed all damage at such nodes.
 18 of 1,200 seeds then failed, because the operator acted only at a fault's restart. It now acts at the exit: none fails, and 136 reach the case.
+
+## Fourth fix: a rollback needs the command too
+
+The third fix still guessed in one case: it took a directory with the node's disk ID for the disk. A stale copy under the mount point has that ID too.
+Now every directory that fails the rollback checks is refused until `cleat node replace-disk`. The node's record stays as it was, so the real disk returns without a command.
+
+| Option | Verdict |
+| --- | --- |
+| Rebuild automatically if the log has its recorded inode and creation time | A block-level clone that is mounted by mistake passes that test. It would be one more guess |
+| Admit the real disk again after the copy was rebuilt | The copy may have acknowledged writes by then |
+| **Refuse every rollback** | Chosen. A damaged copy is refused by its boot count |
+
+**Cost.** A restored snapshot, or a disk that dropped synced writes in a power loss, waits for one command. A restart or a power loss of a correct disk passes the checks:
+in the simulator, it is a violation if a directory is refused that no fault has replaced.
+
+**Limits.** A copy whose identity file is damaged shows nothing, and is erased and rebuilt as a damaged disk. After a metadata restore, a disk that has never completed a registration is admitted,
+because the restored record lacks its token (`NodeThatMissedItsFirstRegistrationResponseIsAdmitted` failed without that).
+
+**Tests.** `StaleCopyIsRefusedAndTheDiskReturnsWithoutCommand`, `StaleCopyWithoutLogIsRefused` and `test_stale_copies_under_mount_points_hide_write`. Every other test with a rollback now runs the command when it is refused.

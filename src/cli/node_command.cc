@@ -151,7 +151,8 @@ void DefineNode(Command cleat) {
   });
 
   const Command replace_disk = node.AddSubcommand(
-      "replace-disk", "Admit an empty or foreign data directory in place of a node's disk");
+      "replace-disk",
+      "Admit an outdated, empty or foreign data directory in place of a node's disk");
   replace_disk.AddOption("NODE", options.name, "Node name").Require();
   replace_disk.SetAction(
       [&options](const GlobalOptions& global) { return ReplaceDisk(global, options.name); });

@@ -136,6 +136,7 @@ def test_rolled_back_disk_does_not_vote(cluster, directory):
     wait_until(lambda: cluster.get_report("status")["unavailable_chunk_count"], "the outage")
 
     # These two agree on seed 1, which would lose the acknowledged writes of seed 2.
+    cluster.allow_new_disk(rolled_back.name)
     cluster.start_node(rolled_back.name)
     cluster.start_node(lagging.name)
     assert "chunk 0" in cluster.get_error("volume", "verify", "v", "--timeout", "3s")

@@ -116,6 +116,8 @@ def test_rolled_back_disk_is_rebuilt_and_exchanged_disks_are_refused(cluster):
         shutil.rmtree(second)
         snapshot.rename(second)
         cluster.start_node(CHUNKSERVER)
+        cluster.wait_until_refused(SECOND_DISK)
+        cluster.allow_new_disk(SECOND_DISK)
         assert_recovered(cluster)
     log = cluster.get_node("controller-1").log.read_text()
     assert f"the disk of node {SECOND_DISK} is empty, rolled back or damaged" in log

@@ -30,6 +30,7 @@ bool PassesRollbackChecks(const proto::DiskRecord& disk, const proto::RegisterRe
       identity.boot_token() != disk.boot_token()) {
     return false;
   }
+  if (request.is_damaged()) return true;  // Its positions are unknown.
   const auto has_reached = [&](const auto& positions) {
     return std::ranges::equal(request.positions(), positions, std::greater_equal());
   };
@@ -59,22 +60,29 @@ bool IsDiskNamedByChunk(const NodeState& node, uint64_t disk_id) {
 }  // namespace
 
 bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
-                    const proto::RegisterRequest& request) {
+                    const proto::RegisterRequest& request,
+                    std::span<const uint64_t> peer_positions) {
   const proto::DiskIdentity& identity = request.identity();
+  if (identity.disk_id() == node.record.disk_id() || IsDiskNamedByChunk(node, identity.disk_id())) {
+    // A restored record lacks the token of a first registration whose response was lost.
+    const bool has_never_served =
+        identity.registered_boot_count() == 0 && !state.IsReconciled(node);
+    return has_never_served || IsDiskCurrent(state, node, request, peer_positions);
+  }
   const bool has_damaged_identity = request.is_damaged() && request.is_new_disk();
   // The record was restored from a backup that is older than the directory's admission.
   const bool is_newer_than_record = identity.registered_boot_count() > node.record.boot_count() ||
                                     (IsDiskFromBeforeRestore(state, request) &&
                                      FindFormerDisk(node, {identity.disk_id()}) == nullptr);
-  return identity.disk_id() == node.record.disk_id() || has_damaged_identity ||
-         is_newer_than_record || identity.reserved_boot_count() > node.record.boot_count() ||
-         IsDiskNamedByChunk(node, identity.disk_id()) || CLEAT_MUTATION("admit_any_directory");
+  return has_damaged_identity || is_newer_than_record ||
+         identity.reserved_boot_count() > node.record.boot_count() ||
+         CLEAT_MUTATION("admit_any_directory");
 }
 
 std::string DescribeRefusedDirectory(const NodeState& node) {
   return fmt::format(
-      "has started on an empty or foreign data directory instead of its disk; mount the disk, or "
-      "run `cleat node replace-disk {}` if this directory replaces it",
+      "has started on an outdated, empty or foreign data directory instead of its disk; mount the "
+      "disk, or run `cleat node replace-disk {}` if this directory replaces it",
       node.record.name());
 }
 

@@ -8,11 +8,12 @@
 
 namespace cleat {
 
-// Returns whether the registering directory is the node's own, even if rolled back or damaged. Any
-// other may be the directory under a mount point, whose replicas disappear when the disk is
-// mounted.
+// Returns whether the registering directory is the node's own, even if damaged. Any other,
+// including a rolled-back one, may be the directory under a mount point, whose replicas disappear
+// when the disk is mounted. See IsDiskCurrent for `peer_positions`.
 bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
-                    const proto::RegisterRequest& request);
+                    const proto::RegisterRequest& request,
+                    std::span<const uint64_t> peer_positions);
 
 // Follows "node NAME", if its directory is not its own.
 std::string DescribeRefusedDirectory(const NodeState& node);

@@ -192,7 +192,8 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   if (has_history)
     CLEAT_RETURN_IF_ERROR(CheckSameNode(context.state, *node, request, context.Now()));
   CLEAT_RETURN_IF_ERROR(CheckDisksShareRack(context.state, request));
-  const bool is_own_directory = node == nullptr || IsOwnDirectory(context.state, *node, request);
+  const bool is_own_directory =
+      node == nullptr || IsOwnDirectory(context.state, *node, request, peer_positions);
   if (!is_own_directory && !node->record.allows_disk_replacement()) {
     // The directory first stores the cluster ID, so that its retries cannot join an empty etcd.
     if (identity.cluster_id() == 0) {

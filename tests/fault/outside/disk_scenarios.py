@@ -49,7 +49,7 @@ def reset_disk(nemesis: Nemesis, name: str, snapshot: Path | None) -> None:
         disks.restore_snapshot(nemesis.cluster.get_data_directory(name), snapshot)
     else:
         disks.wipe(nemesis.cluster.get_data_directory(name))
-        allow_new_disk(nemesis, name)
+    allow_new_disk(nemesis, name)
 
 
 @register_scenario(weight=2)

@@ -5,8 +5,10 @@ import shutil
 from pathlib import Path
 
 from harness.command import wait_until
+from outside import disks
 from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD
-from outside.disk_scenarios import copy_running_disk, drain_node, reopen_writers, reset_disk
+from outside.disk_scenarios import (allow_new_disk, copy_running_disk, drain_node, is_disk_refused,
+                                    reopen_writers)
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -31,6 +33,17 @@ def restore_metadata(nemesis: Nemesis, backup: Path) -> None:
     flags = ["--overwrite", "--nodes", ",".join(nemesis.cluster.list_names(CHUNKSERVER))]
     wait_until(lambda: nemesis.cluster.run_command("metadata", "restore", backup, *flags,
                                                    check=False).returncode == 0, "the restore")
+
+
+def allow_disk_if_refused(nemesis: Nemesis, name: str) -> None:
+    """Restored metadata shows only some rollbacks."""
+    def is_node_up() -> bool:
+        if is_disk_refused(nemesis, name):
+            allow_new_disk(nemesis, name)
+        nodes = nemesis.cluster.query("node", "list").get("nodes", [])
+        return any((node["name"], node["state"]) == (name, "up") for node in nodes)
+
+    wait_until(is_node_up, f"{name} to join")
 
 
 def abandon_lost_members(nemesis: Nemesis) -> None:
@@ -83,9 +96,11 @@ def restore_after_promotion_and_rollback(nemesis: Nemesis) -> None:
             with nemesis.stop_nodes(*others):
                 with nemesis.stop_nodes(*cluster.list_names(ETCD), *cluster.list_names(CONTROLLER)):
                     erase_etcd(nemesis)
-                reset_disk(nemesis, forgetful, snapshot)
+                nemesis.count_fault("roll_back_disk", forgetful)
+                disks.restore_snapshot(cluster.get_data_directory(forgetful), snapshot)
                 restore_metadata(nemesis, backup)
             nemesis.sleep_between(0, 2)
+        allow_disk_if_refused(nemesis, forgetful)
         abandon_lost_members(nemesis)
     reopen_writers(nemesis)
     cluster.deployment.wait_for_all_chunkservers()

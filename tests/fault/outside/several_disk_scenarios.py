@@ -150,5 +150,6 @@ def start_without_one_of_two_disks(nemesis: Nemesis) -> None:
         if nemesis.random.random() < 0.5:
             nemesis.count_fault("roll_back_disk", second.node_name)
             hidden_directory = snapshot
+            nemesis.cluster.run_command("node", "replace-disk", second.node_name)
         hidden_directory.rename(second.directory)
         nemesis.cluster.wait_until_healthy()

@@ -103,8 +103,9 @@ def test_chunk_created_before_late_mount(variant):
 
 
 def test_stale_copies_under_mount_points_hide_write():
-    """K1: two nodes restart in turn without their mounts, on stale copies of their own disks. They
-    acknowledge a write while the third is stopped, and restart on their disks.
+    """K1: two nodes restart in turn without their mounts, on stale copies of their own disks. Each
+    is refused until its disk is mounted. They acknowledge a write while the third is stopped, and
+    restart.
     Control: the disks stay mounted."""
     cluster = start_cluster("--controllers", "1", "--log-size", "16MiB", "--lease-duration", "3s")
     (*names, lagging_member), expected = CHUNKSERVERS, os.urandom(BLOCK_SIZE)
@@ -123,13 +124,14 @@ def test_stale_copies_under_mount_points_hide_write():
         if not IS_CONTROL:
             run_program("umount", "--lazy", cluster.get_data_directory(name))
         cluster.start_node(name)
+        if not IS_CONTROL:
+            cluster.wait_until_refused(name)
+            mount_disk(cluster, name)
         cluster.wait_until_healthy()
     cluster.stop_node(lagging_member)
     writer.write_checked(0, expected)
     writer.close_volume()
     cluster.stop_nodes(names)
-    for name in [] if IS_CONTROL else names:
-        mount_disk(cluster, name)
     cluster.try_start_nodes(CHUNKSERVERS)
     status, data = Volume(timeout_s=15).read_range(0, BLOCK_SIZE)
     check_outcome(

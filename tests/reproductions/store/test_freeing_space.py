@@ -243,6 +243,7 @@ def test_rolled_back_full_disk_is_never_rebuilt():
     cluster.stop_node(name)
     shutil.rmtree(data_directory)
     run_program("cp", "-a", cluster.root / "copy", data_directory)
+    cluster.allow_new_disk(name)
     cluster.try_start_node(name)
     is_healthy = poll_until(cluster.is_healthy, 60)
     summary = (

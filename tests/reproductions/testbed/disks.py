@@ -2,6 +2,8 @@
 
 import contextlib
 import shutil
+import threading
+import time
 from pathlib import Path
 from typing import Iterable, Iterator
 
@@ -104,8 +106,16 @@ def save_disk(cluster: Cluster, name: str) -> Path:
     return copy_path
 
 
+def allow_disk_once_refused(cluster: Cluster, name: str) -> None:
+    while f"`cleat node replace-disk {name}` if this" not in cluster.get_status_text():
+        time.sleep(0.2)
+    cluster.allow_new_disk(name)
+
+
 def roll_back_disk(cluster: Cluster, name: str, copy_path: Path, is_in_place: bool = False) -> None:
-    """With `is_in_place`, the files keep their inodes, as under a block-level snapshot."""
+    """With `is_in_place`, the files keep their inodes, as under a block-level snapshot.
+    The operator admits the directory if the status asks for that."""
+    threading.Thread(target=allow_disk_once_refused, args=(cluster, name), daemon=True).start()
     if is_in_place:
         data_directory = cluster.get_data_directory(name)
         for path in data_directory.iterdir():

@@ -14,7 +14,7 @@ constexpr Duration kHealTimeout = 1h;
 Task<> ReplaceContents(FaultContext& context, Node& node, DriveSnapshot contents) {
   const uint64_t damage_count = context.damage_count;
   KillNode(context, node);
-  node.machine.GetDrive().RestoreSnapshot(contents);
+  node.ReplaceDisk(contents);
   co_await context.simulation.Sleep(context.DrawDuration() / 2);
   context.RestartNode(node);
   co_await ReleaseDamagedNode(context, node, damage_count);
@@ -351,9 +351,10 @@ Task<> RollBackLastWrites(FaultContext& context) {
     context.cluster.GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
     if (context.random.DrawBool()) {
       context.cluster.GetMonitor().ObserveRollback();
-      node.machine.GetDrive().RestoreSnapshot(snapshot);
+      node.ReplaceDisk(snapshot);
     } else {
       node.machine.GetDrive().RestoreCopy(snapshot);
+      node.disk_change = DiskChange::kReplaced;
     }
   }
   co_await RestartWitnessLast(context, witness);
@@ -378,7 +379,7 @@ Task<> RollBackUnseenAcrossRestore(FaultContext& context, Node& node, proto::Bac
       ClaimDamage(context, node)) {
     spdlog::info("fault: rolling back the last writes of {}", node.GetName());
     context.cluster.GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
-    node.machine.GetDrive().RestoreSnapshot(snapshot);
+    node.ReplaceDisk(snapshot);
   }
   co_await RestartWitnessLast(context, witness);
   co_await context.ApplyMessageRule({kSeal.id, &witness}, context.random.DrawDuration({1s, 10s}));

@@ -37,7 +37,7 @@ Task<> GiveUpNode(FaultContext& context, LostNode lost) {
   if (lost.earlier_boot) {
     spdlog::info("fault: rolling back the drive of {}", node.GetName());
     context.cluster.GetReplicaMonitor().ObserveRollback(ComputeNodeId(node.GetName()));
-    node.machine.GetDrive().RestoreSnapshot(*lost.earlier_boot);
+    node.ReplaceDisk(*lost.earlier_boot);
   } else if (context.random.DrawBool(0.3)) {
     // It returns with its old replicas, before or after the recovery.
     spdlog::info("fault: removing {}", node.GetName());
@@ -170,7 +170,7 @@ Task<> RollBackSurvivorAndRestore(FaultContext& context, proto::BackupPage backu
   KillNode(context, *survivor.node);
   StartRestore(context, backup);
   context.cluster.GetReplicaMonitor().ObserveRollback(ComputeNodeId(survivor.node->GetName()));
-  survivor.node->machine.GetDrive().RestoreSnapshot(*survivor.earlier_boot);
+  survivor.node->ReplaceDisk(*survivor.earlier_boot);
   co_await context.restore;
   context.RestartNode(*survivor.node);
   for (const LostNode& lost : removed_nodes) context.RestartNode(*lost.node);

@@ -144,7 +144,7 @@ class DamageTest : public ScenarioTest {
     StartNodes({primary_, first_backup_, second_backup_});
     simulation.RunFor(60s);
     first_backup_->machine.LosePower();
-    first_backup_->machine.GetDrive().RestoreSnapshot(disk);
+    first_backup_->ReplaceDisk(disk);
     StartNodes({first_backup_});
     simulation.RunFor(15s);
     CheckContents();
@@ -885,7 +885,7 @@ TEST_P(StaleSectorTest, OtherBlocksServeUntilLateMountRepairsAll) {
   RestartNodes({primary_, second_backup_});
   ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kCorruptData));
   first_backup_->machine.LosePower();
-  first_backup_->machine.GetDrive().RestoreSnapshot(disk);
+  first_backup_->ReplaceDisk(disk);
   StartNodes({first_backup_});
   CheckRepair();
 }

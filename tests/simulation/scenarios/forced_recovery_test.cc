@@ -102,7 +102,7 @@ TEST_F(LaggingSurvivorTest, RolledBackNodeLogsTheWritesAfterTheRecovery) {
   cluster->StartNode(rolled_back);  // Raises its boot count above that of the snapshot.
   simulation.RunFor(3s);
   rolled_back.machine.LosePower();
-  rolled_back.machine.GetDrive().RestoreSnapshot(snapshot);
+  rolled_back.ReplaceDisk(snapshot);
   WipeNode(*lost_nodes_[1]);
   StartChunkservers();
   ForceRecovery();

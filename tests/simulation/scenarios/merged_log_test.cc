@@ -41,7 +41,7 @@ TEST_F(MergedLogTest, RestartKeepsTheDiskIdAndRollbackWithinBootDoesNot) {
   OpenClient(AccessMode::kWriter);  // Logs a fence.
   simulation.RunFor(1s);
   node.machine.LosePower();
-  node.machine.GetDrive().RestoreSnapshot(snapshot);
+  node.ReplaceDisk(snapshot);
   EXPECT_FALSE(RestartNode(node));
   CheckContents();
 }

@@ -31,7 +31,7 @@ class UnansweredWriteTest : public ScenarioTest {
     ASSERT_TRUE(seen_contents != old_contents);
     primary->process->Pause();
     backups[0]->machine.LosePower();
-    backups[0]->machine.GetDrive().RestoreSnapshot(snapshot);
+    backups[0]->ReplaceDisk(snapshot);
     cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[0]->GetName()));
     cluster->GetMonitor().ObserveRollback();
   }

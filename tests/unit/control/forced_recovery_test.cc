@@ -38,7 +38,7 @@ class ForcedRecoveryTest : public ClusterTest {
     StartNode(node);
     simulation_.RunFor(3s);
     node.machine->LosePower();
-    node.machine->GetDrive().RestoreSnapshot(snapshot);
+    node.ReplaceDisk(snapshot);
   }
 
   void StartAllNodes() {

@@ -79,11 +79,11 @@ class NodeReportRulesTest : public ClusterTest {
     return request;
   }
 
-  // Returns false if the controller resets the disk.
+  // Returns false if the controller does not admit the disk as it is.
   bool Register(ScriptedNode& node, const proto::RegisterRequest& request) {
     const Result<proto::RegisterResponse> response = Call(kRegister, request, &node.caller);
     CLEAT_CHECK(response.ok());
-    if (response->reset_boot_count() != 0) return false;
+    if (response->reset_boot_count() != 0 || response->next_boot_count() != 0) return false;
     node.registration = request;
     node.heartbeat.set_boot_count(request.identity().boot_count());
     node.is_running = true;
@@ -91,7 +91,7 @@ class NodeReportRulesTest : public ClusterTest {
     return true;
   }
 
-  // The controller resets the disk at one position below `position`, and admits it at `position`.
+  // The controller refuses the disk at one position below `position`, and admits it at `position`.
   void ExpectMinPosition(ScriptedNode& node, uint64_t position) {
     proto::RegisterRequest request = StopNode(node);
     request.set_positions(0, position - 1);
@@ -166,7 +166,7 @@ class NodeReportRulesTest : public ClusterTest {
   std::deque<ScriptedNode> scripted_nodes_;
 };
 
-TEST_F(NodeReportRulesTest, DiskThatRepeatsABootCountIsReset) {
+TEST_F(NodeReportRulesTest, DiskThatRepeatsABootCountIsRefused) {
   ScriptedNode& node = *backups[0];
   proto::RegisterRequest request = StopNode(node);
   ASSERT_TRUE(Register(node, request));
@@ -174,7 +174,7 @@ TEST_F(NodeReportRulesTest, DiskThatRepeatsABootCountIsReset) {
   EXPECT_FALSE(Register(node, request));
 }
 
-TEST_F(NodeReportRulesTest, DiskFromBeforeTheLastRegistrationIsReset) {
+TEST_F(NodeReportRulesTest, DiskFromBeforeTheLastRegistrationIsRefused) {
   ScriptedNode& node = *backups[0];
   ASSERT_TRUE(Register(node, StopNode(node)));
   proto::RegisterRequest request = StopNode(node);
@@ -195,13 +195,13 @@ TEST_F(NodeReportRulesTest, DiskWithAnUnknownIdIsRefusedAndThenReset) {
   EXPECT_FALSE(Register(*backups[0], request));
 }
 
-TEST_F(NodeReportRulesTest, DiskBelowThePositionOfItsLastHeartbeatIsReset) {
+TEST_F(NodeReportRulesTest, DiskBelowThePositionOfItsLastHeartbeatIsRefused) {
   backups[0]->heartbeat.mutable_stats()->add_positions(kRegisteredPosition + 5);
   simulation_.RunFor(500ms);
   ExpectMinPosition(*backups[0], kRegisteredPosition + 5);
 }
 
-TEST_F(NodeReportRulesTest, DiskBelowThePositionThatAPeerWitnessedIsReset) {
+TEST_F(NodeReportRulesTest, DiskBelowThePositionThatAPeerWitnessedIsRefused) {
   primary->witnessed_position = kRegisteredPosition + 5;
   backups[0]->is_running = false;
   ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().live_node_count() == 3; }));
@@ -211,14 +211,16 @@ TEST_F(NodeReportRulesTest, DiskBelowThePositionThatAPeerWitnessedIsReset) {
 TEST_F(NodeReportRulesTest, NewLeaderWaitsForWitnessesBeforeItAdmitsADisk) {
   primary->witnessed_position = kRegisteredPosition + 5;
   primary->is_running = false;
-  const proto::RegisterRequest request = StopNode(*backups[0]);
+  const uint64_t cluster_id = Call(kRegister, spare->registration, &spare->caller)->cluster_id();
+  proto::RegisterRequest request = StopNode(*backups[0]);
+  request.mutable_identity()->set_cluster_id(cluster_id);
   const uint64_t term = spare->response.term();
   GetLeader().machine->CrashProcesses();
   ASSERT_TRUE(simulation_.RunUntil([&] { return spare->response.term() != term; }));
   auto registration = backups[0]->caller.controllers.Call(kRegister, request, 60s, 10s);
   simulation_.RunFor(200ms);
   primary->is_running = true;
-  EXPECT_NE(simulation_.RunUntilDone(registration)->reset_boot_count(), 0);
+  EXPECT_EQ(simulation_.RunUntilDone(registration).status().code(), StatusCode::kNotFound);
 }
 
 TEST_F(NodeReportRulesTest, HeartbeatOfAnEarlierProcessIsRefused) {

@@ -24,7 +24,7 @@ class RepairTest : public ClusterTest {
     ASSERT_TRUE(WriteToEachChunk("new").ok());
     simulation_.RunFor(delay);
     rolled_back.machine->LosePower();
-    rolled_back.machine->GetDrive().RestoreSnapshot(snapshot);
+    rolled_back.ReplaceDisk(snapshot);
   }
 
   void ExpectRolledBackDiskDoesNotVote(TestNode& current, TestNode& rolled_back,
@@ -82,7 +82,7 @@ TEST_F(RepairTest, RollbackToAnEarlierBootIsDetectedAfterRestartsWithoutAControl
   StartNode(node);
   simulation_.RunFor(2s);
   node.machine->LosePower();
-  node.machine->GetDrive().RestoreSnapshot(snapshot);
+  node.ReplaceDisk(snapshot);
   Isolate(node.name, /*from_controllers=*/true, /*from_nodes=*/false);
   for (int restart = 0; restart < 3; ++restart) {
     node.machine->LosePower();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/store_files.h"
 #include "unit/control/restore_fixture.h"
 
 namespace cleat {
@@ -48,6 +49,34 @@ TEST_F(ReplaceDiskTest, RefusedNodeProceedsAfterTheCommand) {
   EXPECT_TRUE(IsRefused(nodes_[0]));
   ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
   ExpectHealthyCluster("old");
+}
+
+TEST_F(ReplaceDiskTest, StaleCopyIsRefusedAndTheDiskReturnsWithoutCommand) {
+  StartWithVolume(3, 3);
+  const DriveSnapshot stale_copy = nodes_[0].machine->GetDrive().TakeSnapshot();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(1s);
+  // The copy first has an old log position, and then an old boot count too.
+  for (int round = 0; round < 2; ++round) {
+    const DriveSnapshot disk = RestartOnDirectory(nodes_[0], stale_copy);
+    EXPECT_TRUE(IsRefused(nodes_[0]));
+    RestartOnDirectory(nodes_[0], disk);
+    ExpectHealthyCluster("new");
+  }
+  RestartOnDirectory(nodes_[0], stale_copy);
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  ExpectHealthyCluster("new");
+}
+
+TEST_F(ReplaceDiskTest, StaleCopyWithoutLogIsRefused) {
+  StartWithVolume(3, 3);
+  DriveSnapshot stale_copy = nodes_[0].machine->GetDrive().TakeSnapshot();
+  ASSERT_EQ(stale_copy.erase(GetLogFileName(0)), 1);
+  nodes_[0].machine->LosePower();
+  StartNode(nodes_[0]);
+  simulation_.RunFor(5s);
+  RestartOnDirectory(nodes_[0], stale_copy);
+  EXPECT_TRUE(IsRefused(nodes_[0]));
 }
 
 TEST_F(ReplaceDiskTest, RepeatedCommandBeforeTheStartOutlastsTheLeaderAndAdmitsOneDirectory) {

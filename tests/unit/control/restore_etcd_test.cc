@@ -129,7 +129,7 @@ TEST_F(RestoreTest, StandbyThatMissedARollbackOfEtcdReloads) {
   etcd.ReplaceContents(snapshot);
   for (size_t index = 0; index < nodes_.size(); ++index) {
     nodes_[index].machine->LosePower();
-    nodes_[index].machine->GetDrive().RestoreSnapshot(disks[index]);
+    nodes_[index].ReplaceDisk(disks[index]);
     StartNode(nodes_[index]);
   }
   StartController(2);

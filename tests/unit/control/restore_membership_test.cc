@@ -92,7 +92,7 @@ class PromotionRestoreTest : public RestoreTest {
   void CheckRestoreAfterRollback(TestNode& rolled_back_node) {
     ASSERT_TRUE(WriteToEachChunk("new").ok());
     for (TestNode& node : nodes_) node.machine->LosePower();
-    rolled_back_node.machine->GetDrive().RestoreSnapshot(snapshots_[&rolled_back_node]);
+    rolled_back_node.ReplaceDisk(snapshots_[&rolled_back_node]);
     LoseEtcd();
     ASSERT_TRUE(Restore(backup_).ok());
     for (size_t index = 0; index < 3; ++index) StartNode(nodes_[index]);
@@ -150,7 +150,7 @@ class EmptyDirectoryRestoreTest : public PromotionRestoreTest {
 
   void MountRealDisk(TestNode& node) {
     node.machine->LosePower();
-    node.machine->GetDrive().RestoreSnapshot(snapshots_[&node]);
+    node.ReplaceDisk(snapshots_[&node]);
     StartNode(node);
   }
 

@@ -98,7 +98,7 @@ TEST_F(MissingReplicasRestoreTest, RollbackToBeforeTheCreationLosesNoWrite) {
   ASSERT_TRUE(
       simulation_.RunUntilDone(volume_->Write(kChunkBytes, Buffer::CopyFrom("old"), 30s)).ok());
   nodes_[1].machine->LosePower();
-  nodes_[1].machine->GetDrive().RestoreSnapshot(snapshot);
+  nodes_[1].ReplaceDisk(snapshot);
   RestartAfterRestore();
   ASSERT_TRUE(WaitUntilHealthy());
   OpenWriter();

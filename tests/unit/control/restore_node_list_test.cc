@@ -51,7 +51,7 @@ TEST_F(NodeListRestoreTest, ThreeAgreeingMembersWaitForTheOtherNodes) {
   ASSERT_TRUE(WriteToEachChunk("new").ok());
   ASSERT_TRUE(WaitUntilHealthy());
   for (TestNode& node : nodes_) node.machine->LosePower();
-  nodes_[2].machine->GetDrive().RestoreSnapshot(snapshot);
+  nodes_[2].ReplaceDisk(snapshot);
   LoseEtcd();
   ASSERT_TRUE(RestoreWithNodes({"node0", "node1", "node2", "node0-next", "node1-next"}).ok());
   for (const size_t index : {0, 1, 2}) StartNode(nodes_[index]);

@@ -60,7 +60,7 @@ TEST_F(ObsoleteReplicaRestoreTest, RolledBackMemberThatIsRebuiltElsewhereIsNotRe
   TestNode& node = GetNewestMember();
   const DriveSnapshot snapshot = TakeSnapshotAndReboot(node);
   node.machine->LosePower();
-  node.machine->GetDrive().RestoreSnapshot(snapshot);
+  node.ReplaceDisk(snapshot);
   RestoreCurrentMetadata();
   StartNode(node);
   ASSERT_TRUE(DrainNode(node.name));

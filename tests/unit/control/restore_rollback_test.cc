@@ -28,7 +28,7 @@ class RollbackRestoreTest : public RestoreTest {
     nodes_[1].machine->LosePower();
     ASSERT_TRUE(WriteToEachChunk("new").ok());
     for (TestNode& node : nodes_) node.machine->LosePower();
-    nodes_[0].machine->GetDrive().RestoreSnapshot(snapshot);
+    nodes_[0].ReplaceDisk(snapshot);
 
     // Only node2 has "new". It reports its replica, and stops before any recovery can seal it.
     LoseEtcd();
@@ -176,7 +176,7 @@ class HiddenForkRestoreTest : public RestoreTest {
     ForkHistory();
     ASSERT_TRUE(WaitUntilHealthy());
     for (TestNode& node : nodes_) node.machine->LosePower();
-    nodes_[2].machine->GetDrive().RestoreSnapshot(snapshot);
+    nodes_[2].ReplaceDisk(snapshot);
     LoseEtcd();
     ASSERT_TRUE(Restore(backup).ok());
     for (const size_t index : {0, 1, 2}) StartNode(nodes_[index]);

@@ -332,7 +332,7 @@ class WitnessedForkRestoreTest : public SummaryRestoreTest {
     ASSERT_TRUE(WaitUntilHealthy());
     simulation_.RunFor(2s);
     for (TestNode& node : nodes_) node.machine->LosePower();
-    nodes_[2].machine->GetDrive().RestoreSnapshot(snapshot);
+    nodes_[2].ReplaceDisk(snapshot);
   }
 
   // On an empty etcd, and more often than a controller has summaries.

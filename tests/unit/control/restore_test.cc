@@ -129,7 +129,7 @@ TEST_F(GrownChunkRestoreTest, WriterThatHasOpenedFencesTheChunkWhenItReturns) {
   GrowVolumeAndStopNodes();
   for (const auto& [name, snapshot] : snapshots) {
     GetNode(name).machine->LosePower();
-    GetNode(name).machine->GetDrive().RestoreSnapshot(snapshot);
+    GetNode(name).ReplaceDisk(snapshot);
   }
   LoseEtcd();
   ASSERT_TRUE(Restore(backup_).ok());

@@ -18,7 +18,7 @@ class RestoredBootCountTest : public RestoreTest {
     nodes_[2].machine->LosePower();
     ASSERT_TRUE(WriteToEachChunk("new").ok());
     for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
-    nodes_[0].machine->GetDrive().RestoreSnapshot(snapshot);
+    nodes_[0].ReplaceDisk(snapshot);
     LoseEtcd();
     ASSERT_TRUE(Restore(backup).ok());
     // The witness's summary is replaced, and another leader hears the rolled-back node.
@@ -60,7 +60,7 @@ TEST_F(RestoredPositionTest, ControllerRevealsRollbackWithinABoot) {
   proto::RestoreRequest request = backup;
   request.set_overwrite(true);
   ASSERT_TRUE(Restore(request).ok());
-  nodes_[0].machine->GetDrive().RestoreSnapshot(snapshot);
+  nodes_[0].ReplaceDisk(snapshot);
   const DriveSnapshot unmounted = nodes_[1].machine->GetDrive().TakeSnapshot();
   nodes_[1].ReplaceDisk();
   for (TestNode& node : nodes_) StartNode(node);
