@@ -42,8 +42,14 @@ refusal disabled, all 18 combinations of mount, flags and method were right on t
 If the probe cannot run, the mount refuses, which is also how the tests reach that path. In virtual machines, Debian's 6.12.124 failed the probe with `O_DIRECT`, and its 7.3.11 also without ([K345](bugs/k345-mariadb-refused-io-uring.md)).
 The tests of the file position have not run on those kernels.
 
-**Open.** On such a kernel, a request from io_uring equals any other. The mount recognizes it by a preceding poll, or from `/proc`. With neither, as for `O_NONBLOCK` from outside the mount's PID namespace, no process of Cleat can see the call.
-Refusing all such callers would refuse `tar`. The mount still fails a read that looks like the continuation of a short one with `EINTR`, so that only the offset -1 can be wrong.
+**Unknown callers.** On such a kernel, a request from io_uring equals any other. The mount recognizes it by a preceding poll, or from `/proc`. With neither, as from outside the mount's PID namespace, it cannot tell.
+
+| Option | Result |
+| --- | --- |
+| Admit the call, unless it looks like the continuation of a short read | The first version. It kept `tar` working, and let a write at the offset -1 overwrite the last one |
+| Refuse a transfer that starts where an earlier one did | Not built: a database fails at its first rewrite of a page instead of at its start, and `SEEK_CUR` after the first call is still wrong |
+| A reply that only io_uring does not survive | By the source, none: the kernel rejects `ERESTARTSYS` in a reply, and io_uring is the caller that repeats after `EAGAIN` |
+| Refuse every such caller, unless the mount has `--assume-no-io-uring` | Chosen. It also removes the tracking of short reads |
 
 ## Split pages (K15)
 

@@ -1,4 +1,4 @@
-# K199: io_uring does not advance the file position (partly fixed)
+# K199: io_uring does not advance the file position
 
 **Found by** the analysis of [K198](k198-io-uring-short-read.md).
 
@@ -30,4 +30,4 @@ docs/filesystem.md lists where the mount does not find the entry. One with a reg
 
 **Tests.** `test_io_uring_keeps_file_position`, whose `registered` variant was expected to fail in 0.2.0, and `test_position_entry_refuses_no_other_call`. The former replaced a test of two reads that accepted no error.
 
-**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix, its cost and what remains.
+**Superseded** by [the strict mount](../filesystem-strict-mount.md), which has the present fix and its cost.

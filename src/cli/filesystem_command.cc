@@ -156,6 +156,8 @@ void DefineFileSystemCommands(Command cleat) {
                   "Admit other users, subject to file modes (always on for root)");
   mount.AddOption("--ignore-syncfs", options.mount.ignore_syncfs,
                   "Always write behind; sync and syncfs may then skip open files");
+  mount.AddOption("--assume-no-io-uring", options.mount.assume_no_io_uring,
+                  "Trust that callers which the mount cannot inspect do not use io_uring");
 }
 
 const CommandRegistration kFileSystemRegistration(DefineFileSystemCommands);

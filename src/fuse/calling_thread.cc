@@ -84,9 +84,11 @@ bool IsThreadKilled(pid_t thread_id) {
          (ParseStatField(text, kStatFlagsField) & (kSignaledFlag | kCoreDumpFlag)) == kSignaledFlag;
 }
 
-bool IsIoUringWorker(pid_t thread_id) {
+std::optional<bool> IsIoUringWorker(pid_t thread_id) {
   constexpr uint64_t kIoWorkerFlag = 0x10;  // PF_IO_WORKER.
-  return (ParseStatField(ReadThreadFile(thread_id, "stat"), kStatFlagsField) & kIoWorkerFlag) != 0;
+  const std::string text = ReadThreadFile(thread_id, "stat");
+  if (text.empty()) return std::nullopt;
+  return (ParseStatField(text, kStatFlagsField) & kIoWorkerFlag) != 0;
 }
 
 bool LacksCapability(pid_t thread_id, int capability) {

@@ -30,7 +30,8 @@ struct SystemCall {
 
 // Whether the thread will end without returning from its system call.
 bool IsThreadKilled(pid_t thread_id);
-bool IsIoUringWorker(pid_t thread_id);
+// Returns nothing if /proc does not show the thread.
+std::optional<bool> IsIoUringWorker(pid_t thread_id);
 bool LacksCapability(pid_t thread_id, int capability);
 // Returns 0 if it is unknown.
 uint64_t ReadInodeNumber(pid_t thread_id, int descriptor);

@@ -93,7 +93,6 @@ Task<Errno> FileHandler::Read(fuse_req_t request, InodeNumber number, ByteRange 
   const Transfer read = {GetThreadId(request), number, range, file};
   const ReadResult result = co_await ReadData(request, read);
   if (result.error != 0) co_return result.error;
-  context_.checker.RecordReadResult(read, result.data.size());
   fuse_reply_buf(request, result.data.data(), result.data.size());
   co_return kReplied;
 }

@@ -190,6 +190,7 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback
 Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
                                           Callback<> report_ready, Promise<Status> stop) {
   RequestContext context(session_, thread, options_.directory, file_system, writer);
+  if (options_.assume_no_io_uring) context.checker.TrustUnknownCallers();
   RequestDispatcher dispatcher(session_, context);
   dispatcher_ = &dispatcher;
   const absl::Cleanup detach = [this] { dispatcher_ = nullptr; };

@@ -24,6 +24,11 @@ struct MountOptions {
   // nothing. Where the mount would write through, appends get 20 times the rate
   // (journal/filesystem-syncfs.md). Set it if every program uses fsync.
   bool ignore_syncfs = false;
+  // A caller that the mount cannot inspect, as from another PID namespace, may be io_uring. So its
+  // writes are synced, and on some kernels its transfers are refused. This treats it as any other,
+  // which loses data if it does use io_uring (journal/bugs/k340-direct-descriptor-close.md). Set it
+  // for a mount in a container, if no program uses io_uring on it.
+  bool assume_no_io_uring = false;
 };
 
 // A FUSE mount. System calls on it block until ServeVolume runs. Create and destroy it outside the

@@ -34,6 +34,10 @@ constexpr std::string_view kIoUringReason =
     "on this kernel, io_uring needs O_DIRECT in the call of open, and the writer's mount; use "
     "that, pread and "
     "pwrite, or Linux AIO (for MariaDB, innodb_use_native_aio=0)";
+constexpr std::string_view kUnknownCallerReason =
+    "this kernel can misplace the data of io_uring calls, and the mount cannot tell whether this "
+    "is one; run the mount as root in the caller's PID namespace or an outer one, or with "
+    "--assume-no-io-uring";
 constexpr std::string_view kSplitPageReason =
     "the kernel has split the call within a page, which could tear it; pass at most 64 buffers, or "
     "run `sysctl fs.fuse.max_pages_limit=2304` and mount again";
@@ -74,17 +78,7 @@ void TransferChecker::RecordPoll(pid_t thread_id, const fuse_file_info& file) {
   if (entry == direct_io_files_.end()) return;
   if (file.poll_events == POLLIN || file.poll_events == POLLOUT) {
     entry->second.io_uring_polls.emplace(thread_id, file.poll_events == POLLOUT);
-    entry->second.has_write_poll |= file.poll_events == POLLOUT;
   }
-}
-
-void TransferChecker::RecordReadResult(const Transfer& read, uint64_t result_bytes) {
-  if (result_bytes == 0 || result_bytes == read.range.length) return;
-  const auto entry = direct_io_files_.find(read.file.fh);
-  if (entry == direct_io_files_.end()) return;
-  std::deque<ByteRange>& continuations = entry->second.continuations;
-  if (continuations.size() == kMaxContinuationCount) continuations.pop_front();
-  continuations.push_back({read.range.offset, read.range.length - result_bytes});
 }
 
 void TransferChecker::RecordLookup(pid_t thread_id, InodeNumber number, std::string_view name) {
@@ -123,48 +117,40 @@ Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& fi
     co_return 0;
   }
   const bool may_be_in_submitter = !transfer.is_write || (transfer.file.flags & O_DIRECT) != 0;
-  bool is_caller_known = transfer.thread_id != 0;
-  // Any unknown caller may be the one that has polled.
-  bool is_io_uring = is_caller_known
-                         ? (file.io_uring_polls.erase(poll) > 0 && may_be_in_submitter) ||
-                               IsFromIoUringWorker(transfer)
-                         : file.io_uring_polls.contains(poll);
-  if (!is_io_uring && (transfer.file.flags & O_NONBLOCK) != 0) {
+  // All callers outside the PID namespace share one thread ID.
+  const bool has_polled = file.io_uring_polls.erase(poll) > 0 && transfer.thread_id != 0;
+  CallerKind kind =
+      has_polled && may_be_in_submitter ? CallerKind::kIoUring : ClassifyThread(transfer.thread_id);
+  if (kind == CallerKind::kOther && (transfer.file.flags & O_NONBLOCK) != 0) {
     const std::optional<SystemCall> call = co_await ReadSystemCall(clock_, transfer.thread_id);
-    is_caller_known = call.has_value();
-    is_io_uring = call && !call->IsTransfer();
+    if (!call) kind = ClassifyUnknownCaller();
+    if (call && !call->IsTransfer()) kind = CallerKind::kIoUring;
   }
-  if (is_io_uring) {
-    if (transfer.is_write && !transfer.UsesPageCache() &&
-        ++file.refused_write_count > kMaxRefusedWriteCount) {
-      retrying_owners_[transfer.file.fh] = transfer.file.lock_owner;
-    }
-    LogRefusal(transfer.thread_id, transfer.number, kIoUringReason);
-    co_return EINVAL;
+  if (kind == CallerKind::kOther) co_return 0;
+  if (kind == CallerKind::kIoUring && transfer.is_write && !transfer.UsesPageCache() &&
+      ++file.refused_write_count > kMaxRefusedWriteCount) {
+    retrying_owners_[transfer.file.fh] = transfer.file.lock_owner;
   }
-  if (is_caller_known || transfer.is_write) co_return 0;
-  const auto continuation = std::ranges::find(file.continuations, transfer.range);
-  if (continuation == file.continuations.end()) co_return 0;
-  // io_uring then returns the bytes that it has, and any other caller repeats its call.
-  file.continuations.erase(continuation);
-  co_return EINTR;
+  LogRefusal(transfer.thread_id, transfer.number,
+             kind == CallerKind::kIoUring ? kIoUringReason : kUnknownCallerReason);
+  co_return EINVAL;
 }
 
-bool TransferChecker::IsIoUringWrite(const Transfer& write) {
-  if (write.thread_id != 0) return IsFromIoUringWorker(write);
-  const auto entry = direct_io_files_.find(write.file.fh);
-  return entry != direct_io_files_.end() && entry->second.has_write_poll;
+bool TransferChecker::MayBeIoUringWrite(const Transfer& write) {
+  return ClassifyThread(write.thread_id) != CallerKind::kOther;
 }
 
-bool TransferChecker::IsFromIoUringWorker(const Transfer& transfer) {
+TransferChecker::CallerKind TransferChecker::ClassifyThread(pid_t thread_id) {
   if (clock_.Now() >= user_thread_ids_expiry_time_) {
     user_thread_ids_.clear();
     user_thread_ids_expiry_time_ = clock_.Now() + kThreadIdLifetime;
   }
-  if (user_thread_ids_.contains(transfer.thread_id)) return false;
-  if (IsIoUringWorker(transfer.thread_id)) return true;
-  user_thread_ids_.insert(transfer.thread_id);
-  return false;
+  if (user_thread_ids_.contains(thread_id)) return CallerKind::kOther;
+  const std::optional<bool> is_worker = IsIoUringWorker(thread_id);
+  if (!is_worker) return ClassifyUnknownCaller();
+  if (*is_worker) return CallerKind::kIoUring;
+  user_thread_ids_.insert(thread_id);
+  return CallerKind::kOther;
 }
 
 // The kernel ends a request early if it is full of short buffers, or if the caller is killed during

@@ -2,7 +2,6 @@
 
 #include <fuse_lowlevel.h>
 
-#include <deque>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -32,6 +31,8 @@ class TransferChecker {
  public:
   TransferChecker(KernelNotifier& notifier, Clock& clock) : notifier_(notifier), clock_(clock) {}
 
+  // See MountOptions::assume_no_io_uring.
+  void TrustUnknownCallers() { trusts_unknown_callers_ = true; }
   // Transfers wait for this.
   void SetIoUringSupport(IoUringSupport support);
   // False while that is unknown.
@@ -43,35 +44,37 @@ class TransferChecker {
   }
   void RecordRelease(uint64_t handle);
   void RecordPoll(pid_t thread_id, const fuse_file_info& file);
-  void RecordReadResult(const Transfer& read, uint64_t result_bytes);
   // The kernel refuses a shared mapping without a request, so only the name shows SQLite's.
   void RecordLookup(pid_t thread_id, InodeNumber number, std::string_view name);
 
   // Returns the error with which to refuse `transfer`, or 0.
   Task<Errno> CheckTransfer(Transfer transfer);
-  // For a write without O_DIRECT. That of an unknown caller counts if io_uring has polled the file.
-  bool IsIoUringWrite(const Transfer& write);
+  // For a write without O_DIRECT, which io_uring always runs in a worker.
+  bool MayBeIoUringWrite(const Transfer& write);
 
  private:
+  enum class CallerKind : uint8_t { kIoUring, kOther, kUnknown };
+
   struct DirectIoFile {
     // The thread ID and `is_write` of each transfer that io_uring has announced with a poll.
     std::set<std::pair<pid_t, bool>> io_uring_polls;
-    // The ranges with which io_uring would continue the last short reads.
-    std::deque<ByteRange> continuations;
     uint64_t refused_write_count = 0;
-    bool has_write_poll = false;
     // Its requests have the flags of open(2), even if fcntl(2) has set O_DIRECT since.
     bool uses_passthrough = false;
   };
 
   Task<Errno> CheckNotIoUring(Transfer transfer, DirectIoFile& file);
-  bool IsFromIoUringWorker(const Transfer& transfer);
+  CallerKind ClassifyThread(pid_t thread_id);
+  CallerKind ClassifyUnknownCaller() const {
+    return trusts_unknown_callers_ ? CallerKind::kOther : CallerKind::kUnknown;
+  }
   Task<Errno> CheckNoPageIsSplit(Transfer transfer);
   void LogRefusal(pid_t thread_id, InodeNumber number, std::string_view reason);
 
   KernelNotifier& notifier_;
   Clock& clock_;
   std::optional<IoUringSupport> io_uring_support_;
+  bool trusts_unknown_callers_ = false;
   Condition probed_;
   std::unordered_map<uint64_t, DirectIoFile> direct_io_files_;  // By handle.
   std::unordered_set<pid_t> user_thread_ids_;                   // A cache of those of no worker.

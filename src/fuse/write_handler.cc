@@ -27,7 +27,7 @@ Task<Errno> WriteHandler::Write(fuse_req_t request, InodeNumber number, uint64_t
     }
   }
   // No FUSE_FLUSH may follow: the kernel sends none when io_uring closes a direct descriptor.
-  if (!IsDurableOnReturn(file.flags) && context_.checker.IsIoUringWrite(write)) {
+  if (!IsDurableOnReturn(file.flags) && context_.checker.MayBeIoUringWrite(write)) {
     file.flags |= O_DSYNC;
   }
   if (const Errno error = co_await WriteData(request, number, offset, std::move(data), file)) {

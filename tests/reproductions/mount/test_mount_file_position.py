@@ -15,12 +15,10 @@ from testbed.processes import get_program
 from testbed.units import MIB
 
 
-def start_writer_and_reader(launcher=(), needs_kernel_fault=False):
+def start_writer_and_reader(launcher=()):
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, writer = start_mount(cluster, "writer", launcher=launcher)
-    if needs_kernel_fault and "without O_DIRECT: false" not in writer.read_log():
-        pytest.skip("needs a kernel that does not advance the offset of io_uring calls")
     return writer_path, start_mount(cluster, "reader", "--read-only", launcher=launcher)[0]
 
 
@@ -38,7 +36,7 @@ def test_io_uring_keeps_file_position(variant):
     the next range, or fail with EINVAL and change nothing. An unknown caller is outside the
     mounts' PID namespaces. Control: explicit offsets."""
     writer_path, reader_path = start_writer_and_reader(
-        OWN_PID_NAMESPACE if variant.startswith("unknown") else (), variant == "unknown-worker")
+        OWN_PID_NAMESPACE if variant.startswith("unknown") else ())
     methods = {"descriptor": ["position", "vectored", "worker"], "registered": ["registered"],
                "unknown-caller": ["position", "registered"], "unknown-worker": ["worker"]}[variant]
     open_flags = [0, os.O_DIRECT, *([] if variant == "unknown-caller" else [os.O_NONBLOCK])]
@@ -97,6 +95,26 @@ def test_unsupported_io_uring_call_is_refused():
     for operation in ("write", "read"):
         assert run_transfers(paths[0] / "table", os.O_RDWR | os.O_DIRECT, operation, MIB,
                              methods[1:]) == expected
+
+
+@pytest.mark.no_control
+def test_unknown_caller_is_refused():
+    """K199: the same for callers outside the mount's PID namespace, unless the mount trusts that
+    they do not use io_uring."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    launcher = [*OWN_PID_NAMESPACE, *WITHOUT_IO_URING_SUPPORT]
+    trusting_path, _ = start_mount(cluster, "trusting", "--assume-no-io-uring", launcher=launcher)
+    write_and_sync(trusting_path / "table", b"x" * MIB)
+    assert (trusting_path / "table").read_bytes() == b"x" * MIB
+    path, mount = start_mount(cluster, "strict", launcher=launcher)
+    for operation, flags in itertools.product(("write", "read"), (0, os.O_NONBLOCK)):
+        results = run_transfers(path / "table", os.O_RDWR | flags, operation, 4096,
+                                ["worker", "position", "aio"])
+        assert {result for result, _ in results} == {-errno.EINVAL}, (operation, flags)
+    assert "--assume-no-io-uring" in mount.read_log()
+    assert run_transfers(path / "table", os.O_RDWR | os.O_DIRECT, "read", 4096, ["worker"]) == [
+        (4096, ord("x"))]
 
 
 @pytest.mark.no_control
