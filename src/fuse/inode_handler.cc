@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "fs/stat.h"
 #include "fuse/set_id_bits.h"
 
 namespace cleat::cleatfs {
@@ -15,30 +16,6 @@ constexpr Duration kMaxReplyDelay = 10ms;
 
 double ConvertToFuseTimeout(Duration timeout) {
   return std::chrono::duration<double>(timeout).count();
-}
-
-timespec ConvertToTimespec(int64_t time_ns) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
-  return {seconds.count(), (Duration(time_ns) - seconds).count()};
-}
-
-struct stat MakeStat(const Metadata& metadata, InodeNumber number) {
-  const Inode& inode = *metadata.FindInode(number);
-  const bool is_linked_directory = inode.IsDirectory() && !metadata.IsOrphan(number);
-  struct stat result = {};
-  result.st_ino = number;
-  result.st_nlink =
-      is_linked_directory ? 2 + inode.subdirectory_count : inode.entry_reference_count;
-  result.st_mode = inode.attributes.mode;
-  result.st_uid = inode.attributes.uid;
-  result.st_gid = inode.attributes.gid;
-  result.st_size = static_cast<off_t>(inode.attributes.size_bytes);
-  result.st_blksize = kExtentAlignmentBytes;  // Libraries size their buffers by it.
-  result.st_blocks = static_cast<blkcnt_t>(inode.extents.GetMappedBytes() / S_BLKSIZE);
-  result.st_atim = ConvertToTimespec(inode.attributes.access_time_ns);
-  result.st_mtim = ConvertToTimespec(inode.attributes.modification_time_ns);
-  result.st_ctim = ConvertToTimespec(inode.attributes.change_time_ns);
-  return result;
 }
 
 }  // namespace
@@ -121,15 +98,7 @@ Task<Errno> InodeHandler::ReadLink(fuse_req_t request, InodeNumber number) {
 
 Task<Errno> InodeHandler::GetUsage(fuse_req_t request) {
   if (const Errno error = co_await context_.Refresh(request)) co_return error;
-  const Usage usage = co_await context_.file_system.GetUsage();
-  const struct statvfs reply = {.f_bsize = kBlockBytes,
-                                .f_frsize = kBlockBytes,
-                                .f_blocks = usage.total_bytes / kBlockBytes,
-                                .f_bfree = usage.free_bytes / kBlockBytes,
-                                .f_bavail = usage.free_bytes / kBlockBytes,
-                                .f_files = usage.inode_count + usage.free_inode_count,
-                                .f_ffree = usage.free_inode_count,
-                                .f_namemax = kMaxNameBytes};
+  const struct statvfs reply = MakeStatvfs(co_await context_.file_system.GetUsage());
   fuse_reply_statfs(request, &reply);
   co_return kReplied;
 }

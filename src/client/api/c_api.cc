@@ -11,8 +11,10 @@
 #include "base/fork_guard.h"
 #include "base/memory_reserve.h"
 #include "base/product_limits.h"
+#include "client/api/c_api_support.h"
 #include "client/api/shared_volume.h"
 #include "client/api/status_codes.h"
+#include "io/loop/spin_wait.h"
 
 struct cleat_client {
   std::shared_ptr<cleat::ClientThread> thread;
@@ -59,7 +61,7 @@ ThreadState& GetThreadState() {
 }
 
 cleat_status ReportStatus(const Status& status) {
-  if (!status.ok()) GetThreadState().error_message = status.message();
+  if (!status.ok()) SetErrorMessage(status.message());
   return ToPublicStatus(status.code());
 }
 
@@ -67,11 +69,6 @@ template <typename T>
 Status CheckNotNull(T* pointer, std::string_view parameter) {
   if (pointer != nullptr) return {};
   return {StatusCode::kInvalidArgument, "parameter `{}` is NULL", parameter};
-}
-
-Duration ToDuration(int64_t timeout_us) {
-  if (timeout_us < 0 || timeout_us >= kNoTimeout / 1us) return kNoTimeout;
-  return std::chrono::microseconds(timeout_us);
 }
 
 // The library may be using OpenSSL when the application exits. Only the first initialization in a
@@ -193,6 +190,9 @@ Operation MakeRetry(RequestId request_id, void* user_data = nullptr) {
 }
 
 }  // namespace
+
+void SetErrorMessage(std::string_view message) { GetThreadState().error_message = message; }
+
 }  // namespace cleat
 
 using namespace cleat;
@@ -202,9 +202,7 @@ const char* cleat_get_error_message() {
   return GetThreadState().error_message.c_str();
 }
 
-void cleat_set_spin_limit(uint32_t limit_us) {
-  CompletionQueue::SetSpinLimit(std::chrono::microseconds(limit_us));
-}
+void cleat_set_spin_limit(uint32_t limit_us) { SetSpinLimit(std::chrono::microseconds(limit_us)); }
 
 cleat_status cleat_connect(const char* config_path, cleat_client** client) {
   return ReportStatus(CatchAllocationFailure([&] { return Connect(config_path, client); }));

@@ -1,30 +1,18 @@
 #include "client/api/completion_queue.h"
 
 #include <absl/container/inlined_vector.h>
-#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 
-#include "base/cores.h"
 #include "base/product_limits.h"
 #include "base/spin_lock.h"
 #include "base/tuning.h"
-#include "io/loop/preemption.h"
+#include "io/loop/spin_wait.h"
 
 namespace cleat {
-namespace {
 
 using std::chrono::steady_clock;
-
-std::atomic<Duration> spin_limit{2ms};
-std::atomic<int> spinning_thread_count = 0;
-thread_local Duration previous_wait{};
-thread_local PollingPolicy polling_policy(0ns);  // Only tracks preemptions.
-
-}  // namespace
-
-void CompletionQueue::SetSpinLimit(Duration limit) { spin_limit = limit; }
 
 Status CompletionQueue::Reserve() {
   for (size_t count = reserved_count_; count < depth_;) {
@@ -54,9 +42,8 @@ void CompletionQueue::Pop(size_t max_count, Duration timeout,
   // A caller that the descriptor woke may be ahead of `ready_count_`, and must not miss the event.
   if (waits && timeout <= 0ns && !is_descriptor_used_) return;
   const Deadline start_time = steady_clock::now();
-  if (const Duration limit = spin_limit; waits && previous_wait < limit) {
-    SpinUntilReady(start_time + std::min(limit, timeout));
-  }
+  if (waits)
+    SpinUntil([this] { return ready_count_.load(std::memory_order_relaxed) > 0; }, timeout);
   std::unique_lock lock = LockWithSpinning(mutex_);
   if (IsEmpty() && steady_clock::now() < start_time + timeout) {
     not_empty_.wait_until(lock, start_time + timeout, [this] { return !IsEmpty(); });
@@ -64,7 +51,7 @@ void CompletionQueue::Pop(size_t max_count, Duration timeout,
   const size_t previous_count = completions.size();
   TakeCompletions(max_count, completions);
   lock.unlock();
-  if (waits && timeout > 0ns) previous_wait = steady_clock::now() - start_time;
+  if (waits && timeout > 0ns) RecordWaitTime(steady_clock::now() - start_time);
   DeliverData(std::span(completions).subspan(previous_count));
 }
 
@@ -108,24 +95,6 @@ int CompletionQueue::GetDescriptor() {
   is_descriptor_used_ = true;
   UpdateDescriptor();
   return event_fd_.get();
-}
-
-void CompletionQueue::SpinUntilReady(Deadline deadline) const {
-  static const int kMaxSpinningThreads =
-      static_cast<int>(CountUsableCores()) / kCoresPerSpinningThread;
-  if (++spinning_thread_count <= kMaxSpinningThreads) {
-    auto now = steady_clock::now();
-    const auto to_instant = [](Deadline time) { return Instant(time.time_since_epoch()); };
-    while (ready_count_.load(std::memory_order_relaxed) <= 0 && now < deadline &&
-           !polling_policy.IsSuspended(to_instant(now))) {
-      sched_yield();  // The I/O thread, or a kernel worker, may be waiting for this CPU.
-      const auto previous = std::exchange(now, steady_clock::now());
-      if (DetectPreemption(now - previous)) {
-        polling_policy.RecordPreemption(to_instant(now), now - previous);
-      }
-    }
-  }
-  --spinning_thread_count;
 }
 
 void CompletionQueue::UpdateDescriptor() {

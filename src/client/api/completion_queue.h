@@ -30,9 +30,6 @@ struct Completion {
 // takes that thread's allocator lock, on which both then sleep.
 class CompletionQueue {
  public:
-  // See cleat_set_spin_limit.
-  static void SetSpinLimit(Duration limit);
-
   // `event_fd` is an eventfd, or none if GetDescriptor is never called.
   CompletionQueue(size_t depth, UniqueFd event_fd)
       : depth_(depth), event_fd_(std::move(event_fd)) {}
@@ -52,7 +49,6 @@ class CompletionQueue {
  private:
   using Deadline = std::chrono::steady_clock::time_point;
 
-  void SpinUntilReady(Deadline deadline) const;
   bool IsEmpty() const { return head_index_ == completions_.size(); }
   void TakeCompletions(size_t max_count, std::vector<Completion>& completions);
   void DeliverData(std::span<Completion> completions);
