@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "base/crc32c.h"
+#include "base/free_list.h"
 #include "base/product_limits.h"
 #include "base/status.h"
 #include "base/tuning.h"
@@ -88,10 +89,12 @@ class Channel {
   Instant GetPeerDelayTime() const { return peer_delay_time_; }
   void SetPeerDelayTime(Instant time) { peer_delay_time_ = time; }
   // The IDs of the peer's calls that await an answer, each with the number of its Responders.
-  absl::btree_map<uint64_t, uint32_t>& GetOpenCalls() { return open_calls_; }
+  using OpenCalls = absl::btree_map<uint64_t, uint32_t, std::less<uint64_t>,
+                                    FreeListAllocator<std::pair<const uint64_t, uint32_t>>>;
+  OpenCalls& GetOpenCalls() { return open_calls_; }
 
  private:
-  absl::btree_map<uint64_t, uint32_t> open_calls_;
+  OpenCalls open_calls_;
   WorkClass work_class_ = WorkClass::kForeground;
   bool allows_relay_ = false;
   Instant peer_delay_time_ = Instant::min();

@@ -81,17 +81,12 @@ void Responder::SendStatus(const Status& status) const {
   SendMessage({.header = EncodeHeader(envelope, status.ok() ? "" : status.message(), {})});
 }
 
-Rpc::PendingCall::PendingCall(Rpc& rpc, std::shared_ptr<Channel> channel)
-    : rpc_(rpc),
-      id_(rpc.next_call_id_++),
-      channel_(std::move(channel)),
-      timer_(rpc.runtime_.clock) {
-  rpc_.calls_.emplace_hint(rpc_.calls_.end(), id_, this);
-}
-
-Rpc::PendingCall::~PendingCall() { rpc_.calls_.erase(id_); }
-
-Envelope Rpc::PendingCall::MakeEnvelope(uint8_t method_id) const {
+Envelope Rpc::PendingCall::Register(Rpc& rpc, std::shared_ptr<Channel> channel, uint8_t method_id) {
+  Cancel();
+  rpc_ = &rpc;
+  id_ = rpc.next_call_id_++;
+  channel_ = std::move(channel);
+  rpc.calls_.emplace_hint(rpc.calls_.end(), id_, this);
   return {.method_id = method_id,
           .kind = MessageKind::kRequest,
           .work_class = channel_->GetWorkClass(),
@@ -99,18 +94,31 @@ Envelope Rpc::PendingCall::MakeEnvelope(uint8_t method_id) const {
           .call_id = id_};
 }
 
-Task<Result<Message>> Rpc::PendingCall::Start(Message request, Duration timeout) {
-  if (!channel_->Send(std::move(request))) {
-    Finish(Status(StatusCode::kUnavailable, "the connection is closed or its send queue is full"));
-  } else if (timeout < kNoTimeout) {
+Status Rpc::PendingCall::SendRequest(Message request) {
+  if (channel_->Send(std::move(request))) return {};
+  Cancel();
+  return {StatusCode::kUnavailable, "the connection is closed or its send queue is full"};
+}
+
+void Rpc::PendingCall::Cancel() {
+  if (rpc_ != nullptr) std::exchange(rpc_, nullptr)->calls_.erase(id_);
+}
+
+void Rpc::PendingCall::Finish(Result<Message> result) {
+  Cancel();
+  HandleResult(std::move(result));
+}
+
+Task<Result<Message>> Rpc::AwaitedCall::WaitForResult(Duration timeout) {
+  if (timeout < kNoTimeout) {
     timer_.Start(timeout, [this, timeout] {
-      Finish(Status(StatusCode::kTimeout, "no response within {} ms", timeout / 1ms));
+      HandleResult(Status(StatusCode::kTimeout, "no response within {} ms", timeout / 1ms));
     });
   }
   return result_.GetTask();
 }
 
-void Rpc::PendingCall::Finish(Result<Message> result) {
+void Rpc::AwaitedCall::HandleResult(Result<Message> result) {
   if (!result_.IsSet()) result_.Set(std::move(result));
 }
 
@@ -146,15 +154,24 @@ Task<Status> Rpc::FailLostCalls(std::shared_ptr<Channel> channel, Duration timeo
   } else if (response.status().code() != StatusCode::kPermissionDenied) {
     co_return response.status();
   }
-  for (auto call = calls_.lower_bound(min_id); call != calls_.end() && call->first < end_id;
-       ++call) {
-    if (!call->second->UsesChannel(*channel) || std::ranges::binary_search(open_ids, call->first)) {
-      continue;
-    }
-    CLEAT_COVER("call_found_lost");
-    call->second->Finish(Status(StatusCode::kUnavailable, "the request or its response was lost"));
-  }
+  const Status failure(StatusCode::kUnavailable, "the request or its response was lost");
+  if (FailCalls(*channel, failure, end_id, open_ids) > 0) CLEAT_COVER("call_found_lost");
   co_return response.status();
+}
+
+size_t Rpc::FailCalls(const Channel& channel, const Status& failure, uint64_t end_id,
+                      std::span<const uint64_t> excluded_ids) {
+  std::vector<uint64_t> ids;
+  for (auto call = calls_.begin(); call != calls_.end() && call->first < end_id; ++call) {
+    if (call->second->UsesChannel(channel) &&
+        !std::ranges::binary_search(excluded_ids, call->first)) {
+      ids.push_back(call->first);
+    }
+  }
+  for (const uint64_t id : ids) {  // Each handler may change `calls_`.
+    if (const auto call = calls_.find(id); call != calls_.end()) call->second->Finish(failure);
+  }
+  return ids.size();
 }
 
 void Rpc::SetDisconnectHandler(Callback<void(Channel&)> handler) {
@@ -183,9 +200,7 @@ void Rpc::HandleDisconnect(Channel& channel, const Status& reason) {
   if (channel.GetPeerDelayTime() > runtime_.clock.Now() - 3 * kReceiveProgressInterval) {
     failure = {StatusCode::kOverloaded, "the server's receive memory is full"};
   }
-  for (const auto& [id, call] : calls_) {
-    if (call->UsesChannel(channel)) call->Finish(failure);
-  }
+  FailCalls(channel, failure, next_call_id_);
   channel.GetOpenCalls().clear();
   if (disconnect_handler_) disconnect_handler_(channel);
 }

@@ -61,6 +61,51 @@ bool SendNotification(Channel& channel, Notification<Body> notification,
 // and an unrevoked credential; a request may reach it more than once. Not thread-safe.
 class Rpc final : public MessageReceiver {
  public:
+  // One call at a time, without a coroutine or a timer. The caller derives from it. Destroying it
+  // cancels the call, which must not outlive the Rpc.
+  class PendingCall {
+   public:
+    PendingCall() = default;
+    PendingCall(const PendingCall&) = delete;
+    virtual ~PendingCall() { Cancel(); }
+
+    // Cancels any earlier call, and sends the request once. After an error no call is pending.
+    template <typename Request, typename Response>
+    Status Start(Rpc& rpc, std::shared_ptr<Channel> channel, Method<Request, Response> method,
+                 std::type_identity_t<Packet<Request>> request) {
+      const Envelope envelope = Register(rpc, std::move(channel), method.id);
+      return SendRequest(EncodeMessage(envelope, std::move(request)));
+    }
+    void Cancel();
+    bool IsPending() const { return rpc_ != nullptr; }
+
+   protected:
+    // Called once the call is no longer pending, and never by Start. It may start, cancel or
+    // destroy any call, but not the Rpc. The errors are those of Rpc::Call. See DecodeResponse.
+    virtual void HandleResult(Result<Message> result) = 0;
+
+   private:
+    friend class Rpc;
+
+    Envelope Register(Rpc& rpc, std::shared_ptr<Channel> channel, uint8_t method_id);
+    Status SendRequest(Message request);
+    void Finish(Result<Message> result);
+    bool UsesChannel(const Channel& channel) const { return channel_.get() == &channel; }
+
+    Rpc* rpc_ = nullptr;  // Set while the call is in its `calls_`.
+    uint64_t id_ = 0;
+    std::shared_ptr<Channel> channel_;  // Kept until the next Start.
+  };
+
+  template <typename Request, typename Response>
+  static Result<Packet<Response>> DecodeResponse(Method<Request, Response> method,
+                                                 Result<Message> result) {
+    if (!result.ok()) return result.status();
+    std::optional<Packet<Response>> response = DecodeMessage<Response>(*std::move(result));
+    if (!response) return MakeMalformedError(method.id);
+    return *std::move(response);
+  }
+
   explicit Rpc(Runtime& runtime);
   Rpc(const Rpc&) = delete;
   ~Rpc() override;
@@ -73,14 +118,9 @@ class Rpc final : public MessageReceiver {
                                       Method<Request, Response> method,
                                       std::type_identity_t<Packet<Request>> request,
                                       Duration timeout) {
-    PendingCall call(*this, std::move(channel));
-    CLEAT_CO_ASSIGN_OR_RETURN(
-        Message message,
-        co_await call.Start(EncodeMessage(call.MakeEnvelope(method.id), std::move(request)),
-                            timeout));
-    std::optional<Packet<Response>> response = DecodeMessage<Response>(std::move(message));
-    if (!response) co_return MakeMalformedError(method.id);
-    co_return *std::move(response);
+    AwaitedCall call(runtime_.clock);
+    CLEAT_CO_RETURN_IF_ERROR(call.Start(*this, std::move(channel), method, std::move(request)));
+    co_return DecodeResponse(method, co_await call.WaitForResult(timeout));
   }
 
   // Asks the server for the open calls of `channel`, and fails each other earlier call with
@@ -141,22 +181,15 @@ class Rpc final : public MessageReceiver {
     Dispatcher dispatch;
   };
 
-  // Registered in `calls_` for its lifetime.
-  class PendingCall {
+  class AwaitedCall final : public PendingCall {
    public:
-    PendingCall(Rpc& rpc, std::shared_ptr<Channel> channel);
-    PendingCall(const PendingCall&) = delete;
-    ~PendingCall();
+    explicit AwaitedCall(Clock& clock) : timer_(clock) {}
 
-    Envelope MakeEnvelope(uint8_t method_id) const;
-    Task<Result<Message>> Start(Message request, Duration timeout);
-    void Finish(Result<Message> result);
-    bool UsesChannel(const Channel& channel) const { return channel_.get() == &channel; }
+    Task<Result<Message>> WaitForResult(Duration timeout);
 
    private:
-    Rpc& rpc_;
-    uint64_t id_;
-    std::shared_ptr<Channel> channel_;
+    void HandleResult(Result<Message> result) override;
+
     Promise<Result<Message>> result_;
     Timer timer_;
   };
@@ -168,13 +201,19 @@ class Rpc final : public MessageReceiver {
   void DisconnectLater(const std::shared_ptr<Channel>& channel);
   Status Dispatch(const std::shared_ptr<Channel>& channel, const Envelope& envelope,
                   Message message);
+  // Fails the calls of `channel` with IDs below `end_id`, except for the sorted `excluded_ids`.
+  // Returns their count.
+  size_t FailCalls(const Channel& channel, const Status& failure, uint64_t end_id,
+                   std::span<const uint64_t> excluded_ids = {});
   void HandleResponse(const Channel& channel, const Envelope& envelope, Message message);
 
   Runtime& runtime_;
   std::vector<Route> routes_;
   uint64_t next_call_id_;
   uint64_t cluster_id_ = 0;
-  absl::btree_map<uint64_t, PendingCall*> calls_;
+  absl::btree_map<uint64_t, PendingCall*, std::less<uint64_t>,
+                  FreeListAllocator<std::pair<const uint64_t, PendingCall*>>>
+      calls_;
   RevocationList revocations_;
   Callback<void(Channel&)> disconnect_handler_;
   std::set<std::weak_ptr<Channel>, std::owner_less<>> revoked_channels_;
