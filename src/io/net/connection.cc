@@ -233,13 +233,19 @@ Status Connection::ReceiveSlice() {
   if (size < 0) return {};
   received_bytes_ += size;
   std::string_view bytes(buffer.data(), size);
-  if (socket_.tls) {
-    CLEAT_ASSIGN_OR_RETURN(bytes, socket_.tls->Decrypt(bytes, resources_.decryption_scratch));
-  } else {
+  if (!socket_.tls) {
     CLEAT_ASSIGN_OR_RETURN(bytes,
                            socket_.checksums.VerifyRecords(bytes, resources_.decryption_scratch));
+    return ParseFrames(bytes);
   }
-  return ParseFrames(bytes);
+  // A sender gives a large payload its own records, which are decrypted into the message's memory.
+  while (IsOpen() && !bytes.empty()) {
+    CLEAT_ASSIGN_OR_RETURN(const std::string_view plaintext,
+                           socket_.tls->DecryptRecord(bytes, parser_.GetPayloadSpace(),
+                                                      resources_.decryption_scratch));
+    CLEAT_RETURN_IF_ERROR(ParseFrames(plaintext));
+  }
+  return {};
 }
 
 Status Connection::ParseFrames(std::string_view bytes) {
@@ -257,7 +263,7 @@ Status Connection::ParseFrames(std::string_view bytes) {
         return Status();
       }));
     } else {
-      unparsed_bytes_ = bytes;
+      unparsed_bytes_ += bytes;
       break;
     }
   }

@@ -36,6 +36,13 @@ Status FrameParser::Consume(std::string_view& bytes) {
   return {};
 }
 
+std::span<char> FrameParser::GetPayloadSpace() const {
+  const size_t payload_offset = sizeof(prefix_) + prefix_.header_bytes;
+  if (state_ != State::kReadingBody || received_bytes_ < payload_offset) return {};
+  return std::span(message_.payload.data(), message_.payload.size())
+      .subspan(received_bytes_ - payload_offset);
+}
+
 void FrameParser::AllocateMessage() {
   CLEAT_CHECK(state_ == State::kNeedsAllocation);
   const bool is_whole_blocks =
@@ -57,7 +64,8 @@ void FrameParser::FillSection(std::span<char> target, size_t frame_offset,
                               std::string_view& bytes) {
   if (bytes.empty() || received_bytes_ >= frame_offset + target.size()) return;
   target = target.subspan(received_bytes_ - frame_offset);
-  const size_t size = bytes.copy(target.data(), target.size());
+  const size_t size = std::min(bytes.size(), target.size());
+  if (bytes.data() != target.data()) bytes.copy(target.data(), size);
   bytes.remove_prefix(size);
   received_bytes_ += size;
 }

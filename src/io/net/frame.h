@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/free_list.h"
 #include "io/network.h"
 
 namespace cleat {
@@ -46,6 +47,9 @@ class FrameParser {
 
   // Removes from `bytes` as much as the current state needs. After an error the stream is unusable.
   Status Consume(std::string_view& bytes);
+  // If the next bytes of the stream belong to a payload, returns its unfilled part. Consume does
+  // not copy bytes that are already there.
+  std::span<char> GetPayloadSpace() const;
   void AllocateMessage();
   Message TakeMessage();
 
@@ -102,7 +106,7 @@ class FrameQueue {
   // `byte_count` is at most the rest of the first frame.
   void Advance(size_t byte_count);
 
-  std::deque<Entry> entries_;
+  std::deque<Entry, FreeListAllocator<Entry>> entries_;
   size_t front_offset_ = 0;  // Bytes of the first frame that were already popped.
   uint64_t queued_bytes_ = 0;
   uint64_t& total_bytes_;

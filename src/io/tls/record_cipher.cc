@@ -97,17 +97,24 @@ size_t RecordCipher::SealRecord(uint8_t content_type, std::string_view content, 
   return kHeaderBytes + body_bytes;
 }
 
-bool RecordCipher::OpenRecord(std::string_view record, char* output) {
+std::optional<uint8_t> RecordCipher::OpenRecord(std::string_view record, char* output) {
   CLEAT_CHECK(record.size() >= kOverheadBytes);
-  const size_t ciphertext_bytes = record.size() - kHeaderBytes - kTagBytes;
+  const size_t output_bytes = record.size() - kOverheadBytes;
   const auto* header = reinterpret_cast<const uint8_t*>(record.data());
   const uint8_t* body = header + kHeaderBytes;
+  uint8_t last_byte = 0;
   std::array<uint8_t, kTagBytes> tag = {};
+
+  IMB_MGR* manager = GetCipherManager();
+  const gcm_key_data* key = expanded_key_.get();
   gcm_context_data context;
-  IMB_AES128_GCM_DEC(GetCipherManager(), expanded_key_.get(), &context,
-                     reinterpret_cast<uint8_t*>(output), body, ciphertext_bytes, TakeNonce().data(),
-                     header, kHeaderBytes, tag.data(), kTagBytes);
-  return CRYPTO_memcmp(tag.data(), body + ciphertext_bytes, kTagBytes) == 0;
+  IMB_AES128_GCM_INIT(manager, key, &context, TakeNonce().data(), header, kHeaderBytes);
+  IMB_AES128_GCM_DEC_UPDATE(manager, key, &context, reinterpret_cast<uint8_t*>(output), body,
+                            output_bytes);
+  IMB_AES128_GCM_DEC_UPDATE(manager, key, &context, &last_byte, body + output_bytes, 1);
+  IMB_AES128_GCM_DEC_FINALIZE(manager, key, &context, tag.data(), kTagBytes);
+  if (CRYPTO_memcmp(tag.data(), body + output_bytes + 1, kTagBytes) != 0) return std::nullopt;
+  return last_byte;
 }
 
 void RecordCipher::UpdateKey() {

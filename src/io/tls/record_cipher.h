@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/status.h"
@@ -31,9 +32,10 @@ class RecordCipher {
 
   // Writes one record, of `content.size() + kOverheadBytes` bytes, to `output`. Returns that size.
   size_t SealRecord(uint8_t content_type, std::string_view content, char* output);
-  // Writes the inner plaintext of `record`, which is shorter by the header and the tag, to
-  // `output`. Returns whether the record is authentic. If not, `output` must not be used.
-  [[nodiscard]] bool OpenRecord(std::string_view record, char* output);
+  // Writes the first `record.size() - kOverheadBytes` bytes of the inner plaintext to `output`, and
+  // returns its last byte. Returns nothing if the record is not authentic, and then `output` must
+  // not be used.
+  [[nodiscard]] std::optional<uint8_t> OpenRecord(std::string_view record, char* output);
   // Changes to the next generation of the secret.
   void UpdateKey();
   // The number of records under the current key.

@@ -17,6 +17,10 @@ void GrowScratch(std::string& scratch, size_t size) {
   if (scratch.size() < size) scratch.resize(size);
 }
 
+Status MakeClosedError() {
+  return {StatusCode::kUnavailable, "the peer closed the TLS connection"};
+}
+
 }  // namespace
 
 size_t TlsStream::GetRecordBytes(std::string_view bytes) {
@@ -55,46 +59,58 @@ Result<std::string_view> TlsStream::Decrypt(std::string_view ciphertext, std::st
   GrowScratch(scratch, partial_record_.size() + ciphertext.size());
   size_t size = 0;
   while (!ciphertext.empty() && !closed_by_peer_) {
-    std::string_view record = ciphertext.substr(0, GetRecordBytes(ciphertext));
-    if (partial_record_.empty() && record.size() == GetRecordBytes(record)) {
-      ciphertext.remove_prefix(record.size());
-    } else {
-      const std::string_view part =
-          ciphertext.substr(0, GetRecordBytes(partial_record_) - partial_record_.size());
-      ciphertext.remove_prefix(part.size());
-      record = partial_record_.append(part);
-    }
-    const size_t record_bytes = GetRecordBytes(record);
-    if (record.size() >= RecordCipher::kHeaderBytes &&
-        (record_bytes < RecordCipher::kOverheadBytes || record_bytes > kMaxRecordBytes)) {
-      return Status(StatusCode::kUnavailable, "a TLS record has {} bytes; expected {} to {}",
-                    record_bytes, RecordCipher::kOverheadBytes, kMaxRecordBytes);
-    }
-    if (record.size() < record_bytes) continue;
-    CLEAT_ASSIGN_OR_RETURN(const size_t content_bytes, OpenRecord(record, &scratch[size]));
-    size += content_bytes;
-    std::string().swap(partial_record_);  // An idle connection holds no buffer.
+    CLEAT_ASSIGN_OR_RETURN(const std::string_view content,
+                           DecryptRecord(ciphertext, std::span(scratch).subspan(size), scratch));
+    size += content.size();
   }
-  if (closed_by_peer_ && size == 0) {
-    return Status(StatusCode::kUnavailable, "the peer closed the TLS connection");
-  }
+  if (closed_by_peer_ && size == 0) return MakeClosedError();
   return std::string_view(scratch.data(), size);
+}
+
+Result<std::string_view> TlsStream::DecryptRecord(std::string_view& ciphertext,
+                                                  std::span<char> destination,
+                                                  std::string& scratch) {
+  if (closed_by_peer_) return MakeClosedError();
+  std::string_view record = ciphertext.substr(0, GetRecordBytes(ciphertext));
+  if (partial_record_.empty() && record.size() == GetRecordBytes(record)) {
+    ciphertext.remove_prefix(record.size());
+  } else {
+    const size_t known_bytes = GetRecordBytes(partial_record_);
+    const std::string_view part = ciphertext.substr(0, known_bytes - partial_record_.size());
+    ciphertext.remove_prefix(part.size());
+    partial_record_.reserve(known_bytes);
+    record = partial_record_.append(part);
+  }
+  const size_t record_bytes = GetRecordBytes(record);
+  if (record.size() >= RecordCipher::kHeaderBytes &&
+      (record_bytes < RecordCipher::kOverheadBytes || record_bytes > kMaxRecordBytes)) {
+    return Status(StatusCode::kUnavailable, "a TLS record has {} bytes; expected {} to {}",
+                  record_bytes, RecordCipher::kOverheadBytes, kMaxRecordBytes);
+  }
+  if (record.size() < record_bytes) return std::string_view();
+  if (destination.empty() || destination.size() < record_bytes - RecordCipher::kOverheadBytes) {
+    GrowScratch(scratch, record_bytes);
+    destination = scratch;
+  }
+  CLEAT_ASSIGN_OR_RETURN(const size_t content_bytes, OpenRecord(record, destination.data()));
+  std::string().swap(partial_record_);  // An idle connection holds no buffer.
+  return std::string_view(destination.data(), content_bytes);
 }
 
 Result<size_t> TlsStream::OpenRecord(std::string_view record, char* output) {
   // The header is authenticated too, so its type and version need no check of their own.
-  if (!receive_cipher_.OpenRecord(record, output)) {
-    return Status(StatusCode::kUnavailable, "a TLS record failed authentication");
-  }
+  const std::optional<uint8_t> last_byte = receive_cipher_.OpenRecord(record, output);
+  if (!last_byte) return Status(StatusCode::kUnavailable, "a TLS record failed authentication");
   // The inner plaintext is the content, the content type, and any number of zeros.
-  const std::string_view inner(output, record.size() - RecordCipher::kOverheadBytes + 1);
-  const size_t content_bytes = inner.find_last_not_of('\0');
-  if (content_bytes == std::string_view::npos) {
-    return Status(StatusCode::kUnavailable, "a TLS record has no content type");
+  std::string_view content(output, record.size() - RecordCipher::kOverheadBytes);
+  uint8_t content_type = *last_byte;
+  for (; content_type == 0 && !content.empty(); content.remove_suffix(1)) {
+    content_type = static_cast<uint8_t>(content.back());
   }
-  const auto content_type = static_cast<uint8_t>(inner[content_bytes]);
-  if (content_type == SSL3_RT_APPLICATION_DATA) return content_bytes;
-  CLEAT_RETURN_IF_ERROR(HandleControlMessage(content_type, inner.substr(0, content_bytes)));
+  if (content_type == 0)
+    return Status(StatusCode::kUnavailable, "a TLS record has no content type");
+  if (content_type == SSL3_RT_APPLICATION_DATA) return content.size();
+  CLEAT_RETURN_IF_ERROR(HandleControlMessage(content_type, content));
   return size_t{0};
 }
 

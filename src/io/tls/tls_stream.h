@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -30,6 +31,10 @@ class TlsStream {
   // Returns the authenticated plaintext of the records that `ciphertext` completes, as a view of
   // `scratch`, and keeps any partial record. After an error the stream must not be used.
   Result<std::string_view> Decrypt(std::string_view ciphertext, std::string& scratch);
+  // As Decrypt, for the first record, which it removes from `ciphertext`. The result is a view of
+  // the start of `destination` if the record fits there, and empty if the record is partial.
+  Result<std::string_view> DecryptRecord(std::string_view& ciphertext, std::span<char> destination,
+                                         std::string& scratch);
 
   // Returns the size of the record that starts with `bytes`, or of its header if that is partial.
   static size_t GetRecordBytes(std::string_view bytes);

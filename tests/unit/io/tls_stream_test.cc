@@ -94,6 +94,20 @@ TEST_F(TlsStreamTest, DecryptsPaddedAndSplitRecordsOfOpenSslAcrossKeyUpdates) {
   }
 }
 
+TEST_F(TlsStreamTest, RecordIsDecryptedIntoADestinationOnlyIfItFits) {
+  for (const size_t destination_bytes : {0, 6, 7, 8}) {
+    const std::string record = EncryptAtServer("content");
+    std::string_view ciphertext = record;
+    std::string memory(9, '-');
+    const std::string_view plaintext =
+        *stream_->DecryptRecord(ciphertext, std::span(memory).first(destination_bytes), scratch_);
+    EXPECT_EQ(plaintext, "content");
+    EXPECT_EQ(plaintext.data() == memory.data(), destination_bytes >= 7);
+    EXPECT_EQ(memory, destination_bytes >= 7 ? "content--" : "---------");
+    EXPECT_TRUE(ciphertext.empty());
+  }
+}
+
 TEST_F(TlsStreamTest, AnswersAKeyUpdateRequest) {
   ASSERT_EQ(SSL_key_update(server_.get(), SSL_KEY_UPDATE_REQUESTED), 1);
   EXPECT_EQ(*stream_->Decrypt(EncryptAtServer("request"), scratch_), "request");
