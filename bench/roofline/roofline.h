@@ -20,7 +20,7 @@ struct RooflineOptions {
   size_t loop_count = 1;       // Independent client and server pairs, or independent writers.
   size_t bulk_depth = 0;       // Concurrent 512 KiB operations beside the measured ones.
   bool group_commit = false;   // One write in flight, of all payloads that waited for it.
-  IoOptions io;
+  IoOptions io = {.submits_directly = true};
 };
 
 struct Measurement {

@@ -141,7 +141,7 @@ Status RunProgram(CLI::App& app, int argc, char** argv) {
   app.add_option("directory", directory, "An empty directory, which keeps the files")->required();
   app.add_option("--data-mib", data_mib)->check(CLI::Range(uint64_t{1}, kChunkBytes / kMiB));
   app.parse(argc, argv);
-  CLEAT_ASSIGN_OR_RETURN(const auto thread, IoThread::Start("store", {}));
+  CLEAT_ASSIGN_OR_RETURN(const auto thread, IoThread::Start("store", {.submits_directly = true}));
   return RunTaskAndWait(*thread,
                         [&] { return RunOnThread(*thread, directory, options, data_mib * kMiB); });
 }

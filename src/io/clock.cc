@@ -2,11 +2,21 @@
 
 namespace cleat {
 
+namespace {
+
+// Its pointer fits into another Callback without an allocation.
+struct BoxedCallback : FreeListAllocated {
+  Callback<> function;
+};
+
+}  // namespace
+
 void Timer::Start(Duration delay, Callback<> callback) {
   Cancel();
-  id_ = clock_.Schedule(delay, [this, callback = std::move(callback)]() mutable {
+  auto boxed = std::make_unique<BoxedCallback>(FreeListAllocated(), std::move(callback));
+  id_ = clock_.Schedule(delay, [this, boxed = std::move(boxed)] {
     id_ = 0;
-    callback();
+    boxed->function();
   });
 }
 

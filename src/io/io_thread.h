@@ -50,6 +50,10 @@ struct IoOptions {
   bool polling = true;
   // How long it spins after it last sent or received a payload (journal/event-loop-waiting.md).
   Duration poll_time = kPollingDuration;
+  // Whether disk transfers start on the loop's thread where the file system allows it, which saves
+  // a worker thread's wake-up for each (journal/disk-submission.md). It is off because a device
+  // that stops under load can still block that thread: set it only for a thread on the data path.
+  bool submits_directly = false;
   // Threads that take over bulk transfers, and all connections while the loop is saturated.
   uint32_t network_thread_count = 0;
   TransportLimits limits;

@@ -65,7 +65,7 @@ UringThread::~UringThread() {
 
 Result<std::unique_ptr<Disk>> UringThread::OpenDisk(const std::filesystem::path& directory) {
   if (options_.disk_latency == 0ns && options_.bulk_write_latency == 0ns) {
-    return OpenUringDisk(*loop_, directory);
+    return OpenUringDisk(*loop_, directory, options_.submits_directly);
   }
   if (!copy_threads_) {
     CLEAT_ASSIGN_OR_RETURN(copy_threads_,

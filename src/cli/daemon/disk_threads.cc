@@ -70,8 +70,10 @@ Result<std::unique_ptr<DiskThreads>> DiskThreads::Start(const ChunkserverConfig&
   control_options.network_thread_count = 0;
   CLEAT_RETURN_IF_ERROR(
       result->AddThread(fmt::format("control-{}", disk.index), control_options, disk.directory));
+  IoOptions shard_options = config.io;
+  shard_options.submits_directly = true;
   CLEAT_RETURN_IF_ERROR(
-      result->AddThread(fmt::format("shard-{}", disk.index), config.io, disk.directory));
+      result->AddThread(fmt::format("shard-{}", disk.index), shard_options, disk.directory));
   // Routes may still have the shard count that the directory was formatted with.
   std::vector<IoThread*> targets(GetShardThreadIndex(kMaxShardCount), result->threads_[1].get());
   targets.front() = &result->GetControlThread();

@@ -119,7 +119,7 @@ class EmulatedFile final : public UringFile {
 Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop, CopyThreads& copy_threads,
                                                const std::filesystem::path& directory,
                                                InjectedDiskLatency latency) {
-  return OpenUringDisk(loop, directory,
+  return OpenUringDisk(loop, directory, /*submits_directly=*/false,
                        [&copy_threads, latency](EventLoop& loop, UniqueFd fd, std::string path) {
                          return std::make_shared<EmulatedFile>(loop, copy_threads, std::move(fd),
                                                                std::move(path), latency);

@@ -77,11 +77,13 @@ void SubmitInDirectory(EventLoop& loop, const std::shared_ptr<UniqueFd>& fd,
 
 class UringDisk final : public Disk {
  public:
-  UringDisk(EventLoop& loop, fs::path path, UniqueFd fd, FileFactory make_file)
+  UringDisk(EventLoop& loop, fs::path path, UniqueFd fd, FileFactory make_file,
+            NonBlockingTransfers direct_transfers)
       : loop_(loop),
         path_(std::move(path)),
         fd_(std::make_shared<UniqueFd>(std::move(fd))),
-        make_file_(std::move(make_file)) {}
+        make_file_(std::move(make_file)),
+        policy_(std::make_shared<SubmissionPolicy>(direct_transfers)) {}
 
   Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) override {
     // tmpfs refuses O_DIRECT before Linux 6.6, and ignores it since.
@@ -93,11 +95,13 @@ class UringDisk final : public Disk {
         [flags](io_uring_sqe* entry, int fd, const std::string& name) {
           io_uring_prep_openat(entry, fd, name.c_str(), flags, 0600);
         },
-        [promise, &loop = loop_, make_file = make_file_, reserve = reserve_,
-         path = GetPath(name)](int32_t result) {
+        [promise, flags, &loop = loop_, make_file = make_file_, reserve = reserve_,
+         policy = policy_, path = GetPath(name)](int32_t result) {
           if (result >= 0) {
             const std::shared_ptr<UringFile> file = make_file(loop, UniqueFd(result), path);
             file->SetReserve(reserve);
+            // A read would wait to journal its access time. Only the file's owner may prevent that.
+            if (fcntl(result, F_SETFL, flags | O_NOATIME) == 0) file->SetSubmissionPolicy(policy);
             return promise.Set(std::shared_ptr<File>(file));
           }
           const Status error = Status::FromErrno(
@@ -219,6 +223,7 @@ class UringDisk final : public Disk {
   const fs::path path_;
   const std::shared_ptr<UniqueFd> fd_;
   const FileFactory make_file_;
+  const std::shared_ptr<SubmissionPolicy> policy_;
   // The first durable write fills it.
   const std::shared_ptr<SpaceReserve> reserve_ = std::make_shared<SpaceReserve>(loop_, fd_);
 };
@@ -226,13 +231,21 @@ class UringDisk final : public Disk {
 }  // namespace
 
 Result<std::unique_ptr<Disk>> OpenUringDisk(EventLoop& loop, const fs::path& directory,
-                                            FileFactory make_file) {
+                                            bool submits_directly, FileFactory make_file) {
   std::error_code error;
   fs::path path = fs::absolute(directory, error);
   if (error) return Status::FromErrno(error.value(), "directory \"" + directory.string() + "\"");
   CLEAT_RETURN_IF_ERROR(CreateDirectories(path));
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, OpenDirectory(path));
-  return std::make_unique<UringDisk>(loop, std::move(path), std::move(fd), std::move(make_file));
+  struct statfs file_system = {};
+  struct stat attributes = {};
+  if (fstatfs(fd.get(), &file_system) != 0 || fstat(fd.get(), &attributes) != 0) {
+    return Status::FromErrno(errno, "stat " + path.string());
+  }
+  return std::make_unique<UringDisk>(
+      loop, std::move(path), std::move(fd), std::move(make_file),
+      submits_directly ? DetectNonBlockingTransfers(file_system.f_type, attributes.st_dev)
+                       : NonBlockingTransfers::kNone);
 }
 
 std::shared_ptr<UringFile> MakeUringFile(EventLoop& loop, UniqueFd fd, std::string path) {

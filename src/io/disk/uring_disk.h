@@ -14,8 +14,9 @@ using FileFactory =
 std::shared_ptr<UringFile> MakeUringFile(EventLoop& loop, UniqueFd fd, std::string path);
 
 // Creates `directory` durably, private to its owner, if it is absent. Blocks meanwhile. Loop thread
-// only.
+// only. See IoOptions for `submits_directly`.
 Result<std::unique_ptr<Disk>> OpenUringDisk(EventLoop& loop, const std::filesystem::path& directory,
+                                            bool submits_directly,
                                             FileFactory make_file = MakeUringFile);
 
 bool IsOnTmpfs(int fd);

@@ -55,10 +55,11 @@ UringFile::~UringFile() {
 
 Task<Result<Buffer>> UringFile::Read(ByteRange range) {
   const Promise<Result<Buffer>> promise;
-  const Buffer buffer = Buffer::AllocateAligned(range.length);
-  RunTransfer(std::nullopt, range.offset, {buffer}, [promise, buffer](Status status) {
-    status.ok() ? promise.Set(buffer) : promise.Set(std::move(status));
-  });
+  RunTransfer(std::nullopt, range.offset, {Buffer::AllocateAligned(range.length)},
+              [promise](Status status, Transfer& transfer) {
+                status.ok() ? promise.Set(std::move(transfer.buffers[0]))
+                            : promise.Set(std::move(status));
+              });
   return promise.GetTask();
 }
 
@@ -70,7 +71,7 @@ Task<Status> UringFile::Write(uint64_t offset, std::vector<Buffer> buffers, Dura
   }
   const Promise<Status> promise;
   RunTransfer(durability, offset, std::move(buffers),
-              [promise](Status status) { promise.Set(std::move(status)); });
+              [promise](Status status, Transfer&) { promise.Set(std::move(status)); });
   return promise.GetTask();
 }
 
@@ -131,31 +132,38 @@ void UringFile::SubmitOperation(Operation operation) {
 }
 
 void UringFile::RunTransfer(std::optional<Durability> durability, uint64_t offset,
-                            std::vector<Buffer> buffers, Callback<void(Status)> finish) {
+                            std::vector<Buffer> buffers, Callback<void(Status, Transfer&)> finish) {
   ByteRange range = {.offset = offset};
   for (const Buffer& buffer : buffers) {
     if (!buffer.empty()) CheckAligned({reinterpret_cast<uintptr_t>(buffer.data()), buffer.size()});
     range.length += buffer.size();
   }
   CheckAligned(range);
-  if (range.empty()) return finish({});
-  StartTransfer(
-      std::make_unique<Transfer>(durability, range, std::move(buffers), std::move(finish)));
+  auto transfer = std::make_unique<Transfer>(FreeListAllocated(), durability, range,
+                                             std::move(buffers), std::move(finish));
+  if (range.empty()) return transfer->Finish({});
+  StartTransfer(std::move(transfer));
 }
 
 void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
   Transfer& state = *transfer;
   state.FillVectors(state.remaining.length);
   ++ring_operation_count_;
-  loop_.SubmitToWorker(
+  const bool is_durable = state.durability == Durability::kDurable;
+  const bool is_direct =
+      policy_ && policy_->StartTransfer(loop_.Now(), is_durable, completion_time_);
+  loop_.Submit(
       [&](io_uring_sqe* entry) {
         const auto prepare = state.IsRead() ? io_uring_prep_readv2 : io_uring_prep_writev2;
         prepare(entry, fd_.get(), state.vectors.data(), state.vectors.size(),
-                state.remaining.offset, state.durability == Durability::kDurable ? RWF_DSYNC : 0);
+                state.remaining.offset, is_durable ? RWF_DSYNC : 0);
+        if (!is_direct) entry->flags |= IOSQE_ASYNC;
       },
       [self = shared_from_this(), transfer = std::move(transfer)](int32_t result,
                                                                   uint32_t) mutable {
         --self->ring_operation_count_;
+        self->completion_time_ = self->loop_.Now();
+        if (self->policy_) self->policy_->FinishTransfer(self->completion_time_);
         self->HandleTransferResult(std::move(transfer), result);
       });
 }
@@ -172,17 +180,17 @@ void UringFile::HandleTransferResult(std::unique_ptr<Transfer> transfer, int64_t
     return;
   }
   if (result < 0 || (result == 0 && !is_read)) {
-    return transfer->finish(Status::FromErrno(
+    return transfer->Finish(Status::FromErrno(
         result < 0 ? static_cast<int>(-result) : EIO,
         fmt::format("{} {} bytes at offset {} of {}", is_read ? "read" : "write",
                     transfer->remaining.length, transfer->remaining.offset, path_)));
   }
   transfer->Advance(result);
-  if (transfer->remaining.empty()) return transfer->finish({});
+  if (transfer->remaining.empty()) return transfer->Finish({});
   const bool at_end_of_file = is_read && (result == 0 || result % kBlockBytes != 0);
   if (!at_end_of_file) return ContinueTransfer(std::move(transfer));
   std::memset(transfer->buffers[0].data() + transfer->buffer_offset, 0, transfer->remaining.length);
-  transfer->finish({});
+  transfer->Finish({});
 }
 
 }  // namespace cleat

@@ -10,11 +10,12 @@
 
 #include "io/disk.h"
 #include "io/disk/space_reserve.h"
+#include "io/disk/submission_policy.h"
 #include "io/loop/event_loop.h"
 
 namespace cleat {
 
-// A File whose operations all go through the loop's ring, on every file system. Each operation
+// A File whose operations all go through the loop's ring. Each operation
 // holds a reference, so the descriptor stays open until the last one completes. Loop thread only,
 // destruction included.
 class UringFile : public File, public std::enable_shared_from_this<UringFile> {
@@ -24,8 +25,11 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
       : loop_(loop), fd_(std::move(fd)), path_(std::move(path)) {}
   ~UringFile() override;
 
-  // `reserve` is shared by the files of a disk.
+  // These are shared by the files of a disk.
   void SetReserve(std::shared_ptr<SpaceReserve> reserve) { reserve_ = std::move(reserve); }
+  void SetSubmissionPolicy(std::shared_ptr<SubmissionPolicy> policy) {
+    policy_ = std::move(policy);
+  }
 
   Task<Result<Buffer>> Read(ByteRange range) override;
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override;
@@ -36,16 +40,17 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
 
  protected:
   // The state of one read or write, which may take several system calls.
-  struct Transfer {
+  struct Transfer : FreeListAllocated {
     std::optional<Durability> durability;  // Absent for a read.
     ByteRange remaining;
     std::vector<Buffer> buffers;
-    Callback<void(Status)> finish;
+    Callback<void(Status, Transfer&)> finish;
     size_t buffer_index = 0;
     size_t buffer_offset = 0;
     absl::InlinedVector<iovec, 4> vectors;
 
     bool IsRead() const { return !durability; }
+    void Finish(Status status) { finish(std::move(status), *this); }
     // Points `vectors` at up to `max_bytes` of the remaining range.
     void FillVectors(uint64_t max_bytes);
     void Advance(uint64_t byte_count);
@@ -77,13 +82,16 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
   Task<Status> RunOperation(const char* verb, std::function<void(io_uring_sqe*)> prepare);
   Task<Status> RunFallocate(const char* verb, int mode, ByteRange range);
   void RunTransfer(std::optional<Durability> durability, uint64_t offset,
-                   std::vector<Buffer> buffers, Callback<void(Status)> finish);
+                   std::vector<Buffer> buffers, Callback<void(Status, Transfer&)> finish);
 
   EventLoop& loop_;
   UniqueFd fd_;
   const std::string path_;
   size_t ring_operation_count_ = 0;
-  std::shared_ptr<SpaceReserve> reserve_;  // May be null.
+  Instant completion_time_ = Instant::min();  // Of the last transfer through the ring.
+  // These may be null.
+  std::shared_ptr<SpaceReserve> reserve_;
+  std::shared_ptr<SubmissionPolicy> policy_;
 };
 
 }  // namespace cleat

@@ -229,14 +229,14 @@ void EventLoop::ReapCompletions() {
   for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) {
     io_uring_cqe* entry = nullptr;
     CLEAT_CHECK(io_uring_peek_cqe(&ring_, &entry) == 0);
-    auto* handler = static_cast<CompletionHandler*>(io_uring_cqe_get_data(entry));
+    auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry));
     const int32_t result = entry->res;
     const uint32_t flags = entry->flags;
     io_uring_cqe_seen(&ring_, entry);
-    if (!stopping_ && *handler) (*handler)(result, flags);
+    if (!stopping_ && operation->handler) operation->handler(result, flags);
     if ((flags & IORING_CQE_F_MORE) == 0) {
       --operation_count_;
-      delete handler;
+      delete operation;
     }
     if (!stopping_) RunReadyTasks();
   }

@@ -78,12 +78,12 @@ class EventLoop final : public Clock, public Executor {
   uint64_t Submit(Prepare prepare, CompletionHandler handler) {
     io_uring_sqe* entry = GetSubmissionEntry();
     prepare(entry);
-    io_uring_sqe_set_data(entry, new CompletionHandler(std::move(handler)));
+    io_uring_sqe_set_data(entry, new Operation{.handler = std::move(handler)});
     ++operation_count_;
     return entry->user_data;
   }
 
-  // For every operation on a disk. io_uring would first attempt it on the loop's thread, where the
+  // For an operation on a disk. io_uring would first attempt it on the loop's thread, where the
   // file system may wait despite the no-wait flag, as ext4 does to journal a timestamp.
   template <typename Prepare>
   void SubmitToWorker(Prepare prepare, CompletionHandler handler) {
@@ -96,6 +96,10 @@ class EventLoop final : public Clock, public Executor {
   }
 
  private:
+  struct Operation : FreeListAllocated {
+    CompletionHandler handler;
+  };
+
   explicit EventLoop(Duration poll_time) : polling_(poll_time > 0ns), polling_policy_(poll_time) {}
 
   Status CreateRing();
