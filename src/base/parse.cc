@@ -48,12 +48,19 @@ Status MakeSyntaxError(const Quantity& quantity, std::string_view text) {
           quantity.example};
 }
 
+// PostgreSQL writes GiB as GB, and Kubernetes as Gi.
+bool IsNameOfUnit(std::string_view name, const Unit& unit) {
+  return name == unit.name || (unit.name.ends_with("iB") && name.size() == 2 &&
+                               name[0] == unit.name[0] && (name[1] == 'B' || name[1] == 'i'));
+}
+
 Result<uint64_t> ParseQuantity(const Quantity& quantity, std::string_view text) {
   if (text == "0") return uint64_t{0};
   const std::string_view number = text.substr(0, text.find_first_not_of("0123456789."));
   std::string_view unit_name = text.substr(number.size());
   if (unit_name.starts_with(' ')) unit_name.remove_prefix(1);
-  const auto unit = std::ranges::find(quantity.units, unit_name, &Unit::name);
+  const auto unit = std::ranges::find_if(
+      quantity.units, [unit_name](const Unit& known) { return IsNameOfUnit(unit_name, known); });
   if (unit == quantity.units.end() || number.empty() || number.starts_with('.') ||
       number.ends_with('.') || std::ranges::count(number, '.') > 1) {
     return MakeSyntaxError(quantity, text);

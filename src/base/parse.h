@@ -12,6 +12,7 @@
 namespace cleat {
 
 // Parses "16KiB" or "1.5TiB". The units are B, KiB, MiB, GiB, TiB and PiB; only "0" needs none.
+// "GB" and "Gi" also mean GiB, and likewise for the others.
 Result<uint64_t> ParseSize(std::string_view text);
 // Parses "50us" or "1.5s". The units are ns, us, ms, s, m, h and d; only "0" needs none.
 Result<Duration> ParseDuration(std::string_view text);

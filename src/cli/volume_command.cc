@@ -113,11 +113,18 @@ Status ShowVolume(const GlobalOptions& global, const VolumeOptions& options) {
   request.set_name(options.name);
   CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info, CallController(global, kGetVolume, request));
   const proto::VolumeSummary& volume = info.volume();
+  uint64_t allocated_bytes = 0;
+  for (const proto::ChunkInfo& chunk : info.chunks()) allocated_bytes += chunk.allocated_bytes();
   ReportJson report = ConvertToJson(volume);
+  report["allocated_bytes"] = allocated_bytes;
+  report["users"] = std::vector(info.users().begin(), info.users().end());
   ReportRows rows = {
       {fmt::format("Volume {} (ID {}): {}, writer epoch {}, {}", volume.name(), volume.volume_id(),
                    FormatSize(volume.size_bytes()), volume.writer_epoch(), DescribeLimits(volume))},
-      {"CHUNK", "EPOCH", "HEALTHY", "ALLOCATED", "PRIMARY", "REPLICAS"}};
+      {"Space used: " + FormatApproximateSize(allocated_bytes) + ", before replication"}};
+  for (const std::string& user : info.users()) rows.push_back({"Open by " + user});
+  if (info.users().empty()) rows.push_back({"No process has reported it open"});
+  rows.push_back({"CHUNK", "EPOCH", "HEALTHY", "ALLOCATED", "PRIMARY", "REPLICAS"});
   for (const proto::ChunkInfo& chunk : info.chunks()) {
     ReportJson& entry = report["chunks"].emplace_back(ConvertToJson(chunk));
     if (chunk.primary().empty()) entry["primary"] = nullptr;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/chunk_parts.h"
+#include "client/reader_state_client.h"
 #include "client/router.h"
 #include "client/volume.h"
 #include "client/volume_use.h"
@@ -20,6 +21,7 @@ class RemoteVolume final : public Volume {
         router_(cluster, routes, /*is_writer=*/writer_epoch_ != 0),
         writer_(router_, writer_epoch_),
         use_(router_, writer_, std::move(identity)),
+        reader_states_(cluster, routes),
         use_reports_(cluster.GetUseReporter().ReportUntilClosed(use_)) {}
 
   // W7. Must succeed before the first write. See kFence for `open_token` and kAlreadyExists.
@@ -49,6 +51,10 @@ class RemoteVolume final : public Volume {
   Task<Status> CheckNotFenced(Duration timeout) override;
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override;
+  Task<Status> PublishReaderState(std::string state) override {
+    return reader_states_.PublishState(std::move(state));
+  }
+  Task<Result<ReaderStateList>> ListReaderStates() override { return reader_states_.ListStates(); }
 
  private:
   Task<Status> FenceChunks(uint64_t open_token);
@@ -66,6 +72,7 @@ class RemoteVolume final : public Volume {
   Router router_;
   VolumeWriter writer_;
   VolumeUse use_;
+  ReaderStateClient reader_states_;
   Task<> use_reports_;
 };
 

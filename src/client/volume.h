@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/byte_range.h"
@@ -35,6 +37,11 @@ struct WriteOptions {
   // Its source (a completion queue, an NBD connection or a file) has no other write in progress, as
   // is usual for a commit log. Such writes have a PriorityBudget of their own.
   bool is_serial = false;
+};
+
+struct ReaderStateList {
+  std::vector<std::string> states;
+  bool is_complete = true;  // False for a while after the election of a controller.
 };
 
 // An open volume. Requests are retried through failovers. Once the writer is fenced (kFenced) or
@@ -88,6 +95,11 @@ class Volume {
   // As current as Read, and has no timeout. Fails unless `range` is within the known size.
   // The run also ends with its chunk.
   virtual Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) = 0;
+
+  // These pass opaque states from readers to the writer, within rpc/reader_state_limits.h. They
+  // fail within seconds if no controller leads. An empty `state` withdraws this reader's.
+  virtual Task<Status> PublishReaderState(std::string /*state*/) { co_return Status(); }
+  virtual Task<Result<ReaderStateList>> ListReaderStates() { co_return ReaderStateList(); }
 };
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include "controller/controller_options.h"
 #include "controller/metadata/metadata_writer.h"
 #include "controller/nodes/report_scheduler.h"
+#include "controller/volumes/reader_state_table.h"
 #include "controller/volumes/volume_users.h"
 #include "rpc/rpc.h"
 
@@ -25,6 +26,7 @@ struct LeaderContext {
 
   ReportScheduler reports{state};
   VolumeUsers volume_users{};
+  ReaderStateTable reader_states{};
   // The chunks with an `unusable_member_mask`, in order of the time at which that is cleared.
   std::deque<std::pair<Instant, ChunkId>> unusable_member_expiries{};
   uint64_t term = 0;  // The version of this leader's first transaction.

@@ -235,6 +235,12 @@ void ServeVolumeMethods(Router& router) {
     return AddClusterId(context, GetRoutes(context, verifier, request, peer));
   });
   router.ServeUseReports();
+  router.ServeQuery(kPublishReaderState, [](LeaderContext& context, const auto&... arguments) {
+    return context.reader_states.PublishState(context, arguments...);
+  });
+  router.ServeQuery(kListReaderStates, [](LeaderContext& context, const auto&... arguments) {
+    return context.reader_states.ListStates(context, arguments...);
+  });
   router.ServeTask(kForceRecovery, [](Leader& leader, const auto& request, const auto&) {
     return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request,
                          RecoveryScope::kAllChunks);
@@ -254,7 +260,11 @@ void ServeVolumeMethods(Router& router) {
     return ListVolumes(context.state);
   });
   router.ServeQuery(kGetVolume, [](LeaderContext& context, const auto& request, const auto& peer) {
-    return DescribeVolume(context.state, request.name(), peer);
+    Result<proto::VolumeInfo> info = DescribeVolume(context.state, request.name(), peer);
+    if (!info.ok()) return info;
+    const auto users = context.volume_users.List({info->volume().volume_id()}, context.Now());
+    info->mutable_users()->Add(users.begin(), users.end());
+    return info;
   });
 }
 

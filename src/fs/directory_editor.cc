@@ -11,7 +11,7 @@ constexpr uint64_t kMinMetadataSpaceForReplacedInodes = 8 * kKiB;
 Task<Errno> DirectoryEditor::AdmitChange() {
   co_await journal_.WaitForCapacity();
   if (!journal_.HasMetadataSpace(kMinMetadataSpaceForReplacedInodes))
-    inodes_.ReleaseReplacedInodes();
+    inodes_.DeleteInodesKeptForReaders();
   co_return queue_.GetFailure().ok() ? 0 : EIO;
 }
 

@@ -77,7 +77,10 @@ Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
                                       ByteRange checked_range) {
   const auto may_lack_space = [&] { return !checked_range.empty() && queue_.HasLackedSpace(); };
   while (true) {
-    if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) co_return ENOSPC;
+    if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) {
+      inodes_.DeleteInodesKeptForReaders();
+      co_return ENOSPC;
+    }
     if (!queue_.GetFailure().ok()) co_return EIO;
     const auto entry = partial_truncations_.find(number);
     const ChangeNumber truncation = entry == partial_truncations_.end() ? 0 : entry->second;
@@ -116,7 +119,7 @@ Task<Errno> FileEditor::RunAllocatingChange(InodeNumber number, DataChange chang
   if (error != ENOSPC || !has_run) co_return error;
   co_await RefreshVolumeSize(volume_,
                              kNoTimeout);  // ENOSPC stops a database, and waiting does not.
-  inodes_.ReleaseReplacedInodes();
+  inodes_.DeleteInodesKeptForReaders();
   holes_.UnmapAllHoles();
   while (true) {
     const bool is_last_attempt = !allocator_.IsReclaiming();

@@ -60,6 +60,14 @@ struct EntryHeader {
   uint64_t sequence = 0;
 };
 
+// Orders the committed states of the metadata.
+struct JournalVersion {
+  uint64_t generation = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const JournalVersion&) const = default;
+};
+
 // Where the next entry starts.
 struct JournalPosition {
   Superblock superblock;
@@ -67,6 +75,7 @@ struct JournalPosition {
   uint64_t used_bytes = 0;
   uint64_t dump_bytes = 0;
 
+  JournalVersion GetVersion() const { return {superblock.generation, sequence}; }
   uint64_t GetVolumeOffset() const { return superblock.GetRegionOffset() + used_bytes; }
   uint64_t GetRemainingBytes() const { return superblock.region_bytes - used_bytes; }
   // Whether an entry with this payload and the entry that ends the journal fit in the region.

@@ -30,19 +30,29 @@ void InodeTable::MarkModified(InodeNumber number) {
   Transaction transaction;
   transaction.PutInode(number, MakeModifiedAttributes(metadata_.GetInode(number), 0));
   journal_.ApplyWithoutJournaling(transaction);
-  inode_states_[number].has_unsaved_times = true;
+  inodes_with_unsaved_times_.insert(number);
+}
+
+void InodeTable::SetWriteBehindFlag(bool is_set) {
+  if (metadata_.HasWriteBehindFlag() == is_set) return;
+  Attributes attributes = metadata_.GetInode(kRootInode).attributes;
+  ++attributes.write_mode_change_count;
+  Transaction transaction;
+  transaction.PutInode(kRootInode, attributes);
+  Commit(transaction, {});
 }
 
 void InodeTable::SaveTimes(InodeNumber number) {
-  const auto state = inode_states_.find(number);
-  if (state == inode_states_.end() || !state->second.has_unsaved_times) return;
-  state->second.has_unsaved_times = false;
+  if (inodes_with_unsaved_times_.erase(number) == 0) return;
   Transaction transaction;
   transaction.PutInode(number, metadata_.GetInode(number).attributes);
-  state->second.last_time_change = journal_.Commit(transaction);
+  inode_states_[number].last_time_change = journal_.Commit(transaction);
 }
 
-void InodeTable::AddReference(InodeNumber number) { ++inode_states_[number].reference_count; }
+void InodeTable::AddReference(InodeNumber number, uint64_t count) {
+  inode_states_[number].reference_count += count;
+  retained_orphans_.erase(number);
+}
 
 void InodeTable::DropReferences(InodeNumber number, uint64_t count) {
   const auto state = inode_states_.find(number);
@@ -53,11 +63,31 @@ void InodeTable::DropReferences(InodeNumber number, uint64_t count) {
 
 void InodeTable::DeleteIfUnused(InodeNumber number) {
   if (!metadata_.IsOrphan(number) || inode_states_[number].reference_count > 0) return;
+  if (retains_orphans_ && metadata_.GetInode(number).IsRegularFile() && !queue_.HasLackedSpace()) {
+    retained_orphans_.insert(number);
+    orphan_retained_.NotifyAll();
+  } else {
+    DeleteInode(number);
+  }
+}
+
+void InodeTable::DeleteRetainedOrphan(InodeNumber number) {
+  if (retained_orphans_.contains(number)) DeleteInode(number);
+}
+
+void InodeTable::DeleteInodesKeptForReaders() {
+  ReleaseReplacedInodes();
+  while (!retained_orphans_.empty()) DeleteInode(*retained_orphans_.begin());
+}
+
+void InodeTable::DeleteInode(InodeNumber number) {
   std::vector<Extent> extents = metadata_.GetInode(number).extents.FindExtents();
   Transaction transaction;
   transaction.DeleteInode(number);
   Commit(transaction, {});
   inode_states_.erase(number);
+  inodes_with_unsaved_times_.erase(number);
+  retained_orphans_.erase(number);
   allocator_.StartReclamation(std::move(extents));
 }
 
@@ -97,7 +127,7 @@ Task<Errno> InodeTable::SyncWithTimes(InodeNumber number) {
 }
 
 Task<Status> InodeTable::SyncAll() {
-  for (const auto& [number, state] : inode_states_) SaveTimes(number);
+  while (!inodes_with_unsaved_times_.empty()) SaveTimes(*inodes_with_unsaved_times_.begin());
   const Task<Status> writes = queue_.WaitForRange({0, kMaxVolumeBytes});
   CLEAT_CO_RETURN_IF_ERROR(co_await journal_.WaitUntilDurable(journal_.GetLastChange()));
   co_return co_await writes;

@@ -2,7 +2,8 @@
 
 #include <deque>
 #include <initializer_list>
-#include <unordered_map>
+#include <map>
+#include <set>
 
 #include "fs/file_system.h"
 #include "fs/space_allocator.h"
@@ -20,14 +21,23 @@ class InodeTable {
   void Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes);
   // Sets the modification time in memory only.
   void MarkModified(InodeNumber number);
+  void SetWriteBehindFlag(bool is_set);
   void DeleteIfUnused(InodeNumber number);
+  // DeleteIfUnused then only lists an orphan as retained, because a reader may have it open.
+  void EnableOrphanRetention() { retains_orphans_ = true; }
+  const std::set<InodeNumber>& GetRetainedOrphans() const { return retained_orphans_; }
+  Task<> WaitForRetainedOrphan() { return orphan_retained_.Wait(); }
+  // Ignores an inode that is no longer retained.
+  void DeleteRetainedOrphan(InodeNumber number);
+  // For a writer that lacks space.
+  void DeleteInodesKeptForReaders();
   // A reader's open is several requests, so an inode outlives the name that a rename gives to
   // another, unless its space is needed.
   void RetainReplacedInode(InodeNumber number);
   void ReleaseReplacedInodes(Instant max_release_time = Instant::max());
 
   // As the Writer's.
-  void AddReference(InodeNumber number);
+  void AddReference(InodeNumber number, uint64_t count = 1);
   void DropReferences(InodeNumber number, uint64_t count);
   void SaveTimes(InodeNumber number);
   Task<Errno> Sync(InodeNumber number);
@@ -39,10 +49,10 @@ class InodeTable {
     uint64_t reference_count = 0;
     ChangeNumber last_change = 0;
     ChangeNumber last_time_change = 0;
-    bool has_unsaved_times = false;
   };
 
   InodeState GetInodeState(InodeNumber number) const;
+  void DeleteInode(InodeNumber number);
   Task<> ReleaseReplacedInodesWhenDue();
 
   Clock& clock_;
@@ -50,7 +60,11 @@ class InodeTable {
   JournalWriter& journal_;
   const Metadata& metadata_ = journal_.GetMetadata();
   SpaceAllocator& allocator_;
-  std::unordered_map<InodeNumber, InodeState> inode_states_;
+  std::map<InodeNumber, InodeState> inode_states_;  // Growing a hash table would stall commits.
+  std::set<InodeNumber> inodes_with_unsaved_times_;
+  bool retains_orphans_ = false;
+  std::set<InodeNumber> retained_orphans_;
+  Condition orphan_retained_;
   std::deque<std::pair<Instant, InodeNumber>> replaced_inodes_;  // By release time.
   Task<> replaced_inode_releaser_;
 };

@@ -17,6 +17,8 @@ class JournalWriter {
 
   const Metadata& GetMetadata() const { return metadata_; }
   const Superblock& GetSuperblock() const { return position_.superblock; }
+  // A reader at this version has every change that is durable now.
+  JournalVersion GetVersion() const { return position_.GetVersion(); }
   ChangeNumber GetLastChange() const { return last_change_; }
   bool IsDurable(ChangeNumber change) const { return change <= durable_change_; }
   // Whether the metadata may grow by `record_bytes`.

@@ -120,7 +120,7 @@ bool Metadata::AddEntry(InodeNumber number, Inode& directory, std::string_view b
   auto& [child_number, child] = *found;
   if (child.IsDirectory() && !IsOrphan(child_number)) return false;
   if (!directory.entries.emplace(body, child_number).second) return false;
-  ++child.entry_reference_count;
+  if (child.entry_reference_count++ == 0) ++named_inode_count_;
   if (child.IsDirectory()) {
     child.parent = number;
     ++directory.subdirectory_count;
@@ -133,7 +133,7 @@ bool Metadata::RemoveEntry(Inode& directory, std::string_view name) {
   const auto entry = directory.entries.find(name);
   if (entry == directory.entries.end()) return false;
   Inode& child = inodes_.at(entry->second);
-  --child.entry_reference_count;
+  if (--child.entry_reference_count == 0) --named_inode_count_;
   if (child.IsDirectory()) --directory.subdirectory_count;
   directory.entries.erase(entry);
   dump_bytes_ -= kEntryRecordBytes + name.size();

@@ -40,6 +40,11 @@ class Metadata {
   InodeNumber GetNextInodeNumber() const { return next_inode_number_; }
   // Whether the inode exists only because it was in use when its last name was removed.
   bool IsOrphan(InodeNumber number) const;
+  bool HasOrphans() const { return inodes_.size() > named_inode_count_ + 1; }
+  uint32_t GetWriteModeChangeCount() const {
+    return GetInode(kRootInode).attributes.write_mode_change_count;
+  }
+  bool HasWriteBehindFlag() const { return GetWriteModeChangeCount() % 2 != 0; }
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
   uint64_t GetDumpBytes() const { return dump_bytes_; }
 
@@ -65,6 +70,7 @@ class Metadata {
 
   std::map<InodeNumber, Inode> inodes_;
   InodeNumber next_inode_number_ = kRootInode;
+  uint64_t named_inode_count_ = 0;
   uint64_t allocated_bytes_ = 0;
   uint64_t dump_bytes_ = sizeof(RecordHeader);
 };

@@ -11,9 +11,25 @@ Task<Result<std::unique_ptr<Reader>>> Reader::Open(Volume& volume) {
 }
 
 Reader::Reader(Volume& volume)
-    : FileSystem(volume),
-      journal_(volume),
-      refresh_([this] { return journal_.Refresh(kNoTimeout); }) {}
+    : FileSystem(volume), journal_(volume), refresh_([this] { return RefreshJournal(); }) {}
+
+Task<Status> Reader::RefreshJournal() {
+  if (is_retired_) co_return Status();
+  const auto earlier_request = take_state_;
+  CLEAT_CO_RETURN_IF_ERROR(co_await journal_.Refresh(kNoTimeout));
+  if (const auto take_state = earlier_request.lock()) {
+    CLEAT_CO_RETURN_IF_ERROR((*take_state)(journal_.GetState()));
+    journal_.GetState().metadata = {};
+    is_retired_ = true;
+  }
+  co_return Status();
+}
+
+Task<Status> Reader::Retire(std::function<Status(JournalState&)> take_state) {
+  const auto request = std::make_shared<decltype(take_state)>(std::move(take_state));
+  take_state_ = request;
+  co_return co_await refresh_.Call();
+}
 
 Task<Errno> Reader::Refresh() {
   const Status status = co_await refresh_.Call();

@@ -8,7 +8,7 @@
 
 namespace cleat::cleatfs {
 
-// A read-only view that follows the writer's journal. The writer does not know of it.
+// A read-only view that follows the writer's journal.
 class Reader final : public FileSystem {
  public:
   static Task<Result<std::unique_ptr<Reader>>> Open(Volume& volume);
@@ -18,6 +18,12 @@ class Reader final : public FileSystem {
   Task<Errno> Refresh() override;
   Task<Status> CheckNotFenced() override { return MakeCompletedTask(Status()); }
   const Metadata& GetMetadata() const override { return journal_.GetState().metadata; }
+  JournalVersion GetVersion() const { return journal_.GetState().position.GetVersion(); }
+
+  // Refreshes, and at once calls `take_state`. If that succeeds, the reader is retired: it has no
+  // metadata, and the results of its operations in progress are meaningless. It may be cancelled.
+  Task<Status> Retire(std::function<Status(JournalState&)> take_state);
+  bool IsRetired() const { return is_retired_; }
 
  private:
   const Superblock& GetSuperblock() const override {
@@ -27,7 +33,11 @@ class Reader final : public FileSystem {
     return GetVolume().Read(range, kNoTimeout);
   }
 
+  Task<Status> RefreshJournal();
+
   JournalReader journal_;
+  std::weak_ptr<std::function<Status(JournalState&)>> take_state_;
+  bool is_retired_ = false;
   StatusCode last_refresh_code_ = StatusCode::kOk;
   CoalescedCall refresh_;
 };

@@ -32,7 +32,8 @@ struct Attributes {
   uint32_t mode = 0;  // As st_mode.
   uint32_t uid = 0;
   uint32_t gid = 0;
-  uint32_t reserved = 0;
+  // Of the root. Its lowest bit is the write-behind flag (F3). Release 0.2.0 only preserves it.
+  uint32_t write_mode_change_count = 0;
 };
 
 // Bytes of a file that are contiguous in the volume.

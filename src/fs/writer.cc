@@ -1,25 +1,47 @@
 #include "fs/writer.h"
 
 namespace cleat::cleatfs {
+namespace {
 
-Task<Result<std::unique_ptr<Writer>>> Writer::Open(Volume& volume, Clock& clock) {
+// The next writer deletes the orphans that this one leaves.
+constexpr Duration kLastReaderPollTimeout = 2s;
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Writer>>> Writer::Open(Volume& volume, Clock& clock,
+                                                   WriterOptions options) {
   JournalReader journal(volume);
   CLEAT_CO_RETURN_IF_ERROR(co_await journal.Refresh(kDefaultRequestTimeout));
-  JournalState& state = journal.GetState();
+  co_return OpenFromState(volume, clock, journal.GetState(), options);
+}
+
+Result<std::unique_ptr<Writer>> Writer::OpenFromState(Volume& volume, Clock& clock,
+                                                      JournalState& state,
+                                                      const WriterOptions& options) {
   const Superblock& superblock = state.position.superblock;
-  CLEAT_CO_ASSIGN_OR_RETURN(
+  CLEAT_ASSIGN_OR_RETURN(
       FreeSpace free_space,
       FreeSpace::Compute(state.metadata, superblock.GetDataOffset(), volume.GetSizeBytes()));
   auto writer = std::make_unique<Writer>(volume, clock, std::move(state), std::move(free_space));
-  const auto& inodes = writer->GetMetadata().GetInodes();
-  for (auto next = inodes.begin(); next != inodes.end();) {
-    writer->inodes_.DeleteIfUnused(next++->first);
+  if (options.serves_readers) {
+    writer->readers_ =
+        std::make_unique<ReaderMonitor>(volume, clock, writer->journal_, writer->inodes_);
   }
-  co_return writer;
+  writer->inodes_.SetWriteBehindFlag(false);
+  const auto& inodes = writer->GetMetadata().GetInodes();
+  for (const auto& [number, count] : options.reference_counts) {
+    if (inodes.contains(number)) writer->inodes_.AddReference(number, count);
+  }
+  for (auto next = inodes.begin(); next != inodes.end();) {
+    const auto& [number, inode] = *next++;
+    if (inode.entry_reference_count == 0) writer->inodes_.DeleteIfUnused(number);
+  }
+  return writer;
 }
 
 Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space)
     : FileSystem(volume),
+      clock_(clock),
       queue_(volume, clock),
       journal_(std::move(state), queue_),
       allocator_(volume, clock, queue_, journal_, std::move(free_space)),
@@ -53,6 +75,10 @@ Task<Status> Writer::CheckNotFenced() {
 Task<Status> Writer::Close() {
   holes_.UnmapAllHoles();
   inodes_.ReleaseReplacedInodes();
+  if (!inodes_.GetRetainedOrphans().empty()) {
+    const Task<Status> poll = readers_->PollReaders();
+    co_await WaitWithTimeout(clock_, poll, kLastReaderPollTimeout);
+  }
   CLEAT_CO_RETURN_IF_ERROR(co_await SyncAll());
   while (allocator_.IsReclaiming()) co_await allocator_.WaitForAnyReclamation();
   co_await queue_.WaitForUnusedRangeDiscards();

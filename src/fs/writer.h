@@ -6,8 +6,14 @@
 #include "fs/directory_editor.h"
 #include "fs/file_editor.h"
 #include "fs/lock_manager.h"
+#include "fs/reader_monitor.h"
 
 namespace cleat::cleatfs {
+
+struct WriterOptions {
+  bool serves_readers = false;                       // See ReaderMonitor.
+  std::map<InodeNumber, uint64_t> reference_counts;  // Those of a promoted reader.
+};
 
 // The one view that changes a file system. Changes are visible at once and durable after Sync.
 // Metadata changes survive a crash in order: some prefix of them does.
@@ -17,7 +23,12 @@ namespace cleat::cleatfs {
 class Writer final : public FileSystem {
  public:
   // `volume` is open for writing.
-  static Task<Result<std::unique_ptr<Writer>>> Open(Volume& volume, Clock& clock);
+  static Task<Result<std::unique_ptr<Writer>>> Open(Volume& volume, Clock& clock,
+                                                    WriterOptions options = {});
+  // As Open, with a `state` that was read after the open of `volume`. Only success consumes it.
+  static Result<std::unique_ptr<Writer>> OpenFromState(Volume& volume, Clock& clock,
+                                                       JournalState& state,
+                                                       const WriterOptions& options);
   // Use Open.
   Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space);
 
@@ -27,6 +38,14 @@ class Writer final : public FileSystem {
   const Metadata& GetMetadata() const override { return journal_.GetMetadata(); }
   CacheLease& GetLease() { return lease_; }
   LockManager& GetLocks() { return locks_; }
+
+  // These three need WriterOptions::serves_readers.
+  // Whether the caller may report a write as complete before Sync (F3). Ask after Write.
+  bool MayWriteBehind() const { return readers_->MayWriteBehind(); }
+  // Makes that true whenever no reader objects. Completes after the first attempt.
+  Task<Status> RequestWriteBehind() { return readers_->RequestWriteBehind(); }
+  // Lets readers open files with O_RDWR, also after this writer has ended.
+  Task<Status> EndWriteBehind() { return readers_->EndWriteBehind(); }
 
   Task<Errno> Create(EntryName entry, NewInode inode) {
     return directories_.Create(std::move(entry), std::move(inode));
@@ -84,6 +103,7 @@ class Writer final : public FileSystem {
   const Superblock& GetSuperblock() const override { return journal_.GetSuperblock(); }
   Task<Result<Buffer>> ReadVolume(ByteRange range) override;
 
+  Clock& clock_;
   WriteQueue queue_;
   JournalWriter journal_;
   SpaceAllocator allocator_;
@@ -93,6 +113,7 @@ class Writer final : public FileSystem {
   FileEditor files_{GetVolume(), queue_, journal_, allocator_, inodes_, holes_};
   CacheLease lease_;
   LockManager locks_{*this};
+  std::unique_ptr<ReaderMonitor> readers_;
 };
 
 }  // namespace cleat::cleatfs

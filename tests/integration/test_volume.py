@@ -56,7 +56,7 @@ def test_largest_volume_is_thin(cluster):
 
 
 @pytest.mark.parametrize("size, cause", [
-    ("9GiB", "10"), ("0", "10"), ("41TiB", "40"), ("20", "'20'"), ("20GB", "'20GB'"),
+    ("9GiB", "10"), ("0", "10"), ("41TiB", "40"), ("20", "'20'"), ("20Gb", "'20Gb'"),
     ("-20GiB", "-20GiB"), ("99999999999TiB", "too large"),
 ])
 def test_invalid_size(shared_cluster, volume_name, size, cause):

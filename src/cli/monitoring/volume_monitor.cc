@@ -38,6 +38,10 @@ class MeasuredVolume final : public Volume {
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override {
     return volume_->FindLeadingRun(range);
   }
+  Task<Status> PublishReaderState(std::string state) override {
+    return volume_->PublishReaderState(std::move(state));
+  }
+  Task<Result<ReaderStateList>> ListReaderStates() override { return volume_->ListReaderStates(); }
 
  private:
   template <typename T>

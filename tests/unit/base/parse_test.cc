@@ -14,9 +14,15 @@ TEST(ParseTest, ParsesQuantitiesExactly) {
   EXPECT_EQ(*ParseDuration("7d"), 168h);
 }
 
+TEST(ParseTest, ShortSizeUnitsAreBinary) {
+  EXPECT_EQ(*ParseSize("10GB"), 10 * kGiB);
+  EXPECT_EQ(*ParseSize("20Gi"), 20 * kGiB);
+  EXPECT_EQ(*ParseSize("1.5 MB"), 1536 * kKiB);
+}
+
 TEST(ParseTest, RejectsMalformedAndOverflowingQuantities) {
   for (const char* text :
-       {"", "20", "GiB", "-1GiB", "20GB", "20gib", "1e3B", ".5KiB", "1.KiB", "1.2.3KiB", "0.5B",
+       {"", "20", "GiB", "-1GiB", "20Gb", "20gib", "1e3B", ".5KiB", "1.KiB", "1.2.3KiB", "0.5B",
         "1KiB ", "8192PiB", "18446744073709551617B", "340282366920938463463374607431768211457B"}) {
     const Status status = ParseSize(text).status();
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument) << text;
