@@ -6,6 +6,8 @@
 #include <fstream>
 #include <string>
 
+#include "base/tuning.h"
+
 namespace cleat {
 namespace {
 
@@ -19,6 +21,12 @@ std::filesystem::path ReadControlGroup(const std::filesystem::path& root) {
     }
   }
   return {};
+}
+
+int CountAffinityCores() {
+  cpu_set_t cores;
+  // The call fails only on a machine with more than CPU_SETSIZE cores.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace
@@ -37,11 +45,13 @@ std::optional<double> ReadCpuQuota(const std::filesystem::path& root) {
 }
 
 uint32_t CountUsableCores() {
-  cpu_set_t cores;
-  // The call fails only on a machine with more than CPU_SETSIZE cores.
-  const double count =
-      sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+  const double count = CountAffinityCores();
   return static_cast<uint32_t>(std::clamp(ReadCpuQuota().value_or(count), 1.0, count));
+}
+
+bool HasCoresForSpinning(const std::filesystem::path& root) {
+  const double count = CountAffinityCores();
+  return count >= kCoresPerSpinningThread && ReadCpuQuota(root).value_or(count) >= count;
 }
 
 }  // namespace cleat

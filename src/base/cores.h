@@ -16,4 +16,8 @@ std::optional<double> ReadCpuQuota(const std::filesystem::path& root = "/");
 // lower. At least 1.
 uint32_t CountUsableCores();
 
+// Whether any thread may spin: the affinity mask has kCoresPerSpinningThread cores, and no quota is
+// below it.
+bool HasCoresForSpinning(const std::filesystem::path& root = "/");
+
 }  // namespace cleat

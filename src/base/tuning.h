@@ -315,7 +315,7 @@ inline constexpr size_t kSocketSliceBytes = 63 * kKiB;
 inline constexpr int kMaxReceiveSlices = 4;
 inline constexpr int kMaxOutputRounds = 4;
 // A thread polls without sleeping for this long after its last data transfer.
-inline constexpr Duration kPollingDuration = 100ms;
+inline constexpr Duration kPollingDuration = 1ms;
 // The first timeout is shorter than TCP's SYN retransmission, to notice a healed partition. It
 // doubles for a path with long queues.
 inline constexpr Duration kConnectTimeout = 500ms;
@@ -345,7 +345,7 @@ inline constexpr Duration kReceiveProgressInterval = 500ms;
 // A payload of this size, as in an idle mount's journal reads, does not start a spin.
 inline constexpr size_t kMaxIdlePayloadBytes = 64;
 // A shard spins for this long after a payload by default, which covers a commit on a fast disk.
-inline constexpr Duration kShardPollTime = 1ms;
+inline constexpr Duration kShardPollTime = 600us;
 // Each spinning thread needs this many usable cores. Spinning consumes a CPU quota even when it
 // yields, and an exhausted quota stops the whole control group for the rest of the period.
 inline constexpr int kCoresPerSpinningThread = 4;
@@ -365,7 +365,7 @@ inline constexpr unsigned kCompletionEntryCount = 2048;  // The kernel buffers a
 inline constexpr uint32_t kMaxNetworkThreadCount = 3;
 // Longer than the gaps between the messages of a saturated loop, and far shorter than those between
 // occasional bulk frames.
-inline constexpr Duration kNetworkThreadPollTime = 300us;
+inline constexpr Duration kNetworkThreadPollTime = 200us;
 // An offloaded connection is not read while this much of it waits for its home loop.
 inline constexpr uint64_t kReceiveWindowBytes = 512 * kKiB;
 // In a batch, a message takes about as long as this many more bytes.

@@ -10,9 +10,7 @@ namespace cleat {
 namespace {
 
 Duration GetPollTime(const IoOptions& options) {
-  if (!options.polling) return {};
-  const std::optional<double> quota = ReadCpuQuota();
-  return quota && *quota < kCoresPerSpinningThread ? 0ns : options.poll_time;
+  return options.polling && HasCoresForSpinning() ? options.poll_time : 0ns;
 }
 
 std::mt19937_64 CreateRandomGenerator() {
@@ -64,7 +62,8 @@ UringThread::~UringThread() {
 }
 
 Result<std::unique_ptr<Disk>> UringThread::OpenDisk(const std::filesystem::path& directory) {
-  if (options_.disk_latency == 0ns && options_.bulk_write_latency == 0ns) {
+  const bool copies_directly = options_.submits_directly && IsOnTmpfs(directory);
+  if (options_.disk_latency == 0ns && options_.bulk_write_latency == 0ns && !copies_directly) {
     return OpenUringDisk(*loop_, directory, options_.submits_directly);
   }
   if (!copy_threads_) {
@@ -73,7 +72,8 @@ Result<std::unique_ptr<Disk>> UringThread::OpenDisk(const std::filesystem::path&
   }
   return OpenEmulatedDisk(
       *loop_, *copy_threads_, directory,
-      {.base = options_.disk_latency, .bulk_write = options_.bulk_write_latency});
+      {.base = options_.disk_latency, .bulk_write = options_.bulk_write_latency},
+      options_.submits_directly);
 }
 
 void UringThread::PostSocket(EstablishedSocket socket) {

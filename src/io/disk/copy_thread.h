@@ -1,41 +1,55 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
-#include <vector>
 
 #include "io/loop/event_loop.h"
 
 namespace cleat {
 
-// Stands in for the DMA engine of the emulated disk: runs copies in order, in one batch for each
+// Stands in for the DMA engine of the emulated disk. It receives one batch of jobs for each
 // iteration of a home loop. Home loop only, destruction included, which waits for the thread.
 class CopyThread {
  public:
+  struct Job : FreeListAllocated {
+    virtual ~Job() = default;
+    // On the thread, no earlier than `due_time`. Repeated until it returns true.
+    virtual bool CopyPart() = 0;
+    // On the home loop, afterwards.
+    virtual void Finish() = 0;
+
+    Instant due_time;
+    bool is_foreground = false;  // Other jobs let it pass between their parts.
+  };
+
   CopyThread(EventLoop& home, std::unique_ptr<EventLoop> loop)
       : home_(home), loop_(std::move(loop)) {}
+  ~CopyThread() { loop_->Stop(nullptr); }
 
-  // Runs `copy` on the thread, and then `finish` with its result on the home loop.
-  void Submit(Callback<int64_t()> copy, Callback<void(int64_t)> finish);
+  // The hand-off overlaps the time until the job is due.
+  void Submit(std::unique_ptr<Job> job);
 
  private:
-  struct Job {
-    Callback<int64_t()> copy;
-    Callback<void(int64_t)> finish;
-    int64_t result = 0;
+  struct Batch : FreeListAllocated {
+    absl::InlinedVector<std::unique_ptr<Job>, 7> jobs;
   };
 
   void SubmitBatch();
+  // On the thread.
+  void StartJob(std::unique_ptr<Job> job);
+  void RunJob(std::unique_ptr<Job> job);
 
   EventLoop& home_;
   const std::unique_ptr<EventLoop> loop_;
-  std::vector<Job> jobs_;
+  std::unique_ptr<Batch> batch_;  // Null if it would be empty.
 };
 
 struct CopyThreads {
   static Result<std::unique_ptr<CopyThreads>> Start(EventLoop& home, bool polling);
 
-  CopyThread foreground;  // For reads and durable writes.
-  CopyThread background;
+  CopyThread overwrites;   // And reads.
+  CopyThread allocations;  // Filling a hole allocates pages, which can take milliseconds.
 };
 
 }  // namespace cleat

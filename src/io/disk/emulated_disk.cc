@@ -9,12 +9,10 @@ namespace {
 
 constexpr Duration kInjectedLatencyPerKiB = 500ns;
 constexpr uint64_t kInjectedBulkWriteBytes = 512 * kKiB;
-// A larger copy does not run on the loop's thread.
-constexpr uint64_t kMaxInlineBytes = kMaxSmallPayloadBytes + 64 * kKiB;
-// The same while background work waits for the loop.
-constexpr uint64_t kMaxContendedInlineBytes = 8 * kKiB;
-// A write holds the file's lock, for which the loop's own writes wait.
-constexpr uint64_t kMaxBytesPerSystemCall = 64 * kKiB;
+// A larger transfer is no small request, nor a group commit of them.
+constexpr uint64_t kMaxForegroundBytes = kMaxSmallPayloadBytes + 64 * kKiB;
+// Bounds how long a copy occupies the loop, or holds the file's lock.
+constexpr uint64_t kMaxBytesPerSystemCall = 40 * kKiB;
 
 class EmulatedFile final : public UringFile {
  public:
@@ -33,6 +31,27 @@ class EmulatedFile final : public UringFile {
   }
 
  private:
+  struct CopyJob final : CopyThread::Job {
+    // Ends at the last system call, or at one that fails or is short.
+    bool CopyPart() override {
+      result = file->CopyBytes(*transfer);
+      if (result != kMaxBytesPerSystemCall ||
+          transfer->remaining.length == kMaxBytesPerSystemCall) {
+        return true;
+      }
+      transfer->Advance(kMaxBytesPerSystemCall);
+      return false;
+    }
+    void Finish() override {
+      if (transfer->durability == Durability::kUnsynced) --file->allocating_write_count_;
+      file->HandleTransferResult(std::move(transfer), result);
+    }
+
+    std::shared_ptr<EmulatedFile> file;
+    std::unique_ptr<Transfer> transfer;
+    int64_t result = 0;
+  };
+
   std::shared_ptr<EmulatedFile> GetSelf() {
     return std::static_pointer_cast<EmulatedFile>(shared_from_this());
   }
@@ -60,9 +79,27 @@ class EmulatedFile final : public UringFile {
     if (!transfer->IsRead() && transfer->remaining.length >= kInjectedBulkWriteBytes) {
       delay += latency_.bulk_write;
     }
+    const bool allocates = transfer->durability == Durability::kUnsynced;
+    const bool is_locked = allocating_write_count_ > 0 || HasRingOperations();
+    const bool may_block = allocates || (!transfer->IsRead() && is_locked);
+    if (is_on_tmpfs_ && (may_block || GetLoop().IsSaturated())) {
+      if (allocates) ++allocating_write_count_;
+      auto job = std::make_unique<CopyJob>();
+      job->due_time = GetLoop().Now() + delay;
+      job->is_foreground = IsForeground(*transfer);
+      job->file = GetSelf();
+      job->transfer = std::move(transfer);
+      return (may_block ? copy_threads_.allocations : copy_threads_.overwrites)
+          .Submit(std::move(job));
+    }
     RunAfterDelay(delay, [self = GetSelf(), transfer = std::move(transfer)]() mutable {
       self->ContinueTransfer(std::move(transfer));
     });
+  }
+
+  static bool IsForeground(const Transfer& transfer) {
+    return (transfer.IsRead() || transfer.durability == Durability::kDurable) &&
+           transfer.total_bytes <= kMaxForegroundBytes;
   }
 
   void ContinueTransfer(std::unique_ptr<Transfer> transfer) override {
@@ -70,38 +107,22 @@ class EmulatedFile final : public UringFile {
     if (!is_on_tmpfs_ || (!transfer->IsRead() && HasRingOperations())) {
       return UringFile::ContinueTransfer(std::move(transfer));
     }
-    const bool is_background = !transfer->IsRead() && transfer->durability != Durability::kDurable;
-    const bool is_contended = !GetLoop().GetSlices().IsEmpty();
-    if (is_background ||
-        transfer->remaining.length > (is_contended ? kMaxContendedInlineBytes : kMaxInlineBytes)) {
-      return CopyOnThread(is_background ? copy_threads_.background : copy_threads_.foreground,
-                          std::move(transfer));
-    }
-    GetLoop().Defer(EventLoop::Stage::kMemoryIo,
-                    [self = GetSelf(), transfer = std::move(transfer)]() mutable {
-                      const int64_t result = self->CopyBytes(*transfer, kMaxInlineBytes);
-                      self->HandleTransferResult(std::move(transfer), result);
-                    });
-  }
-
-  void CopyOnThread(CopyThread& thread, std::unique_ptr<Transfer> transfer) {
-    // Returns at the last system call, or at one that fails or is short.
-    auto copy = [this, &state = *transfer] {
-      for (;; state.Advance(kMaxBytesPerSystemCall)) {
-        const int64_t result = CopyBytes(state, kMaxBytesPerSystemCall);
-        if (result != kMaxBytesPerSystemCall || state.remaining.length == kMaxBytesPerSystemCall) {
-          return result;
-        }
-      }
-    };
-    thread.Submit(copy, [self = GetSelf(), transfer = std::move(transfer)](int64_t result) mutable {
+    const bool is_foreground = IsForeground(*transfer);
+    const bool is_first_part = transfer->remaining.length == transfer->total_bytes;
+    auto copy = [self = GetSelf(), transfer = std::move(transfer)]() mutable {
+      const int64_t result = self->CopyBytes(*transfer);
       self->HandleTransferResult(std::move(transfer), result);
-    });
+    };
+    if (!is_foreground) {
+      return GetLoop().GetSlices().PushBack(WorkClass::kReplication, std::move(copy));
+    }
+    GetLoop().Defer(is_first_part ? EventLoop::Stage::kMemoryIo : EventLoop::Stage::kNextIteration,
+                    std::move(copy));
   }
 
   // Returns a byte count or a negated error number. Thread-safe.
-  int64_t CopyBytes(Transfer& transfer, uint64_t max_bytes) const {
-    transfer.FillVectors(max_bytes);
+  int64_t CopyBytes(Transfer& transfer) const {
+    transfer.FillVectors(kMaxBytesPerSystemCall);
     const auto copy = transfer.IsRead() ? preadv : pwritev;
     const ssize_t result =
         copy(GetDescriptor(), transfer.vectors.data(), static_cast<int>(transfer.vectors.size()),
@@ -112,14 +133,15 @@ class EmulatedFile final : public UringFile {
   CopyThreads& copy_threads_;
   const InjectedDiskLatency latency_;
   const bool is_on_tmpfs_;
+  size_t allocating_write_count_ = 0;  // Like a fallocate, they hold the file's lock for long.
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop, CopyThreads& copy_threads,
                                                const std::filesystem::path& directory,
-                                               InjectedDiskLatency latency) {
-  return OpenUringDisk(loop, directory, /*submits_directly=*/false,
+                                               InjectedDiskLatency latency, bool submits_directly) {
+  return OpenUringDisk(loop, directory, submits_directly,
                        [&copy_threads, latency](EventLoop& loop, UniqueFd fd, std::string path) {
                          return std::make_shared<EmulatedFile>(loop, copy_threads, std::move(fd),
                                                                std::move(path), latency);

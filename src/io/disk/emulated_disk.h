@@ -14,12 +14,11 @@ struct InjectedDiskLatency {
   Duration bulk_write{};  // IoOptions::bulk_write_latency.
 };
 
-// A Disk for experiments, which only the injection settings select. It delays each operation. On
-// tmpfs it also copies on the loop's thread or on `copy_threads`, because the ring would wake a
-// kernel worker thread for each copy, which no NVMe device needs (journal/disk-submission.md).
-// Otherwise as OpenUringDisk.
+// A Disk for experiments. It delays each operation by `latency`. On tmpfs it also copies on the
+// loop's thread or on `copy_threads`, because the ring would wake a kernel worker thread for each
+// copy, which no NVMe device needs (journal/disk-submission.md). Otherwise as OpenUringDisk.
 Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop, CopyThreads& copy_threads,
                                                const std::filesystem::path& directory,
-                                               InjectedDiskLatency latency);
+                                               InjectedDiskLatency latency, bool submits_directly);
 
 }  // namespace cleat

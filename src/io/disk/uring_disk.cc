@@ -252,6 +252,12 @@ std::shared_ptr<UringFile> MakeUringFile(EventLoop& loop, UniqueFd fd, std::stri
   return std::make_shared<UringFile>(loop, std::move(fd), std::move(path));
 }
 
+bool IsOnTmpfs(const fs::path& path) {
+  struct statfs file_system = {};
+  if (statfs(path.c_str(), &file_system) == 0) return file_system.f_type == TMPFS_MAGIC;
+  return path.has_relative_path() && IsOnTmpfs(path.parent_path());
+}
+
 bool IsOnTmpfs(int fd) {
   struct statfs file_system = {};
   return fstatfs(fd, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;

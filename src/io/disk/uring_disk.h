@@ -20,5 +20,7 @@ Result<std::unique_ptr<Disk>> OpenUringDisk(EventLoop& loop, const std::filesyst
                                             FileFactory make_file = MakeUringFile);
 
 bool IsOnTmpfs(int fd);
+// If `path` is absent, its nearest ancestor decides.
+bool IsOnTmpfs(const std::filesystem::path& path);
 
 }  // namespace cleat

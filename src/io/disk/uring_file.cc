@@ -139,7 +139,7 @@ void UringFile::RunTransfer(std::optional<Durability> durability, uint64_t offse
     range.length += buffer.size();
   }
   CheckAligned(range);
-  auto transfer = std::make_unique<Transfer>(FreeListAllocated(), durability, range,
+  auto transfer = std::make_unique<Transfer>(FreeListAllocated(), durability, range.length, range,
                                              std::move(buffers), std::move(finish));
   if (range.empty()) return transfer->Finish({});
   StartTransfer(std::move(transfer));
@@ -148,7 +148,6 @@ void UringFile::RunTransfer(std::optional<Durability> durability, uint64_t offse
 void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
   Transfer& state = *transfer;
   state.FillVectors(state.remaining.length);
-  ++ring_operation_count_;
   const bool is_durable = state.durability == Durability::kDurable;
   const bool is_direct =
       policy_ && policy_->StartTransfer(loop_.Now(), is_durable, completion_time_);
@@ -161,7 +160,6 @@ void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
       },
       [self = shared_from_this(), transfer = std::move(transfer)](int32_t result,
                                                                   uint32_t) mutable {
-        --self->ring_operation_count_;
         self->completion_time_ = self->loop_.Now();
         if (self->policy_) self->policy_->FinishTransfer(self->completion_time_);
         self->HandleTransferResult(std::move(transfer), result);

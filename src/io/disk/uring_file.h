@@ -42,6 +42,7 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
   // The state of one read or write, which may take several system calls.
   struct Transfer : FreeListAllocated {
     std::optional<Durability> durability;  // Absent for a read.
+    uint64_t total_bytes = 0;
     ByteRange remaining;
     std::vector<Buffer> buffers;
     Callback<void(Status, Transfer&)> finish;
@@ -76,6 +77,7 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
 
   EventLoop& GetLoop() const { return loop_; }
   int GetDescriptor() const { return fd_.get(); }
+  // Whether an Operation is in progress.
   bool HasRingOperations() const { return ring_operation_count_ > 0; }
 
  private:

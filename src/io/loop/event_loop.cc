@@ -11,7 +11,6 @@
 #include <optional>
 
 #include "base/fork_guard.h"
-#include "base/spin_lock.h"
 #include "base/thread.h"
 #include "base/tuning.h"
 #include "io/loop/fd_watcher.h"
@@ -108,12 +107,7 @@ Clock::TimerId EventLoop::Schedule(Duration delay, Callback<> callback) {
 }
 
 void EventLoop::Post(Callback<> callback) {
-  {
-    const auto lock = LockWithSpinning(posted_mutex_);
-    posted_callbacks_.push_back(std::move(callback));
-    if (posted_callbacks_.size() > 1) return;  // The first one has notified the loop.
-    has_posted_callbacks_.store(true);
-  }
+  if (!posted_callbacks_.Push(std::move(callback))) return;  // The first one has notified the loop.
   // Sequentially consistent, as in SleepForEvents: at least one side sees the other's store.
   if (sleeping_.load()) eventfd_write(wakeup_event_.get(), 1);
 }
@@ -170,7 +164,8 @@ void EventLoop::RunIteration() {
   RunCallbacks(stages_[static_cast<size_t>(Stage::kNextIteration)]);
   if (HasKernelWork()) CheckEnterResult(io_uring_get_events(&ring_));
   ReapCompletions();
-  RunTimers(start);
+  // After a pause of the thread, the events that arrived meanwhile precede its timeouts.
+  RunTimers(std::min(Now(), start + kMaxForegroundLead));
   RunPostedCallbacks();
   RunOutputStages();
   if (io_uring_sq_ready(&ring_) > 0) CheckEnterResult(io_uring_submit(&ring_));
@@ -187,12 +182,8 @@ void EventLoop::RunCallbacks(std::vector<Callback<>>& callbacks) {
 }
 
 void EventLoop::RunPostedCallbacks() {
-  if (!has_posted_callbacks_.load(std::memory_order_relaxed)) return;
-  {
-    const auto lock = LockWithSpinning(posted_mutex_);
-    running_callbacks_.swap(posted_callbacks_);
-    has_posted_callbacks_.store(false, std::memory_order_relaxed);
-  }
+  if (posted_callbacks_.IsEmpty()) return;
+  posted_callbacks_.TakeAll(running_callbacks_);
   RunCallbacks(running_callbacks_);
 }
 
@@ -206,7 +197,8 @@ void EventLoop::RunTimers(Instant now) {
 void EventLoop::RunOutputStages() {
   // One stage can queue work for an earlier one. A task that always does must not starve I/O.
   for (int round = 0; round < kMaxOutputRounds; ++round) {
-    for (const Stage stage : {Stage::kYield, Stage::kSend, Stage::kMemoryIo}) {
+    for (const Stage stage :
+         {Stage::kHandOff, Stage::kYield, Stage::kHandOff, Stage::kSend, Stage::kMemoryIo}) {
       auto& callbacks = stages_[static_cast<size_t>(stage)];
       if (!callbacks.empty()) RunCallbacks(callbacks);
     }
@@ -253,7 +245,7 @@ bool EventLoop::HasKernelWork() const {
 }
 
 bool EventLoop::HasEvents() const {
-  return HasKernelWork() || io_uring_cq_ready(&ring_) > 0 || has_posted_callbacks_.load();
+  return HasKernelWork() || io_uring_cq_ready(&ring_) > 0 || !posted_callbacks_.IsEmpty();
 }
 
 bool EventLoop::HasForegroundWork() const {
@@ -288,7 +280,7 @@ void EventLoop::SleepForEvents() {
   const Duration timeout = std::min(timers_.GetNextDeadline() - Now(), kMaxSleepTime);
   if (timeout <= 0ns) return;
   sleeping_.store(true);
-  if (!has_posted_callbacks_.load()) {
+  if (posted_callbacks_.IsEmpty()) {
     __kernel_timespec time = {.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
     io_uring_cqe* entry = nullptr;
     CheckEnterResult(io_uring_wait_cqe_timeout(&ring_, &entry, &time));
@@ -299,10 +291,7 @@ void EventLoop::SleepForEvents() {
 // Returns whether there was any. Their destructors may queue or cancel others.
 bool EventLoop::DestroyPendingCallbacks() {
   std::vector<Callback<>> callbacks;
-  {
-    const std::lock_guard lock(posted_mutex_);
-    callbacks.swap(posted_callbacks_);
-  }
+  posted_callbacks_.TakeAll(callbacks);
   for (auto& stage : stages_) {
     std::ranges::move(std::exchange(stage, {}), std::back_inserter(callbacks));
   }

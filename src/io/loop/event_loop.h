@@ -5,7 +5,6 @@
 #include <array>
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
@@ -14,22 +13,29 @@
 #include "io/clock.h"
 #include "io/executor.h"
 #include "io/loop/polling_policy.h"
+#include "io/loop/post_queue.h"
 #include "io/loop/timer_queue.h"
 #include "io/unique_fd.h"
 #include "scheduling/slice_queue.h"
 
 namespace cleat {
 
+// Separates the members that different threads write.
+inline constexpr size_t kCacheLineBytes = 64;
+
 // A thread with an io_uring instance. One iteration:
 //   1. handles completions, posted callbacks, timers and Stage::kNextIteration;
-//   2. runs Stage::kYield, Stage::kSend and Stage::kMemoryIo, in that order;
+//   2. runs Stage::kYield, Stage::kSend and Stage::kMemoryIo, in that order, with Stage::kHandOff
+//      before each of the first two;
 //   3. submits to the ring;
 //   4. runs slices of the other work classes until other work arrives;
 //   5. waits, if no work is left.
 // Only Post, RunAndWait, Stop and GetBusyTime may be called from other threads.
-class EventLoop final : public Clock, public Executor {
+class EventLoop final  // NOLINT(clang-analyzer-optin.performance.Padding)
+    : public Clock,
+      public Executor {
  public:
-  enum class Stage : uint8_t { kNextIteration, kYield, kSend, kMemoryIo };
+  enum class Stage : uint8_t { kNextIteration, kHandOff, kYield, kSend, kMemoryIo };
   // Receives `res` and `flags` of each completion queue entry of one operation.
   using CompletionHandler = Callback<void(int32_t result, uint32_t flags)>;
 
@@ -54,6 +60,12 @@ class EventLoop final : public Clock, public Executor {
   void SetHelperSelector(Callback<EventLoop*(uint64_t)> selector) {
     select_helper_ = std::move(selector);
   }
+
+  // Whether work that another thread can do should leave this loop. Its NetworkThreadPool decides.
+  bool IsSaturated() const { return is_saturated_; }
+  void SetSaturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  // Whether the loop may spin at present, which shows that the machine has spare cores.
+  bool IsPolling() const { return polling_ && !polling_policy_.IsSuspended(Now()); }
 
   // Runs each later iteration under a ForkGuard. Only for a loop that is mostly idle.
   void GuardAgainstFork() { is_fork_guarded_ = true; }
@@ -123,6 +135,7 @@ class EventLoop final : public Clock, public Executor {
 
   const bool polling_;
   bool is_fork_guarded_ = false;
+  bool is_saturated_ = false;
   io_uring ring_ = {};
   size_t operation_count_ = 0;
   bool stopping_ = false;
@@ -130,17 +143,15 @@ class EventLoop final : public Clock, public Executor {
   TimerQueue timers_;
   PollingPolicy polling_policy_;
   bool has_transferred_data_ = false;
-  std::array<std::vector<Callback<>>, 4> stages_;
+  std::array<std::vector<Callback<>>, 5> stages_;
   std::vector<Callback<>> running_callbacks_;
   SliceQueue slices_;
   std::atomic<Duration> busy_time_{};
   Callback<EventLoop*(uint64_t)> select_helper_;
 
-  UniqueFd wakeup_event_;
-  std::mutex posted_mutex_;
-  std::vector<Callback<>> posted_callbacks_;  // Guarded by `posted_mutex_`.
-  std::atomic<bool> has_posted_callbacks_ = false;
+  alignas(kCacheLineBytes) PostQueue posted_callbacks_;
   std::atomic<bool> sleeping_ = false;
+  UniqueFd wakeup_event_;
   std::thread thread_;
 };
 

@@ -6,9 +6,11 @@ namespace cleat {
 namespace {
 
 // Frequent events are load even if they carry no payload, as with read confirmations.
-constexpr Duration kLoadedIdleTime = 1ms;
+constexpr Duration kLoadedIdleTime = 500us;
+// A loaded loop spins for this multiple of its poll time, up to kLoadedSpinTime.
+constexpr int kLoadedSpinFactor = 4;
 constexpr Duration kLoadedSpinTime = 3ms;
-constexpr int kIdleSampleWeight = 16;
+constexpr int kIdleSampleWeight = 32;
 // Sleeping would miss a timer this near by a large fraction of its delay.
 constexpr Duration kNearTimerDelay = 150us;
 
@@ -26,7 +28,7 @@ Instant PollingPolicy::GetSpinDeadline(Instant now, Instant next_timer) const {
   Instant deadline = data_deadline_;
   if (next_timer <= now + kNearTimerDelay) deadline = std::max(deadline, next_timer);
   if (mean_idle_time_ <= kLoadedIdleTime) {
-    deadline = std::max(deadline, now + std::min(kLoadedSpinTime, poll_time_));
+    deadline = std::max(deadline, now + std::min(kLoadedSpinTime, kLoadedSpinFactor * poll_time_));
   }
   return std::max(deadline, now);
 }

@@ -24,7 +24,8 @@ Instant GetSteadyTime() { return Instant(std::chrono::steady_clock::now().time_s
 void SetSpinLimit(Duration limit) { spin_limit = limit; }
 
 int GetMaxSpinningThreadCount() {
-  static const int kCount = static_cast<int>(CountUsableCores()) / kCoresPerSpinningThread;
+  static const int kCount =
+      HasCoresForSpinning() ? static_cast<int>(CountUsableCores()) / kCoresPerSpinningThread : 0;
   return kCount;
 }
 

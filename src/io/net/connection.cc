@@ -216,7 +216,9 @@ void Connection::ReceiveFrames() {
     }
     const bool was_foreground = GetReceiveClass() == WorkClass::kForeground;
     if (const Status status = ReceiveSlice(); !status.ok()) return Fail(status);
-    if (!was_foreground || !IsOpen() || GetReceiveClass() != WorkClass::kForeground) break;
+    if (!IsOpen()) return;
+    owner_->HandleReceiveProgress();
+    if (!was_foreground || GetReceiveClass() != WorkClass::kForeground) break;
   }
   if (hung_up_ && !CanReceive()) return Fail(GetHangUpReason());
   ScheduleReceive();

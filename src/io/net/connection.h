@@ -54,6 +54,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
     // A frame over kMaxSmallFrameBytes is being sent or received.
     virtual void HandleBulkTransfer() {}
     virtual void HandleSendProgress() {}
+    // The messages of one read of the socket have been handled.
+    virtual void HandleReceiveProgress() {}
     // See MessageReceiver.
     virtual void HandleReceiveDelay() {}
   };

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace cleat {
+namespace {
+
+constexpr Duration kMaxGroupDuration = 8us;
+
+}  // namespace
 
 Status ValidateFrameSize(uint64_t header_bytes, uint64_t payload_bytes) {
   if (header_bytes <= kMaxMessageHeaderBytes && payload_bytes <= kMaxMessagePayloadBytes) return {};
@@ -88,6 +93,13 @@ void FrameQueue::Push(Message message, Instant due_time) {
   queued_bytes_ += GetFrameBytes(message);
   total_bytes_ += GetFrameBytes(message);
   entries_.push_back({std::move(message), due_time});
+  if (due_time == Instant()) return;
+  // Without injected latency, frames that are queued together would share one system call.
+  if (due_time > group_start_time_ + kMaxGroupDuration) group_start_time_ = due_time;
+  for (auto entry = entries_.rbegin();
+       entry != entries_.rend() && entry->due_time >= group_start_time_; ++entry) {
+    entry->due_time = due_time;
+  }
 }
 
 size_t FrameQueue::Pop(std::span<char> output, Instant now, size_t max_copied_payload_bytes) {

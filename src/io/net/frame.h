@@ -74,7 +74,8 @@ class FrameQueue {
   FrameQueue(const FrameQueue&) = delete;
   ~FrameQueue() { Clear(); }
 
-  // The message's size must be valid. Due times must not decrease.
+  // The message's size must be valid. Due times must not decrease. Frames whose due times differ by
+  // a few microseconds wait for the last of them.
   void Push(Message message, Instant due_time);
   // Moves the next bytes of the stream that are due at `now` to `output`. Returns their count.
   // Stops at a payload of which more than `max_copied_payload_bytes` are left.
@@ -107,7 +108,8 @@ class FrameQueue {
   void Advance(size_t byte_count);
 
   std::deque<Entry, FreeListAllocator<Entry>> entries_;
-  size_t front_offset_ = 0;  // Bytes of the first frame that were already popped.
+  Instant group_start_time_;  // The first due time of the frames that share the last one.
+  size_t front_offset_ = 0;   // Bytes of the first frame that were already popped.
   uint64_t queued_bytes_ = 0;
   uint64_t& total_bytes_;
 };

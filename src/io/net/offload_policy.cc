@@ -6,40 +6,21 @@
 #include "base/tuning.h"
 
 namespace cleat {
+namespace {
 
-std::optional<size_t> OffloadPolicy::AddSample(const Sample& sample) {
-  std::ranges::fill(thread_costs_, 0);
-  uint64_t total_cost = 0;
-  for (const ConnectionSample& connection : sample.connections) {
-    thread_costs_[connection.thread_index] += connection.cost;
-    total_cost += connection.cost;
-  }
-  mean_connection_cost_ = total_cost / std::max<size_t>(sample.connections.size(), 1);
-  UpdateSaturation(sample);
-  UpdateThreadCount(sample);
-  return SelectConnectionToMove(sample.connections);
-}
+// While a hand-off is cheap, both thresholds are lower by this much.
+constexpr double kCheapHandOffMargin = 0.25;
 
-size_t OffloadPolicy::AssignThread() {
-  const size_t index = FindLeastLoadedThread();
-  thread_costs_[index] += mean_connection_cost_ + 1;
-  return index;
-}
+}  // namespace
 
-void OffloadPolicy::UpdateSaturation(const Sample& sample) {
+void SaturationDetector::AddSample(const Sample& sample) {
   home_utilization_ += (sample.home_utilization - home_utilization_) * kLoadSmoothingFactor;
-  double total_cost = 1;
-  double small_frame_cost = 0;
-  for (const ConnectionSample& connection : sample.connections) {
-    total_cost += static_cast<double>(connection.cost);
-    if (!connection.has_bulk_frames) small_frame_cost += static_cast<double>(connection.cost);
-  }
-  const double demand =
-      sample.home_utilization + sample.network_utilization * small_frame_cost / total_cost;
+  const double margin = sample.is_hand_off_cheap ? kCheapHandOffMargin : 0;
+  const double demand = sample.home_utilization + sample.offloaded_utilization;
   // A burst delays the return without cancelling it.
-  light_period_count_ =
-      demand < kLightUtilization ? light_period_count_ + 1 : std::max(light_period_count_ - 2, 0);
-  if (home_utilization_ > kSaturatedUtilization) {
+  light_period_count_ = demand < kLightUtilization - margin ? light_period_count_ + 1
+                                                            : std::max(light_period_count_ - 2, 0);
+  if (home_utilization_ > kSaturatedUtilization - margin) {
     is_saturated_ = true;
     light_period_count_ = 0;
   } else if (light_period_count_ >= kReturnPeriodCount) {
@@ -48,7 +29,25 @@ void OffloadPolicy::UpdateSaturation(const Sample& sample) {
   }
 }
 
-void OffloadPolicy::UpdateThreadCount(const Sample& sample) {
+std::optional<size_t> ThreadBalancer::AddSample(const Sample& sample) {
+  std::ranges::fill(thread_costs_, 0);
+  uint64_t total_cost = 0;
+  for (const ConnectionSample& connection : sample.connections) {
+    thread_costs_[connection.thread_index] += connection.cost;
+    total_cost += connection.cost;
+  }
+  mean_connection_cost_ = total_cost / std::max<size_t>(sample.connections.size(), 1);
+  UpdateThreadCount(sample);
+  return SelectConnectionToMove(sample.connections);
+}
+
+size_t ThreadBalancer::AssignThread() {
+  const size_t index = FindLeastLoadedThread();
+  thread_costs_[index] += mean_connection_cost_ + 1;
+  return index;
+}
+
+void ThreadBalancer::UpdateThreadCount(const Sample& sample) {
   network_utilization_ +=
       (sample.network_utilization - network_utilization_) * kLoadSmoothingFactor;
   const auto count = static_cast<double>(active_thread_count_);
@@ -59,7 +58,7 @@ void OffloadPolicy::UpdateThreadCount(const Sample& sample) {
   }
 }
 
-std::optional<size_t> OffloadPolicy::SelectConnectionToMove(
+std::optional<size_t> ThreadBalancer::SelectConnectionToMove(
     std::span<const ConnectionSample> connections) {
   const uint64_t least_cost = thread_costs_[FindLeastLoadedThread()];
   const uint64_t greatest_cost = std::ranges::max(thread_costs_);
@@ -83,7 +82,7 @@ std::optional<size_t> OffloadPolicy::SelectConnectionToMove(
   return best_index;
 }
 
-size_t OffloadPolicy::FindLeastLoadedThread() const {
+size_t ThreadBalancer::FindLeastLoadedThread() const {
   const std::span active_costs = std::span(thread_costs_).first(active_thread_count_);
   return std::ranges::min_element(active_costs) - active_costs.begin();
 }

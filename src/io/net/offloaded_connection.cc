@@ -12,11 +12,11 @@ uint64_t GetChargedBytes(const Message& message) {
 }  // namespace
 
 void MessageBatcher::Push(OffloadedConnection& connection, Message&& message, Instant due_time) {
-  if (items_.empty()) {
-    items_.reserve(8);
-    source_.Defer(EventLoop::Stage::kSend, [this] { Flush(); });
+  if (!batch_) {
+    batch_ = std::make_unique_for_overwrite<Batch>();
+    source_.Defer(EventLoop::Stage::kHandOff, [this] { Flush(); });
   }
-  items_.emplace_back(&connection, std::move(message), due_time);
+  batch_->items.emplace_back(&connection, std::move(message), due_time);
 }
 
 void MessageBatcher::Post(Callback<> callback) {
@@ -25,9 +25,8 @@ void MessageBatcher::Post(Callback<> callback) {
 }
 
 void MessageBatcher::Flush() {
-  if (items_.empty()) return;
-  target_.Post(
-      [handler = handler_, batch = std::exchange(items_, {})]() mutable { handler(batch); });
+  if (!batch_) return;
+  target_.Post([handler = handler_, batch = std::move(batch_)] { handler(batch->items); });
 }
 
 NetworkThread::NetworkThread(EventLoop& home, std::unique_ptr<EventLoop> loop,
@@ -69,7 +68,7 @@ void OffloadedConnection::Send(Message&& message, Instant due_time) {
   submitted_bytes_ += GetFrameBytes(message);
   ++submitted_count_;
   cost_ += GetChargedBytes(message);
-  SetAccountedBytes(GetQueuedBytes());
+  SetAccountedBytes(GetMaxQueuedBytes());
   PublishWorkClass();
   thread_.outgoing_.Push(*this, std::move(message), due_time);
 }
@@ -105,7 +104,8 @@ void OffloadedConnection::Close() {
 
 OffloadedConnection::Usage OffloadedConnection::TakeUsage() {
   SetAccountedBytes(GetQueuedBytes());
-  return {std::exchange(cost_, 0), has_bulk_frames_.exchange(false, std::memory_order_relaxed)};
+  return {std::exchange(cost_, 0), has_bulk_frames_.exchange(false, std::memory_order_relaxed),
+          owner_->GetWorkClass() == WorkClass::kForeground};
 }
 
 TransferCounters OffloadedConnection::SampleTransfer() {
@@ -128,7 +128,7 @@ void OffloadedConnection::PublishWorkClass() {
   if (work_class != GetWorkClass()) work_class_.store(work_class, std::memory_order_relaxed);
 }
 
-void OffloadedConnection::ReceiveBatch(std::vector<MessageBatcher::Item>& batch) {
+void OffloadedConnection::ReceiveBatch(std::span<MessageBatcher::Item> batch) {
   for (MessageBatcher::Item& item : batch) __builtin_prefetch(item.message.header.data());
   for (auto item = batch.begin(); item != batch.end();) {
     OffloadedConnection& connection = *item->connection;
@@ -189,7 +189,7 @@ void OffloadedConnection::FinishDelivery() {
   std::exchange(owner_, nullptr)->HandleReturn(*std::move(returned_state_), queue_);
 }
 
-void OffloadedConnection::SendBatch(std::vector<MessageBatcher::Item>& batch) {
+void OffloadedConnection::SendBatch(std::span<MessageBatcher::Item> batch) {
   for (auto& [offloaded, message, due_time] : batch) {
     if (!offloaded->connection_) continue;
     offloaded->thread_.loop_->RecordDataTransfer();

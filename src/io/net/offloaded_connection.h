@@ -16,9 +16,6 @@ namespace cleat {
 
 class OffloadedConnection;
 
-// Separates the members that different threads write.
-inline constexpr size_t kCacheLineBytes = 64;
-
 // Passes messages from one loop to another, in one batch for each iteration. Source loop only.
 class MessageBatcher {
  public:
@@ -27,7 +24,10 @@ class MessageBatcher {
     Message message;
     Instant due_time;
   };
-  using Handler = void (*)(std::vector<Item>& batch);
+  struct Batch : FreeListAllocated {
+    absl::InlinedVector<Item, 6, FreeListAllocator<Item>> items;
+  };
+  using Handler = void (*)(std::span<Item> batch);
 
   MessageBatcher(EventLoop& source, EventLoop& target, Handler handler)
       : source_(source), target_(target), handler_(handler) {}
@@ -35,14 +35,13 @@ class MessageBatcher {
   void Push(OffloadedConnection& connection, Message&& message, Instant due_time);
   // Runs `callback` on the target loop, after the messages that were pushed before it.
   void Post(Callback<> callback);
-
- private:
   void Flush();
 
+ private:
   EventLoop& source_;
   EventLoop& target_;
   const Handler handler_;
-  std::vector<Item> items_;
+  std::unique_ptr<Batch> batch_;  // Null if it would be empty.
 };
 
 // Serves the offloaded connections of one home loop. Home loop only, destruction included.
@@ -97,6 +96,7 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   struct Usage {
     uint64_t cost = 0;
     bool has_bulk_frames = false;
+    bool is_foreground = false;
   };
 
   // The connection's queue counts towards `total_queued_bytes`, as of the last Send or TakeUsage.
@@ -114,8 +114,11 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
 
   bool IsRunning() const { return is_running_; }
   uint64_t GetQueuedBytes() const {
-    return submitted_bytes_ - sent_bytes_.load(std::memory_order_relaxed);
+    known_sent_bytes_ = sent_bytes_.load(std::memory_order_relaxed);
+    return GetMaxQueuedBytes();
   }
+  // An upper bound, which reads no memory of the network thread.
+  uint64_t GetMaxQueuedBytes() const { return submitted_bytes_ - known_sent_bytes_; }
   uint64_t GetMessageCount() const {
     return submitted_count_ - sent_count_.load(std::memory_order_relaxed);
   }
@@ -124,8 +127,8 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   // Returns the previous sample, and requests the next.
   TransferCounters SampleTransfer();
 
-  static void SendBatch(std::vector<MessageBatcher::Item>& batch);
-  static void ReceiveBatch(std::vector<MessageBatcher::Item>& batch);
+  static void SendBatch(std::span<MessageBatcher::Item> batch);
+  static void ReceiveBatch(std::span<MessageBatcher::Item> batch);
 
  private:
   // On the home loop.
@@ -143,6 +146,7 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   bool PollReceiveWindow(WorkClass work_class) override;
   void HandleBulkTransfer() override { has_bulk_frames_.store(true, std::memory_order_relaxed); }
   void HandleSendProgress() override;
+  void HandleReceiveProgress() override { thread_.incoming_.Flush(); }
   void HandleReceiveDelay() override;
 
   NetworkThread& thread_;
@@ -153,13 +157,14 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   uint64_t& total_queued_bytes_;
   uint64_t accounted_bytes_ = 0;
   uint64_t submitted_bytes_ = 0;
+  mutable uint64_t known_sent_bytes_ = 0;
   uint64_t submitted_count_ = 0;
   uint64_t cost_ = 0;
   std::atomic<uint64_t> delivered_bytes_ = 0;
   TransferCounters transfer_;
   bool is_running_ = true;
   bool is_delivery_scheduled_ = false;
-  std::deque<Message> inbox_;
+  std::deque<Message, FreeListAllocator<Message>> inbox_;
   // These take effect once `inbox_` is empty.
   Status failure_;
   std::optional<ConnectionState> returned_state_;

@@ -64,11 +64,8 @@ class TcpNetwork::TcpChannel : public Channel,
   bool IsConnected() const { return connection_ || offloaded_; }
 
   bool Enqueue(Message message) {
-    const uint64_t message_count =
-        queue_.GetMessageCount() + (offloaded_ ? offloaded_->GetMessageCount() : 0);
     if (!ValidateFrameSize(message.header.size(), message.payload.size()).ok() ||
-        message_count >= kMaxQueuedMessages ||
-        GetQueuedBytes() + GetFrameBytes(message) > network_.limits_.max_channel_queue_bytes) {
+        !HasQueueSpace(GetFrameBytes(message))) {
       return false;
     }
     RecordTraffic(message);
@@ -90,6 +87,18 @@ class TcpNetwork::TcpChannel : public Channel,
 
  private:
   WorkClass GetWorkClass() const final { return Channel::GetWorkClass(); }
+
+  bool HasQueueSpace(uint64_t frame_bytes) const {
+    const uint64_t max_bytes = network_.limits_.max_channel_queue_bytes;
+    static_assert(kMaxSmallFrameBytes / sizeof(FramePrefix) < kMaxQueuedMessages);
+    if (offloaded_ && queue_.IsEmpty() &&
+        offloaded_->GetMaxQueuedBytes() + frame_bytes <= std::min(max_bytes, kMaxSmallFrameBytes)) {
+      return true;
+    }
+    const uint64_t message_count =
+        queue_.GetMessageCount() + (offloaded_ ? offloaded_->GetMessageCount() : 0);
+    return message_count < kMaxQueuedMessages && GetQueuedBytes() + frame_bytes <= max_bytes;
+  }
 
   void HandleMessage(Message message) final {
     if (network_.receiver_ == nullptr) return;
@@ -117,9 +126,9 @@ class TcpNetwork::TcpChannel : public Channel,
     NetworkThreadPool* pool = network_.pool_.get();
     if (message.payload.size() > kMaxIdlePayloadBytes) {
       GetLoop().RecordDataTransfer();
-      if (pool != nullptr) pool->StartSampling();
+      if (pool != nullptr) pool->RecordPayload(counted_time_);
     }
-    if (connection_ && pool != nullptr && pool->IsSaturated()) ScheduleOffload();
+    if (connection_ && GetLoop().IsSaturated()) ScheduleOffload();
   }
 
   void ScheduleOffload() {
@@ -155,6 +164,7 @@ class TcpNetwork::TcpChannel : public Channel,
   std::shared_ptr<Connection> connection_;
   std::shared_ptr<OffloadedConnection> offloaded_;
   bool is_offload_scheduled_ = false;
+  Instant counted_time_;  // See NetworkThreadPool::RecordPayload.
 };
 
 class TcpNetwork::InboundChannel final : public TcpChannel {

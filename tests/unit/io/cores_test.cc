@@ -21,6 +21,7 @@ TEST(CoresTest, QuotaIsTheLowestOfTheControlGroupAndItsAncestors) {
   EXPECT_EQ(ReadCpuQuota(root.GetPath("")), 8.0);
   write_file("sys/fs/cgroup/pod/cpu.max", "75000 50000\n");
   EXPECT_EQ(ReadCpuQuota(root.GetPath("")), 1.5);
+  EXPECT_FALSE(HasCoresForSpinning(root.GetPath("")));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <fstream>
 
+#include "io/loop/event_loop.h"
 #include "unit/io/io_test_support.h"
 
 namespace cleat {
@@ -12,14 +13,17 @@ namespace {
 namespace fs = std::filesystem;
 using testing::ElementsAre;
 
-// The parameters are the parent directory, on tmpfs or on a block device, and whether the disk is
-// emulated.
-class DiskTest : public testing::TestWithParam<std::tuple<const char*, bool>> {
+// The parameters are the parent directory, on tmpfs or on a block device, whether latency is
+// injected, and IoOptions::submits_directly.
+class DiskTest : public testing::TestWithParam<std::tuple<const char*, bool, bool>> {
  protected:
   static const char* GetParentDirectory() { return std::get<0>(GetParam()); }
   static bool IsEmulated() { return std::get<1>(GetParam()); }
+  static bool SubmitsDirectly() { return std::get<2>(GetParam()); }
 
-  void SetUp() override { OpenDisk({.disk_latency = IsEmulated() ? 1us : 0us}); }
+  void SetUp() override {
+    OpenDisk({.disk_latency = IsEmulated() ? 1us : 0us, .submits_directly = SubmitsDirectly()});
+  }
   void TearDown() override { CloseDisk(); }
 
   void OpenDisk(const IoOptions& options) {
@@ -152,26 +156,39 @@ TEST_P(DiskTest, InjectedLatencyDelaysEachWriteIndependently) {
   thread_->RunAndWait([&] { EXPECT_FALSE(std::exchange(bulk_write, {}).IsDone()); });
 }
 
-// Returns how many read and write system calls this thread has made. The ring's are not counted.
-uint64_t CountTransferSystemCalls() {
+// Returns the bytes of this thread's read and write system calls. The ring's are not counted.
+uint64_t CountCopiedBytes() {
   std::ifstream counters("/proc/thread-self/io");
   uint64_t total_count = 0;
   uint64_t count = 0;
   for (std::string name; counters >> name >> count;) {
-    if (name == "syscr:" || name == "syscw:") total_count += count;
+    if (name == "rchar:" || name == "wchar:") total_count += count;
   }
   return total_count;
 }
 
-TEST_P(DiskTest, OnlyTheEmulatedDiskOnTmpfsBypassesTheRing) {
+TEST_P(DiskTest, OnlyAnEmulatedOrDirectDiskOnTmpfsBypassesTheRing) {
   constexpr uint64_t kWriteCount = 50;
-  const auto count_system_calls = [&] { return CallAndWait(*thread_, CountTransferSystemCalls); };
-  const uint64_t initial_count = count_system_calls();
+  const auto count_copied_bytes = [&] { return CallAndWait(*thread_, CountCopiedBytes); };
+  const uint64_t initial_count = count_copied_bytes();
   for (uint64_t index = 0; index < kWriteCount; ++index) {
     ASSERT_THAT(Write(0, {MakeRandomBuffer(kBlockBytes, 1)}), IsOk());
   }
-  EXPECT_EQ(count_system_calls() - initial_count >= kWriteCount,
-            IsEmulated() && GetParentDirectory() == std::string_view("/dev/shm"));
+  EXPECT_EQ(
+      count_copied_bytes() - initial_count >= kWriteCount * kBlockBytes,
+      (IsEmulated() || SubmitsDirectly()) && GetParentDirectory() == std::string_view("/dev/shm"));
+}
+
+TEST_P(DiskTest, SaturatedLoopCopiesNothing) {
+  thread_->RunAndWait(
+      [&] { dynamic_cast<EventLoop&>(thread_->GetRuntime().executor).SetSaturated(true); });
+  const uint64_t initial_count = CallAndWait(*thread_, CountCopiedBytes);
+  for (size_t block_count = 1; block_count <= 60; ++block_count) {
+    const Buffer data = MakeRandomBuffer(block_count * kBlockBytes, block_count);
+    ASSERT_THAT(Write(0, {data}), IsOk());
+    EXPECT_TRUE(Read({0, data.size()}) == data.view());
+  }
+  EXPECT_LT(CallAndWait(*thread_, CountCopiedBytes) - initial_count, kBlockBytes);
 }
 
 // Under ThreadSanitizer. The relaxed flag orders the threads without telling it.
@@ -191,7 +208,7 @@ TEST_P(DiskTest, DescriptorThatIsReusedAfterItsCloseIsNoDataRace) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, DiskTest,
-                         testing::Combine(testing::Values("/dev/shm", "/var/tmp"),
+                         testing::Combine(testing::Values("/dev/shm", "/var/tmp"), testing::Bool(),
                                           testing::Bool()));
 
 }  // namespace

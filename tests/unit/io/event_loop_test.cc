@@ -153,7 +153,7 @@ TEST(PollingPolicyTest, SpinsUnderLoadOrForANearTimer) {
   PollingPolicy policy(100ms);
   EXPECT_EQ(GetSpinTime(policy), 0ns);
   EXPECT_EQ(policy.GetSpinDeadline(kNow, kNow + 50us), kNow + 50us);
-  RecordIdleTimes(policy, 500us);
+  RecordIdleTimes(policy, 300us);
   EXPECT_GT(GetSpinTime(policy), 500us);
   RecordIdleTimes(policy, 2ms);
   EXPECT_EQ(GetSpinTime(policy), 0ns);
@@ -164,6 +164,21 @@ TEST(PollingPolicyTest, SpinsForThePollTimeAfterADataTransfer) {
   policy.RecordDataTransfer(kNow);
   EXPECT_EQ(GetSpinTime(policy, kNow + 30ms), 70ms);
   EXPECT_EQ(GetSpinTime(policy, kNow + 101ms), 0ns);
+}
+
+TEST(PollingPolicyTest, LightVolumeSpinsForUnderFivePercentOfTheTime) {
+  PollingPolicy policy(IoOptions().poll_time);
+  Duration spin_time{};
+  Instant now = kNow;
+  for (int commit_index = 0; commit_index < 1000; ++commit_index) {
+    for (const Duration idle_time : {50us, 600us, 50us, 80'000us}) {
+      policy.RecordDataTransfer(now);
+      spin_time += std::min(GetSpinTime(policy, now), idle_time);
+      policy.RecordIdleTime(idle_time);
+      now += idle_time;
+    }
+  }
+  EXPECT_LT(spin_time, (now - kNow) / 20);
 }
 
 TEST(PollingPolicyTest, RarePreemptionDoesNotSuspendPolling) {

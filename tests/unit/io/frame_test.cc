@@ -35,6 +35,17 @@ TEST(FrameTest, MessagesSurviveEverySliceSize) {
   }
 }
 
+TEST(FrameTest, FramesThatAreDueTogetherWaitForTheLastOne) {
+  uint64_t total_bytes = 0;
+  FrameQueue queue(total_bytes);
+  const Instant start(1h);
+  for (const Duration offset : {0us, 2us, 20us}) queue.Push({}, start + offset);
+  std::array<char, 3 * sizeof(FramePrefix)> output = {};
+  EXPECT_EQ(queue.Pop(output, start + 1us), 0);
+  EXPECT_EQ(queue.Pop(output, start + 2us), 2 * sizeof(FramePrefix));
+  EXPECT_EQ(queue.GetNextDueTime(), start + 20us);
+}
+
 TEST(FrameTest, LargePayloadIsPoppedWithoutCopy) {
   uint64_t total_bytes = 0;
   FrameQueue queue(total_bytes);
@@ -65,10 +76,10 @@ TEST(FrameTest, ParserAcceptsTheLimitsAndNothingLarger) {
 TEST(FrameTest, QueueHoldsEachFrameUntilItsOwnDueTime) {
   uint64_t total_bytes = 0;
   FrameQueue queue(total_bytes);
-  for (const Duration due_time : {10us, 10us, 11us}) queue.Push({}, Instant(due_time));
+  for (const Duration due_time : {10ms, 10ms, 11ms}) queue.Push({}, Instant(due_time));
   std::vector<char> output(100);
-  EXPECT_EQ(queue.Pop(output, Instant(9us)), 0);
-  EXPECT_EQ(queue.Pop(output, Instant(10us)), 2 * sizeof(FramePrefix));
+  EXPECT_EQ(queue.Pop(output, Instant(9ms)), 0);
+  EXPECT_EQ(queue.Pop(output, Instant(10ms)), 2 * sizeof(FramePrefix));
   EXPECT_EQ(total_bytes, sizeof(FramePrefix));
   queue.Clear();
   EXPECT_EQ(total_bytes, 0);

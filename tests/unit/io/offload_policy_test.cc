@@ -10,7 +10,7 @@ namespace {
 constexpr int kSettlingPeriodCount = 5 * kReturnPeriodCount;
 
 // Returns the last connection that the policy selected to move.
-std::optional<size_t> AddSamples(OffloadPolicy& policy, const OffloadPolicy::Sample& sample,
+std::optional<size_t> AddSamples(ThreadBalancer& policy, const ThreadBalancer::Sample& sample,
                                  int period_count = kSettlingPeriodCount) {
   std::optional<size_t> moved_index;
   for (int period = 0; period < period_count; ++period) {
@@ -19,49 +19,65 @@ std::optional<size_t> AddSamples(OffloadPolicy& policy, const OffloadPolicy::Sam
   return moved_index;
 }
 
+void AddSamples(SaturationDetector& detector, const SaturationDetector::Sample& sample,
+                int period_count = kSettlingPeriodCount) {
+  for (int period = 0; period < period_count; ++period) detector.AddSample(sample);
+}
+
 TEST(OffloadPolicyTest, ModerateLoadWithShortBurstsIsNotSaturation) {
-  OffloadPolicy policy(3);
+  SaturationDetector detector;
   for (int burst = 0; burst < 10; ++burst) {
-    AddSamples(policy, {.home_utilization = 0.5}, 10);
-    AddSamples(policy, {.home_utilization = 1}, 3);
-    EXPECT_FALSE(policy.IsSaturated());
+    AddSamples(detector, {.home_utilization = 0.5}, 10);
+    AddSamples(detector, {.home_utilization = 1}, 3);
+    EXPECT_FALSE(detector.IsSaturated());
   }
-  AddSamples(policy, {.home_utilization = 1}, 10);
-  EXPECT_TRUE(policy.IsSaturated());
+  AddSamples(detector, {.home_utilization = 1}, 10);
+  EXPECT_TRUE(detector.IsSaturated());
 }
 
 TEST(OffloadPolicyTest, SaturationLastsUntilTheHomeLoopCouldServeTheSmallFrames) {
-  OffloadPolicy policy(3);
-  AddSamples(policy, {.home_utilization = 1});
-  AddSamples(policy, {0.4, 0.6, {{.cost = 100}}});
-  EXPECT_TRUE(policy.IsSaturated());
-  AddSamples(policy, {0.4, 0.6, {{.cost = 1}, {.cost = 99, .has_bulk_frames = true}}});
-  EXPECT_FALSE(policy.IsSaturated());
+  SaturationDetector detector;
+  AddSamples(detector, {.home_utilization = 1});
+  AddSamples(detector, {.home_utilization = 0.4, .offloaded_utilization = 0.6});
+  EXPECT_TRUE(detector.IsSaturated());
+  AddSamples(detector, {.home_utilization = 0.4, .offloaded_utilization = 0.1});
+  EXPECT_FALSE(detector.IsSaturated());
+}
+
+TEST(OffloadPolicyTest, CheapHandOffLowersTheThresholds) {
+  SaturationDetector detector;
+  AddSamples(detector, {0.7, 0, /*is_hand_off_cheap=*/false});
+  EXPECT_FALSE(detector.IsSaturated());
+  AddSamples(detector, {0.7, 0, true});
+  AddSamples(detector, {0.3, 0.3, true});
+  EXPECT_TRUE(detector.IsSaturated());
+  AddSamples(detector, {0.2, 0.1, true});
+  EXPECT_FALSE(detector.IsSaturated());
 }
 
 TEST(OffloadPolicyTest, ThreadCountFollowsTheLoad) {
-  OffloadPolicy policy(3);
+  ThreadBalancer policy(3);
   for (const auto& [utilization, expected_count] :
        {std::pair(0.3, 1), {1.0, 2}, {3.0, 3}, {1.2, 3}, {0.7, 2}, {0.0, 1}}) {
     AddSamples(policy, {.network_utilization = utilization});
     EXPECT_EQ(policy.GetActiveThreadCount(), expected_count) << utilization;
   }
-  EXPECT_EQ(AddSamples(policy, {0, 0, {{0, 5}, {2, 0}, {2, 5}}}, 1), 2);
+  EXPECT_EQ(AddSamples(policy, {0, {{0, 5}, {2, 0}, {2, 5}}}, 1), 2);
 }
 
 TEST(OffloadPolicyTest, NewConnectionsAreSpreadOverTheActiveThreads) {
-  OffloadPolicy policy(3);
-  AddSamples(policy, {1, 1, {{.thread_index = 0, .cost = 10}}});
+  ThreadBalancer policy(3);
+  AddSamples(policy, {1, {{.thread_index = 0, .cost = 10}}});
   EXPECT_EQ(policy.AssignThread(), 1);
   EXPECT_EQ(policy.AssignThread(), 0);
 }
 
 TEST(OffloadPolicyTest, OnlyAMoveThatRelievesTheBusiestThreadIsMade) {
-  OffloadPolicy policy(2);
+  ThreadBalancer policy(2);
   AddSamples(policy, {.network_utilization = 2});
-  EXPECT_EQ(AddSamples(policy, {1, 2, {{0, 100}, {1, 10}}}), std::nullopt);
-  EXPECT_EQ(AddSamples(policy, {1, 2, {{0, 50}, {0, 50}, {1, 90}}}), std::nullopt);
-  EXPECT_EQ(AddSamples(policy, {1, 2, {{0, 5}, {0, 40}, {0, 70}, {1, 30}}}), 1);
+  EXPECT_EQ(AddSamples(policy, {2, {{0, 100}, {1, 10}}}), std::nullopt);
+  EXPECT_EQ(AddSamples(policy, {2, {{0, 50}, {0, 50}, {1, 90}}}), std::nullopt);
+  EXPECT_EQ(AddSamples(policy, {2, {{0, 5}, {0, 40}, {0, 70}, {1, 30}}}), 1);
 }
 
 }  // namespace
