@@ -195,12 +195,12 @@ def restart_controllers(cluster, loses_state):
     cluster.try_start_nodes(cluster.list_names("controller"))
 
 
-@pytest.mark.parametrize("variant", ["witness", "restarted", "no-witness"])
+@pytest.mark.parametrize("variant", ["witness", "restarted", "no-witness", "no-evidence"])
 def test_restore_serves_history_before_forced_recovery(variant):
     """K8: after the backup, a forced recovery replaces two members. The survivor is rolled back,
     and only the three old members run for the restore. In the later variants, the controllers
-    restart too; in the last, without their state, and only there does the operator list the new
-    members. Control: the new members run too."""
+    restart too; in the last two, without their state. Only with `no-witness` does the operator list
+    the new members. Control: the new members run too."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
@@ -218,15 +218,15 @@ def test_restore_serves_history_before_forced_recovery(variant):
     cluster.kill_nodes([survivor, *new_names])
     roll_back_disk(cluster, survivor, copy_path)
     replace_etcd(cluster)
-    if variant in ("restarted", "no-witness"):
-        restart_controllers(cluster, loses_state=variant == "no-witness")
+    if variant != "witness":
+        restart_controllers(cluster, loses_state=variant != "restarted")
     restore_metadata(cluster, backup_path,
                      node_names=[*CHUNKSERVERS, *(new_names if variant == "no-witness" else [])])
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])
     # The two other members reveal the rollback, so the survivor counts as lost in either history.
     if poll_until(lambda: FORCED_RECOVERY_COMMAND in cluster.get_status_text(), timeout_s=20):
         abandon_lost_member(cluster)
-    status, data = read_first_page(timeout_s=10)
+    status, data = read_first_page(timeout_s=30)  # A restored leader waits 20 s for witnesses.
     outcome = (
         f"the read gave {status[:40]} and {describe_page(data)}, with warnings"
         f" {cluster.get_status_field('warnings')}"
