@@ -39,8 +39,9 @@ std::vector<UnansweredWrite> ChunkWriter::ListUnansweredWrites() const {
 
 ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   const WriteIndex index = first_index_ + entries_.size();
-  Entry& entry = *entries_.emplace_back(std::make_unique<Entry>());
-  entry.write = std::move(write);
+  Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(*this, index, std::move(write)));
+  entry.continues_log = entry.write.IsSmallWrite() && log_detector_.MatchWrite(entry.write.range);
+  entry.write.is_serial |= entry.continues_log;
   entry.wire_id = last_wire_id_ = std::max(entry.write.request_id, last_wire_id_ + 1);
   if (entry.write.payload.empty()) discards_.insert(index);
   entry.dependencies = last_writers_.Assign(entry.write.range, index);
@@ -52,8 +53,9 @@ ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
 }
 
 void ChunkWriter::Release(WriteIndex index) {
-  FindEntry(index)->state = State::kHeld;
-  candidates_.insert(index);
+  Entry& entry = *FindEntry(index);
+  entry.state = State::kHeld;
+  SendIfPossible(entry);
   SendCandidates();
 }
 
@@ -70,67 +72,75 @@ ChunkWriter::Entry* ChunkWriter::FindEntry(WriteIndex index) const {
 }
 
 // A write that is sent before its dependencies would only occupy the primary's memory.
-bool ChunkWriter::IsSendable(WriteIndex index) const {
-  const Entry* entry = FindEntry(index);
-  if (entry == nullptr || entry->state != State::kHeld) return false;
+bool ChunkWriter::IsSendable(const Entry& entry) const {
+  if (entry.state != State::kHeld) return false;
   const bool may_exceed_span =
-      entry->write.is_serial && sent_beyond_span_.size() < kMaxWritesBeyondSpan;
-  if ((index - first_index_ >= kMaxRequestSpan && !may_exceed_span) ||
-      entry->incomplete_dependency_count > kMaxDependencies) {
+      entry.write.is_serial && sent_beyond_span_.size() < kMaxWritesBeyondSpan;
+  if ((entry.index - first_index_ >= kMaxRequestSpan && !may_exceed_span) ||
+      entry.incomplete_dependency_count > kMaxDependencies) {
     CLEAT_COVER("client_held_write_over_limit");
     return false;
   }
-  return std::ranges::all_of(entry->dependencies, [&](WriteIndex dependency_index) {
+  return std::ranges::all_of(entry.dependencies, [&](WriteIndex dependency_index) {
     const Entry* dependency = FindEntry(dependency_index);
-    return dependency == nullptr || (dependency->state == State::kSent &&
-                                     router_.GetThrottle().KeepsOrder(dependency->write.GetShape(),
-                                                                      entry->write.GetShape()));
+    return dependency == nullptr ||
+           (dependency->state == State::kSent &&
+            router_.GetThrottle().KeepsOrder(dependency->write.GetShape(), entry.write.GetShape()));
   });
+}
+
+void ChunkWriter::SendIfPossible(Entry& entry) {
+  if (!IsSendable(entry)) return;
+  // While it waits at the primary, it holds the windows that independent writes need.
+  if (entry.incomplete_dependency_count > 0 && !entry.write.payload.empty()) {
+    entry.dependent_reservation = dependent_budget_.TryReserve(GetCost(entry.write.payload.size()));
+    if (!entry.dependent_reservation) {
+      over_budget_.insert(entry.index);
+      return;
+    }
+  }
+  over_budget_.erase(entry.index);
+  entry.state = State::kSent;
+  if (entry.index - first_index_ >= kMaxRequestSpan) sent_beyond_span_.insert(entry.index);
+  if (const std::optional<Instant> time = std::exchange(entry.write.issue_time, std::nullopt)) {
+    router_.AddQueueTime(router_.GetClock().Now() - *time);
+  }
+  entry.may_use_reserve = false;
+  router_.StartCall(entry, chunk_.index, entry.write.GetShape());
+  candidates_.insert(entry.dependents.begin(), entry.dependents.end());
 }
 
 void ChunkWriter::SendCandidates() {
   while (!candidates_.empty()) {
-    const WriteIndex index = *candidates_.begin();
+    Entry* entry = FindEntry(*candidates_.begin());
     candidates_.erase(candidates_.begin());
-    if (!IsSendable(index)) continue;
-    Entry& entry = *FindEntry(index);
-    // While it waits at the primary, it holds the windows that independent writes need.
-    if (entry.incomplete_dependency_count > 0 && !entry.write.payload.empty()) {
-      entry.dependent_reservation =
-          dependent_budget_.TryReserve(GetCost(entry.write.payload.size()));
-      if (!entry.dependent_reservation) {
-        over_budget_.insert(index);
-        continue;
-      }
-    }
-    over_budget_.erase(index);
-    entry.state = State::kSent;
-    if (index - first_index_ >= kMaxRequestSpan) sent_beyond_span_.insert(index);
-    entry.task = SendUntilAnswered(index, entry);
-    candidates_.insert(entry.dependents.begin(), entry.dependents.end());
+    if (entry != nullptr) SendIfPossible(*entry);
   }
 }
 
-Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
-  if (const std::optional<Instant> time = std::exchange(entry.write.issue_time, std::nullopt)) {
-    router_.AddQueueTime(router_.GetClock().Now() - *time);
+void ChunkWriter::HandleAnswer(Entry& entry, const Status& status) {
+  if (!status.ok() && !router_.GetFailure().ok()) return;  // The owner fails every write.
+  if (status.ok() && !entry.write.payload.empty() && !entry.may_use_reserve) {
+    volume_needs_reserve_ = needs_reserve_ = false;
   }
-  Status status;
-  for (std::optional<Instant> no_space_time;;) {
-    if (!no_space_time || entry.write.payload.empty() || !co_await IsStillFull()) {
-      status = co_await CallPrimary(entry, /*may_use_reserve=*/false);
-    }
-    if (!status.ok() && !router_.GetFailure().ok()) co_return;  // The owner fails every write.
-    if (status.ok() && !entry.write.payload.empty()) volume_needs_reserve_ = needs_reserve_ = false;
-    if (status.code() != StatusCode::kNoSpace) break;
+  if (!entry.no_space_task.IsRunning()) {
+    if (status.code() != StatusCode::kNoSpace) return Finish(entry.index, status);
+    entry.answer.emplace();
+    entry.no_space_task = RetryWhileFull(entry);
+  }
+  entry.answer->Set(status);
+}
 
+Task<> ChunkWriter::RetryWhileFull(Entry& entry) {
+  Status status = co_await entry.answer->GetTask();
+  const Instant no_space_time = router_.GetClock().Now();
+  while (status.code() == StatusCode::kNoSpace) {
+    if (!router_.GetFailure().ok()) co_return;
     CLEAT_COVER("client_write_found_no_space");
     if (std::exchange(entry.state, State::kNoSpace) == State::kSent) HoldDependents(entry);
-    const Instant now = router_.GetClock().Now();
-    if (!no_space_time) no_space_time = now;
-    const Duration no_space_duration = now - *no_space_time;
+    const Duration no_space_duration = router_.GetClock().Now() - no_space_time;
     if (no_space_duration >= kNoSpaceTimeout || needs_reserve_ || volume_needs_reserve_) {
-      const std::optional<WriteIndex> discard_index = FindLastHeldDiscardAfter(index);
+      const std::optional<WriteIndex> discard_index = FindLastHeldDiscardAfter(entry.index);
       ReportNoSpace(entry, status, /*includes_discards=*/!discard_index);
       if (discard_index) {
         status = CancelDependentWrites(entry, *discard_index);
@@ -149,9 +159,12 @@ Task<> ChunkWriter::SendUntilAnswered(WriteIndex index, Entry& entry) {
       delay = std::min(delay, kNoSpaceTimeout - no_space_duration);
     }
     co_await Sleep(router_.GetClock(), delay);
+    if (entry.write.payload.empty() || !co_await IsStillFull()) {
+      status = co_await CallPrimary(entry, /*may_use_reserve=*/false);
+    }
   }
-  finished_task_ = std::move(entry.task);
-  Finish(index, std::move(status));
+  finished_task_ = std::move(entry.no_space_task);
+  Finish(entry.index, std::move(status));
 }
 
 Task<bool> ChunkWriter::IsStillFull() {
@@ -161,7 +174,7 @@ Task<bool> ChunkWriter::IsStillFull() {
     is_full_ = co_await router_.IsChunkFull(chunk_.index);
     // Unlike the check for space, this counts towards an IOPS limit.
     if (is_full_ && min_check_time >= next_fence_check_time_) {
-      co_await router_.DetectFence(chunk_.index, writer_epoch_);
+      co_await router_.DetectFence(chunk_.index);
       next_fence_check_time_ = min_check_time + kMaxRetryDelay / 2;
     }
     space_check_time_ = router_.GetClock().Now();
@@ -169,37 +182,37 @@ Task<bool> ChunkWriter::IsStillFull() {
   co_return is_full_;
 }
 
-Task<Status> ChunkWriter::CallPrimary(const Entry& entry, bool may_use_reserve) {
-  return router_.CallPrimary(chunk_.index, entry.write.GetShape(),
-                             [this, &entry, may_use_reserve](const auto& channel) {
-                               return SendOnce(entry, may_use_reserve, channel);
-                             });
+Task<Status> ChunkWriter::CallPrimary(Entry& entry, bool may_use_reserve) {
+  entry.may_use_reserve = may_use_reserve;
+  Task<Status> answer = entry.answer.emplace().GetTask();
+  router_.StartCall(entry, chunk_.index, entry.write.GetShape());
+  return answer;
 }
 
-Task<Result<Duration>> ChunkWriter::SendOnce(const Entry& entry, bool may_use_reserve,
-                                             const std::shared_ptr<Channel>& channel) {
-  const ChunkWrite& write = entry.write;
+Status ChunkWriter::Entry::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) {
   absl::InlinedVector<RequestId, 2> depends_on;
-  for (const WriteIndex index : entry.dependencies) {
-    if (const Entry* dependency = FindEntry(index)) {
+  for (const WriteIndex dependency_index : dependencies) {
+    if (const Entry* dependency = owner.FindEntry(dependency_index)) {
       depends_on.push_back(dependency->wire_id);
     }
   }
   if (CLEAT_MUTATION("ignore_depends_on")) depends_on.clear();
-  Packet<WriteRequest> request{.body = {.chunk = chunk_,
-                                        .range = write.range,
-                                        .writer_epoch = writer_epoch_,
-                                        .request_id = entry.wire_id,
-                                        .completed_below = entries_.front()->wire_id,
-                                        .payload_crc = write.payload_crc},
-                               .payload = write.payload,
-                               .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))};
   const auto write_method = may_use_reserve ? kWriteFromReserve : kWrite;
-  const auto method = write.payload.empty() ? kDiscard : write_method;
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const Packet<WriteResponse> response,
-      co_await router_.GetRpc().Call(channel, method, std::move(request), kNoTimeout));
-  co_return router_.RecordAcknowledgment(chunk_.index, response.body);
+  return Start(rpc, channel, write.payload.empty() ? kDiscard : write_method,
+               {.body = {.chunk = owner.chunk_,
+                         .range = write.range,
+                         .writer_epoch = owner.writer_epoch_,
+                         .request_id = wire_id,
+                         .completed_below = owner.entries_.front()->wire_id,
+                         .payload_crc = write.payload_crc},
+                .payload = write.payload,
+                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))});
+}
+
+Result<Duration> ChunkWriter::Entry::AcceptResponse(Message response) {
+  CLEAT_ASSIGN_OR_RETURN(const Packet<WriteResponse> packet,
+                         Rpc::DecodeResponse(kWrite, std::move(response)));
+  return owner.router_.RecordAcknowledgment(owner.chunk_.index, packet.body);
 }
 
 absl::btree_set<ChunkWriter::WriteIndex> ChunkWriter::CollectDependents(const Entry& entry) const {
@@ -222,7 +235,8 @@ void ChunkWriter::HoldDependents(const Entry& entry) {
     Entry& dependent = *FindEntry(index);
     if (dependent.state != State::kSent) continue;
     dependent.state = State::kHeld;
-    dependent.task = {};
+    dependent.no_space_task = {};
+    dependent.CancelCall();
     dependent.dependent_reservation.reset();
   }
 }
@@ -297,6 +311,9 @@ void ChunkWriter::Remove(WriteIndex index) {
   over_budget_.erase(index);
   last_writers_.Erase(entry->write.range, index);
   if (entry->write.payload.empty()) discards_.erase(index);
+  if (entry->write.IsSmallWrite()) {
+    log_detector_.RecordCompletion(entry->write.range, entry->continues_log);
+  }
   for (const WriteIndex dependent_index : entry->dependents) {
     if (Entry* dependent = FindEntry(dependent_index)) {
       if (--dependent->incomplete_dependency_count == 0 && dependent->dependent_reservation) {

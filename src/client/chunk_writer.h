@@ -8,6 +8,7 @@
 
 #include "base/byte_budget.h"
 #include "client/last_writer_map.h"
+#include "client/log_detector.h"
 #include "client/router.h"
 
 namespace cleat {
@@ -21,6 +22,7 @@ struct ChunkWrite {
   std::optional<Instant> issue_time;  // Reset once it has been sent.
   bool is_serial = false;
 
+  bool IsSmallWrite() const { return !payload.empty() && !GetShape().IsBulk(); }
   RequestShape GetShape() const {
     return {.payload_bytes = payload.size(), .is_serial = is_serial};
   }
@@ -77,30 +79,43 @@ class ChunkWriter {
     kRefused,
   };
 
-  struct Entry {
+  struct Entry final : PrimaryCall, FreeListAllocated {
+    Entry(ChunkWriter& owner, WriteIndex index, ChunkWrite write)
+        : owner(owner), index(index), write(std::move(write)) {}
+
+    Status SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) override;
+    Result<Duration> AcceptResponse(Message response) override;
+    void HandleAnswer(const Status& status) override { owner.HandleAnswer(*this, status); }
+
+    ChunkWriter& owner;
+    WriteIndex index;
     ChunkWrite write;
     // Its ID for the primary. `completed_below` needs these to rise in the order of Add, so it
     // exceeds `write.request_id` if a later request was added first.
     RequestId wire_id = 0;
     State state = State::kUnreleased;
+    bool continues_log = false;
+    bool may_use_reserve = false;
     Status refusal;
     LastWriterMap::WriteList dependencies;  // Includes those that have completed since.
     LastWriterMap::WriteList dependents;
     size_t incomplete_dependency_count = 0;
     ByteBudget::Reservation dependent_reservation;
-    Task<> task;
+    std::optional<Promise<Status>> answer;  // For `no_space_task`.
+    Task<> no_space_task;
   };
 
   // Returns null if the write is complete.
   Entry* FindEntry(WriteIndex index) const;
-  bool IsSendable(WriteIndex index) const;
+  bool IsSendable(const Entry& entry) const;
+  void SendIfPossible(Entry& entry);
   void SendCandidates();
-  Task<> SendUntilAnswered(WriteIndex index, Entry& entry);
+  void HandleAnswer(Entry& entry, const Status& status);
+  // Begins with the answer in `entry.answer`.
+  Task<> RetryWhileFull(Entry& entry);
   // The writes that lack space share one request, which has no payload and no cost under a limit.
   Task<bool> IsStillFull();
-  Task<Status> CallPrimary(const Entry& entry, bool may_use_reserve);
-  Task<Result<Duration>> SendOnce(const Entry& entry, bool may_use_reserve,
-                                  const std::shared_ptr<Channel>& channel);
+  Task<Status> CallPrimary(Entry& entry, bool may_use_reserve);
   // Returns the incomplete writes that depend on `entry`, directly or not.
   absl::btree_set<WriteIndex> CollectDependents(const Entry& entry) const;
   void HoldDependents(const Entry& entry);
@@ -118,6 +133,7 @@ class ChunkWriter {
   ChunkId chunk_;
   WriterEpoch writer_epoch_;
   LastWriterMap last_writers_;
+  LogDetector log_detector_;
   absl::btree_set<WriteIndex> candidates_;  // Writes that may have become sendable.
   absl::btree_set<WriteIndex> discards_;    // The incomplete ones.
   WriteIndex first_index_ = 0;

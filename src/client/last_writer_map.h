@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/byte_range.h"
+#include "base/free_list.h"
 
 namespace cleat {
 
@@ -29,7 +30,10 @@ class LastWriterMap {
     uint64_t write;
   };
 
-  absl::btree_map<uint64_t, Segment> segments_;  // By end offset. They do not overlap.
+  // By end offset. They do not overlap.
+  absl::btree_map<uint64_t, Segment, std::less<uint64_t>,
+                  FreeListAllocator<std::pair<const uint64_t, Segment>>>
+      segments_;
 };
 
 }  // namespace cleat

@@ -1,7 +1,5 @@
 #include "client/primary_caller.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "base/test_hooks.h"
@@ -45,44 +43,39 @@ Duration GetTargetLatency(RequestShape shape, Duration path_latency, Duration di
 
 }  // namespace
 
-struct PrimaryCaller::PendingCall {
-  uint64_t index = 0;
-  RequestShape shape;
-  RequestSender send;
-  PriorityBudget::Ticket priority;
-  WaitTimes<ClientWait>* waits = nullptr;
-  Instant start_time;
-  std::optional<Instant> first_attempt_time;  // It is `start_time` if there was no server then.
-  // A request without a payload is never held back.
-  Lane lane = SelectLane(shape.payload_bytes, priority.is_foreground || shape.payload_bytes == 0);
-  Promise<Status> result;
-  // The window is shared with other chunks, so it is held only while the request may be in transit.
-  Semaphore::Permit window_permit;
-  // Set while it counts in its CongestionWindow, or on the foreground lane measures the path.
-  std::optional<Instant> send_time;
-  std::optional<Instant> attempt_time;  // Set while a copy is unanswered.
-  std::optional<Instant> held_time;     // When the server first confirmed that it has that copy.
-  Task<> attempt;
-};
+void PrimaryCall::CancelCall() {
+  throttle_entry_.reset();
+  if (caller_ != nullptr) caller_->Unregister(*this);
+}
 
-Task<Status> PrimaryCaller::Call(RequestShape shape, RequestSender send,
-                                 WaitTimes<ClientWait>* waits) {
+void PrimaryCall::HandleResult(Result<Message> result) {
+  caller_->HandleResponse(*this,
+                          result.ok() ? AcceptResponse(*std::move(result)) : result.status());
+}
+
+void PrimaryCaller::StartCall(PrimaryCall& call, RequestShape shape, WaitTimes<ClientWait>* waits) {
+  CLEAT_CHECK(call.caller_ == nullptr);
   const Instant now = clock_.Now();
-  PendingCall call{next_call_index_++,          shape, std::move(send),
-                   priority_.AddRequest(shape), waits, now};
-  if (!server_) call.first_attempt_time = now;
+  call.caller_ = this;
+  call.index_ = next_call_index_++;
+  call.shape_ = shape;
+  call.priority_ = priority_.AddRequest(shape);
+  // A request without a payload is never held back.
+  call.lane_ =
+      SelectLane(shape.payload_bytes, call.priority_.is_foreground || shape.payload_bytes == 0);
+  call.waits_ = waits;
+  call.start_time_ = now;
+  call.first_attempt_time_ = server_ ? std::nullopt : std::optional(now);
   if (calls_.empty()) {
     oldest_call_since_ = std::max(oldest_call_since_, progress_time_) + (now - idle_since_);
   }
-  calls_.emplace_hint(calls_.end(), call.index, &call);
-  const absl::Cleanup unregister = [this, &call] { Unregister(call); };
+  calls_.emplace_hint(calls_.end(), call.index_, &call);
   if (!unanswered_since_) unanswered_since_ = now;
   if (server_) {
-    SendOrWait(call);
+    SendOrWait(call, now);
   } else if (calls_.size() == 1) {
     listener_.HandleStall();
   }
-  co_return co_await call.result.GetTask();
 }
 
 void PrimaryCaller::UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> primary) {
@@ -118,15 +111,13 @@ void PrimaryCaller::SetServer(std::shared_ptr<ShardConnection> server) {
   refused_calls_.clear();
   flows_ = {};
   for (const auto& [index, call] : calls_) {
-    call->send_time.reset();
-    call->attempt = {};
-    call->window_permit = {};
-    call->attempt_time = call->held_time = std::nullopt;
+    call->send_time_.reset();
+    EndAttempt(*call);
   }
   if (!server_) return;
   for (const auto& [index, call] : calls_) {
     CLEAT_COVER("client_resent_after_route_change");
-    SendOrWait(*call);
+    SendOrWait(*call, clock_.Now());
   }
 }
 
@@ -148,21 +139,22 @@ void PrimaryCaller::Tick(Instant now) {
     SetServer(primary_);
   }
   if (!refused_calls_.empty() && now >= next_probe_time_) {
-    next_probe_time_ =
-        now + GetRetryDelay(now - *unanswered_since_) +
-        GetTransferAllowance(calls_.at(*refused_calls_.begin())->shape.payload_bytes);
+    next_probe_time_ = now + GetRetryDelay(now - *unanswered_since_) +
+                       GetTransferAllowance(refused_calls_.begin()->second->shape_.payload_bytes);
     ResendRefused(refused_calls_.begin());
     if (++probe_count_ % 2 == 0) ResendRefusedInRotation();
   }
   MonitorOverdueCalls(now);
-  for (Flow& flow : flows_) SendWaiting(flow);  // Cancelled calls have made room.
+  if (HasCalls()) RecordProgress(*calls_.begin()->second, now);
+  for (Flow& flow : flows_) SendWaiting(flow, now);  // Cancelled calls have made room.
 }
 
 void PrimaryCaller::FailCalls(const Status& status) {
-  for (const auto& [index, call] : calls_) call->result.Set(status);
-  calls_.clear();
-  for (Flow& flow : flows_) flow.waiting_calls.clear();
-  refused_calls_.clear();
+  while (!calls_.empty()) {
+    PrimaryCall& call = *calls_.begin()->second;
+    Unregister(call);
+    call.HandleAnswer(status);
+  }
 }
 
 std::optional<Duration> PrimaryCaller::GetStall(Instant now) const {
@@ -175,7 +167,7 @@ std::optional<Duration> PrimaryCaller::GetStall(Instant now) const {
 
 Duration PrimaryCaller::GetOldestCallDelay(Instant now) const {
   if (calls_.empty() || !server_) return {};
-  const RequestShape shape = calls_.begin()->second->shape;
+  const RequestShape shape = calls_.begin()->second->shape_;
   Instant since = std::max(oldest_call_since_, progress_time_);
   if (shape.IsBulk()) {
     since =
@@ -192,94 +184,115 @@ std::string PrimaryCaller::DescribeState() const {
   return fmt::format("primary {}: {}", address, transient_error_);
 }
 
-PrimaryCaller::Flow& PrimaryCaller::GetFlow(const PendingCall& call) {
-  return flows_[call.shape.GetFlowIndex()];
+PrimaryCaller::Flow& PrimaryCaller::GetFlow(const PrimaryCall& call) {
+  return flows_[call.shape_.GetFlowIndex()];
 }
 
-void PrimaryCaller::SendOrWait(PendingCall& call) {
-  if (call.lane == Lane::kForeground) {
+void PrimaryCaller::SendOrWait(PrimaryCall& call, Instant now) {
+  if (call.lane_ == Lane::kForeground) {
     // The last requests of a burst would measure their wait behind the first ones.
-    if (2 * calls_.size() * kPageCost <= kPriorityBudgetCost) call.send_time = clock_.Now();
-    return Send(call);
+    if (2 * calls_.size() * kPageCost <= kPriorityBudgetCost) call.send_time_ = now;
+    return StartAttempt(call, now);
   }
   Flow& flow = GetFlow(call);
-  if (flow.waiting_calls.empty() && flow.window.HasRoom()) return SendInWindow(call);
+  if (flow.waiting_calls.empty() && flow.window.HasRoom()) return SendInWindow(call, now);
   CLEAT_COVER("client_request_waited_for_window");
-  flow.waiting_calls.insert(flow.waiting_calls.end(), call.index);
+  flow.waiting_calls.emplace_hint(flow.waiting_calls.end(), call.index_, &call);
 }
 
-void PrimaryCaller::SendWaiting(Flow& flow) {
+void PrimaryCaller::SendWaiting(Flow& flow, Instant now) {
   while (!flow.waiting_calls.empty() && flow.window.HasRoom()) {
-    PendingCall& call = *calls_.at(*flow.waiting_calls.begin());
+    PrimaryCall& call = *flow.waiting_calls.begin()->second;
     flow.waiting_calls.erase(flow.waiting_calls.begin());
-    SendInWindow(call);
+    SendInWindow(call, now);
   }
 }
 
-void PrimaryCaller::SendInWindow(PendingCall& call) {
-  GetFlow(call).window.AddRequest(GetCost(call.shape.payload_bytes));
-  call.send_time = clock_.Now();
-  Send(call);
+void PrimaryCaller::SendInWindow(PrimaryCall& call, Instant now) {
+  GetFlow(call).window.AddRequest(GetCost(call.shape_.payload_bytes));
+  call.send_time_ = now;
+  Send(call, now);
 }
 
-void PrimaryCaller::Send(PendingCall& call) { call.attempt = RunAttempt(call); }
+void PrimaryCaller::Send(PrimaryCall& call, Instant now) {
+  if (call.lane_ == Lane::kForeground) return StartAttempt(call, now);
+  call.window_wait_ = SendWhenPermitted(call, server_->AcquireWindow(call.shape_));
+}
 
-Task<> PrimaryCaller::RunAttempt(PendingCall& call) {
-  if (call.lane != Lane::kForeground)
-    call.window_permit = co_await server_->AcquireWindow(call.shape);
-  const Instant now = clock_.Now();
-  if (!call.first_attempt_time) {
-    call.first_attempt_time = now;
-    if (call.send_time) call.send_time = now;
+Task<> PrimaryCaller::SendWhenPermitted(PrimaryCall& call, Task<Semaphore::Permit> permit) {
+  call.window_permit_ = co_await permit;
+  StartAttempt(call, clock_.Now());
+}
+
+void PrimaryCaller::StartAttempt(PrimaryCall& call, Instant now) {
+  if (!call.first_attempt_time_) {
+    call.first_attempt_time_ = now;
+    if (call.send_time_) call.send_time_ = now;
   }
-  call.attempt_time = now;
-  const Result<Duration> disk_latency = co_await call.send(GetMonitor(call).GetChannel());
-  call.window_permit = {};
-  call.attempt_time = call.held_time = std::nullopt;
-  if (!call.result.IsSet()) HandleResponse(call, disk_latency, now);
+  call.attempt_time_ = now;
+  const Status status = call.SendAttempt(rpc_, GetMonitor(call).GetChannel());
+  if (status.ok()) return;
+  // Not EndAttempt, since `window_wait_` may be the caller.
+  call.window_permit_ = {};
+  call.attempt_time_.reset();
+  HandleRefusal(call, status);
 }
 
-void PrimaryCaller::HandleResponse(PendingCall& call, const Result<Duration>& disk_latency,
-                                   Instant attempt_time) {
+void PrimaryCaller::EndAttempt(PrimaryCall& call) {
+  call.Cancel();
+  call.window_wait_ = {};
+  call.window_permit_ = {};
+  call.attempt_time_ = call.held_time_ = std::nullopt;
+}
+
+void PrimaryCaller::HandleResponse(PrimaryCall& call, const Result<Duration>& disk_latency) {
   const Status& status = disk_latency.status();
   if (!IsDefinitive(status.code())) {
-    if (call.index == calls_.begin()->first) RecordFailure(status);
-    refused_calls_.insert(call.index);
-    if (std::exchange(transient_error_, status).ok()) listener_.HandleStall();
-    return;
+    EndAttempt(call);
+    return HandleRefusal(call, status);
   }
   const Instant now = clock_.Now();
-  Flow& flow = GetFlow(call);
-  if (call.send_time && disk_latency.ok() && call.lane == Lane::kForeground) {
-    path_latency_ = std::min(now - *call.send_time, kMaxPathLatency);
-  } else if (call.send_time && disk_latency.ok()) {
-    const Duration latency = now - *call.send_time;
-    path_latency_ = std::min(path_latency_, latency);
-    const Duration target_latency = GetTargetLatency(call.shape, path_latency_, *disk_latency);
-    flow.window.RecordAnswer(GetCost(call.shape.payload_bytes), latency, target_latency);
-    if (latency > target_latency && flow.window.IsBelowInitialCost() && !path_probe_.IsRunning()) {
-      path_probe_ = MeasurePath();
-    }
+  if (call.send_time_ && disk_latency.ok())
+    RecordLatency(call, now - *call.send_time_, *disk_latency);
+  if (call.waits_ != nullptr) {
+    call.waits_->Add(ClientWait::kQueue, *call.first_attempt_time_ - call.start_time_);
+    call.waits_->Add(ClientWait::kRetry, *call.attempt_time_ - *call.first_attempt_time_);
+    call.waits_->Add(ClientWait::kRoundTrip, now - *call.attempt_time_);
+    ++call.waits_->request_count;
   }
-  if (call.waits != nullptr) {
-    const Instant first_attempt_time = call.first_attempt_time.value_or(attempt_time);
-    call.waits->Add(ClientWait::kQueue, first_attempt_time - call.start_time);
-    call.waits->Add(ClientWait::kRetry, attempt_time - first_attempt_time);
-    call.waits->Add(ClientWait::kRoundTrip, now - attempt_time);
-    ++call.waits->request_count;
-  }
-  if (call.index == calls_.begin()->first) {
+  if (call.index_ == calls_.begin()->first) {
     RestartServerTimeout();
     write_timeout_factor_ = 1;
   }
   Unregister(call);
-  call.result.Set(status);
   transient_error_ = {};
   unanswered_since_ = calls_.empty() ? std::nullopt : std::optional(now);
   if (status.code() == StatusCode::kFenced) listener_.HandleFenced(status);
   if (!refused_calls_.empty()) ResendRefused(refused_calls_.begin());
   ResendRefusedInRotation();
-  SendWaiting(flow);
+  if (call.lane_ != Lane::kForeground) SendWaiting(GetFlow(call), now);
+  call.HandleAnswer(status);
+}
+
+void PrimaryCaller::HandleRefusal(PrimaryCall& call, const Status& status) {
+  if (call.index_ == calls_.begin()->first) RecordFailure(status);
+  refused_calls_.emplace(call.index_, &call);
+  if (std::exchange(transient_error_, status).ok()) listener_.HandleStall();
+}
+
+void PrimaryCaller::RecordLatency(const PrimaryCall& call, Duration latency,
+                                  Duration disk_latency) {
+  if (call.lane_ == Lane::kForeground) {
+    path_latency_ = std::min(latency, kMaxPathLatency);
+    return;
+  }
+  path_latency_ = std::min(path_latency_, latency);
+  const Duration target_latency = GetTargetLatency(call.shape_, path_latency_, disk_latency);
+  CongestionWindow& window = GetFlow(call).window;
+  window.RecordAnswer(GetCost(call.shape_.payload_bytes), latency, target_latency);
+  if (latency > target_latency && window.IsBelowInitialCost() && !path_probe_.IsRunning()) {
+    path_probe_ = MeasurePath();
+  }
 }
 
 Task<> PrimaryCaller::MeasurePath() {
@@ -293,53 +306,57 @@ Task<> PrimaryCaller::MeasurePath() {
   co_await Sleep(clock_, kCallProbeInterval);
 }
 
-void PrimaryCaller::ResendRefused(absl::btree_set<uint64_t>::iterator refused) {
-  PendingCall& call = *calls_.at(*refused);
+void PrimaryCaller::ResendRefused(CallMap::iterator refused) {
+  PrimaryCall& call = *refused->second;
   refused_calls_.erase(refused);
-  Send(call);
+  Send(call, clock_.Now());
 }
 
 void PrimaryCaller::ResendRefusedInRotation() {
   if (refused_calls_.empty()) return;
   auto refused = refused_calls_.upper_bound(rotation_index_);
   if (refused == refused_calls_.end()) refused = refused_calls_.begin();
-  rotation_index_ = *refused;
+  rotation_index_ = refused->first;
   ResendRefused(refused);
 }
 
-CallMonitor& PrimaryCaller::GetMonitor(const PendingCall& call) const {
-  return server_->GetMonitor(call.lane, call.shape.is_read);
+CallMonitor& PrimaryCaller::GetMonitor(const PrimaryCall& call) const {
+  return server_->GetMonitor(call.lane_, call.shape_.is_read);
 }
 
 void PrimaryCaller::MonitorOverdueCalls(Instant now) {
+  if (now - min_attempt_time_ < kResendDelay) return;
+  min_attempt_time_ = now;
   for (const auto& [index, call] : calls_) {
-    if (!call->attempt_time || now - *call->attempt_time < kResendDelay) continue;
+    if (!call->attempt_time_) continue;
+    min_attempt_time_ = std::min(min_attempt_time_, *call->attempt_time_);
+    if (now - *call->attempt_time_ < kResendDelay) continue;
     CallMonitor& monitor = GetMonitor(*call);
     monitor.Poll(now);
-    if (call->held_time || !monitor.IsHeld(*call->attempt_time)) continue;
-    call->held_time = now;
-    call->window_permit = {};
+    if (call->held_time_ || !monitor.IsHeld(*call->attempt_time_)) continue;
+    call->held_time_ = now;
+    call->window_permit_ = {};
   }
-  if (HasCalls()) RecordProgress(*calls_.begin()->second, now);
 }
 
 // The window and the connection are FIFO queues, so a call advances with those before it.
-void PrimaryCaller::RecordProgress(const PendingCall& oldest, Instant now) {
-  if (ignores_progress_ || !oldest.attempt.IsRunning()) return;
+void PrimaryCaller::RecordProgress(const PrimaryCall& oldest, Instant now) {
+  if (ignores_progress_ || !(oldest.IsPending() || oldest.window_wait_.IsRunning())) return;
   progress_time_ = std::max(progress_time_, GetMonitor(oldest).GetProgressTime());
-  if (oldest.shape.IsBulk() && now - std::max(oldest_call_since_, progress_time_) >= kResendDelay) {
-    CallMonitor& foreground = server_->GetMonitor(Lane::kForeground, oldest.shape.is_read);
+  if (oldest.shape_.IsBulk() &&
+      now - std::max(oldest_call_since_, progress_time_) >= kResendDelay) {
+    CallMonitor& foreground = server_->GetMonitor(Lane::kForeground, oldest.shape_.is_read);
     foreground.Poll(now);
     server_contact_time_ = foreground.GetProgressTime();
   }
-  if (oldest.shape.is_read) return;
+  if (oldest.shape_.is_read) return;
   // A primary detects a stalled read, but not one stalled record among others that commit, nor a
   // lossy link on which a write barely advances.
-  const Instant since = oldest.held_time.value_or(GetMonitor(oldest).GetSendProgressTime());
-  const Duration timeout = oldest.held_time ? kHeldWriteTimeout : kSlowTransferTimeout;
+  const Instant since = oldest.held_time_.value_or(GetMonitor(oldest).GetSendProgressTime());
+  const Duration timeout = oldest.held_time_ ? kHeldWriteTimeout : kSlowTransferTimeout;
   if (now - std::max(since, oldest_call_since_) >=
       write_timeout_factor_ * timeout +
-          kMaxQueuedWriteCount * GetTransferAllowance(oldest.shape.payload_bytes)) {
+          kMaxQueuedWriteCount * GetTransferAllowance(oldest.shape_.payload_bytes)) {
     write_timeout_factor_ *= 2;
     server_contact_time_ = Instant::min();
     RecordFailure(Status(StatusCode::kTimeout));
@@ -352,15 +369,22 @@ void PrimaryCaller::RecordFailure(const Status& status) {
   ignores_progress_ = IsServerUnusable(clock_.Now());
 }
 
-void PrimaryCaller::Unregister(PendingCall& call) {
-  Flow& flow = GetFlow(call);
-  if (std::exchange(call.send_time, std::nullopt) && call.lane != Lane::kForeground) {
-    flow.window.RemoveRequest(GetCost(call.shape.payload_bytes));
+void PrimaryCaller::Unregister(PrimaryCall& call) {
+  EndAttempt(call);
+  if (call.lane_ != Lane::kForeground) {
+    Flow& flow = GetFlow(call);
+    if (call.send_time_) {
+      flow.window.RemoveRequest(GetCost(call.shape_.payload_bytes));
+    } else {
+      flow.waiting_calls.erase(call.index_);
+    }
   }
-  call.priority = {};
-  flow.waiting_calls.erase(call.index);
-  if (calls_.erase(call.index) > 0 && calls_.empty()) idle_since_ = clock_.Now();
-  refused_calls_.erase(call.index);
+  call.caller_ = nullptr;
+  call.send_time_.reset();
+  call.priority_ = {};
+  calls_.erase(call.index_);
+  if (calls_.empty()) idle_since_ = clock_.Now();
+  refused_calls_.erase(call.index_);
 }
 
 }  // namespace cleat

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <array>
 #include <memory>
@@ -11,19 +10,17 @@
 #include "base/tuning.h"
 #include "base/wait_times.h"
 #include "client/cluster_connections.h"
+#include "client/primary_call.h"
 #include "scheduling/congestion_window.h"
 #include "scheduling/priority_budget.h"
 
 namespace cleat {
 
-// Sends one copy of a request, and completes with the error or the disk latency of the response.
-using RequestSender = Callback<Task<Result<Duration>>(const std::shared_ptr<Channel>&)>;
-
 // Repeats the requests for one chunk until its primary gives each a definitive answer. A request is
 // repeated only if it was refused or lost, or if its server has changed. Not thread-safe.
 class PrimaryCaller {
  public:
-  // Its methods may call this object, but must not destroy it or its Tasks.
+  // Its methods may call this object, but must not destroy it or its calls.
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -33,14 +30,14 @@ class PrimaryCaller {
   };
 
   // `priority` is shared by the chunks of the volume.
-  PrimaryCaller(Clock& clock, PriorityBudget& priority, Listener& listener)
-      : clock_(clock), priority_(priority), listener_(listener) {}
+  PrimaryCaller(Clock& clock, Rpc& rpc, PriorityBudget& priority, Listener& listener)
+      : clock_(clock), rpc_(rpc), priority_(priority), listener_(listener) {}
   PrimaryCaller(const PrimaryCaller&) = delete;
 
   // A foreground request is sent at once. The others of one flow are first sent, and resent to a
-  // new primary, in the order of the calls. Never completes inline. The answer is counted in
+  // new primary, in the order of the calls. Never answers inline. The answer is counted in
   // `waits`, unless that is null.
-  Task<Status> Call(RequestShape shape, RequestSender send, WaitTimes<ClientWait>* waits);
+  void StartCall(PrimaryCall& call, RequestShape shape, WaitTimes<ClientWait>* waits);
 
   // `primary` is null if the chunk has none. Ignores a route that is older than the current one.
   void UpdateRoute(Epoch epoch, std::shared_ptr<ShardConnection> primary);
@@ -65,38 +62,46 @@ class PrimaryCaller {
   std::string DescribeState() const;
 
  private:
-  struct PendingCall;
+  friend class PrimaryCall;
+
+  // In the order of StartCall.
+  using CallMap = absl::btree_map<uint64_t, PrimaryCall*, std::less<uint64_t>,
+                                  FreeListAllocator<std::pair<const uint64_t, PrimaryCall*>>>;
 
   // The calls of one RequestShape::GetFlowIndex that are not on the foreground lane.
   struct Flow {
     CongestionWindow window;
-    absl::btree_set<uint64_t> waiting_calls;
+    CallMap waiting_calls;
   };
 
   // Sends all calls to `server`, which may be null.
   void SetServer(std::shared_ptr<ShardConnection> server);
   // The time without progress, beyond what the transfer of its payload may take.
   Duration GetOldestCallDelay(Instant now) const;
-  Flow& GetFlow(const PendingCall& call);
-  void SendOrWait(PendingCall& call);
-  void SendWaiting(Flow& flow);
-  void SendInWindow(PendingCall& call);
-  void Send(PendingCall& call);
-  Task<> RunAttempt(PendingCall& call);
-  void HandleResponse(PendingCall& call, const Result<Duration>& disk_latency,
-                      Instant attempt_time);
+  Flow& GetFlow(const PrimaryCall& call);
+  void SendOrWait(PrimaryCall& call, Instant now);
+  void SendWaiting(Flow& flow, Instant now);
+  void SendInWindow(PrimaryCall& call, Instant now);
+  void Send(PrimaryCall& call, Instant now);
+  Task<> SendWhenPermitted(PrimaryCall& call, Task<Semaphore::Permit> permit);
+  void StartAttempt(PrimaryCall& call, Instant now);
+  static void EndAttempt(PrimaryCall& call);
+  void HandleResponse(PrimaryCall& call, const Result<Duration>& disk_latency);
+  void HandleRefusal(PrimaryCall& call, const Status& status);
+  void RecordLatency(const PrimaryCall& call, Duration latency, Duration disk_latency);
   // Updates `path_latency_` during a backlog, which has no foreground requests. Call it only while
   // the window is small, or it would measure its own queue.
   Task<> MeasurePath();
-  void ResendRefused(absl::btree_set<uint64_t>::iterator refused);
+  void ResendRefused(CallMap::iterator refused);
   void ResendRefusedInRotation();
-  CallMonitor& GetMonitor(const PendingCall& call) const;
+  CallMonitor& GetMonitor(const PrimaryCall& call) const;
   void MonitorOverdueCalls(Instant now);
-  void RecordProgress(const PendingCall& oldest, Instant now);
+  void RecordProgress(const PrimaryCall& oldest, Instant now);
   void RecordFailure(const Status& status);
-  void Unregister(PendingCall& call);
+  void Unregister(PrimaryCall& call);
 
   Clock& clock_;
+  Rpc& rpc_;
   PriorityBudget& priority_;
   Listener& listener_;
   Epoch epoch_ = 0;
@@ -117,7 +122,8 @@ class PrimaryCaller {
   Instant server_contact_time_ = Instant::min();
   int64_t write_timeout_factor_ = 1;  // Doubles until there is an answer.
   uint64_t next_call_index_ = 0;
-  absl::btree_map<uint64_t, PendingCall*> calls_;
+  CallMap calls_;
+  Instant min_attempt_time_;                          // No unanswered attempt is older.
   std::array<Flow, RequestShape::kFlowCount> flows_;  // For `server_`.
   // The latency of the last foreground request that had few others before it, or of any faster
   // request since. It shows how long the path takes without this chunk's backlog.
@@ -126,7 +132,7 @@ class PrimaryCaller {
   // resent once per retry delay; each definitive answer then releases two, so the rate follows the
   // primary's. The oldest has priority, since later writes may depend on it. The others are resent
   // in rotation, since the primary may keep refusing only the oldest.
-  absl::btree_set<uint64_t> refused_calls_;
+  CallMap refused_calls_;
   uint64_t rotation_index_ = 0;  // Identifies the call that was last resent in rotation.
   uint64_t probe_count_ = 0;
   Instant next_probe_time_;

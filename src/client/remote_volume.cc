@@ -6,7 +6,7 @@
 #include "base/allocation_failure.h"
 #include "base/crc32c.h"
 #include "base/tuning.h"
-#include "rpc/disk_latency.h"
+#include "client/awaited_call.h"
 
 namespace cleat {
 
@@ -20,33 +20,35 @@ Task<Status> RemoteVolume::FenceEarlierWriters(uint64_t open_token, Duration tim
 Task<Status> RemoteVolume::FenceChunks(uint64_t open_token) {
   std::vector<Task<Status>> fences;
   for (uint64_t index = 0; index * kChunkBytes < GetSizeBytes(); ++index) {
-    fences.push_back(router_.CallPrimaryUnthrottled(index, {}, [=, this](const auto& channel) {
-      return SendFence(index, open_token, channel);
-    }));
+    fences.push_back(FenceChunk(index, open_token));
   }
   for (const Task<Status>& fence : fences) CLEAT_CO_RETURN_IF_ERROR(co_await fence);
   co_return Status();
 }
 
-Task<Result<Duration>> RemoteVolume::SendFence(uint64_t chunk_index, uint64_t open_token,
-                                               const std::shared_ptr<Channel>& channel) {
-  Packet<FenceRequest> request{.body = {{GetId(), chunk_index}, writer_epoch_},
-                               .trailer = Buffer::CopyFrom(ViewBytes(open_token))};
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const Packet<WriteResponse> response,
-      co_await router_.GetRpc().Call(channel, kFence, std::move(request), kNoTimeout));
-  co_return router_.RecordAcknowledgment(chunk_index, response.body);
+Task<Status> RemoteVolume::FenceChunk(uint64_t chunk_index, uint64_t open_token) {
+  AwaitedPrimaryCall call(router_, chunk_index, kFence,
+                          {.body = {{GetId(), chunk_index}, writer_epoch_},
+                           .trailer = Buffer::CopyFrom(ViewBytes(open_token))});
+  co_return co_await call.CallPrimaryUnthrottled();
 }
 
 // An open that has returned has fenced every chunk, so one suffices.
 Task<Status> RemoteVolume::CheckNotFenced(Duration timeout) {
   if (writer_epoch_ == 0) co_return Status();
-  const Task<> call = router_.DetectFence(0, writer_epoch_);
+  const Task<> call = router_.DetectFence(0);
   co_await WaitWithTimeout(router_.GetClock(), call, timeout);
   co_return router_.GetFailure();
 }
 
 Task<Result<Buffer>> RemoteVolume::Read(ByteRange range, Duration timeout) {
+  const bool is_one_part = !range.empty() && range.length <= kMaxRequestBytes &&
+                           range.FitsWithin(GetSizeBytes()) &&
+                           range.offset % kChunkBytes + range.length <= kChunkBytes;
+  return is_one_part ? ReadPart(range, timeout) : ReadAnyRange(range, timeout);
+}
+
+Task<Result<Buffer>> RemoteVolume::ReadAnyRange(ByteRange range, Duration timeout) {
   CLEAT_CO_RETURN_IF_ERROR(router_.GetFailure());
   CLEAT_CO_RETURN_IF_ERROR(CheckPayloadSize(range.length));
   if (!range.FitsWithin(kMaxVolumeBytes)) co_return MakeOutOfRangeError(range, GetSizeBytes());
@@ -63,7 +65,9 @@ Task<Result<Buffer>> RemoteVolume::ReadParts(ByteRange range) {
     CLEAT_CO_RETURN_IF_ERROR(co_await router_.RefreshSizeAndCheck(range, kNoTimeout));
   }
   absl::InlinedVector<Task<Result<Buffer>>, 2> reads;
-  for (const ChunkPart& part : SplitIntoParts(range)) reads.push_back(ReadPart(part));
+  for (const ChunkPart& part : SplitIntoParts(range)) {
+    reads.push_back(ReadPart({range.offset + part.request_offset, part.range.length}, kNoTimeout));
+  }
   if (reads.size() == 1) co_return co_await reads.front();
 
   const auto allocate = [&]() -> Result<Buffer> { return Buffer::Allocate(range.length); };
@@ -76,23 +80,25 @@ Task<Result<Buffer>> RemoteVolume::ReadParts(ByteRange range) {
   co_return data;
 }
 
-Task<Result<Buffer>> RemoteVolume::ReadPart(ChunkPart part) {
+Task<Result<Buffer>> RemoteVolume::ReadPart(ByteRange range, Duration timeout) {
+  const ChunkPart part{range.offset / kChunkBytes, {range.offset % kChunkBytes, range.length}};
+  const ReadRequest request{{GetId(), part.chunk_index}, part.range};
+  const Instant deadline = timeout < kNoTimeout ? router_.GetClock().Now() + timeout : Instant();
   // A response that fails its checksum may have been damaged after the primary verified it.
   for (int attempt = 0; attempt < kMaxFailedAttempts; ++attempt) {
-    Packet<ReadResponse> response;
-    const Status status = co_await router_.CallPrimary(
-        part.chunk_index, {part.range.length, /*is_read=*/true},
-        [&](const auto& channel) { return SendRead(kRead, part, channel, response); });
-    if (!status.ok()) co_return status;
-    const std::string_view data = response.payload.view();
+    AwaitedPrimaryCall call(router_, part.chunk_index, kRead, {request});
+    const auto abort_call = [&] { call.AbortCall(router_.MakeTimeoutError(range, timeout)); };
+    TimeoutQueue::Timeout timer(router_.GetTimeouts());
+    if (timeout < kNoTimeout) timer.Start(deadline, [&abort_call] { abort_call(); });
+    CLEAT_CO_RETURN_IF_ERROR(co_await call.CallPrimary({range.length, /*is_read=*/true}));
+    Buffer payload = call.TakePayload();
+    const std::string_view data = payload.view();
     uint32_t crc = 0;
     for (size_t offset = 0; offset < data.size(); offset += kBytesPerSlice) {
       if (offset > 0) co_await executor_.WaitForSlice(WorkClass::kBacklog);
       crc = ComputeCrc32c(data.substr(offset, kBytesPerSlice), crc);
     }
-    if (data.size() == part.range.length && crc == response.body.payload_crc) {
-      co_return std::move(response.payload);
-    }
+    if (data.size() == range.length && crc == call.GetResponse().payload_crc) co_return payload;
   }
   co_return Status(StatusCode::kCorruptData,
                    "{} responses for offset {} with length {} of chunk {} failed their checksum",
@@ -105,23 +111,10 @@ Task<Result<LeadingRun>> RemoteVolume::FindLeadingRun(ByteRange range) {
   }
   CLEAT_CO_RETURN_IF_ERROR(router_.GetFailure());
   const ChunkPart part = SplitIntoParts(range).front();
-  Packet<LeadingRunResponse> response;
-  CLEAT_CO_RETURN_IF_ERROR(co_await router_.CallPrimary(
-      part.chunk_index, {0, /*is_read=*/true},
-      [&](const auto& channel) { return SendRead(kFindLeadingRun, part, channel, response); }));
-  co_return LeadingRun{response.body.length, response.body.is_hole != 0};
-}
-
-template <typename Response>
-Task<Result<Duration>> RemoteVolume::SendRead(Method<ReadRequest, Response> method,
-                                              const ChunkPart& part,
-                                              const std::shared_ptr<Channel>& channel,
-                                              Packet<Response>& response) {
   const ReadRequest request{{GetId(), part.chunk_index}, part.range};
-  CLEAT_CO_ASSIGN_OR_RETURN(response,
-                            co_await router_.GetRpc().Call(channel, method, {request}, kNoTimeout));
-  CLEAT_CO_RETURN_IF_ERROR(CheckWriterEpoch(writer_epoch_, response.body.writer_epoch));
-  co_return DecodeDiskLatency(response.trailer);
+  AwaitedPrimaryCall call(router_, part.chunk_index, kFindLeadingRun, {request});
+  CLEAT_CO_RETURN_IF_ERROR(co_await call.CallPrimary({0, /*is_read=*/true}));
+  co_return LeadingRun{call.GetResponse().length, call.GetResponse().is_hole != 0};
 }
 
 }  // namespace cleat

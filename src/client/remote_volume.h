@@ -18,7 +18,7 @@ class RemoteVolume final : public Volume {
                proto::ReportUseRequest identity)
       : executor_(cluster.GetExecutor()),
         writer_epoch_(identity.writer_epoch()),
-        router_(cluster, routes, /*is_writer=*/writer_epoch_ != 0),
+        router_(cluster, routes, writer_epoch_),
         writer_(router_, writer_epoch_),
         use_(router_, writer_, std::move(identity)),
         reader_states_(cluster, routes),
@@ -58,14 +58,11 @@ class RemoteVolume final : public Volume {
 
  private:
   Task<Status> FenceChunks(uint64_t open_token);
-  Task<Result<Duration>> SendFence(uint64_t chunk_index, uint64_t open_token,
-                                   const std::shared_ptr<Channel>& channel);
+  Task<Status> FenceChunk(uint64_t chunk_index, uint64_t open_token);
+  Task<Result<Buffer>> ReadAnyRange(ByteRange range, Duration timeout);
   Task<Result<Buffer>> ReadParts(ByteRange range);
-  Task<Result<Buffer>> ReadPart(ChunkPart part);
-  template <typename Response>
-  Task<Result<Duration>> SendRead(Method<ReadRequest, Response> method, const ChunkPart& part,
-                                  const std::shared_ptr<Channel>& channel,
-                                  Packet<Response>& response);
+  // `range` is not empty, and lies within one known chunk.
+  Task<Result<Buffer>> ReadPart(ByteRange range, Duration timeout);
 
   Executor& executor_;
   WriterEpoch writer_epoch_;

@@ -3,40 +3,60 @@
 #include <algorithm>
 
 #include "base/tuning.h"
+#include "client/awaited_call.h"
 #include "client/chunk_parts.h"
 #include "client/retry_delay.h"
 #include "client/volume.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
+namespace {
 
-Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes, bool is_writer)
+template <typename Request>
+Task<Result<ChargeResponse>> SendCharge(Router& router, uint64_t chunk_index,
+                                        Method<Request, ChargeResponse> method,
+                                        Packet<Request> request) {
+  AwaitedPrimaryCall call(router, chunk_index, method, std::move(request));
+  CLEAT_CO_RETURN_IF_ERROR(co_await call.CallPrimaryUnthrottled());
+  co_return call.GetResponse();
+}
+
+}  // namespace
+
+Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
+               WriterEpoch writer_epoch)
     : cluster_(cluster),
       volume_id_{routes.volume_id()},
-      is_writer_(is_writer),
+      writer_epoch_(writer_epoch),
       tick_timer_(cluster.GetClock()),
       stall_timer_(cluster.GetClock()) {
   ApplyRoutes(routes);
 }
 
-Task<Status> Router::CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send) {
+void Router::StartCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape) {
   if (!failure_.ok() || throttle_.TryAdmit(shape.payload_bytes)) {
-    return CallPrimaryUnthrottled(chunk_index, shape, std::move(send), &waits_);
+    return StartUnthrottledCall(call, chunk_index, shape, &waits_);
   }
   const Instant start_time = GetClock().Now();
-  return throttle_.RunWhenAdmitted(shape, [=, this, send = std::move(send)]() mutable {
+  call.throttle_entry_ = throttle_.RunWhenAdmitted(shape, [=, this, &call] {
     waits_.Add(ClientWait::kVolumeLimit, GetClock().Now() - start_time);
-    return CallPrimaryUnthrottled(chunk_index, shape, std::move(send), &waits_);
+    StartUnthrottledCall(call, chunk_index, shape, &waits_);
   });
 }
 
-Task<Status> Router::CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape,
-                                            RequestSender send, WaitTimes<ClientWait>* waits) {
-  if (!failure_.ok()) return MakeCompletedTask(failure_);
+void Router::StartUnthrottledCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,
+                                  WaitTimes<ClientWait>* waits) {
+  if (!failure_.ok()) return call.HandleAnswer(failure_);
   CLEAT_CHECK(chunk_index < chunks_.size());
   active_chunks_.insert(chunk_index);
   if (!tick_timer_.IsPending()) ScheduleTick();
-  return chunks_[chunk_index].Call(shape, std::move(send), waits);
+  chunks_[chunk_index].StartCall(call, shape, waits);
+}
+
+Status Router::CheckWriterEpoch(WriterEpoch chunk_epoch) const {
+  if (writer_epoch_ == 0 || chunk_epoch <= writer_epoch_) return {};
+  return {StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}", writer_epoch_,
+          chunk_epoch};
 }
 
 Result<Duration> Router::RecordAcknowledgment(uint64_t chunk_index, const WriteResponse& response) {
@@ -49,40 +69,23 @@ Result<Duration> Router::RecordAcknowledgment(uint64_t chunk_index, const WriteR
   return ClampDiskLatency(response.disk_latency);
 }
 
-Task<> Router::DetectFence(uint64_t chunk_index, WriterEpoch writer_epoch) {
-  std::ignore = co_await CallPrimaryUnthrottled(
-      chunk_index, {0, /*is_read=*/true},
-      [&](const auto& channel) { return SendFenceCheck(chunk_index, writer_epoch, channel); });
-}
-
-Task<Result<Duration>> Router::SendFenceCheck(uint64_t chunk_index, WriterEpoch writer_epoch,
-                                              const std::shared_ptr<Channel>& channel) {
+Task<> Router::DetectFence(uint64_t chunk_index) {
   const ReadRequest request{{volume_id_, chunk_index}, {0, 1}};
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const Packet<LeadingRunResponse> response,
-      co_await GetRpc().Call(channel, kFindLeadingRun, {request}, kNoTimeout));
-  CLEAT_CO_RETURN_IF_ERROR(CheckWriterEpoch(writer_epoch, response.body.writer_epoch));
-  co_return Duration();
+  AwaitedPrimaryCall call(*this, chunk_index, kFindLeadingRun, {request});
+  std::ignore = co_await call.CallPrimaryUnthrottled({0, /*is_read=*/true});
 }
 
 Task<bool> Router::IsChunkFull(uint64_t chunk_index) {
-  const Status status = co_await CallPrimaryUnthrottled(
-      chunk_index, {}, [&](const auto& channel) { return SendSpaceCheck(chunk_index, channel); });
+  AwaitedPrimaryCall call(*this, chunk_index, kCheckSpace, {ChunkId{volume_id_, chunk_index}});
+  const Status status = co_await call.CallPrimaryUnthrottled();
   co_return status.code() == StatusCode::kNoSpace;
-}
-
-Task<Result<Duration>> Router::SendSpaceCheck(uint64_t chunk_index,
-                                              const std::shared_ptr<Channel>& channel) {
-  const ChunkId chunk{volume_id_, chunk_index};
-  CLEAT_CO_RETURN_IF_ERROR(co_await GetRpc().Call(channel, kCheckSpace, {chunk}, kNoTimeout));
-  co_return Duration();
 }
 
 Task<Status> Router::RefreshSize(Duration timeout, uint64_t required_size_bytes) {
   if (!failure_.ok()) return MakeCompletedTask(failure_);
   proto::GetRoutesRequest request;
   request.set_required_size_bytes(required_size_bytes);
-  request.set_needs_max_write_bytes(is_writer_);
+  request.set_needs_max_write_bytes(writer_epoch_ != 0);
   request.add_chunk_indexes(0);  // An empty list would select every chunk.
   return FetchRoutes(std::move(request), timeout);
 }
@@ -136,27 +139,13 @@ Task<Result<ChargeResponse>> Router::ChargeLimits(LimitCost cost) {
 
 Task<> Router::ChargeChunk(uint64_t chunk_index, Packet<ChargeRequest> request,
                            Promise<Result<ChargeResponse>> first_result) {
-  ChargeResponse response;
-  const Status status = co_await CallPrimaryUnthrottled(chunk_index, {}, [&](const auto& channel) {
-    return SendCharge(chunk_index, request, channel, response);
-  });
-  if (first_result.IsSet()) co_return;
-  first_result.Set(status.ok() ? Result<ChargeResponse>(response) : status);
-}
-
-Task<Result<Duration>> Router::SendCharge(uint64_t chunk_index,
-                                          const Packet<ChargeRequest>& request,
-                                          const std::shared_ptr<Channel>& channel,
-                                          ChargeResponse& response) {
-  const Task<Result<Packet<ChargeResponse>>> call =
+  const Task<Result<ChargeResponse>> call =
       chunk_index == 0
-          ? GetRpc().Call(channel, kCharge, request, kNoTimeout)
-          : GetRpc().Call(channel, kChargeFallback,
-                          {.body = {request.body, chunk_index}, .trailer = request.trailer},
-                          kNoTimeout);
-  CLEAT_CO_ASSIGN_OR_RETURN(const Packet<ChargeResponse> packet, co_await call);
-  response = packet.body;
-  co_return Duration();
+          ? SendCharge(*this, 0, kCharge, request)
+          : SendCharge(*this, chunk_index, kChargeFallback,
+                       {.body = {request.body, chunk_index}, .trailer = request.trailer});
+  const Result<ChargeResponse> result = co_await call;
+  if (!first_result.IsSet()) first_result.Set(result);
 }
 
 void Router::Fail(const Status& status) {
@@ -186,6 +175,7 @@ void Router::Tick() {
   absl::erase_if(active_chunks_, [this](uint64_t index) { return !chunks_[index].HasCalls(); });
   if (active_chunks_.empty()) {
     tick_time_ = Instant::max();
+    timeouts_.StopTimerIfEmpty();
     return;
   }
   for (const uint64_t index : active_chunks_) chunks_[index].Tick(now);
@@ -226,7 +216,7 @@ void Router::PollIfDue() {
 Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeout) {
   request.set_volume_id(volume_id_.value);
   request.set_cluster_id(cluster_id_);
-  request.set_is_writer(is_writer_);
+  request.set_is_writer(writer_epoch_ != 0);
   const Instant start_time = GetClock().Now();
   const auto routes = co_await cluster_.GetRouteSource().GetRoutes(std::move(request), timeout);
   // Without a controller, the primaries may have had no lease.
@@ -254,7 +244,7 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
   if (failure_.ok()) throttle_.SetLimits(DecodeLimits(routes));
   PrimaryCaller::Listener& listener = *this;
   while (chunks_.size() * kChunkBytes < size_bytes_)
-    chunks_.emplace_back(GetClock(), priority_, listener);
+    chunks_.emplace_back(GetClock(), cluster_.GetRpc(), priority_, listener);
   acknowledged_records_.resize(chunks_.size());
   for (const proto::ChunkRoute& route : routes.chunks()) {
     if (route.index() >= chunks_.size()) continue;
@@ -271,7 +261,7 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
     chunk.UpdateRoute(route.epoch(), route.has_server_index()
                                          ? connect(route.server_index(), /*is_relay=*/false)
                                          : nullptr);
-    if (is_writer_ && route.needs_witness()) {
+    if (writer_epoch_ != 0 && route.needs_witness()) {
       witness_requests_.AddRequest(route.index(), route.epoch());
     }
     if (route.is_unavailable()) chunk.RestartServerTimeout();

@@ -8,51 +8,47 @@
 
 #include "base/byte_range.h"
 #include "client/primary_caller.h"
+#include "client/timeout_queue.h"
 #include "client/volume_throttle.h"
 #include "client/witness_requests.h"
 #include "replication/witness.h"
 
 namespace cleat {
 
-// `own_epoch` is zero for a reader.
-inline Status CheckWriterEpoch(WriterEpoch own_epoch, WriterEpoch chunk_epoch) {
-  if (own_epoch == 0 || chunk_epoch <= own_epoch) return {};
-  return {StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}", own_epoch,
-          chunk_epoch};
-}
-
 // Sends a volume's requests to the primaries of its chunks. It calls the controller only for
 // chunks that are stalled, in one batch. If a primary serves but does not answer this client, the
 // controller moves it or names relays. Not thread-safe. Its Tasks must not outlive it.
 class Router final : private PrimaryCaller::Listener {
  public:
-  // `routes` is the response to kOpenVolume.
-  Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes, bool is_writer);
+  // `routes` is the response to kOpenVolume. `writer_epoch` is zero for a reader.
+  Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes, WriterEpoch writer_epoch);
 
   Clock& GetClock() { return cluster_.GetClock(); }
-  Rpc& GetRpc() { return cluster_.GetRpc(); }
+  TimeoutQueue& GetTimeouts() { return timeouts_; }
   const VolumeThrottle& GetThrottle() const { return throttle_; }
   VolumeId GetVolumeId() const { return volume_id_; }
   uint64_t GetSizeBytes() const { return size_bytes_; }
   uint64_t GetMaxWriteBytes() const { return max_write_bytes_; }
 
-  // See PrimaryCaller::Call. The chunk lies within GetSizeBytes. Completes inline only with
+  // See PrimaryCaller::StartCall. The chunk lies within GetSizeBytes. Answers inline only with
   // GetFailure.
-  Task<Status> CallPrimary(uint64_t chunk_index, RequestShape shape, RequestSender send);
-  // As CallPrimary, for a request that the volume's limits do not count.
-  Task<Status> CallPrimaryUnthrottled(uint64_t chunk_index, RequestShape shape, RequestSender send,
-                                      WaitTimes<ClientWait>* waits = nullptr);
-  // Counts the time for which a request was queued before CallPrimary.
+  void StartCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape);
+  // As StartCall, for a request that the volume's limits do not count.
+  void StartUnthrottledCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,
+                            WaitTimes<ClientWait>* waits = nullptr);
+  // Counts the time for which a request was queued before StartCall.
   void AddQueueTime(Duration time) { waits_.Add(ClientWait::kQueue, time); }
 
-  // Returns the result of a RequestSender that got `response`. See AcknowledgedRecords.
+  // Fails with kFenced if this is a writer, and `chunk_epoch` is that of a later one.
+  Status CheckWriterEpoch(WriterEpoch chunk_epoch) const;
+  // Returns the result for PrimaryCall::AcceptResponse. See AcknowledgedRecords.
   Result<Duration> RecordAcknowledgment(uint64_t chunk_index, const WriteResponse& response);
   // By chunk index.
   std::span<AcknowledgedRecords> GetAcknowledgedRecords() { return acknowledged_records_; }
   WitnessRequests& GetWitnessRequests() { return witness_requests_; }
 
   // Sets GetFailure if the chunk has a later writer.
-  Task<> DetectFence(uint64_t chunk_index, WriterEpoch writer_epoch);
+  Task<> DetectFence(uint64_t chunk_index);
   // See Volume::IsChunkFull.
   Task<bool> IsChunkFull(uint64_t chunk_index);
   // After a restore, waits while the size is below `required_size_bytes` and may be outdated.
@@ -75,13 +71,6 @@ class Router final : private PrimaryCaller::Listener {
   Task<Result<ChargeResponse>> ChargeLimits(LimitCost cost);
   Task<> ChargeChunk(uint64_t chunk_index, Packet<ChargeRequest> request,
                      Promise<Result<ChargeResponse>> first_result);
-  Task<Result<Duration>> SendCharge(uint64_t chunk_index, const Packet<ChargeRequest>& request,
-                                    const std::shared_ptr<Channel>& channel,
-                                    ChargeResponse& response);
-  Task<Result<Duration>> SendSpaceCheck(uint64_t chunk_index,
-                                        const std::shared_ptr<Channel>& channel);
-  Task<Result<Duration>> SendFenceCheck(uint64_t chunk_index, WriterEpoch writer_epoch,
-                                        const std::shared_ptr<Channel>& channel);
   void Fail(const Status& status);
   void ScheduleTick();
   // Keeps a pause of this thread from counting against the servers.
@@ -94,7 +83,7 @@ class Router final : private PrimaryCaller::Listener {
   ClusterConnections& cluster_;
   VolumeId volume_id_;
   uint64_t cluster_id_ = 0;  // Zero until a controller has named it.
-  bool is_writer_;
+  WriterEpoch writer_epoch_;
   uint64_t size_bytes_ = 0;
   // The lowest reported value: a new leader has not heard from every node yet.
   uint64_t max_write_bytes_ = kMaxRequestBytes;
@@ -102,6 +91,7 @@ class Router final : private PrimaryCaller::Listener {
   Promise<> failed_;
   Status controller_error_;  // The result of the last call.
   PriorityBudget priority_;
+  TimeoutQueue timeouts_{GetClock()};
   WaitTimes<ClientWait> waits_;  // The next charge reports and resets them.
   std::deque<PrimaryCaller> chunks_;
   std::vector<AcknowledgedRecords> acknowledged_records_;

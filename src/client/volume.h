@@ -35,7 +35,8 @@ inline constexpr size_t kMaxRequestsWithoutReserve = 64;
 struct WriteOptions {
   std::optional<uint32_t> data_crc;  // The data's CRC32C, if the caller has already computed that.
   // Its source (a completion queue, an NBD connection or a file) has no other write in progress, as
-  // is usual for a commit log. Such writes have a PriorityBudget of their own.
+  // is usual for a commit log. Such writes have a PriorityBudget of their own, as have those that
+  // LogDetector recognizes.
   bool is_serial = false;
 };
 

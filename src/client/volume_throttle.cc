@@ -35,13 +35,12 @@ bool VolumeThrottle::TryAdmit(uint64_t payload_bytes) {
   return true;
 }
 
-Task<Status> VolumeThrottle::RunWhenAdmitted(RequestShape shape, Callback<Task<Status>()> start) {
+std::shared_ptr<void> VolumeThrottle::RunWhenAdmitted(RequestShape shape, Callback<> start) {
   CLEAT_COVER("client_request_throttled");
-  const auto admission = std::make_shared<Admission>(std::move(start));
+  auto admission = std::make_shared<Callback<>>(std::move(start));
   queue_.PushBack(GetQueueIndex(shape), kQuantum.count(), {admission, shape});
   if (!dispatcher_.IsRunning()) dispatcher_ = AdmitWaiting();
-  const Task<Status> request = co_await admission->request.GetTask();
-  co_return co_await request;
+  return admission;
 }
 
 // Each slice takes a round trip, which must not lower the rate.
@@ -51,7 +50,7 @@ Task<> VolumeThrottle::AdmitWaiting() {
   while (!queue_.IsEmpty()) {
     while (!HasCredit()) co_await credit_returned_.Wait();
     Entry entry = queue_.Pop();
-    const std::shared_ptr<Admission> admission = std::exchange(entry.admission, {}).lock();
+    const std::shared_ptr<Callback<>> admission = std::exchange(entry.admission, {}).lock();
     if (admission) {
       entry.debt = limits_.ComputeCost(entry.shape.payload_bytes);
       entry.limits = limits_;
@@ -65,7 +64,7 @@ Task<> VolumeThrottle::AdmitWaiting() {
       queue_.PushFront(GetQueueIndex(entry.shape), kQuantum.count(), entry);
     queue_.Charge(slice.GetMax().count());
     UseCredit(slice);
-    if (admission) admission->request.Set(admission->start());
+    if (admission) (*admission)();
   }
 }
 

@@ -33,17 +33,13 @@ class VolumeThrottle {
   }
   // Accounts for a request and returns true, if it may be sent now.
   bool TryAdmit(uint64_t payload_bytes);
-  // Calls `start` once the request may be sent, in order within its flow, and returns its result.
-  Task<Status> RunWhenAdmitted(RequestShape shape, Callback<Task<Status>()> start);
+  // Calls `start` once the request may be sent, in order within its flow, and possibly inline.
+  // Destroying the result cancels that.
+  [[nodiscard]] std::shared_ptr<void> RunWhenAdmitted(RequestShape shape, Callback<> start);
 
  private:
-  struct Admission {
-    Callback<Task<Status>()> start;
-    Promise<Task<Status>> request;
-  };
-
   struct Entry {
-    std::weak_ptr<Admission> admission;  // Expires if the request is cancelled.
+    std::weak_ptr<Callback<>> admission;  // Expires if the request is cancelled.
     RequestShape shape;
     LimitCost debt;       // Set once the request has been admitted.
     VolumeLimits limits;  // Under which `debt` was computed.

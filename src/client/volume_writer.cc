@@ -17,12 +17,10 @@ Task<Status> VolumeWriter::Issue(ByteRange range, Buffer data, WriteOptions opti
     RememberFailure(request_id, status);
     return MakeCompletedTask(std::move(status));
   }
+  const Instant now = router_.GetClock().Now();
   Request& request =
-      requests_
-          .emplace_hint(requests_.end(), request_id,
-                        Request{range, std::move(data), options, router_.GetClock().Now()})
-          ->second;
-  Task<Status> result = AddWaiter(request_id, request, timeout);
+      requests_.try_emplace(request_id, range, std::move(data), options, now).first->second;
+  Task<Status> result = AddWaiter(request_id, request, now, timeout);
   if (std::ranges::all_of(SplitIntoParts(range), [&](const ChunkPart& part) {
         return !queue_.HasRequests(part.chunk_index) && HasRoom(request, part.chunk_index);
       })) {
@@ -38,7 +36,7 @@ Task<Status> VolumeWriter::Retry(RequestId request_id, Duration timeout) {
   Status status = CheckWritable();
   if (!status.ok()) return MakeCompletedTask(std::move(status));
   if (const auto request = requests_.find(request_id); request != requests_.end()) {
-    Task<Status> result = AddWaiter(request_id, request->second, timeout);
+    Task<Status> result = AddWaiter(request_id, request->second, router_.GetClock().Now(), timeout);
     request->second.waiters.back().is_retry = true;
     return result;
   }
@@ -113,16 +111,17 @@ Status VolumeWriter::Validate(ByteRange range, const Buffer& data) const {
   return MakeOutOfRangeError(range, router_.GetSizeBytes());
 }
 
-Task<Status> VolumeWriter::AddWaiter(RequestId request_id, Request& request, Duration timeout) {
-  const auto waiter = request.waiters.emplace(request.waiters.end(), router_.GetClock());
-  if (timeout < kNoTimeout) {
-    waiter->timer.Start(timeout, [=, this] { HandleTimeout(request_id, waiter, timeout); });
-  }
+Task<Status> VolumeWriter::AddWaiter(RequestId request_id, Request& request, Instant now,
+                                     Duration timeout) {
+  const auto waiter =
+      request.waiters.emplace(request.waiters.end(), router_.GetTimeouts(), request_id, timeout);
+  if (timeout < kNoTimeout)
+    waiter->timer.Start(now + timeout, [=, this] { HandleTimeout(waiter); });
   return waiter->result.GetTask();
 }
 
-void VolumeWriter::HandleTimeout(RequestId request_id, std::list<Waiter>::iterator waiter,
-                                 Duration timeout) {
+void VolumeWriter::HandleTimeout(WaiterList::iterator waiter) {
+  const RequestId request_id = waiter->request_id;
   if (!waiter->is_retry && requests_.at(request_id).parts.empty()) {
     queue_.RemoveRequest(request_id);
     Finish(request_id, Status(StatusCode::kUnavailable,
@@ -133,7 +132,7 @@ void VolumeWriter::HandleTimeout(RequestId request_id, std::list<Waiter>::iterat
   }
   CLEAT_COVER("client_write_timed_out");
   Request& request = requests_.at(request_id);
-  waiter->result.Set(router_.MakeTimeoutError(request.range, timeout));
+  waiter->result.Set(router_.MakeTimeoutError(request.range, waiter->timeout));
   request.waiters.erase(waiter);
   if (CLEAT_MUTATION("abandon_write_on_timeout")) {
     for (const Part& part : PartList(request.parts)) part.writer->Abandon(part.index);
@@ -226,7 +225,9 @@ Task<> VolumeWriter::FailRequestsWithVolume() {
   size_checks_.CancelAll();
   chunk_writers_.clear();
   queue_ = {};
-  while (!requests_.empty()) Finish(requests_.begin()->first, router_.GetFailure());
+  absl::btree_set<RequestId> request_ids;
+  for (const auto& [request_id, request] : requests_) request_ids.insert(request_id);
+  for (const RequestId request_id : request_ids) Finish(request_id, router_.GetFailure());
 }
 
 }  // namespace cleat

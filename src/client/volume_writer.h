@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <list>
 #include <map>
@@ -35,11 +36,15 @@ class VolumeWriter final : private ChunkWriter::Listener {
 
  private:
   struct Waiter {
-    explicit Waiter(Clock& clock) : timer(clock) {}
+    Waiter(TimeoutQueue& timeouts, RequestId request_id, Duration timeout)
+        : request_id(request_id), timeout(timeout), timer(timeouts) {}
+    RequestId request_id;
+    Duration timeout;
     Promise<Status> result;
-    Timer timer;
+    TimeoutQueue::Timeout timer;
     bool is_retry = false;  // Its timeout does not end a queued request.
   };
+  using WaiterList = std::list<Waiter, FreeListAllocator<Waiter>>;
 
   struct Part {
     ChunkWriter* writer;
@@ -56,7 +61,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
     size_t incomplete_part_count = 0;
     uint64_t charged_chunk_index = 0;  // `data` counts for this chunk, whose part is incomplete.
     Status status;                     // The first error of a part.
-    std::list<Waiter> waiters;
+    WaiterList waiters;
   };
 
   void HandleWriteFinished(uint64_t chunk_index, RequestId request_id,
@@ -67,8 +72,8 @@ class VolumeWriter final : private ChunkWriter::Listener {
 
   Status CheckWritable() const;
   Status Validate(ByteRange range, const Buffer& data) const;
-  Task<Status> AddWaiter(RequestId request_id, Request& request, Duration timeout);
-  void HandleTimeout(RequestId request_id, std::list<Waiter>::iterator waiter, Duration timeout);
+  Task<Status> AddWaiter(RequestId request_id, Request& request, Instant now, Duration timeout);
+  void HandleTimeout(WaiterList::iterator waiter);
   static void NotifyWaiters(Request& request, const Status& status);
   bool HasRoom(const Request& request, uint64_t chunk_index) const;
   void AdmitQueued();
@@ -84,7 +89,10 @@ class VolumeWriter final : private ChunkWriter::Listener {
   const Status out_of_memory_{StatusCode::kUnavailable, "the request was not sent: out of memory"};
   bool may_cancel_writes_ = true;
   RequestId next_request_id_ = 1;
-  std::map<RequestId, Request> requests_;  // The incomplete ones.
+  // The incomplete ones. Its order differs between runs.
+  absl::node_hash_map<RequestId, Request, absl::Hash<RequestId>, std::equal_to<RequestId>,
+                      FreeListAllocator<std::pair<const RequestId, Request>>>
+      requests_;
   AdmissionQueue queue_;
   RequestBudget budget_;  // Counts the parts of admitted requests.
   // A complete request succeeded, unless it is listed here or is below `forgotten_below_`.

@@ -60,14 +60,14 @@ Task<Status> SharedVolume::CheckNotFenced(Duration timeout) {
 }
 
 Result<RequestId> SharedVolume::Submit(const Operation& operation,
-                                       std::shared_ptr<CompletionQueue> queue) {
+                                       const std::shared_ptr<CompletionQueue>& queue) {
   const uint64_t payload_bytes = operation.GetPayloadBytes();
   CLEAT_RETURN_IF_ERROR(CheckPayloadSize(payload_bytes));
   CLEAT_RETURN_IF_ERROR(queue->Reserve());
-  absl::Cleanup cancel_reservation = [queue] { queue->CancelReservation(); };
+  absl::Cleanup cancel_reservation = [&] { queue->CancelReservation(); };
   CLEAT_ASSIGN_OR_RETURN(const Duration timeout, AcquireCapacity(operation, timeout_));
   absl::Cleanup release_capacity = [&] { ReleaseCapacity(operation); };
-  Submission submission{operation, timeout, std::move(queue), operation.retried_id};
+  Submission submission{operation, timeout, queue, operation.retried_id};
   if (operation.type == Operation::Type::kWrite) {
     submission.data = Buffer::Allocate(payload_bytes);
     submission.write_options.is_serial = submission.queue->GetReservedCount() == 1;

@@ -51,7 +51,8 @@ class SharedVolume {
 
   // On success `queue` later receives one completion. Returns the request ID, or 0 for a read.
   // Blocks while the volume is at its limits, and fails with kUnavailable after the timeout.
-  Result<RequestId> Submit(const Operation& operation, std::shared_ptr<CompletionQueue> queue);
+  Result<RequestId> Submit(const Operation& operation,
+                           const std::shared_ptr<CompletionQueue>& queue);
 
  private:
   struct Submission {

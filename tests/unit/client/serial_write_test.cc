@@ -12,9 +12,12 @@ class SerialWriteTest : public FakeClusterTest {
  protected:
   // Returns the class in which the primary receives a write of one page.
   WorkClass SendPage(WriteOptions options) {
+    return SendWrite({volume->GetNextRequestId() * 16 * kKiB, 16 * kKiB}, options);
+  }
+  WorkClass SendWrite(ByteRange range, WriteOptions options = {}) {
     const RequestId id = volume->GetNextRequestId();
-    const Buffer page = Buffer::CopyFrom(std::string(16 * kKiB, 'p'));
-    std::ignore = volume->Write(id * page.size(), page, kNoTimeout, options);
+    const Buffer data = Buffer::CopyFrom(std::string(range.length, 'p'));
+    std::ignore = volume->Write(range.offset, data, kNoTimeout, options);
     DeliverMessages();
     return GetLatestCopy(id).responder.GetChannel()->GetWorkClass();
   }
@@ -28,6 +31,26 @@ TEST_F(SerialWriteTest, IsForegroundWorkBesideABurstAndWithinABudget) {
     }
     EXPECT_EQ(SendPage({.is_serial = is_serial}), WorkClass::kBacklog);
   }
+}
+
+TEST_F(SerialWriteTest, UnmarkedLogIsForegroundWorkBesideABurst) {
+  OpenVolume();
+  for (int count = 0; count < 16; ++count) SendPage({});
+  const auto complete_write = [this](ByteRange range) {
+    const WorkClass work_class = SendWrite(range);
+    Answer(volume->GetNextRequestId() - 1);
+    DeliverMessages();
+    return work_class;
+  };
+  EXPECT_EQ(complete_write({kGiB, 1024}), WorkClass::kBacklog);
+  EXPECT_EQ(complete_write({kGiB + 512, 1024}), WorkClass::kForeground);
+  for (uint64_t index = 0; index < 40; ++index) {
+    EXPECT_EQ(complete_write({2 * kGiB + index * kMiB, 16 * kKiB}), WorkClass::kBacklog);
+  }
+  EXPECT_EQ(complete_write({kGiB + 1536, 512}), WorkClass::kForeground);
+  // A sequential burst has only one such write.
+  EXPECT_EQ(SendWrite({kGiB + 2048, 512}), WorkClass::kForeground);
+  EXPECT_EQ(SendWrite({kGiB + 2560, 512}), WorkClass::kBacklog);
 }
 
 TEST(SharedVolumeTest, WriteIsSerialIfItsQueueHasNoOtherRequest) {
