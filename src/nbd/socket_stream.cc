@@ -17,9 +17,8 @@
 namespace cleat::nbd {
 namespace {
 
-constexpr size_t kReceiveBufferBytes = 128 * kKiB;
-// The most that one system call transfers.
-constexpr size_t kSliceBytes = 256 * kKiB;
+// The most that a connection transfers in each direction in one iteration of the loop.
+constexpr size_t kSliceBytes = 66 * kKiB;
 constexpr size_t kMaxSliceParts = 256;
 // The resolution of the times in TCP_INFO.
 constexpr Duration kMaxKernelTick = 10ms;
@@ -57,6 +56,12 @@ void RemovePrefix(std::span<std::string_view>& parts, size_t size) {
   if (!parts.empty()) parts.front().remove_prefix(size);
 }
 
+Task<> WaitForNextIteration(IoThread& thread) {
+  const Promise<> promise;
+  thread.GetRuntime().executor.Post([promise] { promise.Set(); });
+  return promise.GetTask();
+}
+
 }  // namespace
 
 SocketStream::SocketStream(IoThread& thread, UniqueFd fd)
@@ -64,7 +69,7 @@ SocketStream::SocketStream(IoThread& thread, UniqueFd fd)
       fd_(std::move(fd)),
       is_tcp_(IsTcpSocket(fd_.get())),
       peer_host_(is_tcp_ ? FindPeerHost(fd_.get()) : ""),
-      receive_buffer_(kReceiveBufferBytes, '\0') {}
+      receive_buffer_(kSliceBytes, '\0') {}
 
 Task<Status> SocketStream::Receive(std::span<char> output, uint32_t* crc) {
   while (!output.empty()) {
@@ -72,7 +77,7 @@ Task<Status> SocketStream::Receive(std::span<char> output, uint32_t* crc) {
     if (!unconsumed_.empty()) {
       size = unconsumed_.copy(output.data(), output.size());
       unconsumed_.remove_prefix(size);
-    } else if (!tls_ && output.size() >= kReceiveBufferBytes) {
+    } else if (!tls_ && output.size() >= kSliceBytes) {
       CLEAT_CO_ASSIGN_OR_RETURN(size, co_await ReceiveSome(output));
     } else {
       CLEAT_CO_RETURN_IF_ERROR(co_await RefillBuffer());
@@ -93,7 +98,7 @@ Task<Status> SocketStream::Send(std::span<std::string_view> parts) {
     std::string ciphertext;
     std::string_view records = tls_->Encrypt(plaintext, ciphertext);
     CLEAT_CO_RETURN_IF_ERROR(co_await SendUnencrypted({&records, 1}));
-    if (!parts.empty()) co_await thread_.WaitForDescriptor(fd_.get(), POLLOUT);
+    if (!parts.empty()) co_await WaitForNextIteration(thread_);
   }
   co_return Status();
 }
@@ -157,8 +162,11 @@ bool SocketStream::IsSilentSince(Instant time) {
 // Waiting first saves a failing system call, and lets the loop send what was received before.
 Task<Result<size_t>> SocketStream::ReceiveSome(std::span<char> output) {
   while (true) {
-    co_await thread_.WaitForDescriptor(fd_.get(), POLLIN);
+    const Task<> readiness = has_filled_slice_ ? WaitForNextIteration(thread_)
+                                               : thread_.WaitForDescriptor(fd_.get(), POLLIN);
+    co_await readiness;
     const ssize_t size = recv(fd_.get(), output.data(), std::min(output.size(), kSliceBytes), 0);
+    has_filled_slice_ = std::cmp_equal(size, kSliceBytes);
     if (size > 0) co_return static_cast<size_t>(size);
     if (size == 0) co_return MakeEndOfStreamError();
     if (errno != EAGAIN) co_return MakeSocketError(errno, "receive");
@@ -182,11 +190,13 @@ Task<Status> SocketStream::SendUnencrypted(std::span<std::string_view> parts) {
     if (const ssize_t size = sendmsg(fd_.get(), &message, MSG_NOSIGNAL); size >= 0) {
       RemovePrefix(parts, size);
       sent_bytes_ += size;
-    } else if (errno != EAGAIN) {
+      if (parts.empty()) co_return Status();
+      co_await WaitForNextIteration(thread_);
+    } else if (errno == EAGAIN) {
+      co_await thread_.WaitForDescriptor(fd_.get(), POLLOUT);
+    } else {
       co_return MakeSocketError(errno, "send");
     }
-    if (parts.empty()) co_return Status();
-    co_await thread_.WaitForDescriptor(fd_.get(), POLLOUT);
   }
 }
 

@@ -71,7 +71,8 @@ class SocketStream {
   const bool is_tcp_;
   const std::string peer_host_;
   int64_t sent_bytes_ = 0;
-  Instant last_segment_time_;  // A lower bound.
+  bool has_filled_slice_ = false;  // In the last receive, so more input has probably arrived.
+  Instant last_segment_time_;      // A lower bound.
   std::unique_ptr<TlsStream> tls_;
   std::string receive_buffer_;
   std::string decrypted_;

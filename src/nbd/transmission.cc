@@ -25,7 +25,12 @@ bool ModifiesVolume(const Request& request) {
          request.type == CommandType::kTrim;
 }
 
+bool IsBulkRead(const Request& request) {
+  return request.type == CommandType::kRead && request.range.length > kMaxSmallPayloadBytes;
+}
+
 uint64_t GetBufferBytes(const Request& request) {
+  if (IsBulkRead(request)) return 0;
   const bool has_buffer = request.type == CommandType::kRead ||
                           request.type == CommandType::kWrite || WritesZeroData(request);
   return has_buffer ? std::min(request.range.length, kMaxRequestBytes) : 0;
@@ -98,7 +103,7 @@ Task<Status> Transmission::ProbeClient(ByteRange range, ConnectionOrder::Foreign
     }
     // The bytes last until the next reply, so none is spent behind a write that may be stalled.
     if (conflict.token.expired() && poll_count++ < kProbeSegmentCount &&
-        stream_.GetSentBytes() < conflict.sent_bytes + kProbeSegmentCount && replies_.empty() &&
+        stream_.GetSentBytes() < conflict.sent_bytes + kProbeSegmentCount && !HasReplies() &&
         queued_prefix_bytes_ < prefix.size()) {
       SendReply({prefix.substr(queued_prefix_bytes_++, 1), {}, {}});
     }
@@ -127,6 +132,11 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
                              Semaphore::Permit permit, std::shared_ptr<void> /*write_token*/) {
   Status status;
   Buffer reply_data;
+  Semaphore::Permit bulk_read_permit;
+  if (IsBulkRead(request)) {
+    bulk_read_permit = co_await bulk_read_memory_.Acquire(request.range.length);
+    if (!send_status_.ok()) co_return;
+  }
   if (request.type == CommandType::kRead) {
     Result<Buffer> data = co_await volume_.Read(request.range, kNoTimeout);
     status = data.status();
@@ -150,7 +160,7 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
   }
   if (!status.ok()) log_failure_(status);
   QueueReply({EncodeHeader(request, ToErrorCode(status.code())), std::move(reply_data),
-              std::move(permit)});
+              std::move(permit), std::move(bulk_read_permit)});
 }
 
 Task<Status> Transmission::IssueModification(const Request& request, Buffer payload,
@@ -199,19 +209,35 @@ std::string Transmission::EncodeHeader(const Request& request, ErrorCode error) 
 }
 
 void Transmission::QueueReply(Reply reply) {
+  // No reply may come between a probe's bytes and the rest of their header.
+  const bool is_urgent = reply.data.empty() || queued_prefix_bytes_ > 0;
+  const size_t data_queue_index = reply.data.size() > kMaxSmallPayloadBytes ? 2 : 1;
   reply.header.erase(0, std::exchange(queued_prefix_bytes_, 0));
-  SendReply(std::move(reply));
+  SendReply(std::move(reply), is_urgent ? 0 : data_queue_index);
 }
 
-void Transmission::SendReply(Reply reply) {
-  replies_.push_back(std::move(reply));
+void Transmission::SendReply(Reply reply, size_t queue_index) {
+  replies_[queue_index].push_back(std::move(reply));
   if (!sender_.IsRunning()) sender_ = SendReplies();
 }
 
+bool Transmission::HasReplies() const { return !std::ranges::all_of(replies_, std::ranges::empty); }
+
+std::vector<Transmission::Reply> Transmission::TakeReplyBatch() {
+  std::vector<Reply> batch;
+  size_t data_bytes = 0;
+  for (std::deque<Reply>& queue : replies_) {
+    for (; !queue.empty() && data_bytes < kSocketSliceBytes; queue.pop_front()) {
+      data_bytes += batch.emplace_back(std::move(queue.front())).data.size();
+    }
+  }
+  return batch;
+}
+
 Task<> Transmission::SendReplies() {
-  while (!replies_.empty()) {
+  while (HasReplies()) {
     co_await runtime_.executor.Yield();
-    const std::vector<Reply> batch = std::exchange(replies_, {});
+    const std::vector<Reply> batch = TakeReplyBatch();
     if (!send_status_.ok()) continue;
     std::vector<std::string_view> parts;
     for (const Reply& reply : batch) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <vector>
 
 #include "base/synchronization.h"
@@ -14,12 +15,15 @@
 namespace cleat::nbd {
 
 // The transmission phase of one connection: issues requests in order of arrival and answers them
-// in order of completion. Loop thread only.
+// in order of completion, except that a reply passes the queued replies of a larger class. Loop
+// thread only.
 class Transmission {
  public:
   // Memory for requests from their arrival until their reply is sent. At this limit the connection
   // is not read. Each request also counts kRequestOverheadBytes.
   static constexpr uint64_t kMaxBufferedBytes = 65 * kMiB;
+  // The data of bulk reads has its own limit, at which only further bulk reads wait.
+  static constexpr uint64_t kMaxBulkReadBytes = 2 * kMaxRequestBytes;
   static constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
 
   // All connections share `write_order` and `connection_order`. `log_failure` receives the cause of
@@ -37,6 +41,7 @@ class Transmission {
     std::string header;
     Buffer data;
     Semaphore::Permit permit;
+    Semaphore::Permit bulk_read_permit;
   };
 
   Task<Status> ReceiveRequests();
@@ -51,8 +56,10 @@ class Transmission {
   std::string EncodeHeader(const Request& request, ErrorCode error) const;
   // Omits the bytes that a probe has sent.
   void QueueReply(Reply reply);
-  void SendReply(Reply reply);
+  void SendReply(Reply reply, size_t queue_index = 0);
+  std::vector<Reply> TakeReplyBatch();
   Task<> SendReplies();
+  bool HasReplies() const;
 
   Runtime& runtime_;
   SocketStream& stream_;
@@ -62,9 +69,10 @@ class Transmission {
   const ExportInfo export_;
   Callback<void(const Status&)> log_failure_;
   Semaphore memory_{kMaxBufferedBytes};
+  Semaphore bulk_read_memory_{kMaxBulkReadBytes};
   std::array<size_t, 2> write_counts_{};  // Of those in progress, without and with the FUA flag.
-  std::vector<Reply> replies_;
-  size_t queued_prefix_bytes_ = 0;  // The next reply omits them.
+  std::array<std::deque<Reply>, 3> replies_;  // Without data, with small data, and with bulk data.
+  size_t queued_prefix_bytes_ = 0;            // The next reply omits them.
   Status send_status_;
   Task<> sender_;
   ConnectionOrder::Connection connection_{stream_, sender_};

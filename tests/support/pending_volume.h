@@ -6,7 +6,7 @@
 
 namespace cleat {
 
-// A volume of 1 GiB whose writes stay incomplete until the test sets their results.
+// A volume of 1 GiB whose reads and writes stay incomplete until the test sets their results.
 class PendingVolume final : public Volume {
  public:
   struct PendingWrite {
@@ -25,13 +25,16 @@ class PendingVolume final : public Volume {
   Task<Status> Discard(ByteRange, Duration) override { co_return MakeError(); }
   Task<Status> Retry(RequestId, Duration) override { co_return MakeError(); }
   Task<bool> IsChunkFull(uint64_t) override { co_return false; }
-  Task<Result<Buffer>> Read(ByteRange, Duration) override { co_return MakeError(); }
+  Task<Result<Buffer>> Read(ByteRange, Duration) override { return reads.emplace_back().GetTask(); }
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange) override { co_return MakeError(); }
 
   std::vector<PendingWrite> writes;
+  std::vector<Promise<Result<Buffer>>> reads;
 
  private:
-  static Status MakeError() { return {StatusCode::kIoError, "the volume accepts only writes"}; }
+  static Status MakeError() {
+    return {StatusCode::kIoError, "the volume accepts only reads and writes"};
+  }
 };
 
 }  // namespace cleat

@@ -55,7 +55,17 @@ class TransmissionTest : public testing::Test {
   // Waits for the reply too.
   void CompleteWrite(uint64_t index) {
     thread_->RunAndWait([&] { gateway_->volume.writes[index].result.Set(Status()); });
-    const std::string expected = EncodeFields(kSimpleReplyMagic, ErrorCode::kNone, index);
+    ExpectReply(index);
+  }
+
+  void SendRead(uint64_t cookie, uint32_t length) {
+    const std::string request =
+        EncodeFields(kRequestMagic, uint16_t{0}, CommandType::kRead, cookie, uint64_t{0}, length);
+    EXPECT_EQ(send(client_fd_.get(), request.data(), request.size(), 0), request.size());
+  }
+
+  void ExpectReply(uint64_t cookie) {
+    const std::string expected = EncodeFields(kSimpleReplyMagic, ErrorCode::kNone, cookie);
     pollfd entry{.fd = client_fd_.get(), .events = POLLIN};
     ASSERT_EQ(poll(&entry, 1, 60'000), 1);
     std::string reply(expected.size(), '\0');
@@ -63,7 +73,6 @@ class TransmissionTest : public testing::Test {
     EXPECT_EQ(reply, expected);
   }
 
- private:
   std::unique_ptr<IoThread> thread_ = *IoThread::Start("gateway", {.polling = false});
   UniqueFd client_fd_;
   std::optional<Gateway> gateway_;
@@ -80,6 +89,19 @@ TEST_F(TransmissionTest, WriteIsSerialIfNoOtherWithItsFuaFlagIsInProgress) {
   CompleteWrite(0);
   CompleteWrite(1);
   EXPECT_TRUE(SendWrite(0).is_serial);
+}
+
+TEST_F(TransmissionTest, WritePassesBulkReadsAtTheirMemoryLimit) {
+  for (uint64_t cookie = 100; cookie < 104; ++cookie) SendRead(cookie, kMaxRequestBytes);
+  SendWrite(kCommandFlagFua);
+  thread_->RunAndWait([&] {
+    PendingVolume& volume = gateway_->volume;
+    EXPECT_EQ(volume.reads.size(), Transmission::kMaxBulkReadBytes / kMaxRequestBytes);
+    volume.reads[0].Set(Buffer::Allocate(kMaxRequestBytes));
+    volume.writes[0].result.Set(Status());
+  });
+  ExpectReply(0);
+  ExpectReply(100);
 }
 
 }  // namespace
