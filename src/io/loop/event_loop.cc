@@ -162,7 +162,7 @@ void EventLoop::RunIteration() {
   if (is_fork_guarded_) fork_guard.emplace();
   const Instant start = Now();
   RunCallbacks(stages_[static_cast<size_t>(Stage::kNextIteration)]);
-  if (HasKernelWork()) CheckEnterResult(io_uring_get_events(&ring_));
+  if (HasKernelWork()) RunKernelWork();
   ReapCompletions();
   // After a pause of the thread, the events that arrived meanwhile precede its timeouts.
   RunTimers(std::min(Now(), start + kMaxForegroundLead));
@@ -215,6 +215,15 @@ void EventLoop::RunSlices(Instant iteration_start) {
     slices_.ChargeSlice(now - previous);
   }
   busy_time_.store(GetBusyTime() + (now - iteration_start), std::memory_order_relaxed);
+}
+
+void EventLoop::RunKernelWork() {
+  CheckEnterResult(io_uring_get_events(&ring_));
+  if (io_uring_cq_ready(&ring_) > 0 || !HasKernelWork()) return;
+  // The kernel sets the flag after it has queued the work. If this thread ran that work in between,
+  // the flag stays set until there is more, and the loop would never sleep (K371).
+  __atomic_fetch_and(ring_.sq.kflags, ~IORING_SQ_TASKRUN, __ATOMIC_SEQ_CST);
+  CheckEnterResult(io_uring_get_events(&ring_));
 }
 
 void EventLoop::ReapCompletions() {

@@ -122,6 +122,7 @@ class EventLoop final  // NOLINT(clang-analyzer-optin.performance.Padding)
   void RunTimers(Instant now);
   void RunOutputStages();
   void RunSlices(Instant iteration_start);
+  void RunKernelWork();
   void ReapCompletions();
   io_uring_sqe* GetSubmissionEntry();
   bool HasKernelWork() const;

@@ -113,6 +113,27 @@ TEST_P(EventLoopTest, IdleLoopStopsSpinning) {
 
 INSTANTIATE_TEST_SUITE_P(Polling, EventLoopTest, testing::Bool());
 
+// K371. The wake-ups race with the loop's own calls into the kernel.
+TEST(EventLoopWakeupTest, LoopSleepsAfterConcurrentWakeups) {
+  const auto loop = *EventLoop::Start("test", 0ns);
+  bool is_repeating = true;
+  const std::function<void()> repeat_timer = [&] {
+    if (is_repeating) loop->Schedule(2us, repeat_timer);
+  };
+  loop->Post(repeat_timer);
+  for (const Instant end_time = loop->Now() + 500ms; loop->Now() < end_time;) {
+    loop->Post([] {});
+    for (const Instant post_time = loop->Now(); loop->Now() < post_time + 7us;) continue;
+  }
+  loop->RunAndWait([&] { is_repeating = false; });
+  const Instant deadline = loop->Now() + kTestTimeout;
+  for (Duration busy_time{};
+       std::exchange(busy_time, loop->GetBusyTime()) != loop->GetBusyTime();) {
+    ASSERT_LT(loop->Now(), deadline);
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
 // Queues itself again until `stopped`.
 void RepeatBulkSlice(EventLoop& loop, int& slice_count, const bool& stopped) {
   loop.GetSlices().PushBack(WorkClass::kBacklog, [&] {
